@@ -1,0 +1,47 @@
+// Package disk is the only way that a broker reaches its files, so that the
+// simulator can crash, tear and fill them. Calls block: make them off any loop.
+package disk
+
+import "io"
+
+// Align is the unit of a direct file's offsets, lengths and buffer addresses.
+const Align = 4096
+
+// FS is one flat folder. Errors match fs.ErrNotExist, fs.ErrExist and
+// syscall.ENOSPC where those apply. It is safe for concurrent use.
+type FS interface {
+	// Create makes a new file. Its name survives a power loss only after SyncDir.
+	Create(name string, mode Mode) (File, error)
+	Open(name string, mode Mode) (File, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	// List returns the names in order.
+	List() ([]string, error)
+	SyncDir() error
+	// Space returns the bytes that are free, and the size of the whole disk.
+	Space() (free, total int64, err error)
+}
+
+// Mode says how a file is read and written.
+type Mode int
+
+const (
+	// Cached files go through the page cache.
+	Cached Mode = iota
+	// Direct files bypass it, in multiples of Align.
+	Direct
+)
+
+// File is safe for concurrent use. A write survives a power loss only after Sync.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	// Allocate reserves space, and grows the file to size with zeros.
+	Allocate(size int64) error
+	Truncate(size int64) error
+	// Prefetch hints that a range will soon be read.
+	Prefetch(offset, length int64)
+	Sync() error
+}

@@ -1,0 +1,142 @@
+package loop
+
+import (
+	crand "crypto/rand"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// System is a Loop on a goroutine of its own, with the machine's clock.
+type System struct {
+	rand    *rand.Rand
+	wake    chan struct{}
+	stopped atomic.Bool
+	running sync.WaitGroup // the loop's goroutine and its calls of Go
+
+	mu    sync.Mutex
+	queue []func()
+	forks []*System
+}
+
+// New starts a loop.
+func New() *System {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // documented never to fail
+	s := &System{rand: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1)}
+	s.running.Go(s.run)
+	return s
+}
+
+func (s *System) run() {
+	var batch []func()
+	for range s.wake {
+		s.mu.Lock()
+		batch, s.queue = s.queue, batch[:0]
+		s.mu.Unlock()
+		for i, f := range batch {
+			if s.stopped.Load() {
+				return
+			}
+			f()
+			batch[i] = nil
+		}
+		if s.stopped.Load() {
+			return
+		}
+	}
+}
+
+func (s *System) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Post implements Loop.
+func (s *System) Post(f func()) {
+	if s.stopped.Load() {
+		return
+	}
+	s.mu.Lock()
+	s.queue = append(s.queue, f)
+	s.mu.Unlock()
+	s.signal()
+}
+
+// After implements Loop.
+func (s *System) After(d time.Duration, f func()) Timer {
+	t := &systemTimer{f: f}
+	t.timer = time.AfterFunc(d, func() { s.Post(t.fire) })
+	return t
+}
+
+// Go implements Loop.
+func (s *System) Go(work, done func()) {
+	s.running.Go(func() {
+		work()
+		s.Post(done)
+	})
+}
+
+// Now implements Loop.
+func (*System) Now() time.Time { return time.Now() }
+
+// Wall implements Loop.
+func (*System) Wall() time.Time { return time.Now().Round(0) }
+
+// Rand implements Loop.
+func (s *System) Rand() *rand.Rand { return s.rand }
+
+// Fork implements Loop.
+func (s *System) Fork() Loop {
+	fork := New()
+	s.mu.Lock()
+	s.forks = append(s.forks, fork)
+	s.mu.Unlock()
+	if s.stopped.Load() {
+		fork.Stop()
+	}
+	return fork
+}
+
+// Stop implements Loop.
+func (s *System) Stop() {
+	s.stopped.Store(true)
+	s.signal()
+	for _, fork := range s.children() {
+		fork.Stop()
+	}
+}
+
+// Wait returns once the loop and its forks have stopped and their work has ended.
+func (s *System) Wait() {
+	s.running.Wait()
+	for _, fork := range s.children() {
+		fork.Wait()
+	}
+}
+
+func (s *System) children() []*System {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.forks
+}
+
+type systemTimer struct {
+	timer *time.Timer
+	f     func() // nil once stopped, since the call may be queued by then
+}
+
+func (t *systemTimer) fire() {
+	if t.f != nil {
+		t.f()
+	}
+}
+
+func (t *systemTimer) Stop() {
+	t.f = nil
+	t.timer.Stop()
+}

@@ -1,0 +1,26 @@
+// Package wire holds every control message that crosses a network or reaches a
+// disk. Signatures and hashes cover the bytes as sent, so signed messages travel
+// as bytes inside their envelopes. Messages that brokers hash have no map fields.
+//
+// Times are Unix nanoseconds and durations are nanoseconds.
+package wire
+
+//go:generate sh -c "protoc --plugin=protoc-gen-go=$(go tool -n protoc-gen-go) --go_out=. --go_opt=paths=source_relative *.proto"
+
+import "google.golang.org/protobuf/proto"
+
+// Encode returns the one encoding of m that every broker computes.
+func Encode(m proto.Message) []byte {
+	b, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	if err != nil {
+		// Only invalid UTF-8 in a string field fails, and Decode lets none in.
+		panic("wire: " + err.Error())
+	}
+	return b
+}
+
+// Decode parses untrusted bytes into m. Unknown fields are dropped, so that a
+// peer cannot smuggle bytes into replicated state.
+func Decode(b []byte, m proto.Message) error {
+	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: 16}.Unmarshal(b, m)
+}
