@@ -21,6 +21,370 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Cause says why a lane moves or a session ends.
+type Cause int32
+
+const (
+	Cause_CAUSE_NONE     Cause = 0
+	Cause_CAUSE_BALANCE  Cause = 1 // another worker had too few lanes
+	Cause_CAUSE_LEAVE    Cause = 2 // the owner left in good order
+	Cause_CAUSE_RELEASE  Cause = 3 // the owner gave the lane up unasked
+	Cause_CAUSE_STALL    Cause = 4 // the owner let the lane fall behind
+	Cause_CAUSE_DEADLINE Cause = 5 // the owner did not give the lane up in time
+	Cause_CAUSE_SILENCE  Cause = 6 // 2f+1 brokers stopped hearing the owner
+	Cause_CAUSE_DENIED   Cause = 7 // the owner may no longer work in the group
+	Cause_CAUSE_VACANT   Cause = 8 // the lane had no owner
+	Cause_CAUSE_ENDED    Cause = 9 // the session ended too long ago to say why
+)
+
+// Enum value maps for Cause.
+var (
+	Cause_name = map[int32]string{
+		0: "CAUSE_NONE",
+		1: "CAUSE_BALANCE",
+		2: "CAUSE_LEAVE",
+		3: "CAUSE_RELEASE",
+		4: "CAUSE_STALL",
+		5: "CAUSE_DEADLINE",
+		6: "CAUSE_SILENCE",
+		7: "CAUSE_DENIED",
+		8: "CAUSE_VACANT",
+		9: "CAUSE_ENDED",
+	}
+	Cause_value = map[string]int32{
+		"CAUSE_NONE":     0,
+		"CAUSE_BALANCE":  1,
+		"CAUSE_LEAVE":    2,
+		"CAUSE_RELEASE":  3,
+		"CAUSE_STALL":    4,
+		"CAUSE_DEADLINE": 5,
+		"CAUSE_SILENCE":  6,
+		"CAUSE_DENIED":   7,
+		"CAUSE_VACANT":   8,
+		"CAUSE_ENDED":    9,
+	}
+)
+
+func (x Cause) Enum() *Cause {
+	p := new(Cause)
+	*p = x
+	return p
+}
+
+func (x Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_group_proto_enumTypes[0].Descriptor()
+}
+
+func (Cause) Type() protoreflect.EnumType {
+	return &file_group_proto_enumTypes[0]
+}
+
+func (x Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cause.Descriptor instead.
+func (Cause) EnumDescriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{0}
+}
+
+type LaneVerdict_Code int32
+
+const (
+	LaneVerdict_INVALID     LaneVerdict_Code = 0
+	LaneVerdict_ACCEPTED    LaneVerdict_Code = 1
+	LaneVerdict_WRONG_EPOCH LaneVerdict_Code = 2
+	LaneVerdict_NOT_OWNER   LaneVerdict_Code = 3
+	LaneVerdict_BACKWARD    LaneVerdict_Code = 4
+	LaneVerdict_PAST_END    LaneVerdict_Code = 5
+	LaneVerdict_UNVOUCHED   LaneVerdict_Code = 6
+)
+
+// Enum value maps for LaneVerdict_Code.
+var (
+	LaneVerdict_Code_name = map[int32]string{
+		0: "INVALID",
+		1: "ACCEPTED",
+		2: "WRONG_EPOCH",
+		3: "NOT_OWNER",
+		4: "BACKWARD",
+		5: "PAST_END",
+		6: "UNVOUCHED",
+	}
+	LaneVerdict_Code_value = map[string]int32{
+		"INVALID":     0,
+		"ACCEPTED":    1,
+		"WRONG_EPOCH": 2,
+		"NOT_OWNER":   3,
+		"BACKWARD":    4,
+		"PAST_END":    5,
+		"UNVOUCHED":   6,
+	}
+)
+
+func (x LaneVerdict_Code) Enum() *LaneVerdict_Code {
+	p := new(LaneVerdict_Code)
+	*p = x
+	return p
+}
+
+func (x LaneVerdict_Code) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LaneVerdict_Code) Descriptor() protoreflect.EnumDescriptor {
+	return file_group_proto_enumTypes[1].Descriptor()
+}
+
+func (LaneVerdict_Code) Type() protoreflect.EnumType {
+	return &file_group_proto_enumTypes[1]
+}
+
+func (x LaneVerdict_Code) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LaneVerdict_Code.Descriptor instead.
+func (LaneVerdict_Code) EnumDescriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{6, 0}
+}
+
+type GroupRecord_Kind int32
+
+const (
+	GroupRecord_COMMIT    GroupRecord_Kind = 0 // worker is credited with [from, to)
+	GroupRecord_REJECTION GroupRecord_Kind = 1 // worker passed the one event in [from, to), for reason
+	GroupRecord_MOVE      GroupRecord_Kind = 2 // the lane went from previous to worker at offset from; either may be 0
+)
+
+// Enum value maps for GroupRecord_Kind.
+var (
+	GroupRecord_Kind_name = map[int32]string{
+		0: "COMMIT",
+		1: "REJECTION",
+		2: "MOVE",
+	}
+	GroupRecord_Kind_value = map[string]int32{
+		"COMMIT":    0,
+		"REJECTION": 1,
+		"MOVE":      2,
+	}
+)
+
+func (x GroupRecord_Kind) Enum() *GroupRecord_Kind {
+	p := new(GroupRecord_Kind)
+	*p = x
+	return p
+}
+
+func (x GroupRecord_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GroupRecord_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_group_proto_enumTypes[2].Descriptor()
+}
+
+func (GroupRecord_Kind) Type() protoreflect.EnumType {
+	return &file_group_proto_enumTypes[2]
+}
+
+func (x GroupRecord_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GroupRecord_Kind.Descriptor instead.
+func (GroupRecord_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{15, 0}
+}
+
+// GroupRequest is any request that the group core executes.
+type GroupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Op:
+	//
+	//	*GroupRequest_Join
+	//	*GroupRequest_Commit
+	//	*GroupRequest_Silence
+	//	*GroupRequest_Describe
+	Op            isGroupRequest_Op `protobuf_oneof:"op"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRequest) Reset() {
+	*x = GroupRequest{}
+	mi := &file_group_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRequest) ProtoMessage() {}
+
+func (x *GroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
+func (*GroupRequest) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GroupRequest) GetOp() isGroupRequest_Op {
+	if x != nil {
+		return x.Op
+	}
+	return nil
+}
+
+func (x *GroupRequest) GetJoin() *Join {
+	if x != nil {
+		if x, ok := x.Op.(*GroupRequest_Join); ok {
+			return x.Join
+		}
+	}
+	return nil
+}
+
+func (x *GroupRequest) GetCommit() *Commit {
+	if x != nil {
+		if x, ok := x.Op.(*GroupRequest_Commit); ok {
+			return x.Commit
+		}
+	}
+	return nil
+}
+
+func (x *GroupRequest) GetSilence() *Silence {
+	if x != nil {
+		if x, ok := x.Op.(*GroupRequest_Silence); ok {
+			return x.Silence
+		}
+	}
+	return nil
+}
+
+func (x *GroupRequest) GetDescribe() *DescribeGroup {
+	if x != nil {
+		if x, ok := x.Op.(*GroupRequest_Describe); ok {
+			return x.Describe
+		}
+	}
+	return nil
+}
+
+type isGroupRequest_Op interface {
+	isGroupRequest_Op()
+}
+
+type GroupRequest_Join struct {
+	Join *Join `protobuf:"bytes,1,opt,name=join,proto3,oneof"`
+}
+
+type GroupRequest_Commit struct {
+	Commit *Commit `protobuf:"bytes,2,opt,name=commit,proto3,oneof"`
+}
+
+type GroupRequest_Silence struct {
+	Silence *Silence `protobuf:"bytes,3,opt,name=silence,proto3,oneof"`
+}
+
+type GroupRequest_Describe struct {
+	Describe *DescribeGroup `protobuf:"bytes,4,opt,name=describe,proto3,oneof"`
+}
+
+func (*GroupRequest_Join) isGroupRequest_Op() {}
+
+func (*GroupRequest_Commit) isGroupRequest_Op() {}
+
+func (*GroupRequest_Silence) isGroupRequest_Op() {}
+
+func (*GroupRequest_Describe) isGroupRequest_Op() {}
+
+type GroupResult struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Worker         uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`                                       // answers a join
+	Lanes          []*LaneVerdict         `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`                                          // answers a commit, in its order
+	CommitInterval int64                  `protobuf:"varint,3,opt,name=commit_interval,json=commitInterval,proto3" json:"commit_interval,omitempty"` // how often the group's workers should commit
+	Info           *GroupInfo             `protobuf:"bytes,4,opt,name=info,proto3" json:"info,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GroupResult) Reset() {
+	*x = GroupResult{}
+	mi := &file_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupResult) ProtoMessage() {}
+
+func (x *GroupResult) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
+func (*GroupResult) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GroupResult) GetWorker() uint64 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *GroupResult) GetLanes() []*LaneVerdict {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+func (x *GroupResult) GetCommitInterval() int64 {
+	if x != nil {
+		return x.CommitInterval
+	}
+	return 0
+}
+
+func (x *GroupResult) GetInfo() *GroupInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -31,7 +395,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_group_proto_msgTypes[0]
+	mi := &file_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +407,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[0]
+	mi := &file_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +420,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{0}
+	return file_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Join) GetGroup() string {
@@ -73,140 +437,12 @@ func (x *Join) GetName() string {
 	return ""
 }
 
-// Assignment is all that one worker holds, as of a version of its group.
-type Assignment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Assignment) Reset() {
-	*x = Assignment{}
-	mi := &file_group_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Assignment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Assignment) ProtoMessage() {}
-
-func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
-func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Assignment) GetWorker() uint64 {
-	if x != nil {
-		return x.Worker
-	}
-	return 0
-}
-
-func (x *Assignment) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Assignment) GetGrants() []*Grant {
-	if x != nil {
-		return x.Grants
-	}
-	return nil
-}
-
-type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lane          uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Committed     uint64                 `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
-	GiveUp        bool                   `protobuf:"varint,4,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Grant) Reset() {
-	*x = Grant{}
-	mi := &file_group_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Grant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Grant) ProtoMessage() {}
-
-func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
-func (*Grant) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Grant) GetLane() uint32 {
-	if x != nil {
-		return x.Lane
-	}
-	return 0
-}
-
-func (x *Grant) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Grant) GetCommitted() uint64 {
-	if x != nil {
-		return x.Committed
-	}
-	return 0
-}
-
-func (x *Grant) GetGiveUp() bool {
-	if x != nil {
-		return x.GiveUp
-	}
-	return false
-}
-
 type Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Lanes         []*LaneCommit          `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	Vouchers      []*Signed              `protobuf:"bytes,3,rep,name=vouchers,proto3" json:"vouchers,omitempty"`
+	Leaving       bool                   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"` // the worker gets no more lanes, and its session ends with its last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,12 +498,21 @@ func (x *Commit) GetVouchers() []*Signed {
 	return nil
 }
 
+func (x *Commit) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 type LaneCommit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lane          uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"` // the next one to deliver
 	Release       bool                   `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	Rejections    []*Rejection           `protobuf:"bytes,5,rep,name=rejections,proto3" json:"rejections,omitempty"` // by rising offset
+	Trouble       string                 `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`       // why the handler cannot get past offset
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,32 +575,42 @@ func (x *LaneCommit) GetRelease() bool {
 	return false
 }
 
-// GroupRequest is any request that the group core executes.
-type GroupRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Op:
-	//
-	//	*GroupRequest_Join
-	//	*GroupRequest_Commit
-	Op            isGroupRequest_Op `protobuf_oneof:"op"`
+func (x *LaneCommit) GetRejections() []*Rejection {
+	if x != nil {
+		return x.Rejections
+	}
+	return nil
+}
+
+func (x *LaneCommit) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+type Rejection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GroupRequest) Reset() {
-	*x = GroupRequest{}
+func (x *Rejection) Reset() {
+	*x = Rejection{}
 	mi := &file_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GroupRequest) String() string {
+func (x *Rejection) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GroupRequest) ProtoMessage() {}
+func (*Rejection) ProtoMessage() {}
 
-func (x *GroupRequest) ProtoReflect() protoreflect.Message {
+func (x *Rejection) ProtoReflect() protoreflect.Message {
 	mi := &file_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -367,73 +622,49 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
-func (*GroupRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
+func (*Rejection) Descriptor() ([]byte, []int) {
 	return file_group_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *GroupRequest) GetOp() isGroupRequest_Op {
+func (x *Rejection) GetOffset() uint64 {
 	if x != nil {
-		return x.Op
+		return x.Offset
 	}
-	return nil
+	return 0
 }
 
-func (x *GroupRequest) GetJoin() *Join {
+func (x *Rejection) GetReason() string {
 	if x != nil {
-		if x, ok := x.Op.(*GroupRequest_Join); ok {
-			return x.Join
-		}
+		return x.Reason
 	}
-	return nil
+	return ""
 }
 
-func (x *GroupRequest) GetCommit() *Commit {
-	if x != nil {
-		if x, ok := x.Op.(*GroupRequest_Commit); ok {
-			return x.Commit
-		}
-	}
-	return nil
-}
-
-type isGroupRequest_Op interface {
-	isGroupRequest_Op()
-}
-
-type GroupRequest_Join struct {
-	Join *Join `protobuf:"bytes,1,opt,name=join,proto3,oneof"`
-}
-
-type GroupRequest_Commit struct {
-	Commit *Commit `protobuf:"bytes,2,opt,name=commit,proto3,oneof"`
-}
-
-func (*GroupRequest_Join) isGroupRequest_Op() {}
-
-func (*GroupRequest_Commit) isGroupRequest_Op() {}
-
-type GroupResult struct {
+// LaneVerdict answers one lane of a commit. An accepted one is credited with [from, to).
+type LaneVerdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Assignment    *Assignment            `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	Code          LaneVerdict_Code       `protobuf:"varint,1,opt,name=code,proto3,enum=tallylog.LaneVerdict_Code" json:"code,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GroupResult) Reset() {
-	*x = GroupResult{}
+func (x *LaneVerdict) Reset() {
+	*x = LaneVerdict{}
 	mi := &file_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GroupResult) String() string {
+func (x *LaneVerdict) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GroupResult) ProtoMessage() {}
+func (*LaneVerdict) ProtoMessage() {}
 
-func (x *GroupResult) ProtoReflect() protoreflect.Message {
+func (x *LaneVerdict) ProtoReflect() protoreflect.Message {
 	mi := &file_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -445,16 +676,560 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
-func (*GroupResult) Descriptor() ([]byte, []int) {
+// Deprecated: Use LaneVerdict.ProtoReflect.Descriptor instead.
+func (*LaneVerdict) Descriptor() ([]byte, []int) {
 	return file_group_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *GroupResult) GetAssignment() *Assignment {
+func (x *LaneVerdict) GetCode() LaneVerdict_Code {
 	if x != nil {
-		return x.Assignment
+		return x.Code
+	}
+	return LaneVerdict_INVALID
+}
+
+func (x *LaneVerdict) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *LaneVerdict) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+// Silence is a broker's statement that it has not heard from these workers.
+type Silence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Elapsed       int64                  `protobuf:"varint,1,opt,name=elapsed,proto3" json:"elapsed,omitempty"` // of the broker's latest executed block
+	Workers       []uint64               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_group_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Silence) GetElapsed() int64 {
+	if x != nil {
+		return x.Elapsed
+	}
+	return 0
+}
+
+func (x *Silence) GetWorkers() []uint64 {
+	if x != nil {
+		return x.Workers
 	}
 	return nil
+}
+
+// Assignment is all that one worker holds. It changes only with its version.
+type Assignment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                 // of the group, when this last changed
+	Grants        []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`                    // by rising lane
+	Ended         Cause                  `protobuf:"varint,4,opt,name=ended,proto3,enum=tallylog.Cause" json:"ended,omitempty"` // set once the session is over
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_group_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Assignment) GetWorker() uint64 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Assignment) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Assignment) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Assignment) GetEnded() Cause {
+	if x != nil {
+		return x.Ended
+	}
+	return Cause_CAUSE_NONE
+}
+
+type Grant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lane          uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"` // the committed offset when the epoch began
+	GiveUp        Cause                  `protobuf:"varint,4,opt,name=give_up,json=giveUp,proto3,enum=tallylog.Cause" json:"give_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_group_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Grant) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Grant) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Grant) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Grant) GetGiveUp() Cause {
+	if x != nil {
+		return x.GiveUp
+	}
+	return Cause_CAUSE_NONE
+}
+
+type DescribeGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeGroup) Reset() {
+	*x = DescribeGroup{}
+	mi := &file_group_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeGroup) ProtoMessage() {}
+
+func (x *DescribeGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeGroup.ProtoReflect.Descriptor instead.
+func (*DescribeGroup) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DescribeGroup) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+type GroupInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Lanes         []*GroupLaneInfo       `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Workers       []*GroupWorkerInfo     `protobuf:"bytes,3,rep,name=workers,proto3" json:"workers,omitempty"`
+	Penalties     []*GroupPenaltyInfo    `protobuf:"bytes,4,rep,name=penalties,proto3" json:"penalties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupInfo) Reset() {
+	*x = GroupInfo{}
+	mi := &file_group_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupInfo) ProtoMessage() {}
+
+func (x *GroupInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
+func (*GroupInfo) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GroupInfo) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetLanes() []*GroupLaneInfo {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+func (x *GroupInfo) GetWorkers() []*GroupWorkerInfo {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *GroupInfo) GetPenalties() []*GroupPenaltyInfo {
+	if x != nil {
+		return x.Penalties
+	}
+	return nil
+}
+
+type GroupLaneInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"` // 0 for none
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Committed     uint64                 `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	End           uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Lag           int64                  `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"` // age of the oldest uncommitted event
+	Moving        Cause                  `protobuf:"varint,6,opt,name=moving,proto3,enum=tallylog.Cause" json:"moving,omitempty"`
+	Trouble       string                 `protobuf:"bytes,7,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupLaneInfo) Reset() {
+	*x = GroupLaneInfo{}
+	mi := &file_group_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupLaneInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupLaneInfo) ProtoMessage() {}
+
+func (x *GroupLaneInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupLaneInfo.ProtoReflect.Descriptor instead.
+func (*GroupLaneInfo) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GroupLaneInfo) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *GroupLaneInfo) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupLaneInfo) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *GroupLaneInfo) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *GroupLaneInfo) GetLag() int64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *GroupLaneInfo) GetMoving() Cause {
+	if x != nil {
+		return x.Moving
+	}
+	return Cause_CAUSE_NONE
+}
+
+func (x *GroupLaneInfo) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+type GroupWorkerInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Leaving       bool                   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupWorkerInfo) Reset() {
+	*x = GroupWorkerInfo{}
+	mi := &file_group_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupWorkerInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupWorkerInfo) ProtoMessage() {}
+
+func (x *GroupWorkerInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupWorkerInfo.ProtoReflect.Descriptor instead.
+func (*GroupWorkerInfo) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GroupWorkerInfo) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GroupWorkerInfo) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *GroupWorkerInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GroupWorkerInfo) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+type GroupPenaltyInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Strikes       uint32                 `protobuf:"varint,2,opt,name=strikes,proto3" json:"strikes,omitempty"`
+	Wait          int64                  `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"` // until its next lane
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupPenaltyInfo) Reset() {
+	*x = GroupPenaltyInfo{}
+	mi := &file_group_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupPenaltyInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupPenaltyInfo) ProtoMessage() {}
+
+func (x *GroupPenaltyInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupPenaltyInfo.ProtoReflect.Descriptor instead.
+func (*GroupPenaltyInfo) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GroupPenaltyInfo) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *GroupPenaltyInfo) GetStrikes() uint32 {
+	if x != nil {
+		return x.Strikes
+	}
+	return 0
+}
+
+func (x *GroupPenaltyInfo) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *GroupPenaltyInfo) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 // GroupRecord is one entry of a group's history.
@@ -463,13 +1238,25 @@ type GroupRecord struct {
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Kind          GroupRecord_Kind       `protobuf:"varint,4,opt,name=kind,proto3,enum=tallylog.GroupRecord_Kind" json:"kind,omitempty"`
+	Lane          uint32                 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Worker        uint64                 `protobuf:"varint,7,opt,name=worker,proto3" json:"worker,omitempty"`
+	Member        uint32                 `protobuf:"varint,8,opt,name=member,proto3" json:"member,omitempty"` // of worker
+	From          uint64                 `protobuf:"varint,9,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,10,opt,name=to,proto3" json:"to,omitempty"`
+	Request       []byte                 `protobuf:"bytes,11,opt,name=request,proto3" json:"request,omitempty"`     // id of the commit request
+	Signature     []byte                 `protobuf:"bytes,12,opt,name=signature,proto3" json:"signature,omitempty"` // the worker's, on that request
+	Reason        string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
+	Previous      uint64                 `protobuf:"varint,14,opt,name=previous,proto3" json:"previous,omitempty"`
+	Cause         Cause                  `protobuf:"varint,15,opt,name=cause,proto3,enum=tallylog.Cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_group_proto_msgTypes[7]
+	mi := &file_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +1268,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[7]
+	mi := &file_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +1281,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{7}
+	return file_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupRecord) GetGroup() string {
@@ -518,15 +1305,106 @@ func (x *GroupRecord) GetTime() int64 {
 	return 0
 }
 
+func (x *GroupRecord) GetKind() GroupRecord_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return GroupRecord_COMMIT
+}
+
+func (x *GroupRecord) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetWorker() uint64 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *GroupRecord) GetPrevious() uint64 {
+	if x != nil {
+		return x.Previous
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_NONE
+}
+
+// GroupsSnapshot is the replicated state of all groups. Its instants count
+// elapsed time, which stands still during an outage.
 type GroupsSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint64                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // that the groups were last matched to
+	LastWorker     uint64                 `protobuf:"varint,2,opt,name=last_worker,json=lastWorker,proto3" json:"last_worker,omitempty"`
+	Groups         []*GroupState          `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Ended          []*Assignment          `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`                                          // the latest sessions to end, oldest first
+	JoinsPaidAt    []int64                `protobuf:"varint,5,rep,packed,name=joins_paid_at,json=joinsPaidAt,proto3" json:"joins_paid_at,omitempty"` // for each member, when its joins so far stop counting
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupsSnapshot) Reset() {
 	*x = GroupsSnapshot{}
-	mi := &file_group_proto_msgTypes[8]
+	mi := &file_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +1416,7 @@ func (x *GroupsSnapshot) String() string {
 func (*GroupsSnapshot) ProtoMessage() {}
 
 func (x *GroupsSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[8]
+	mi := &file_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,50 +1429,818 @@ func (x *GroupsSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupsSnapshot) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{8}
+	return file_group_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GroupsSnapshot) GetClusterVersion() uint64 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GroupsSnapshot) GetLastWorker() uint64 {
+	if x != nil {
+		return x.LastWorker
+	}
+	return 0
+}
+
+func (x *GroupsSnapshot) GetGroups() []*GroupState {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *GroupsSnapshot) GetEnded() []*Assignment {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *GroupsSnapshot) GetJoinsPaidAt() []int64 {
+	if x != nil {
+		return x.JoinsPaidAt
+	}
+	return nil
+}
+
+type GroupState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Lanes         []*GroupLaneState      `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Workers       []*GroupWorkerState    `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`     // by rising id
+	Standings     []*GroupStanding       `protobuf:"bytes,6,rep,name=standings,proto3" json:"standings,omitempty"` // for each member
+	ReviewedAt    int64                  `protobuf:"varint,7,opt,name=reviewed_at,json=reviewedAt,proto3" json:"reviewed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupState) Reset() {
+	*x = GroupState{}
+	mi := &file_group_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupState) ProtoMessage() {}
+
+func (x *GroupState) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
+func (*GroupState) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GroupState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GroupState) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *GroupState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GroupState) GetLanes() []*GroupLaneState {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+func (x *GroupState) GetWorkers() []*GroupWorkerState {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *GroupState) GetStandings() []*GroupStanding {
+	if x != nil {
+		return x.Standings
+	}
+	return nil
+}
+
+func (x *GroupState) GetReviewedAt() int64 {
+	if x != nil {
+		return x.ReviewedAt
+	}
+	return 0
+}
+
+type GroupLaneState struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Owner             uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch             uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Committed         uint64                 `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	GrantedFrom       uint64                 `protobuf:"varint,4,opt,name=granted_from,json=grantedFrom,proto3" json:"granted_from,omitempty"`
+	Target            uint64                 `protobuf:"varint,5,opt,name=target,proto3" json:"target,omitempty"` // the worker that should own it
+	Moving            Cause                  `protobuf:"varint,6,opt,name=moving,proto3,enum=tallylog.Cause" json:"moving,omitempty"`
+	MovingSince       int64                  `protobuf:"varint,7,opt,name=moving_since,json=movingSince,proto3" json:"moving_since,omitempty"`
+	Trouble           string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Marks             []*GroupLaneMark       `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"` // ends that are not yet committed, oldest first
+	ReviewedEnd       uint64                 `protobuf:"varint,10,opt,name=reviewed_end,json=reviewedEnd,proto3" json:"reviewed_end,omitempty"`
+	ReviewedCommitted uint64                 `protobuf:"varint,11,opt,name=reviewed_committed,json=reviewedCommitted,proto3" json:"reviewed_committed,omitempty"`
+	Load              uint64                 `protobuf:"varint,12,opt,name=load,proto3" json:"load,omitempty"` // moving sums of events appended and committed
+	Progress          uint64                 `protobuf:"varint,13,opt,name=progress,proto3" json:"progress,omitempty"`
+	Member            uint32                 `protobuf:"varint,14,opt,name=member,proto3" json:"member,omitempty"` // of the latest owner
+	MemberSince       int64                  `protobuf:"varint,15,opt,name=member_since,json=memberSince,proto3" json:"member_since,omitempty"`
+	BaselineAt        int64                  `protobuf:"varint,16,opt,name=baseline_at,json=baselineAt,proto3" json:"baseline_at,omitempty"` // when the lane was last on time or getting younger
+	BaselineAge       int64                  `protobuf:"varint,17,opt,name=baseline_age,json=baselineAge,proto3" json:"baseline_age,omitempty"`
+	Stalls            uint32                 `protobuf:"varint,18,opt,name=stalls,proto3" json:"stalls,omitempty"` // moves for stalling since it last advanced
+	Suspicion         *GroupSuspicion        `protobuf:"bytes,19,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GroupLaneState) Reset() {
+	*x = GroupLaneState{}
+	mi := &file_group_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupLaneState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupLaneState) ProtoMessage() {}
+
+func (x *GroupLaneState) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupLaneState.ProtoReflect.Descriptor instead.
+func (*GroupLaneState) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GroupLaneState) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetGrantedFrom() uint64 {
+	if x != nil {
+		return x.GrantedFrom
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetMoving() Cause {
+	if x != nil {
+		return x.Moving
+	}
+	return Cause_CAUSE_NONE
+}
+
+func (x *GroupLaneState) GetMovingSince() int64 {
+	if x != nil {
+		return x.MovingSince
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *GroupLaneState) GetMarks() []*GroupLaneMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *GroupLaneState) GetReviewedEnd() uint64 {
+	if x != nil {
+		return x.ReviewedEnd
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetReviewedCommitted() uint64 {
+	if x != nil {
+		return x.ReviewedCommitted
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetLoad() uint64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetMemberSince() int64 {
+	if x != nil {
+		return x.MemberSince
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetBaselineAt() int64 {
+	if x != nil {
+		return x.BaselineAt
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetBaselineAge() int64 {
+	if x != nil {
+		return x.BaselineAge
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetStalls() uint32 {
+	if x != nil {
+		return x.Stalls
+	}
+	return 0
+}
+
+func (x *GroupLaneState) GetSuspicion() *GroupSuspicion {
+	if x != nil {
+		return x.Suspicion
+	}
+	return nil
+}
+
+// GroupLaneMark says that the lane had reached end by an instant.
+type GroupLaneMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
+	Elapsed       int64                  `protobuf:"varint,2,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
+	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupLaneMark) Reset() {
+	*x = GroupLaneMark{}
+	mi := &file_group_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupLaneMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupLaneMark) ProtoMessage() {}
+
+func (x *GroupLaneMark) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupLaneMark.ProtoReflect.Descriptor instead.
+func (*GroupLaneMark) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GroupLaneMark) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *GroupLaneMark) GetElapsed() int64 {
+	if x != nil {
+		return x.Elapsed
+	}
+	return 0
+}
+
+func (x *GroupLaneMark) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+// GroupSuspicion is held against a member until the lane's next owner shows
+// whether the lane could be advanced.
+type GroupSuspicion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupSuspicion) Reset() {
+	*x = GroupSuspicion{}
+	mi := &file_group_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSuspicion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSuspicion) ProtoMessage() {}
+
+func (x *GroupSuspicion) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSuspicion.ProtoReflect.Descriptor instead.
+func (*GroupSuspicion) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GroupSuspicion) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *GroupSuspicion) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type GroupWorkerState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Serial        []byte                 `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	Name          string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	JoinedAt      int64                  `protobuf:"varint,6,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	Leaving       bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
+	SilentUntil   []int64                `protobuf:"varint,9,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, when its statement goes stale
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupWorkerState) Reset() {
+	*x = GroupWorkerState{}
+	mi := &file_group_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupWorkerState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupWorkerState) ProtoMessage() {}
+
+func (x *GroupWorkerState) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupWorkerState.ProtoReflect.Descriptor instead.
+func (*GroupWorkerState) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GroupWorkerState) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GroupWorkerState) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *GroupWorkerState) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *GroupWorkerState) GetSerial() []byte {
+	if x != nil {
+		return x.Serial
+	}
+	return nil
+}
+
+func (x *GroupWorkerState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GroupWorkerState) GetJoinedAt() int64 {
+	if x != nil {
+		return x.JoinedAt
+	}
+	return 0
+}
+
+func (x *GroupWorkerState) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *GroupWorkerState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GroupWorkerState) GetSilentUntil() []int64 {
+	if x != nil {
+		return x.SilentUntil
+	}
+	return nil
+}
+
+// GroupStanding is what a group holds against a member.
+type GroupStanding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Strikes       uint32                 `protobuf:"varint,1,opt,name=strikes,proto3" json:"strikes,omitempty"`
+	StruckAt      int64                  `protobuf:"varint,2,opt,name=struck_at,json=struckAt,proto3" json:"struck_at,omitempty"` // or when a strike was last forgiven
+	NextLaneAt    int64                  `protobuf:"varint,3,opt,name=next_lane_at,json=nextLaneAt,proto3" json:"next_lane_at,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	FlapsPaidAt   int64                  `protobuf:"varint,5,opt,name=flaps_paid_at,json=flapsPaidAt,proto3" json:"flaps_paid_at,omitempty"`
+	Suspected     bool                   `protobuf:"varint,6,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupStanding) Reset() {
+	*x = GroupStanding{}
+	mi := &file_group_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupStanding) ProtoMessage() {}
+
+func (x *GroupStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupStanding.ProtoReflect.Descriptor instead.
+func (*GroupStanding) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GroupStanding) GetStrikes() uint32 {
+	if x != nil {
+		return x.Strikes
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetStruckAt() int64 {
+	if x != nil {
+		return x.StruckAt
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetNextLaneAt() int64 {
+	if x != nil {
+		return x.NextLaneAt
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *GroupStanding) GetFlapsPaidAt() int64 {
+	if x != nil {
+		return x.FlapsPaidAt
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetSuspected() bool {
+	if x != nil {
+		return x.Suspected
+	}
+	return false
 }
 
 var File_group_proto protoreflect.FileDescriptor
 
 const file_group_proto_rawDesc = "" +
 	"\n" +
-	"\vgroup.proto\x12\btallylog\x1a\fsigned.proto\"0\n" +
+	"\vgroup.proto\x12\btallylog\x1a\fsigned.proto\"\xcc\x01\n" +
+	"\fGroupRequest\x12$\n" +
+	"\x04join\x18\x01 \x01(\v2\x0e.tallylog.JoinH\x00R\x04join\x12*\n" +
+	"\x06commit\x18\x02 \x01(\v2\x10.tallylog.CommitH\x00R\x06commit\x12-\n" +
+	"\asilence\x18\x03 \x01(\v2\x11.tallylog.SilenceH\x00R\asilence\x125\n" +
+	"\bdescribe\x18\x04 \x01(\v2\x17.tallylog.DescribeGroupH\x00R\bdescribeB\x04\n" +
+	"\x02op\"\xa4\x01\n" +
+	"\vGroupResult\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12+\n" +
+	"\x05lanes\x18\x02 \x03(\v2\x15.tallylog.LaneVerdictR\x05lanes\x12'\n" +
+	"\x0fcommit_interval\x18\x03 \x01(\x03R\x0ecommitInterval\x12'\n" +
+	"\x04info\x18\x04 \x01(\v2\x13.tallylog.GroupInfoR\x04info\"0\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"g\n" +
-	"\n" +
-	"Assignment\x12\x16\n" +
-	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x06grants\x18\x03 \x03(\v2\x0f.tallylog.GrantR\x06grants\"h\n" +
-	"\x05Grant\x12\x12\n" +
-	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\x04R\tcommitted\x12\x17\n" +
-	"\agive_up\x18\x04 \x01(\bR\x06giveUp\"z\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x94\x01\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12*\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x14.tallylog.LaneCommitR\x05lanes\x12,\n" +
-	"\bvouchers\x18\x03 \x03(\v2\x10.tallylog.SignedR\bvouchers\"h\n" +
+	"\bvouchers\x18\x03 \x03(\v2\x10.tallylog.SignedR\bvouchers\x12\x18\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xb7\x01\n" +
 	"\n" +
 	"LaneCommit\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\bR\arelease\"f\n" +
-	"\fGroupRequest\x12$\n" +
-	"\x04join\x18\x01 \x01(\v2\x0e.tallylog.JoinH\x00R\x04join\x12*\n" +
-	"\x06commit\x18\x02 \x01(\v2\x10.tallylog.CommitH\x00R\x06commitB\x04\n" +
-	"\x02op\"C\n" +
-	"\vGroupResult\x124\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\x123\n" +
 	"\n" +
-	"assignment\x18\x01 \x01(\v2\x14.tallylog.AssignmentR\n" +
-	"assignment\"O\n" +
+	"rejections\x18\x05 \x03(\v2\x13.tallylog.RejectionR\n" +
+	"rejections\x12\x18\n" +
+	"\atrouble\x18\x06 \x01(\tR\atrouble\";\n" +
+	"\tRejection\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xcf\x01\n" +
+	"\vLaneVerdict\x12.\n" +
+	"\x04code\x18\x01 \x01(\x0e2\x1a.tallylog.LaneVerdict.CodeR\x04code\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\"l\n" +
+	"\x04Code\x12\v\n" +
+	"\aINVALID\x10\x00\x12\f\n" +
+	"\bACCEPTED\x10\x01\x12\x0f\n" +
+	"\vWRONG_EPOCH\x10\x02\x12\r\n" +
+	"\tNOT_OWNER\x10\x03\x12\f\n" +
+	"\bBACKWARD\x10\x04\x12\f\n" +
+	"\bPAST_END\x10\x05\x12\r\n" +
+	"\tUNVOUCHED\x10\x06\"=\n" +
+	"\aSilence\x12\x18\n" +
+	"\aelapsed\x18\x01 \x01(\x03R\aelapsed\x12\x18\n" +
+	"\aworkers\x18\x02 \x03(\x04R\aworkers\"\x8e\x01\n" +
+	"\n" +
+	"Assignment\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
+	"\x06grants\x18\x03 \x03(\v2\x0f.tallylog.GrantR\x06grants\x12%\n" +
+	"\x05ended\x18\x04 \x01(\x0e2\x0f.tallylog.CauseR\x05ended\"o\n" +
+	"\x05Grant\x12\x12\n" +
+	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12(\n" +
+	"\agive_up\x18\x04 \x01(\x0e2\x0f.tallylog.CauseR\x06giveUp\"%\n" +
+	"\rDescribeGroup\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"\xc3\x01\n" +
+	"\tGroupInfo\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
+	"\x05lanes\x18\x02 \x03(\v2\x17.tallylog.GroupLaneInfoR\x05lanes\x123\n" +
+	"\aworkers\x18\x03 \x03(\v2\x19.tallylog.GroupWorkerInfoR\aworkers\x128\n" +
+	"\tpenalties\x18\x04 \x03(\v2\x1a.tallylog.GroupPenaltyInfoR\tpenalties\"\xc0\x01\n" +
+	"\rGroupLaneInfo\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\tcommitted\x18\x03 \x01(\x04R\tcommitted\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x04R\x03end\x12\x10\n" +
+	"\x03lag\x18\x05 \x01(\x03R\x03lag\x12'\n" +
+	"\x06moving\x18\x06 \x01(\x0e2\x0f.tallylog.CauseR\x06moving\x12\x18\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\"g\n" +
+	"\x0fGroupWorkerInfo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"p\n" +
+	"\x10GroupPenaltyInfo\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
+	"\astrikes\x18\x02 \x01(\rR\astrikes\x12\x12\n" +
+	"\x04wait\x18\x03 \x01(\x03R\x04wait\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbd\x03\n" +
 	"\vGroupRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\x10\n" +
-	"\x0eGroupsSnapshotB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12.\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x1a.tallylog.GroupRecord.KindR\x04kind\x12\x12\n" +
+	"\x04lane\x18\x05 \x01(\rR\x04lane\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06worker\x18\a \x01(\x04R\x06worker\x12\x16\n" +
+	"\x06member\x18\b \x01(\rR\x06member\x12\x12\n" +
+	"\x04from\x18\t \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\n" +
+	" \x01(\x04R\x02to\x12\x18\n" +
+	"\arequest\x18\v \x01(\fR\arequest\x12\x1c\n" +
+	"\tsignature\x18\f \x01(\fR\tsignature\x12\x16\n" +
+	"\x06reason\x18\r \x01(\tR\x06reason\x12\x1a\n" +
+	"\bprevious\x18\x0e \x01(\x04R\bprevious\x12%\n" +
+	"\x05cause\x18\x0f \x01(\x0e2\x0f.tallylog.CauseR\x05cause\"+\n" +
+	"\x04Kind\x12\n" +
+	"\n" +
+	"\x06COMMIT\x10\x00\x12\r\n" +
+	"\tREJECTION\x10\x01\x12\b\n" +
+	"\x04MOVE\x10\x02\"\xd8\x01\n" +
+	"\x0eGroupsSnapshot\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1f\n" +
+	"\vlast_worker\x18\x02 \x01(\x04R\n" +
+	"lastWorker\x12,\n" +
+	"\x06groups\x18\x03 \x03(\v2\x14.tallylog.GroupStateR\x06groups\x12*\n" +
+	"\x05ended\x18\x04 \x03(\v2\x14.tallylog.AssignmentR\x05ended\x12\"\n" +
+	"\rjoins_paid_at\x18\x05 \x03(\x03R\vjoinsPaidAt\"\x8e\x02\n" +
+	"\n" +
+	"GroupState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
+	"\x05lanes\x18\x04 \x03(\v2\x18.tallylog.GroupLaneStateR\x05lanes\x124\n" +
+	"\aworkers\x18\x05 \x03(\v2\x1a.tallylog.GroupWorkerStateR\aworkers\x125\n" +
+	"\tstandings\x18\x06 \x03(\v2\x17.tallylog.GroupStandingR\tstandings\x12\x1f\n" +
+	"\vreviewed_at\x18\a \x01(\x03R\n" +
+	"reviewedAt\"\xfb\x04\n" +
+	"\x0eGroupLaneState\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\tcommitted\x18\x03 \x01(\x04R\tcommitted\x12!\n" +
+	"\fgranted_from\x18\x04 \x01(\x04R\vgrantedFrom\x12\x16\n" +
+	"\x06target\x18\x05 \x01(\x04R\x06target\x12'\n" +
+	"\x06moving\x18\x06 \x01(\x0e2\x0f.tallylog.CauseR\x06moving\x12!\n" +
+	"\fmoving_since\x18\a \x01(\x03R\vmovingSince\x12\x18\n" +
+	"\atrouble\x18\b \x01(\tR\atrouble\x12-\n" +
+	"\x05marks\x18\t \x03(\v2\x17.tallylog.GroupLaneMarkR\x05marks\x12!\n" +
+	"\freviewed_end\x18\n" +
+	" \x01(\x04R\vreviewedEnd\x12-\n" +
+	"\x12reviewed_committed\x18\v \x01(\x04R\x11reviewedCommitted\x12\x12\n" +
+	"\x04load\x18\f \x01(\x04R\x04load\x12\x1a\n" +
+	"\bprogress\x18\r \x01(\x04R\bprogress\x12\x16\n" +
+	"\x06member\x18\x0e \x01(\rR\x06member\x12!\n" +
+	"\fmember_since\x18\x0f \x01(\x03R\vmemberSince\x12\x1f\n" +
+	"\vbaseline_at\x18\x10 \x01(\x03R\n" +
+	"baselineAt\x12!\n" +
+	"\fbaseline_age\x18\x11 \x01(\x03R\vbaselineAge\x12\x16\n" +
+	"\x06stalls\x18\x12 \x01(\rR\x06stalls\x126\n" +
+	"\tsuspicion\x18\x13 \x01(\v2\x18.tallylog.GroupSuspicionR\tsuspicion\"O\n" +
+	"\rGroupLaneMark\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x18\n" +
+	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\">\n" +
+	"\x0eGroupSuspicion\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xec\x01\n" +
+	"\x10GroupWorkerState\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\fR\x06serial\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1b\n" +
+	"\tjoined_at\x18\x06 \x01(\x03R\bjoinedAt\x12\x18\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12!\n" +
+	"\fsilent_until\x18\t \x03(\x03R\vsilentUntil\"\xc2\x01\n" +
+	"\rGroupStanding\x12\x18\n" +
+	"\astrikes\x18\x01 \x01(\rR\astrikes\x12\x1b\n" +
+	"\tstruck_at\x18\x02 \x01(\x03R\bstruckAt\x12 \n" +
+	"\fnext_lane_at\x18\x03 \x01(\x03R\n" +
+	"nextLaneAt\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\"\n" +
+	"\rflaps_paid_at\x18\x05 \x01(\x03R\vflapsPaidAt\x12\x1c\n" +
+	"\tsuspected\x18\x06 \x01(\bR\tsuspected*\xbb\x01\n" +
+	"\x05Cause\x12\x0e\n" +
+	"\n" +
+	"CAUSE_NONE\x10\x00\x12\x11\n" +
+	"\rCAUSE_BALANCE\x10\x01\x12\x0f\n" +
+	"\vCAUSE_LEAVE\x10\x02\x12\x11\n" +
+	"\rCAUSE_RELEASE\x10\x03\x12\x0f\n" +
+	"\vCAUSE_STALL\x10\x04\x12\x12\n" +
+	"\x0eCAUSE_DEADLINE\x10\x05\x12\x11\n" +
+	"\rCAUSE_SILENCE\x10\x06\x12\x10\n" +
+	"\fCAUSE_DENIED\x10\a\x12\x10\n" +
+	"\fCAUSE_VACANT\x10\b\x12\x0f\n" +
+	"\vCAUSE_ENDED\x10\tB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_group_proto_rawDescOnce sync.Once
@@ -608,31 +2254,70 @@ func file_group_proto_rawDescGZIP() []byte {
 	return file_group_proto_rawDescData
 }
 
-var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_group_proto_goTypes = []any{
-	(*Join)(nil),           // 0: tallylog.Join
-	(*Assignment)(nil),     // 1: tallylog.Assignment
-	(*Grant)(nil),          // 2: tallylog.Grant
-	(*Commit)(nil),         // 3: tallylog.Commit
-	(*LaneCommit)(nil),     // 4: tallylog.LaneCommit
-	(*GroupRequest)(nil),   // 5: tallylog.GroupRequest
-	(*GroupResult)(nil),    // 6: tallylog.GroupResult
-	(*GroupRecord)(nil),    // 7: tallylog.GroupRecord
-	(*GroupsSnapshot)(nil), // 8: tallylog.GroupsSnapshot
-	(*Signed)(nil),         // 9: tallylog.Signed
+	(Cause)(0),               // 0: tallylog.Cause
+	(LaneVerdict_Code)(0),    // 1: tallylog.LaneVerdict.Code
+	(GroupRecord_Kind)(0),    // 2: tallylog.GroupRecord.Kind
+	(*GroupRequest)(nil),     // 3: tallylog.GroupRequest
+	(*GroupResult)(nil),      // 4: tallylog.GroupResult
+	(*Join)(nil),             // 5: tallylog.Join
+	(*Commit)(nil),           // 6: tallylog.Commit
+	(*LaneCommit)(nil),       // 7: tallylog.LaneCommit
+	(*Rejection)(nil),        // 8: tallylog.Rejection
+	(*LaneVerdict)(nil),      // 9: tallylog.LaneVerdict
+	(*Silence)(nil),          // 10: tallylog.Silence
+	(*Assignment)(nil),       // 11: tallylog.Assignment
+	(*Grant)(nil),            // 12: tallylog.Grant
+	(*DescribeGroup)(nil),    // 13: tallylog.DescribeGroup
+	(*GroupInfo)(nil),        // 14: tallylog.GroupInfo
+	(*GroupLaneInfo)(nil),    // 15: tallylog.GroupLaneInfo
+	(*GroupWorkerInfo)(nil),  // 16: tallylog.GroupWorkerInfo
+	(*GroupPenaltyInfo)(nil), // 17: tallylog.GroupPenaltyInfo
+	(*GroupRecord)(nil),      // 18: tallylog.GroupRecord
+	(*GroupsSnapshot)(nil),   // 19: tallylog.GroupsSnapshot
+	(*GroupState)(nil),       // 20: tallylog.GroupState
+	(*GroupLaneState)(nil),   // 21: tallylog.GroupLaneState
+	(*GroupLaneMark)(nil),    // 22: tallylog.GroupLaneMark
+	(*GroupSuspicion)(nil),   // 23: tallylog.GroupSuspicion
+	(*GroupWorkerState)(nil), // 24: tallylog.GroupWorkerState
+	(*GroupStanding)(nil),    // 25: tallylog.GroupStanding
+	(*Signed)(nil),           // 26: tallylog.Signed
 }
 var file_group_proto_depIdxs = []int32{
-	2, // 0: tallylog.Assignment.grants:type_name -> tallylog.Grant
-	4, // 1: tallylog.Commit.lanes:type_name -> tallylog.LaneCommit
-	9, // 2: tallylog.Commit.vouchers:type_name -> tallylog.Signed
-	0, // 3: tallylog.GroupRequest.join:type_name -> tallylog.Join
-	3, // 4: tallylog.GroupRequest.commit:type_name -> tallylog.Commit
-	1, // 5: tallylog.GroupResult.assignment:type_name -> tallylog.Assignment
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5,  // 0: tallylog.GroupRequest.join:type_name -> tallylog.Join
+	6,  // 1: tallylog.GroupRequest.commit:type_name -> tallylog.Commit
+	10, // 2: tallylog.GroupRequest.silence:type_name -> tallylog.Silence
+	13, // 3: tallylog.GroupRequest.describe:type_name -> tallylog.DescribeGroup
+	9,  // 4: tallylog.GroupResult.lanes:type_name -> tallylog.LaneVerdict
+	14, // 5: tallylog.GroupResult.info:type_name -> tallylog.GroupInfo
+	7,  // 6: tallylog.Commit.lanes:type_name -> tallylog.LaneCommit
+	26, // 7: tallylog.Commit.vouchers:type_name -> tallylog.Signed
+	8,  // 8: tallylog.LaneCommit.rejections:type_name -> tallylog.Rejection
+	1,  // 9: tallylog.LaneVerdict.code:type_name -> tallylog.LaneVerdict.Code
+	12, // 10: tallylog.Assignment.grants:type_name -> tallylog.Grant
+	0,  // 11: tallylog.Assignment.ended:type_name -> tallylog.Cause
+	0,  // 12: tallylog.Grant.give_up:type_name -> tallylog.Cause
+	15, // 13: tallylog.GroupInfo.lanes:type_name -> tallylog.GroupLaneInfo
+	16, // 14: tallylog.GroupInfo.workers:type_name -> tallylog.GroupWorkerInfo
+	17, // 15: tallylog.GroupInfo.penalties:type_name -> tallylog.GroupPenaltyInfo
+	0,  // 16: tallylog.GroupLaneInfo.moving:type_name -> tallylog.Cause
+	2,  // 17: tallylog.GroupRecord.kind:type_name -> tallylog.GroupRecord.Kind
+	0,  // 18: tallylog.GroupRecord.cause:type_name -> tallylog.Cause
+	20, // 19: tallylog.GroupsSnapshot.groups:type_name -> tallylog.GroupState
+	11, // 20: tallylog.GroupsSnapshot.ended:type_name -> tallylog.Assignment
+	21, // 21: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
+	24, // 22: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
+	25, // 23: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
+	0,  // 24: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
+	22, // 25: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
+	23, // 26: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_group_proto_init() }
@@ -641,22 +2326,25 @@ func file_group_proto_init() {
 		return
 	}
 	file_signed_proto_init()
-	file_group_proto_msgTypes[5].OneofWrappers = []any{
+	file_group_proto_msgTypes[0].OneofWrappers = []any{
 		(*GroupRequest_Join)(nil),
 		(*GroupRequest_Commit)(nil),
+		(*GroupRequest_Silence)(nil),
+		(*GroupRequest_Describe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_group_proto_rawDesc), len(file_group_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      3,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_group_proto_goTypes,
 		DependencyIndexes: file_group_proto_depIdxs,
+		EnumInfos:         file_group_proto_enumTypes,
 		MessageInfos:      file_group_proto_msgTypes,
 	}.Build()
 	File_group_proto = out.File
