@@ -1,0 +1,175 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Promise names one check.
+type Promise string
+
+// The promises, in the order that the documentation gives them.
+const (
+	// NothingLost: every acknowledged event reaches every group.
+	NothingLost Promise = "nothing-lost"
+	// OneOrder: all consumers see one sequence in a lane, with each producer's
+	// events in their order and none stored twice.
+	OneOrder Promise = "one-order"
+	// TrueContent: the event delivered at a position is the one acknowledged there.
+	TrueContent Promise = "true-content"
+	// OneOwner: a lane has one owner an epoch, and epochs never fall.
+	OneOwner Promise = "one-owner"
+	// SafeCommits: a committed offset never moves back or passes an undelivered event.
+	SafeCommits Promise = "safe-commits"
+	// FewestMoves: a lane moves only for a join or departure, and an orderly
+	// handoff delivers nothing twice.
+	FewestMoves Promise = "fewest-moves"
+	// RefusedIsFinal: an event that was refused is never delivered.
+	RefusedIsFinal Promise = "refused-is-final"
+)
+
+// Promises lists every check.
+var Promises = []Promise{NothingLost, OneOrder, TrueContent, OneOwner, SafeCommits, FewestMoves, RefusedIsFinal}
+
+// Violation is one broken promise.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	Detail  string  `json:"detail"`
+}
+
+func (v Violation) String() string { return string(v.Promise) + ": " + v.Detail }
+
+// Rules says what may be expected of a run.
+type Rules struct {
+	// Drained lists the groups that had time to get every acknowledged event. All
+	// groups must have started at offset 0.
+	Drained []string
+	// MoveWindow is how long after a worker begins to join a lane may move to it.
+	// Zero turns FewestMoves off, for runs whose faults may rightly expire workers.
+	MoveWindow time.Duration
+}
+
+// Verdict is the judgement of a run.
+type Verdict struct {
+	Violations []Violation
+	// Acknowledged counts events for each lane, and Matched those of all lanes whose
+	// content was compared with a delivery.
+	Acknowledged []uint64
+	Matched      uint64
+	Groups       map[string]*GroupVerdict
+}
+
+// GroupVerdict is what one group got.
+type GroupVerdict struct {
+	// Delivered counts distinct events for each lane.
+	Delivered []uint64
+	// Redelivered counts events that a later owner got again.
+	Redelivered uint64
+	Moves       []Move
+}
+
+// Move is a change of a lane's owner.
+type Move struct {
+	Old, New *Tenure
+	// Departed is the old owner's stay if it had ended by then, or else nil.
+	Departed *Stay
+}
+
+// Judge checks the histories of all clients of one run. There must be at least one.
+func Judge(rules Rules, histories ...*History) *Verdict {
+	j := &judge{rules: rules, all: merge(histories), verdict: &Verdict{Groups: map[string]*GroupVerdict{}}}
+	j.broken = map[Promise][]Violation{}
+	for _, v := range j.all.Broken {
+		j.violate(v.Promise, "%s", v.Detail)
+	}
+	j.stays = map[string]*Stay{}
+	for _, s := range j.all.Stays {
+		j.stays[s.Worker] = s
+	}
+	byLane := j.tenuresByLane()
+	for _, group := range rules.Drained {
+		j.group(group)
+	}
+	for lane, tenures := range byLane {
+		j.judgeContent(uint32(lane), tenures)
+		j.judgeOwners(uint32(lane), tenures)
+	}
+	j.judgeStrays()
+	for _, h := range histories {
+		j.judgeCommits(h.Commits, byLane)
+	}
+	for _, p := range Promises {
+		j.verdict.Violations = append(j.verdict.Violations, j.broken[p]...)
+	}
+	return j.verdict
+}
+
+type judge struct {
+	rules   Rules
+	all     *History
+	stays   map[string]*Stay
+	strays  uint64 // delivered events that were not acknowledged, and not yet explained
+	broken  map[Promise][]Violation
+	verdict *Verdict
+}
+
+func (j *judge) violate(p Promise, format string, args ...any) {
+	j.broken[p] = note(j.broken[p], p, format, args...)
+}
+
+func (j *judge) group(name string) *GroupVerdict {
+	if j.verdict.Groups[name] == nil {
+		j.verdict.Groups[name] = &GroupVerdict{Delivered: make([]uint64, len(j.all.Acknowledged))}
+	}
+	return j.verdict.Groups[name]
+}
+
+func (j *judge) groupNames() []string { return slices.Sorted(maps.Keys(j.verdict.Groups)) }
+
+// tenuresByLane sorts each lane's tenures by epoch, and gives every lane an entry in Acknowledged.
+func (j *judge) tenuresByLane() [][]*Tenure {
+	byLane := make([][]*Tenure, len(j.all.Acknowledged))
+	for _, t := range j.all.Tenures {
+		if t.To > t.From {
+			at(&j.all.Acknowledged, uint64(t.Lane))
+			lane := at(&byLane, uint64(t.Lane))
+			*lane = append(*lane, t)
+		}
+	}
+	for _, tenures := range byLane {
+		slices.SortStableFunc(tenures, func(a, b *Tenure) int {
+			return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.FirstCall, b.FirstCall))
+		})
+		for _, t := range tenures {
+			if t.Group != "" {
+				j.group(t.Group)
+			}
+		}
+	}
+	return byLane
+}
+
+func merge(histories []*History) *History {
+	all := New(histories[0].Block)
+	for _, h := range histories {
+		for lane, acks := range h.Acknowledged {
+			sum := at(&all.Acknowledged, uint64(lane))
+			sum.End = max(sum.End, acks.End)
+			for block := range acks.Counts {
+				*at(&sum.Counts, uint64(block)) += acks.Counts[block]
+				*at(&sum.Sums, uint64(block)) += acks.Sums[block]
+			}
+		}
+		all.Unknown = append(all.Unknown, h.Unknown...)
+		all.Refused = append(all.Refused, h.Refused...)
+		all.Tenures = append(all.Tenures, h.Tenures...)
+		all.Stays = append(all.Stays, h.Stays...)
+		all.Broken = append(all.Broken, h.Broken...)
+		for _, t := range h.Tenures {
+			all.Broken = append(all.Broken, t.Broken...)
+		}
+	}
+	return all
+}

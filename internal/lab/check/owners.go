@@ -1,0 +1,97 @@
+package check
+
+import "slices"
+
+// judgeOwners follows one lane through its owners, in each group.
+func (j *judge) judgeOwners(lane uint32, tenures []*Tenure) {
+	for _, name := range j.groupNames() {
+		group := j.group(name)
+		var old *Tenure
+		var end uint64
+		for _, t := range tenures {
+			if t.Group != name {
+				continue
+			}
+			if t.From > end {
+				j.violate(SafeCommits, "%s: lane %d: epoch %d began at %d, but only %d had been delivered", name, lane, t.Epoch, t.From, end)
+			}
+			if old != nil {
+				group.Moves = append(group.Moves, j.judgeMove(old, t))
+			}
+			fresh := t.To - min(max(t.From, end), t.To)
+			*at(&group.Delivered, uint64(lane)) += fresh
+			group.Redelivered += t.To - t.From - fresh
+			old, end = t, max(end, t.To)
+		}
+		if acked := j.all.Acknowledged[lane].End; end < acked && slices.Contains(j.rules.Drained, name) {
+			j.violate(NothingLost, "%s: lane %d: offsets %d to %d were acknowledged and never delivered", name, lane, end, acked)
+		}
+	}
+}
+
+func (j *judge) judgeMove(old, next *Tenure) Move {
+	move := Move{Old: old, New: next}
+	if s := j.stays[old.Worker]; s != nil && s.Ending != Staying && s.To <= next.FirstCall {
+		move.Departed = s
+	}
+	if old.Epoch == next.Epoch {
+		j.violate(OneOwner, "%s: lane %d: both %s and %s owned epoch %d", old.Group, old.Lane, old.Worker, next.Worker, old.Epoch)
+	}
+	if next.From < old.From {
+		j.violate(SafeCommits, "%s: lane %d: epoch %d began at %d, and epoch %d at %d", old.Group, old.Lane, old.Epoch, old.From, next.Epoch, next.From)
+	}
+	if j.rules.MoveWindow > 0 {
+		j.judgeNeed(move)
+	}
+	return move
+}
+
+// judgeNeed requires a cause for a move, and no repeats if the old owner was in good health.
+func (j *judge) judgeNeed(m Move) {
+	old, next := m.Old, m.New
+	joined := j.stays[next.Worker]
+	toNewcomer := joined != nil && next.FirstCall-joined.From <= j.rules.MoveWindow
+	// An owner between the two that was given no event hides the cause.
+	unseenOwner := next.Epoch > old.Epoch+1
+	if m.Departed == nil && !toNewcomer && !unseenOwner {
+		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
+	}
+	if !m.Orphaned() && next.From < old.To {
+		j.violate(FewestMoves, "%s: lane %d: the handoff from %s at %v delivered %d to %d twice", old.Group, old.Lane, old.Worker, next.FirstCall, next.From, old.To)
+	}
+}
+
+// Orphaned reports whether the old owner was killed or frozen.
+func (m Move) Orphaned() bool { return m.Departed != nil && m.Departed.Ending != Left }
+
+// judgeCommits checks one client's reads of committed offsets against each other and the deliveries.
+func (j *judge) judgeCommits(commits []Commit, byLane [][]*Tenure) {
+	type key struct {
+		group string
+		lane  uint32
+	}
+	latest := map[key]Commit{}
+	for _, c := range commits {
+		before := latest[key{c.Group, c.Lane}]
+		latest[key{c.Group, c.Lane}] = c
+		if c.Epoch < before.Epoch {
+			j.violate(OneOwner, "%s: lane %d: the epoch fell from %d to %d", c.Group, c.Lane, before.Epoch, c.Epoch)
+		}
+		if c.Offset < before.Offset {
+			j.violate(SafeCommits, "%s: lane %d: the committed offset fell from %d to %d", c.Group, c.Lane, before.Offset, c.Offset)
+		}
+		var delivered uint64
+		for _, t := range *at(&byLane, uint64(c.Lane)) {
+			switch {
+			case t.Group != c.Group:
+			case t.Epoch <= c.Epoch:
+				delivered = max(delivered, t.To)
+			case t.From < c.Offset:
+				j.violate(SafeCommits, "%s: lane %d: epoch %d began at %d, after %d was committed", c.Group, c.Lane, t.Epoch, t.From, c.Offset)
+			}
+		}
+		if c.Offset > delivered {
+			j.violate(SafeCommits, "%s: lane %d: %d was committed, but only %d had been delivered", c.Group, c.Lane, c.Offset, delivered)
+		}
+	}
+}
