@@ -512,6 +512,107 @@ func (x *Settings) GetMaxStreams() uint32 {
 	return 0
 }
 
+// CertifiedPeer is what a checked certificate said, as replicated state keeps it.
+type CertifiedPeer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Roles         uint32                 `protobuf:"varint,2,opt,name=roles,proto3" json:"roles,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Serial        []byte                 `protobuf:"bytes,5,opt,name=serial,proto3" json:"serial,omitempty"`
+	Issuer        []byte                 `protobuf:"bytes,6,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	NotBefore     int64                  `protobuf:"varint,7,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	NotAfter      int64                  `protobuf:"varint,8,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertifiedPeer) Reset() {
+	*x = CertifiedPeer{}
+	mi := &file_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertifiedPeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertifiedPeer) ProtoMessage() {}
+
+func (x *CertifiedPeer) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertifiedPeer.ProtoReflect.Descriptor instead.
+func (*CertifiedPeer) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CertifiedPeer) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *CertifiedPeer) GetRoles() uint32 {
+	if x != nil {
+		return x.Roles
+	}
+	return 0
+}
+
+func (x *CertifiedPeer) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *CertifiedPeer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CertifiedPeer) GetSerial() []byte {
+	if x != nil {
+		return x.Serial
+	}
+	return nil
+}
+
+func (x *CertifiedPeer) GetIssuer() []byte {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
+func (x *CertifiedPeer) GetNotBefore() int64 {
+	if x != nil {
+		return x.NotBefore
+	}
+	return 0
+}
+
+func (x *CertifiedPeer) GetNotAfter() int64 {
+	if x != nil {
+		return x.NotAfter
+	}
+	return 0
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -557,7 +658,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x14max_joins_per_minute\x18\x06 \x01(\rR\x11maxJoinsPerMinute\x12#\n" +
 	"\rmax_producers\x18\a \x01(\rR\fmaxProducers\x12\x1f\n" +
 	"\vmax_streams\x18\b \x01(\rR\n" +
-	"maxStreams*,\n" +
+	"maxStreams\"\xcf\x01\n" +
+	"\rCertifiedPeer\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
+	"\x05roles\x18\x02 \x01(\rR\x05roles\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\fR\x06serial\x12\x16\n" +
+	"\x06issuer\x18\x06 \x01(\fR\x06issuer\x12\x1d\n" +
+	"\n" +
+	"not_before\x18\a \x01(\x03R\tnotBefore\x12\x1b\n" +
+	"\tnot_after\x18\b \x01(\x03R\bnotAfter*,\n" +
 	"\x06Copies\x12\x0f\n" +
 	"\vCOPIES_FULL\x10\x00\x12\x11\n" +
 	"\rCOPIES_DIGEST\x10\x01B,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
@@ -575,14 +686,15 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cluster_proto_goTypes = []any{
-	(Copies)(0),      // 0: tallylog.Copies
-	(*Cluster)(nil),  // 1: tallylog.Cluster
-	(*Member)(nil),   // 2: tallylog.Member
-	(*Topic)(nil),    // 3: tallylog.Topic
-	(*Group)(nil),    // 4: tallylog.Group
-	(*Settings)(nil), // 5: tallylog.Settings
+	(Copies)(0),           // 0: tallylog.Copies
+	(*Cluster)(nil),       // 1: tallylog.Cluster
+	(*Member)(nil),        // 2: tallylog.Member
+	(*Topic)(nil),         // 3: tallylog.Topic
+	(*Group)(nil),         // 4: tallylog.Group
+	(*Settings)(nil),      // 5: tallylog.Settings
+	(*CertifiedPeer)(nil), // 6: tallylog.CertifiedPeer
 }
 var file_cluster_proto_depIdxs = []int32{
 	2, // 0: tallylog.Cluster.members:type_name -> tallylog.Member
@@ -608,7 +720,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

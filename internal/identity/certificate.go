@@ -1,0 +1,140 @@
+package identity
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// MaxCertificate bounds a certificate's DER, which travels with every request.
+const MaxCertificate = 1024
+
+// Authority is a member's CA. Its certificates are X.509 with Ed25519 keys: the
+// common name is the holder's name, and each organisational unit is a role.
+type Authority struct {
+	Certificate []byte // DER
+	Signer      crypto.Signer
+}
+
+// NewAuthority makes a self-signed CA. It never expires, since the configuration
+// says which CA is a member's.
+func NewAuthority(name string, signer crypto.Signer) (Authority, error) {
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: name},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+		KeyUsage:     x509.KeyUsageCertSign,
+		IsCA:         true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
+	der, err := x509.CreateCertificate(nil, template, template, signer.Public(), signer)
+	return Authority{der, signer}, err
+}
+
+// Issue certifies p's name, roles, key and dates, and returns the DER.
+func (a Authority) Issue(p Peer) ([]byte, error) {
+	if err := CheckName("certificate", p.Name); err != nil {
+		return nil, err
+	}
+	if _, err := ParseRoles(p.Roles.Names()); err != nil {
+		return nil, err
+	}
+	ca, _, err := parseCertificate(a.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	// Certificates that differ get different serial numbers, with no counter to keep.
+	serial := sha256.Sum256(wire.Encode(p.Wire()))
+	return x509.CreateCertificate(nil, &x509.Certificate{
+		SerialNumber: new(big.Int).SetBytes(serial[:len(Serial{})]),
+		Subject:      pkix.Name{CommonName: p.Name, OrganizationalUnit: p.Roles.Names()},
+		NotBefore:    time.Unix(0, p.NotBefore),
+		NotAfter:     time.Unix(0, p.NotAfter),
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+	}, ca, ed25519.PublicKey(p.Key[:]), a.Signer)
+}
+
+type certificateKey struct {
+	member wire.MemberID
+	ca     PublicKey
+	sum    [sha256.Size]byte
+}
+
+// Authenticate checks that the member's CA signed a certificate, and nothing else.
+func (c *Cluster) Authenticate(m wire.MemberID, der []byte) (Peer, error) {
+	if c.Member(m) == nil {
+		return Peer{}, fmt.Errorf("there is no member %d", m)
+	}
+	key := certificateKey{m, c.members[m].ca, sha256.Sum256(der)}
+	if peer, ok := c.certificates.Get(key); ok {
+		return peer, nil
+	}
+	certificate, peer, err := parsePeer(der)
+	if err != nil {
+		return Peer{}, err
+	}
+	if !verifyOnce(key.ca, certificate.RawTBSCertificate, certificate.Signature) {
+		return Peer{}, fmt.Errorf("certificate %s is not from the current CA of member %s", peer.Name, c.Member(m).Name)
+	}
+	peer.Member, peer.Issuer = m, key.ca
+	c.certificates.Add(key, peer)
+	return peer, nil
+}
+
+// ParsePeer reads a certificate without checking it, so Member and Issuer stay zero.
+func ParsePeer(der []byte) (Peer, error) {
+	_, peer, err := parsePeer(der)
+	return peer, err
+}
+
+func parsePeer(der []byte) (*x509.Certificate, Peer, error) {
+	certificate, key, err := parseCertificate(der)
+	if err != nil {
+		return nil, Peer{}, err
+	}
+	peer := Peer{
+		Key: key, Name: certificate.Subject.CommonName,
+		NotBefore: nanos(certificate.NotBefore), NotAfter: nanos(certificate.NotAfter),
+	}
+	if peer.Roles, err = ParseRoles(certificate.Subject.OrganizationalUnit); err != nil {
+		return nil, Peer{}, err
+	}
+	if n := certificate.SerialNumber; n.Sign() < 0 || n.BitLen() > 8*len(peer.Serial) {
+		return nil, Peer{}, errors.New("a certificate's serial number must fit 16 bytes")
+	}
+	certificate.SerialNumber.FillBytes(peer.Serial[:])
+	return certificate, peer, CheckName("certificate", peer.Name)
+}
+
+func parseCertificate(der []byte) (*x509.Certificate, PublicKey, error) {
+	if len(der) > MaxCertificate {
+		return nil, PublicKey{}, fmt.Errorf("a certificate may have %d bytes, not %d", MaxCertificate, len(der))
+	}
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, PublicKey{}, err
+	}
+	key, ok := certificate.PublicKey.(ed25519.PublicKey)
+	if !ok || certificate.SignatureAlgorithm != x509.PureEd25519 {
+		return nil, PublicKey{}, errors.New("certificates must use Ed25519")
+	}
+	return certificate, PublicKey(key), nil
+}
+
+// nanos saturates, since X.509 dates reach further than Unix nanoseconds.
+func nanos(t time.Time) int64 {
+	if t.After(time.Unix(0, math.MaxInt64)) {
+		return math.MaxInt64
+	}
+	return int64(max(t.Sub(time.Unix(0, 0)), 0))
+}

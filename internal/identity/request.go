@@ -1,0 +1,83 @@
+package identity
+
+import (
+	"crypto"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const domainRequest Domain = "tallylog/request/1"
+
+// Credential is a certificate with its secret key.
+type Credential struct {
+	Member      wire.MemberID
+	Certificate []byte // DER
+	Signer      crypto.Signer
+	Peer        Peer
+}
+
+// NewCredential checks that the certificate is the member's, and the signer its holder.
+func NewCredential(c *Cluster, m wire.MemberID, certificate []byte, signer crypto.Signer) (*Credential, error) {
+	peer, err := c.Authenticate(m, certificate)
+	if err != nil {
+		return nil, err
+	}
+	key, err := KeyOf(signer)
+	if err != nil {
+		return nil, err
+	}
+	if key != peer.Key {
+		return nil, errors.New("the key is not the one in the certificate")
+	}
+	return &Credential{m, certificate, signer, peer}, nil
+}
+
+// RequestID is the hash of a request's member, certificate and body. The author
+// signs it, so nobody can replay a body under another certificate for the same key.
+type RequestID = proof.Hash
+
+// IDOf returns the id of a request, without checking it.
+func IDOf(s *wire.SignedRequest) RequestID {
+	certificate := sha256.Sum256(s.GetCertificate())
+	return proof.Sum(proof.KindRequest, binary.BigEndian.AppendUint32(nil, s.GetMember()), certificate[:], s.GetBody())
+}
+
+// Request is an authentic request. It is immutable.
+type Request struct {
+	ID     RequestID
+	Peer   Peer
+	Body   *wire.Request
+	Signed *wire.SignedRequest
+}
+
+// SignRequest signs body, in which the caller has set a fresh nonce and the expiry.
+func (cr *Credential) SignRequest(c *Cluster, body *wire.Request) (*Request, error) {
+	signed := &wire.SignedRequest{Body: wire.Encode(body), Member: uint32(cr.Member), Certificate: cr.Certificate}
+	id := IDOf(signed)
+	var err error
+	if signed.Signature, err = c.Sign(cr.Signer, domainRequest, id[:]); err != nil {
+		return nil, err
+	}
+	return &Request{id, cr.Peer, body, signed}, nil
+}
+
+// OpenRequest checks an untrusted request's certificate and signature, and decodes it.
+func (c *Cluster) OpenRequest(s *wire.SignedRequest) (*Request, error) {
+	peer, err := c.Authenticate(wire.MemberID(s.GetMember()), s.GetCertificate())
+	if err != nil {
+		return nil, err
+	}
+	r := &Request{IDOf(s), peer, &wire.Request{}, s}
+	if !c.Verify(peer.Key, domainRequest, r.ID[:], s.Signature) {
+		return nil, fmt.Errorf("request of %s: %w", peer.Name, ErrSignature)
+	}
+	if err := wire.Decode(s.Body, r.Body); err != nil {
+		return nil, err
+	}
+	return r, nil
+}

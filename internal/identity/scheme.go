@@ -1,0 +1,82 @@
+package identity
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+)
+
+// SignatureSize is the length of every signature.
+const SignatureSize = ed25519.SignatureSize
+
+// cachedKeys bounds the caches of expanded keys and of checked certificates.
+const cachedKeys = 16384
+
+// PublicKey is an Ed25519 key.
+type PublicKey [ed25519.PublicKeySize]byte
+
+// ToPublicKey converts untrusted bytes, and reports whether they had the right length.
+func ToPublicKey(b []byte) (PublicKey, bool) {
+	if len(b) != len(PublicKey{}) {
+		return PublicKey{}, false
+	}
+	return PublicKey(b), true
+}
+
+// KeyOf returns a signer's public key.
+func KeyOf(signer crypto.Signer) (PublicKey, error) {
+	key, ok := signer.Public().(ed25519.PublicKey)
+	if !ok {
+		return PublicKey{}, errors.New("keys must be Ed25519")
+	}
+	return PublicKey(key), nil
+}
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// Scheme makes and checks signatures. Only tests and the simulator replace Ed25519.
+type Scheme interface {
+	Sign(signer crypto.Signer, message []byte) ([]byte, error)
+	// Verify reports whether every claim holds.
+	Verify(claims ...Claim) bool
+}
+
+// Claim says that Key signed Message.
+type Claim struct {
+	Key                PublicKey
+	Message, Signature []byte
+}
+
+// zip215 accepts the same signatures alone and in a batch, so brokers always agree.
+var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+
+type ed25519Scheme struct{ verifier *cache.Verifier }
+
+func newEd25519() Scheme { return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys))} }
+
+func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
+	return signer.Sign(nil, message, crypto.Hash(0))
+}
+
+func (s ed25519Scheme) Verify(claims ...Claim) bool {
+	switch len(claims) {
+	case 0:
+		return true
+	case 1:
+		return s.verifier.VerifyWithOptions(claims[0].Key[:], claims[0].Message, claims[0].Signature, zip215)
+	}
+	batch := voi.NewBatchVerifierWithCapacity(len(claims))
+	for i := range claims {
+		s.verifier.AddWithOptions(batch, claims[i].Key[:], claims[i].Message, claims[i].Signature, zip215)
+	}
+	return batch.VerifyBatchOnly(nil)
+}
+
+// verifyOnce is for signatures whose result is cached, so the key need not be.
+func verifyOnce(key PublicKey, message, signature []byte) bool {
+	return voi.VerifyWithOptions(key[:], message, signature, zip215)
+}

@@ -1,0 +1,26 @@
+package identity
+
+import "sync/atomic"
+
+// Trust holds the newest configuration that a process knows. It is safe for concurrent use.
+type Trust struct{ cluster atomic.Pointer[Cluster] }
+
+// NewTrust starts from c.
+func NewTrust(c *Cluster) *Trust {
+	t := &Trust{}
+	t.cluster.Store(c)
+	return t
+}
+
+// Cluster returns the configuration held now.
+func (t *Trust) Cluster() *Cluster { return t.cluster.Load() }
+
+// Set moves to c if it is a later version of the same cluster.
+func (t *Trust) Set(c *Cluster) {
+	for {
+		old := t.cluster.Load()
+		if c.ID != old.ID || c.Version() <= old.Version() || t.cluster.CompareAndSwap(old, c) {
+			return
+		}
+	}
+}
