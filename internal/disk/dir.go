@@ -1,0 +1,146 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrLocked is returned for a folder that another process has open.
+var ErrLocked = errors.New("is in use by another process")
+
+// Dir is a real folder, locked against other processes until Close.
+type Dir struct {
+	path   string
+	folder *os.File
+}
+
+// OpenDir opens the folder at path, and makes it if it is missing.
+func OpenDir(path string) (*Dir, error) {
+	if err := makeDir(filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("data folder %s %w", path, err), folder.Close())
+	}
+	return &Dir{path, folder}, nil
+}
+
+// makeDir syncs the parent of each folder that it makes, or a power loss could
+// take the folder and every synced file in it.
+func makeDir(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := makeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Close releases the folder's lock.
+func (d *Dir) Close() error { return d.folder.Close() }
+
+// Create implements FS.
+func (d *Dir) Create(name string, mode Mode) (File, error) {
+	return d.open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+}
+
+// Open implements FS.
+func (d *Dir) Open(name string, mode Mode) (File, error) { return d.open(name, os.O_RDWR, mode) }
+
+func (d *Dir) open(name string, flags int, mode Mode) (File, error) {
+	path := d.join(name)
+	// os.OpenFile would spend five more system calls on a poller that files cannot use.
+	var fd int
+	err := uninterrupted(func() (err error) {
+		fd, err = unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
+		return err
+	})
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	f := &file{os.NewFile(uintptr(fd), path), fd}
+	if err := f.setMode(mode); err != nil {
+		return nil, errors.Join(f.failed("set caching of", err), f.Close())
+	}
+	return f, nil
+}
+
+// Rename implements FS.
+func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
+
+// Remove implements FS.
+func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }
+
+// List implements FS.
+func (d *Dir) List() ([]string, error) {
+	folder, err := os.Open(d.path)
+	if err != nil {
+		return nil, err
+	}
+	names, err := folder.Readdirnames(0)
+	slices.Sort(names)
+	return names, errors.Join(err, folder.Close())
+}
+
+// SyncDir implements FS.
+func (d *Dir) SyncDir() error { return d.folder.Sync() }
+
+// Space implements FS.
+func (d *Dir) Space() (free, total int64, err error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(d.path, &stat); err != nil {
+		return 0, 0, &os.PathError{Op: "statfs", Path: d.path, Err: err}
+	}
+	block := uint64(stat.Bsize)
+	return int64(stat.Bavail * block), int64(stat.Blocks * block), nil
+}
+
+func (d *Dir) join(name string) string { return filepath.Join(d.path, name) }
+
+type file struct {
+	*os.File
+	fd int
+}
+
+func (f *file) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f *file) failed(op string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &os.PathError{Op: op, Path: f.Name(), Err: err}
+}
+
+func uninterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"unsafe"
+)
+
+// TempSuffix ends the name of a file that is not yet whole. After a crash, remove any.
+const TempSuffix = ".tmp"
+
+// writeStep bounds one write of a large file, so that others' syncs slip in between.
+const writeStep = 512 << 10
+
+// RoundUp returns the least multiple of Align that is at least n.
+func RoundUp(n int64) int64 { return (n + Align - 1) &^ (Align - 1) }
+
+// Buffer returns n zero bytes at an address that a direct file accepts.
+func Buffer(n int64) []byte {
+	b := make([]byte, n+Align)
+	skip := int64(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) % Align)
+	return b[skip : skip+n : skip+n]
+}
+
+// With runs use on an existing file, and closes it.
+func With(folder FS, name string, mode Mode, use func(File) error) error {
+	f, err := folder.Open(name, mode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(f), f.Close())
+}
+
+// Publish makes a direct file, lets fill write it, and gives it its name. After a
+// power loss the name leads to all of the new file, or to what it did before.
+func Publish(folder FS, name string, fill func(File) error) error {
+	temp := name + TempSuffix
+	f, err := folder.Create(temp, Direct)
+	if err != nil {
+		return err
+	}
+	if err = fill(f); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = folder.Rename(temp, name)
+	}
+	if err != nil {
+		return errors.Join(err, Discard(folder, temp))
+	}
+	return folder.SyncDir()
+}
+
+// WriteFile publishes a file that holds the parts, joined.
+func WriteFile(folder FS, name string, parts ...[]byte) error {
+	var size int64
+	for _, part := range parts {
+		size += int64(len(part))
+	}
+	return Publish(folder, name, func(f File) error {
+		step := Buffer(min(RoundUp(size), writeStep))
+		var rest []byte
+		for at := int64(0); at < size; at += writeStep {
+			n := min(size-at, writeStep)
+			for filled := 0; filled < int(n); {
+				if len(rest) == 0 {
+					rest, parts = parts[0], parts[1:]
+				}
+				copied := copy(step[filled:], rest)
+				rest, filled = rest[copied:], filled+copied
+			}
+			if _, err := f.WriteAt(step[:RoundUp(n)], at); err != nil {
+				return err
+			}
+		}
+		return f.Truncate(size)
+	})
+}
+
+// ReadFile returns all of a file.
+func ReadFile(folder FS, name string) (data []byte, err error) {
+	err = With(folder, name, Cached, func(f File) error {
+		size, err := f.Size()
+		if err == nil {
+			data, err = ReadRange(f, 0, size)
+		}
+		return err
+	})
+	return data, err
+}
+
+// ReadRange reads from a cached file. If the file ends first, the error is io.ErrUnexpectedEOF.
+func ReadRange(f io.ReaderAt, offset, length int64) ([]byte, error) {
+	b := make([]byte, length)
+	return b, ReadFull(f, b, offset)
+}
+
+// ReadFull fills b. If the file ends first, the error is io.ErrUnexpectedEOF.
+func ReadFull(f io.ReaderAt, b []byte, offset int64) error {
+	n, err := f.ReadAt(b, offset)
+	switch {
+	case n == len(b):
+		return nil
+	case errors.Is(err, io.EOF):
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// Discard removes a file, if it exists.
+func Discard(folder FS, name string) error {
+	if err := folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package disk
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f *file) setMode(mode Mode) error {
+	if mode == Cached {
+		// Callers say what to read ahead, by Prefetch.
+		return unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM)
+	}
+	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, unix.O_DIRECT)
+	if errors.Is(err, unix.EINVAL) {
+		return nil // the file system has no direct writes; Sync still makes them durable
+	}
+	return err
+}
+
+func (f *file) Allocate(size int64) error {
+	err := uninterrupted(func() error { return unix.Fallocate(f.fd, 0, 0, size) })
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		return f.Truncate(size) // copy-on-write file systems cannot reserve
+	}
+	return f.failed("allocate", err)
+}
+
+func (f *file) Prefetch(offset, length int64) {
+	_ = unix.Fadvise(f.fd, offset, length, unix.FADV_WILLNEED) // only a hint
+}
+
+func (f *file) Sync() error {
+	return f.failed("sync", uninterrupted(func() error { return unix.Fdatasync(f.fd) }))
+}

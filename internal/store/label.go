@@ -1,0 +1,78 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Format is the version of every file in a data folder.
+const Format = 1
+
+// The label is one line of text, written twice so that damage to one copy costs
+// nothing. The line's shape is the same in every format.
+//
+//	tallylog format 1 cluster HEX member 0 crc HEX
+const (
+	labelName   = "label"
+	labelFormat = "tallylog format %d cluster %x member %d"
+)
+
+// ErrForeign is returned for a folder that is not this broker's to use.
+var ErrForeign = errors.New("wrong data folder")
+
+// Label says whose data a folder holds.
+type Label struct {
+	Format  int
+	Cluster proof.Hash
+	Member  wire.MemberID
+}
+
+func (l Label) line() []byte {
+	text := fmt.Appendf(nil, labelFormat, l.Format, l.Cluster[:], l.Member)
+	return fmt.Appendf(text, " crc %08x\n", crc32.ChecksumIEEE(text))
+}
+
+func (l Label) file() []byte { return bytes.Repeat(l.line(), 2) }
+
+// parseLabel returns the first sound copy.
+func parseLabel(data []byte) (Label, bool) {
+	for _, from := range []int{0, max(bytes.LastIndex(data, []byte("tallylog")), 0)} {
+		var l Label
+		var cluster []byte
+		if _, err := fmt.Sscanf(string(data[from:]), labelFormat, &l.Format, &cluster, &l.Member); err != nil {
+			continue
+		}
+		if l.Cluster, _ = proof.ToHash(cluster); bytes.HasPrefix(data[from:], l.line()) {
+			return l, true
+		}
+	}
+	return Label{}, false
+}
+
+// checkLabel refuses a folder with another label. It reports whether the label can
+// still be read, and whether it is exactly as written.
+func checkLabel(folder disk.FS, want Label) (readable, exact bool, err error) {
+	data, err := disk.ReadFile(folder, labelName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, false, err
+	}
+	got, readable := parseLabel(data)
+	switch {
+	case !readable:
+	case got.Format != want.Format:
+		err = fmt.Errorf("%w: it has format %d, and this version of tallylog reads format %d", ErrForeign, got.Format, want.Format)
+		return true, false, err
+	case got.Cluster != want.Cluster:
+		return true, false, fmt.Errorf("%w: it belongs to another cluster, %s, not to %s", ErrForeign, got.Cluster, want.Cluster)
+	case got.Member != want.Member:
+		return true, false, fmt.Errorf("%w: it belongs to broker %d, not to broker %d", ErrForeign, got.Member, want.Member)
+	}
+	return readable, bytes.Equal(data, want.file()), nil
+}

@@ -1,0 +1,226 @@
+// Package segment keeps a numbered series of fixed-size files that hold checksummed
+// frames. Files are made ahead of need and used again once released, so that a sync
+// has only data to write. The caller tracks what is in each file, syncs its own
+// writes, and calls Tend often.
+package segment
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/disk"
+)
+
+const nameFormat = "-%012d-%d-%016x"
+
+// Segment is one file. Its name is KIND-NUMBER-SIZE-TAG.
+type Segment struct {
+	Number uint64 // from 1
+	Size   int64
+	kind   string
+	tag    uint64
+}
+
+// Name returns the file's name.
+func (s Segment) Name() string { return s.kind + fmt.Sprintf(nameFormat, s.Number, s.Size, s.tag) }
+
+// Config describes a series.
+type Config struct {
+	FS   disk.FS
+	Kind string
+	// A new file is about a quarter of those in use, within these bounds.
+	MinSize, MaxSize int64
+	// Shape gives a new, empty, direct file its size, or refuses to.
+	Shape func(f disk.File, size int64) error
+}
+
+// Series is safe for concurrent use.
+type Series struct {
+	cfg    Config
+	making sync.Mutex // held while a file is made, so that numbers rise
+
+	mu       sync.Mutex // never held during a disk call
+	files    []Segment  // by number; those above active are empty and ready
+	active   uint64
+	newest   uint64
+	used     int64 // total size of files
+	released []Segment
+}
+
+// Open finds the series among a folder's names. Call Resume before writing.
+func Open(cfg Config, names []string) *Series {
+	s := &Series{cfg: cfg}
+	for _, name := range names {
+		seg := Segment{kind: cfg.Kind}
+		_, err := fmt.Sscanf(name, cfg.Kind+nameFormat, &seg.Number, &seg.Size, &seg.tag)
+		if err == nil && seg.Name() == name && seg.Number > s.newest {
+			s.add(seg)
+		}
+	}
+	return s
+}
+
+func (s *Series) add(seg Segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files, s.newest, s.used = append(s.files, seg), seg.Number, s.used+seg.Size
+}
+
+// Resume says that files up to a number have been written to, and later ones have not.
+func (s *Series) Resume(active uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active, s.newest = active, max(s.newest, active)
+}
+
+// All returns the files that are not released, in order.
+func (s *Series) All() []Segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.files)
+}
+
+// Newest returns the highest number that a file has had.
+func (s *Series) Newest() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.newest
+}
+
+// Bytes returns the size of the files in use, and of those that wait to be used again.
+func (s *Series) Bytes() (used, released int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.released {
+		released += seg.Size
+	}
+	return s.used, released
+}
+
+// Find returns the file with a number, unless it was released or lost.
+func (s *Series) Find(number uint64) (Segment, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, ok := s.search(number); ok {
+		return s.files[i], true
+	}
+	return Segment{}, false
+}
+
+func (s *Series) search(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.files, number, func(seg Segment, n uint64) int { return cmp.Compare(seg.Number, n) })
+}
+
+// Advance moves on to an empty file of at least a size. It touches the disk only
+// if Tend has not made one ready.
+func (s *Series) Advance(size int64) (Segment, error) {
+	seg, ok := s.ready(size)
+	if !ok {
+		var err error
+		if seg, err = s.prepare(size); err != nil {
+			return Segment{}, err
+		}
+	}
+	s.Resume(seg.Number)
+	return seg, nil
+}
+
+func (s *Series) ready(size int64) (Segment, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next, _ := s.search(s.active + 1)
+	for _, seg := range s.files[next:] {
+		if seg.Size >= size {
+			return seg, true
+		}
+	}
+	return Segment{}, false
+}
+
+// Release gives up a file's contents. It does not touch the disk.
+func (s *Series) Release(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, ok := s.search(number); ok && number < s.active {
+		s.released, s.used = append(s.released, s.files[i]), s.used-s.files[i].Size
+		s.files = slices.Delete(s.files, i, i+1)
+	}
+}
+
+// Tend makes the next file ready, and removes a released one if too many wait.
+func (s *Series) Tend() error {
+	if used, released := s.Bytes(); released > used+2*s.cfg.MinSize {
+		if _, err := s.Shed(); err != nil {
+			return err
+		}
+	}
+	_, err := s.prepare(0)
+	return err
+}
+
+// Shed removes the smallest released file, and reports whether there was one.
+func (s *Series) Shed() (bool, error) {
+	seg, ok := s.takeReleased(0)
+	if !ok {
+		return false, nil
+	}
+	return true, disk.Discard(s.cfg.FS, seg.Name())
+}
+
+// takeReleased claims the smallest released file of at least a size.
+func (s *Series) takeReleased(size int64) (Segment, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	slices.SortStableFunc(s.released, func(a, b Segment) int { return cmp.Compare(a.Size, b.Size) })
+	i := slices.IndexFunc(s.released, func(seg Segment) bool { return seg.Size >= size })
+	if i < 0 {
+		return Segment{}, false
+	}
+	seg := s.released[i]
+	s.released = slices.Delete(s.released, i, i+1)
+	return seg, true
+}
+
+// prepare ensures that an empty file of at least a size is ready.
+func (s *Series) prepare(size int64) (Segment, error) {
+	s.making.Lock()
+	defer s.making.Unlock()
+	if seg, ok := s.ready(size); ok {
+		return seg, nil
+	}
+	var tag [tagSize]byte
+	rand.Read(tag[:]) // no decision depends on the value, so a simulation still replays
+	seg := Segment{Number: s.Newest() + 1, kind: s.cfg.Kind, tag: le.Uint64(tag[:]) | 1}
+	err := s.make(&seg, size)
+	if err == nil {
+		s.add(seg)
+	}
+	return seg, err
+}
+
+func (s *Series) make(seg *Segment, size int64) error {
+	if old, ok := s.takeReleased(size); ok {
+		seg.Size = old.Size
+		if s.cfg.FS.Rename(old.Name(), seg.Name()) == nil { // else it is lost, and a new one will do
+			return s.cfg.FS.SyncDir()
+		}
+	}
+	used, _ := s.Bytes()
+	grown := int64(1) << bits.Len64(uint64(used/8))
+	seg.Size = max(min(grown, s.cfg.MaxSize), s.cfg.MinSize, disk.RoundUp(size))
+	return disk.Publish(s.cfg.FS, seg.Name(), func(f disk.File) error { return s.cfg.Shape(f, seg.Size) })
+}
+
+// Prewrite is a Shape that writes zeros, so that later syncs change no metadata.
+func Prewrite(f disk.File, size int64) error {
+	zeros := disk.Buffer(min(size, scanStep))
+	err := f.Allocate(size)
+	for at := int64(0); at < size && err == nil; at += scanStep {
+		_, err = f.WriteAt(zeros[:min(size-at, scanStep)], at)
+	}
+	return err
+}
