@@ -1,0 +1,224 @@
+package simhost
+
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// socketBuffer is how many unread bytes count as written.
+	socketBuffer = 256 << 10
+	// timePerByte gives each connection 1 GB/s.
+	timePerByte = time.Nanosecond
+)
+
+// conn is one end of a connection. It holds the frames on their way to it.
+type conn struct {
+	network *network
+	loop    loop.Loop
+	other   *conn
+	peer    identity.Peer
+	roles   identity.Roles // of which the peer needs one
+	in, out transport.Limits
+
+	judgedBy *identity.Cluster // the last to admit the peer
+	handler  transport.Handler
+	inbox    []packet
+	unread   int    // bytes in inbox
+	next     *event // the pending call of deliver
+	watchdog *event // pending while the peer gets nothing through
+
+	opened, held bool
+	closed       bool
+	dropSteps    bool // Close was called
+}
+
+// packet is a frame, or with end set, news that the sender has closed.
+type packet struct {
+	frame transport.Frame
+	end   error
+	due   time.Duration
+}
+
+func (c *conn) machine() *Machine { return c.network.process.Machine }
+
+func (c *conn) authenticate(member wire.MemberID) (err error) {
+	if c.peer, err = c.network.trust.Cluster().Authenticate(member, c.other.network.credential.Certificate); err != nil {
+		return fmt.Errorf("%w: %w", transport.ErrDenied, err)
+	}
+	return c.admit()
+}
+
+func (c *conn) admit() error {
+	cluster, now := c.network.trust.Cluster(), c.loop.Wall()
+	if cluster == c.judgedBy && now.UnixNano() < c.peer.NotAfter {
+		return nil
+	}
+	c.judgedBy = cluster
+	return transport.Admit(cluster, c.peer, c.roles, now)
+}
+
+func (c *conn) start(open transport.Opener) {
+	c.network.conns = append(c.network.conns, c)
+	c.loop.Post(func() {
+		c.handler, c.opened = open(c), true
+		c.wake()
+	})
+}
+
+func (c *conn) Peer() identity.Peer { return c.peer }
+
+func (c *conn) Queued() int { return max(c.other.unread-socketBuffer, 0) }
+
+func (c *conn) Hold(held bool) {
+	c.held = held
+	c.wake()
+}
+
+func (c *conn) Send(head []byte, body ...[]byte) {
+	if c.closed || c.network.process.dead {
+		return
+	}
+	size := transport.BodySize(body)
+	if err := c.out.CheckFrame(len(head), size); err != nil {
+		c.abort(err)
+	} else if err := c.admit(); err != nil {
+		c.abort(err)
+	} else if c.Queued()+len(head)+size > c.out.Queue {
+		c.abort(transport.ErrQueueFull)
+	} else {
+		c.other.push(packet{frame: transport.Frame{Head: head, Body: bytes.Join(body, nil)}})
+	}
+}
+
+func (c *conn) Close() {
+	c.dropSteps = true
+	if c.finish(transport.ErrClosed) {
+		c.other.push(packet{end: io.EOF})
+	}
+}
+
+// abort closes this end for a reason, and resets the other.
+func (c *conn) abort(err error) {
+	if c.finish(err) {
+		c.other.loseTail()
+		c.other.push(packet{end: syscall.ECONNRESET})
+	}
+}
+
+func (c *conn) reset() { c.abort(syscall.ECONNRESET) }
+
+// vanish closes this end and leaves the other to find out.
+func (c *conn) vanish() {
+	if other := c.other; c.finish(syscall.ECONNRESET) {
+		other.loseTail()
+		c.network.world.After(transport.DeadAfter, func() { other.finish(syscall.ETIMEDOUT) })
+	}
+}
+
+// finish closes this end, and reports whether it was open.
+func (c *conn) finish(err error) bool {
+	if c.closed {
+		return false
+	}
+	c.closed, c.inbox = true, nil
+	c.network.conns = slices.DeleteFunc(c.network.conns, func(d *conn) bool { return d == c })
+	c.loop.Post(func() {
+		if c.handler.Closed != nil {
+			c.handler.Closed(err)
+		}
+	})
+	return true
+}
+
+// loseTail drops the frames after a random one, as if they had never been written.
+func (c *conn) loseTail() { c.inbox = c.inbox[:c.network.world.rand.IntN(len(c.inbox)+1)] }
+
+func (c *conn) push(p packet) {
+	size := len(p.frame.Head) + len(p.frame.Body)
+	c.unread += size
+	if c.closed {
+		return
+	}
+	w := c.network.world
+	p.due = w.now + w.latency(c.other.machine(), c.machine())
+	if n := len(c.inbox); n > 0 {
+		p.due = max(p.due, c.inbox[n-1].due)
+	}
+	p.due += time.Duration(size) * timePerByte
+	c.inbox = append(c.inbox, p)
+	c.wake()
+}
+
+func (c *conn) isCut() bool { return c.network.world.isCut(c.other.machine(), c.machine()) }
+
+func (c *conn) reading() bool { return c.opened && !c.held && !c.network.process.frozen }
+
+// wake arranges for whatever this end should do next.
+func (c *conn) wake() {
+	if c.closed {
+		return
+	}
+	w, cut := c.network.world, c.isCut()
+	switch stuck := cut || !c.reading() && c.unread > socketBuffer; {
+	case stuck && c.watchdog == nil:
+		c.watchdog = w.schedule(nil, transport.DeadAfter, c.timeOut)
+	case !stuck && c.watchdog != nil:
+		c.watchdog.run, c.watchdog = nil, nil
+	}
+	if c.next == nil && len(c.inbox) > 0 && !cut && c.reading() {
+		c.next = w.schedule(c.network.process, c.inbox[0].due-w.now, c.deliver)
+	}
+}
+
+func (c *conn) timeOut() {
+	c.other.abort(syscall.ETIMEDOUT)
+	if c.isCut() {
+		c.finish(syscall.ETIMEDOUT)
+	}
+}
+
+func (c *conn) deliver() {
+	w := c.network.world
+	for len(c.inbox) > 0 && c.inbox[0].due <= w.now && c.reading() && !c.isCut() {
+		p := c.inbox[0]
+		c.inbox[0], c.inbox = packet{}, c.inbox[1:]
+		if p.end != nil {
+			c.finish(p.end)
+		} else if err := c.receive(p.frame); err != nil {
+			c.abort(err)
+		}
+	}
+	c.next = nil
+	c.wake()
+}
+
+func (c *conn) receive(f transport.Frame) error {
+	c.unread -= len(f.Head) + len(f.Body)
+	c.network.world.note(uint64(crc32.ChecksumIEEE(f.Head))<<32 | uint64(crc32.ChecksumIEEE(f.Body)))
+	if err := c.in.CheckFrame(len(f.Head), len(f.Body)); err != nil {
+		return err
+	}
+	if err := c.admit(); err != nil || c.handler.Receive == nil {
+		return err
+	}
+	step, err := c.handler.Receive(f)
+	if err == nil && step != nil && !c.closed {
+		c.loop.Post(func() {
+			if !c.dropSteps {
+				step()
+			}
+		})
+	}
+	return err
+}

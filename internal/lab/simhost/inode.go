@@ -1,0 +1,138 @@
+package simhost
+
+import (
+	"maps"
+	"math/rand/v2"
+)
+
+const (
+	pageSize = 4096
+	// A power loss leaves each sector either old or new.
+	sectorSize = 512
+)
+
+// page is immutable once in an image, so that images can share it.
+type page [pageSize]byte
+
+// image is a file's bytes. Missing pages, and bytes past size, are zero.
+type image struct {
+	size  int64
+	pages map[int64]*page
+}
+
+func newImage() image { return image{pages: map[int64]*page{}} }
+
+func (m *image) clone() image { return image{m.size, maps.Clone(m.pages)} }
+
+// copyOf returns a page that the caller may change.
+func (m *image) copyOf(index int64) *page {
+	p := new(page)
+	if old := m.pages[index]; old != nil {
+		*p = *old
+	}
+	return p
+}
+
+func (m *image) read(b []byte, offset int64) int {
+	b = b[:max(min(int64(len(b)), m.size-offset), 0)]
+	for done := 0; done < len(b); {
+		at := offset + int64(done)
+		part := b[done:min(len(b), done+int(pageSize-at%pageSize))]
+		if p := m.pages[at/pageSize]; p != nil {
+			copy(part, p[at%pageSize:])
+		} else {
+			clear(part)
+		}
+		done += len(part)
+	}
+	return len(b)
+}
+
+func (m *image) resize(size int64) {
+	if size < m.size {
+		maps.DeleteFunc(m.pages, func(index int64, _ *page) bool { return index*pageSize >= size })
+		if last := size / pageSize; m.pages[last] != nil {
+			m.pages[last] = m.copyOf(last)
+			clear(m.pages[last][size%pageSize:])
+		}
+	}
+	m.size = size
+}
+
+// edit is one unsynced change: a page's new bytes, written up to the offset end,
+// or with no page, the file's new size.
+type edit struct {
+	index int64
+	page  *page
+	end   int64
+}
+
+func (m *image) apply(e edit) {
+	if e.page == nil {
+		m.resize(e.end)
+		return
+	}
+	m.pages[e.index], m.size = e.page, max(m.size, e.end)
+}
+
+type inode struct {
+	live, durable image
+	edits         []edit
+}
+
+func newInode() *inode { return &inode{live: newImage(), durable: newImage()} }
+
+func (n *inode) edit(e edit) {
+	n.live.apply(e)
+	n.edits = append(n.edits, e)
+}
+
+func (n *inode) write(b []byte, offset int64) {
+	for len(b) > 0 {
+		index := offset / pageSize
+		p := n.live.copyOf(index)
+		copied := copy(p[offset%pageSize:], b)
+		b, offset = b[copied:], offset+int64(copied)
+		n.edit(edit{index, p, min(max(offset, n.live.size), (index+1)*pageSize)})
+	}
+}
+
+func (n *inode) sync() {
+	for _, e := range n.edits {
+		n.durable.apply(e)
+	}
+	n.edits = nil
+}
+
+// torn returns the file as a power loss leaves it.
+func (n *inode) torn(r *rand.Rand) *inode {
+	const sectors = pageSize / sectorSize
+	left := n.durable.clone()
+	survives := survival(r, len(n.edits)*sectors)
+	for i, e := range n.edits {
+		if e.page == nil {
+			if survives(i * sectors) {
+				left.apply(e)
+			}
+			continue
+		}
+		for s := range sectors {
+			if from, to := s*sectorSize, (s+1)*sectorSize; survives(i*sectors + s) {
+				p := left.copyOf(e.index)
+				copy(p[from:to], e.page[from:to])
+				left.apply(edit{e.index, p, min(e.end, e.index*pageSize+int64(to))})
+			}
+		}
+	}
+	return &inode{live: left, durable: left.clone()}
+}
+
+func (n *inode) flip(offset int64, mask byte) {
+	for _, m := range []*image{&n.live, &n.durable} {
+		if offset < m.size {
+			p := m.copyOf(offset / pageSize)
+			p[offset%pageSize] ^= mask
+			m.pages[offset/pageSize] = p
+		}
+	}
+}

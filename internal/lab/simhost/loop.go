@@ -1,0 +1,93 @@
+package simhost
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/loop"
+)
+
+// simLoop is a loop.Loop whose turns are events of the world.
+type simLoop struct {
+	world   *World
+	process *Process
+	rand    *rand.Rand
+	queue   []func()
+	spare   []func() // the last turn's queue, for its memory
+	forks   []*simLoop
+	stopped bool
+}
+
+func newLoop(p *Process) *simLoop {
+	w := p.Machine.world
+	return &simLoop{world: w, process: p, rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0))}
+}
+
+func (l *simLoop) Post(f func()) {
+	if l.stopped || l.process.dead {
+		return
+	}
+	if l.queue = append(l.queue, f); len(l.queue) == 1 {
+		l.world.schedule(l.process, l.world.Scheduling.draw(l.world.rand), l.turn)
+	}
+}
+
+func (l *simLoop) turn() {
+	batch := l.queue
+	l.queue = l.spare[:0]
+	for _, f := range batch {
+		if l.stopped || l.process.dead {
+			break
+		}
+		f()
+	}
+	clear(batch)
+	l.spare = batch
+}
+
+func (l *simLoop) After(d time.Duration, f func()) loop.Timer {
+	t := &timer{f: f}
+	t.event = l.world.schedule(l.process, d, func() { l.Post(t.fire) })
+	return t
+}
+
+func (l *simLoop) Go(work, done func()) {
+	w, m := l.world, l.process.Machine
+	w.schedule(l.process, w.Work.draw(w.rand), func() {
+		before := m.Disk.Syncs()
+		work()
+		syncing := time.Duration(m.Disk.Syncs()-before) * m.SyncTime
+		w.schedule(l.process, syncing+w.Work.draw(w.rand), func() { l.Post(done) })
+	})
+}
+
+func (l *simLoop) Now() time.Time   { return l.world.Now() }
+func (l *simLoop) Wall() time.Time  { return l.world.Now().Add(l.process.Machine.Skew) }
+func (l *simLoop) Rand() *rand.Rand { return l.rand }
+
+func (l *simLoop) Fork() loop.Loop {
+	fork := newLoop(l.process)
+	fork.stopped = l.stopped
+	l.forks = append(l.forks, fork)
+	return fork
+}
+
+func (l *simLoop) Stop() {
+	l.stopped = true
+	for _, fork := range l.forks {
+		fork.Stop()
+	}
+}
+
+type timer struct {
+	event *event
+	f     func() // nil once stopped, since the call may be queued by then
+}
+
+func (t *timer) fire() {
+	if t.f != nil {
+		t.f()
+	}
+}
+
+func (t *timer) Stop() { t.f, t.event.run = nil, nil }

@@ -1,0 +1,117 @@
+package simhost
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+// Machine is an address, a clock and a disk, which outlive its processes.
+// Its fields, but for Address and Disk, may change at any moment.
+type Machine struct {
+	Address string
+	Disk    *Disk
+	// Skew is how far its wall clock is ahead. To change it is to step the clock.
+	Skew time.Duration
+	// Latency is added to every frame that it sends or receives.
+	Latency time.Duration
+	// SyncTime is added to a call of Go for each sync that the work makes.
+	SyncTime time.Duration
+
+	world     *World
+	processes []*Process // those alive
+	off       bool       // from a power loss until the next Start
+}
+
+// Machine adds a machine. Several may have one address: each dial reaches one of them.
+func (w *World) Machine(address string) *Machine {
+	m := &Machine{Address: address, Disk: NewDisk(w.rand.Uint64()), world: w}
+	m.Disk.onPowerLoss = m.halt
+	w.machines = append(w.machines, m)
+	return m
+}
+
+// PowerLoss ends the machine's processes without a word to their peers, and
+// tears what they had not synced.
+func (m *Machine) PowerLoss() { m.Disk.PowerLoss() }
+
+func (m *Machine) halt() {
+	m.off = true
+	for _, p := range slices.Clone(m.processes) {
+		p.end((*conn).vanish)
+	}
+}
+
+// Process is one run of a program. To restart it, call its machine's Start again.
+type Process struct {
+	Machine *Machine
+	Loop    loop.Loop
+	Network transport.Network
+	Disk    disk.FS
+	Log     *slog.Logger
+
+	network      *network
+	mount        *mount
+	dead, frozen bool
+	parked       []*event // what fell due while it was frozen
+}
+
+// Start begins a process, whose network shows credential and judges peers by trust.
+// Both may be nil if it will not use the network.
+func (m *Machine) Start(trust *identity.Trust, credential *identity.Credential) *Process {
+	p := &Process{Machine: m, mount: m.Disk.mount(), Log: m.logger()}
+	p.network = &network{process: p, world: m.world, trust: trust, credential: credential, services: map[string]service{}}
+	p.Loop, p.Network, p.Disk = newLoop(p), p.network, p.mount
+	m.processes, m.off = append(m.processes, p), false
+	return p
+}
+
+// Alive reports whether the process has been neither killed nor powered off.
+func (p *Process) Alive() bool { return !p.dead }
+
+// Kill ends the process. Its peers are told, and its unsynced writes stay.
+func (p *Process) Kill() { p.end((*conn).reset) }
+
+func (p *Process) end(drop func(*conn)) {
+	p.dead, p.parked = true, nil
+	p.mount.unmount()
+	p.Machine.processes = slices.DeleteFunc(p.Machine.processes, func(q *Process) bool { return q == p })
+	for _, c := range slices.Clone(p.network.conns) {
+		drop(c)
+	}
+}
+
+// Freeze stops the process until Thaw. Its connections stay open.
+func (p *Process) Freeze() { p.frozen = true }
+
+// Thaw lets a frozen process go on.
+func (p *Process) Thaw() {
+	w := p.Machine.world
+	for _, e := range p.parked {
+		w.enqueue(e, w.Scheduling.draw(w.rand))
+	}
+	p.frozen, p.parked = false, nil
+	for _, c := range slices.Clone(p.network.conns) {
+		c.wake()
+	}
+}
+
+func (m *Machine) logger() *slog.Logger {
+	w := m.world
+	if w.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	simulatedTime := func(groups []string, a slog.Attr) slog.Attr {
+		if len(groups) == 0 && a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
+			return slog.Duration("at", w.now.Round(time.Microsecond))
+		}
+		return a
+	}
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: simulatedTime}
+	return slog.New(slog.NewTextHandler(w.Log, options)).With("machine", m.Address)
+}

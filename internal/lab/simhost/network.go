@@ -1,0 +1,160 @@
+package simhost
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+type route struct{ from, to *Machine }
+
+// Cut silently loses all that one machine sends to another. Frames wait for Heal,
+// unless their connection gives up first.
+func (w *World) Cut(from, to *Machine) {
+	if from == to || w.cuts[route{from, to}] {
+		return
+	}
+	w.cuts[route{from, to}] = true
+	for _, c := range to.conns() {
+		c.wake()
+	}
+}
+
+// Partition cuts, both ways, between the given machines and all others.
+func (w *World) Partition(side ...*Machine) {
+	for _, other := range w.machines {
+		if slices.Contains(side, other) {
+			continue
+		}
+		for _, m := range side {
+			w.Cut(m, other)
+			w.Cut(other, m)
+		}
+	}
+}
+
+// Heal ends every cut.
+func (w *World) Heal() {
+	clear(w.cuts)
+	for _, m := range w.machines {
+		for _, c := range m.conns() {
+			c.wake()
+		}
+	}
+}
+
+// Reset breaks each of the machine's connections with the given probability.
+// Both ends are told, and frames on their way are lost.
+func (m *Machine) Reset(probability float64) {
+	for _, c := range m.conns() {
+		if m.world.rand.Float64() < probability {
+			c.abort(syscall.ECONNRESET)
+		}
+	}
+}
+
+func (m *Machine) conns() (conns []*conn) {
+	for _, p := range m.processes {
+		conns = append(conns, p.network.conns...)
+	}
+	return conns
+}
+
+func (w *World) isCut(from, to *Machine) bool { return len(w.cuts) > 0 && w.cuts[route{from, to}] }
+
+func (w *World) latency(from, to *Machine) time.Duration {
+	if from == to {
+		return w.Scheduling.draw(w.rand)
+	}
+	return w.Latency.draw(w.rand) + from.Latency + to.Latency
+}
+
+// network is one process's transport.Network.
+type network struct {
+	world      *World
+	process    *Process
+	trust      *identity.Trust
+	credential *identity.Credential
+	services   map[string]service // by channel name
+	conns      []*conn
+}
+
+type service struct {
+	loop    loop.Loop
+	channel transport.Channel
+	open    transport.Opener
+}
+
+func (n *network) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.services[ch.Name] = service{l, ch, open}
+}
+
+func (n *network) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	w, here := n.world, n.process.Machine
+	fail := func(after time.Duration, err error) {
+		l.After(after, func() { failed(fmt.Errorf("dial %s: %w", to.Address, err)) })
+	}
+	there := w.reach(here, to.Address)
+	if there == nil {
+		fail(transport.ConnectTimeout, syscall.ETIMEDOUT)
+		return
+	}
+	const handshakeFlights = 3
+	w.schedule(n.process, handshakeFlights*w.latency(here, there), func() {
+		switch server := there.serving(ch.Name); {
+		case server == nil:
+			fail(0, syscall.ECONNREFUSED)
+		case server.process.frozen:
+			// A real handshake would end at the thaw, so do not make it wait much longer.
+			fail(transport.ConnectTimeout, syscall.ETIMEDOUT)
+		default:
+			if err := n.connect(service{l, ch, open}, server, to); err != nil {
+				fail(0, err)
+			}
+		}
+	})
+}
+
+// reach picks one of the machines that would answer at an address.
+func (w *World) reach(from *Machine, address string) *Machine {
+	var found []*Machine
+	for _, m := range w.machines {
+		if m.Address == address && !m.off && !w.isCut(from, m) && !w.isCut(m, from) {
+			found = append(found, m)
+		}
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	return found[w.rand.IntN(len(found))]
+}
+
+func (m *Machine) serving(channel string) *network {
+	for _, p := range m.processes {
+		if _, ok := p.network.services[channel]; ok {
+			return p.network
+		}
+	}
+	return nil
+}
+
+func (n *network) connect(caller service, server *network, to transport.Target) error {
+	served := server.services[caller.channel.Name]
+	near := &conn{network: n, loop: caller.loop, roles: caller.channel.Server, in: caller.channel.Down, out: caller.channel.Up}
+	far := &conn{network: server, loop: served.loop, roles: served.channel.Callers, in: served.channel.Up, out: served.channel.Down}
+	near.other, far.other = far, near
+	if err := near.authenticate(to.Member); err != nil {
+		return err
+	}
+	if err := far.authenticate(n.credential.Member); err != nil {
+		return err
+	}
+	near.start(caller.open)
+	far.start(served.open)
+	return nil
+}

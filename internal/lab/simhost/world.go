@@ -1,0 +1,156 @@
+// Package simhost is a seeded imitation of machines, processes, a network and
+// disks. It implements loop.Loop, transport.Network and disk.FS on the caller's
+// one goroutine and in simulated time, so the same seed replays a run exactly.
+//
+//	w := simhost.New(seed)
+//	p := w.Machine("broker-0").Start(trust, credential)
+//	start(p.Loop, p.Network, p.Disk)
+//	ok := w.RunUntil(time.Minute, finished)
+//
+// Nothing runs between calls of RunFor and RunUntil, so the caller may then touch
+// any loop's state. Only a Disk is safe for concurrent use.
+package simhost
+
+import (
+	"container/heap"
+	"io"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+)
+
+// Epoch is the true time at which every world begins.
+var Epoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Delay is a random wait: between Min and Max, but for the share Rare of draws,
+// which take up to Spike longer.
+type Delay struct {
+	Min, Max time.Duration
+	Rare     float64
+	Spike    time.Duration
+}
+
+func (d Delay) draw(r *rand.Rand) time.Duration {
+	wait := d.Min
+	if d.Max > d.Min {
+		wait += time.Duration(r.Int64N(int64(d.Max - d.Min)))
+	}
+	if d.Rare > 0 && r.Float64() < d.Rare {
+		wait += time.Duration(r.Int64N(int64(d.Spike) + 1))
+	}
+	return wait
+}
+
+// World holds all machines, and the time. Its fields may change at any moment.
+type World struct {
+	Scheduling Delay // from a Post until the loop runs
+	Work       Delay // from a Go until its work runs, and again until it is done
+	Latency    Delay // of a frame, one way
+	// Log, if set before a process starts, gets that process's log.
+	Log io.Writer
+
+	rand     *rand.Rand
+	now      time.Duration // since Epoch
+	events   eventQueue
+	sequence uint64
+	trace    uint64
+	machines []*Machine
+	cuts     map[route]bool
+}
+
+// New returns an empty world, with the delays of a healthy data centre.
+func New(seed uint64) *World {
+	return &World{
+		Scheduling: Delay{Max: 50 * time.Microsecond},
+		Work:       Delay{Min: 50 * time.Microsecond, Max: 500 * time.Microsecond},
+		Latency:    Delay{Min: 100 * time.Microsecond, Max: 600 * time.Microsecond},
+		rand:       rand.New(rand.NewPCG(seed, 0)),
+		cuts:       map[route]bool{},
+	}
+}
+
+// Rand is the source of all the world's randomness.
+func (w *World) Rand() *rand.Rand { return w.rand }
+
+// Now returns the true time.
+func (w *World) Now() time.Time { return Epoch.Add(w.now) }
+
+// Elapsed returns the time since Epoch.
+func (w *World) Elapsed() time.Duration { return w.now }
+
+// Trace is a hash of when everything so far happened, and of every frame's bytes.
+func (w *World) Trace() uint64 { return w.trace }
+
+// After runs f, outside any process, once d has passed.
+func (w *World) After(d time.Duration, f func()) { w.schedule(nil, d, f) }
+
+// RunFor lets d pass.
+func (w *World) RunFor(d time.Duration) { w.RunUntil(d, func() bool { return false }) }
+
+// RunUntil lets time pass until done is true or limit has passed, and reports which.
+// It asks done after every event.
+func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for !done() {
+		if len(w.events) == 0 || w.events[0].at > end {
+			w.now = end
+			return done()
+		}
+		w.run(heap.Pop(&w.events).(*event))
+	}
+	return true
+}
+
+func (w *World) run(e *event) {
+	w.now = e.at
+	switch p := e.process; {
+	case e.run == nil, p != nil && p.dead:
+	case p != nil && p.frozen:
+		p.parked = append(p.parked, e)
+	default:
+		w.note(uint64(e.at) ^ e.sequence<<40)
+		e.run()
+	}
+}
+
+// schedule runs f after d, as part of p, or of the world itself if p is nil.
+func (w *World) schedule(p *Process, d time.Duration, f func()) *event {
+	e := &event{process: p, run: f}
+	w.enqueue(e, d)
+	return e
+}
+
+func (w *World) enqueue(e *event, d time.Duration) {
+	w.sequence++
+	e.at, e.sequence = w.now+max(d, 0), w.sequence
+	heap.Push(&w.events, e)
+}
+
+func (w *World) note(value uint64) {
+	const oddMixer = 0x9e3779b97f4a7c15
+	w.trace = bits.RotateLeft64((w.trace^value)*oddMixer, 31)
+}
+
+type event struct {
+	at       time.Duration
+	sequence uint64 // breaks ties
+	process  *Process
+	run      func() // nil once cancelled
+}
+
+type eventQueue []*event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(e any)   { *q = append(*q, e.(*event)) }
+
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
+}
+
+func (q *eventQueue) Pop() any {
+	last := len(*q) - 1
+	e := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return e
+}

@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+)
+
+// The rules in this file hold for every Network, real or simulated.
+const (
+	// ConnectTimeout is how long Dial waits for a machine that does not answer.
+	ConnectTimeout = time.Second
+	// HandshakeTimeout is how long either end then waits for the other process.
+	HandshakeTimeout = 5 * time.Second
+	// DeadAfter is how long a peer may take none of the bytes that wait for it, or
+	// its machine may be out of reach, before the connection is closed.
+	DeadAfter = 3 * time.Second
+)
+
+// Reasons why a connection was closed or never opened.
+var (
+	ErrClosed    = errors.New("connection closed by this end")
+	ErrTooLarge  = errors.New("frame is over the channel's limit")
+	ErrQueueFull = errors.New("peer reads too slowly")
+	ErrDenied    = errors.New("certificate refused")
+)
+
+// CheckFrame returns ErrTooLarge for a frame past the limits.
+func (l Limits) CheckFrame(head, body int) error {
+	if head < 0 || head > l.Head || body < 0 || body > l.Body {
+		return fmt.Errorf("%w: head %d of %d, body %d of %d", ErrTooLarge, head, l.Head, body, l.Body)
+	}
+	return nil
+}
+
+// Admit returns ErrDenied unless peer is in good standing and has one of the roles.
+func Admit(c *identity.Cluster, peer identity.Peer, roles identity.Roles, now time.Time) error {
+	if !peer.Roles.Has(roles) {
+		return fmt.Errorf("%w: it has the roles %v, and needs one of %v", ErrDenied, peer.Roles, roles)
+	}
+	if err := c.Admits(peer, now.UnixNano()); err != nil {
+		return fmt.Errorf("%w: %w", ErrDenied, err)
+	}
+	return nil
+}
+
+// BodySize is the length of a body given in parts.
+func BodySize(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
+}
