@@ -1,0 +1,201 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	nonceSize   = 16
+	resendEvery = time.Second
+	// A request lives as long as its caller waits, within these bounds. Brokers
+	// remember its id until then.
+	minLifetime, maxLifetime = 10 * time.Second, 30 * time.Second
+	// resultGrace is how long after its expiry a request's result may still turn up.
+	resultGrace = 10 * time.Second
+)
+
+// call is one request, from Submit until it is answered or given up.
+type call struct {
+	body     *wire.Request
+	deadline time.Time
+	done     func(*wire.Result, error) // nil once ended
+	timer    loop.Timer
+
+	request  *identity.Request // nil until sent
+	head     []byte
+	answers  []*wire.Proven // by broker
+	checking bool
+}
+
+// Submit has a request ordered and executed, at most once. Only its Op counts.
+// Unless cancelled, done runs once, by the deadline, with a result or an error that
+// matches ErrRefused or ErrUnknown.
+func (c *Client) Submit(request *wire.Request, deadline time.Duration, done func(*wire.Result, error)) (cancel func()) {
+	c.connect()
+	k := &call{body: &wire.Request{Op: request.Op}, deadline: c.Loop.Now().Add(deadline), done: done}
+	c.calls = append(c.calls, k)
+	if c.closed {
+		c.Loop.Post(func() { c.giveUp(k, ErrClosed) })
+	} else if deadline > 0 {
+		c.send(k)
+	}
+	c.arm(k)
+	return func() { c.forget(k) }
+}
+
+func (c *Client) arm(k *call) {
+	k.timer = c.Loop.After(min(resendEvery, k.deadline.Sub(c.Loop.Now())), func() {
+		if !c.Loop.Now().Before(k.deadline) {
+			c.giveUp(k, c.timeout(k))
+			return
+		}
+		c.send(k)
+		c.arm(k)
+	})
+}
+
+// send signs the request if it can now be dated, and sends it to every broker that owes an answer.
+func (c *Client) send(k *call) {
+	if k.request == nil {
+		now, ok := c.blockTime()
+		if !ok {
+			return
+		}
+		if err := c.sign(k, now); err != nil {
+			k.deadline = c.Loop.Now()
+			c.Loop.Post(func() { c.giveUp(k, err) })
+			return
+		}
+	}
+	for id, b := range c.brokers {
+		k.sendTo(wire.MemberID(id), b.link.Conn())
+	}
+}
+
+func (c *Client) sign(k *call, blockTime int64) error {
+	lifetime := min(max(k.deadline.Sub(c.Loop.Now()), minLifetime), maxLifetime)
+	k.body.Nonce, k.body.Expires = loop.Random(c.Loop, nonceSize), blockTime+int64(lifetime)
+	request, err := c.Credential.SignRequest(c.Trust.Cluster(), k.body)
+	if err != nil {
+		return err
+	}
+	head := wire.Encode(&wire.FrontCall{Call: &wire.FrontCall_Submit{Submit: request.Signed}})
+	if len(head) > Channel.Up.Head {
+		return fmt.Errorf("%w: a request may have %d bytes, not %d", ErrLimit, Channel.Up.Head, len(head))
+	}
+	if hopeless := c.Loop.Now().Add(lifetime + resultGrace); hopeless.Before(k.deadline) {
+		k.deadline = hopeless
+	}
+	k.request, k.head, k.answers = request, head, make([]*wire.Proven, len(c.brokers))
+	c.sent[request.ID] = k
+	return nil
+}
+
+func (k *call) sendTo(id wire.MemberID, conn transport.Conn) {
+	if conn != nil && k.request != nil && k.answers[id] == nil {
+		conn.Send(k.head)
+	}
+}
+
+func (c *Client) answered(id wire.MemberID, request []byte, answer *wire.Proven) {
+	requestID, _ := proof.ToHash(request)
+	if k := c.sent[requestID]; k != nil && k.answers[id] == nil && len(answer.Roots) == 1 {
+		k.answers[id] = answer
+		c.check(k)
+	}
+}
+
+// check verifies a proof, off the loop, once f+1 answers match.
+func (c *Client) check(k *call) {
+	cluster := c.Trust.Cluster()
+	candidate := matching(k.answers, cluster.Witnesses())
+	if candidate == nil || k.checking {
+		return
+	}
+	k.checking = true
+	var result wire.Result
+	var err error
+	before := slices.Clone(k.answers)
+	c.Loop.Go(func() { _, err = cluster.OpenProven(proof.KindResult, candidate, &result) }, func() {
+		k.checking = false
+		switch {
+		case err == nil && result.Refusal != nil:
+			c.end(k, nil, RefusalError(result.Refusal))
+		case err == nil:
+			c.end(k, &result, nil)
+		case !slices.Equal(before, k.answers):
+			c.check(k)
+		}
+	})
+}
+
+// matching joins the answers that say the same, if there are enough of them.
+func matching(answers []*wire.Proven, enough int) *wire.Proven {
+	for _, first := range answers {
+		if first == nil {
+			continue
+		}
+		joined := &wire.Proven{Leaf: first.Leaf, Path: first.Path}
+		for _, a := range answers {
+			if a != nil && bytes.Equal(a.Leaf, first.Leaf) && proto.Equal(a.Path, first.Path) {
+				joined.Roots = append(joined.Roots, a.Roots[0])
+			}
+		}
+		if len(joined.Roots) >= enough {
+			return joined
+		}
+	}
+	return nil
+}
+
+// timeout says what stood in a call's way.
+func (c *Client) timeout(k *call) error {
+	var down []string
+	for id, b := range c.brokers {
+		if err := b.link.Err(); err != nil {
+			down = append(down, fmt.Sprintf("\n  broker %d: %v", id, err))
+		}
+	}
+	what := "the brokers gave no result in time"
+	if k.request == nil {
+		what = "too few brokers answered in time"
+	}
+	return errors.New(what + strings.Join(down, ""))
+}
+
+func (c *Client) giveUp(k *call, why error) {
+	outcome := ErrUnknown
+	if k.request == nil {
+		outcome = ErrRefused
+	}
+	c.end(k, nil, fmt.Errorf("%w: %w", outcome, why))
+}
+
+func (c *Client) end(k *call, result *wire.Result, err error) {
+	if done := k.done; done != nil {
+		c.forget(k)
+		done(result, err)
+	}
+}
+
+func (c *Client) forget(k *call) {
+	k.done = nil
+	k.timer.Stop()
+	c.calls = slices.DeleteFunc(c.calls, func(other *call) bool { return other == k })
+	if k.request != nil {
+		delete(c.sent, k.request.ID)
+	}
+}

@@ -1,0 +1,169 @@
+// Package client is the caller's end of the request channel. It sends each request
+// to every broker, and believes a result only once f+1 of them have proved it.
+//
+// Call a Client's methods on its loop. Callbacks run there too, and never inside
+// the call that was given them.
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Channel carries wire.FrontCall up and wire.FrontReply down.
+var Channel = transport.Channel{
+	Name:    "tallylog/request/1",
+	Callers: identity.Anyone,
+	Server:  identity.Broker,
+	Up:      transport.Limits{Head: 1 << 20, Queue: 16 << 20},
+	Down:    transport.Limits{Head: 4 << 20, Queue: 8 << 20},
+}
+
+// Config is what a Client, and all that is built on it, runs with.
+type Config struct {
+	Loop       loop.Loop
+	Network    transport.Network
+	Trust      *identity.Trust
+	Credential *identity.Credential
+}
+
+// Client submits requests. It dials the brokers when it first needs them.
+type Client struct {
+	Config
+
+	brokers    []*broker
+	calls      []*call // in the order of Submit
+	sent       map[identity.RequestID]*call
+	polls      []*poll
+	lastPoll   uint64
+	describing bool
+	closed     bool
+}
+
+// broker is the link to one broker, and what that broker last said.
+type broker struct {
+	link    *transport.Link
+	heard   bool
+	ahead   int64 // its clock less Loop.Now
+	version uint64
+}
+
+// New returns a client that has no connections yet.
+func New(config Config) *Client {
+	return &Client{Config: config, sent: map[identity.RequestID]*call{}}
+}
+
+// Target is where a member's broker listens now.
+func (c *Client) Target(member wire.MemberID) transport.Target {
+	return transport.Target{Member: member, Address: c.Trust.Cluster().Member(member).GetAddress()}
+}
+
+// Close fails all that is pending with ErrClosed, and ends the connections.
+func (c *Client) Close() {
+	c.closed = true
+	for _, b := range c.brokers {
+		b.link.Close()
+	}
+	for _, call := range c.calls {
+		c.Loop.Post(func() { c.giveUp(call, ErrClosed) })
+	}
+	c.Loop.Post(c.settlePolls)
+}
+
+func (c *Client) connect() {
+	if c.brokers != nil || c.closed {
+		return
+	}
+	for id := range wire.MemberID(c.Trust.Cluster().Size()) {
+		c.brokers = append(c.brokers, &broker{link: transport.Keep(c.Loop, c.Network, Channel,
+			func() transport.Target { return c.Target(id) },
+			func(conn transport.Conn) transport.Handler { return c.opened(id, conn) })})
+	}
+}
+
+func (c *Client) opened(id wire.MemberID, conn transport.Conn) transport.Handler {
+	for _, call := range c.calls {
+		call.sendTo(id, conn)
+	}
+	for _, p := range c.polls {
+		p.ask(conn)
+	}
+	return transport.Handler{Receive: transport.Decoding(func(reply *wire.FrontReply, _ []byte) (func(), error) {
+		var result wire.Result
+		if err := wire.Decode(reply.GetResult().GetLeaf(), &result); err != nil {
+			return nil, err
+		}
+		return func() { c.replied(id, reply, result.Request) }, nil
+	})}
+}
+
+func (c *Client) replied(id wire.MemberID, reply *wire.FrontReply, request []byte) {
+	b := c.brokers[id]
+	b.heard, b.ahead, b.version = true, reply.Clock-c.Loop.Now().UnixNano(), reply.Version
+	switch {
+	case reply.Result != nil:
+		c.answered(id, request, reply.Result)
+	case reply.Status != nil:
+		c.polled(id, reply.Asked, reply.Status)
+	default:
+		for _, call := range slices.Clone(c.calls) {
+			if call.request == nil {
+				c.send(call)
+			}
+		}
+	}
+	c.follow()
+}
+
+// blockTime estimates the next block's time, whatever this machine's clock says.
+// It reports false while too few brokers are within reach to order anything.
+func (c *Client) blockTime() (int64, bool) {
+	var offsets []int64
+	up := 0
+	for _, b := range c.brokers {
+		if b.heard {
+			offsets = append(offsets, b.ahead)
+		}
+		if b.link.Conn() != nil {
+			up++
+		}
+	}
+	cluster := c.Trust.Cluster()
+	if len(offsets) < cluster.Quorum() || up < cluster.Witnesses() {
+		return 0, false
+	}
+	slices.Sort(offsets)
+	return c.Loop.Now().UnixNano() + offsets[len(offsets)/2], true
+}
+
+// follow fetches the configuration once f+1 brokers say that it has changed.
+func (c *Client) follow() {
+	const patience = 5 * time.Second
+	cluster, newer := c.Trust.Cluster(), 0
+	for _, b := range c.brokers {
+		if b.version > cluster.Version() {
+			newer++
+		}
+	}
+	if newer >= cluster.Witnesses() && !c.describing {
+		c.describing = true
+		c.Describe(patience, func(*wire.ClusterInfo, error) { c.describing = false })
+	}
+}
+
+// Describe gets the configuration and the open streams, and moves Trust forward.
+func (c *Client) Describe(deadline time.Duration, done func(*wire.ClusterInfo, error)) (cancel func()) {
+	request := &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{}}}
+	return c.Submit(request, deadline, func(result *wire.Result, err error) {
+		// An answer older than Trust has no next version to offer.
+		if next, stale := c.Trust.Cluster().Next(result.GetCluster().GetCluster()); err == nil && stale == nil {
+			c.Trust.Set(next)
+		}
+		done(result.GetCluster(), err)
+	})
+}

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Every failed write or request matches exactly one of these two.
+var (
+	// ErrRefused means that nothing changed, and nothing will.
+	ErrRefused = errors.New("refused")
+	// ErrUnknown means that it may have taken effect, or may yet.
+	ErrUnknown = errors.New("outcome unknown")
+)
+
+// These say more about a failure.
+var (
+	ErrInvalid  = errors.New("invalid")
+	ErrDenied   = errors.New("not allowed")
+	ErrNotFound = errors.New("not found")
+	ErrFenced   = errors.New("fenced")
+	ErrLimit    = errors.New("over a limit")
+	ErrConflict = errors.New("conflict")
+	ErrTrimmed  = errors.New("no longer kept")
+	ErrClosed   = errors.New("closed")
+)
+
+var causes = map[wire.Refusal_Code]error{
+	wire.Refusal_INVALID:   ErrInvalid,
+	wire.Refusal_DENIED:    ErrDenied,
+	wire.Refusal_NOT_FOUND: ErrNotFound,
+	wire.Refusal_FENCED:    ErrFenced,
+	wire.Refusal_LIMIT:     ErrLimit,
+	wire.Refusal_CONFLICT:  ErrConflict,
+}
+
+// RefusalError returns an error that matches ErrRefused and the refusal's cause,
+// or nil for no refusal.
+func RefusalError(r *wire.Refusal) error {
+	if r == nil {
+		return nil
+	}
+	return refusal{r}
+}
+
+type refusal struct{ *wire.Refusal }
+
+func (r refusal) Error() string { return ErrRefused.Error() + ": " + r.Reason }
+
+func (r refusal) Is(target error) bool { return target == ErrRefused || target == causes[r.Code] }

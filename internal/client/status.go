@@ -1,0 +1,84 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// A failed dial has no callback, so a poll looks for those this often.
+const pollEvery = 20 * time.Millisecond
+
+// poll is one call of Status.
+type poll struct {
+	number   uint64
+	deadline time.Time
+	statuses []*wire.BrokerStatus // by broker
+	ticker   loop.Timer
+	done     func([]*wire.BrokerStatus)
+}
+
+// Status asks every broker about itself. It gives one status for each, in order, as
+// soon as all have answered or are known to be out of reach, or at the deadline.
+func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus)) {
+	c.connect()
+	c.lastPoll++
+	p := &poll{
+		number: c.lastPoll, deadline: c.Loop.Now().Add(deadline), done: done,
+		statuses: make([]*wire.BrokerStatus, c.Trust.Cluster().Size()),
+		ticker:   loop.Every(c.Loop, pollEvery, c.settlePolls),
+	}
+	c.polls = append(c.polls, p)
+	for _, b := range c.brokers {
+		if conn := b.link.Conn(); conn != nil {
+			p.ask(conn)
+		}
+	}
+}
+
+func (p *poll) ask(conn transport.Conn) {
+	transport.Send(conn, &wire.FrontCall{Call: &wire.FrontCall_Status{Status: p.number}})
+}
+
+func (c *Client) polled(id wire.MemberID, number uint64, status *wire.BrokerStatus) {
+	if i := slices.IndexFunc(c.polls, func(p *poll) bool { return p.number == number }); i >= 0 {
+		status.Broker = uint32(id)
+		c.polls[i].statuses[id] = status
+		c.settlePolls()
+	}
+}
+
+func (c *Client) settlePolls() {
+	for _, p := range slices.Clone(c.polls) {
+		if statuses := c.outcome(p); statuses != nil {
+			p.ticker.Stop()
+			c.polls = slices.DeleteFunc(c.polls, func(other *poll) bool { return other == p })
+			p.done(statuses)
+		}
+	}
+}
+
+// outcome returns nil while some broker may yet answer.
+func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
+	statuses := slices.Clone(p.statuses)
+	for id := range statuses {
+		var problem string
+		switch {
+		case statuses[id] != nil:
+			continue
+		case c.closed:
+			problem = "the client is closed"
+		case c.brokers[id].link.Err() != nil:
+			problem = c.brokers[id].link.Err().Error()
+		case !c.Loop.Now().Before(p.deadline):
+			problem = "it did not answer in time"
+		default:
+			return nil
+		}
+		statuses[id] = &wire.BrokerStatus{Broker: uint32(id), Problem: problem}
+	}
+	return statuses
+}
