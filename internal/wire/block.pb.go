@@ -26,7 +26,7 @@ const (
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Clock         int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	Holdings      []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`      // by rising stream
+	Holdings      []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`      // by rising stream and number, with no overlap
 	Executed      uint64                 `protobuf:"varint,3,opt,name=executed,proto3" json:"executed,omitempty"`     // height
 	Root          []byte                 `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`              // of that height
 	Checkpoint    uint64                 `protobuf:"varint,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // height of the latest one written
@@ -160,11 +160,88 @@ func (x *Holding) GetHashes() []byte {
 	return nil
 }
 
+// Block is what agreement decides. Its time and its bundles follow from its reports.
+type Block struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Height         uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"` // from 1
+	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	ClusterVersion uint64                 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // of the configuration whose keys signed the contents
+	Reports        []*Signed              `protobuf:"bytes,4,rep,name=reports,proto3" json:"reports,omitempty"`
+	Requests       []*SignedRequest       `protobuf:"bytes,5,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Block) Reset() {
+	*x = Block{}
+	mi := &file_block_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Block) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Block) ProtoMessage() {}
+
+func (x *Block) ProtoReflect() protoreflect.Message {
+	mi := &file_block_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Block.ProtoReflect.Descriptor instead.
+func (*Block) Descriptor() ([]byte, []int) {
+	return file_block_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Block) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Block) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Block) GetClusterVersion() uint64 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Block) GetReports() []*Signed {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *Block) GetRequests() []*SignedRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 var File_block_proto protoreflect.FileDescriptor
 
 const file_block_proto_rawDesc = "" +
 	"\n" +
-	"\vblock.proto\x12\btallylog\"\x9d\x01\n" +
+	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x9d\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12-\n" +
 	"\bholdings\x18\x02 \x03(\v2\x11.tallylog.HoldingR\bholdings\x12\x1a\n" +
@@ -176,7 +253,13 @@ const file_block_proto_rawDesc = "" +
 	"\aHolding\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +
-	"\x06hashes\x18\x03 \x01(\fR\x06hashesB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\x06hashes\x18\x03 \x01(\fR\x06hashes\"\xbd\x01\n" +
+	"\x05Block\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
+	"\x0fcluster_version\x18\x03 \x01(\x04R\x0eclusterVersion\x12*\n" +
+	"\areports\x18\x04 \x03(\v2\x10.tallylog.SignedR\areports\x123\n" +
+	"\brequests\x18\x05 \x03(\v2\x17.tallylog.SignedRequestR\brequestsB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_block_proto_rawDescOnce sync.Once
@@ -190,18 +273,23 @@ func file_block_proto_rawDescGZIP() []byte {
 	return file_block_proto_rawDescData
 }
 
-var file_block_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_block_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_block_proto_goTypes = []any{
-	(*Report)(nil),  // 0: tallylog.Report
-	(*Holding)(nil), // 1: tallylog.Holding
+	(*Report)(nil),        // 0: tallylog.Report
+	(*Holding)(nil),       // 1: tallylog.Holding
+	(*Block)(nil),         // 2: tallylog.Block
+	(*Signed)(nil),        // 3: tallylog.Signed
+	(*SignedRequest)(nil), // 4: tallylog.SignedRequest
 }
 var file_block_proto_depIdxs = []int32{
 	1, // 0: tallylog.Report.holdings:type_name -> tallylog.Holding
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: tallylog.Block.reports:type_name -> tallylog.Signed
+	4, // 2: tallylog.Block.requests:type_name -> tallylog.SignedRequest
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_block_proto_init() }
@@ -209,13 +297,15 @@ func file_block_proto_init() {
 	if File_block_proto != nil {
 		return
 	}
+	file_request_proto_init()
+	file_signed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_block_proto_rawDesc), len(file_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

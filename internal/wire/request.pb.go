@@ -76,7 +76,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9, 0}
+	return file_request_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type BatchResult_Status int32
@@ -128,7 +128,7 @@ func (x BatchResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchResult_Status.Descriptor instead.
 func (BatchResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14, 0}
+	return file_request_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // SignedRequest is a request with its author's certificate and signature.
@@ -213,6 +213,7 @@ type Request struct {
 	//	*Request_Group
 	//	*Request_DescribeCluster
 	//	*Request_DescribeTopic
+	//	*Request_Ping
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -332,6 +333,15 @@ func (x *Request) GetDescribeTopic() *DescribeTopic {
 	return nil
 }
 
+func (x *Request) GetPing() *Ping {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Ping); ok {
+			return x.Ping
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -364,6 +374,10 @@ type Request_DescribeTopic struct {
 	DescribeTopic *DescribeTopic `protobuf:"bytes,9,opt,name=describe_topic,json=describeTopic,proto3,oneof"`
 }
 
+type Request_Ping struct {
+	Ping *Ping `protobuf:"bytes,10,opt,name=ping,proto3,oneof"`
+}
+
 func (*Request_OpenStream) isRequest_Op() {}
 
 func (*Request_Rejoin) isRequest_Op() {}
@@ -378,12 +392,14 @@ func (*Request_DescribeCluster) isRequest_Op() {}
 
 func (*Request_DescribeTopic) isRequest_Op() {}
 
+func (*Request_Ping) isRequest_Op() {}
+
+// OpenStream also closes the member's stream at the same address.
 type OpenStream struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Embedded      bool                   `protobuf:"varint,3,opt,name=embedded,proto3" json:"embedded,omitempty"`
-	Replaces      uint64                 `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"` // the member's own stream to close, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,13 +455,6 @@ func (x *OpenStream) GetEmbedded() bool {
 	return false
 }
 
-func (x *OpenStream) GetReplaces() uint64 {
-	if x != nil {
-		return x.Replaces
-	}
-	return 0
-}
-
 type Rejoin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -482,6 +491,43 @@ func (*Rejoin) Descriptor() ([]byte, []int) {
 	return file_request_proto_rawDescGZIP(), []int{3}
 }
 
+// Ping does nothing. Its result shows that blocks are being executed.
+type Ping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ping) ProtoMessage() {}
+
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{4}
+}
+
 type OpenProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty for a producer that will not resume
@@ -491,7 +537,7 @@ type OpenProducer struct {
 
 func (x *OpenProducer) Reset() {
 	*x = OpenProducer{}
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +549,7 @@ func (x *OpenProducer) String() string {
 func (*OpenProducer) ProtoMessage() {}
 
 func (x *OpenProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +562,7 @@ func (x *OpenProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenProducer.ProtoReflect.Descriptor instead.
 func (*OpenProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{4}
+	return file_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenProducer) GetName() string {
@@ -526,16 +572,18 @@ func (x *OpenProducer) GetName() string {
 	return ""
 }
 
+// CloseProducer forgets a session and its results.
 type CloseProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	ForgetName    bool                   `protobuf:"varint,2,opt,name=forget_name,json=forgetName,proto3" json:"forget_name,omitempty"` // and its name and cursor too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CloseProducer) Reset() {
 	*x = CloseProducer{}
-	mi := &file_request_proto_msgTypes[5]
+	mi := &file_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +595,7 @@ func (x *CloseProducer) String() string {
 func (*CloseProducer) ProtoMessage() {}
 
 func (x *CloseProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[5]
+	mi := &file_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +608,7 @@ func (x *CloseProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducer.ProtoReflect.Descriptor instead.
 func (*CloseProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{5}
+	return file_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CloseProducer) GetSession() uint64 {
@@ -568,6 +616,13 @@ func (x *CloseProducer) GetSession() uint64 {
 		return x.Session
 	}
 	return 0
+}
+
+func (x *CloseProducer) GetForgetName() bool {
+	if x != nil {
+		return x.ForgetName
+	}
+	return false
 }
 
 type DescribeCluster struct {
@@ -578,7 +633,7 @@ type DescribeCluster struct {
 
 func (x *DescribeCluster) Reset() {
 	*x = DescribeCluster{}
-	mi := &file_request_proto_msgTypes[6]
+	mi := &file_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +645,7 @@ func (x *DescribeCluster) String() string {
 func (*DescribeCluster) ProtoMessage() {}
 
 func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[6]
+	mi := &file_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +658,7 @@ func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCluster.ProtoReflect.Descriptor instead.
 func (*DescribeCluster) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{6}
+	return file_request_proto_rawDescGZIP(), []int{7}
 }
 
 type DescribeTopic struct {
@@ -615,7 +670,7 @@ type DescribeTopic struct {
 
 func (x *DescribeTopic) Reset() {
 	*x = DescribeTopic{}
-	mi := &file_request_proto_msgTypes[7]
+	mi := &file_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +682,7 @@ func (x *DescribeTopic) String() string {
 func (*DescribeTopic) ProtoMessage() {}
 
 func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[7]
+	mi := &file_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +695,7 @@ func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTopic.ProtoReflect.Descriptor instead.
 func (*DescribeTopic) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{7}
+	return file_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeTopic) GetTopic() uint32 {
@@ -669,7 +724,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +736,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +749,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{8}
+	return file_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetRequest() []byte {
@@ -808,7 +863,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +875,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +888,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -856,13 +911,14 @@ type StreamInfo struct {
 	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
 	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Embedded      bool                   `protobuf:"varint,4,opt,name=embedded,proto3" json:"embedded,omitempty"`
+	Next          uint64                 `protobuf:"varint,5,opt,name=next,proto3" json:"next,omitempty"` // the first number not yet ordered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +930,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +943,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamInfo) GetId() uint64 {
@@ -918,6 +974,13 @@ func (x *StreamInfo) GetEmbedded() bool {
 	return false
 }
 
+func (x *StreamInfo) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type OpenedProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -928,7 +991,7 @@ type OpenedProducer struct {
 
 func (x *OpenedProducer) Reset() {
 	*x = OpenedProducer{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1003,7 @@ func (x *OpenedProducer) String() string {
 func (*OpenedProducer) ProtoMessage() {}
 
 func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1016,7 @@ func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedProducer.ProtoReflect.Descriptor instead.
 func (*OpenedProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenedProducer) GetSession() uint64 {
@@ -980,7 +1043,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1055,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1068,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterInfo) GetCluster() *Cluster {
@@ -1032,7 +1095,7 @@ type TopicInfo struct {
 
 func (x *TopicInfo) Reset() {
 	*x = TopicInfo{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1107,7 @@ func (x *TopicInfo) String() string {
 func (*TopicInfo) ProtoMessage() {}
 
 func (x *TopicInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1120,7 @@ func (x *TopicInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicInfo.ProtoReflect.Descriptor instead.
 func (*TopicInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopicInfo) GetStarts() []uint64 {
@@ -1087,7 +1150,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1162,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1175,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BatchResult) GetBatch() []byte {
@@ -1152,7 +1215,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xdf\x03\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x85\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x127\n" +
@@ -1163,19 +1226,23 @@ const file_request_proto_rawDesc = "" +
 	"\x0eclose_producer\x18\x06 \x01(\v2\x17.tallylog.CloseProducerH\x00R\rcloseProducer\x12.\n" +
 	"\x05group\x18\a \x01(\v2\x16.tallylog.GroupRequestH\x00R\x05group\x12F\n" +
 	"\x10describe_cluster\x18\b \x01(\v2\x19.tallylog.DescribeClusterH\x00R\x0fdescribeCluster\x12@\n" +
-	"\x0edescribe_topic\x18\t \x01(\v2\x17.tallylog.DescribeTopicH\x00R\rdescribeTopicB\x04\n" +
-	"\x02op\"p\n" +
+	"\x0edescribe_topic\x18\t \x01(\v2\x17.tallylog.DescribeTopicH\x00R\rdescribeTopic\x12$\n" +
+	"\x04ping\x18\n" +
+	" \x01(\v2\x0e.tallylog.PingH\x00R\x04pingB\x04\n" +
+	"\x02op\"T\n" +
 	"\n" +
 	"OpenStream\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
-	"\bembedded\x18\x03 \x01(\bR\bembedded\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\x04R\breplaces\"\b\n" +
-	"\x06Rejoin\"\"\n" +
+	"\bembedded\x18\x03 \x01(\bR\bembedded\"\b\n" +
+	"\x06Rejoin\"\x06\n" +
+	"\x04Ping\"\"\n" +
 	"\fOpenProducer\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"J\n" +
 	"\rCloseProducer\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\x11\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x1f\n" +
+	"\vforget_name\x18\x02 \x01(\bR\n" +
+	"forgetName\"\x11\n" +
 	"\x0fDescribeCluster\"%\n" +
 	"\rDescribeTopic\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\"\xcf\x02\n" +
@@ -1199,13 +1266,14 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\x06FENCED\x10\x03\x12\t\n" +
 	"\x05LIMIT\x10\x04\x12\f\n" +
-	"\bCONFLICT\x10\x05\"j\n" +
+	"\bCONFLICT\x10\x05\"~\n" +
 	"\n" +
 	"StreamInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bembedded\x18\x04 \x01(\bR\bembedded\"B\n" +
+	"\bembedded\x18\x04 \x01(\bR\bembedded\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\x04R\x04next\"B\n" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"j\n" +
@@ -1239,7 +1307,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_request_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: tallylog.Refusal.Code
 	(BatchResult_Status)(0), // 1: tallylog.BatchResult.Status
@@ -1247,45 +1315,47 @@ var file_request_proto_goTypes = []any{
 	(*Request)(nil),         // 3: tallylog.Request
 	(*OpenStream)(nil),      // 4: tallylog.OpenStream
 	(*Rejoin)(nil),          // 5: tallylog.Rejoin
-	(*OpenProducer)(nil),    // 6: tallylog.OpenProducer
-	(*CloseProducer)(nil),   // 7: tallylog.CloseProducer
-	(*DescribeCluster)(nil), // 8: tallylog.DescribeCluster
-	(*DescribeTopic)(nil),   // 9: tallylog.DescribeTopic
-	(*Result)(nil),          // 10: tallylog.Result
-	(*Refusal)(nil),         // 11: tallylog.Refusal
-	(*StreamInfo)(nil),      // 12: tallylog.StreamInfo
-	(*OpenedProducer)(nil),  // 13: tallylog.OpenedProducer
-	(*ClusterInfo)(nil),     // 14: tallylog.ClusterInfo
-	(*TopicInfo)(nil),       // 15: tallylog.TopicInfo
-	(*BatchResult)(nil),     // 16: tallylog.BatchResult
-	(*GroupRequest)(nil),    // 17: tallylog.GroupRequest
-	(*GroupResult)(nil),     // 18: tallylog.GroupResult
-	(*Cluster)(nil),         // 19: tallylog.Cluster
+	(*Ping)(nil),            // 6: tallylog.Ping
+	(*OpenProducer)(nil),    // 7: tallylog.OpenProducer
+	(*CloseProducer)(nil),   // 8: tallylog.CloseProducer
+	(*DescribeCluster)(nil), // 9: tallylog.DescribeCluster
+	(*DescribeTopic)(nil),   // 10: tallylog.DescribeTopic
+	(*Result)(nil),          // 11: tallylog.Result
+	(*Refusal)(nil),         // 12: tallylog.Refusal
+	(*StreamInfo)(nil),      // 13: tallylog.StreamInfo
+	(*OpenedProducer)(nil),  // 14: tallylog.OpenedProducer
+	(*ClusterInfo)(nil),     // 15: tallylog.ClusterInfo
+	(*TopicInfo)(nil),       // 16: tallylog.TopicInfo
+	(*BatchResult)(nil),     // 17: tallylog.BatchResult
+	(*GroupRequest)(nil),    // 18: tallylog.GroupRequest
+	(*GroupResult)(nil),     // 19: tallylog.GroupResult
+	(*Cluster)(nil),         // 20: tallylog.Cluster
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
 	5,  // 1: tallylog.Request.rejoin:type_name -> tallylog.Rejoin
-	6,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
-	7,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
-	17, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
-	8,  // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
-	9,  // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
-	11, // 7: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	12, // 8: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	13, // 9: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	18, // 10: tallylog.Result.group:type_name -> tallylog.GroupResult
-	14, // 11: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	15, // 12: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	0,  // 13: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	19, // 14: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	12, // 15: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	1,  // 16: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	11, // 17: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
+	8,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
+	18, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
+	9,  // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
+	10, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
+	6,  // 7: tallylog.Request.ping:type_name -> tallylog.Ping
+	12, // 8: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	13, // 9: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	14, // 10: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	19, // 11: tallylog.Result.group:type_name -> tallylog.GroupResult
+	15, // 12: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	16, // 13: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	0,  // 14: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
+	20, // 15: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	13, // 16: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	1,  // 17: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	12, // 18: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -1303,8 +1373,9 @@ func file_request_proto_init() {
 		(*Request_Group)(nil),
 		(*Request_DescribeCluster)(nil),
 		(*Request_DescribeTopic)(nil),
+		(*Request_Ping)(nil),
 	}
-	file_request_proto_msgTypes[8].OneofWrappers = []any{
+	file_request_proto_msgTypes[9].OneofWrappers = []any{
 		(*Result_Stream)(nil),
 		(*Result_Producer)(nil),
 		(*Result_Group)(nil),
@@ -1317,7 +1388,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

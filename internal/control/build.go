@@ -1,0 +1,121 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/identity"
+)
+
+// Build returns a next block for that term, or nil if none is called for.
+func (p *Pool) Build(s *State, term uint64) *Block {
+	reports, bundles := p.choose(s)
+	now, ok := s.timeAfter(reports)
+	if !ok {
+		return nil
+	}
+	d := s.draft(now, reports)
+	for _, e := range inTurn(p.evidence, s.height) {
+		d.addRequests(e.requests, len(e.requests))
+	}
+	for _, q := range inTurn(p.queues, s.height) {
+		d.addRequests(q.requests, shareRequests)
+	}
+	if bundles == 0 && len(d.requests) == 0 && now-s.time < int64(IdleStep) {
+		return nil
+	}
+	return NewBlock(s.cluster, s.height+1, term, reports, d.requests)
+}
+
+// inTurn rotates a list by height, so that each member is first as often as the others.
+func inTurn[T any](list []T, height uint64) []T {
+	first := height % uint64(len(list))
+	return slices.Concat(list[first:], list[:first])
+}
+
+// latest returns each broker's own latest report.
+func (p *Pool) latest(s *State) []*Report { return usable(s, p.reports) }
+
+func usable(s *State, reports []*Report) []*Report {
+	return slices.DeleteFunc(slices.Clone(reports), func(r *Report) bool { return r == nil || !r.current(s.cluster) })
+}
+
+// choose returns the reports for a block, and how many bundles they order.
+func (p *Pool) choose(s *State) ([]*Report, int) {
+	reports := p.latest(s)
+	best := s.worth(reports)
+	for _, e := range inTurn(p.evidence, s.height) {
+		if len(e.reports) == 0 {
+			continue
+		}
+		more := slices.Concat(reports, usable(s, e.reports))
+		if len(more) > reportsPerBroker*s.cluster.Size() || reportBytes(more) > MaxBlockBytes/2 {
+			continue
+		}
+		if worth := s.worth(more); worth != best {
+			reports, best = more, worth
+		}
+	}
+	// A liar can pad its report, and the leader would send the padding to everyone.
+	for _, r := range slices.SortedStableFunc(slices.Values(reports), largestFirst) {
+		if len(r.Signed.GetBody()) < smallReport {
+			break
+		}
+		i := slices.Index(reports, r)
+		fewer := slices.Concat(reports[:i], reports[i+1:])
+		if worth := s.worth(fewer); worth.quorum && worth.bundles == best.bundles && best.time-worth.time < int64(IdleStep)/8 {
+			reports = fewer
+		}
+	}
+	return reports, best.bundles
+}
+
+// smallReport is a size at which a report costs less to send than to try leaving out.
+const smallReport = 4 << 10
+
+func largestFirst(a, b *Report) int {
+	return cmp.Compare(len(b.Signed.GetBody()), len(a.Signed.GetBody()))
+}
+
+// worth is what a set of reports achieves. Adding a report never lowers any part of it.
+type worth struct {
+	quorum  bool
+	time    int64
+	bundles int
+}
+
+func (s *State) worth(reports []*Report) worth {
+	now, ok := s.timeAfter(reports)
+	return worth{ok, now, len(s.bundlesIn(reports))}
+}
+
+// framing is more than the bytes around a report or request in a block.
+const framing = 128
+
+func reportBytes(reports []*Report) (total int) {
+	for _, r := range reports {
+		total += len(r.Signed.GetBody()) + framing
+	}
+	return total
+}
+
+// draft is a block being filled.
+type draft struct {
+	*admission
+	requests []*identity.Request
+	room     int
+}
+
+func (s *State) draft(now int64, reports []*Report) *draft {
+	return &draft{admission: s.admit(now), room: MaxBlockBytes - reportBytes(reports)}
+}
+
+// addRequests adds, in order, up to limit of those that may go in.
+func (d *draft) addRequests(requests []*identity.Request, limit int) {
+	for _, r := range requests {
+		size := requestSize(r) + framing
+		if limit > 0 && size <= d.room && !d.full(r.Peer.Member) && authentic(d.state.cluster, r) && d.take(r) == nil {
+			d.requests, d.room, limit = append(d.requests, r), d.room-size, limit-1
+		}
+	}
+}

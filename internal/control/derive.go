@@ -1,0 +1,90 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// timeAfter returns the time of a next block with these reports, or false if they
+// come from fewer than 2f+1 brokers. The (f+1)-th latest clock is the median of the
+// latest 2f+1, and is never past every honest one.
+func (s *State) timeAfter(reports []*Report) (int64, bool) {
+	latest := make(map[wire.MemberID]int64, s.cluster.Size())
+	for _, r := range reports {
+		latest[r.Broker()] = max(latest[r.Broker()], r.Body.GetClock())
+	}
+	if len(latest) < s.cluster.Quorum() {
+		return s.time, false
+	}
+	clocks := slices.Sorted(maps.Values(latest))
+	return max(s.time, clocks[len(clocks)-s.cluster.Witnesses()]), true
+}
+
+// claim is one broker's holding.
+type claim struct {
+	broker  wire.MemberID
+	holding *wire.Holding
+}
+
+// bundlesIn returns the bundles that a next block with these reports orders: for each
+// open stream, the next consecutive numbers that 2f+1 brokers hold with one hash.
+func (s *State) bundlesIn(reports []*Report) []batch.Ref {
+	var refs []batch.Ref
+	var claims []claim
+	reports = slices.SortedStableFunc(slices.Values(reports), func(a, b *Report) int { return cmp.Compare(a.Broker(), b.Broker()) })
+	passed := make([]int, len(reports)) // holdings of earlier streams, for each report
+	for _, stream := range s.streams.open {
+		claims = claims[:0]
+		for i, r := range reports {
+			for _, h := range r.Body.GetHoldings()[passed[i]:] {
+				if wire.StreamID(h.GetStream()) > stream.ID {
+					break
+				}
+				passed[i]++
+				if wire.StreamID(h.GetStream()) == stream.ID && end(h) > stream.Next {
+					claims = append(claims, claim{r.Broker(), h})
+				}
+			}
+		}
+		for number := stream.Next; number < stream.Next+Window; number++ {
+			hash, ok := agreedHash(claims, number, s.cluster.Quorum())
+			if !ok {
+				break
+			}
+			refs = append(refs, batch.Ref{Stream: stream.ID, Number: number, Hash: hash})
+		}
+	}
+	return refs
+}
+
+// agreedHash returns the hash that a quorum of brokers claim for a number. The claims
+// are sorted by broker, so a broker that repeats itself is counted once.
+func agreedHash(claims []claim, number uint64, quorum int) (proof.Hash, bool) {
+	type tally struct {
+		hash    proof.Hash
+		last    wire.MemberID
+		brokers int
+	}
+	tallies := make([]tally, 0, 4)
+	for _, c := range claims {
+		if number < c.holding.GetFirst() || number >= end(c.holding) {
+			continue
+		}
+		hash := proof.Hash(c.holding.GetHashes()[(number-c.holding.GetFirst())*proof.Size:])
+		i := slices.IndexFunc(tallies, func(t tally) bool { return t.hash == hash })
+		if i < 0 {
+			i, tallies = len(tallies), append(tallies, tally{hash, c.broker, 1})
+		} else if t := &tallies[i]; t.last != c.broker {
+			t.last, t.brokers = c.broker, t.brokers+1
+		}
+		if tallies[i].brokers >= quorum {
+			return hash, true
+		}
+	}
+	return proof.Hash{}, false
+}

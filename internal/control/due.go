@@ -1,0 +1,64 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/identity"
+)
+
+// duePerMember bounds one member's requests in a Due, and so in evidence.
+const duePerMember = 4
+
+// Due is what a valid block could have included at one moment, and so all that a timer
+// may run for. It is immutable. Its Reports and Requests are the evidence of it: an
+// honest leader that is given them meets it.
+type Due struct {
+	Reports []*Report
+	Bundles []batch.Ref
+	// Requests holds only each member's oldest few, so that a flood cannot make an
+	// honest leader look late.
+	Requests []*identity.Request
+	// Time is what the block's time would be, if at least IdleStep later; otherwise 0.
+	Time int64
+
+	height uint64 // of the state that it was taken from
+}
+
+// Due returns what the leader owes this broker now, or nil if nothing.
+func (p *Pool) Due(s *State) *Due {
+	reports := p.latest(s)
+	now, ok := s.timeAfter(reports)
+	if !ok {
+		return nil
+	}
+	d := s.draft(now, reports)
+	for _, q := range inTurn(p.queues, s.height) {
+		d.addRequests(q.requests, duePerMember)
+	}
+	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), Requests: d.requests, height: s.height}
+	if now-s.time >= int64(IdleStep) {
+		due.Time = now
+	}
+	if due.Met(s) {
+		return nil
+	}
+	return due
+}
+
+// Met reports whether all that was due has been ordered, or can no longer be. A member
+// that has since filled its share of a block is owed nothing more, and evidence signed
+// by a key since replaced proves nothing.
+func (d *Due) Met(s *State) bool {
+	if slices.ContainsFunc(d.Reports, func(r *Report) bool { return !r.current(s.cluster) }) {
+		return true
+	}
+	unordered := func(ref batch.Ref) bool {
+		stream, open := s.streams.Get(ref.Stream)
+		return open && stream.Next <= ref.Number
+	}
+	waiting := func(r *identity.Request) bool {
+		return !s.spent(r) && s.sated[r.Peer.Member] <= d.height && authentic(s.cluster, r)
+	}
+	return s.time >= d.Time && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(d.Requests, waiting)
+}

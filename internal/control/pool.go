@@ -1,0 +1,102 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// IdleStep is how far time must have moved for that alone to be worth a block.
+	IdleStep = 200 * time.Millisecond
+
+	// Bounds of one member's queue in a pool.
+	queueRequests = 2048
+	queueBytes    = 4 << 20
+)
+
+// Pool is what one broker knows that is not yet in a block.
+type Pool struct {
+	reports  []*Report  // each broker's latest
+	evidence []evidence // each broker's latest
+	queues   []queue    // each member's requests
+	queued   map[identity.RequestID]bool
+}
+
+// evidence is what another broker says that the leader has left out.
+type evidence struct {
+	reports  []*Report
+	requests []*identity.Request
+}
+
+type queue struct {
+	requests []*identity.Request // oldest first
+	bytes    int
+}
+
+// NewPool returns an empty pool for a cluster of that many members.
+func NewPool(members int) *Pool {
+	return &Pool{make([]*Report, members), make([]evidence, members), make([]queue, members), map[identity.RequestID]bool{}}
+}
+
+// AddReport replaces a broker's report. It must have come from that broker itself, or
+// another could put an old one in its place.
+func (p *Pool) AddReport(r *Report) { p.reports[r.Broker()] = r }
+
+// AddRequest queues a request behind its member's others, or says why not.
+func (p *Pool) AddRequest(s *State, r *identity.Request) error {
+	if p.queued[r.ID] {
+		return nil
+	}
+	now, _ := s.timeAfter(p.latest(s))
+	if err := s.pending(r, now); err != nil {
+		return err
+	}
+	q := &p.queues[r.Peer.Member]
+	if len(q.requests) >= queueRequests || q.bytes >= queueBytes {
+		return ErrBusy
+	}
+	q.requests, q.bytes = append(q.requests, r), q.bytes+requestSize(r)
+	p.queued[r.ID] = true
+	return nil
+}
+
+// AddEvidence replaces the evidence of one broker with the Reports and Requests of its
+// Due. Each broker has room of its own, so a full queue never loses forwarded requests.
+func (p *Pool) AddEvidence(from wire.MemberID, reports []*Report, requests []*identity.Request) {
+	members := len(p.reports)
+	p.evidence[from] = evidence{
+		slices.Clone(reports[:min(len(reports), members)]),
+		slices.Clone(requests[:min(len(requests), duePerMember*members)]),
+	}
+}
+
+// Prune drops what no later block can use. Call it after each Apply.
+func (p *Pool) Prune(s *State) {
+	for i := range p.queues {
+		q := &p.queues[i]
+		q.requests = slices.DeleteFunc(q.requests, func(r *identity.Request) bool {
+			if !s.spent(r) {
+				return false
+			}
+			q.bytes -= requestSize(r)
+			delete(p.queued, r.ID)
+			return true
+		})
+	}
+	for i := range p.evidence {
+		e := &p.evidence[i]
+		e.requests = slices.DeleteFunc(e.requests, s.spent)
+		if len(e.reports) > 0 && !s.advancedBy(e.reports) {
+			e.reports = nil
+		}
+	}
+}
+
+// advancedBy reports whether a block with these reports would order a bundle or move time.
+func (s *State) advancedBy(reports []*Report) bool {
+	now, _ := s.timeAfter(reports)
+	return now > s.time || len(s.bundlesIn(reports)) > 0
+}

@@ -1,0 +1,170 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// MaxLifetime bounds how long after a block's time a request in it may expire.
+	MaxLifetime = time.Minute
+	// Lifetime is what a request should ask for. Its id is remembered for that long.
+	Lifetime = 10 * time.Second
+	// MaxRequestBytes bounds a request's body and certificate together.
+	MaxRequestBytes = 512 << 10
+
+	// A block takes no more of a member's requests once it has this many, or this weight.
+	shareRequests = 128
+	shareWeight   = 128 << 10
+	// readWeight is added for a small request that has a large answer.
+	readWeight = 8 << 10
+)
+
+// Reasons why a request cannot go in a block.
+var (
+	ErrUsed    = errors.New("request was already executed")
+	ErrExpired = errors.New("request has expired")
+	ErrTooLate = fmt.Errorf("request expires more than %v after block time", MaxLifetime)
+	ErrTooBig  = fmt.Errorf("request is over the limit of %d bytes", MaxRequestBytes)
+	ErrBusy    = errors.New("member has used its share of requests")
+)
+
+// Refuse returns a refusal with a formatted reason.
+func Refuse(code wire.Refusal_Code, format string, args ...any) *wire.Refusal {
+	return &wire.Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}
+}
+
+// rolesFor returns the roles of which a request's author needs one. An operation that
+// is not listed is open to nobody.
+func rolesFor(request *wire.Request) identity.Roles {
+	switch request.GetOp().(type) {
+	case *wire.Request_OpenStream:
+		return identity.Relay
+	case *wire.Request_Rejoin:
+		return identity.Broker
+	case *wire.Request_OpenProducer, *wire.Request_CloseProducer:
+		return identity.Producer
+	case *wire.Request_Ping, *wire.Request_DescribeCluster, *wire.Request_DescribeTopic, *wire.Request_Group:
+		// The group core knows which of its operations need which role.
+		return identity.Anyone
+	}
+	return 0
+}
+
+// authorise judges a request's author by the configuration and time of its block.
+func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusal {
+	if err := c.Admits(r.Peer, now); err != nil {
+		return Refuse(wire.Refusal_DENIED, "%v", err)
+	}
+	roles := rolesFor(r.Body)
+	if roles == 0 {
+		return Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
+	}
+	if !r.Peer.Roles.Has(roles) {
+		return Refuse(wire.Refusal_DENIED, "this operation needs a certificate with the role %v", roles)
+	}
+	return nil
+}
+
+// authentic reports whether a request that was opened under some version of the
+// cluster also comes from its member's CA in this one.
+func authentic(c *identity.Cluster, r *identity.Request) bool {
+	_, err := c.Authenticate(r.Peer.Member, r.Signed.GetCertificate())
+	return err == nil
+}
+
+func requestSize(r *identity.Request) int {
+	return len(r.Signed.GetBody()) + len(r.Signed.GetCertificate())
+}
+
+func weight(r *identity.Request) int {
+	switch r.Body.GetOp().(type) {
+	case *wire.Request_DescribeCluster, *wire.Request_DescribeTopic:
+		return requestSize(r) + readWeight
+	}
+	return requestSize(r)
+}
+
+// pending returns nil if a request could go in a block of that time, given room.
+func (s *State) pending(r *identity.Request, now int64) error {
+	switch expires := r.Body.GetExpires(); {
+	case requestSize(r) > MaxRequestBytes:
+		return ErrTooBig
+	case expires <= now:
+		return ErrExpired
+	case expires-now > int64(MaxLifetime):
+		return ErrTooLate
+	case s.used.has(r):
+		return ErrUsed
+	}
+	return nil
+}
+
+// admission is the one test of which requests a block may hold. The leader fills a
+// block through it, and followers check one through it.
+type admission struct {
+	state  *State
+	now    int64
+	taken  map[identity.RequestID]bool
+	shares []share // by member
+}
+
+func (s *State) admit(now int64) *admission {
+	return &admission{s, now, map[identity.RequestID]bool{}, make([]share, s.cluster.Size())}
+}
+
+// full reports whether the block can take no more of a member's requests.
+func (a *admission) full(member wire.MemberID) bool {
+	return a.shares[member].full(a.state.used.counts[member])
+}
+
+// take adds a request to the block, or says why not.
+func (a *admission) take(r *identity.Request) error {
+	if err := a.state.pending(r, a.now); err != nil {
+		return err
+	}
+	if a.taken[r.ID] {
+		return ErrUsed
+	}
+	if a.full(r.Peer.Member) {
+		return ErrBusy
+	}
+	a.taken[r.ID] = true
+	a.shares[r.Peer.Member].add(r)
+	return nil
+}
+
+// share is what one member's requests take of a block.
+type share struct{ requests, weight int }
+
+func (s *share) add(r *identity.Request) { s.requests, s.weight = s.requests+1, s.weight+weight(r) }
+
+// full takes the number of the member's ids that were remembered before the block.
+func (s share) full(used int) bool {
+	return s.requests >= shareRequests || s.weight >= shareWeight || used+s.requests >= maxUsed
+}
+
+// spend records that a block's requests have executed.
+func (s *State) spend(requests []*identity.Request) {
+	shares := make([]share, s.cluster.Size())
+	for _, r := range requests {
+		shares[r.Peer.Member].add(r)
+	}
+	for member, share := range shares {
+		if share.full(s.used.counts[member]) {
+			s.sated[member] = s.height
+		}
+	}
+	for _, r := range requests {
+		s.used.add(keyOf(r), r.ID[:])
+	}
+}
+
+// spent reports whether no later block can hold a request.
+func (s *State) spent(r *identity.Request) bool {
+	return r.Body.GetExpires() <= s.time || s.used.has(r)
+}

@@ -1,0 +1,61 @@
+package state
+
+import (
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Outcome is all that executing one block did. It is immutable, and every path in
+// it leads to Root.Tree.
+type Outcome struct {
+	Height  uint64
+	Time    int64
+	Cluster *identity.Cluster // in force from the next height
+	Root    *wire.Root
+
+	Bundles []*batch.Bundle
+	Results []BundleResults // one for each of Bundles
+	Runs    []lane.Run      // the lanes that grew, in order of lane.ID
+	Lanes   *LaneView
+
+	Answers []Answer // one for each of the block's requests
+	Records []*wire.GroupRecord
+
+	// Checkpoint is set when every broker takes a snapshot after this block.
+	Checkpoint bool
+	// Floor is the height of a checkpoint. History at or below it may be dropped.
+	Floor uint64
+}
+
+// Executed is an outcome with this broker's signature on its root.
+type Executed struct {
+	*Outcome
+	Signed *wire.Signed
+}
+
+// BundleResults answers the batches of one bundle.
+type BundleResults struct {
+	Ref    batch.Ref
+	Leaves [][]byte   // an encoded wire.BatchResult for each batch
+	Path   *wire.Path // from the root of ResultTree(Leaves)
+}
+
+// ResultTree returns the tree over one bundle's encoded results.
+func ResultTree(leaves [][]byte) proof.Tree {
+	hashes := make([]proof.Hash, len(leaves))
+	for i, leaf := range leaves {
+		hashes[i] = proof.Sum(proof.KindBatchResult, leaf)
+	}
+	return proof.NewTree(hashes)
+}
+
+// Answer is the result of one request.
+type Answer struct {
+	Request identity.RequestID
+	Member  wire.MemberID // who asked
+	Leaf    []byte        // an encoded wire.Result, of kind proof.KindResult
+	Path    *wire.Path
+}
