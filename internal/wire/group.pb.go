@@ -1865,14 +1865,12 @@ func (x *GroupSuspicion) GetUntil() int64 {
 type GroupWorkerState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Serial        []byte                 `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
-	Name          string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
-	JoinedAt      int64                  `protobuf:"varint,6,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
-	Leaving       bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
-	SilentUntil   []int64                `protobuf:"varint,9,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, when its statement goes stale
+	Peer          *CertifiedPeer         `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	JoinedAt      int64                  `protobuf:"varint,4,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	Leaving       bool                   `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
+	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, when its statement goes stale
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1914,23 +1912,9 @@ func (x *GroupWorkerState) GetId() uint64 {
 	return 0
 }
 
-func (x *GroupWorkerState) GetMember() uint32 {
+func (x *GroupWorkerState) GetPeer() *CertifiedPeer {
 	if x != nil {
-		return x.Member
-	}
-	return 0
-}
-
-func (x *GroupWorkerState) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *GroupWorkerState) GetSerial() []byte {
-	if x != nil {
-		return x.Serial
+		return x.Peer
 	}
 	return nil
 }
@@ -2059,7 +2043,7 @@ var File_group_proto protoreflect.FileDescriptor
 
 const file_group_proto_rawDesc = "" +
 	"\n" +
-	"\vgroup.proto\x12\btallylog\x1a\fsigned.proto\"\xcc\x01\n" +
+	"\vgroup.proto\x12\btallylog\x1a\rcluster.proto\x1a\fsigned.proto\"\xcc\x01\n" +
 	"\fGroupRequest\x12$\n" +
 	"\x04join\x18\x01 \x01(\v2\x0e.tallylog.JoinH\x00R\x04join\x12*\n" +
 	"\x06commit\x18\x02 \x01(\v2\x10.tallylog.CommitH\x00R\x06commit\x12-\n" +
@@ -2210,17 +2194,15 @@ const file_group_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\">\n" +
 	"\x0eGroupSuspicion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xec\x01\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xd7\x01\n" +
 	"\x10GroupWorkerState\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\rR\x06member\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\fR\x06serial\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1b\n" +
-	"\tjoined_at\x18\x06 \x01(\x03R\bjoinedAt\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\x12!\n" +
-	"\fsilent_until\x18\t \x03(\x03R\vsilentUntil\"\xc2\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
+	"\x04peer\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x04peer\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1b\n" +
+	"\tjoined_at\x18\x04 \x01(\x03R\bjoinedAt\x12\x18\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
+	"\fsilent_until\x18\a \x03(\x03R\vsilentUntil\"\xc2\x01\n" +
 	"\rGroupStanding\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\rR\astrikes\x12\x1b\n" +
 	"\tstruck_at\x18\x02 \x01(\x03R\bstruckAt\x12 \n" +
@@ -2284,6 +2266,7 @@ var file_group_proto_goTypes = []any{
 	(*GroupWorkerState)(nil), // 24: tallylog.GroupWorkerState
 	(*GroupStanding)(nil),    // 25: tallylog.GroupStanding
 	(*Signed)(nil),           // 26: tallylog.Signed
+	(*CertifiedPeer)(nil),    // 27: tallylog.CertifiedPeer
 }
 var file_group_proto_depIdxs = []int32{
 	5,  // 0: tallylog.GroupRequest.join:type_name -> tallylog.Join
@@ -2313,11 +2296,12 @@ var file_group_proto_depIdxs = []int32{
 	0,  // 24: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
 	22, // 25: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
 	23, // 26: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	27, // 27: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_group_proto_init() }
@@ -2325,6 +2309,7 @@ func file_group_proto_init() {
 	if File_group_proto != nil {
 		return
 	}
+	file_cluster_proto_init()
 	file_signed_proto_init()
 	file_group_proto_msgTypes[0].OneofWrappers = []any{
 		(*GroupRequest_Join)(nil),

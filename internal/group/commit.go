@@ -1,0 +1,132 @@
+package group
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Limits of one commit request.
+const (
+	MaxCommitLanes = 512
+	MaxRejections  = 32
+	MaxReasonBytes = 256 // of a rejection's reason, or a lane's trouble
+
+	vouchersPerBroker = 4
+)
+
+// Each commit costs every broker f+2 signature checks, so a group with more than
+// workersAtFullPace commits less often.
+const (
+	fullPace          = 200 * time.Millisecond
+	workersAtFullPace = 320
+)
+
+func (g *group) commitInterval(env Env) int64 {
+	interval := int64(fullPace) * int64(max(len(g.Workers), workersAtFullPace)) / workersAtFullPace
+	// Any slower, and healthy lanes would not look on time.
+	return min(interval, g.config(env).StallAge/4)
+}
+
+func (gs *Groups) commit(env Env, request *identity.Request, commit *wire.Commit) (*wire.GroupResult, *wire.Refusal) {
+	s := gs.sessions[wire.WorkerID(commit.GetWorker())]
+	if s == nil {
+		return nil, refuse(wire.Refusal_FENCED, "worker %d has no session", commit.GetWorker())
+	}
+	if peer := request.Peer; !peer.Roles.Has(identity.Worker) || uint32(peer.Member) != s.Peer.Member || !bytes.Equal(peer.Key[:], s.Peer.Key) {
+		return nil, refuse(wire.Refusal_DENIED, "worker %d joined under another certificate", s.Id)
+	}
+	if refusal := checkLimits(env, commit); refusal != nil {
+		return nil, refusal
+	}
+	g := s.group
+	if commit.Leaving && !s.Leaving {
+		s.Leaving, g.unsettled = true, true
+	}
+	vouched := vouchers{cluster: env.Cluster, worker: s, signed: commit.Vouchers}
+	result := &wire.GroupResult{CommitInterval: g.commitInterval(env)}
+	for _, c := range commit.Lanes {
+		verdict := &wire.LaneVerdict{Code: g.judge(env, s, c, &vouched)}
+		if verdict.Code == wire.LaneVerdict_ACCEPTED {
+			verdict.From, verdict.To = g.Lanes[c.Lane].Committed, c.Offset
+			g.accept(env, s, request, c)
+		}
+		result.Lanes = append(result.Lanes, verdict)
+	}
+	return result, nil
+}
+
+func checkLimits(env Env, commit *wire.Commit) *wire.Refusal {
+	if len(commit.Lanes) > MaxCommitLanes {
+		return refuse(wire.Refusal_LIMIT, "a commit may name at most %d lanes", MaxCommitLanes)
+	}
+	if most := vouchersPerBroker * env.Cluster.Size(); len(commit.Vouchers) > most {
+		return refuse(wire.Refusal_LIMIT, "a commit may carry at most %d vouchers", most)
+	}
+	rejections, longest := 0, 0
+	for i, c := range commit.Lanes {
+		if i > 0 && c.Lane <= commit.Lanes[i-1].Lane {
+			return refuse(wire.Refusal_INVALID, "a commit's lanes must be in rising order")
+		}
+		rejections += len(c.Rejections)
+		longest = max(longest, len(c.Trouble))
+		for j, r := range c.Rejections {
+			if j > 0 && r.Offset <= c.Rejections[j-1].Offset || r.Offset >= c.Offset {
+				return refuse(wire.Refusal_INVALID, "rejections must be in rising order, and below their commit")
+			}
+			longest = max(longest, len(r.Reason))
+		}
+	}
+	if rejections > MaxRejections || longest > MaxReasonBytes {
+		return refuse(wire.Refusal_LIMIT, "a commit may carry at most %d rejections, and reasons of %d bytes", MaxRejections, MaxReasonBytes)
+	}
+	return nil
+}
+
+// judge decides one lane of a commit, whatever becomes of the others.
+func (g *group) judge(env Env, s *session, c *wire.LaneCommit, vouched *vouchers) wire.LaneVerdict_Code {
+	if int(c.Lane) >= len(g.Lanes) {
+		return wire.LaneVerdict_INVALID
+	}
+	switch l := g.Lanes[c.Lane]; {
+	case c.Epoch != l.Epoch:
+		return wire.LaneVerdict_WRONG_EPOCH
+	case l.Owner != s.Id:
+		return wire.LaneVerdict_NOT_OWNER
+	case c.Offset < l.Committed:
+		return wire.LaneVerdict_BACKWARD
+	case c.Offset > env.Lanes.End(g.laneID(int(c.Lane))):
+		return wire.LaneVerdict_PAST_END
+	case !vouched.cover(c.Lane, c.Epoch, l.Committed, c.Offset):
+		return wire.LaneVerdict_UNVOUCHED
+	default:
+		return wire.LaneVerdict_ACCEPTED
+	}
+}
+
+func (g *group) accept(env Env, s *session, request *identity.Request, c *wire.LaneCommit) {
+	l := g.Lanes[c.Lane]
+	record := func(kind wire.GroupRecord_Kind, from, to uint64, reason string) {
+		g.record(env, &wire.GroupRecord{
+			Kind: kind, Lane: c.Lane, Epoch: c.Epoch, Worker: s.Id, Member: s.Peer.Member, From: from, To: to,
+			Request: request.ID[:], Signature: request.Signed.Signature, Reason: reason,
+		})
+	}
+	if c.Offset > l.Committed {
+		record(wire.GroupRecord_COMMIT, l.Committed, c.Offset, "")
+		for _, r := range c.Rejections {
+			// One below the committed offset came with an earlier commit.
+			if r.Offset >= l.Committed {
+				record(wire.GroupRecord_REJECTION, r.Offset, r.Offset+1, r.Reason)
+			}
+		}
+		l.Committed = c.Offset
+		g.noteAdvance(env, l)
+	}
+	l.Trouble = c.Trouble
+	if c.Release {
+		g.release(env, s, int(c.Lane))
+	}
+}

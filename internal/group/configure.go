@@ -1,0 +1,59 @@
+package group
+
+import (
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// configure follows a new version of the cluster's configuration: it adds and
+// removes groups, and ends the sessions that are no longer allowed.
+func (gs *Groups) configure(env Env) {
+	config := env.Cluster.Config
+	if gs.state.ClusterVersion == config.Version {
+		return
+	}
+	gs.state.ClusterVersion = config.Version
+	if gs.state.JoinsPaidAt == nil {
+		gs.state.JoinsPaidAt = make([]int64, env.Cluster.Size())
+	}
+	previous := gs.groups
+	gs.groups, gs.state.Groups = nil, nil
+	for _, g := range previous {
+		kept := g.config(env).GetTopic() == g.Topic
+		for _, s := range g.sessions() {
+			if !kept || !s.allowed(env) {
+				g.end(env, s, wire.Cause_CAUSE_DENIED)
+			}
+		}
+		if kept {
+			gs.groups, gs.state.Groups = append(gs.groups, g), append(gs.state.Groups, g.GroupState)
+		}
+	}
+	for _, wanted := range config.Groups {
+		if gs.named(wanted.Name) == nil {
+			gs.create(env, wanted)
+		}
+	}
+}
+
+func (gs *Groups) create(env Env, config *wire.Group) {
+	g := gs.index(&wire.GroupState{Name: config.Name, Topic: config.Topic, ReviewedAt: env.Elapsed})
+	gs.state.Groups = append(gs.state.Groups, g.GroupState)
+	for range env.Cluster.Size() {
+		g.Standings = append(g.Standings, &wire.GroupStanding{})
+	}
+	for number := range int(env.Cluster.Topic(wire.TopicID(config.Topic)).GetLanes()) {
+		id := g.laneID(number)
+		start := env.Lanes.Start(id)
+		if number < len(config.Start) {
+			start = min(max(start, config.Start[number]), env.Lanes.End(id))
+		}
+		g.Lanes = append(g.Lanes, &wire.GroupLaneState{Committed: start, ReviewedCommitted: start, ReviewedEnd: start})
+	}
+}
+
+func (g *group) config(env Env) *wire.Group { return env.Cluster.Group(g.Name) }
+
+func (s *session) allowed(env Env) bool {
+	peer := s.peer()
+	return env.Cluster.Admits(peer, env.Time) == nil && env.Cluster.MayWork(peer.Member, s.group.Name)
+}

@@ -1,0 +1,38 @@
+package group
+
+import (
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGroup) (*wire.GroupResult, *wire.Refusal) {
+	g := gs.named(request.GetGroup())
+	if g == nil {
+		return nil, unknownGroup(request.GetGroup())
+	}
+	if !env.Cluster.MayRead(peer.Member, wire.TopicID(g.Topic)) || !peer.Roles.Has(identity.Worker|identity.Reader|identity.Admin) {
+		return nil, refuse(wire.Refusal_DENIED, "only a worker, reader or admin who may read its topic may see group %q", g.Name)
+	}
+	info := &wire.GroupInfo{Version: g.Version}
+	for number, l := range g.Lanes {
+		lane := &wire.GroupLaneInfo{
+			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: env.Lanes.End(g.laneID(number)),
+			Moving: l.Moving, Trouble: l.Trouble,
+		}
+		if len(l.Marks) > 0 {
+			lane.Lag = env.Time - l.Marks[0].Time
+		}
+		info.Lanes = append(info.Lanes, lane)
+	}
+	for _, w := range g.Workers {
+		info.Workers = append(info.Workers, &wire.GroupWorkerInfo{Id: w.Id, Member: w.Peer.Member, Name: w.Name, Leaving: w.Leaving})
+	}
+	for member, s := range g.Standings {
+		if s.Strikes > 0 {
+			info.Penalties = append(info.Penalties, &wire.GroupPenaltyInfo{
+				Member: uint32(member), Strikes: s.Strikes, Wait: max(0, s.NextLaneAt-env.Elapsed), Reason: s.Reason,
+			})
+		}
+	}
+	return &wire.GroupResult{Info: info}, nil
+}

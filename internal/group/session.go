@@ -1,0 +1,148 @@
+package group
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// MaxNameBytes bounds a worker's name.
+	MaxNameBytes = 128
+	// SilenceLifetime is how long, in elapsed time, a statement of silence counts.
+	SilenceLifetime = 2 * time.Second
+	// endedKept is how many workers can still learn why their session ended.
+	endedKept = 1024
+)
+
+// session is one stay of a worker in a group.
+type session struct {
+	*wire.GroupWorkerState
+	group *group
+}
+
+func (s *session) id() wire.WorkerID { return wire.WorkerID(s.Id) }
+
+func (s *session) peer() identity.Peer { return identity.PeerFromWire(s.Peer) }
+
+func (gs *Groups) addSession(g *group, state *wire.GroupWorkerState) *session {
+	s := &session{state, g}
+	gs.sessions[s.id()] = s
+	gs.perMember[wire.MemberID(s.Peer.Member)]++
+	return s
+}
+
+// session returns a live session by its id, or nil.
+func (g *group) session(id uint64) *session { return g.all.sessions[wire.WorkerID(id)] }
+
+// sessions lists the group's sessions by rising id. They may be ended meanwhile.
+func (g *group) sessions() []*session {
+	list := make([]*session, len(g.Workers))
+	for i, w := range g.Workers {
+		list[i] = g.session(w.Id)
+	}
+	return list
+}
+
+func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.GroupResult, *wire.Refusal) {
+	g, settings := gs.named(join.GetGroup()), env.Cluster.Config.Settings
+	switch {
+	case g == nil:
+		return nil, unknownGroup(join.GetGroup())
+	case !peer.Roles.Has(identity.Worker):
+		return nil, refuse(wire.Refusal_DENIED, "the certificate lacks the worker role")
+	case !env.Cluster.MayWork(peer.Member, g.Name):
+		return nil, refuse(wire.Refusal_DENIED, "member %d may not work in group %q", peer.Member, g.Name)
+	case len(join.Name) > MaxNameBytes:
+		return nil, refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
+	case gs.perMember[peer.Member] >= int(settings.MaxWorkers):
+		return nil, refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, settings.MaxWorkers)
+	case !spend(&gs.state.JoinsPaidAt[peer.Member], env.Elapsed, int64(settings.MaxJoinsPerMinute)):
+		return nil, refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", peer.Member, settings.MaxJoinsPerMinute)
+	}
+	gs.state.LastWorker++
+	s := gs.addSession(g, &wire.GroupWorkerState{
+		Id: gs.state.LastWorker, Peer: peer.Wire(), Name: join.Name, JoinedAt: env.Elapsed,
+	})
+	g.Workers = append(g.Workers, s.GroupWorkerState)
+	g.touch(s.Id)
+	return &wire.GroupResult{Worker: s.Id, CommitInterval: g.commitInterval(env)}, nil
+}
+
+func unknownGroup(name string) *wire.Refusal {
+	return refuse(wire.Refusal_NOT_FOUND, "there is no group %.128q", name)
+}
+
+// spend takes one token from a bucket that holds perMinute and refills in a minute.
+// The bucket's whole state is the instant at which it will be full again.
+func spend(paidAt *int64, now, perMinute int64) bool {
+	if perMinute == 0 {
+		return false
+	}
+	next := max(*paidAt, now) + int64(time.Minute)/perMinute
+	if next > now+int64(time.Minute) {
+		return false
+	}
+	*paidAt = next
+	return true
+}
+
+// silence notes one broker's statement, and ends each session that 2f+1 brokers
+// have recently called silent.
+func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) (*wire.GroupResult, *wire.Refusal) {
+	if !peer.Roles.Has(identity.Broker) {
+		return nil, refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
+	}
+	until := statement.GetElapsed() + int64(SilenceLifetime)
+	if statement.GetElapsed() > env.Elapsed || until <= env.Elapsed {
+		return nil, refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
+	}
+	for _, id := range statement.GetWorkers() {
+		s := gs.sessions[wire.WorkerID(id)]
+		if s == nil {
+			continue
+		}
+		if s.SilentUntil == nil {
+			s.SilentUntil = make([]int64, env.Cluster.Size())
+		}
+		s.SilentUntil[peer.Member] = max(s.SilentUntil[peer.Member], until)
+		if count(s.SilentUntil, func(until int64) bool { return until > env.Elapsed }) >= env.Cluster.Quorum() {
+			s.group.end(env, s, wire.Cause_CAUSE_SILENCE)
+		}
+	}
+	return &wire.GroupResult{}, nil
+}
+
+// end closes a session and frees its lanes.
+func (g *group) end(env Env, s *session, cause wire.Cause) {
+	for number, l := range g.Lanes {
+		if l.Owner == s.Id {
+			g.vacate(env, number, cause)
+		}
+	}
+	g.noteEnd(env, s)
+	g.Workers = slices.DeleteFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w == s.GroupWorkerState })
+	g.unsettled = true
+
+	gs := g.all
+	delete(gs.sessions, s.id())
+	gs.perMember[wire.MemberID(s.Peer.Member)]--
+	gs.state.Ended = append(gs.state.Ended[max(0, len(gs.state.Ended)+1-endedKept):], endedAssignment(s.id(), cause))
+}
+
+// endedAssignment is a worker's last assignment, so its version is above all others.
+func endedAssignment(id wire.WorkerID, cause wire.Cause) *wire.Assignment {
+	return &wire.Assignment{Worker: uint64(id), Version: math.MaxUint64, Ended: cause}
+}
+
+func count[T any](list []T, counts func(T) bool) (n int) {
+	for _, v := range list {
+		if counts(v) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,141 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// From outside, a slow handler and a hostile one look alike, but a hostile member
+	// gains little from a few lanes. So a member with no strike, and with at most one
+	// late lane for each fewLanes of the group's, has patience times the stall age.
+	fewLanes = 64
+	patience = 8
+	// maxStalls bounds the doubling of a lane's age limit.
+	maxStalls = 10
+)
+
+// onTime leaves a margin below the stall age, so that when every worker stops at once
+// most lanes are late before the first is stalled.
+func onTime(env Env, l *wire.GroupLaneState, stallAge int64) bool { return age(env, l) < stallAge/2 }
+
+// census counts, for each member, its lanes and those of them that are late.
+type census struct {
+	present     []bool
+	lanes, late []int
+}
+
+func (g *group) takeCensus(env Env, stallAge int64) census {
+	n := len(g.Standings)
+	c := census{make([]bool, n), make([]int, n), make([]int, n)}
+	for _, w := range g.Workers {
+		c.present[w.Peer.Member] = c.present[w.Peer.Member] || !w.Leaving
+	}
+	for _, l := range g.Lanes {
+		if l.Owner != 0 {
+			c.lanes[l.Member]++
+			if !onTime(env, l, stallAge) {
+				c.late[l.Member]++
+			}
+		}
+	}
+	return c
+}
+
+// healthy reports whether lateness is the exception, by lanes or by members. Members
+// count too because a few of them, with many workers, can hold most lanes.
+func (c census) healthy() bool {
+	laneMargin, memberMargin := 0, 0
+	for member, present := range c.present {
+		margin := c.lanes[member] - 2*c.late[member]
+		laneMargin += margin
+		if margin < 0 {
+			memberMargin--
+		} else if present {
+			memberMargin++
+		}
+	}
+	return laneMargin > 0 || memberMargin > 0
+}
+
+// takeStalledLanes starts handoffs of the lanes that their owners let fall behind.
+func (g *group) takeStalledLanes(env Env) {
+	stallAge := g.config(env).StallAge
+	c := g.takeCensus(env, stallAge)
+	var stalled []*wire.GroupLaneState
+	for _, l := range g.Lanes {
+		if l.Owner == 0 || l.Moving == wire.Cause_CAUSE_STALL {
+			continue
+		}
+		// Trouble that all share is nobody's fault, and each gets time to recover from it.
+		if !c.healthy() {
+			l.MemberSince = env.Elapsed
+		}
+		limit := stallAge << l.Stalls
+		if g.Standings[l.Member].Strikes == 0 && c.late[l.Member] <= max(1, len(g.Lanes)/fewLanes) {
+			limit *= patience
+		}
+		if fallingBehind(env, l, stallAge) && min(age(env, l), env.Elapsed-l.MemberSince) >= limit {
+			stalled = append(stalled, l)
+		}
+	}
+	if len(stalled) > 0 {
+		g.take(env, slices.DeleteFunc(stalled, g.overloaded()), c)
+	}
+}
+
+// fallingBehind reports whether a lane has been late, and got no younger, for half the
+// stall age. It moves the lane's baseline when that is not so.
+func fallingBehind(env Env, l *wire.GroupLaneState, stallAge int64) bool {
+	if now := age(env, l); onTime(env, l, stallAge) || now < l.BaselineAge-reviewPeriod {
+		l.BaselineAt, l.BaselineAge = env.Elapsed, now
+	}
+	return env.Elapsed-l.BaselineAt >= stallAge/2
+}
+
+// overloaded returns a test for lanes that are late although their owner commits more
+// than most and does not neglect them. Anyone who can write to a lane can make it so.
+func (g *group) overloaded() func(*wire.GroupLaneState) bool {
+	byOwner := map[uint64]uint64{}
+	var lanes, owners []uint64
+	for _, l := range g.Lanes {
+		if l.Owner != 0 {
+			byOwner[l.Owner] += l.Progress
+			lanes = append(lanes, l.Progress)
+		}
+	}
+	for _, progress := range byOwner {
+		owners = append(owners, progress)
+	}
+	usualLane, usualOwner := median(lanes), median(owners)
+	return func(l *wire.GroupLaneState) bool { return byOwner[l.Owner] > usualOwner && l.Progress > usualLane/2 }
+}
+
+func median(values []uint64) uint64 {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// take asks for stalled lanes back, if some other member can have them.
+func (g *group) take(env Env, stalled []*wire.GroupLaneState, c census) {
+	takers := g.allowances(env)
+	for member, present := range c.present {
+		if !present || takers[member] != unlimited {
+			takers[member] = 0
+		}
+	}
+	for _, l := range stalled {
+		others := slices.Clone(takers)
+		others[l.Member] = 0
+		if slices.Max(others) == 0 {
+			continue
+		}
+		takers = others
+		g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
+		g.Standings[l.Member].Suspected = true
+		l.Target = 0
+		// If the lane is slow for everyone, someone must be left to finish it.
+		l.Stalls = min(l.Stalls+1, maxStalls)
+	}
+}
