@@ -79,22 +79,34 @@ func (c *Cluster) Authenticate(m wire.MemberID, der []byte) (Peer, error) {
 	if peer, ok := c.certificates.Get(key); ok {
 		return peer, nil
 	}
-	certificate, peer, err := parsePeer(der)
+	peer, err := certifiedBy(key.ca, der)
 	if err != nil {
-		return Peer{}, err
+		return Peer{}, fmt.Errorf("member %s: %w", c.Member(m).Name, err)
 	}
-	if !verifyOnce(key.ca, certificate.RawTBSCertificate, certificate.Signature) {
-		return Peer{}, fmt.Errorf("certificate %s is not from the current CA of member %s", peer.Name, c.Member(m).Name)
-	}
-	peer.Member, peer.Issuer = m, key.ca
+	peer.Member = m
 	c.certificates.Add(key, peer)
 	return peer, nil
 }
 
-// ParsePeer reads a certificate without checking it, so Member and Issuer stay zero.
-func ParsePeer(der []byte) (Peer, error) {
-	_, peer, err := parsePeer(der)
-	return peer, err
+// Issued reads a certificate that a signed. The peer's Member stays zero.
+func (a Authority) Issued(der []byte) (Peer, error) {
+	ca, err := KeyOf(a.Signer)
+	if err != nil {
+		return Peer{}, err
+	}
+	return certifiedBy(ca, der)
+}
+
+func certifiedBy(ca PublicKey, der []byte) (Peer, error) {
+	certificate, peer, err := parsePeer(der)
+	if err != nil {
+		return Peer{}, err
+	}
+	if !verifyOnce(ca, certificate.RawTBSCertificate, certificate.Signature) {
+		return Peer{}, fmt.Errorf("certificate %s is not from the current CA", peer.Name)
+	}
+	peer.Issuer = ca
+	return peer, nil
 }
 
 func parsePeer(der []byte) (*x509.Certificate, Peer, error) {
@@ -138,3 +150,6 @@ func nanos(t time.Time) int64 {
 	}
 	return int64(max(t.Sub(time.Unix(0, 0)), 0))
 }
+
+// CAKey returns the key of a known member's CA.
+func (c *Cluster) CAKey(m wire.MemberID) PublicKey { return c.members[m].ca }

@@ -17,16 +17,16 @@ func withDefaults(config *wire.Cluster) *wire.Cluster {
 
 	s := config.Settings
 	s.CheckpointBytes = cmp.Or(s.CheckpointBytes, min(1<<30, s.RetentionBytes/8))
-	s.BatchesPerSecond = cmp.Or(s.BatchesPerSecond, 20_000)
-	s.MaxWorkers = cmp.Or(s.MaxWorkers, 2048)
-	s.MaxJoinsPerMinute = cmp.Or(s.MaxJoinsPerMinute, 2048)
+	s.BatchesPerSecond = cmp.Or(s.BatchesPerSecond, 40_000)
+	s.MaxWorkers = cmp.Or(s.MaxWorkers, 4096)
+	s.MaxJoinsPerMinute = cmp.Or(s.MaxJoinsPerMinute, 6000)
 	s.MaxProducers = cmp.Or(s.MaxProducers, 4096)
 	s.MaxStreams = cmp.Or(s.MaxStreams, 8)
 
 	for _, g := range config.Groups {
 		g.SessionTimeout = cmp.Or(g.SessionTimeout, int64(3*time.Second))
 		g.HandoffDeadline = cmp.Or(g.HandoffDeadline, int64(10*time.Second))
-		g.StallAge = cmp.Or(g.StallAge, int64(10*time.Second))
+		g.StallAge = cmp.Or(g.StallAge, int64(5*time.Second))
 	}
 	return config
 }

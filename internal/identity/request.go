@@ -1,10 +1,8 @@
 package identity
 
 import (
-	"crypto"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/proof"
@@ -12,30 +10,6 @@ import (
 )
 
 const domainRequest Domain = "tallylog/request/1"
-
-// Credential is a certificate with its secret key.
-type Credential struct {
-	Member      wire.MemberID
-	Certificate []byte // DER
-	Signer      crypto.Signer
-	Peer        Peer
-}
-
-// NewCredential checks that the certificate is the member's, and the signer its holder.
-func NewCredential(c *Cluster, m wire.MemberID, certificate []byte, signer crypto.Signer) (*Credential, error) {
-	peer, err := c.Authenticate(m, certificate)
-	if err != nil {
-		return nil, err
-	}
-	key, err := KeyOf(signer)
-	if err != nil {
-		return nil, err
-	}
-	if key != peer.Key {
-		return nil, errors.New("the key is not the one in the certificate")
-	}
-	return &Credential{m, certificate, signer, peer}, nil
-}
 
 // RequestID is the hash of a request's member, certificate and body. The author
 // signs it, so nobody can replay a body under another certificate for the same key.
@@ -57,6 +31,7 @@ type Request struct {
 
 // SignRequest signs body, in which the caller has set a fresh nonce and the expiry.
 func (cr *Credential) SignRequest(c *Cluster, body *wire.Request) (*Request, error) {
+	cr = cr.Current()
 	signed := &wire.SignedRequest{Body: wire.Encode(body), Member: uint32(cr.Member), Certificate: cr.Certificate}
 	id := IDOf(signed)
 	var err error

@@ -1,0 +1,85 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const clusterFormat = 1
+
+// DomainFounding is for a CA's signature of a cluster's fingerprint. It has no
+// body, since every signature names the fingerprint.
+const DomainFounding identity.Domain = "tallylog/founding/1"
+
+// ClusterFile is a cluster's first configuration, with its members' consent.
+type ClusterFile struct {
+	Format int `toml:"format"`
+	Terms
+	Members    []Card      `toml:"member"`
+	Signatures []Signature `toml:"signature,omitempty"`
+}
+
+// Signature is one member's consent to a cluster file.
+type Signature struct {
+	Member    string `toml:"member"`
+	Signature Base64 `toml:"signature"`
+}
+
+// NewClusterFile checks the terms and spells out their defaults, so that the
+// fingerprint does not hang on those of one release. Members keep their order.
+func NewClusterFile(terms Terms, members []Card) (*ClusterFile, error) {
+	file := &ClusterFile{Format: clusterFormat, Terms: terms, Members: members}
+	c, err := file.Draft()
+	if err != nil {
+		return nil, err
+	}
+	file.Terms = TermsOf(c.Config)
+	return file, nil
+}
+
+// Draft returns the cluster that the file describes, whoever has signed it.
+func (f *ClusterFile) Draft() (*identity.Cluster, error) {
+	if f.Format != clusterFormat {
+		return nil, fmt.Errorf("this release reads cluster files of format %d, not %d", clusterFormat, f.Format)
+	}
+	genesis, err := f.Wire(f.Members)
+	if err != nil {
+		return nil, err
+	}
+	return identity.NewCluster(genesis)
+}
+
+// Sealed returns the cluster if every member has signed its fingerprint.
+func (f *ClusterFile) Sealed() (*identity.Cluster, error) {
+	c, err := f.Draft()
+	if err != nil {
+		return nil, err
+	}
+	var missing []string
+	for id, card := range f.Members {
+		if !slices.ContainsFunc(f.Signatures, func(s Signature) bool {
+			return s.Member == card.Name && c.Verify(c.CAKey(wire.MemberID(id)), DomainFounding, nil, s.Signature)
+		}) {
+			missing = append(missing, card.Name)
+		}
+	}
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("fingerprint %s is not signed by %s: every member must sign the cluster file, and it cannot be edited afterwards",
+			c.ID, strings.Join(missing, ", "))
+	}
+	return c, nil
+}
+
+// LoadCluster reads a cluster file that every member has signed.
+func LoadCluster(path string) (*identity.Cluster, error) {
+	var file ClusterFile
+	if err := Read(path, &file); err != nil {
+		return nil, err
+	}
+	c, err := file.Sealed()
+	return c, in(path, err)
+}

@@ -1,0 +1,120 @@
+// Package config reads and writes the files that people edit or hand around: the
+// cluster file, members' cards, keys, and the settings of brokers, relays and clients.
+//
+// All are TOML or PEM. An unknown setting is an error, and a relative path is
+// relative to the file that holds it. Every error names its file.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Modes of the files that Create and Replace write.
+const (
+	Public fs.FileMode = 0o644
+	Secret fs.FileMode = 0o600
+)
+
+// maxFile is far above any real file. Files come from other members too.
+const maxFile = 16 << 20
+
+func readText(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxFile+1))
+	if len(text) > maxFile {
+		return nil, fmt.Errorf("%s is larger than %s", path, Size(maxFile))
+	}
+	return text, err
+}
+
+// Read decodes a TOML file into a struct.
+func Read(path string, into any) error {
+	text, err := readText(path)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return fmt.Errorf("%s:%d: %w", path, line, err)
+	}
+	return in(path, err)
+}
+
+// Encode returns the TOML of one of this package's structs.
+func Encode(file any) []byte {
+	text, err := toml.Marshal(file)
+	if err != nil {
+		panic("config: " + err.Error()) // only a type that TOML cannot hold fails
+	}
+	return text
+}
+
+// Create writes a file that must not exist yet. It appears whole or not at all.
+func Create(path string, content []byte, mode fs.FileMode) error {
+	err := write(path, content, mode, os.Link)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s: %w, and is left as it is", path, fs.ErrExist)
+	}
+	return err
+}
+
+// Replace writes a file so that a reader sees either the old content or the new.
+func Replace(path string, content []byte, mode fs.FileMode) error {
+	return write(path, content, mode, os.Rename)
+}
+
+func write(path string, content []byte, mode fs.FileMode, publish func(from, to string) error) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".tallylog-*")
+	if err != nil {
+		return in(path, errors.Unwrap(err))
+	}
+	defer func() { _ = os.Remove(f.Name()) }()
+	_, err = f.Write(content)
+	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return in(path, err)
+	}
+	return publish(f.Name(), path)
+}
+
+// beside resolves a path that the file holds.
+func beside(file, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(file), path)
+}
+
+// in names the file in err, if there is one.
+func in(path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+func required(name, value string) error {
+	if value == "" {
+		return fmt.Errorf("the setting %q is missing", name)
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+)
+
+// ExpiryWarning is how long before a certificate expires the warnings begin.
+const ExpiryWarning = 30 * 24 * time.Hour
+
+const (
+	renewalPoll   = 2 * time.Second
+	warningPeriod = time.Hour
+)
+
+// CredentialFile names a certificate and its key.
+type CredentialFile struct {
+	Member      string `toml:"member"`
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+}
+
+// IdentityFile is the part that the files of brokers, relays and clients share.
+type IdentityFile struct {
+	Cluster string `toml:"cluster"`
+	CredentialFile
+}
+
+// Identity is who a process is, and in which cluster.
+type Identity struct {
+	Cluster    *identity.Cluster
+	Credential *identity.Credential
+	// CertificatePath is where a renewed certificate will appear.
+	CertificatePath string
+}
+
+func (f IdentityFile) load(path string, role identity.Roles) (Identity, error) {
+	if err := required("cluster", f.Cluster); err != nil {
+		return Identity{}, in(path, err)
+	}
+	c, err := LoadCluster(beside(path, f.Cluster))
+	if err != nil {
+		return Identity{}, err
+	}
+	credential, err := f.credential(path, c, role)
+	return Identity{c, credential, beside(path, f.Certificate)}, err
+}
+
+func (f CredentialFile) credential(path string, c *identity.Cluster, role identity.Roles) (*identity.Credential, error) {
+	if err := cmp.Or(required("member", f.Member), required("certificate", f.Certificate), required("key", f.Key)); err != nil {
+		return nil, in(path, err)
+	}
+	member, ok := c.MemberNamed(f.Member)
+	if !ok {
+		return nil, fmt.Errorf("%s: cluster %s has no member %q", path, c.Config.Name, f.Member)
+	}
+	certificate, certificateErr := ReadCertificate(beside(path, f.Certificate))
+	key, keyErr := ReadKey(beside(path, f.Key))
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return nil, err
+	}
+	credential, err := identity.NewCredential(c, member, certificate, key)
+	if err != nil {
+		return nil, in(path, err)
+	}
+	if !credential.Peer.Roles.Has(role) {
+		return nil, fmt.Errorf("%s: certificate %s is for %s, not %s", path, credential.Peer.Name, credential.Peer.Roles, role)
+	}
+	return credential, in(path, c.Admits(credential.Peer, time.Now().UnixNano()))
+}
+
+// Expires returns when the current certificate does.
+func (id Identity) Expires() time.Time { return time.Unix(0, id.Credential.Current().Peer.NotAfter) }
+
+// KeepRenewed takes up each new certificate that is put in the old one's place, and
+// warns while the current one is near its end. It returns when ctx ends.
+func (id Identity) KeepRenewed(ctx context.Context, log *slog.Logger) {
+	log = log.With("certificate", id.CertificatePath)
+	var warned time.Time
+	for tick := time.Tick(renewalPoll); ; {
+		renewed, err := id.renew()
+		if renewed {
+			log.Info("using the renewed certificate", "expires", id.Expires())
+		}
+		switch {
+		case time.Since(warned) < warningPeriod:
+		case err != nil:
+			warned = time.Now()
+			log.Warn("keeping the old certificate", "error", err)
+		case time.Until(id.Expires()) < ExpiryWarning:
+			warned = time.Now()
+			log.Warn("the certificate expires soon: run tallylog cert renew", "expires", id.Expires())
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+	}
+}
+
+func (id Identity) renew() (bool, error) {
+	certificate, err := ReadCertificate(id.CertificatePath)
+	if err != nil || bytes.Equal(certificate, id.Credential.Current().Certificate) {
+		return false, err
+	}
+	peer, err := id.Cluster.Authenticate(id.Credential.Member, certificate)
+	if err == nil {
+		err = id.Cluster.Admits(peer, time.Now().UnixNano())
+	}
+	if err == nil {
+		err = id.Credential.Renew(id.Cluster, certificate)
+	}
+	return err == nil, err
+}

@@ -1,0 +1,116 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/identity"
+)
+
+const (
+	defaultCache = 512 << 20
+	minCache     = 16 << 20
+)
+
+// ProfileFile is a client's settings.
+type ProfileFile struct {
+	IdentityFile
+	// Approvers are other members' admins. Only a development cluster has their keys in one place.
+	Approvers []CredentialFile `toml:"approver,omitempty"`
+}
+
+// Profile is a loaded ProfileFile.
+type Profile struct {
+	Identity
+	Approvers []*identity.Credential
+}
+
+// LoadProfile reads a profile and all that it names.
+func LoadProfile(path string) (*Profile, error) {
+	var file ProfileFile
+	if err := Read(path, &file); err != nil {
+		return nil, err
+	}
+	id, err := file.load(path, identity.Clients)
+	if err != nil {
+		return nil, err
+	}
+	profile := &Profile{Identity: id}
+	for _, approver := range file.Approvers {
+		credential, err := approver.credential(path, id.Cluster, identity.Admin)
+		if err != nil {
+			return nil, err
+		}
+		profile.Approvers = append(profile.Approvers, credential)
+	}
+	return profile, nil
+}
+
+// BrokerFile is a broker's own settings. Those that all share are in the cluster file.
+type BrokerFile struct {
+	IdentityFile
+	Data       string `toml:"data"`
+	Listen     string `toml:"listen,omitempty"`
+	CacheBytes Size   `toml:"cache_bytes,omitempty"`
+}
+
+// Broker is a loaded BrokerFile, with its defaults.
+type Broker struct {
+	Identity
+	Data              string
+	Listen, Advertise string
+	CacheBytes        int
+}
+
+// LoadBroker reads a broker's settings and all that they name, but for its data.
+func LoadBroker(path string) (*Broker, error) {
+	var file BrokerFile
+	if err := Read(path, &file); err != nil {
+		return nil, err
+	}
+	id, err := file.load(path, identity.Broker)
+	if err != nil {
+		return nil, err
+	}
+	member := id.Cluster.Member(id.Credential.Member)
+	if key, _ := id.Cluster.BrokerKey(id.Credential.Member); key != id.Credential.Peer.Key {
+		return nil, fmt.Errorf("%s: the key is not the broker key that the cluster file lists for %s", path, member.Name)
+	}
+	cache := cmp.Or(file.CacheBytes, defaultCache)
+	if int64(cache) < minCache {
+		return nil, fmt.Errorf("%s: cache_bytes must be at least %s", path, Size(minCache))
+	}
+	return &Broker{
+		Identity: id, Data: beside(path, file.Data), CacheBytes: int(cache),
+		Listen: cmp.Or(file.Listen, member.Address), Advertise: member.Address,
+	}, in(path, required("data", file.Data))
+}
+
+// RelayFile is a standalone relay's settings.
+type RelayFile struct {
+	IdentityFile
+	Advertise string `toml:"advertise"`
+	Listen    string `toml:"listen,omitempty"`
+}
+
+// Relay is a loaded RelayFile, with its defaults.
+type Relay struct {
+	Identity
+	Listen, Advertise string
+}
+
+// LoadRelay reads a relay's settings and all that they name.
+func LoadRelay(path string) (*Relay, error) {
+	var file RelayFile
+	if err := Read(path, &file); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(required("advertise", file.Advertise), identity.CheckAddress(file.Advertise)); err != nil {
+		return nil, in(path, err)
+	}
+	id, err := file.load(path, identity.Relay)
+	if err != nil {
+		return nil, err
+	}
+	return &Relay{id, cmp.Or(file.Listen, file.Advertise), file.Advertise}, nil
+}

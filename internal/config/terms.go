@@ -1,0 +1,184 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Everyone stands for all members in an access list.
+const Everyone = "*"
+
+// Card is what a member tells the others about itself. It holds no secret.
+type Card struct {
+	Name      string `toml:"name" json:"name"`
+	Address   string `toml:"address" json:"address"`
+	BrokerKey Base64 `toml:"broker_key" json:"broker_key"`
+	CA        Base64 `toml:"ca" json:"ca"`
+}
+
+// Terms are all that members agree on, but for their cards. It is the readable
+// form of a wire.Cluster: names in place of ids, and units on numbers.
+type Terms struct {
+	Name     string   `toml:"name" json:"name"`
+	Settings Settings `toml:"settings" json:"settings"`
+	Topics   []Topic  `toml:"topic,omitempty" json:"topics"`
+	Groups   []Group  `toml:"group,omitempty" json:"groups"`
+}
+
+// Settings are those of the whole cluster. Zero means the default.
+type Settings struct {
+	RetentionAge      Duration `toml:"retention_age" json:"retention_age"`
+	RetentionBytes    Size     `toml:"retention_bytes" json:"retention_bytes"`
+	CheckpointBytes   Size     `toml:"checkpoint_bytes" json:"checkpoint_bytes"`
+	BatchesPerSecond  uint32   `toml:"batches_per_second" json:"batches_per_second"`
+	MaxWorkers        uint32   `toml:"max_workers" json:"max_workers"`
+	MaxJoinsPerMinute uint32   `toml:"max_joins_per_minute" json:"max_joins_per_minute"`
+	MaxProducers      uint32   `toml:"max_producers" json:"max_producers"`
+	MaxStreams        uint32   `toml:"max_streams" json:"max_streams"`
+}
+
+// Topic lists the members that may use it. Nobody else may.
+type Topic struct {
+	Name    string   `toml:"name" json:"name"`
+	Lanes   uint32   `toml:"lanes" json:"lanes"`
+	Writers []string `toml:"writers" json:"writers"`
+	Readers []string `toml:"readers" json:"readers"`
+}
+
+// Group lists the members that may work in it. Zero means the default.
+type Group struct {
+	Name            string   `toml:"name" json:"name"`
+	Topic           string   `toml:"topic" json:"topic"`
+	Members         []string `toml:"members" json:"members"`
+	Copies          string   `toml:"copies" json:"copies"`
+	SessionTimeout  Duration `toml:"session_timeout" json:"session_timeout"`
+	HandoffDeadline Duration `toml:"handoff_deadline" json:"handoff_deadline"`
+	StallAge        Duration `toml:"stall_age" json:"stall_age"`
+}
+
+var copiesNames = []string{wire.Copies_COPIES_FULL: "full", wire.Copies_COPIES_DIGEST: "digest"}
+
+// Wire returns the member as a configuration first lists it.
+func (c Card) Wire() *wire.Member {
+	return &wire.Member{Name: c.Name, Address: c.Address, BrokerKey: c.BrokerKey, Ca: c.CA}
+}
+
+// CardOf undoes Card.Wire.
+func CardOf(m *wire.Member) Card { return Card{m.Name, m.Address, m.BrokerKey, m.Ca} }
+
+// Wire returns version 1 of a configuration. It resolves names and checks nothing else.
+func (t Terms) Wire(cards []Card) (*wire.Cluster, error) {
+	c := &wire.Cluster{Version: 1, Name: t.Name, Settings: t.Settings.Wire()}
+	for _, card := range cards {
+		c.Members = append(c.Members, card.Wire())
+	}
+	for _, topic := range t.Topics {
+		w, err := topic.Wire(c, uint32(len(c.Topics)+1))
+		if err != nil {
+			return nil, err
+		}
+		c.Topics = append(c.Topics, w)
+	}
+	for _, group := range t.Groups {
+		w, err := group.Wire(c)
+		if err != nil {
+			return nil, err
+		}
+		c.Groups = append(c.Groups, w)
+	}
+	return c, nil
+}
+
+// TermsOf undoes Terms.Wire for a valid configuration.
+func TermsOf(c *wire.Cluster) Terms {
+	s := c.Settings
+	t := Terms{Name: c.Name, Topics: []Topic{}, Groups: []Group{}, Settings: Settings{
+		duration(s.RetentionAge), Size(s.RetentionBytes), Size(s.CheckpointBytes),
+		s.BatchesPerSecond, s.MaxWorkers, s.MaxJoinsPerMinute, s.MaxProducers, s.MaxStreams,
+	}}
+	for _, w := range c.Topics {
+		t.Topics = append(t.Topics, Topic{w.Name, w.Lanes, memberNames(c, w.Writers), memberNames(c, w.Readers)})
+	}
+	for _, w := range c.Groups {
+		t.Groups = append(t.Groups, Group{
+			w.Name, c.Topics[w.Topic-1].Name, memberNames(c, w.Members), copiesNames[w.Copies],
+			duration(w.SessionTimeout), duration(w.HandoffDeadline), duration(w.StallAge),
+		})
+	}
+	return t
+}
+
+// Wire returns the settings as a configuration holds them.
+func (s Settings) Wire() *wire.Settings {
+	return &wire.Settings{
+		RetentionAge: s.RetentionAge.Nanoseconds(), RetentionBytes: uint64(s.RetentionBytes),
+		CheckpointBytes: uint64(s.CheckpointBytes), BatchesPerSecond: s.BatchesPerSecond,
+		MaxWorkers: s.MaxWorkers, MaxJoinsPerMinute: s.MaxJoinsPerMinute,
+		MaxProducers: s.MaxProducers, MaxStreams: s.MaxStreams,
+	}
+}
+
+// Wire resolves the topic's names in c.
+func (t Topic) Wire(c *wire.Cluster, id uint32) (*wire.Topic, error) {
+	writers, writersErr := memberIDs(c, t.Writers)
+	readers, readersErr := memberIDs(c, t.Readers)
+	if err := cmp.Or(writersErr, readersErr); err != nil {
+		return nil, fmt.Errorf("topic %q: %w", t.Name, err)
+	}
+	return &wire.Topic{Id: id, Name: t.Name, Lanes: t.Lanes, Writers: writers, Readers: readers}, nil
+}
+
+// Wire resolves the group's names in c.
+func (g Group) Wire(c *wire.Cluster) (*wire.Group, error) {
+	topic := slices.IndexFunc(c.Topics, func(t *wire.Topic) bool { return t.Name == g.Topic })
+	if topic < 0 {
+		return nil, fmt.Errorf("group %q: there is no topic %q", g.Name, g.Topic)
+	}
+	copies := slices.Index(copiesNames, cmp.Or(g.Copies, copiesNames[0]))
+	if copies < 0 {
+		return nil, fmt.Errorf("group %q: copies must be %s, not %q", g.Name, strings.Join(copiesNames, " or "), g.Copies)
+	}
+	members, err := memberIDs(c, g.Members)
+	if err != nil {
+		return nil, fmt.Errorf("group %q: %w", g.Name, err)
+	}
+	return &wire.Group{
+		Name: g.Name, Topic: c.Topics[topic].Id, Members: members, Copies: wire.Copies(copies),
+		SessionTimeout:  g.SessionTimeout.Nanoseconds(),
+		HandoffDeadline: g.HandoffDeadline.Nanoseconds(),
+		StallAge:        g.StallAge.Nanoseconds(),
+	}, nil
+}
+
+// memberIDs sorts the list, so that its order in a file does not change the fingerprint.
+func memberIDs(c *wire.Cluster, names []string) ([]uint32, error) {
+	var ids []uint32
+	for _, name := range names {
+		before := len(ids)
+		for id, m := range c.Members {
+			if name == m.Name || name == Everyone {
+				ids = append(ids, uint32(id))
+			}
+		}
+		if len(ids) == before {
+			return nil, fmt.Errorf("there is no member %q", name)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+func memberNames(c *wire.Cluster, ids []uint32) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = c.Members[id].Name
+	}
+	return names
+}
+
+func duration(nanos int64) Duration { return Duration{time.Duration(nanos)} }
