@@ -29,7 +29,8 @@ const (
 // maxFile is far above any real file. Files come from other members too.
 const maxFile = 16 << 20
 
-func readText(path string) ([]byte, error) {
+// ReadText reads a file of bounded size, without its byte-order mark.
+func ReadText(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -44,11 +45,16 @@ func readText(path string) ([]byte, error) {
 
 // Read decodes a TOML file into a struct.
 func Read(path string, into any) error {
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return err
 	}
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	return Decode(path, text, into)
+}
+
+// Decode is like Read, for a file's text.
+func Decode(path string, text []byte, into any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))

@@ -61,7 +61,7 @@ func EncodeCertificate(der []byte) []byte {
 func ReadCertificate(path string) ([]byte, error) { return readPEM(path, pemCertificate) }
 
 func readPEM(path, kind string) ([]byte, error) {
-	text, err := readText(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/lab/grow"
+)
 
 // sums holds what is known of one lane's running sum of fingerprints: a forest of
 // offsets, each with its sum's distance from its parent's.
@@ -58,7 +62,7 @@ func (j *judge) judgeContent(lane uint32, tenures []*Tenure) {
 	var total uint64
 	for from := uint64(0); from < end; from += size {
 		to := min(from+size, end)
-		count, sum := uint64(*at(&acks.Counts, from/size)), *at(&acks.Sums, from/size)
+		count, sum := uint64(*grow.At(&acks.Counts, from/size)), *grow.At(&acks.Sums, from/size)
 		total += count
 		got, known := delivered.between(from, to)
 		switch {

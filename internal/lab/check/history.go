@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallyway/tallylog/internal/lab/grow"
 )
 
 // Content is the hash of all that a consumer can see of one event.
@@ -82,16 +84,16 @@ const maxOffset = 1 << 36
 // Acknowledged notes that an event was appended at a position.
 func (p *Producer) Acknowledged(lane uint32, offset uint64, c Content) {
 	h := p.history
-	next := at(&p.next, uint64(lane))
+	next := grow.At(&p.next, lane)
 	if offset < *next || offset > maxOffset {
 		h.Broken = note(h.Broken, OneOrder, "producer %s: lane %d: offset %d follows its earlier event at %d", p.name, lane, offset, *next-1)
 		return
 	}
 	*next = offset + 1
-	acks := at(&h.Acknowledged, uint64(lane))
+	acks := grow.At(&h.Acknowledged, lane)
 	acks.End = max(acks.End, offset+1)
-	*at(&acks.Counts, offset/h.Block)++
-	*at(&acks.Sums, offset/h.Block) += fingerprint(lane, offset, c)
+	*grow.At(&acks.Counts, offset/h.Block)++
+	*grow.At(&acks.Sums, offset/h.Block) += fingerprint(lane, offset, c)
 }
 
 // Unknown notes an event that may or may not have been appended.
@@ -135,14 +137,6 @@ type Commit struct {
 
 // Committed notes a read of a committed offset. Reads in one history must not overlap in time.
 func (h *History) Committed(c Commit) { h.Commits = append(h.Commits, c) }
-
-// at returns the i-th element, growing the slice to have one.
-func at[T any](s *[]T, i uint64) *T {
-	if n := uint64(len(*s)); i >= n {
-		*s = append(*s, make([]T, i+1-n)...)
-	}
-	return &(*s)[i]
-}
 
 // maxViolations bounds each list of violations, since one fault can cause millions.
 const maxViolations = 20

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/grow"
 )
 
 // Promise names one check.
@@ -133,8 +135,8 @@ func (j *judge) tenuresByLane() [][]*Tenure {
 	byLane := make([][]*Tenure, len(j.all.Acknowledged))
 	for _, t := range j.all.Tenures {
 		if t.To > t.From {
-			at(&j.all.Acknowledged, uint64(t.Lane))
-			lane := at(&byLane, uint64(t.Lane))
+			grow.At(&j.all.Acknowledged, t.Lane)
+			lane := grow.At(&byLane, t.Lane)
 			*lane = append(*lane, t)
 		}
 	}
@@ -155,11 +157,11 @@ func merge(histories []*History) *History {
 	all := New(histories[0].Block)
 	for _, h := range histories {
 		for lane, acks := range h.Acknowledged {
-			sum := at(&all.Acknowledged, uint64(lane))
+			sum := grow.At(&all.Acknowledged, lane)
 			sum.End = max(sum.End, acks.End)
 			for block := range acks.Counts {
-				*at(&sum.Counts, uint64(block)) += acks.Counts[block]
-				*at(&sum.Sums, uint64(block)) += acks.Sums[block]
+				*grow.At(&sum.Counts, block) += acks.Counts[block]
+				*grow.At(&sum.Sums, block) += acks.Sums[block]
 			}
 		}
 		all.Unknown = append(all.Unknown, h.Unknown...)

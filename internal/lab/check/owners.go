@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/lab/grow"
+)
 
 // judgeOwners follows one lane through its owners, in each group.
 func (j *judge) judgeOwners(lane uint32, tenures []*Tenure) {
@@ -19,7 +23,7 @@ func (j *judge) judgeOwners(lane uint32, tenures []*Tenure) {
 				group.Moves = append(group.Moves, j.judgeMove(old, t))
 			}
 			fresh := t.To - min(max(t.From, end), t.To)
-			*at(&group.Delivered, uint64(lane)) += fresh
+			*grow.At(&group.Delivered, lane) += fresh
 			group.Redelivered += t.To - t.From - fresh
 			old, end = t, max(end, t.To)
 		}
@@ -81,7 +85,7 @@ func (j *judge) judgeCommits(commits []Commit, byLane [][]*Tenure) {
 			j.violate(SafeCommits, "%s: lane %d: the committed offset fell from %d to %d", c.Group, c.Lane, before.Offset, c.Offset)
 		}
 		var delivered uint64
-		for _, t := range *at(&byLane, uint64(c.Lane)) {
+		for _, t := range *grow.At(&byLane, c.Lane) {
 			switch {
 			case t.Group != c.Group:
 			case t.Epoch <= c.Epoch:

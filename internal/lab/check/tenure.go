@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/grow"
 )
 
 // recentCalls is how many of a tenure's last calls have their ends marked. The
@@ -75,7 +77,7 @@ func (t *Tenure) Deliver(now time.Duration, events []Event) {
 	for _, e := range events {
 		t.add(e)
 	}
-	*at(&t.Recent, uint64(t.calls%recentCalls)) = Mark{t.To, t.Sum}
+	*grow.At(&t.Recent, t.calls%recentCalls) = Mark{t.To, t.Sum}
 	t.calls++
 }
 

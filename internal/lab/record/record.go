@@ -1,0 +1,95 @@
+// Package record holds what the processes of a lab run leave behind, and reads it
+// back. Times count from the start of the load. Slices named for seconds, members
+// or lanes are indexed by them, and may stop short where the rest would be zero.
+package record
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/clock"
+)
+
+// Load is all that one load process saw. It is saved once, at the end.
+type Load struct {
+	Name    string
+	History *check.History
+	Sent    Sent
+	Groups  map[string]*Deliveries
+	Replays []Replay
+	// States and Lags come from the one process that watches the cluster.
+	States []State
+	Lags   []Lag
+	// LiesCaught counts, for each broker, the times that a client found it lying.
+	LiesCaught []uint64
+	// LanesLost counts lanes that healthy workers lost without a handoff.
+	LanesLost uint64
+	// Floods counts the abusive acts of each kind.
+	Floods map[string]uint64
+	Errors []string
+	Clock  clock.Accuracy
+	CPU    time.Duration
+}
+
+// Sent is the producers' side.
+type Sent struct {
+	// DueBySecond counts all events, sent or not, and DueByMember those after the warm-up.
+	DueBySecond, DueByMember []uint64
+	// AckLatency runs from an event's due time, after the warm-up.
+	AckLatency Histogram
+	// WaitBySecond is the longest that one producer had gone without an
+	// acknowledgement that it was owed, when it got one in that second.
+	WaitBySecond []time.Duration
+	// AckedByMilli says whether any acknowledgement came in each millisecond.
+	AckedByMilli []bool
+}
+
+// Deliveries is one group's side. Latency is counted for every delivery, repeats too.
+type Deliveries struct {
+	// BySecond goes by due time. ByMember, of the producer, and ByLane leave out the warm-up.
+	BySecond, ByMember, ByLane []Histogram
+	// HandledBySecond goes by time of arrival.
+	HandledBySecond []uint64
+	// Stall is the longest that a lane had an event due and no handler call, within one tenure.
+	Stall time.Duration
+}
+
+// Replay is one read of old events.
+type Replay struct {
+	At, Took time.Duration
+	Events   uint64
+}
+
+// State is the status of the cluster at one time.
+type State struct {
+	At      time.Duration
+	Leader  int // -1 if none is known
+	Brokers []string
+}
+
+// Lag is how many appended events a group had not yet committed.
+type Lag struct {
+	At     time.Duration
+	Group  string
+	Events uint64
+}
+
+// Note is one line about a server. Lines are written at once, since a server or
+// its whole machine may be killed.
+type Note struct {
+	At     time.Duration `json:"at"`
+	Server string        `json:"server"`
+	// One of the following is set.
+	Usage  *Usage `json:"usage,omitempty"`
+	Struck *int   `json:"struck,omitempty"` // the index of a fault
+	Undone *int   `json:"undone,omitempty"`
+	Died   string `json:"died,omitempty"` // why, if no fault did it
+}
+
+// Usage is a server process's totals so far.
+type Usage struct {
+	PID     int               `json:"pid"`
+	CPU     time.Duration     `json:"cpu"`
+	PeakRSS uint64            `json:"peak_rss"`
+	Lies    map[string]uint64 `json:"lies,omitempty"`
+}

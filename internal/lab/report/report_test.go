@@ -1,0 +1,86 @@
+package report
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/record"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
+)
+
+const ms = time.Millisecond
+
+// judged reports on 100 events of one lane, due 10 ms apart. Its first worker is
+// killed at 500 ms, and the second takes over at 800 ms and gets those below end.
+func judged(t *testing.T, end uint64, changes ...string) *Report {
+	t.Helper()
+	s, err := scenario.Parse("test", []byte(`duration = "1s"
+		warm_up = "0s"
+		load = {rate = 100, producers = 1}
+		groups = [{name = "g", workers = 2}]`), changes...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h, latency := check.New(16), record.Histogram{}
+	killed := h.Join("a", -time.Second)
+	killed.To, killed.Ending = 500*ms, check.Killed
+	producer := h.Producer("p")
+	tenures := []*check.Tenure{h.Tenure(check.Owner{Group: "g", Epoch: 1, Worker: "a"}), h.Tenure(check.Owner{Group: "g", Epoch: 2, Worker: "b"})}
+	for i := range uint64(100) {
+		due := time.Duration(i) * 10 * ms
+		producer.Acknowledged(0, i, check.Content(i))
+		arrival := due + 5*ms
+		if i >= 50 {
+			arrival = max(arrival, 800*ms)
+		}
+		if i < end {
+			tenures[i/50].Deliver(arrival, []check.Event{{Offset: i, Content: check.Content(i), Sent: due}})
+			latency.Add(arrival - due)
+		}
+	}
+	all := []record.Histogram{latency}
+	r, err := New(s, []string{"load"}, &record.Run{Loads: []*record.Load{{
+		Name: "load", History: h,
+		Sent:   record.Sent{DueBySecond: []uint64{100}, DueByMember: []uint64{100}},
+		Groups: map[string]*record.Deliveries{"g": {BySecond: all, ByMember: all, ByLane: all, HandledBySecond: []uint64{end}}},
+	}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestAnOrphanedLaneCountsInTheWholeButNotAsTheWorstLane(t *testing.T) {
+	r := judged(t, 100)
+	if p99 := time.Duration(r.P99); !r.Passed || r.Rate != 100 || p99 < 290*ms || p99 > 295*ms {
+		t.Errorf("got %+v", r)
+	}
+	if r.WorstLane != 0 || r.WorstOrphan != r.P99 || r.Takeover != Millis(300*ms) || r.Handoffs != 0 {
+		t.Errorf("got %+v", r.Group)
+	}
+}
+
+func TestLostEventsFailTheRunAndMakeItsLatencyInfinite(t *testing.T) {
+	r := judged(t, 98)
+	text, err := json.Marshal(r)
+	if err != nil || r.Passed || !strings.Contains(string(text), `"violations":1,`) || !strings.Contains(string(text), `"p99_ms":1.7976931348623157e+308`) {
+		t.Errorf("got %s, %v", text, err)
+	}
+}
+
+func TestAFaultOrLieThatNeverHappenedFailsTheRun(t *testing.T) {
+	for _, change := range []string{`faults=[{at="0s",do="kill",targets=["leader"]}]`, `liars=[{broker=1,lies=["forge"]}]`} {
+		if r := judged(t, 100, change); r.Passed || len(r.Problems) != 1 {
+			t.Errorf("%s: problems %q", change, r.Problems)
+		}
+	}
+}
+
+func TestARunWithAMissingRecordIsNotJudged(t *testing.T) {
+	if _, err := New(&scenario.Scenario{}, []string{"load"}, &record.Run{}); err == nil {
+		t.Error("no error")
+	}
+}

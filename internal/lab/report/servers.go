@@ -1,0 +1,178 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/grow"
+	"github.com/tallyway/tallylog/internal/lab/record"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
+)
+
+// voting is the state of a broker that is in full service.
+const voting = "voting"
+
+// Server is one broker's or relay's use of its machine.
+type Server struct {
+	Name    string  `json:"name"`
+	Cores   float64 `json:"cores"` // after the warm-up
+	PeakRSS float64 `json:"peak_rss_mb"`
+}
+
+// Liar counts one broker's lies.
+type Liar struct {
+	Broker int               `json:"broker"`
+	Told   map[string]uint64 `json:"told"`
+	Caught uint64            `json:"caught"`
+}
+
+// Fault is what one fault did, from its time until the next one's.
+type Fault struct {
+	At           Millis          `json:"at_ms"`
+	Do           scenario.Action `json:"do"`
+	Struck       []string        `json:"struck"`
+	Fired        bool            `json:"fired"`
+	AckGap       Millis          `json:"ack_gap_max_ms"`
+	ProducerWait Millis          `json:"producer_wait_max_ms"`
+	// NextAck and VotingAgain count from the restart or waking, if there was one.
+	NextAck     Millis `json:"next_ack_ms,omitempty"`
+	VotingAgain Millis `json:"voting_again_ms,omitempty"`
+}
+
+// usages yields each of a server's notes of usage, with the one before it from the same process.
+func (b *builder) usages(server string, yield func(at, since time.Duration, now, before record.Usage)) {
+	var before record.Usage
+	var since time.Duration
+	for _, n := range b.run.Notes {
+		if n.Server != server || n.Usage == nil {
+			continue
+		}
+		if n.Usage.PID != before.PID {
+			before, since = record.Usage{}, n.At
+		}
+		yield(n.At, since, *n.Usage, before)
+		before, since = *n.Usage, n.At
+	}
+}
+
+func (b *builder) addServers() {
+	for i, name := range b.scenario.Servers() {
+		var cpu, alive time.Duration
+		var peak uint64
+		b.usages(name, func(at, since time.Duration, now, before record.Usage) {
+			peak = max(peak, now.PeakRSS)
+			if middle := (since + at) / 2; at > since && middle >= b.scenario.WarmUp.Duration && middle < b.scenario.Length.Duration {
+				cpu, alive = cpu+now.CPU-before.CPU, alive+at-since
+			}
+		})
+		cores := float64(cpu) / float64(max(alive, 1))
+		server := Server{name, round(cores), round(float64(peak) / 1e6)}
+		b.Servers = append(b.Servers, server)
+		if i < b.scenario.Cluster.Brokers {
+			b.BrokerCPU = max(b.BrokerCPU, round(cores*1e6/max(b.Rate, 1)))
+			b.BrokerPeakRSS = max(b.BrokerPeakRSS, server.PeakRSS)
+		}
+	}
+	for _, n := range b.run.Notes {
+		if n.Died != "" {
+			b.problem("%s died at %v: %s", n.Server, n.At.Round(time.Millisecond), n.Died)
+		}
+	}
+	leader := -1
+	for _, s := range b.states {
+		if s.Leader < 0 {
+			continue
+		}
+		if s.At >= 0 && leader >= 0 && s.Leader != leader {
+			b.LeaderChanges++
+		}
+		leader = s.Leader
+	}
+}
+
+func (b *builder) addLiars() {
+	var caught []uint64
+	b.Floods = map[string]uint64{}
+	for _, l := range b.run.Loads {
+		fold(&caught, l.LiesCaught, add)
+		for kind, n := range l.Floods {
+			b.Floods[kind] += n
+		}
+	}
+	b.LiesCaught = sum(caught)
+	for _, spec := range b.scenario.Liars {
+		liar := Liar{Broker: spec.Broker, Told: map[string]uint64{}, Caught: *grow.At(&caught, spec.Broker)}
+		caught[spec.Broker] = 0
+		b.usages(scenario.BrokerName(spec.Broker), func(_, _ time.Duration, now, before record.Usage) {
+			for lie, n := range now.Lies {
+				liar.Told[lie] += n - before.Lies[lie]
+			}
+		})
+		for _, lie := range spec.Lies {
+			if liar.Told[lie] == 0 {
+				b.problem("broker %d never had the chance to tell the lie %q", spec.Broker, lie)
+			}
+		}
+		b.Liars = append(b.Liars, liar)
+	}
+	for broker, n := range caught {
+		if n > 0 {
+			b.problem("clients accused the honest broker %d of lying, %d times", broker, n)
+		}
+	}
+	for _, flood := range b.scenario.Floods {
+		for _, kind := range flood.With {
+			if b.Floods[kind] == 0 {
+				b.problem("the flood of %s never began", kind)
+			}
+		}
+	}
+}
+
+func (b *builder) addFaults() {
+	for i, spec := range b.scenario.Faults {
+		f := Fault{At: Millis(spec.At.Duration), Do: spec.Do, Struck: []string{}}
+		for _, n := range b.run.Notes {
+			if n.Struck != nil && *n.Struck == i {
+				f.Struck = append(f.Struck, n.Server)
+			}
+			if n.Undone != nil && *n.Undone == i {
+				f.NextAck, f.VotingAgain = b.nextAck(n.At), max(f.VotingAgain, b.votingAgain(n))
+			}
+		}
+		if f.Fired = len(f.Struck) == len(spec.Targets); !f.Fired {
+			b.problem("the fault at %v should have struck %v, and struck %v", spec.At.Duration, spec.Targets, f.Struck)
+		}
+		until := b.scenario.End()
+		for _, next := range b.scenario.Faults {
+			if next.At.Duration > spec.At.Duration {
+				until = min(until, next.At.Duration)
+			}
+		}
+		f.AckGap, f.ProducerWait = b.waits(spec.At.Duration, until)
+		b.Faults = append(b.Faults, f)
+	}
+}
+
+func (b *builder) nextAck(after time.Duration) Millis {
+	acked := b.sent.AckedByMilli
+	if i := slices.Index(acked[min(int(after/time.Millisecond), len(acked)):], true); i >= 0 {
+		return Millis(time.Duration(i+1) * time.Millisecond)
+	}
+	return Millis(record.Never)
+}
+
+// votingAgain is the time from a broker's restart until its status showed it voting. It is zero for a relay.
+func (b *builder) votingAgain(undone record.Note) Millis {
+	broker := slices.Index(b.scenario.Servers(), undone.Server)
+	if broker >= b.scenario.Cluster.Brokers {
+		return 0
+	}
+	for _, s := range b.states {
+		if s.At > undone.At && s.Brokers[broker] == voting {
+			return Millis(s.At - undone.At)
+		}
+	}
+	b.problem("%s was not voting again by the end", undone.Server)
+	return Millis(record.Never)
+}

@@ -1,0 +1,88 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/check"
+)
+
+// WriteText prints the main figures, each promise's outcome and the verdict.
+func (r *Report) WriteText(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+	row := func(name, format string, args ...any) { fmt.Fprintf(w, name+"\t"+format+"\n", args...) }
+
+	row("Events", "%d due, %d acknowledged, %d of those matched with a delivery", r.Due, r.Acknowledged, r.Matched)
+	row("Acknowledged in", "p50 %v, p99 %v; longest gap %v, or %v for one producer", r.AckP50, r.AckP99, r.AckGap, r.ProducerWait)
+	for _, g := range append([]Group{r.Group}, r.OtherGroups...) {
+		row("Group", "%s: %.0f events/s, %d undelivered, %d delivered again", g.Name, g.Rate, g.Undelivered, g.Redelivered)
+		row("  latency", "p50 %v, p99 %v, p99.9 %v", g.P50, g.P99, g.P999)
+		row("  worst lane", "p99 %v, or %v if orphaned; longest stall in place %v", g.WorstLane, g.WorstOrphan, g.UnmovedStall)
+		row("  lane moves", "%d handoffs, p99 pause %v; %d takeovers, longest %v", g.Handoffs, g.HandoffP99, g.Takeovers, g.Takeover)
+		if g.CaughtUp > 0 {
+			row("  caught up in", "%v, from %d events behind", g.CaughtUp, g.LagMax)
+		}
+	}
+	row("Busiest broker", "%.1f µs of CPU an event, %.0f MB", r.BrokerCPU, r.BrokerPeakRSS)
+	row("Upsets", "%d leader changes, %d lanes lost by healthy workers", r.LeaderChanges, r.LanesLost)
+	for _, l := range r.Liars {
+		row("Liar", "broker %d told %s; clients caught it %d times", l.Broker, counts(l.Told), l.Caught)
+	}
+	if len(r.Floods) > 0 {
+		row("Floods", "%s", counts(r.Floods))
+	}
+	for _, f := range r.Faults {
+		row("Fault", "%v", f)
+	}
+	for _, replay := range r.Replays {
+		row("Replay", "%d events in %v", replay.Events, replay.Took)
+	}
+	if r.ClockError > 0 {
+		row("Clocks", "corrected by up to %v, to within %v", r.ClockOffset, r.ClockError)
+	}
+
+	fmt.Fprintln(w)
+	for _, promise := range check.Promises {
+		held := true
+		for _, v := range r.ViolationDetails {
+			if v.Promise == promise {
+				row(string(promise), "BROKEN: %s", v.Detail)
+				held = false
+			}
+		}
+		if held {
+			row(string(promise), "held")
+		}
+	}
+	for _, problem := range r.Problems {
+		row("PROBLEM", "%s", problem)
+	}
+	if r.Passed {
+		fmt.Fprintln(w, "\nEvery promise held.")
+	}
+	return w.Flush()
+}
+
+func counts(byName map[string]uint64) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		parts = append(parts, fmt.Sprintf("%s ×%d", name, byName[name]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (f Fault) String() string {
+	text := fmt.Sprintf("%s %s at %v: gap %v, or %v for one producer", f.Do, strings.Join(f.Struck, ", "), time.Duration(f.At), f.AckGap, f.ProducerWait)
+	if f.NextAck > 0 {
+		text += fmt.Sprintf("; once back, next acknowledgement in %v", f.NextAck)
+	}
+	if f.VotingAgain > 0 {
+		text += fmt.Sprintf(", voting in %v", f.VotingAgain)
+	}
+	return text
+}

@@ -1,0 +1,153 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/lane"
+)
+
+// Read parses a scenario file.
+func Read(path string, changes ...string) (*Scenario, error) {
+	text, err := config.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text, changes...)
+}
+
+// Parse reads a scenario, and applies changes such as "load.rate=5000" or
+// "groups.0.copies=digest".
+func Parse(path string, text []byte, changes ...string) (*Scenario, error) {
+	// The text is read alone first, so that its errors give its own line numbers.
+	if err := config.Decode(path, text, defaults()); err != nil {
+		return nil, err
+	}
+	tree := map[string]any{}
+	if err := config.Decode(path, text, &tree); err != nil {
+		return nil, err
+	}
+	for _, change := range changes {
+		key, value, ok := strings.Cut(change, "=")
+		if !ok || !set(tree, strings.Split(key, "."), parseValue(value)) {
+			return nil, fmt.Errorf("cannot set %q: write it as in load.rate=5000 or groups.0.workers=30", change)
+		}
+	}
+	changed, err := toml.Marshal(tree)
+	if err != nil {
+		return nil, err
+	}
+	s := defaults()
+	if err := config.Decode(path+" with "+strings.Join(changes, " "), changed, s); err != nil {
+		return nil, err
+	}
+	return s, s.validate()
+}
+
+func defaults() *Scenario {
+	return &Scenario{
+		Setup:    Duration{Duration: 8 * time.Second},
+		WarmUp:   Duration{Duration: 2 * time.Second},
+		Drain:    Duration{Duration: 6 * time.Second},
+		Cluster:  Cluster{Brokers: 7, Lanes: 512},
+		Settings: config.Settings{RetentionAge: Duration{Duration: time.Hour}, RetentionBytes: 256 << 20},
+		Load:     Load{MinSize: 512, MaxSize: 1536, Keys: 1_000_000, ZipfExponent: 1.01, ZipfOffset: 10},
+	}
+}
+
+// parseValue reads a TOML value. A bare word, such as 30s, is text.
+func parseValue(text string) any {
+	var doc struct{ V any }
+	if toml.Unmarshal([]byte("V = "+text), &doc) != nil {
+		return text
+	}
+	return doc.V
+}
+
+// set puts a value in a decoded document, making tables on the way.
+func set(node any, path []string, value any) bool {
+	key, rest := path[0], path[1:]
+	switch node := node.(type) {
+	case map[string]any:
+		if len(rest) == 0 {
+			node[key] = value
+			return true
+		}
+		if node[key] == nil {
+			node[key] = map[string]any{}
+		}
+		return set(node[key], rest, value)
+	case []any:
+		i, err := strconv.Atoi(key)
+		return err == nil && i >= 0 && i < len(node) && len(rest) > 0 && set(node[i], rest, value)
+	}
+	return false
+}
+
+// rules gathers the messages of the rules that do not hold.
+type rules []error
+
+func (r *rules) need(holds bool, format string, args ...any) {
+	if !holds {
+		*r = append(*r, fmt.Errorf(format, args...))
+	}
+}
+
+func (s *Scenario) validate() error {
+	var r rules
+	c := s.Cluster
+	r.need(s.Setup.Duration > 0 && s.Drain.Duration > 0, "setup and drain must be above zero")
+	r.need(s.WarmUp.Duration >= 0 && s.Length.Duration > s.WarmUp.Duration, "duration must be longer than warm_up (%v)", s.WarmUp.Duration)
+	r.need(c.Brokers >= 4 && c.Brokers <= 31 && c.Brokers%3 == 1, "cluster.brokers must be 3f+1, from 4 to 31")
+	r.need(c.Relays >= 0 && c.Relays <= 64, "cluster.relays must be from 0 to 64")
+	r.need(c.Lanes > 0, "cluster.lanes must be above zero")
+	s.Load.validate(&r, c.Brokers)
+	r.need(len(s.Groups) > 0, "there must be at least one [[groups]] table")
+	for _, g := range s.Groups {
+		r.need(g.Name != "" && g.Workers > 0, "each group needs a name and workers")
+		r.need(min(g.JoinsPerMinute, g.DeparturesPerMinute) >= 0 && min(g.KillEvery, g.FreezeEvery) >= 0, "group %s: churn cannot be negative", g.Name)
+	}
+	for _, replay := range s.Replays {
+		r.need(replay.Lanes > 0 && replay.Lanes <= c.Lanes, "a replay's lanes must be from 1 to cluster.lanes")
+	}
+	for _, liar := range s.Liars {
+		r.need(liar.Broker >= 0 && liar.Broker < c.Brokers, "liar: there is no broker %d", liar.Broker)
+	}
+	for _, flood := range s.Floods {
+		r.need(flood.Member >= 0 && flood.Member < c.Brokers, "flood: there is no member %d", flood.Member)
+	}
+	if len(r) == 0 {
+		s.validateFaults(&r)
+	}
+	return errors.Join(r...)
+}
+
+func (l Load) validate(r *rules, members int) {
+	r.need(l.Rate > 0 && l.Rate <= 1e8 && l.Producers > 0, "load.rate (up to 1e8) and load.producers must be above zero")
+	r.need(l.MinSize >= 0 && l.MinSize <= l.MaxSize && l.MaxSize <= lane.MaxEventSize/2, "load sizes must keep 0 <= min_size <= max_size <= %d", lane.MaxEventSize/2)
+	r.need(len(l.Shares) == 0 || len(l.Shares) == members && slices.Min(l.Shares) >= 0 && slices.Max(l.Shares) > 0, "load.shares needs one weight for each of the %d members", members)
+	r.need(l.Keys > 0 && l.ZipfExponent > 1 && l.ZipfOffset >= 1, "load needs keys > 0, zipf_exponent > 1 and zipf_offset >= 1")
+	r.need(l.HotShare >= 0 && l.HotShare <= 1, "load.hot_share must be from 0 to 1")
+	for _, b := range l.Bursts {
+		r.need(b.Factor > 0 && b.For.Duration > 0, "a burst needs a factor and a length above zero")
+	}
+}
+
+func (s *Scenario) validateFaults(r *rules) {
+	targets := append(s.Servers(), Leader)
+	for _, f := range s.Faults {
+		r.need(slices.Contains([]Action{Kill, Wipe, Stop, Freeze}, f.Do), "fault: do must be kill, wipe, stop or freeze, not %q", f.Do)
+		r.need(f.At.Duration >= 0 && f.At.Duration < s.Length.Duration && f.For.Duration >= 0, "fault: at = %v is not within the duration", f.At.Duration)
+		r.need(len(f.Targets) > 0, "a fault needs targets")
+		for _, target := range f.Targets {
+			r.need(slices.Contains(targets, target), "fault: the target %q is not one of %s", target, strings.Join(targets, ", "))
+		}
+	}
+}

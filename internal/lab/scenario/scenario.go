@@ -1,0 +1,140 @@
+// Package scenario describes a lab run: the cluster, the load, the workers and
+// what goes wrong. All times count from the start of the load, and everything
+// random follows from the seed, so each process works out the same timetable.
+package scenario
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/config"
+)
+
+// Duration is written as in "1.5s".
+type Duration = config.Duration
+
+// Scenario is one run.
+type Scenario struct {
+	Name string `toml:"name"`
+	Seed uint64 `toml:"seed"`
+	// Setup is the time before the load, for servers to start and workers to join.
+	Setup  Duration `toml:"setup"`
+	Length Duration `toml:"duration"`
+	// WarmUp is the start of the load that percentiles leave out. It is still checked.
+	WarmUp Duration `toml:"warm_up"`
+	// Drain is the time after the load, for the last events to arrive.
+	Drain Duration `toml:"drain"`
+	// OutsideFaults says that someone else will cut power or links during the run,
+	// so that workers may rightly expire and servers be found dead.
+	OutsideFaults bool `toml:"outside_faults"`
+	// Overload says that the rate is more than the cluster can take, so that events may go unsent.
+	Overload bool `toml:"overload"`
+
+	Cluster Cluster `toml:"cluster"`
+	// Settings left at zero keep the product's defaults.
+	Settings config.Settings `toml:"settings"`
+	Load     Load            `toml:"load"`
+	Groups   []Group         `toml:"groups"`
+	Replays  []Replay        `toml:"replays"`
+	Liars    []Liar          `toml:"liars"`
+	Floods   []Flood         `toml:"floods"`
+	Faults   []Fault         `toml:"faults"`
+}
+
+// Cluster is the servers.
+type Cluster struct {
+	Brokers int `toml:"brokers"`
+	// Relays counts standalone relays, which are dealt to the members in turn.
+	Relays     int         `toml:"relays"`
+	Lanes      int         `toml:"lanes"`
+	CacheBytes config.Size `toml:"cache_bytes"`
+	// Delay holds back every frame that a broker receives.
+	Delay Duration `toml:"delay"`
+}
+
+// Load is the producers. Each sends at random moments, whether or not the cluster keeps up.
+type Load struct {
+	Rate      float64 `toml:"rate"`
+	Bursts    []Burst `toml:"bursts"`
+	Producers int     `toml:"producers"`
+	// Shares weighs the members' parts of the producers, and so of the traffic.
+	Shares  []float64 `toml:"shares"`
+	MinSize int       `toml:"min_size"`
+	MaxSize int       `toml:"max_size"`
+	// Key number k is drawn in proportion to (ZipfOffset + k) ^ -ZipfExponent.
+	Keys         uint64  `toml:"keys"`
+	ZipfExponent float64 `toml:"zipf_exponent"`
+	ZipfOffset   float64 `toml:"zipf_offset"`
+	// HotShare is a part of all traffic that goes to one key.
+	HotShare float64 `toml:"hot_share"`
+	// Signed gives each event a signature of its own in a header, which workers check.
+	Signed bool `toml:"signed"`
+}
+
+// Burst multiplies the rate for a time.
+type Burst struct {
+	At     Duration `toml:"at"`
+	For    Duration `toml:"for"`
+	Factor float64  `toml:"factor"`
+}
+
+// Group is one consumer group and the comings and goings of its workers.
+type Group struct {
+	Name    string `toml:"name"`
+	Workers int    `toml:"workers"`
+	Copies  string `toml:"copies"`
+	// HandlerTime is how long each handler call takes.
+	HandlerTime Duration `toml:"handler_time"`
+	// Late is when the first workers join, if not before the load.
+	Late                Duration `toml:"late"`
+	JoinsPerMinute      float64  `toml:"joins_per_minute"`
+	DeparturesPerMinute float64  `toml:"departures_per_minute"`
+	// One departure in KillEvery is a kill, and one in FreezeEvery a silent freeze.
+	KillEvery   int `toml:"kill_every"`
+	FreezeEvery int `toml:"freeze_every"`
+}
+
+// Replay reads the first Lanes lanes from their oldest kept events to their ends.
+type Replay struct {
+	At    Duration `toml:"at"`
+	Lanes int      `toml:"lanes"`
+}
+
+// Liar is a broker that tells the named lies from the time At on.
+type Liar struct {
+	Broker int      `toml:"broker"`
+	Lies   []string `toml:"lies"`
+	At     Duration `toml:"at"`
+}
+
+// Flood is a member that abuses the cluster in the named ways from the time At on.
+type Flood struct {
+	Member int      `toml:"member"`
+	With   []string `toml:"with"`
+	At     Duration `toml:"at"`
+}
+
+// Action is what a fault does to a server.
+type Action string
+
+// Kill and Wipe use SIGKILL, Stop SIGTERM and Freeze SIGSTOP. Wipe also empties the data folder.
+const (
+	Kill   Action = "kill"
+	Wipe   Action = "wipe"
+	Stop   Action = "stop"
+	Freeze Action = "freeze"
+)
+
+// Leader is the target that stands for whichever broker leads just before the fault.
+const Leader = "leader"
+
+// Fault strikes servers, named as in "broker-3", "relay-0" or "leader".
+type Fault struct {
+	At      Duration `toml:"at"`
+	Do      Action   `toml:"do"`
+	Targets []string `toml:"targets"`
+	// For is how long until the servers restart or wake. Zero is for good.
+	For Duration `toml:"for"`
+}
+
+// End is when the run is over.
+func (s *Scenario) End() time.Duration { return s.Length.Duration + s.Drain.Duration }

@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/lab/check"
+)
+
+const folder = "../../../scenarios"
+
+func clearing(t *testing.T, changes ...string) *Scenario {
+	t.Helper()
+	s, err := Read(folder+"/clearing.toml", changes...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestEveryScenarioFileIsValidAndSurvivesEncoding(t *testing.T) {
+	paths, _ := filepath.Glob(folder + "/*.toml")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios")
+	}
+	for _, path := range paths {
+		s, err := Read(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		again, err := Parse(path, config.Encode(s))
+		if err != nil || string(config.Encode(again)) != string(config.Encode(s)) {
+			t.Errorf("%s changed when saved: %v", path, err)
+		}
+	}
+}
+
+func TestClearingHasItsStatedChurnAndUnevenMembers(t *testing.T) {
+	s := clearing(t)
+	endings, joins := map[check.Ending]int{}, 0
+	for _, w := range s.Workers() {
+		endings[w.Ending]++
+		if w.From >= 0 {
+			joins++
+		}
+		if w.Ending != check.Staying && w.To < w.From+minStay {
+			t.Errorf("%s departs too soon", w.Worker)
+		}
+	}
+	want := map[check.Ending]int{check.Staying: 300, check.Left: 90, check.Killed: 18}
+	if joins != 108 || !reflect.DeepEqual(endings, want) {
+		t.Errorf("%d joins, endings %v", joins, endings)
+	}
+	producers := make([]float64, 7)
+	for p := range s.Load.Producers {
+		producers[s.MemberOf(p)]++
+	}
+	if !reflect.DeepEqual(producers, s.Load.Shares) {
+		t.Errorf("producers by member: %v", producers)
+	}
+	if !reflect.DeepEqual(s.Workers(), clearing(t).Workers()) {
+		t.Error("one seed gave two timetables")
+	}
+}
+
+func TestChangesReachTablesListsAndText(t *testing.T) {
+	s := clearing(t, "load.rate=5000", "duration=30s", "groups.0.copies=digest", `load.bursts=[{at="2s",for="1s",factor=2}]`)
+	if s.Length.Duration != 30*time.Second || s.Groups[0].Copies != "digest" || s.Groups[0].Workers != 300 {
+		t.Errorf("got %+v", s)
+	}
+	if before, during := s.Load.RateAt(time.Second), s.Load.RateAt(2*time.Second); before != 5000 || during != 10000 {
+		t.Errorf("rates %v and %v", before, during)
+	}
+}
+
+func TestBadSettingsAreNamed(t *testing.T) {
+	for change, want := range map[string]string{
+		"load.rat=5":        `unknown setting "load.rat"`,
+		"groups.3.name=x":   "cannot set",
+		"seed":              "cannot set",
+		"duration=1s":       "longer than warm_up",
+		"cluster.brokers=5": "3f+1",
+		"load.shares=[1]":   "one weight for each",
+		`faults=[{at="1s",do="kill",targets=["broker-9"]}]`: `"broker-9" is not one of`,
+	} {
+		if _, err := Read(folder+"/clearing.toml", change); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", change, err, want)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallyway/tallylog/internal/lab/check"
+)
+
+// minStay is how long a worker stays before it may be picked to depart.
+const minStay = 3 * time.Second
+
+// Rand returns the random numbers of one named part of the run.
+func (s *Scenario) Rand(part string) *rand.Rand {
+	return rand.New(rand.NewPCG(s.Seed, xxhash.Sum64String(part)))
+}
+
+// BrokerName names a broker as a fault's target.
+func BrokerName(i int) string { return fmt.Sprint("broker-", i) }
+
+// Servers names the brokers and then the standalone relays.
+func (s *Scenario) Servers() (names []string) {
+	for i := range s.Cluster.Brokers {
+		names = append(names, BrokerName(i))
+	}
+	for i := range s.Cluster.Relays {
+		names = append(names, fmt.Sprint("relay-", i))
+	}
+	return names
+}
+
+// RateAt returns the events a second that are due at a time.
+func (l Load) RateAt(t time.Duration) float64 {
+	rate := l.Rate
+	for _, b := range l.Bursts {
+		if t >= b.At.Duration && t < b.At.Duration+b.For.Duration {
+			rate *= b.Factor
+		}
+	}
+	return rate
+}
+
+// MemberOf returns the member that runs a producer.
+func (s *Scenario) MemberOf(producer int) int {
+	shares := s.Load.Shares
+	if len(shares) == 0 {
+		return producer % s.Cluster.Brokers
+	}
+	var total float64
+	for _, share := range shares {
+		total += share
+	}
+	point := total * (float64(producer) + 0.5) / float64(s.Load.Producers)
+	for member, share := range shares {
+		if point -= share; point < 0 {
+			return member
+		}
+	}
+	return len(shares) - 1
+}
+
+// Worker is one worker's part in the run.
+type Worker struct {
+	check.Stay
+	Group  *Group
+	Member int
+}
+
+// Workers returns every worker that ever joins, group by group in order of joining.
+func (s *Scenario) Workers() (all []Worker) {
+	for i := range s.Groups {
+		all = append(all, s.workersOf(&s.Groups[i])...)
+	}
+	return all
+}
+
+func (s *Scenario) workersOf(g *Group) (workers []Worker) {
+	random := s.Rand("churn of " + g.Name)
+	join := func(at time.Duration) {
+		n := len(workers)
+		workers = append(workers, Worker{check.Stay{Worker: fmt.Sprint(g.Name, "-", n), From: at}, g, n % s.Cluster.Brokers})
+	}
+	// The first workers join during the second quarter of the setup.
+	first, spread := -s.Setup.Duration*3/4, s.Setup.Duration/4
+	if g.Late.Duration > 0 {
+		first, spread = g.Late.Duration, 0
+	}
+	for i := range g.Workers {
+		join(first + spread*time.Duration(i)/time.Duration(g.Workers))
+	}
+	for _, at := range s.moments(random, g.Late.Duration, g.JoinsPerMinute) {
+		join(at)
+	}
+	for n, at := range s.moments(random, g.Late.Duration, g.DeparturesPerMinute) {
+		var present []*Worker
+		for i := range workers {
+			if w := &workers[i]; w.Ending == check.Staying && w.From+minStay <= at {
+				present = append(present, w)
+			}
+		}
+		if len(present) > 1 {
+			w := present[random.IntN(len(present))]
+			w.To, w.Ending = at, g.ending(n)
+		}
+	}
+	return workers
+}
+
+// moments returns one random time in each of the equal slots that a rate divides the load into.
+func (s *Scenario) moments(random *rand.Rand, from time.Duration, perMinute float64) (times []time.Duration) {
+	for i := range int(math.Round((s.Length.Duration - from).Minutes() * perMinute)) {
+		times = append(times, from+time.Duration((float64(i)+random.Float64())/perMinute*float64(time.Minute)))
+	}
+	return slices.DeleteFunc(times, func(t time.Duration) bool { return t >= s.Length.Duration })
+}
+
+// ending puts kills in the middle of their cycle, so that a short run has one after its warm-up.
+func (g *Group) ending(departure int) check.Ending {
+	switch {
+	case g.KillEvery > 0 && departure%g.KillEvery == g.KillEvery/2:
+		return check.Killed
+	case g.FreezeEvery > 0 && departure%g.FreezeEvery == 0:
+		return check.Frozen
+	}
+	return check.Left
+}
