@@ -9,7 +9,8 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-const clusterFormat = 1
+// ClusterFormat is the version of the cluster file.
+const ClusterFormat = 1
 
 // DomainFounding is for a CA's signature of a cluster's fingerprint. It has no
 // body, since every signature names the fingerprint.
@@ -31,20 +32,20 @@ type Signature struct {
 
 // NewClusterFile checks the terms and spells out their defaults, so that the
 // fingerprint does not hang on those of one release. Members keep their order.
-func NewClusterFile(terms Terms, members []Card) (*ClusterFile, error) {
-	file := &ClusterFile{Format: clusterFormat, Terms: terms, Members: members}
+func NewClusterFile(terms Terms, members []Card) (*ClusterFile, *identity.Cluster, error) {
+	file := &ClusterFile{Format: ClusterFormat, Terms: terms, Members: members}
 	c, err := file.Draft()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	file.Terms = TermsOf(c.Config)
-	return file, nil
+	return file, c, nil
 }
 
 // Draft returns the cluster that the file describes, whoever has signed it.
 func (f *ClusterFile) Draft() (*identity.Cluster, error) {
-	if f.Format != clusterFormat {
-		return nil, fmt.Errorf("this release reads cluster files of format %d, not %d", clusterFormat, f.Format)
+	if f.Format != ClusterFormat {
+		return nil, fmt.Errorf("this release reads cluster files of format %d, not %d", ClusterFormat, f.Format)
 	}
 	genesis, err := f.Wire(f.Members)
 	if err != nil {

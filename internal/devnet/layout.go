@@ -129,11 +129,7 @@ func (d Dir) layCluster(terms config.Terms, folders []*member.Folder) error {
 	for _, f := range folders {
 		cards = append(cards, f.Card)
 	}
-	file, err := config.NewClusterFile(terms, cards)
-	if err != nil {
-		return err
-	}
-	cluster, err := file.Draft()
+	file, cluster, err := config.NewClusterFile(terms, cards)
 	if err != nil {
 		return err
 	}
