@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// DeadAfter is how long a peer may take none of the bytes that wait for it, or
 	// its machine may be out of reach, before the connection is closed.
 	DeadAfter = 3 * time.Second
+	// DefaultConns is room for as many workers or producers as a member may have.
+	DefaultConns = 8192
 )
 
 // Reasons why a connection was closed or never opened.
@@ -24,13 +27,21 @@ var (
 	ErrClosed    = errors.New("connection closed by this end")
 	ErrTooLarge  = errors.New("frame is over the channel's limit")
 	ErrQueueFull = errors.New("peer reads too slowly")
-	ErrDenied    = errors.New("certificate refused")
+	ErrDenied    = errors.New("not admitted")
 )
 
 // CheckFrame returns ErrTooLarge for a frame past the limits.
 func (l Limits) CheckFrame(head, body int) error {
 	if head < 0 || head > l.Head || body < 0 || body > l.Body {
 		return fmt.Errorf("%w: head %d of %d, body %d of %d", ErrTooLarge, head, l.Head, body, l.Body)
+	}
+	return nil
+}
+
+// CheckConns returns ErrDenied if a member with so many connections may have no more.
+func (ch Channel) CheckConns(open int) error {
+	if limit := cmp.Or(ch.Conns, DefaultConns); open >= limit {
+		return fmt.Errorf("%w: a member may have %d connections to %s", ErrDenied, limit, ch.Name)
 	}
 	return nil
 }

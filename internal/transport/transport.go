@@ -19,6 +19,8 @@ type Channel struct {
 	Callers, Server identity.Roles
 	// Up bounds what callers send, and Down what the server sends.
 	Up, Down Limits
+	// Conns is how many connections one member's callers may have. Zero means DefaultConns.
+	Conns int
 }
 
 // Limits are byte counts for one direction. Passing one closes the connection.

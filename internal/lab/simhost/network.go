@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 type route struct{ from, to *Machine }
@@ -146,7 +147,7 @@ func (m *Machine) serving(channel string) *network {
 func (n *network) connect(caller service, server *network, to transport.Target) error {
 	served := server.services[caller.channel.Name]
 	near := &conn{network: n, loop: caller.loop, roles: caller.channel.Server, in: caller.channel.Down, out: caller.channel.Up}
-	far := &conn{network: server, loop: served.loop, roles: served.channel.Callers, in: served.channel.Up, out: served.channel.Down}
+	far := &conn{network: server, serves: served.channel.Name, loop: served.loop, roles: served.channel.Callers, in: served.channel.Up, out: served.channel.Down}
 	near.other, far.other = far, near
 	if err := near.authenticate(to.Member); err != nil {
 		return err
@@ -154,7 +155,19 @@ func (n *network) connect(caller service, server *network, to transport.Target) 
 	if err := far.authenticate(n.credential.Member); err != nil {
 		return err
 	}
+	if err := served.channel.CheckConns(server.callers(far.peer.Member, served.channel.Name)); err != nil {
+		return err
+	}
 	near.start(caller.open)
 	far.start(served.open)
 	return nil
+}
+
+func (n *network) callers(member wire.MemberID, channel string) (count int) {
+	for _, c := range n.conns {
+		if c.serves == channel && c.peer.Member == member {
+			count++
+		}
+	}
+	return count
 }

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+// socketBuffer is the most that one system call reads or writes.
+const socketBuffer = 256 << 10
+
+var (
+	readBuffers  = sync.Pool{New: func() any { return new([socketBuffer]byte) }}
+	writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, socketBuffer) }}
+)
+
+// socket lies under TLS, which reads and writes about one record a call. It
+// borrows a large buffer only while bytes are streaming.
+type socket struct {
+	net.Conn
+
+	streaming bool // the last read filled its buffer, so more is likely waiting
+	buffer    *[socketBuffer]byte
+	unread    []byte // of buffer
+
+	mu       sync.Mutex // TLS also writes from its reader, for alerts and key updates
+	gathered *bufio.Writer
+}
+
+func (s *socket) close() { _ = s.Close() } // nobody can act on a failure
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.buffer == nil && !s.streaming {
+		n, err := s.Conn.Read(p)
+		s.streaming = n == len(p)
+		return n, err
+	}
+	var err error
+	if s.buffer == nil {
+		s.buffer = readBuffers.Get().(*[socketBuffer]byte)
+		var n int
+		n, err = s.Conn.Read(s.buffer[:])
+		s.unread, s.streaming = s.buffer[:n], n == socketBuffer
+	}
+	n := copy(p, s.unread)
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		readBuffers.Put(s.buffer)
+		s.buffer, s.unread = nil, nil
+	}
+	return n, err
+}
+
+// gather buffers writes until flush.
+func (s *socket) gather() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gathered = writeBuffers.Get().(*bufio.Writer)
+	s.gathered.Reset(patientWriter{s})
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.gathered == nil {
+		return patientWriter{s}.Write(p)
+	}
+	return s.gathered.Write(p)
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := s.gathered.Flush()
+	s.gathered.Reset(nil)
+	writeBuffers.Put(s.gathered)
+	s.gathered = nil
+	return err
+}
+
+// patientWriter waits for a slow peer, but not for one that takes nothing for DeadAfter.
+type patientWriter struct{ socket *socket }
+
+func (w patientWriter) Write(p []byte) (written int, err error) {
+	for {
+		if err := w.socket.SetWriteDeadline(time.Now().Add(DeadAfter)); err != nil {
+			return written, err
+		}
+		n, err := w.socket.Conn.Write(p[written:])
+		if written += n; n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return written, err
+		}
+	}
+}
+
+// detectDeadPeer has the kernel give up on a machine that is out of reach for
+// DeadAfter. Left alone it retries ever more slowly, and is slow to see a partition end.
+func detectDeadPeer(conn net.Conn) error {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var refused error
+	err = raw.Control(func(fd uintptr) { refused = limitRetransmission(int(fd)) })
+	probes := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(DeadAfter/time.Second) - 1}
+	return errors.Join(err, refused, tcp.SetKeepAliveConfig(probes))
+}
