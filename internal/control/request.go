@@ -46,7 +46,7 @@ func rolesFor(request *wire.Request) identity.Roles {
 		return identity.Relay
 	case *wire.Request_Rejoin:
 		return identity.Broker
-	case *wire.Request_OpenProducer, *wire.Request_CloseProducer:
+	case *wire.Request_OpenProducer, *wire.Request_RenewProducer, *wire.Request_CloseProducer:
 		return identity.Producer
 	case *wire.Request_Ping, *wire.Request_DescribeCluster, *wire.Request_DescribeTopic, *wire.Request_Group:
 		// The group core knows which of its operations need which role.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/proof"
@@ -22,6 +23,7 @@ type Outcome struct {
 	Lanes   *LaneView
 
 	Answers []Answer // one for each of the block's requests
+	Workers group.Workers
 	Records []*wire.GroupRecord
 
 	// Checkpoint is set when every broker takes a snapshot after this block.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/lane"
@@ -11,26 +10,21 @@ import (
 
 // LaneView is every lane as of one block. It is immutable.
 type LaneView struct {
-	topics []topicView // by rising id
+	topics []topicView // topic 1 first
 	tree   proof.Tree  // over the topics' trees
 	above  *wire.Path  // from that tree's root to the block's
 }
 
 type topicView struct {
-	id     wire.TopicID
 	heads  []lane.Head
 	starts []uint64
 	tree   proof.Tree // over the heads
 }
 
-func (v *LaneView) topicIndex(id wire.TopicID) (int, bool) {
-	return slices.BinarySearchFunc(v.topics, id, func(t topicView, id wire.TopicID) int { return cmp.Compare(t.id, id) })
-}
-
 // find returns the index of a lane's topic, if the lane exists.
 func (v *LaneView) find(id lane.ID) (int, bool) {
-	i, ok := v.topicIndex(id.Topic)
-	return i, ok && int64(id.Number) < int64(len(v.topics[i].heads))
+	i := uint32(id.Topic) - 1
+	return int(i), i < uint32(len(v.topics)) && id.Number < uint32(len(v.topics[i].heads))
 }
 
 // Head returns a lane's head, or false if there is no such lane.
@@ -73,4 +67,69 @@ func (t *topicView) ends() []uint64 {
 		ends[i] = head.End
 	}
 	return ends
+}
+
+func topicID(index int) wire.TopicID { return wire.TopicID(index + 1) }
+
+func newTopicView(id wire.TopicID, heads []lane.Head, starts []uint64) topicView {
+	leaves := make([]proof.Hash, len(heads))
+	for number, head := range heads {
+		leaves[number] = head.Leaf(lane.ID{Topic: id, Number: uint32(number)})
+	}
+	return topicView{heads, starts, proof.NewTree(leaves)}
+}
+
+func newLaneView(topics []topicView) LaneView {
+	roots := make([]proof.Hash, len(topics))
+	for i, t := range topics {
+		roots[i] = t.tree.Root()
+	}
+	return LaneView{topics: topics, tree: proof.NewTree(roots)}
+}
+
+// withTopics returns the view with empty lanes for each topic that it lacks.
+func (v LaneView) withTopics(configs []*wire.Topic) LaneView {
+	if len(configs) == len(v.topics) {
+		return v
+	}
+	topics := slices.Clone(v.topics)
+	for _, config := range configs[len(topics):] {
+		lanes := config.GetLanes()
+		topics = append(topics, newTopicView(topicID(len(topics)), make([]lane.Head, lanes), make([]uint64, lanes)))
+	}
+	return newLaneView(topics)
+}
+
+// withRuns returns the view after sorted runs. Topics that did not grow are shared.
+func (v LaneView) withRuns(runs []lane.Run) LaneView {
+	if len(runs) == 0 {
+		return v
+	}
+	v.topics = slices.Clone(v.topics)
+	var roots []proof.Change
+	leaves := make([]proof.Change, 0, len(runs))
+	for len(runs) > 0 {
+		id := runs[0].Lane.Topic
+		t := &v.topics[id-1]
+		t.heads = slices.Clone(t.heads)
+		for leaves = leaves[:0]; len(runs) > 0 && runs[0].Lane.Topic == id; runs = runs[1:] {
+			run := &runs[0]
+			head := run.After()
+			t.heads[run.Lane.Number] = head
+			leaves = append(leaves, proof.Change{Index: int(run.Lane.Number), Leaf: head.Leaf(run.Lane)})
+		}
+		t.tree = t.tree.With(leaves)
+		roots = append(roots, proof.Change{Index: int(id - 1), Leaf: t.tree.Root()})
+	}
+	v.tree = v.tree.With(roots)
+	return v
+}
+
+// withStarts returns the view with each lane starting at its end in a mark.
+func (v LaneView) withStarts(mark *wire.RetentionMark) LaneView {
+	v.topics = slices.Clone(v.topics)
+	for i, topic := range mark.GetTopics() {
+		v.topics[i].starts = topic.GetEnds()
+	}
+	return v
 }

@@ -1,0 +1,89 @@
+// Package controltest makes signed reports, requests and blocks for tests. Its
+// functions panic where the real ones return errors.
+package controltest
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Start is the time of a chain's first block.
+var Start = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Chain plays all the brokers of a cluster, and decides whatever blocks it is asked to.
+type Chain struct {
+	Keys  *identitytest.Keys
+	State *control.State
+	// Now is every broker's clock. It moves only by Advance.
+	Now   int64
+	nonce uint64
+}
+
+// New returns a chain with no blocks.
+func New(keys *identitytest.Keys) *Chain {
+	return &Chain{Keys: keys, State: control.New(keys.Cluster), Now: Start.UnixNano()}
+}
+
+// Advance moves the brokers' clocks.
+func (c *Chain) Advance(d time.Duration) { c.Now += int64(d) }
+
+// Sign fills in a nonce and, if there is none, an expiry, and signs the request.
+func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.Request {
+	c.nonce++
+	body.Nonce = binary.AppendUvarint(nil, c.nonce)
+	if body.Expires == 0 {
+		body.Expires = c.Now + int64(control.Lifetime)
+	}
+	r, err := author.SignRequest(c.Keys.Cluster, body)
+	if err != nil {
+		panic(err)
+	}
+	return r
+}
+
+// Report returns a broker's report that it holds those bundles now.
+func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report {
+	body := &wire.Report{Clock: c.Now, Holdings: control.Holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
+	return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
+}
+
+// Reports returns such a report from each of the first 2f+1 brokers.
+func (c *Chain) Reports(held ...batch.Ref) []*control.Report {
+	reports := make([]*control.Report, c.Keys.Cluster.Quorum())
+	for broker := range reports {
+		reports[broker] = c.Report(wire.MemberID(broker), held...)
+	}
+	return reports
+}
+
+// Block returns a next block, which need not be valid.
+func (c *Chain) Block(reports []*control.Report, requests ...*identity.Request) *control.Block {
+	return control.NewBlock(c.State.Cluster(), c.State.Height()+1, c.State.Term(), reports, requests)
+}
+
+// Decide checks and applies a next block in which 2f+1 brokers hold those bundles.
+func (c *Chain) Decide(held []batch.Ref, requests ...*identity.Request) *control.Decided {
+	block := c.Block(c.Reports(held...), requests...)
+	if err := c.State.Check(block); err != nil {
+		panic(err)
+	}
+	return c.State.Apply(block)
+}
+
+// OpenStream returns a request for a stream whose key is the relay's own.
+func (c *Chain) OpenStream(relay *identity.Credential, address string) *identity.Request {
+	op := &wire.OpenStream{Address: address, Key: relay.Peer.Key[:]}
+	return c.Sign(relay, &wire.Request{Op: &wire.Request_OpenStream{OpenStream: op}})
+}
+
+// Ping returns a request that does nothing.
+func (c *Chain) Ping(author *identity.Credential) *identity.Request {
+	return c.Sign(author, &wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}})
+}

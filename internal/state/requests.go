@@ -1,0 +1,57 @@
+package state
+
+import (
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// executeRequests answers every request of a block, in order.
+func (m *Machine) executeRequests(env group.Env, d *control.Decided) []Answer {
+	answers := make([]Answer, len(d.Block.Requests))
+	for i, r := range d.Block.Requests {
+		result := d.Results[i]
+		if result == nil {
+			result = m.executeRequest(env, r)
+			if result.Refusal != nil {
+				result.Value = nil
+			}
+			result.Request = r.ID[:]
+		}
+		answers[i] = Answer{Request: r.ID, Member: r.Peer.Member, Leaf: wire.Encode(result)}
+	}
+	return answers
+}
+
+// executeRequest runs a request whose certificate and role control has accepted.
+func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Result {
+	switch op := r.Body.GetOp().(type) {
+	case *wire.Request_Group:
+		result, refusal := m.groups.Execute(env, r)
+		return &wire.Result{Value: &wire.Result_Group{Group: result}, Refusal: refusal}
+	case *wire.Request_OpenProducer:
+		opened, refusal := m.producers.open(env, r.Peer, op.OpenProducer)
+		return &wire.Result{Value: &wire.Result_Producer{Producer: opened}, Refusal: refusal}
+	case *wire.Request_RenewProducer:
+		return &wire.Result{Refusal: m.producers.renew(env, r.Peer, op.RenewProducer)}
+	case *wire.Request_CloseProducer:
+		return &wire.Result{Refusal: m.producers.close(env, r.Peer, op.CloseProducer)}
+	case *wire.Request_DescribeTopic:
+		info, refusal := m.describeTopic(env, r.Peer.Member, wire.TopicID(op.DescribeTopic.GetTopic()))
+		return &wire.Result{Value: &wire.Result_Topic{Topic: info}, Refusal: refusal}
+	}
+	return &wire.Result{Refusal: control.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")}
+}
+
+func (m *Machine) describeTopic(env group.Env, member wire.MemberID, id wire.TopicID) (*wire.TopicInfo, *wire.Refusal) {
+	c := env.Cluster
+	if c.Topic(id) == nil {
+		return nil, control.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
+	}
+	if !c.MayRead(member, id) && !c.MayWrite(member, id) {
+		return nil, control.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
+	}
+	topic := &m.lanes.topics[id-1]
+	return &wire.TopicInfo{Starts: topic.starts, Ends: topic.ends()}, nil
+}

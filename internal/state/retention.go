@@ -1,0 +1,100 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// With few bytes, a checkpoint still falls after this many blocks, which bounds a
+	// restart's replay, or after this long, which lets data age out.
+	checkpointBlocks = 4096
+	checkpointPeriod = time.Minute
+	// maxMarks bounds the checkpoints that the floor may later move to. Each holds every
+	// lane's end, and history is dropped in steps of about 2/maxMarks of what is kept.
+	maxMarks = 48
+)
+
+// retention decides which blocks are checkpoints and how much history is kept. Marks
+// are immutable.
+type retention struct {
+	bytes         uint64 // of all bundles and requests ordered so far
+	floor, latest *wire.RetentionMark
+	marks         []*wire.RetentionMark // above the floor, oldest first
+}
+
+// due reports whether the block in hand is a checkpoint.
+func (r *retention) due(env group.Env) bool {
+	settings := env.Cluster.Config.GetSettings()
+	period := min(max(settings.GetRetentionAge()/4, int64(time.Second)), int64(checkpointPeriod))
+	if r.latest == nil {
+		r.latest = &wire.RetentionMark{Time: env.Time}
+	}
+	return r.bytes-r.latest.GetBytes() >= settings.GetCheckpointBytes() ||
+		env.Height-r.latest.GetHeight() >= checkpointBlocks ||
+		env.Time-r.latest.GetTime() >= period
+}
+
+// mark notes that the block in hand is a checkpoint.
+func (r *retention) mark(env group.Env, lanes *LaneView) {
+	mark := &wire.RetentionMark{Number: r.latest.GetNumber() + 1, Height: env.Height, Time: env.Time, Bytes: r.bytes}
+	for _, topic := range lanes.topics {
+		mark.Topics = append(mark.Topics, &wire.TopicEnds{Ends: topic.ends()})
+	}
+	r.latest, r.marks = withoutEnds(mark), append(r.marks, mark)
+	if len(r.marks) > maxMarks {
+		r.thin()
+	}
+}
+
+// thin drops the mark whose neighbours are closest, so that the rest stay evenly spread.
+func (r *retention) thin() {
+	gap := func(i int) uint64 {
+		if i == 0 {
+			return r.marks[1].GetNumber() - r.floor.GetNumber()
+		}
+		return r.marks[i+1].GetNumber() - r.marks[i-1].GetNumber()
+	}
+	closest := 0
+	for i := range len(r.marks) - 1 {
+		if gap(i) < gap(closest) {
+			closest = i
+		}
+	}
+	r.marks = slices.Delete(r.marks, closest, closest+1)
+}
+
+// raise moves the floor to the last mark that is past the age or the size, and that
+// every group has committed past. It returns that mark, or nil if the floor stays.
+func (r *retention) raise(env group.Env, groups *group.Groups) *wire.RetentionMark {
+	settings := env.Cluster.Config.GetSettings()
+	var reached *wire.RetentionMark
+	for len(r.marks) > 0 {
+		mark := r.marks[0]
+		past := env.Time-mark.GetTime() >= settings.GetRetentionAge() || r.bytes-mark.GetBytes() >= settings.GetRetentionBytes()
+		if !past || !committedPast(groups, mark) {
+			break
+		}
+		reached, r.floor, r.marks = mark, withoutEnds(mark), slices.Delete(r.marks, 0, 1)
+	}
+	return reached
+}
+
+func committedPast(groups *group.Groups, mark *wire.RetentionMark) bool {
+	for i, topic := range mark.GetTopics() {
+		for number, end := range topic.GetEnds() {
+			if committed, read := groups.Committed(lane.ID{Topic: topicID(i), Number: uint32(number)}); read && committed < end {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func withoutEnds(mark *wire.RetentionMark) *wire.RetentionMark {
+	return &wire.RetentionMark{Number: mark.GetNumber(), Height: mark.GetHeight(), Time: mark.GetTime(), Bytes: mark.GetBytes()}
+}
