@@ -82,8 +82,7 @@ func requestSize(r *identity.Request) int {
 }
 
 func weight(r *identity.Request) int {
-	switch r.Body.GetOp().(type) {
-	case *wire.Request_DescribeCluster, *wire.Request_DescribeTopic:
+	if body := r.Body; body.GetDescribeCluster() != nil || body.GetDescribeTopic() != nil || body.GetGroup().GetDescribe() != nil {
 		return requestSize(r) + readWeight
 	}
 	return requestSize(r)

@@ -75,12 +75,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 
 // retain says whether the block is a checkpoint, and if so lets old history go.
 func (m *Machine) retain(env group.Env, block *control.Block, out *Outcome) {
-	for _, bundle := range out.Bundles {
-		m.retention.bytes += uint64(len(bundle.Bytes))
-	}
-	for _, r := range block.Requests {
-		m.retention.bytes += uint64(len(r.Signed.GetBody()))
-	}
+	m.retention.count(block, out)
 	if out.Checkpoint = m.retention.due(env); out.Checkpoint {
 		if mark := m.retention.raise(env, m.groups); mark != nil {
 			m.lanes = m.lanes.withStarts(mark)

@@ -78,7 +78,9 @@ func (s *session) nameKey() nameKey { return nameKey{s.holder.Member, s.name} }
 // oldest returns the lowest sequence whose result is kept.
 func (s *session) oldest() uint64 { return s.next - uint64(len(s.results)) }
 
-func byEnd(a, b *session) int { return cmp.Or(cmp.Compare(a.active, b.active), cmp.Compare(a.id, b.id)) }
+func byEnd(a, b *session) int {
+	return cmp.Or(cmp.Compare(a.active, b.active), cmp.Compare(a.id, b.id))
+}
 
 func maxProducers(env group.Env) int { return int(env.Cluster.Config.GetSettings().GetMaxProducers()) }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -14,6 +15,11 @@ const (
 	// restart's replay, or after this long, which lets data age out.
 	checkpointBlocks = 4096
 	checkpointPeriod = time.Minute
+	// Brokers hold the index since the latest checkpoint in memory, so one also falls at
+	// this many events, with bundles and group records counted as several each.
+	checkpointEntries = 1 << 20
+	bundleEntries     = 32
+	recordEntries     = 16
 	// maxMarks bounds the checkpoints that the floor may later move to. Each holds every
 	// lane's end, and history is dropped in steps of about 2/maxMarks of what is kept.
 	maxMarks = 48
@@ -23,8 +29,23 @@ const (
 // are immutable.
 type retention struct {
 	bytes         uint64 // of all bundles and requests ordered so far
+	entries       uint64 // weight of the index since the latest checkpoint
 	floor, latest *wire.RetentionMark
 	marks         []*wire.RetentionMark // above the floor, oldest first
+}
+
+// count adds what a block gives brokers to keep.
+func (r *retention) count(block *control.Block, out *Outcome) {
+	for _, bundle := range out.Bundles {
+		r.bytes += uint64(len(bundle.Bytes))
+	}
+	for _, request := range block.Requests {
+		r.bytes += uint64(len(request.Signed.GetBody()))
+	}
+	for i := range out.Runs {
+		r.entries += uint64(len(out.Runs[i].Entries))
+	}
+	r.entries += uint64(bundleEntries*len(out.Bundles) + recordEntries*len(out.Records))
 }
 
 // due reports whether the block in hand is a checkpoint.
@@ -35,6 +56,7 @@ func (r *retention) due(env group.Env) bool {
 		r.latest = &wire.RetentionMark{Time: env.Time}
 	}
 	return r.bytes-r.latest.GetBytes() >= settings.GetCheckpointBytes() ||
+		r.entries >= checkpointEntries ||
 		env.Height-r.latest.GetHeight() >= checkpointBlocks ||
 		env.Time-r.latest.GetTime() >= period
 }
@@ -45,7 +67,7 @@ func (r *retention) mark(env group.Env, lanes *LaneView) {
 	for _, topic := range lanes.topics {
 		mark.Topics = append(mark.Topics, &wire.TopicEnds{Ends: topic.ends()})
 	}
-	r.latest, r.marks = withoutEnds(mark), append(r.marks, mark)
+	r.latest, r.marks, r.entries = withoutEnds(mark), append(r.marks, mark), 0
 	if len(r.marks) > maxMarks {
 		r.thin()
 	}

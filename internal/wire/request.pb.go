@@ -76,7 +76,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10, 0}
+	return file_request_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type BatchResult_Status int32
@@ -128,7 +128,7 @@ func (x BatchResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchResult_Status.Descriptor instead.
 func (BatchResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15, 0}
+	return file_request_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // SignedRequest is a request with its author's certificate and signature.
@@ -214,6 +214,7 @@ type Request struct {
 	//	*Request_DescribeCluster
 	//	*Request_DescribeTopic
 	//	*Request_Ping
+	//	*Request_RenewProducer
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -342,6 +343,15 @@ func (x *Request) GetPing() *Ping {
 	return nil
 }
 
+func (x *Request) GetRenewProducer() *RenewProducer {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RenewProducer); ok {
+			return x.RenewProducer
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -378,6 +388,10 @@ type Request_Ping struct {
 	Ping *Ping `protobuf:"bytes,10,opt,name=ping,proto3,oneof"`
 }
 
+type Request_RenewProducer struct {
+	RenewProducer *RenewProducer `protobuf:"bytes,11,opt,name=renew_producer,json=renewProducer,proto3,oneof"`
+}
+
 func (*Request_OpenStream) isRequest_Op() {}
 
 func (*Request_Rejoin) isRequest_Op() {}
@@ -393,6 +407,8 @@ func (*Request_DescribeCluster) isRequest_Op() {}
 func (*Request_DescribeTopic) isRequest_Op() {}
 
 func (*Request_Ping) isRequest_Op() {}
+
+func (*Request_RenewProducer) isRequest_Op() {}
 
 // OpenStream also closes the member's stream at the same address.
 type OpenStream struct {
@@ -572,18 +588,64 @@ func (x *OpenProducer) GetName() string {
 	return ""
 }
 
-// CloseProducer forgets a session and its results.
+// RenewProducer puts a session under the certificate that signs this request, which
+// must be for the same key.
+type RenewProducer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewProducer) Reset() {
+	*x = RenewProducer{}
+	mi := &file_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewProducer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewProducer) ProtoMessage() {}
+
+func (x *RenewProducer) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewProducer.ProtoReflect.Descriptor instead.
+func (*RenewProducer) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RenewProducer) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+// CloseProducer ends a session. Its later batches are refused.
 type CloseProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	ForgetName    bool                   `protobuf:"varint,2,opt,name=forget_name,json=forgetName,proto3" json:"forget_name,omitempty"` // and its name and cursor too
+	ForgetName    bool                   `protobuf:"varint,2,opt,name=forget_name,json=forgetName,proto3" json:"forget_name,omitempty"` // drop its name and cursor too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CloseProducer) Reset() {
 	*x = CloseProducer{}
-	mi := &file_request_proto_msgTypes[6]
+	mi := &file_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +657,7 @@ func (x *CloseProducer) String() string {
 func (*CloseProducer) ProtoMessage() {}
 
 func (x *CloseProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[6]
+	mi := &file_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +670,7 @@ func (x *CloseProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducer.ProtoReflect.Descriptor instead.
 func (*CloseProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{6}
+	return file_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CloseProducer) GetSession() uint64 {
@@ -633,7 +695,7 @@ type DescribeCluster struct {
 
 func (x *DescribeCluster) Reset() {
 	*x = DescribeCluster{}
-	mi := &file_request_proto_msgTypes[7]
+	mi := &file_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +707,7 @@ func (x *DescribeCluster) String() string {
 func (*DescribeCluster) ProtoMessage() {}
 
 func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[7]
+	mi := &file_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +720,7 @@ func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCluster.ProtoReflect.Descriptor instead.
 func (*DescribeCluster) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{7}
+	return file_request_proto_rawDescGZIP(), []int{8}
 }
 
 type DescribeTopic struct {
@@ -670,7 +732,7 @@ type DescribeTopic struct {
 
 func (x *DescribeTopic) Reset() {
 	*x = DescribeTopic{}
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +744,7 @@ func (x *DescribeTopic) String() string {
 func (*DescribeTopic) ProtoMessage() {}
 
 func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +757,7 @@ func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTopic.ProtoReflect.Descriptor instead.
 func (*DescribeTopic) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{8}
+	return file_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeTopic) GetTopic() uint32 {
@@ -724,7 +786,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +798,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +811,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetRequest() []byte {
@@ -863,7 +925,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +937,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +950,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -918,7 +980,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +992,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1005,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamInfo) GetId() uint64 {
@@ -991,7 +1053,7 @@ type OpenedProducer struct {
 
 func (x *OpenedProducer) Reset() {
 	*x = OpenedProducer{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1065,7 @@ func (x *OpenedProducer) String() string {
 func (*OpenedProducer) ProtoMessage() {}
 
 func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1078,7 @@ func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedProducer.ProtoReflect.Descriptor instead.
 func (*OpenedProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenedProducer) GetSession() uint64 {
@@ -1043,7 +1105,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1117,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1130,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterInfo) GetCluster() *Cluster {
@@ -1095,7 +1157,7 @@ type TopicInfo struct {
 
 func (x *TopicInfo) Reset() {
 	*x = TopicInfo{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1169,7 @@ func (x *TopicInfo) String() string {
 func (*TopicInfo) ProtoMessage() {}
 
 func (x *TopicInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1182,7 @@ func (x *TopicInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicInfo.ProtoReflect.Descriptor instead.
 func (*TopicInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TopicInfo) GetStarts() []uint64 {
@@ -1150,7 +1212,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1224,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1237,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BatchResult) GetBatch() []byte {
@@ -1215,7 +1277,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x85\x04\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xc7\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x127\n" +
@@ -1228,7 +1290,8 @@ const file_request_proto_rawDesc = "" +
 	"\x10describe_cluster\x18\b \x01(\v2\x19.tallylog.DescribeClusterH\x00R\x0fdescribeCluster\x12@\n" +
 	"\x0edescribe_topic\x18\t \x01(\v2\x17.tallylog.DescribeTopicH\x00R\rdescribeTopic\x12$\n" +
 	"\x04ping\x18\n" +
-	" \x01(\v2\x0e.tallylog.PingH\x00R\x04pingB\x04\n" +
+	" \x01(\v2\x0e.tallylog.PingH\x00R\x04ping\x12@\n" +
+	"\x0erenew_producer\x18\v \x01(\v2\x17.tallylog.RenewProducerH\x00R\rrenewProducerB\x04\n" +
 	"\x02op\"T\n" +
 	"\n" +
 	"OpenStream\x12\x18\n" +
@@ -1238,7 +1301,9 @@ const file_request_proto_rawDesc = "" +
 	"\x06Rejoin\"\x06\n" +
 	"\x04Ping\"\"\n" +
 	"\fOpenProducer\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"J\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
+	"\rRenewProducer\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"J\n" +
 	"\rCloseProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1f\n" +
 	"\vforget_name\x18\x02 \x01(\bR\n" +
@@ -1307,7 +1372,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_request_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: tallylog.Refusal.Code
 	(BatchResult_Status)(0), // 1: tallylog.BatchResult.Status
@@ -1317,45 +1382,47 @@ var file_request_proto_goTypes = []any{
 	(*Rejoin)(nil),          // 5: tallylog.Rejoin
 	(*Ping)(nil),            // 6: tallylog.Ping
 	(*OpenProducer)(nil),    // 7: tallylog.OpenProducer
-	(*CloseProducer)(nil),   // 8: tallylog.CloseProducer
-	(*DescribeCluster)(nil), // 9: tallylog.DescribeCluster
-	(*DescribeTopic)(nil),   // 10: tallylog.DescribeTopic
-	(*Result)(nil),          // 11: tallylog.Result
-	(*Refusal)(nil),         // 12: tallylog.Refusal
-	(*StreamInfo)(nil),      // 13: tallylog.StreamInfo
-	(*OpenedProducer)(nil),  // 14: tallylog.OpenedProducer
-	(*ClusterInfo)(nil),     // 15: tallylog.ClusterInfo
-	(*TopicInfo)(nil),       // 16: tallylog.TopicInfo
-	(*BatchResult)(nil),     // 17: tallylog.BatchResult
-	(*GroupRequest)(nil),    // 18: tallylog.GroupRequest
-	(*GroupResult)(nil),     // 19: tallylog.GroupResult
-	(*Cluster)(nil),         // 20: tallylog.Cluster
+	(*RenewProducer)(nil),   // 8: tallylog.RenewProducer
+	(*CloseProducer)(nil),   // 9: tallylog.CloseProducer
+	(*DescribeCluster)(nil), // 10: tallylog.DescribeCluster
+	(*DescribeTopic)(nil),   // 11: tallylog.DescribeTopic
+	(*Result)(nil),          // 12: tallylog.Result
+	(*Refusal)(nil),         // 13: tallylog.Refusal
+	(*StreamInfo)(nil),      // 14: tallylog.StreamInfo
+	(*OpenedProducer)(nil),  // 15: tallylog.OpenedProducer
+	(*ClusterInfo)(nil),     // 16: tallylog.ClusterInfo
+	(*TopicInfo)(nil),       // 17: tallylog.TopicInfo
+	(*BatchResult)(nil),     // 18: tallylog.BatchResult
+	(*GroupRequest)(nil),    // 19: tallylog.GroupRequest
+	(*GroupResult)(nil),     // 20: tallylog.GroupResult
+	(*Cluster)(nil),         // 21: tallylog.Cluster
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
 	5,  // 1: tallylog.Request.rejoin:type_name -> tallylog.Rejoin
 	7,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
-	8,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
-	18, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
-	9,  // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
-	10, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
+	9,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
+	19, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
+	10, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
+	11, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
 	6,  // 7: tallylog.Request.ping:type_name -> tallylog.Ping
-	12, // 8: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	13, // 9: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	14, // 10: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	19, // 11: tallylog.Result.group:type_name -> tallylog.GroupResult
-	15, // 12: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	16, // 13: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	0,  // 14: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	20, // 15: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	13, // 16: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	1,  // 17: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	12, // 18: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 8: tallylog.Request.renew_producer:type_name -> tallylog.RenewProducer
+	13, // 9: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	14, // 10: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	15, // 11: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	20, // 12: tallylog.Result.group:type_name -> tallylog.GroupResult
+	16, // 13: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	17, // 14: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	0,  // 15: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
+	21, // 16: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	14, // 17: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	1,  // 18: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	13, // 19: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -1374,8 +1441,9 @@ func file_request_proto_init() {
 		(*Request_DescribeCluster)(nil),
 		(*Request_DescribeTopic)(nil),
 		(*Request_Ping)(nil),
+		(*Request_RenewProducer)(nil),
 	}
-	file_request_proto_msgTypes[9].OneofWrappers = []any{
+	file_request_proto_msgTypes[10].OneofWrappers = []any{
 		(*Result_Stream)(nil),
 		(*Result_Producer)(nil),
 		(*Result_Group)(nil),
@@ -1388,7 +1456,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,8 +27,8 @@ type StateSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rules         uint32                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"` // version of the rules of execution
 	Control       *ControlSnapshot       `protobuf:"bytes,2,opt,name=control,proto3" json:"control,omitempty"`
-	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // of that height's tree
-	Topics        []*TopicSnapshot       `protobuf:"bytes,4,rep,name=topics,proto3" json:"topics,omitempty"`
+	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`     // of that height's tree
+	Topics        []*TopicSnapshot       `protobuf:"bytes,4,rep,name=topics,proto3" json:"topics,omitempty"` // topic 1 first
 	Producers     *ProducersSnapshot     `protobuf:"bytes,5,opt,name=producers,proto3" json:"producers,omitempty"`
 	Retention     *RetentionSnapshot     `protobuf:"bytes,6,opt,name=retention,proto3" json:"retention,omitempty"`
 	Groups        *GroupsSnapshot        `protobuf:"bytes,7,opt,name=groups,proto3" json:"groups,omitempty"`
@@ -370,10 +370,9 @@ func (x *UsedRequests) GetIds() []byte {
 
 type TopicSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Starts        []uint64               `protobuf:"varint,2,rep,packed,name=starts,proto3" json:"starts,omitempty"`
-	Ends          []uint64               `protobuf:"varint,3,rep,packed,name=ends,proto3" json:"ends,omitempty"`
-	Chains        []byte                 `protobuf:"bytes,4,opt,name=chains,proto3" json:"chains,omitempty"` // 32 bytes each
+	Starts        []uint64               `protobuf:"varint,1,rep,packed,name=starts,proto3" json:"starts,omitempty"`
+	Ends          []uint64               `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
+	Chains        []byte                 `protobuf:"bytes,3,opt,name=chains,proto3" json:"chains,omitempty"` // 32 bytes each
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,13 +405,6 @@ func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TopicSnapshot.ProtoReflect.Descriptor instead.
 func (*TopicSnapshot) Descriptor() ([]byte, []int) {
 	return file_snapshot_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *TopicSnapshot) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
 }
 
 func (x *TopicSnapshot) GetStarts() []uint64 {
@@ -670,6 +662,7 @@ type RetentionSnapshot struct {
 	Floor         *RetentionMark         `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`   // without ends, which are the topics' starts
 	Latest        *RetentionMark         `protobuf:"bytes,3,opt,name=latest,proto3" json:"latest,omitempty"` // without ends
 	Marks         []*RetentionMark       `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
+	Entries       uint64                 `protobuf:"varint,5,opt,name=entries,proto3" json:"entries,omitempty"` // weight of the index since the latest checkpoint
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +725,13 @@ func (x *RetentionSnapshot) GetMarks() []*RetentionMark {
 	return nil
 }
 
+func (x *RetentionSnapshot) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
 // RetentionMark is a checkpoint up to which history may one day be dropped.
 type RetentionMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -739,7 +739,7 @@ type RetentionMark struct {
 	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Topics        []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`
+	Topics        []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"` // topic 1 first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,8 +811,7 @@ func (x *RetentionMark) GetTopics() []*TopicEnds {
 
 type TopicEnds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	Ends          []uint64               `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
+	Ends          []uint64               `protobuf:"varint,1,rep,packed,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,13 +844,6 @@ func (x *TopicEnds) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TopicEnds.ProtoReflect.Descriptor instead.
 func (*TopicEnds) Descriptor() ([]byte, []int) {
 	return file_snapshot_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *TopicEnds) GetTopic() uint32 {
-	if x != nil {
-		return x.Topic
-	}
-	return 0
 }
 
 func (x *TopicEnds) GetEnds() []uint64 {
@@ -895,12 +887,11 @@ const file_snapshot_proto_rawDesc = "" +
 	"\fUsedRequests\x12\x16\n" +
 	"\x06second\x18\x01 \x01(\x03R\x06second\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x10\n" +
-	"\x03ids\x18\x03 \x01(\fR\x03ids\"c\n" +
-	"\rTopicSnapshot\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
-	"\x06starts\x18\x02 \x03(\x04R\x06starts\x12\x12\n" +
-	"\x04ends\x18\x03 \x03(\x04R\x04ends\x12\x16\n" +
-	"\x06chains\x18\x04 \x01(\fR\x06chains\"\x9b\x01\n" +
+	"\x03ids\x18\x03 \x01(\fR\x03ids\"S\n" +
+	"\rTopicSnapshot\x12\x16\n" +
+	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\x12\x16\n" +
+	"\x06chains\x18\x03 \x01(\fR\x06chains\"\x9b\x01\n" +
 	"\x11ProducersSnapshot\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x125\n" +
 	"\bsessions\x18\x02 \x03(\v2\x19.tallylog.SessionSnapshotR\bsessions\x12,\n" +
@@ -918,21 +909,21 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xb8\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xd2\x01\n" +
 	"\x11RetentionSnapshot\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12/\n" +
 	"\x06latest\x18\x03 \x01(\v2\x17.tallylog.RetentionMarkR\x06latest\x12-\n" +
-	"\x05marks\x18\x04 \x03(\v2\x17.tallylog.RetentionMarkR\x05marks\"\x96\x01\n" +
+	"\x05marks\x18\x04 \x03(\v2\x17.tallylog.RetentionMarkR\x05marks\x12\x18\n" +
+	"\aentries\x18\x05 \x01(\x04R\aentries\"\x96\x01\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12+\n" +
-	"\x06topics\x18\x05 \x03(\v2\x13.tallylog.TopicEndsR\x06topics\"5\n" +
-	"\tTopicEnds\x12\x14\n" +
-	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04endsB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\x06topics\x18\x05 \x03(\v2\x13.tallylog.TopicEndsR\x06topics\"\x1f\n" +
+	"\tTopicEnds\x12\x12\n" +
+	"\x04ends\x18\x01 \x03(\x04R\x04endsB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_snapshot_proto_rawDescOnce sync.Once
