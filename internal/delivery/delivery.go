@@ -1,0 +1,62 @@
+// Package delivery holds what the two ends of the feed channel must agree on: its
+// limits, the cost of an event in credit, signed heads and receipts. Package feed
+// is the broker's end, and package fetch the consumer's.
+package delivery
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// A frame is full at FrameParts parts and notices, or once its events cost FrameCost.
+	FrameParts = 256
+	// FrameCost may be passed by one event.
+	FrameCost = 512 << 10
+
+	// bookkeeping is what a consumer spends on holding an event, beyond its bytes.
+	bookkeeping = 128
+	// MaxCost is that of the largest event.
+	MaxCost = bookkeeping + lane.EventOverhead + lane.MaxEventSize
+
+	// MaxTick is the longest that a source lets events wait, to send them together.
+	MaxTick = 20 * time.Millisecond
+
+	// OriginSize is the length of an encoded lane.Origin.
+	OriginSize = 20
+)
+
+// Channel carries wire.FeedUp and wire.FeedDown.
+var Channel = transport.Channel{
+	Name:    "tallylog/feed/1",
+	Callers: identity.Worker | identity.Reader,
+	Server:  identity.Broker,
+	Up:      transport.Limits{Head: 512 << 10, Queue: 8 << 20},
+	Down:    transport.Limits{Head: 384 << 10, Body: FrameCost + MaxCost, Queue: 8 << 20},
+}
+
+var le = binary.LittleEndian
+
+// Cost is the credit that an event uses up.
+func Cost(e lane.Event) uint64 { return uint64(len(e)) + bookkeeping }
+
+// AppendOrigin encodes an origin at the end of b.
+func AppendOrigin(b []byte, o lane.Origin) []byte {
+	b = le.AppendUint32(b, uint32(o.Member))
+	b = le.AppendUint64(b, uint64(o.Producer))
+	return le.AppendUint64(b, uint64(o.Time))
+}
+
+// Origin decodes the first OriginSize bytes of b.
+func Origin(b []byte) lane.Origin {
+	return lane.Origin{
+		Member:   wire.MemberID(le.Uint32(b)),
+		Producer: wire.SessionID(le.Uint64(b[4:])),
+		Time:     int64(le.Uint64(b[12:])),
+	}
+}

@@ -1,0 +1,204 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// consumer is one connection from a worker or reader.
+type consumer struct {
+	feed   *Feed
+	conn   transport.Conn
+	member wire.MemberID
+	sealer sealer
+	number uint64 // picks its turn in the tick
+
+	hello         *wire.FeedHello
+	subscriptions map[uint32]*subscription
+	due           []*subscription // may have something to send
+	cold          []*subscription // wait for a turn at the disk
+	reading       int             // reads queued or running
+	stored        int             // reads done and not yet sent
+	lastSent      time.Time
+	turn          loop.Timer // nil unless a flush is coming
+}
+
+func (f *Feed) accept(conn transport.Conn) transport.Handler {
+	c := &consumer{
+		feed: f, conn: conn, member: conn.Peer().Member,
+		sealer:        sealer(loop.Random(f.cfg.Loop, len(sealer{}))),
+		number:        f.cfg.Loop.Rand().Uint64(),
+		subscriptions: make(map[uint32]*subscription),
+	}
+	f.consumers = append(f.consumers, c)
+	var hello *wire.FeedHello // the receiving side's own copy, as it runs off the loop
+	receive := func(up *wire.FeedUp, _ []byte) (func(), error) {
+		if (hello == nil) == (up.Hello == nil) {
+			return nil, errors.New("a hello must come first, and once")
+		}
+		if hello == nil {
+			hello = up.Hello
+			return func() { c.greet(up.Hello) }, nil
+		}
+		voucher, err := c.vouch(hello, up.Receipts)
+		return func() { c.serve(up.Subscriptions, voucher) }, err
+	}
+	return transport.Handler{Receive: transport.Decoding(receive), Closed: c.closed}
+}
+
+func (c *consumer) greet(hello *wire.FeedHello) {
+	c.hello = hello
+	if hello.Worker != 0 {
+		c.number = hello.Worker
+	}
+	c.sendStatus()
+}
+
+// checkAccess says why a peer may not have what its hello asks for, if it may not.
+func checkAccess(cluster *identity.Cluster, peer identity.Peer, hello *wire.FeedHello) error {
+	topic := wire.TopicID(hello.Topic)
+	switch {
+	case !cluster.MayRead(peer.Member, topic):
+		return fmt.Errorf("member %s may not read topic %d", cluster.Member(peer.Member).GetName(), topic)
+	case hello.Group == "" && !peer.Roles.Has(identity.Reader):
+		return errors.New("reading outside a group takes the reader role")
+	case hello.Group == "":
+		return nil
+	case !peer.Roles.Has(identity.Worker):
+		return errors.New("working in a group takes the worker role")
+	case !cluster.MayWork(peer.Member, hello.Group) || cluster.Group(hello.Group).GetTopic() != hello.Topic:
+		return fmt.Errorf("member %s may not work in group %.64q", cluster.Member(peer.Member).GetName(), hello.Group)
+	}
+	return nil
+}
+
+// admitted reports whether the consumer may be sent events now.
+func (c *consumer) admitted() bool {
+	return c.feed.serving && checkAccess(c.feed.cfg.Trust.Cluster(), c.conn.Peer(), c.hello) == nil
+}
+
+func (c *consumer) sendStatus() {
+	f := c.feed
+	if !f.serving || c.hello == nil || c.congested() {
+		return
+	}
+	cluster := f.cfg.Trust.Cluster()
+	status := &wire.FeedStatus{Load: f.pace.load, Tick: int64(f.pace.tick), Version: cluster.Version()}
+	if err := checkAccess(cluster, c.conn.Peer(), c.hello); err != nil {
+		status.Refusal = err.Error()
+		c.dropAll()
+	}
+	transport.Send(c.conn, &wire.FeedDown{Height: f.block.Height, Status: status})
+}
+
+func (c *consumer) serve(subscriptions []*wire.FeedSubscription, voucher *wire.FeedVoucher) {
+	if !c.admitted() {
+		// It will start again from a status that admits it.
+		c.conn.Close()
+		return
+	}
+	if voucher != nil {
+		transport.Send(c.conn, &wire.FeedDown{Height: c.feed.block.Height, Voucher: voucher})
+	}
+	for _, m := range subscriptions {
+		if err := c.subscribe(m); err != nil {
+			c.feed.cfg.Log.Warn("closing a consumer's connection", "member", c.member, "error", err)
+			c.conn.Close()
+			return
+		}
+	}
+	c.schedule()
+}
+
+func (c *consumer) subscribe(m *wire.FeedSubscription) error {
+	s := c.subscriptions[m.Lane]
+	if s != nil && s.id != m.Id {
+		c.drop(s)
+		s = nil
+	}
+	if m.Id == 0 {
+		return nil
+	}
+	if s == nil {
+		var err error
+		if s, err = c.open(m); err != nil {
+			return err
+		}
+	}
+	if m.HeadsOnly && !c.maySkipBytes() {
+		return errors.New("the group takes full copies")
+	}
+	s.headsOnly = s.headsOnly || m.HeadsOnly
+	s.credit = max(s.credit, m.Credit)
+	s.wake()
+	return nil
+}
+
+// maySkipBytes is false where a voucher must mean that this broker sent the events.
+func (c *consumer) maySkipBytes() bool {
+	return c.hello.Group == "" || c.feed.cfg.Trust.Cluster().Group(c.hello.Group).GetCopies() == wire.Copies_COPIES_DIGEST
+}
+
+func (c *consumer) open(m *wire.FeedSubscription) (*subscription, error) {
+	f, id := c.feed, lane.ID{Topic: wire.TopicID(c.hello.Topic), Number: m.Lane}
+	if m.Lane >= f.cfg.Trust.Cluster().Topic(id.Topic).GetLanes() {
+		return nil, fmt.Errorf("topic %d has no lane %d", id.Topic, m.Lane)
+	}
+	if f.accounts[c.member].subscriptions >= maxSubscriptions {
+		return nil, fmt.Errorf("a member may have %d lanes open at one broker", maxSubscriptions)
+	}
+	s := &subscription{consumer: c, lane: id, id: m.Id, epoch: m.Epoch, from: m.From, next: m.From}
+	if c.hello.Group != "" {
+		s.receipt = delivery.NewReceipt(c.hello, m.Lane, m.Epoch, m.From)
+	}
+	c.subscriptions[m.Lane] = s
+	f.subscribers[id] = append(f.subscribers[id], s)
+	f.accounts[c.member].subscriptions++
+	return s, nil
+}
+
+func (c *consumer) drop(s *subscription) {
+	f := c.feed
+	s.forgetStored()
+	// One that is still in a queue keeps its place in the account until it leaves that.
+	if s.dropped = true; s.state == resting {
+		s.rest()
+	}
+	delete(c.subscriptions, s.lane.Number)
+	f.subscribers[s.lane] = slices.DeleteFunc(f.subscribers[s.lane], func(other *subscription) bool { return other == s })
+}
+
+func (c *consumer) dropAll() {
+	for _, s := range c.subscriptions {
+		c.drop(s)
+	}
+	for _, s := range slices.Concat(c.due, c.cold) {
+		s.rest()
+	}
+	c.due, c.cold = nil, nil
+}
+
+func (c *consumer) wakeAll() {
+	for _, number := range slices.Sorted(maps.Keys(c.subscriptions)) {
+		c.subscriptions[number].wake()
+	}
+	if len(c.due) > 0 {
+		c.awaitTurn()
+	}
+}
+
+func (c *consumer) closed(error) {
+	c.dropAll()
+	c.cancelTurn()
+	c.feed.consumers = slices.DeleteFunc(c.feed.consumers, func(other *consumer) bool { return other == c })
+}

@@ -1,0 +1,154 @@
+// Package feed is a broker's end of delivery. It streams lanes to consumers under
+// signed heads, from memory or from disk, and answers receipts with vouchers.
+//
+// The broker must pass every executed block in order, each after History has it,
+// and must not turn serving on before it has recovered.
+package feed
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// statusPeriod is how often consumers hear from a source that has nothing to deliver.
+const statusPeriod = 250 * time.Millisecond
+
+// History is the broker's disk. Its calls block.
+type History interface {
+	// ReadLane returns at least one event, and about maxBytes at most.
+	ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error)
+}
+
+// Lanes is every lane as of one block.
+type Lanes interface {
+	Head(lane.ID) (lane.Head, bool)
+	// Path leads from the lane's head to the block's root.
+	Path(lane.ID) *wire.Path
+	// Start is the oldest offset kept.
+	Start(lane.ID) uint64
+}
+
+// Block is what delivery needs of an executed block.
+type Block struct {
+	Height uint64
+	Root   *wire.Signed
+	Lanes  Lanes
+	Runs   []lane.Run
+	// Bytes is the size of the buffers that the runs' events lie in.
+	Bytes int64
+}
+
+// Config is what a Feed needs.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Notary  *identity.Notary
+	History History
+	// CacheBytes bounds the recent events kept in memory. Zero means 512 MiB.
+	CacheBytes int64
+	Log        *slog.Logger
+}
+
+// Feed serves one broker's consumers. Its exported methods are safe from any loop.
+type Feed struct {
+	cfg     Config
+	serving bool
+	block   Block // the latest; its Lanes is nil before the first
+	cache   cache
+	reads   reads
+	pace    pace
+
+	consumers   []*consumer
+	subscribers map[lane.ID][]*subscription
+	accounts    []account // by member
+	woken       []*consumer
+}
+
+// New answers the feed channel. It serves nothing until SetServing.
+func New(cfg Config) *Feed {
+	members := cfg.Trust.Cluster().Size()
+	f := &Feed{
+		cfg:         cfg,
+		cache:       newCache(cfg.CacheBytes),
+		reads:       newReads(members),
+		pace:        pace{tick: minTick},
+		subscribers: make(map[lane.ID][]*subscription),
+		accounts:    make([]account, members),
+	}
+	cfg.Network.Serve(cfg.Loop, delivery.Channel, f.accept)
+	loop.Every(cfg.Loop, statusPeriod, f.survey)
+	return f
+}
+
+// SetServing says whether the broker has recovered. Turning it off sends consumers elsewhere.
+func (f *Feed) SetServing(serving bool) {
+	f.cfg.Loop.Post(func() {
+		if serving == f.serving {
+			return
+		}
+		f.serving = serving
+		for _, c := range f.consumers {
+			if serving {
+				c.sendStatus()
+			} else {
+				c.conn.Close()
+			}
+		}
+	})
+}
+
+// Executed offers the next executed block to consumers.
+func (f *Feed) Executed(e *state.Executed) {
+	b := Block{Height: e.Height, Root: e.Signed, Lanes: e.Lanes, Runs: e.Runs}
+	for _, bundle := range e.Bundles {
+		b.Bytes += int64(cap(bundle.Bytes))
+	}
+	f.Publish(b)
+}
+
+// Publish is Executed for a caller that has no state machine.
+func (f *Feed) Publish(b Block) { f.cfg.Loop.Post(func() { f.publish(b) }) }
+
+func (f *Feed) publish(b Block) {
+	skipped := b.Height != f.block.Height+1
+	f.block = b
+	if skipped {
+		// A checkpoint was installed, so any lane may have grown unseen.
+		f.cache = newCache(f.cfg.CacheBytes)
+		for _, c := range f.consumers {
+			c.wakeAll()
+		}
+	}
+	f.cache.add(b, f.cfg.Loop.Now())
+	for i := range b.Runs {
+		for _, s := range f.subscribers[b.Runs[i].Lane] {
+			if c := s.consumer; s.wake() && len(c.due) == 1 {
+				f.woken = append(f.woken, c)
+			}
+		}
+	}
+	// Only now, so that one frame holds all of a consumer's lanes.
+	for _, c := range f.woken {
+		c.schedule()
+	}
+	f.woken = slices.Delete(f.woken, 0, len(f.woken))
+}
+
+func (f *Feed) survey() {
+	f.cache.trim(f.cfg.Loop.Now())
+	f.pace.measure(f.consumers, f.cfg.Loop.Now())
+	f.shed()
+	for _, c := range f.consumers {
+		c.sendStatus()
+	}
+}

@@ -1,0 +1,52 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/delivery"
+)
+
+const (
+	minTick = time.Millisecond
+	// frameSpacing is the mean time between a loaded broker's frames. Each costs a
+	// packet and a signature check, so a broker sends about 16,000 a second at most.
+	frameSpacing = 60 * time.Microsecond
+)
+
+// tickFor is the pacing rule: the time between two frames to one consumer, when so
+// many are receiving. Whole milliseconds let brokers under like load pick the same tick.
+func tickFor(busy int) time.Duration {
+	return min(max((time.Duration(busy)*frameSpacing).Round(time.Millisecond), minTick), delivery.MaxTick)
+}
+
+// pace spreads deliveries in time.
+type pace struct {
+	tick time.Duration
+	sent uint64 // bytes since the last measure
+	load uint64 // bytes a second
+}
+
+func (p *pace) measure(consumers []*consumer, now time.Time) {
+	busy := 0
+	for _, c := range consumers {
+		if now.Sub(c.lastSent) < statusPeriod {
+			busy++
+		}
+	}
+	p.tick = tickFor(busy)
+	p.load = (p.load + p.sent*uint64(time.Second/statusPeriod)) / 2
+	p.sent = 0
+}
+
+// idle reports whether a consumer's last turn passed unused, so that it need not wait for its next.
+func (p *pace) idle(sinceSent time.Duration) bool { return sinceSent >= 2*p.tick }
+
+// untilTurn returns the wait for a consumer's next turn. Multiples of the golden ratio
+// spread consecutive numbers evenly over the tick. Turns go by the calendar, so a
+// worker's sources send at about the same moment.
+func (p *pace) untilTurn(number uint64, wall time.Time) time.Duration {
+	const goldenRatio = 0x9e3779b97f4a7c15 // as a fraction of 1<<64
+	tick := uint64(p.tick)
+	phase := (number * goldenRatio >> 32) * tick >> 32
+	return time.Duration(tick - (uint64(wall.UnixNano())+phase)%tick)
+}

@@ -1,0 +1,93 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/lane"
+)
+
+const (
+	// maxReads is how many reads the disk is given at once.
+	maxReads = 8
+	// maxConsumerReads bounds one consumer's reads, from being queued until they are sent.
+	maxConsumerReads = 16
+	readBytes        = 256 << 10
+	// minReadCharge is what the smallest read counts for in its member's share.
+	minReadCharge = 16 << 10
+	// readRetry is the wait for a gap to be filled, or for damage to be repaired.
+	readRetry = 500 * time.Millisecond
+)
+
+// reads shares the disk among members.
+type reads struct {
+	queue   *fair.Queue[*subscription]
+	running int
+}
+
+func newReads(members int) reads { return reads{queue: fair.NewQueue[*subscription](members)} }
+
+func (s *subscription) readSize() int { return int(max(min(s.credit-s.spent, readBytes), 1)) }
+
+// queueReads asks the disk for the consumer's cold lanes, in turn.
+func (c *consumer) queueReads() {
+	for len(c.cold) > 0 && c.reading+c.stored < maxConsumerReads {
+		var s *subscription
+		s, c.cold = shift(c.cold)
+		c.reading++
+		c.feed.reads.queue.Push(c.member, s, max(s.readSize(), minReadCharge))
+	}
+	c.feed.startReads()
+}
+
+func (f *Feed) startReads() {
+	for f.reads.running < maxReads && f.reads.queue.Len() > 0 {
+		s := f.reads.queue.Take(1, 0)[0]
+		id, from, size, wanted := s.lane, s.next, s.readSize(), !s.dropped
+		var run lane.Run
+		var err error
+		f.reads.running++
+		f.cfg.Loop.Go(func() {
+			if wanted {
+				run, err = f.cfg.History.ReadLane(id, from, size)
+			}
+		}, func() {
+			f.reads.running--
+			s.finishRead(&run, err)
+			f.startReads()
+		})
+	}
+}
+
+func (s *subscription) finishRead(run *lane.Run, err error) {
+	c := s.consumer
+	c.reading--
+	switch {
+	case s.dropped:
+		s.rest()
+		c.queueReads()
+		return
+	case err != nil || len(run.Entries) == 0:
+		c.feed.cfg.Log.Debug("cannot read a lane", "lane", s.lane, "offset", s.next, "error", err)
+		s.missing = true
+	default:
+		s.stored = run
+		c.stored++
+	}
+	s.makeDue()
+	if c.reading == 0 {
+		// The disk has set the pace, and waiting for a turn would leave it idle.
+		c.flush()
+	} else {
+		c.awaitTurn()
+	}
+}
+
+func (s *subscription) retryLater() {
+	s.missing, s.state = false, cold
+	s.consumer.feed.cfg.Loop.After(readRetry, func() {
+		if s.rest(); !s.dropped && s.wake() {
+			s.consumer.schedule()
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// deepQueue is how much may wait on a connection before nothing more is added.
+	// What waits here instead goes out later in fewer and fresher frames.
+	deepQueue = 1 << 20
+	// framesPerFlush stops a consumer that is catching up from holding the loop.
+	framesPerFlush = 4
+)
+
+// frame is a delivery being put together.
+type frame struct {
+	down        wire.FeedDown
+	body        [][]byte
+	cost, bytes uint64
+	behind      bool // some part stops short of the latest block's head
+}
+
+func (fr *frame) full() bool {
+	// A subscription may add both a part and a notice.
+	return fr.cost >= delivery.FrameCost || len(fr.down.Parts)+len(fr.down.Notices)+2 > delivery.FrameParts
+}
+
+func (fr *frame) notice(s *subscription) *wire.FeedNotice {
+	n := &wire.FeedNotice{Lane: s.lane.Number, Subscription: s.id}
+	fr.down.Notices = append(fr.down.Notices, n)
+	return n
+}
+
+func (c *consumer) congested() bool { return c.conn.Queued() > deepQueue }
+
+// schedule sends what is due: at once to an idle consumer, else at its turn.
+func (c *consumer) schedule() {
+	switch {
+	case len(c.due) == 0 || c.turn != nil:
+	case c.feed.pace.idle(c.feed.cfg.Loop.Now().Sub(c.lastSent)):
+		c.flush()
+	default:
+		c.awaitTurn()
+	}
+}
+
+func (c *consumer) awaitTurn() {
+	if c.turn == nil {
+		l := c.feed.cfg.Loop
+		c.turn = l.After(c.feed.pace.untilTurn(c.number, l.Wall()), c.flush)
+	}
+}
+
+func (c *consumer) cancelTurn() {
+	if c.turn != nil {
+		c.turn.Stop()
+		c.turn = nil
+	}
+}
+
+func (c *consumer) flush() {
+	c.cancelTurn()
+	if !c.admitted() {
+		c.conn.Close()
+		return
+	}
+	for i := 0; i < framesPerFlush && len(c.due) > 0 && !c.congested(); i++ {
+		c.sendFrame()
+	}
+	c.queueReads()
+	if len(c.due) > 0 {
+		c.awaitTurn()
+	}
+}
+
+func (c *consumer) sendFrame() {
+	f := c.feed
+	fr := &frame{down: wire.FeedDown{Height: f.block.Height}, body: make([][]byte, 0, 16)}
+	// Those that become due again wait for the next frame, so a lane has one part in each.
+	for left := len(c.due); left > 0 && !fr.full(); left-- {
+		var s *subscription
+		s, c.due = shift(c.due)
+		s.serve(fr)
+	}
+	if len(fr.down.Parts)+len(fr.down.Notices) == 0 {
+		return
+	}
+	f.prove(wire.TopicID(c.hello.Topic), fr)
+	transport.Send(c.conn, &fr.down, fr.body...)
+	c.lastSent = f.cfg.Loop.Now()
+	f.pace.sent += fr.bytes
+}
+
+// prove puts the frame's heads under a signature: the block's own, if it can.
+func (f *Feed) prove(topic wire.TopicID, fr *frame) {
+	if fr.behind {
+		delivery.SignHeads(f.cfg.Notary, topic, &fr.down)
+		return
+	}
+	for _, part := range fr.down.Parts {
+		fr.down.Root = f.block.Root
+		part.Path = f.block.Lanes.Path(lane.ID{Topic: topic, Number: part.Lane})
+	}
+}

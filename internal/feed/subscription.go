@@ -1,0 +1,158 @@
+package feed
+
+import (
+	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// progress says which queue a subscription is in. It is never in two.
+type progress uint8
+
+const (
+	resting progress = iota // at the lane's end, or out of credit
+	due                     // in its consumer's due queue
+	cold                    // waiting for the disk
+)
+
+// subscription is one consumer's place in one lane.
+type subscription struct {
+	consumer        *consumer
+	lane            lane.ID
+	id, epoch, from uint64
+	headsOnly       bool
+	dropped         bool
+	state           progress
+
+	next          uint64
+	spent, credit uint64
+	needs         uint64            // the cost of an event that the credit did not cover
+	stored        *lane.Run         // read from disk, and holding next
+	missing       bool              // the disk failed it, and the consumer has not been told
+	receipt       *delivery.Receipt // nil for a reader
+}
+
+// wake makes a resting subscription due if it has credit, and reports whether it did.
+func (s *subscription) wake() bool {
+	if s.state != resting || s.needs > s.credit-s.spent {
+		return false
+	}
+	s.makeDue()
+	return true
+}
+
+func (s *subscription) makeDue() {
+	s.state = due
+	s.consumer.due = append(s.consumer.due, s)
+}
+
+// rest notes that the subscription is in no queue.
+func (s *subscription) rest() {
+	s.state = resting
+	if s.dropped {
+		s.consumer.feed.accounts[s.consumer.member].subscriptions--
+	}
+}
+
+func (s *subscription) forgetStored() {
+	if s.stored != nil {
+		s.stored = nil
+		s.consumer.stored--
+	}
+}
+
+// serve adds what the subscription has to a frame, and moves it to its next queue.
+func (s *subscription) serve(fr *frame) {
+	c := s.consumer
+	lanes := c.feed.block.Lanes
+	if s.dropped || lanes == nil {
+		s.rest()
+		return
+	}
+	if start := lanes.Start(s.lane); s.next < start {
+		fr.notice(s).Reason = &wire.FeedNotice_Trimmed{Trimmed: start}
+		s.forgetStored()
+		s.needs = ^uint64(0) // no credit wakes it again
+		s.rest()
+		return
+	}
+	if s.missing {
+		fr.notice(s).Reason = &wire.FeedNotice_Missing{Missing: true}
+		s.retryLater()
+		return
+	}
+	head, _ := lanes.Head(s.lane)
+	s.addPart(fr, head)
+	switch {
+	case s.needs > 0:
+		fr.notice(s).Reason = &wire.FeedNotice_Needs{Needs: s.needs}
+		s.forgetStored()
+		s.rest()
+	case s.next >= head.End:
+		s.rest()
+	case s.stored != nil || c.feed.cache.from(s.lane, s.next) != nil:
+		s.makeDue()
+	default:
+		s.state = cold
+		c.cold = append(c.cold, s)
+	}
+}
+
+// addPart sends on from next, as far as memory, credit and the frame's room go.
+func (s *subscription) addPart(fr *frame, latest lane.Head) {
+	s.needs = 0
+	runs := []*lane.Run{s.stored}
+	if s.stored == nil {
+		runs = s.consumer.feed.cache.from(s.lane, s.next)
+	}
+	if len(runs) == 0 {
+		return
+	}
+	before := runs[0].Head(int(s.next - runs[0].Before.End))
+	part := &wire.FeedPart{Lane: s.lane.Number, Subscription: s.id, Before: before.Chain[:]}
+	for _, run := range runs {
+		if !s.addEntries(fr, part, run.Entries[s.next-run.Before.End:]) {
+			break
+		}
+		s.forgetStored()
+	}
+	if s.next == before.End {
+		return
+	}
+	part.End = s.next
+	if s.receipt != nil {
+		hash := s.receipt.Sum()
+		part.Seal = s.consumer.sealer.seal(s.lane.Number, s.epoch, s.from, s.next, &hash)
+	}
+	fr.down.Parts = append(fr.down.Parts, part)
+	fr.behind = fr.behind || s.next != latest.End
+}
+
+// addEntries reports whether it sent them all.
+func (s *subscription) addEntries(fr *frame, part *wire.FeedPart, entries []lane.Entry) bool {
+	for i := range entries {
+		if fr.cost >= delivery.FrameCost {
+			return false
+		}
+		e := &entries[i]
+		cost := delivery.Cost(e.Event)
+		if cost > s.credit-s.spent {
+			s.needs = cost
+			return false
+		}
+		if !s.headsOnly {
+			fr.body = append(fr.body, e.Event)
+			fr.bytes += uint64(len(e.Event))
+			part.Origins = delivery.AppendOrigin(part.Origins, e.Origin)
+		}
+		if s.receipt != nil {
+			s.receipt.Add(&e.Digest)
+		}
+		part.Chain = e.Chain[:]
+		part.Cost += cost
+		fr.cost += cost
+		s.spent += cost
+		s.next++
+	}
+	return true
+}

@@ -1,0 +1,123 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/delivery"
+)
+
+// A fetcher holds about budget bytes of events that were not yet taken, in even
+// shares for its lanes. An event too large for its lane's share takes one of a few loans.
+const (
+	budget   = 64 << 20
+	maxShare = 2 << 20
+	maxLoans = 32
+	// loanTerm is how long a source may take to send the event that it asked a loan for.
+	loanTerm = 2 * time.Second
+)
+
+// window is a track's flow control. Every amount is a sum of delivery.Cost.
+type window struct {
+	spent, credit uint64 // since the subscription began
+	ahead         uint64 // spent past the verified end
+	needs         uint64 // for its next event, and not yet granted
+	starved       bool   // it was refused that, with nothing else to show
+	owes          uint64 // the event that it got a loan for
+	owesSince     time.Time
+}
+
+type loanState uint8
+
+const (
+	noLoan loanState = iota
+	awaitingLoan
+	hasLoan
+)
+
+type loans struct {
+	out     int
+	waiting []*cursor
+}
+
+func (f *Fetcher) share() uint64 { return uint64(min(budget/max(len(f.cursors), 1), maxShare)) }
+
+func (w *window) spend(cost uint64) {
+	w.spent += cost
+	w.needs, w.starved = 0, false
+	if cost >= w.owes {
+		w.owes = 0
+	}
+}
+
+// held is how much of its lane's share a track has filled.
+func (t *track) held() uint64 {
+	if t.known < t.cursor.verified.End {
+		return 0 // what it sends is only hashed, so a slow handler must not hold it up
+	}
+	return t.ahead + t.cursor.readyCost
+}
+
+// deserved is the credit that would fill the lane's share.
+func (t *track) deserved() uint64 {
+	share := t.cursor.fetcher.share()
+	return t.spent + share - min(t.held(), share)
+}
+
+// grant raises the tracks' credit: in large steps, unless one is waiting for it.
+func (c *cursor) grant() {
+	share := c.fetcher.share()
+	for _, t := range c.tracks {
+		credit := t.deserved()
+		if t.needs > share && t.spent+t.needs > t.credit && t.held() == 0 && c.borrow() {
+			credit = t.spent + t.needs
+			t.owes, t.owesSince = t.needs, c.fetcher.loop.Now()
+		}
+		met := t.needs > 0 && t.spent+t.needs <= max(credit, t.credit)
+		if credit > t.credit && (met || credit-t.credit >= share/4) {
+			t.credit = credit
+			t.source.change(c.number)
+		}
+		if met {
+			t.needs = 0
+			if t.starved {
+				c.fedAt = c.fetcher.loop.Now()
+			}
+		}
+		t.starved = t.needs > 0 && t.pending() == nil
+	}
+}
+
+// borrow reports whether the lane has a loan, and otherwise puts it in line for one.
+func (c *cursor) borrow() bool {
+	l := &c.fetcher.loans
+	switch {
+	case c.loan == hasLoan:
+	case c.loan == noLoan && l.out < maxLoans:
+		c.loan = hasLoan
+		l.out++
+	case c.loan == noLoan:
+		c.loan = awaitingLoan
+		l.waiting = append(l.waiting, c)
+	}
+	return c.loan == hasLoan
+}
+
+// repay passes the lane's loan on once nothing is held or expected under it.
+func (c *cursor) repay() {
+	l := &c.fetcher.loans
+	if c.loan != hasLoan || c.readyCost > 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.ahead > 0 || t.owes > 0 }) {
+		return
+	}
+	c.loan = noLoan
+	l.out--
+	for l.out < maxLoans && len(l.waiting) > 0 {
+		next := l.waiting[0]
+		l.waiting = l.waiting[1:]
+		next.loan = noLoan
+		next.grant()
+	}
+}
+
+// Every lane's share must hold the largest event when there are few lanes.
+const _ = uint(maxShare - delivery.MaxCost)

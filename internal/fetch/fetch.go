@@ -1,0 +1,177 @@
+// Package fetch is a consumer's end of delivery. It streams lanes from f+1 sources,
+// releases an event only once their signed heads agree on it, and replaces a source
+// that lies, lags or will not vouch.
+//
+// Call a Fetcher's methods on its client's loop. Callbacks run there too, never
+// inside a call, and never after Close. The caller must Take what is ready, or the
+// lane stops, and a worker must report its commits.
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Config says what to fetch, and for whom.
+type Config struct {
+	Client *client.Client
+	Topic  wire.TopicID
+	Copies wire.Copies
+	// Group and Worker are zero for a reader.
+	Group  string
+	Worker wire.WorkerID
+	// Ready says that Take, which had nothing for the lane, now has something.
+	Ready func(lane uint32)
+	// Failed says that no more will come on the lane: it matches client.ErrTrimmed
+	// or client.ErrDenied. What was ready can still be taken.
+	Failed func(lane uint32, err error)
+}
+
+// Event is a verified event.
+type Event struct {
+	Event  lane.Event
+	Origin lane.Origin
+}
+
+// Fetcher is one worker's or reader's lanes of one topic.
+type Fetcher struct {
+	cfg     Config
+	loop    loop.Loop
+	hello   *wire.FeedHello
+	sources []*source // by broker
+	active  []*source // those that lanes are subscribed at, oldest first
+	cursors []*cursor // by rising lane
+	lastID  uint64    // of subscriptions and voucher requests
+
+	loans    loans
+	vouchers []*voucherRequest
+	choice   choice
+
+	flushing bool
+	closed   bool
+}
+
+// New connects to every broker, so that a spare is at hand when a source fails.
+func New(cfg Config) *Fetcher {
+	f := &Fetcher{
+		cfg: cfg, loop: cfg.Client.Loop,
+		hello: &wire.FeedHello{Topic: uint32(cfg.Topic), Group: cfg.Group, Worker: uint64(cfg.Worker)},
+	}
+	for id := range wire.MemberID(f.cluster().Size()) {
+		f.sources = append(f.sources, newSource(f, id))
+	}
+	f.startChoosing()
+	return f
+}
+
+func (f *Fetcher) cluster() *identity.Cluster { return f.cfg.Client.Trust.Cluster() }
+
+func (f *Fetcher) witnesses() int { return f.cluster().Witnesses() }
+
+func (f *Fetcher) newID() uint64 {
+	f.lastID++
+	return f.lastID
+}
+
+func (f *Fetcher) find(number uint32) (int, bool) {
+	return slices.BinarySearchFunc(f.cursors, number, func(c *cursor, n uint32) int { return cmp.Compare(c.number, n) })
+}
+
+// cursor returns nil for a lane that is not open.
+func (f *Fetcher) cursor(number uint32) *cursor {
+	if i, open := f.find(number); open {
+		return f.cursors[i]
+	}
+	return nil
+}
+
+// Open starts a lane at an offset, in place of any earlier opening. A reader's epoch is 0.
+func (f *Fetcher) Open(number uint32, epoch, from uint64) {
+	f.Drop(number)
+	c := &cursor{fetcher: f, number: number, epoch: epoch, committed: from, verified: lane.Head{End: from}}
+	i, _ := f.find(number)
+	f.cursors = slices.Insert(f.cursors, i, c)
+	for _, s := range f.active {
+		c.addTrack(s)
+	}
+}
+
+// Take returns all of a lane's verified events that were not yet taken, and the
+// offset of the first. That gives their credit back to the sources.
+func (f *Fetcher) Take(number uint32) (first uint64, events []Event) {
+	c := f.cursor(number)
+	if c == nil {
+		return 0, nil
+	}
+	events, c.ready, c.readyCost = c.ready, nil, 0
+	c.repay()
+	c.grant()
+	return c.verified.End - uint64(len(events)), events
+}
+
+// Committed says that no voucher will be needed below offset.
+func (f *Fetcher) Committed(number uint32, offset uint64) {
+	if c := f.cursor(number); c != nil {
+		c.committed = max(c.committed, min(offset, c.verified.End))
+		f.pursueVouchers()
+	}
+}
+
+// Drop ends a lane, and forgets what was not taken.
+func (f *Fetcher) Drop(number uint32) {
+	i, open := f.find(number)
+	if !open {
+		return
+	}
+	c := f.cursors[i]
+	f.cursors = slices.Delete(f.cursors, i, i+1)
+	c.stop()
+	c.ready, c.readyCost = nil, 0
+	c.repay()
+	f.pursueVouchers()
+}
+
+// Close ends every connection.
+func (f *Fetcher) Close() {
+	f.closed = true
+	f.cursors, f.vouchers = nil, nil
+	for _, s := range f.sources {
+		s.link.Close()
+	}
+}
+
+// post runs a function later on the loop, unless the fetcher has closed by then.
+func (f *Fetcher) post(run func()) { f.loop.Post(f.unlessClosed(run)) }
+
+func (f *Fetcher) after(d time.Duration, run func()) loop.Timer {
+	return f.loop.After(d, f.unlessClosed(run))
+}
+
+func (f *Fetcher) unlessClosed(run func()) func() {
+	return func() {
+		if !f.closed {
+			run()
+		}
+	}
+}
+
+// flushSoon tells the sources of all changes made in this turn of the loop, in one frame each.
+func (f *Fetcher) flushSoon() {
+	if f.flushing {
+		return
+	}
+	f.flushing = true
+	f.post(func() {
+		for _, s := range f.active {
+			s.flush()
+		}
+		f.flushing = false
+	})
+}

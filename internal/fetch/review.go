@@ -1,0 +1,234 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// basePatience is how long a source may trail the first, beyond what pacing explains.
+	basePatience = 20 * time.Millisecond
+	// backlogPatience is the same for old events, which come from disks.
+	backlogPatience = 500 * time.Millisecond
+	// lagMargin is the lag, beyond a tick, that makes it worth trying another source.
+	lagMargin = 4 * time.Millisecond
+	// urgentGap is the least time between adding spares after a dispute or denial.
+	urgentGap = 5 * time.Millisecond
+	// trialLength is how long a spare has to show its speed.
+	trialLength = 200 * time.Millisecond
+	// claimLife is how long a head may stand that nobody confirms, with every broker asked.
+	claimLife = time.Second
+
+	maxWariness   = 2
+	warinessFades = 3 * time.Second
+)
+
+// typicalTick is a pacing that no f sources can stretch.
+func (f *Fetcher) typicalTick() time.Duration {
+	var longest time.Duration
+	for _, s := range f.sources {
+		if t := s.tick(); t > longest && count(f.sources, func(o *source) bool { return o.tick() >= t }) >= f.witnesses() {
+			longest = t
+		}
+	}
+	return longest
+}
+
+func (f *Fetcher) patience() time.Duration {
+	return (basePatience + 2*f.choice.tick) << f.choice.wariness
+}
+
+func (f *Fetcher) voucherPatience() time.Duration { return 2 * f.patience() }
+
+func (f *Fetcher) habituallyLate(s *source) bool {
+	return s.lag > f.choice.tick+lagMargin || s.lapses >= maxLapses
+}
+
+func (f *Fetcher) reviewSoon(urgent bool) {
+	c := &f.choice
+	if c.review != nil {
+		if !urgent || c.urgent {
+			return
+		}
+		c.review.Stop()
+	}
+	wait := f.patience() / 2
+	if urgent {
+		wait = max(0, urgentGap-f.loop.Now().Sub(c.addedAt))
+	}
+	c.review, c.urgent = f.after(wait, f.review), urgent
+}
+
+// holdup is what keeps a lane or a commit from going on.
+type holdup struct {
+	waiting bool
+	missing int  // sources to add, once it has waited too long
+	urgent  bool // there is no use in waiting
+}
+
+func (h *holdup) join(other holdup) {
+	*h = holdup{h.waiting || other.waiting, max(h.missing, other.missing), h.urgent || other.urgent}
+}
+
+// review adds spares while something is held up, and then drops the sources that did
+// worst. It blames nobody for a holdup itself, because a liar can fake one.
+func (f *Fetcher) review() {
+	f.choice.review = nil
+	now := f.loop.Now()
+	var h holdup
+	for _, c := range f.cursors {
+		h.join(c.holdup(now))
+	}
+	for _, r := range f.vouchers {
+		h.waiting = true
+		if now.Sub(r.since) > f.voucherPatience() {
+			h.join(holdup{missing: 1})
+		}
+	}
+	sinceAdded := now.Sub(f.choice.addedAt)
+	switch {
+	case h.missing == 0 && len(f.active) > f.witnesses() && sinceAdded >= max(trialLength, 2*f.patience()):
+		f.endTrial(now)
+	case h.missing > 0 && (sinceAdded >= f.patience() || h.urgent && sinceAdded >= urgentGap):
+		f.reinforce(h.missing, now)
+	}
+	if h.waiting || len(f.active) > f.witnesses() {
+		f.reviewSoon(false)
+	}
+}
+
+func (c *cursor) holdup(now time.Time) holdup {
+	f := c.fetcher
+	var since time.Time
+	claims, able := 0, 0
+	for _, t := range c.tracks {
+		if !t.denied {
+			able++
+		}
+		if m := t.pending(); m != nil {
+			claims++
+			if since.IsZero() || m.arrived.Before(since) {
+				since = m.arrived
+			}
+		}
+	}
+	if c.disputed || able < len(c.tracks) && able < f.witnesses() {
+		return holdup{waiting: true, missing: max(f.witnesses()-able, 1), urgent: true}
+	}
+	// A track that the consumer itself holds back is not late.
+	if claims == 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.starved }) {
+		return holdup{}
+	}
+	patience := f.patience()
+	if !c.live() {
+		patience = max(patience, backlogPatience)
+	}
+	if min(now.Sub(since), now.Sub(c.fedAt)) <= patience {
+		return holdup{waiting: true}
+	}
+	return holdup{waiting: true, missing: max(f.witnesses()-claims, 1)}
+}
+
+func (f *Fetcher) reinforce(missing int, now time.Time) {
+	for range missing {
+		s := f.spare(true)
+		if s == nil {
+			break
+		}
+		f.try(s)
+	}
+	if now.Sub(f.choice.addedAt) > claimLife {
+		f.dismissLoneClaims(now)
+	}
+}
+
+// dismissLoneClaims drops sources that claim events which 2f+1 brokers, all willing,
+// have not confirmed.
+func (f *Fetcher) dismissLoneClaims(now time.Time) {
+	for _, c := range f.cursors {
+		claims := slices.DeleteFunc(slices.Clone(c.tracks), func(t *track) bool { return t.pending() == nil })
+		willing := count(c.tracks, func(t *track) bool { return !t.denied && !t.starved })
+		if len(claims) >= f.witnesses() || willing < f.cluster().Quorum() {
+			continue
+		}
+		for _, t := range claims {
+			if now.Sub(t.pending().arrived) > claimLife {
+				f.dismiss(t.source)
+			}
+		}
+	}
+}
+
+// verdict is how a source did in a trial.
+type verdict struct {
+	source *source
+	// fault is zero for a source that kept up. Otherwise more is worse.
+	fault time.Duration
+}
+
+// endTrial drops the worst source that the others can do without. With nothing to
+// choose between them, the newest goes, so that one pause of a broker moves nobody.
+func (f *Fetcher) endTrial(now time.Time) {
+	verdicts := make([]verdict, len(f.active))
+	for i, s := range f.active {
+		verdicts[len(verdicts)-1-i] = verdict{s, f.fault(s, now)}
+	}
+	slices.SortStableFunc(verdicts, func(a, b verdict) int { return cmp.Compare(b.rank(), a.rank()) })
+	i := slices.IndexFunc(verdicts, func(v verdict) bool { return f.dispensable(v.source, now) })
+	if i < 0 {
+		return
+	}
+	worst := verdicts[i]
+	switch c := &f.choice; {
+	case worst.fault > 0:
+		worst.source.shun(now)
+	case !worst.source.leaving && now.Sub(c.easedAt) > trialLength:
+		c.wariness, c.easedAt = min(c.wariness+1, maxWariness), now
+	}
+	f.deactivate(worst.source)
+	f.assignRoles()
+	for _, s := range f.active {
+		s.leaving = false
+	}
+}
+
+func (v verdict) rank() time.Duration {
+	if v.source.leaving {
+		return v.fault + 1
+	}
+	return v.fault
+}
+
+func (f *Fetcher) fault(s *source, now time.Time) (fault time.Duration) {
+	switch {
+	case s.stale:
+		return time.Hour
+	case s.lapses >= maxLapses:
+		fault = f.patience()
+	case f.habituallyLate(s):
+		fault = s.lag
+	}
+	if len(s.asked) > 0 && now.Sub(s.asked[0].at) > f.voucherPatience() {
+		fault = max(fault, now.Sub(s.asked[0].at))
+	}
+	for _, c := range f.cursors {
+		if t := c.trackOf(s); t != nil && t.failing(now) {
+			fault = max(fault, now.Sub(t.outrunFrom))
+		}
+	}
+	return fault
+}
+
+func (t *track) failing(now time.Time) bool {
+	return t.denied || !t.outrunFrom.IsZero() && now.Sub(t.outrunFrom) > t.cursor.fetcher.patience()
+}
+
+// dispensable reports whether every lane has f+1 good tracks without s, and bytes from one.
+func (f *Fetcher) dispensable(s *source, now time.Time) bool {
+	return !slices.ContainsFunc(f.cursors, func(c *cursor) bool {
+		good := func(t *track) bool { return t.source != s && !t.failing(now) }
+		carries := func(t *track) bool { return good(t) && !t.source.headsOnly }
+		return !c.stopped && (count(c.tracks, good) < f.witnesses() || !slices.ContainsFunc(c.tracks, carries))
+	})
+}

@@ -1,0 +1,192 @@
+package fetch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// source is the link to one broker. It delivers only while it is active.
+type source struct {
+	fetcher *Fetcher
+	id      wire.MemberID
+	link    *transport.Link
+
+	// As the broker tells it, on the present connection.
+	status *wire.FeedStatus
+	height uint64
+
+	active    bool
+	headsOnly bool
+	changed   []uint32 // lanes whose subscription it has yet to hear of
+	asked     []ask    // vouchers that it owes, oldest first
+	standing
+}
+
+func newSource(f *Fetcher, id wire.MemberID) *source {
+	s := &source{fetcher: f, id: id}
+	c := f.cfg.Client
+	s.link = transport.Keep(c.Loop, c.Network, delivery.Channel, func() transport.Target { return c.Target(id) }, s.opened)
+	return s
+}
+
+func (s *source) opened(conn transport.Conn) transport.Handler {
+	f := s.fetcher
+	transport.Send(conn, &wire.FeedUp{Hello: f.hello})
+	receive := func(down *wire.FeedDown, body []byte) (func(), error) {
+		fr, err := openFrame(f.cluster(), f.cfg.Topic, s.id, down, body)
+		return f.unlessClosed(func() { s.receive(fr) }), err
+	}
+	return transport.Handler{Receive: transport.Decoding(receive), Closed: func(error) {
+		s.status, s.height = nil, 0
+		if s.active && !f.closed {
+			f.dismiss(s)
+		}
+	}}
+}
+
+// serving reports whether the broker is connected, has recovered and admits this consumer.
+func (s *source) serving() bool { return s.status != nil && s.status.Refusal == "" }
+
+func (s *source) receive(fr *frame) {
+	f := s.fetcher
+	s.height = fr.Height
+	if fr.Status != nil {
+		s.status = fr.Status
+		f.heardStatus(s)
+	}
+	if err := s.deliver(fr); err != nil {
+		f.dismiss(s)
+	}
+	f.pursueVouchers()
+}
+
+func (s *source) deliver(fr *frame) error {
+	for i := range fr.parts {
+		p := &fr.parts[i]
+		if t := s.track(p.Lane, p.Subscription); t != nil {
+			if err := t.receive(p); err != nil {
+				return err
+			}
+			t.cursor.advance()
+		}
+	}
+	for _, n := range fr.Notices {
+		if t := s.track(n.Lane, n.Subscription); t != nil {
+			if err := t.notice(n); err != nil {
+				return err
+			}
+		}
+	}
+	if fr.Voucher != nil {
+		return s.vouched(fr.Voucher, fr.voucher)
+	}
+	return nil
+}
+
+// track returns nil for a subscription that has ended, whose frames may still be coming.
+func (s *source) track(lane uint32, id uint64) *track {
+	if t := s.fetcher.cursor(lane).trackOf(s); t != nil && t.id == id {
+		return t
+	}
+	return nil
+}
+
+func (s *source) change(lane uint32) {
+	s.changed = append(s.changed, lane)
+	s.fetcher.flushSoon()
+}
+
+func (s *source) flush() {
+	if len(s.changed) == 0 {
+		return
+	}
+	slices.Sort(s.changed)
+	up := &wire.FeedUp{}
+	for _, lane := range slices.Compact(s.changed) {
+		m := &wire.FeedSubscription{Lane: lane}
+		if t := s.fetcher.cursor(lane).trackOf(s); t != nil {
+			m = t.subscription()
+		}
+		up.Subscriptions = append(up.Subscriptions, m)
+	}
+	s.changed = s.changed[:0]
+	s.send(up)
+}
+
+func (s *source) send(up *wire.FeedUp) {
+	if conn := s.link.Conn(); conn != nil && s.serving() {
+		transport.Send(conn, up)
+	}
+}
+
+func (f *Fetcher) activate(s *source) {
+	s.active, s.headsOnly = true, false
+	s.begin(f.loop.Now())
+	f.active = append(f.active, s)
+	for _, c := range f.cursors {
+		c.addTrack(s)
+	}
+}
+
+func (f *Fetcher) deactivate(s *source) {
+	s.active, s.asked = false, nil
+	s.endedAt = f.loop.Now()
+	f.active = slices.DeleteFunc(f.active, func(other *source) bool { return other == s })
+	for _, c := range f.cursors {
+		c.removeTrack(s)
+	}
+	for _, r := range f.vouchers {
+		r.asked[s.id] = false
+	}
+	s.flush()
+}
+
+// dismiss drops a source for a fault of its own, and finds another.
+func (f *Fetcher) dismiss(s *source) {
+	if s.active {
+		s.shun(f.loop.Now())
+		f.deactivate(s)
+		f.fill()
+	}
+}
+
+func (f *Fetcher) heardStatus(s *source) {
+	f.choice.tick = f.typicalTick()
+	if s.serving() {
+		f.fill()
+		return
+	}
+	f.dismiss(s)
+	// A broker with an older configuration may not know of the permission yet.
+	refusals := count(f.sources, func(s *source) bool {
+		return s.status.GetRefusal() != "" && s.status.Version >= f.cluster().Version()
+	})
+	if refusals >= f.witnesses() {
+		err := client.RefusalError(&wire.Refusal{Code: wire.Refusal_DENIED, Reason: "the brokers do not let this certificate read the topic"})
+		for _, c := range f.cursors {
+			c.fail(err)
+		}
+	}
+}
+
+// tick is the source's pacing, as far as it can be believed.
+func (s *source) tick() time.Duration {
+	return min(max(time.Duration(s.status.GetTick()), 0), delivery.MaxTick)
+}
+
+var errProtocol = errors.New("the source broke the protocol")
+
+func count[T any](list []T, test func(T) bool) (n int) {
+	for _, x := range list {
+		if test(x) {
+			n++
+		}
+	}
+	return n
+}

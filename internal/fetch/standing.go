@@ -1,0 +1,64 @@
+package fetch
+
+import "time"
+
+const (
+	firstShun = 10 * time.Second
+	maxShun   = 10 * time.Minute
+	// maxLapses is how often a source may be late, in a short time, and stay.
+	maxLapses = 3
+	// lapseLength makes one lapse of all the deliveries that one pause held up.
+	lapseLength  = 100 * time.Millisecond
+	lapseForgets = 5 * time.Second
+)
+
+// standing is what a fetcher remembers of a source.
+type standing struct {
+	beganAt, endedAt time.Time
+	// lag is a moving average of how long after the first source it delivers an event.
+	lag      time.Duration
+	lapses   int
+	lapsedAt time.Time
+
+	shunFor      time.Duration
+	shunnedUntil time.Time
+	stale        bool // it executes far behind the others
+	lied         bool // it signed a false head, so it is never used again
+	leaving      bool // it is to make way for a broker with less load
+}
+
+func (s *standing) begin(now time.Time) {
+	s.beganAt, s.lag, s.lapses, s.leaving = now, 0, 0, false
+}
+
+func (s *standing) sample(lag time.Duration, now time.Time, patience time.Duration) {
+	if lag > patience {
+		s.lapse(now)
+	}
+	// One pause, however long, must not pass for a habit.
+	s.lag += (min(max(lag, 0), patience) - s.lag) / 16
+}
+
+func (s *standing) lapse(now time.Time) {
+	switch since := now.Sub(s.lapsedAt); {
+	case since > lapseForgets:
+		s.lapses = 1
+	case since > lapseLength:
+		s.lapses++
+	default:
+		return
+	}
+	s.lapsedAt = now
+}
+
+// shun makes the source a last resort, for twice as long as the time before.
+func (s *standing) shun(now time.Time) {
+	if now.Sub(s.beganAt) > maxShun {
+		s.shunFor = 0
+	}
+	s.shunFor = min(max(2*s.shunFor, firstShun), maxShun)
+	s.shunnedUntil = now.Add(s.shunFor)
+}
+
+// suspect reports whether the source should be used only when no other will do.
+func (s *standing) suspect(now time.Time) bool { return s.stale || now.Before(s.shunnedUntil) }

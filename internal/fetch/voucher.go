@@ -1,0 +1,115 @@
+package fetch
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Span is the offsets [From, To) of a lane.
+type Span struct {
+	Lane     uint32
+	From, To uint64
+}
+
+// voucherRequest is one call of Vouch.
+type voucherRequest struct {
+	needs []need
+	done  func([]*wire.Signed, error)
+	since time.Time
+	asked []bool // by broker
+	got   []*wire.Signed
+}
+
+// need is for vouchers from a cursor's committed offset up to to.
+type need struct {
+	cursor *cursor
+	to     uint64
+}
+
+// ask is receipts sent to a source.
+type ask struct {
+	request  *voucherRequest
+	receipts *wire.FeedReceipts
+	at       time.Time
+}
+
+// Vouch gets vouchers from f+1 distinct brokers, each covering every span, and takes
+// as long as that needs. Spans must have been taken. It leaves out whatever is
+// committed or dropped meanwhile, so there may be no voucher at all.
+func (f *Fetcher) Vouch(spans []Span, done func([]*wire.Signed, error)) {
+	r := &voucherRequest{done: done, since: f.loop.Now(), asked: make([]bool, len(f.sources))}
+	for _, span := range spans {
+		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
+			r.needs = append(r.needs, need{c, min(span.To, c.verified.End)})
+		}
+	}
+	f.vouchers = append(f.vouchers, r)
+	f.pursueVouchers()
+	f.reviewSoon(false)
+}
+
+// pursueVouchers asks each source as soon as it has delivered enough to vouch.
+func (f *Fetcher) pursueVouchers() {
+	f.vouchers = slices.DeleteFunc(f.vouchers, func(r *voucherRequest) bool {
+		r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return n.cursor.stopped || n.to <= n.cursor.committed })
+		if len(r.needs) == 0 || len(r.got) >= f.witnesses() {
+			f.post(func() { r.done(r.got, nil) })
+			return true
+		}
+		for _, s := range f.active {
+			if !r.asked[s.id] && !r.has(s) {
+				s.ask(r)
+			}
+		}
+		return false
+	})
+}
+
+func (r *voucherRequest) has(s *source) bool {
+	return slices.ContainsFunc(r.got, func(v *wire.Signed) bool { return v.Broker == uint32(s.id) })
+}
+
+func (s *source) ask(r *voucherRequest) {
+	if slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.trackOf(s).shown.to < n.to }) {
+		return
+	}
+	receipts := &wire.FeedReceipts{Id: s.fetcher.newID()}
+	for _, n := range r.needs {
+		t := n.cursor.trackOf(s)
+		receipts.Lanes = append(receipts.Lanes, &wire.FeedReceipt{
+			Lane: n.cursor.number, Epoch: n.cursor.epoch, From: t.from, To: t.shown.to,
+			Hash: bytes.Clone(t.shown.hash[:]), Seal: t.shown.seal,
+		})
+	}
+	r.asked[s.id] = true
+	s.asked = append(s.asked, ask{r, receipts, s.fetcher.loop.Now()})
+	s.send(&wire.FeedUp{Receipts: receipts})
+}
+
+// vouched takes an answer. A source must answer in order, and skip nothing.
+func (s *source) vouched(answer *wire.FeedVoucher, voucher *wire.Voucher) error {
+	if len(s.asked) == 0 || answer.Id < s.asked[0].receipts.Id {
+		return nil // asked before the source was last dropped
+	}
+	f, a := s.fetcher, s.asked[0]
+	key := f.cfg.Client.Credential.Peer.Key
+	sameRange := func(v *wire.VouchedRange, r *wire.FeedReceipt) bool {
+		return v.Lane == r.Lane && v.Epoch == r.Epoch && v.From == r.From && v.To == r.To
+	}
+	// Comparing lengths too keeps a padded voucher from pushing a commit past its size limit.
+	if voucher.Group != f.hello.Group || voucher.Worker != f.hello.Worker || !bytes.Equal(voucher.WorkerKey, key[:]) ||
+		!slices.EqualFunc(voucher.Ranges, a.receipts.Lanes, sameRange) || len(wire.Encode(voucher)) != len(answer.Voucher.Body) {
+		return errProtocol
+	}
+	s.asked = slices.Delete(s.asked, 0, 1)
+	if now := f.loop.Now(); now.Sub(a.at) > f.voucherPatience() {
+		s.lapse(now)
+	}
+	if len(a.request.got) < f.witnesses() {
+		a.request.got = append(a.request.got, answer.Voucher)
+	}
+	return nil
+}
