@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/proof"
@@ -20,9 +21,8 @@ import (
 const (
 	nonceSize   = 16
 	resendEvery = time.Second
-	// A request lives as long as its caller waits, within these bounds. Brokers
-	// remember its id until then.
-	minLifetime, maxLifetime = 10 * time.Second, 30 * time.Second
+	// maxLifetime leaves room for brokers' clocks to differ.
+	maxLifetime = control.MaxLifetime / 2
 	// resultGrace is how long after its expiry a request's result may still turn up.
 	resultGrace = 10 * time.Second
 )
@@ -44,7 +44,7 @@ type call struct {
 // Unless cancelled, done runs once, by the deadline, with a result or an error that
 // matches ErrRefused or ErrUnknown.
 func (c *Client) Submit(request *wire.Request, deadline time.Duration, done func(*wire.Result, error)) (cancel func()) {
-	c.connect()
+	c.Connect()
 	k := &call{body: &wire.Request{Op: request.Op}, deadline: c.Loop.Now().Add(deadline), done: done}
 	c.calls = append(c.calls, k)
 	if c.closed {
@@ -86,16 +86,16 @@ func (c *Client) send(k *call) {
 }
 
 func (c *Client) sign(k *call, blockTime int64) error {
-	lifetime := min(max(k.deadline.Sub(c.Loop.Now()), minLifetime), maxLifetime)
+	lifetime := min(max(k.deadline.Sub(c.Loop.Now()), control.Lifetime), maxLifetime)
 	k.body.Nonce, k.body.Expires = loop.Random(c.Loop, nonceSize), blockTime+int64(lifetime)
 	request, err := c.Credential.SignRequest(c.Trust.Cluster(), k.body)
 	if err != nil {
 		return err
 	}
-	head := wire.Encode(&wire.FrontCall{Call: &wire.FrontCall_Submit{Submit: request.Signed}})
-	if len(head) > Channel.Up.Head {
-		return fmt.Errorf("%w: a request may have %d bytes, not %d", ErrLimit, Channel.Up.Head, len(head))
+	if len(request.Signed.Body)+len(request.Signed.Certificate) > control.MaxRequestBytes {
+		return fmt.Errorf("%w: %w", ErrLimit, control.ErrTooBig)
 	}
+	head := wire.Encode(&wire.FrontCall{Call: &wire.FrontCall_Submit{Submit: request.Signed}})
 	if hopeless := c.Loop.Now().Add(lifetime + resultGrace); hopeless.Before(k.deadline) {
 		k.deadline = hopeless
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -20,7 +21,7 @@ var Channel = transport.Channel{
 	Name:    "tallylog/request/1",
 	Callers: identity.Anyone,
 	Server:  identity.Broker,
-	Up:      transport.Limits{Head: 1 << 20, Queue: 16 << 20},
+	Up:      transport.Limits{Head: control.MaxRequestBytes + 1<<10, Queue: 16 << 20},
 	Down:    transport.Limits{Head: 4 << 20, Queue: 8 << 20},
 }
 
@@ -75,7 +76,8 @@ func (c *Client) Close() {
 	c.Loop.Post(c.settlePolls)
 }
 
-func (c *Client) connect() {
+// Connect dials the brokers now, so that Trust follows their configuration from now on.
+func (c *Client) Connect() {
 	if c.brokers != nil || c.closed {
 		return
 	}

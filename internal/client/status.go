@@ -24,7 +24,7 @@ type poll struct {
 // Status asks every broker about itself. It gives one status for each, in order, as
 // soon as all have answered or are known to be out of reach, or at the deadline.
 func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus)) {
-	c.connect()
+	c.Connect()
 	c.lastPoll++
 	p := &poll{
 		number: c.lastPoll, deadline: c.Loop.Now().Add(deadline), done: done,

@@ -36,6 +36,9 @@ func (v *Valve) Remove(c transport.Conn) {
 	v.conns = slices.DeleteFunc(v.conns, func(other transport.Conn) bool { return other == c })
 }
 
+// Conns returns the connections, oldest first. The caller must not keep or change them.
+func (v *Valve) Conns() []transport.Conn { return v.conns }
+
 // SetFull holds the connections for as long as full is true.
 func (v *Valve) SetFull(full bool) {
 	v.full = full

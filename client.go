@@ -1,0 +1,92 @@
+// Package tallylog is the client of Tallylog, a message log whose consumer groups
+// keep working when some brokers lie. Whatever it returns, but for Status, was
+// confirmed by enough brokers to include an honest one.
+//
+// Dial a Client, and then append with OpenProducer, work in a group with NewWorker,
+// or read with Read. A failed write matches either ErrRefused or ErrUnknown.
+package tallylog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+// Client is one certificate's connections to a cluster. It is safe for concurrent use.
+type Client struct {
+	profile *config.Profile
+	log     *slog.Logger
+	dial    transport.DialFunc
+
+	loop    *loop.System
+	network *transport.TLS
+	core    *client.Client
+	done    chan struct{} // closed once the loop has stopped
+	close   func()
+}
+
+// Option changes how Dial sets a client up.
+type Option func(*Client)
+
+// WithDialer has the client open all its sockets with dial, as for a proxy.
+func WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) Option {
+	return func(c *Client) { c.dial = dial }
+}
+
+// WithLogger sends the client's warnings to log, in place of slog.Default.
+func WithLogger(log *slog.Logger) Option { return func(c *Client) { c.log = log } }
+
+// Dial reads the profile at the given path, and connects in the background, again
+// and again if need be. It succeeds even while the cluster is down. The client
+// lasts until Close, however soon ctx ends.
+func Dial(ctx context.Context, profile string, options ...Option) (*Client, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	loaded, err := config.LoadProfile(profile)
+	if err != nil {
+		return nil, fmt.Errorf("%w profile: %w", ErrInvalid, err)
+	}
+	c := &Client{profile: loaded, log: slog.Default(), loop: loop.New(), done: make(chan struct{})}
+	for _, option := range options {
+		option(c)
+	}
+	trust := identity.NewTrust(loaded.Cluster)
+	c.network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: loaded.Credential.Current, Dial: c.dial})
+	c.core = client.New(client.Config{Loop: c.loop, Network: c.network, Trust: trust, Credential: loaded.Credential})
+	c.loop.Post(c.core.Connect)
+
+	renewing, stopRenewing := context.WithCancel(context.WithoutCancel(ctx))
+	go loaded.KeepRenewed(renewing, c.log)
+	c.close = sync.OnceFunc(func() {
+		stopRenewing()
+		c.shutDown()
+	})
+	return c, nil
+}
+
+// Close breaks the client's connections at once, and fails what is pending with
+// ErrClosed. To end in good order, first close its producers and stop its workers.
+// It may be called again, and always returns nil.
+func (c *Client) Close() error {
+	c.close()
+	return nil
+}
+
+func (c *Client) shutDown() {
+	c.loop.Post(func() {
+		c.core.Close()
+		c.loop.Post(c.loop.Stop) // after the failures that Close has posted
+	})
+	c.loop.Wait()
+	c.network.Close()
+	close(c.done)
+}

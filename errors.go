@@ -1,0 +1,31 @@
+package tallylog
+
+import "github.com/tallyway/tallylog/internal/client"
+
+// Every failed send or request matches exactly one of these two, by errors.Is.
+var (
+	// ErrRefused means that nothing changed, and nothing will.
+	ErrRefused = client.ErrRefused
+	// ErrUnknown means that it may have taken effect, or may yet.
+	ErrUnknown = client.ErrUnknown
+)
+
+// An error may also match one of these, which name its cause.
+var (
+	// ErrFenced means that a newer producer or owner has taken over.
+	ErrFenced = client.ErrFenced
+	// ErrTrimmed means that retention has removed the events asked for.
+	ErrTrimmed = client.ErrTrimmed
+	// ErrNotFound means that there is no such topic, group, lane or session.
+	ErrNotFound = client.ErrNotFound
+	// ErrDenied means that the certificate's roles or an access list forbid it.
+	ErrDenied = client.ErrDenied
+	// ErrLimit means that it would pass a size, a count or a rate.
+	ErrLimit = client.ErrLimit
+	// ErrInvalid means that the arguments are wrong.
+	ErrInvalid = client.ErrInvalid
+	// ErrConflict means that something else was done in its place.
+	ErrConflict = client.ErrConflict
+	// ErrClosed means that Close was called.
+	ErrClosed = client.ErrClosed
+)

@@ -1,0 +1,177 @@
+// Package front is the broker's end of the request channel. It passes clients'
+// requests on to be ordered, and returns each result with this broker's proof.
+package front
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Each member has these limits to itself.
+const (
+	// bytesPerSecond covers calls and replies. Past it, the member's calls wait.
+	bytesPerSecond = 16 << 20
+	// minCallCost is what a small call counts as, for its signature check.
+	minCallCost = 2 << 10
+	// maxWaiting bounds the requests whose results are awaited. Past it, calls are
+	// ignored until their clients send them again.
+	maxWaiting = 16384
+)
+
+// tidyEvery is how often expired requests are forgotten.
+const tidyEvery = time.Second
+
+// Config is what a Front runs with. It calls the functions on Loop.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Submit  func(*identity.Request)
+	Status  func() *wire.BrokerStatus
+}
+
+// Front answers one broker's clients.
+type Front struct {
+	config    Config
+	members   []*member
+	blockTime int64
+	version   uint64 // of the configuration, as clients were last told
+}
+
+type member struct {
+	valve     *fair.Valve
+	allowance *rate.Limiter
+	waiting   map[identity.RequestID]waiter
+	recent    recent
+}
+
+type waiter struct {
+	conn    transport.Conn
+	expires int64
+}
+
+// New starts serving the request channel.
+func New(config Config) *Front {
+	cluster := config.Trust.Cluster()
+	f := &Front{config: config, version: cluster.Version()}
+	for range cluster.Size() {
+		f.members = append(f.members, &member{
+			valve:     fair.NewValve(config.Loop),
+			allowance: rate.NewLimiter(bytesPerSecond, bytesPerSecond/4),
+			waiting:   map[identity.RequestID]waiter{},
+			recent:    newRecent(),
+		})
+	}
+	config.Network.Serve(config.Loop, client.Channel, f.open)
+	loop.Every(config.Loop, tidyEvery, f.tidy)
+	return f
+}
+
+// Executed takes each block's results, in order. It is safe from any loop.
+func (f *Front) Executed(e *state.Executed) {
+	// Copied out, so that the queued step does not keep the block's payloads.
+	answers, signed, blockTime := e.Answers, e.Signed, e.Time
+	f.config.Loop.Post(func() {
+		f.blockTime = blockTime
+		for _, a := range answers {
+			m, result := f.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}}
+			m.recent.add(a.Request, result)
+			if w, ok := m.waiting[a.Request]; ok {
+				delete(m.waiting, a.Request)
+				f.reply(w.conn, &wire.FrontReply{Result: result})
+			}
+		}
+		f.announce()
+	})
+}
+
+// announce tells every client of a new configuration.
+func (f *Front) announce() {
+	if version := f.config.Trust.Cluster().Version(); version != f.version {
+		f.version = version
+		for _, m := range f.members {
+			for _, c := range m.valve.Conns() {
+				f.reply(c, &wire.FrontReply{})
+			}
+		}
+	}
+}
+
+func (f *Front) tidy() {
+	for _, m := range f.members {
+		maps.DeleteFunc(m.waiting, func(_ identity.RequestID, w waiter) bool { return w.expires < f.blockTime })
+	}
+}
+
+func (f *Front) open(c transport.Conn) transport.Handler {
+	m := f.members[c.Peer().Member]
+	m.valve.Add(c)
+	f.reply(c, &wire.FrontReply{})
+	return transport.Handler{
+		Receive: transport.Decoding(func(call *wire.FrontCall, _ []byte) (func(), error) { return f.receive(c, call) }),
+		Closed:  func(error) { m.valve.Remove(c) },
+	}
+}
+
+func (f *Front) receive(c transport.Conn, call *wire.FrontCall) (func(), error) {
+	signed := call.GetSubmit()
+	if signed == nil {
+		return func() {
+			f.charge(c, minCallCost)
+			f.reply(c, &wire.FrontReply{Asked: call.GetStatus(), Status: f.config.Status()})
+		}, nil
+	}
+	request, err := f.config.Trust.Cluster().OpenRequest(signed)
+	if err != nil {
+		return nil, err
+	}
+	// Results are for their authors alone, and each member spends its own share.
+	if peer := c.Peer(); request.Peer.Member != peer.Member || request.Peer.Key != peer.Key {
+		return nil, errors.New("request in another's name")
+	}
+	return func() { f.submit(c, request) }, nil
+}
+
+func (f *Front) submit(c transport.Conn, r *identity.Request) {
+	m := f.members[r.Peer.Member]
+	f.charge(c, max(len(r.Signed.Body), minCallCost))
+	if result := m.recent.results[r.ID]; result != nil {
+		f.reply(c, &wire.FrontReply{Result: result})
+		return
+	}
+	_, again := m.waiting[r.ID]
+	if again {
+		// It may be stuck because the client's idea of the time is wrong.
+		f.reply(c, &wire.FrontReply{})
+	}
+	if again || len(m.waiting) < maxWaiting {
+		m.waiting[r.ID] = waiter{c, min(r.Body.Expires, f.clock()+int64(control.MaxLifetime))}
+		f.config.Submit(r)
+	}
+}
+
+func (f *Front) clock() int64 { return max(f.blockTime, f.config.Loop.Wall().UnixNano()) }
+
+func (f *Front) reply(c transport.Conn, r *wire.FrontReply) {
+	r.Clock, r.Version = f.clock(), f.version
+	head := wire.Encode(r)
+	c.Send(head)
+	f.charge(c, len(head))
+}
+
+func (f *Front) charge(c transport.Conn, bytes int) {
+	m := f.members[c.Peer().Member]
+	m.valve.Charge(m.allowance, bytes)
+}
