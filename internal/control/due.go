@@ -7,8 +7,8 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 )
 
-// duePerMember bounds one member's requests in a Due, and so in evidence.
-const duePerMember = 4
+// DuePerMember bounds one member's requests in a Due, and so in evidence.
+const DuePerMember = 4
 
 // Due is what a valid block could have included at one moment, and so all that a timer
 // may run for. It is immutable. Its Reports and Requests are the evidence of it: an
@@ -34,7 +34,7 @@ func (p *Pool) Due(s *State) *Due {
 	}
 	d := s.draft(now, reports)
 	for _, q := range inTurn(p.queues, s.height) {
-		d.addRequests(q.requests, duePerMember)
+		d.addRequests(q.requests, DuePerMember)
 	}
 	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), Requests: d.requests, height: s.height}
 	if now-s.time >= int64(IdleStep) {
@@ -60,5 +60,6 @@ func (d *Due) Met(s *State) bool {
 	waiting := func(r *identity.Request) bool {
 		return !s.spent(r) && s.sated[r.Peer.Member] <= d.height && authentic(s.cluster, r)
 	}
-	return s.time >= d.Time && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(d.Requests, waiting)
+	// A block may have crossed the evidence, and left too small a step to be worth another.
+	return d.Time-s.time < int64(IdleStep) && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(d.Requests, waiting)
 }

@@ -69,7 +69,7 @@ func (p *Pool) AddEvidence(from wire.MemberID, reports []*Report, requests []*id
 	members := len(p.reports)
 	p.evidence[from] = evidence{
 		slices.Clone(reports[:min(len(reports), members)]),
-		slices.Clone(requests[:min(len(requests), duePerMember*members)]),
+		slices.Clone(requests[:min(len(requests), DuePerMember*members)]),
 	}
 }
 
