@@ -1,0 +1,21 @@
+// Package agree decides one block a height among n = 3f+1 brokers, of which f may
+// lie. It has no I/O, clock or goroutine.
+//
+// A stable leader proposes, brokers WRITE the proposal, a quorum of WRITEs locks
+// it and draws an ACCEPT, and a quorum of ACCEPTs decides it. A quorum of
+// complaints ends a leader's term. The next leader learns from a quorum of
+// CHANGEs which block, if any, it must propose again.
+//
+// After each call on a Core, the caller takes its Output and must:
+//
+//   - Append Records to the vote log in order, and sync them and all earlier ones
+//     before it sends anything in Sends. A decision alone needs no prompt sync.
+//   - Deliver a message addressed to its own broker through Step, after that same
+//     sync, so that a vote which a crash could still undo counts nowhere.
+//   - Apply a Decision before the next call, since it changes what is valid.
+//
+// The caller also holds back messages for later heights until the core reaches
+// them, sends Standing when messages may have been lost, gets decisions from other
+// brokers when it is behind, and judges when to Complain. After a restart it calls
+// Restore before StartVoting, unless it knows that it never voted at this height.
+package agree
