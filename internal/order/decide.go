@@ -1,0 +1,203 @@
+package order
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Bounds of one peer's messages for later heights. The oldest go first: the blocks
+// that they are about can be fetched, and the newest may be needed for a quorum.
+const (
+	maxEarly      = 64
+	maxEarlyBytes = 2 * maxFrame
+)
+
+// opened is a message with the keys that it was checked under.
+type opened struct {
+	message *agree.Message
+	cluster *identity.Cluster
+	size    int
+}
+
+// open checks a message's signatures. It is safe from any goroutine.
+func (o *Order) open(cluster *identity.Cluster, w *wire.Agreement) (opened, error) {
+	m, err := agree.Open(cluster, w, func(encoded []byte) (*agree.Block, error) {
+		b, err := control.OpenBlock(cluster, encoded, &o.cache)
+		if err != nil {
+			return nil, err
+		}
+		return agreeBlock(b), nil
+	})
+	return opened{m, cluster, len(w.Block) + len(w.LeaderSignature)}, err
+}
+
+func agreeBlock(b *control.Block) *agree.Block {
+	return &agree.Block{Height: b.Height, Term: b.Term, Hash: b.Hash, Bytes: b.Bytes, Content: b}
+}
+
+func controlBlock(b *agree.Block) *control.Block { return b.Content.(*control.Block) }
+
+func (o *Order) valid(b *agree.Block) bool {
+	err := o.state.Check(controlBlock(b))
+	if err != nil {
+		o.cfg.Log.Debug("refused a proposal", "height", b.Height, "term", b.Term, "err", err)
+	}
+	return err == nil
+}
+
+func (o *Order) height() uint64 { return o.state.Height() + 1 }
+
+// takeAgreement steps a peer's message, or holds it until its height.
+func (o *Order) takeAgreement(p *peer, m opened) {
+	if m.message.Claim().Height <= o.height() {
+		o.step(m)
+		return
+	}
+	p.early = append(p.early, m)
+	for bytes, i := 0, len(p.early)-1; i >= 0; i-- {
+		if bytes += p.early[i].size; bytes > maxEarlyBytes || len(p.early)-i > maxEarly {
+			p.early = slices.Delete(p.early, 0, i+1)
+			break
+		}
+	}
+}
+
+// stepEarly steps one held message whose height has come, if there is one.
+func (o *Order) stepEarly() bool {
+	for _, p := range o.peers {
+		if len(p.early) > 0 && p.early[0].message.Claim().Height <= o.height() {
+			m := p.early[0]
+			p.early = slices.Delete(p.early, 0, 1)
+			o.step(m)
+			return true
+		}
+	}
+	return false
+}
+
+// step checks a message again if a block has changed the configuration since it was opened.
+func (o *Order) step(m opened) {
+	if cluster := o.state.Cluster(); m.cluster != cluster {
+		var err error
+		if m, err = o.open(cluster, m.message.Wire()); err != nil {
+			return
+		}
+	}
+	o.core.Step(m.message)
+	o.drain()
+}
+
+// settle does all that has become possible, and then starts one sync for all of it.
+func (o *Order) settle() {
+	o.drain()
+	for more := true; more; {
+		more = o.stepEarly() || o.lead()
+	}
+	o.publish()
+	o.log.flush()
+}
+
+// drain carries out the core's output. It must follow each call that can decide.
+func (o *Order) drain() {
+	out := o.core.Take()
+	for _, record := range out.Records {
+		o.log.add(record, o.height())
+	}
+	o.dispatch(out.Sends, agree.Everyone)
+	for _, lie := range out.Lies {
+		o.exposed(lie)
+	}
+	if out.Decision != nil {
+		o.catchUp.keep(out.Decision)
+		o.noteVotes(out.Decision.Certificate.Votes)
+		o.apply(controlBlock(out.Decision.Block))
+		o.enterHeight()
+		o.drain()
+	}
+}
+
+// dispatch sends, once all before it is synced, what is meant for one broker or for any.
+func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
+	for _, s := range sends {
+		if s.To == agree.Everyone {
+			s.To = only
+		} else if only != agree.Everyone && s.To != only {
+			continue
+		}
+		o.log.afterSync(func() {
+			o.send(s.To, &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: s.Message.Wire()}})
+			if s.To == agree.Everyone || s.To == o.self {
+				o.core.Step(s.Message)
+				o.drain()
+			}
+		})
+	}
+}
+
+// lead proposes or resigns, and reports whether it did.
+func (o *Order) lead() bool {
+	switch {
+	case o.resigned && o.core.Leader() == o.self && !o.core.Complained():
+		o.core.Complain()
+	case o.core.MayPropose():
+		block := o.pool.Build(o.state, o.core.Stage().Term)
+		if block == nil {
+			return false
+		}
+		o.core.Propose(agreeBlock(block))
+	default:
+		return false
+	}
+	o.drain()
+	return true
+}
+
+// apply hands on a decided block before it is durable here: a quorum has its lock on disk.
+func (o *Order) apply(block *control.Block) {
+	decided := o.state.Apply(block)
+	o.cfg.Trust.Set(decided.Cluster)
+	o.cfg.Decided(decided)
+	o.noteRejoins(decided)
+}
+
+// enterHeight follows each change of the control state.
+func (o *Order) enterHeight() {
+	o.cfg.Trust.Set(o.state.Cluster())
+	o.pool.Prune(o.state)
+	o.restoreVotes()
+	o.checkDue()
+	o.catchUp.moved = o.clock.now()
+}
+
+// publish shows other goroutines where the loop is.
+func (o *Order) publish() {
+	now := view{Stage: o.core.Stage(), cluster: o.state.Cluster(), leader: o.core.Leader(), voting: o.voting}
+	before := o.view.Load()
+	if before != nil && *before == now {
+		return
+	}
+	next := now
+	o.view.Store(&next)
+	o.stirred = o.clock.now()
+	if before != nil && before.Term != now.Term {
+		o.cfg.Log.Info("new leader", "leader", now.leader, "term", now.Term, "height", now.Height)
+		o.watch.restart(o.clock.now())
+	}
+}
+
+// exposed reports at most one lie of a broker a term.
+func (o *Order) exposed(lie agree.Lie) {
+	p, term := o.peers[lie.First.Voter()], o.core.Stage().Term
+	if term < p.exposeFrom {
+		return
+	}
+	p.exposeFrom = term + 1
+	o.cfg.Log.Warn("a broker voted twice", "broker", p.id, "height", lie.First.Height, "term", lie.First.Term)
+	if o.cfg.Lied != nil {
+		o.cfg.Lied(lie.First.Signed, lie.Second.Signed)
+	}
+}

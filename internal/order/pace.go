@@ -1,0 +1,92 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// maxDelay caps a measured round trip or sync.
+const maxDelay = 2 * time.Second
+
+// awakeClock counts only the time in which the loop has been running, so that a
+// broker that was paused blames nobody for it.
+type awakeClock struct {
+	loop   loop.Loop
+	ticked time.Time
+	total  time.Duration
+}
+
+func (c *awakeClock) now() time.Duration {
+	return c.total + min(c.loop.Now().Sub(c.ticked), 2*tickPeriod)
+}
+
+func (c *awakeClock) tick() { c.total, c.ticked = c.now(), c.loop.Now() }
+
+// explained is the longest that an honest leader needs to get something decided:
+// it hears of it, ends the height in hand, and runs another. A height is three
+// messages and three syncs.
+func explained(roundTrip, sync time.Duration) time.Duration {
+	return 4*min(max(roundTrip, 0), maxDelay) + 6*min(max(sync, 0), maxDelay)
+}
+
+// delays is what the last second's pings of one link explain. Pings wait in the same
+// queues and loops as votes, so they feel a starved machine as well as distance.
+type delays struct {
+	samples  []time.Duration
+	answered time.Duration // when the last answered ping was sent
+}
+
+func (d *delays) add(now, sent, sync time.Duration) {
+	d.answered = min(max(d.answered, sent), now)
+	d.samples = append(d.samples, explained(now-sent, sync))
+	if len(d.samples) > int(time.Second/beatPeriod) {
+		d.samples = slices.Delete(d.samples, 0, 1)
+	}
+}
+
+// typical is the mean of the samples.
+func (d *delays) typical(time.Duration) time.Duration {
+	var sum time.Duration
+	for _, s := range d.samples {
+		sum += s
+	}
+	return sum / time.Duration(len(d.samples))
+}
+
+// worst counts a ping that is still unanswered too.
+func (d *delays) worst(now time.Duration) time.Duration {
+	return max(slices.Max(d.samples), explained(now-d.answered-beatPeriod, 0))
+}
+
+// quorumDelay returns a measure of the (2f+1)-th fastest broker, which f liars cannot
+// raise above that of an honest one. Without so many, it takes the slowest there is.
+func (o *Order) quorumDelay(measure func(*delays, time.Duration) time.Duration) time.Duration {
+	now := o.clock.now()
+	own := explained(0, o.log.syncTime())
+	all := []time.Duration{own}
+	for _, p := range o.peers {
+		if p.link != nil && len(p.link.delays.samples) > 0 {
+			all = append(all, measure(&p.link.delays, now))
+		}
+	}
+	slices.Sort(all)
+	return max(own, all[min(len(all), o.state.Cluster().Quorum())-1])
+}
+
+func (o *Order) pingFrame() *wire.OrderFrame {
+	ping := &wire.OrderPing{Nonce: uint64(o.clock.now()), Height: o.height(), Voting: o.voting}
+	return &wire.OrderFrame{Content: &wire.OrderFrame_Ping{Ping: ping}}
+}
+
+func (o *Order) ping() { o.send(agree.Everyone, o.pingFrame()) }
+
+func (o *Order) takePing(p *peer, ping *wire.OrderPing) {
+	p.voting = ping.GetVoting()
+	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime())}
+	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Pong{Pong: pong}})
+	o.noteHeight(p, ping.GetHeight())
+}

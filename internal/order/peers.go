@@ -1,0 +1,140 @@
+package order
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	maxFrame = control.MaxBlockBytes + 2*answerBytes
+	// deadAfter, or a few timeouts if that is longer, ends a silent connection. A new
+	// one works at once after a partition, where an old one would wait for TCP.
+	deadAfter = time.Second
+)
+
+var limits = transport.Limits{Head: maxFrame, Queue: 3 * maxFrame}
+
+// Channel carries wire.OrderFrame both ways. Of two brokers, the later one dials.
+var Channel = transport.Channel{
+	Name: "tallylog/order/1", Callers: identity.Broker, Server: identity.Broker, Up: limits, Down: limits,
+}
+
+// peer is what this broker knows of another. All that a peer says of itself may be a lie.
+type peer struct {
+	id        wire.MemberID
+	valve     *fair.Valve
+	allowance *rate.Limiter
+	link      *link         // nil while down
+	dropped   bool          // its last link closed
+	heard     time.Duration // when it last sent anything
+
+	height     uint64 // the one that it is deciding
+	checkpoint uint64
+	voting     bool
+	answered   bool        // it has said hello in this run
+	newest     *agree.Vote // its own, perhaps unchecked
+	early      []opened    // for later heights
+
+	freeFrom   uint64        // the first height whose block it has yet to send
+	exposeFrom uint64        // the first term in which it has not been caught lying
+	gone       uint64        // the last height that it said it does not have
+	restUntil  time.Duration // when it may be asked for decisions again
+	serving    bool          // the vote log is being read for it
+}
+
+func newPeer(l loop.Loop, id wire.MemberID) *peer {
+	return &peer{id: id, valve: fair.NewValve(l), allowance: rate.NewLimiter(workPerSecond, workBurst)}
+}
+
+func (o *Order) connect() {
+	o.cfg.Network.Serve(o.cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
+		if c.Peer().Member <= o.self {
+			c.Close()
+			return transport.Handler{}
+		}
+		return o.opened(c)
+	})
+	for id := range o.self {
+		transport.Keep(o.cfg.Loop, o.cfg.Network, Channel, func() transport.Target {
+			return transport.Target{Member: id, Address: o.cfg.Trust.Cluster().Member(id).GetAddress()}
+		}, o.opened)
+	}
+}
+
+// opened makes a connection its peer's only one, and sends all that the peer may have missed.
+func (o *Order) opened(c transport.Conn) transport.Handler {
+	p := o.peers[c.Peer().Member]
+	if p.link != nil {
+		p.link.conn.Close()
+	}
+	l := &link{order: o, peer: p, conn: c, delays: delays{answered: o.clock.now()}}
+	p.link, p.dropped, p.heard, p.height = l, false, o.clock.now(), 0
+	p.valve.Add(c)
+
+	hello := &wire.OrderHello{}
+	if p.newest != nil {
+		hello.YourNewestVote = p.newest.Signed
+	}
+	o.send(p.id, o.pingFrame())
+	o.send(p.id, reportFrame(o.reporter.latest))
+	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Hello{Hello: hello}})
+	o.dispatch(o.core.Standing(), p.id)
+	o.settle()
+
+	return transport.Handler{Receive: l.receive, Closed: func(err error) {
+		p.valve.Remove(c)
+		if p.link == l {
+			o.cfg.Log.Debug("lost a broker", "broker", p.id, "err", err)
+			p.link, p.dropped = nil, true
+		}
+	}}
+}
+
+// send writes a frame to one other broker, or to all.
+func (o *Order) send(to wire.MemberID, frame *wire.OrderFrame) {
+	head := wire.Encode(frame)
+	for _, p := range o.peers {
+		if p.link != nil && (to == agree.Everyone || to == p.id) {
+			p.link.conn.Send(head)
+		}
+	}
+}
+
+func (o *Order) closeSilent() {
+	limit := max(deadAfter, 3*o.timeout())
+	for _, p := range o.peers {
+		if p.link != nil && o.clock.now()-p.heard > limit {
+			p.link.conn.Close()
+		}
+	}
+}
+
+// count returns how many brokers, this one included, pass a test.
+func (o *Order) count(test func(*peer) bool) (n int) {
+	for _, p := range o.peers {
+		if test(p) {
+			n++
+		}
+	}
+	return n
+}
+
+func (o *Order) isLive(p *peer) bool {
+	return p.id == o.self || p.link != nil && o.clock.now()-p.heard < deadAfter
+}
+
+func (o *Order) isVoting(p *peer) bool {
+	if p.id == o.self {
+		return o.voting
+	}
+	return o.isLive(p) && p.voting
+}

@@ -1,0 +1,145 @@
+package order
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// rejoinPeriod is how often a broker that does not vote yet asks again.
+	rejoinPeriod = 250 * time.Millisecond
+	// stallTimeouts without a decision show that the others cannot decide alone. It
+	// leaves them time to replace this broker as their leader.
+	stallTimeouts = 3
+)
+
+// rejoin is the way from a start to voting. A broker cannot see that its disk is old,
+// so it votes only above a block that holds a nonce of this run, where no earlier run
+// can have voted. It trusts its log instead only if the others cannot decide alone.
+type rejoin struct {
+	past    *past // nil until the log is read
+	nonce   []byte
+	next    time.Duration // when to ask again
+	lost    bool          // the log may lack votes that were sent
+	marking bool          // a write of the must-rejoin mark is under way
+}
+
+func (o *Order) beginRejoin() {
+	o.rejoin.nonce = loop.Random(o.cfg.Loop, 16)
+	if o.cfg.Votes.MustRejoin() {
+		o.rejoin.lost = true
+		o.cfg.Log.Info("the vote log cannot be trusted, so this broker votes only once the others have let it rejoin")
+	}
+}
+
+func (o *Order) tendRejoin() {
+	switch {
+	case o.voting:
+	case o.mayTrustLog():
+		o.startVoting("the others cannot decide without it, and its vote log is intact")
+	case o.clock.now() >= o.rejoin.next && o.count(o.isLive) >= o.state.Cluster().Quorum():
+		o.rejoin.next = o.clock.now() + rejoinPeriod
+		o.askToRejoin()
+	}
+}
+
+// askToRejoin dates its request by the others' reports, since its own blocks may be old.
+func (o *Order) askToRejoin() {
+	now := o.state.Time()
+	if due := o.pool.Due(o.state); due != nil {
+		now = max(now, due.Time)
+	}
+	request, err := o.cfg.Credential.SignRequest(o.state.Cluster(), &wire.Request{
+		Nonce: o.rejoin.nonce, Expires: now + int64(control.Lifetime), Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
+	})
+	if err != nil {
+		o.cfg.Log.Error("cannot sign a request to rejoin", "err", err)
+		return
+	}
+	o.submit(request)
+}
+
+func (o *Order) noteRejoins(decided *control.Decided) {
+	for _, r := range decided.Rejoined {
+		if o.voting || o.rejoin.nonce == nil || !bytes.Equal(r.Body.GetNonce(), o.rejoin.nonce) {
+			continue
+		}
+		o.startVoting("its rejoin was ordered")
+		// The log is whole again once it shows that all its lost heights are decided.
+		o.rejoin.lost = false
+		o.log.afterSync(o.storeMark)
+	}
+}
+
+func (o *Order) mayTrustLog() bool {
+	cluster := o.state.Cluster()
+	answered := o.count(func(p *peer) bool { return p.answered || p.id == o.self })
+	if o.rejoin.lost || answered < cluster.Quorum() || o.height() < o.rejoin.past.reached || o.isBehind() {
+		return false
+	}
+	if answered == cluster.Size() && o.count(o.isVoting) < cluster.Quorum() {
+		return true
+	}
+	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.timeout()
+}
+
+func (o *Order) startVoting(why string) {
+	o.cfg.Log.Info("voting", "height", o.height(), "because", why)
+	o.voting = true
+	o.core.StartVoting()
+	o.ping()
+	o.cfg.Voting(true)
+}
+
+// takeHello takes a peer's answer to the question that every start asks.
+func (o *Order) takeHello(p *peer, own *agree.Vote) {
+	if !p.answered {
+		p.answered = true
+		o.catchUp.moved = o.clock.now() // it cannot have had the request to rejoin yet
+		o.rejoin.next = 0
+	}
+	if !o.voting && own != nil && o.rejoin.past.lacks(own.Claim) {
+		o.distrustLog(fmt.Sprintf("broker %d holds a vote of height %d that it lacks", p.id, own.Height))
+	}
+}
+
+func (o *Order) distrustLog(why string) {
+	if !o.rejoin.lost {
+		o.cfg.Log.Warn("the vote log is old or damaged, so this broker votes only once the others have let it rejoin", "because", why)
+		o.rejoin.lost = true
+		o.storeMark()
+	}
+}
+
+// storeMark brings the mark on disk into line with rejoin.lost, one write at a time.
+func (o *Order) storeMark() {
+	lost := o.rejoin.lost
+	if o.rejoin.marking || lost == o.cfg.Votes.MustRejoin() {
+		return
+	}
+	o.rejoin.marking = true
+	var err error
+	o.cfg.Loop.Go(func() { err = o.cfg.Votes.SetMustRejoin(lost) }, func() {
+		if err != nil {
+			o.cfg.Fatal(fmt.Errorf("writing the must-rejoin mark: %w", err))
+			return
+		}
+		o.rejoin.marking = false
+		o.log.afterSync(o.storeMark)
+	})
+}
+
+// noteVotes remembers each broker's newest vote, to show it after its next start.
+func (o *Order) noteVotes(votes []*agree.Vote) {
+	for _, v := range votes {
+		if p := o.peers[v.Voter()]; p.newest == nil || v.Compare(p.newest.Claim) > 0 {
+			p.newest = v
+		}
+	}
+}

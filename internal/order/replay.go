@@ -1,0 +1,113 @@
+package order
+
+import (
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// past is what the vote log says of the broker's earlier runs.
+type past struct {
+	// reached is the first height not known to be decided. Blocks below it may be
+	// missing, if a checkpoint was installed and then lost in a crash.
+	reached uint64
+	records []*wire.Agreement // own votes at that height, and their grounds
+	newest  agree.Claim       // of those votes
+	shown   []*wire.Signed    // the votes of the last certificate
+}
+
+// lacks reports whether the broker once cast a vote that its log does not account for.
+func (p *past) lacks(vote agree.Claim) bool {
+	return vote.Height >= p.reached && vote.Compare(p.newest) > 0
+}
+
+func (p *past) add(e entry) {
+	height := max(e.height, e.claim.Height)
+	if e.isDecision() {
+		height++
+	}
+	if height > p.reached {
+		*p = past{reached: height, shown: p.shown}
+	}
+	if len(e.record.Certificate) > 0 && e.claim.Kind != agree.Complaint {
+		p.shown = e.record.Certificate
+	}
+	if height == p.reached && !e.isDecision() {
+		p.records = append(p.records, e.record)
+		if e.record.Vote != nil {
+			p.newest = e.claim
+		}
+	}
+}
+
+// readLog returns the decided blocks that follow on from a height, and the rest of
+// what the log knows. It blocks.
+func readLog(votes *store.Votes, cluster *identity.Cluster, from uint64) ([]*control.Block, *past, error) {
+	var blocks []*control.Block
+	p := &past{reached: from}
+	for e, err := range scan(votes, from) {
+		if err != nil {
+			return nil, nil, err
+		}
+		p.add(e)
+		if e.isDecision() && e.height == from+uint64(len(blocks)) && len(e.record.Block) > 0 {
+			block, err := control.OpenBlock(cluster, e.record.Block, nil)
+			if err != nil {
+				return nil, nil, err
+			}
+			blocks = append(blocks, block)
+		}
+	}
+	return blocks, p, nil
+}
+
+// replay applies the blocks in the vote log, and then calls done.
+func (o *Order) replay(done func()) {
+	var (
+		blocks []*control.Block
+		before *past
+		err    error
+	)
+	cluster, from := o.state.Cluster(), o.height()
+	o.cfg.Loop.Go(func() { blocks, before, err = readLog(o.cfg.Votes, cluster, from) }, func() {
+		if err != nil {
+			o.cfg.Fatal(fmt.Errorf("replaying the vote log: %w", err))
+			return
+		}
+		for _, block := range blocks {
+			if block.Height == o.height() {
+				o.apply(block)
+			}
+		}
+		for _, signed := range before.shown {
+			if claim, err := agree.ReadClaim(signed); err == nil {
+				o.noteVotes([]*agree.Vote{{Claim: claim, Signed: signed}})
+			}
+		}
+		o.rejoin.past = before
+		o.core.Jump(o.state.Height(), o.state.Term())
+		o.enterHeight()
+		done()
+		o.settle()
+	})
+}
+
+// restoreVotes gives the core its votes back when it reaches their height.
+func (o *Order) restoreVotes() {
+	before := o.rejoin.past
+	if before == nil || before.reached != o.height() {
+		return
+	}
+	for _, record := range before.records {
+		m, err := o.open(o.state.Cluster(), record)
+		if err != nil || m.message.Block == nil && m.message.Claim().NamesBlock() {
+			o.distrustLog("a record of its last votes cannot be read")
+			return
+		}
+		o.core.Restore(m.message)
+	}
+}

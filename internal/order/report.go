@@ -1,0 +1,75 @@
+package order
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// reportGap bounds the signatures that reports cost every broker.
+const reportGap = time.Millisecond
+
+// reporter holds what goes in this broker's next report.
+type reporter struct {
+	holdings             []*wire.Holding
+	executed, checkpoint uint64
+	root                 []byte
+
+	latest  *control.Report // nil until the log is replayed
+	sent    time.Duration
+	planned bool
+}
+
+// Hold reports, as soon as it may, all the unordered bundles that are synced here.
+// The holdings must not change afterward.
+func (o *Order) Hold(holdings []*wire.Holding) {
+	o.cfg.Loop.Post(func() {
+		r := &o.reporter
+		r.holdings = holdings
+		if r.planned {
+			return
+		}
+		r.planned = true
+		send := func() {
+			r.planned = false
+			o.report()
+			o.settle()
+		}
+		if wait := r.sent + reportGap - o.clock.now(); wait > 0 {
+			o.cfg.Loop.After(wait, send)
+		} else {
+			send()
+		}
+	})
+}
+
+// Progress sets what later reports say of execution and checkpoints.
+func (o *Order) Progress(executed uint64, root proof.Hash, checkpoint uint64) {
+	o.cfg.Loop.Post(func() {
+		o.reporter.executed, o.reporter.root, o.reporter.checkpoint = executed, root[:], checkpoint
+	})
+}
+
+func (o *Order) report() {
+	r := &o.reporter
+	r.sent = o.clock.now()
+	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
+		Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root, Checkpoint: r.checkpoint,
+	})
+	o.cache.AddReport(r.latest)
+	o.send(agree.Everyone, reportFrame(r.latest))
+	o.pool.AddReport(r.latest)
+}
+
+func reportFrame(r *control.Report) *wire.OrderFrame {
+	return &wire.OrderFrame{Content: &wire.OrderFrame_Report{Report: r.Signed}}
+}
+
+func (o *Order) takeReport(r *control.Report) {
+	o.pool.AddReport(r)
+	o.peers[r.Broker()].checkpoint = r.Body.GetCheckpoint()
+	o.cfg.Reported(r)
+}

@@ -1,0 +1,132 @@
+package order
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// lazyBytes is how much may wait for a sync that nothing needs yet.
+const lazyBytes = 1 << 20
+
+// voteLog gathers records into one sync for all that is waiting.
+//
+// Each record is a wire.Agreement. One that is about the same block as the last
+// record with a block leaves it out, so a block is written once a height.
+type voteLog struct {
+	loop   loop.Loop
+	votes  *store.Votes
+	fatal  func(error)
+	synced func()
+
+	queue     []store.VoteRecord
+	bytes     int
+	waiting   []func()
+	hurried   bool
+	lastBlock proof.Hash
+
+	busy    bool
+	began   time.Time
+	typical time.Duration
+}
+
+// add queues a record. A skip names no height, so it is filed under the current one.
+func (l *voteLog) add(m *agree.Message, current uint64) {
+	w := m.Wire()
+	if m.Block != nil {
+		if m.Block.Hash == l.lastBlock {
+			w.Block = nil
+		}
+		l.lastBlock = m.Block.Hash
+	}
+	height := m.Claim().Height
+	if height == 0 {
+		height = current
+	}
+	data := wire.Encode(w)
+	l.queue, l.bytes = append(l.queue, store.VoteRecord{Height: height, Data: data}), l.bytes+len(data)
+}
+
+// afterSync runs f, within a later flush, once all records added so far are durable.
+func (l *voteLog) afterSync(f func()) { l.waiting = append(l.waiting, f) }
+
+// hurry makes the next flush sync even if nothing waits for it.
+func (l *voteLog) hurry() { l.hurried = len(l.queue) > 0 }
+
+// flush starts a sync if one is needed and none is running.
+func (l *voteLog) flush() {
+	if l.busy || len(l.waiting) == 0 && !l.hurried && l.bytes < lazyBytes {
+		return
+	}
+	records, waiting := l.queue, l.waiting
+	l.queue, l.bytes, l.waiting, l.hurried = nil, 0, nil, false
+	l.busy, l.began = true, l.loop.Now()
+	if len(records) == 0 {
+		l.release(waiting)
+		return
+	}
+	var err error
+	l.loop.Go(func() { err = l.votes.Append(records) }, func() {
+		if err != nil {
+			l.fatal(fmt.Errorf("vote log: %w", err)) // busy stays set, so nothing more is sent
+			return
+		}
+		l.typical += (l.loop.Now().Sub(l.began) - l.typical) / 8
+		l.release(waiting)
+	})
+}
+
+func (l *voteLog) release(waiting []func()) {
+	for _, f := range waiting {
+		f()
+	}
+	l.busy = false
+	l.synced()
+}
+
+// syncTime is what a sync takes of late, or the age of one that is taking longer.
+func (l *voteLog) syncTime() time.Duration {
+	if l.busy {
+		return max(l.typical, l.loop.Now().Sub(l.began))
+	}
+	return l.typical
+}
+
+// entry is a record read back, with its block put in again and no signature checked.
+type entry struct {
+	height uint64
+	claim  agree.Claim
+	record *wire.Agreement
+}
+
+func (e entry) isDecision() bool { return e.record.Vote == nil && e.claim.Kind == agree.Accept }
+
+// scan reads the log from a height. It blocks.
+func scan(votes *store.Votes, from uint64) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		var last entry // with a block
+		for r, err := range votes.Scan(from) {
+			e := entry{height: r.Height, record: new(wire.Agreement)}
+			if err == nil {
+				err = wire.Decode(r.Data, e.record)
+			}
+			if err == nil {
+				e.claim, err = agree.Peek(e.record)
+			}
+			if len(e.record.Block) > 0 {
+				last = e
+			} else if last.record != nil && last.claim.Block == e.claim.Block {
+				e.record.Block = last.record.Block
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
+	}
+}
