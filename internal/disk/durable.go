@@ -59,6 +59,12 @@ func WriteFile(folder FS, name string, parts ...[]byte) error {
 		size += int64(len(part))
 	}
 	return Publish(folder, name, func(f File) error {
+		if size == 0 {
+			return nil
+		}
+		if err := f.Allocate(RoundUp(size)); err != nil {
+			return err
+		}
 		step := Buffer(min(RoundUp(size), writeStep))
 		var rest []byte
 		for at := int64(0); at < size; at += writeStep {

@@ -35,6 +35,7 @@ const (
 	KindCluster
 	KindBundleResults
 	KindState
+	KindChapterPiece
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 
 	"github.com/tallyway/tallylog/internal/disk"
@@ -36,7 +35,7 @@ type Label struct {
 
 func (l Label) line() []byte {
 	text := fmt.Appendf(nil, labelFormat, l.Format, l.Cluster[:], l.Member)
-	return fmt.Appendf(text, " crc %08x\n", crc32.ChecksumIEEE(text))
+	return fmt.Appendf(text, " crc %08x\n", disk.Checksum(0, text))
 }
 
 func (l Label) file() []byte { return bytes.Repeat(l.line(), 2) }

@@ -5,12 +5,18 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store/bundlelog"
+	"github.com/tallyway/tallylog/internal/store/chapter"
 	"github.com/tallyway/tallylog/internal/store/votelog"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -21,9 +27,41 @@ type Votes = votelog.Log
 // VoteRecord is one entry of Votes.
 type VoteRecord = votelog.Record
 
+// TendPeriod is how often to call Tend.
+const TendPeriod = 100 * time.Millisecond
+
+// Errors, by what the caller should do.
+var (
+	// ErrMissing means that this broker does not have the data now: ask another.
+	ErrMissing = bundlelog.ErrMissing
+	// ErrDamaged is like ErrMissing. The store has noted the damage as a gap.
+	ErrDamaged = disk.ErrDamaged
+	// ErrTrimmed means that retention has removed the data from every broker.
+	ErrTrimmed = errors.New("removed by retention")
+	// ErrFull means that there is no room now: try again later.
+	ErrFull = bundlelog.ErrFull
+)
+
 // Store is an open data folder. It holds no file open, and needs no closing.
 type Store struct {
-	Votes *Votes
+	Votes   *Votes
+	Bundles *Bundles
+	History *History
+
+	reserve *reserve
+	shelf   *shelf
+
+	checkpointing sync.Mutex // held while checkpoints are written or removed
+	checkpoints   []uint64   // heights, rising
+	latest        atomic.Pointer[mark]
+	scrub         scrubber
+}
+
+// Tend makes the next files ready, so that no append waits for one, and keeps the
+// reserve of space. A broker must stop if it fails.
+func (s *Store) Tend() error {
+	used, _ := s.Bundles.Bytes()
+	return errors.Join(s.Votes.Tend(), s.Bundles.Tend(), s.reserve.tend(used, s.Bundles.Shed))
 }
 
 // Create lays out the folder of a broker in a new cluster. It is the only way to get
@@ -54,8 +92,11 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store, err
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{}
-	if s.Votes, err = votelog.Open(folder, names); err != nil {
+	s, err := load(folder, names)
+	if err != nil {
+		return nil, err
+	}
+	if s.Votes, err = votelog.Open(s.reserve, names); err != nil {
 		return nil, err
 	}
 	if !readable {
@@ -64,10 +105,32 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store, err
 		}
 	}
 	if !exact {
-		if err := disk.WriteFile(folder, labelName, label.file()); err != nil {
+		if err := disk.WriteFile(s.reserve, labelName, label.file()); err != nil {
 			return nil, err
 		}
 	}
+	return s, nil
+}
+
+// load reads all but the vote log. It changes no file.
+func load(folder disk.FS, names []string) (*Store, error) {
+	s := &Store{reserve: &reserve{FS: folder}}
+	s.shelf = newShelf(s.reserve, names)
+	stored, summary, err := s.findCheckpoints(names)
+	if err != nil {
+		return nil, err
+	}
+	log, err := bundlelog.Open(bundlelog.Config{
+		FS: folder, Names: names, Manifest: stored.GetManifest(),
+		Height: max(s.Latest().Height, s.shelf.top()), Fits: s.reserve.spares,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.Bundles = &Bundles{log, s.shelf}
+	s.History = &History{bundles: log, shelf: s.shelf, open: chapter.NewDraft(summary)}
+	s.History.floor.Store(stored.GetFloor())
+	s.scrub.done.Store(stored.GetScrubbed())
 	return s, nil
 }
 

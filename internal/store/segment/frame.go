@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"iter"
 	"syscall"
@@ -35,10 +34,7 @@ const (
 	scanStep = 256 << 10
 )
 
-var (
-	le         = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var le = binary.LittleEndian
 
 // AppendFrame adds to b a frame of this segment whose body is the parts, joined.
 func (s Segment) AppendFrame(b []byte, parts ...[]byte) []byte {
@@ -62,7 +58,7 @@ func (s Segment) Body(frame []byte) ([]byte, bool) {
 }
 
 func checksum(frame []byte) uint32 {
-	return crc32.Update(crc32.Checksum(frame[tagSize:tagSize+4], castagnoli), castagnoli, frame[Overhead:])
+	return disk.Checksum(disk.Checksum(0, frame[tagSize:tagSize+4]), frame[Overhead:])
 }
 
 // Frame is a sound frame's place and body.

@@ -6,9 +6,7 @@ package segment
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -32,10 +30,12 @@ func (s Segment) Name() string { return s.kind + fmt.Sprintf(nameFormat, s.Numbe
 type Config struct {
 	FS   disk.FS
 	Kind string
-	// A new file is about a quarter of those in use, within these bounds.
+	// Files grow with use, between these powers of two.
 	MinSize, MaxSize int64
-	// Shape gives a new, empty, direct file its size, or refuses to.
+	// Shape gives a new, empty, direct file its size.
 	Shape func(f disk.File, size int64) error
+	// Fits, if set, says whether a new file may take so much space.
+	Fits func(size int64) bool
 }
 
 // Series is safe for concurrent use.
@@ -49,11 +49,13 @@ type Series struct {
 	newest   uint64
 	used     int64 // total size of files
 	released []Segment
+	paced    int64 // the size that recent writing calls for
+	tends    int   // since the last Advance
 }
 
 // Open finds the series among a folder's names. Call Resume before writing.
 func Open(cfg Config, names []string) *Series {
-	s := &Series{cfg: cfg}
+	s := &Series{cfg: cfg, paced: cfg.MinSize}
 	for _, name := range names {
 		seg := Segment{kind: cfg.Kind}
 		_, err := fmt.Sscanf(name, cfg.Kind+nameFormat, &seg.Number, &seg.Size, &seg.tag)
@@ -126,6 +128,7 @@ func (s *Series) Advance(size int64) (Segment, error) {
 		}
 	}
 	s.Resume(seg.Number)
+	s.pace()
 	return seg, nil
 }
 
@@ -149,78 +152,4 @@ func (s *Series) Release(number uint64) {
 		s.released, s.used = append(s.released, s.files[i]), s.used-s.files[i].Size
 		s.files = slices.Delete(s.files, i, i+1)
 	}
-}
-
-// Tend makes the next file ready, and removes a released one if too many wait.
-func (s *Series) Tend() error {
-	if used, released := s.Bytes(); released > used+2*s.cfg.MinSize {
-		if _, err := s.Shed(); err != nil {
-			return err
-		}
-	}
-	_, err := s.prepare(0)
-	return err
-}
-
-// Shed removes the smallest released file, and reports whether there was one.
-func (s *Series) Shed() (bool, error) {
-	seg, ok := s.takeReleased(0)
-	if !ok {
-		return false, nil
-	}
-	return true, disk.Discard(s.cfg.FS, seg.Name())
-}
-
-// takeReleased claims the smallest released file of at least a size.
-func (s *Series) takeReleased(size int64) (Segment, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	slices.SortStableFunc(s.released, func(a, b Segment) int { return cmp.Compare(a.Size, b.Size) })
-	i := slices.IndexFunc(s.released, func(seg Segment) bool { return seg.Size >= size })
-	if i < 0 {
-		return Segment{}, false
-	}
-	seg := s.released[i]
-	s.released = slices.Delete(s.released, i, i+1)
-	return seg, true
-}
-
-// prepare ensures that an empty file of at least a size is ready.
-func (s *Series) prepare(size int64) (Segment, error) {
-	s.making.Lock()
-	defer s.making.Unlock()
-	if seg, ok := s.ready(size); ok {
-		return seg, nil
-	}
-	var tag [tagSize]byte
-	rand.Read(tag[:]) // no decision depends on the value, so a simulation still replays
-	seg := Segment{Number: s.Newest() + 1, kind: s.cfg.Kind, tag: le.Uint64(tag[:]) | 1}
-	err := s.make(&seg, size)
-	if err == nil {
-		s.add(seg)
-	}
-	return seg, err
-}
-
-func (s *Series) make(seg *Segment, size int64) error {
-	if old, ok := s.takeReleased(size); ok {
-		seg.Size = old.Size
-		if s.cfg.FS.Rename(old.Name(), seg.Name()) == nil { // else it is lost, and a new one will do
-			return s.cfg.FS.SyncDir()
-		}
-	}
-	used, _ := s.Bytes()
-	grown := int64(1) << bits.Len64(uint64(used/8))
-	seg.Size = max(min(grown, s.cfg.MaxSize), s.cfg.MinSize, disk.RoundUp(size))
-	return disk.Publish(s.cfg.FS, seg.Name(), func(f disk.File) error { return s.cfg.Shape(f, seg.Size) })
-}
-
-// Prewrite is a Shape that writes zeros, so that later syncs change no metadata.
-func Prewrite(f disk.File, size int64) error {
-	zeros := disk.Buffer(min(size, scanStep))
-	err := f.Allocate(size)
-	for at := int64(0); at < size && err == nil; at += scanStep {
-		_, err = f.WriteAt(zeros[:min(size-at, scanStep)], at)
-	}
-	return err
 }

@@ -20,8 +20,9 @@ import (
 const MarkName = "must-rejoin"
 
 const (
-	minSegment = 256 << 10
-	maxSegment = 8 << 20
+	minSegment  = 256 << 10
+	maxSegment  = 16 << 20
+	stopSpacing = 128 << 10
 )
 
 // Log is safe for concurrent use. Its calls block.
@@ -46,10 +47,29 @@ type file struct {
 	end          int64
 	lastSequence uint64
 	topHeight    uint64
+	stops        []stop
 	closed       bool // it takes no more frames
 }
 
+// stop is a place from which Scan may start, for heights above all that came before.
+type stop struct {
+	offset    int64
+	topHeight uint64
+}
+
+func (f *file) seek(height uint64) (offset int64) {
+	for _, s := range f.stops {
+		if s.topHeight < height {
+			offset = s.offset
+		}
+	}
+	return offset
+}
+
 func (f *file) note(sequence uint64, records []Record, end int64) {
+	if f.end/stopSpacing != end/stopSpacing {
+		f.stops = append(f.stops, stop{f.end, f.topHeight})
+	}
 	f.lastSequence, f.end = sequence, end
 	for _, r := range records {
 		f.topHeight = max(f.topHeight, r.Height)
@@ -142,7 +162,7 @@ func (l *Log) Scan(fromHeight uint64) iter.Seq2[Record, error] {
 				continue
 			}
 			more := true
-			err := l.frames(f.Segment, f.end, func(_ header, records []Record, _ int64) bool {
+			err := l.frames(f.Segment, f.seek(fromHeight), f.end, func(_ header, records []Record, _ int64) bool {
 				for _, r := range records {
 					more = more && (r.Height < fromHeight || yield(r, nil))
 				}
@@ -159,10 +179,10 @@ func (l *Log) Scan(fromHeight uint64) iter.Seq2[Record, error] {
 	}
 }
 
-// frames visits the sound frames in the start of a segment, until visit returns false.
-func (l *Log) frames(seg segment.Segment, length int64, visit func(h header, records []Record, end int64) bool) error {
+// frames visits the sound frames in part of a segment, until visit returns false.
+func (l *Log) frames(seg segment.Segment, from, to int64, visit func(h header, records []Record, end int64) bool) error {
 	return disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
-		for frame, err := range seg.Scan(f, 0, length) {
+		for frame, err := range seg.Scan(f, from, to) {
 			if err != nil {
 				return err
 			}

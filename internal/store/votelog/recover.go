@@ -56,7 +56,7 @@ func (l *Log) load() (lost bool, err error) {
 	)
 	for _, seg := range l.series.All() {
 		found := file{Segment: seg}
-		err := l.frames(seg, seg.Size, func(h header, records []Record, end int64) bool {
+		err := l.frames(seg, 0, seg.Size, func(h header, records []Record, end int64) bool {
 			if h.sequence > l.next {
 				lastMissing = h.sequence - 1
 			}

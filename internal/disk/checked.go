@@ -1,0 +1,73 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"syscall"
+)
+
+// A checked file starts with a section that proves its own soundness, and may go on
+// with anything. Numbers are little-endian.
+//
+//	u32 length of the section
+//	u32 CRC-32C of the section
+//	section
+const checkedHeader = 8
+
+// ErrDamaged is returned for synced bytes that are no longer what was written.
+var ErrDamaged = errors.New("stored data is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum continues a CRC-32C, which starts at 0.
+func Checksum(crc uint32, b []byte) uint32 { return crc32.Update(crc, castagnoli, b) }
+
+// WriteChecked publishes a checked file.
+func WriteChecked(folder FS, name string, section, rest []byte) error {
+	header := binary.LittleEndian.AppendUint32(nil, uint32(len(section)))
+	return WriteFile(folder, name, binary.LittleEndian.AppendUint32(header, Checksum(0, section)), section, rest)
+}
+
+// ReadChecked returns the section of a checked file, and the offset of what follows it.
+func ReadChecked(folder FS, name string) (section []byte, end int64, err error) {
+	err = With(folder, name, Cached, func(f File) error {
+		size, err := f.Size()
+		if err != nil {
+			return err
+		}
+		header, err := ReadRange(f, 0, checkedHeader)
+		if err != nil {
+			return err
+		}
+		if end = checkedHeader + int64(binary.LittleEndian.Uint32(header)); end > size || end == checkedHeader {
+			return ErrDamaged
+		}
+		section, err = ReadRange(f, checkedHeader, end-checkedHeader)
+		if err == nil && Checksum(0, section) != binary.LittleEndian.Uint32(header[4:]) {
+			return ErrDamaged
+		}
+		return err
+	})
+	return section, end, AsDamage(name, err)
+}
+
+// AsDamage makes ErrDamaged of the ways in which reading a file that should be
+// whole can show that it is not. Other errors say nothing about the file.
+func AsDamage(name string, err error) error {
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return fmt.Errorf("%s: %w", name, err)
+	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%s: %w: %w", name, ErrDamaged, err)
+	}
+	return err
+}
+
+// IsFull reports whether an error is for want of space.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}

@@ -1,0 +1,177 @@
+// Package bundlelog writes bundles once, in order of arrival, to segments. It finds a
+// bundle by its ref only while the bundle is loose. Once it is filed in a chapter the
+// caller keeps its place, and the log keeps its segment until that chapter is trimmed.
+package bundlelog
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/store/chapter"
+	"github.com/tallyway/tallylog/internal/store/segment"
+)
+
+// Each bundle is one frame of a "bundles" segment. A write's frames follow each
+// other, and zeros pad it to a multiple of 4 KiB.
+//
+//	u8 0 for a bundle that arrived loose, 1 for one that mends a chapter
+//	u64 stream, u64 number, hash [32]
+//	the bundle, as its relay sent it
+const (
+	arrivedLoose byte = iota
+	arrivedFiled
+
+	labelSize     = 1 + chapter.RefSize
+	frameOverhead = segment.Overhead + labelSize
+)
+
+// lockedStep bounds the bundles that are looked at while Append may be waiting.
+const lockedStep = 256
+
+var (
+	// ErrMissing is returned for data that this broker does not have now.
+	ErrMissing = errors.New("not stored on this broker")
+	// ErrFull is returned when there is no room, and nothing was stored.
+	ErrFull = errors.New("disk is full")
+)
+
+// Place is where a bundle's frame starts. The zero Place is nowhere.
+type Place struct {
+	Segment uint64
+	Offset  uint32
+	Size    uint32 // of the bundle
+}
+
+// Exists reports whether p is somewhere.
+func (p Place) Exists() bool { return p.Segment != 0 }
+
+// Log is safe for concurrent use.
+type Log struct {
+	fs      disk.FS
+	series  *segment.Series
+	heat    heat
+	buffers sync.Pool
+
+	placing sync.Mutex // held while room is claimed, which may mean making a segment
+	active  segment.Segment
+	end     int64
+
+	mu      sync.Mutex // never held during a disk call
+	loose   map[batch.Ref]Place
+	uses    map[uint64]use // by segment
+	writing []Place        // where each unfinished write starts
+	tail    Place          // where the next write may start
+	failed  error
+}
+
+// use is what keeps a segment.
+type use struct {
+	loose      int
+	lastHeight uint64
+}
+
+func (l *Log) hold(ref batch.Ref, p Place) {
+	l.drop(ref)
+	l.loose[ref] = p
+	l.count(p.Segment, 1)
+}
+
+func (l *Log) drop(ref batch.Ref) {
+	if p, ok := l.loose[ref]; ok {
+		delete(l.loose, ref)
+		l.count(p.Segment, -1)
+	}
+}
+
+func (l *Log) count(number uint64, change int) {
+	u := l.uses[number]
+	u.loose += change
+	l.uses[number] = u
+}
+
+func (l *Log) keep(number, height uint64) {
+	u := l.uses[number]
+	u.lastHeight = max(u.lastHeight, height)
+	l.uses[number] = u
+}
+
+// Loose returns the bundles that are on disk and in no written chapter, in order.
+// After a restart it may again include some that were discarded. It does not block.
+func (l *Log) Loose() []batch.Ref {
+	l.mu.Lock()
+	refs := slices.Collect(maps.Keys(l.loose))
+	l.mu.Unlock()
+	slices.SortFunc(refs, batch.Ref.Compare)
+	return refs
+}
+
+// Find returns the place of a loose bundle. It does not block.
+func (l *Log) Find(ref batch.Ref) Place {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.loose[ref]
+}
+
+// Discard forgets loose bundles. It does not block.
+func (l *Log) Discard(refs ...batch.Ref) {
+	for step := range slices.Chunk(refs, lockedStep) {
+		l.mu.Lock()
+		for _, ref := range step {
+			l.drop(ref)
+		}
+		l.mu.Unlock()
+	}
+}
+
+// File returns the places of loose bundles, and keeps them for the chapter at a
+// height. Discard the refs once the places are durable. It does not block.
+func (l *Log) File(refs []batch.Ref, height uint64) []Place {
+	places := make([]Place, 0, len(refs))
+	for step := range slices.Chunk(refs, lockedStep) {
+		l.mu.Lock()
+		for _, ref := range step {
+			p := l.loose[ref]
+			if places = append(places, p); p.Exists() {
+				l.keep(p.Segment, height)
+			}
+		}
+		l.mu.Unlock()
+	}
+	return places
+}
+
+// Trim releases the segments that no loose bundle and no chapter above floor needs.
+// It does not block.
+func (l *Log) Trim(floor uint64) {
+	for step := range slices.Chunk(l.series.All(), lockedStep) {
+		l.mu.Lock()
+		for _, seg := range step {
+			if u := l.uses[seg.Number]; seg.Number < l.settled().Segment && u.loose == 0 && u.lastHeight <= floor {
+				delete(l.uses, seg.Number)
+				l.series.Release(seg.Number)
+			}
+		}
+		l.mu.Unlock()
+	}
+}
+
+// settled returns the place before which every write has finished.
+func (l *Log) settled() Place {
+	if len(l.writing) > 0 {
+		return l.writing[0]
+	}
+	return l.tail
+}
+
+// Tend makes the next segment ready, so that Append need not.
+func (l *Log) Tend() error { return l.series.Tend() }
+
+// Shed removes one released segment, and reports whether there was one.
+func (l *Log) Shed() (bool, error) { return l.series.Shed() }
+
+// Bytes returns the size of the segments in use, and of those that wait to be used again.
+func (l *Log) Bytes() (used, released int64) { return l.series.Bytes() }

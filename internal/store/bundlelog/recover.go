@@ -1,0 +1,114 @@
+package bundlelog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/store/chapter"
+	"github.com/tallyway/tallylog/internal/store/segment"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	minSegment = 1 << 20
+	maxSegment = 1 << 30
+	// maxBlindScan bounds what is read when every checkpoint has been lost.
+	maxBlindScan = 4 << 30
+)
+
+// Config is what a log starts from.
+type Config struct {
+	FS    disk.FS
+	Names []string // of the folder's files
+	// Manifest is that of the latest sound checkpoint, or nil.
+	Manifest *wire.BundleManifest
+	// Height is that of the highest chapter on disk.
+	Height uint64
+	// Fits says whether a new segment may take so much space.
+	Fits func(size int64) bool
+}
+
+// Open reads only the frames that were written after the manifest. It changes no file.
+func Open(cfg Config) (*Log, error) {
+	l := &Log{fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}}
+	l.series = segment.Open(segment.Config{
+		FS: cfg.FS, Kind: "bundles", MinSize: minSegment, MaxSize: maxSegment, Shape: disk.File.Allocate, Fits: cfg.Fits,
+	}, cfg.Names)
+	l.restore(cfg.Manifest)
+	from := l.tail
+	unscanned, _ := l.series.Bytes()
+	for _, seg := range l.series.All() {
+		tooOld := cfg.Manifest == nil && cfg.Height > 0 && unscanned > maxBlindScan
+		unscanned -= seg.Size
+		if seg.Number < from.Segment {
+			continue
+		}
+		// It may hold bundles of any chapter, which the manifest does not know of.
+		l.keep(seg.Number, cfg.Height)
+		if seg.Number > from.Segment {
+			from.Offset = 0
+		}
+		if !tooOld {
+			if err := l.scan(seg, int64(from.Offset)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	l.series.Resume(l.tail.Segment)
+	l.active, _ = l.series.Find(l.tail.Segment)
+	l.end = int64(l.tail.Offset)
+	return l, nil
+}
+
+func (l *Log) restore(m *wire.BundleManifest) {
+	l.tail = Place{Segment: m.GetScanSegment(), Offset: m.GetScanOffset()}
+	for i := range min(len(m.GetSegments()), len(m.GetLastHeights())) {
+		if _, ok := l.series.Find(m.Segments[i]); ok {
+			l.keep(m.Segments[i], m.LastHeights[i])
+		}
+	}
+	for _, b := range m.GetLoose() {
+		if _, ok := l.series.Find(b.Segment); ok && len(b.Ref) == chapter.RefSize {
+			l.hold(chapter.RefAt(b.Ref), Place{b.Segment, b.Offset, b.Size})
+		}
+	}
+}
+
+func (l *Log) scan(seg segment.Segment, from int64) error {
+	return disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
+		for frame, err := range seg.Scan(f, from, seg.Size) {
+			if err != nil {
+				return err
+			}
+			l.tail = Place{Segment: seg.Number, Offset: uint32(disk.RoundUp(frame.End()))}
+			if len(frame.Body) > labelSize && frame.Body[0] == arrivedLoose {
+				l.hold(chapter.RefAt(frame.Body[1:]), Place{seg.Number, uint32(frame.Offset), uint32(len(frame.Body) - labelSize)})
+			}
+		}
+		// After a kill, frames may be whole and yet not synced.
+		return f.Sync()
+	})
+}
+
+// Manifest returns what Open needs to know about the frames written so far, as if
+// some filed bundles were discarded already. It does not block.
+func (l *Log) Manifest(filed []batch.Ref) *wire.BundleManifest {
+	l.mu.Lock()
+	settled, loose, uses := l.settled(), maps.Clone(l.loose), maps.Clone(l.uses)
+	l.mu.Unlock()
+	for _, ref := range filed {
+		delete(loose, ref)
+	}
+
+	m := &wire.BundleManifest{ScanSegment: settled.Segment, ScanOffset: settled.Offset, Segments: slices.Sorted(maps.Keys(uses))}
+	for _, number := range m.Segments {
+		m.LastHeights = append(m.LastHeights, uses[number].lastHeight)
+	}
+	for _, ref := range slices.SortedFunc(maps.Keys(loose), batch.Ref.Compare) {
+		p := loose[ref]
+		m.Loose = append(m.Loose, &wire.LooseBundle{Ref: chapter.AppendRef(nil, ref), Segment: p.Segment, Offset: p.Offset, Size: p.Size})
+	}
+	return m
+}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/store/bundlelog"
+)
+
+// recentChapters bounds the search for a filed bundle. A peer that needs an older
+// one takes a checkpoint instead.
+const recentChapters = 8
+
+// Bundles is the payloads. A bundle is loose from Append until the checkpoint after
+// its block is written, or until Discard.
+type Bundles struct {
+	*bundlelog.Log
+	shelf *shelf
+}
+
+// Read returns a bundle that is loose or recently filed, or ErrMissing or ErrDamaged.
+func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
+	if p := b.Find(ref); p.Exists() {
+		return b.ReadAt(ref, p)
+	}
+	present := b.shelf.present()
+	for i := len(present) - 1; i >= max(len(present)-recentChapters, 0); i-- {
+		v, err := b.shelf.open(present[i])
+		if errors.Is(err, ErrDamaged) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if index := v.table.Index(ref); index >= 0 {
+			return v.readBundle(b.Log, index)
+		}
+	}
+	return nil, ErrMissing
+}

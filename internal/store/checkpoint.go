@@ -1,0 +1,225 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store/bundlelog"
+	"github.com/tallyway/tallylog/internal/store/chapter"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// A checkpoint is a checked file that holds a wire.StoredCheckpoint.
+const checkpointFormat = "checkpoint-%016d"
+
+// newestKept checkpoints stay beside the stable one, so that damage to one costs little.
+const newestKept = 3
+
+// Checkpoint names the state and all history as of a height. Its hash is the same on
+// every honest broker. The zero Checkpoint is the start of the cluster.
+type Checkpoint struct {
+	Height uint64
+	Hash   proof.Hash
+}
+
+// Snapshot is the content of a checkpoint.
+type Snapshot struct {
+	Checkpoint
+	State   []byte
+	summary *chapter.Summary
+}
+
+// mark is the latest checkpoint, and the hash of the chapter that ends there.
+type mark struct {
+	Checkpoint
+	chapter proof.Hash
+}
+
+// ParseSnapshot reads what Bytes returned on another broker. Whether to believe it is
+// for the hash to say.
+func ParseSnapshot(b []byte) (*Snapshot, error) {
+	var content wire.CheckpointContent
+	if err := wire.Decode(b, &content); err != nil {
+		return nil, err
+	}
+	return newSnapshot(&content)
+}
+
+func newSnapshot(content *wire.CheckpointContent) (*Snapshot, error) {
+	summary, err := chapter.ParseSummary(content.GetSummary())
+	if err != nil {
+		return nil, err
+	}
+	hash := proof.Sum(proof.KindCheckpoint, summary.Hash[:], content.State)
+	return &Snapshot{Checkpoint{summary.Height, hash}, content.State, summary}, nil
+}
+
+func (s *Snapshot) content() *wire.CheckpointContent {
+	return &wire.CheckpointContent{State: s.State, Summary: s.summary.Bytes}
+}
+
+// Bytes encodes the snapshot for another broker.
+func (s *Snapshot) Bytes() []byte { return wire.Encode(s.content()) }
+
+// Latest returns the newest checkpoint that is written. It does not block.
+func (s *Store) Latest() Checkpoint { return s.latest.Load().Checkpoint }
+
+// LatestCheckpoint returns the newest checkpoint and its state, which is nil if there is none.
+func (s *Store) LatestCheckpoint() (Checkpoint, []byte, error) {
+	if s.Latest().Height == 0 {
+		return Checkpoint{}, nil, nil
+	}
+	snapshot, err := s.ReadCheckpoint(s.Latest().Height)
+	if err != nil {
+		return Checkpoint{}, nil, err
+	}
+	return snapshot.Checkpoint, snapshot.State, nil
+}
+
+// ReadCheckpoint returns the checkpoint at a height, or ErrDamaged if it is damaged or gone.
+func (s *Store) ReadCheckpoint(height uint64) (*Snapshot, error) {
+	_, snapshot, err := readCheckpoint(s.reserve, height)
+	return snapshot, err
+}
+
+func checkpointName(height uint64) string { return fmt.Sprintf(checkpointFormat, height) }
+
+func readCheckpoint(folder disk.FS, height uint64) (*wire.StoredCheckpoint, *Snapshot, error) {
+	section, _, err := disk.ReadChecked(folder, checkpointName(height))
+	if err != nil {
+		return nil, nil, err
+	}
+	stored := &wire.StoredCheckpoint{}
+	if wire.Decode(section, stored) == nil {
+		if snapshot, err := newSnapshot(stored.Content); err == nil && snapshot.Height == height {
+			return stored, snapshot, nil
+		}
+	}
+	return nil, nil, disk.AsDamage(checkpointName(height), ErrDamaged)
+}
+
+// findCheckpoints makes the newest sound checkpoint the latest, and returns it, or nils.
+func (s *Store) findCheckpoints(names []string) (*wire.StoredCheckpoint, *chapter.Summary, error) {
+	s.latest.Store(&mark{})
+	for _, name := range names {
+		var height uint64
+		if _, err := fmt.Sscanf(name, checkpointFormat, &height); err == nil && name == checkpointName(height) {
+			s.checkpoints = append(s.checkpoints, height)
+		}
+	}
+	for _, height := range slices.Backward(s.checkpoints) {
+		stored, snapshot, err := readCheckpoint(s.reserve, height)
+		if err == nil {
+			s.latest.Store(&mark{snapshot.Checkpoint, snapshot.summary.Hash})
+			return stored, snapshot.summary, nil
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, nil, err
+		}
+	}
+	return nil, nil, nil
+}
+
+// WriteCheckpoint makes durable the oldest cut chapter, and the state as of its end.
+// After ErrFull call it again later; after any other error the broker must stop.
+func (s *Store) WriteCheckpoint(c *Chapter, state []byte) (Checkpoint, error) {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	previous := s.latest.Load()
+	if c.After != previous.Height {
+		return Checkpoint{}, fmt.Errorf("the chapter after height %d does not follow the checkpoint at %d", c.After, previous.Height)
+	}
+	summary, body := c.Encode(previous.chapter)
+	snapshot, err := newSnapshot(&wire.CheckpointContent{State: state, Summary: summary})
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	refs := make([]batch.Ref, c.Table.Len())
+	for i := range refs {
+		refs[i] = c.Table.At(i).Ref
+	}
+	if err := s.file(snapshot.summary, body, s.Bundles.File(refs, c.Height)); err != nil {
+		return Checkpoint{}, asFull(err)
+	}
+	if err := s.commit(snapshot, s.Bundles.Manifest(refs)); err != nil {
+		return Checkpoint{}, err
+	}
+	s.History.written(c)
+	s.Bundles.Discard(refs...)
+	return snapshot.Checkpoint, nil
+}
+
+// file puts a chapter on the shelf. A full broker that stored none of its bundles
+// leaves it as a gap, since those who stored them have it.
+func (s *Store) file(summary *chapter.Summary, body []byte, places []bundlelog.Place) error {
+	if len(places) > 0 && !slices.ContainsFunc(places, bundlelog.Place.Exists) && !s.reserve.spares(int64(len(body))) {
+		return nil
+	}
+	if err := s.shelf.putPlaces(keyOf(summary), places); err != nil {
+		return err
+	}
+	return s.shelf.putChapter(summary, body)
+}
+
+func (s *Store) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
+	stored := &wire.StoredCheckpoint{Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Scrubbed: s.scrub.done.Load()}
+	if err := disk.WriteChecked(s.reserve, checkpointName(snapshot.Height), wire.Encode(stored), nil); err != nil {
+		return asFull(err)
+	}
+	if i, found := slices.BinarySearch(s.checkpoints, snapshot.Height); !found {
+		s.checkpoints = slices.Insert(s.checkpoints, i, snapshot.Height)
+	}
+	s.latest.Store(&mark{snapshot.Checkpoint, snapshot.summary.Hash})
+	return nil
+}
+
+// Install jumps ahead to a proven checkpoint of other brokers, and leaves a gap behind
+// it. Nothing may be added to History meanwhile. Chapters that were cut and not yet
+// written are dropped, and their bundles stay loose. Errors are as for WriteCheckpoint.
+func (s *Store) Install(snapshot *Snapshot) error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	if latest := s.Latest(); snapshot.Height <= latest.Height {
+		return fmt.Errorf("the checkpoint at height %d is not ahead of this broker's, at %d", snapshot.Height, latest.Height)
+	}
+	if err := s.commit(snapshot, s.Bundles.Manifest(nil)); err != nil {
+		return err
+	}
+	s.History.restart(snapshot.summary)
+	return nil
+}
+
+// Trim removes history at or below floor, but none above the stable checkpoint, and
+// removes old checkpoints.
+func (s *Store) Trim(floor, stable uint64) error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	latest := s.Latest().Height
+	floor = min(floor, stable, latest)
+	s.Bundles.Trim(floor)
+	err := s.shelf.trim(floor)
+
+	upToLatest, _ := slices.BinarySearch(s.checkpoints, latest+1)
+	oldestKept := uint64(0)
+	if upToLatest >= newestKept {
+		oldestKept = s.checkpoints[upToLatest-newestKept]
+	}
+	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(height uint64) bool {
+		old := height < oldestKept && height != stable
+		if old {
+			err = errors.Join(err, disk.Discard(s.reserve, checkpointName(height)))
+		}
+		return old
+	})
+	return err
+}
+
+func asFull(err error) error {
+	if disk.IsFull(err) {
+		return ErrFull
+	}
+	return err
+}

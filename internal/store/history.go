@@ -1,0 +1,117 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/store/bundlelog"
+	"github.com/tallyway/tallylog/internal/store/chapter"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Chapter is the finished history between two checkpoints, not yet written.
+type Chapter = chapter.Draft
+
+// History is every executed event and group record that is still kept.
+type History struct {
+	bundles *bundlelog.Log
+	shelf   *shelf
+	floor   atomic.Uint64
+
+	mu   sync.Mutex // never held during a disk call
+	cut  []*Chapter
+	open *chapter.Draft
+}
+
+// Add appends the next executed block. It does not block.
+func (h *History) Add(o *state.Outcome) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.open.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records})
+	h.floor.Store(max(h.floor.Load(), o.Floor))
+}
+
+// Cut ends the chapter at the last block added. The chapter stays in memory until it
+// is given to WriteCheckpoint. Cut does not block.
+func (h *History) Cut() *Chapter {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c := h.open
+	h.cut, h.open = append(h.cut, c), c.Next()
+	return c
+}
+
+// Floor returns the height at and below which history may be gone. It does not block.
+func (h *History) Floor() uint64 { return h.floor.Load() }
+
+func (h *History) written(c *Chapter) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.cut = slices.DeleteFunc(h.cut, func(d *Chapter) bool { return d == c })
+}
+
+// restart drops the chapters in memory, and goes on from a later one.
+func (h *History) restart(summary *chapter.Summary) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.cut, h.open = nil, chapter.NewDraft(summary)
+}
+
+// inMemory visits, with the lock held, the first chapter in memory that matches, or else the last.
+func (h *History) inMemory(match func(*chapter.Draft) bool, visit func(*chapter.Draft)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := slices.IndexFunc(h.cut, match); i >= 0 {
+		visit(h.cut[i])
+	} else {
+		visit(h.open)
+	}
+}
+
+// Records returns the group records of all blocks above a height and up to through, in
+// order. That is about 128 KiB of them at most, or none. Call again with through for
+// more: it stops rising at the last block executed.
+func (h *History) Records(above uint64) (records []*wire.GroupRecord, through uint64, err error) {
+	span, through, err := h.recordsAbove(above)
+	if err != nil {
+		return nil, 0, err
+	}
+	if records, err = span.Decode(); err != nil {
+		return nil, 0, errors.Join(ErrDamaged, err)
+	}
+	return slices.DeleteFunc(records, func(r *wire.GroupRecord) bool { return r.Height <= above }), max(through, above), nil
+}
+
+func (h *History) recordsAbove(height uint64) (span chapter.Records, through uint64, err error) {
+	if height < h.Floor() {
+		return nil, 0, ErrTrimmed
+	}
+	found := false
+	h.inMemory(func(d *chapter.Draft) bool { return d.Height > height }, func(d *chapter.Draft) {
+		if found = d.After <= height; found {
+			span, through = d.RecordsAbove(height)
+		}
+	})
+	if found {
+		return span, through, nil
+	}
+	present := h.shelf.present()
+	i := present.above(height)
+	if i == len(present) || present[i].after > height {
+		return nil, 0, ErrMissing
+	}
+	f, err := h.shelf.summary(present[i])
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, r := range f.Records {
+		if r.Through > height {
+			span, err = f.readChecked(r.Span)
+			return span, r.Through, err
+		}
+	}
+	return nil, f.Height, nil
+}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store/bundlelog"
+	"github.com/tallyway/tallylog/internal/store/chapter"
+)
+
+// Gap is a chapter that is absent, or that lacks some of its bundles.
+type Gap struct {
+	Height uint64
+	// Absent is set if the chapter itself is wanted, and Hash is then its summary's.
+	Absent bool
+	Hash   proof.Hash
+}
+
+// visitGaps goes from the latest checkpoint down to the floor, until visit returns
+// false. Consecutive absent chapters are one gap, from top down to bottom, and newer
+// is the chapter that follows them, if there is one.
+func (s *Store) visitGaps(visit func(top, bottom uint64, absent bool, newer *key) bool) {
+	floor, top := s.History.Floor(), s.Latest().Height
+	var sound, incomplete keys
+	s.shelf.locked(func() { sound, incomplete = s.shelf.sound, s.shelf.incomplete })
+	var newer *key
+	for i := sound.above(top) - 1; top > floor; i-- {
+		k := key{floor, floor}
+		if i >= 0 && sound[i].height > floor {
+			k = sound[i]
+		}
+		if k.height < top && !visit(top, k.height, true, newer) {
+			return
+		}
+		if _, lacks := incomplete.at(k.height); lacks && k.height > floor && !visit(k.height, k.after, false, nil) {
+			return
+		}
+		top, newer = k.after, &k
+	}
+}
+
+// NextGap returns the newest gap below a height. Only the newest of several absent
+// chapters can be named, since each is proved by the one after it.
+func (s *Store) NextGap(below uint64) (gap Gap, found bool, err error) {
+	latest := s.latest.Load()
+	s.visitGaps(func(top, _ uint64, absent bool, newer *key) bool {
+		if top >= below || absent && newer == nil && top != latest.Height {
+			return true
+		}
+		gap, found = Gap{Height: top, Absent: absent}, true
+		if absent && newer == nil {
+			gap.Hash = latest.chapter
+		} else if absent {
+			var f *filed
+			if f, err = s.shelf.summary(*newer); err == nil {
+				gap.Hash = f.Previous
+			}
+		}
+		return false
+	})
+	if errors.Is(err, ErrDamaged) {
+		return s.NextGap(below) // the newer chapter has just become a gap itself
+	}
+	return gap, found, err
+}
+
+// HasRoom reports whether so many bytes of history can be filled in, with room to
+// spare for live bundles.
+func (s *Store) HasRoom(size int64) bool {
+	_, released := s.Bundles.Bytes()
+	return s.reserve.spares(size - released)
+}
+
+// PutChapter stores a chapter whose summary and pieces the caller has checked.
+func (s *Store) PutChapter(summary *chapter.Summary, body []byte) error {
+	if !s.reserve.spares(int64(len(body))) {
+		return ErrFull
+	}
+	return asFull(s.shelf.putChapter(summary, body))
+}
+
+// Mender fills in the bundles that one chapter lacks. It is not safe for concurrent
+// use, and only one may be in use at a time.
+type Mender struct {
+	store   *Store
+	key     key
+	table   chapter.Table
+	places  []bundlelog.Place
+	adopted []batch.Ref
+}
+
+// Mend starts to fill in the chapter at a height, with any of its bundles that are loose here.
+func (s *Store) Mend(height uint64) (*Mender, error) {
+	v, err := s.volumeAt(height)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mender{store: s, key: keyOf(v.filed.Summary), table: v.table, places: slices.Clone(v.places)}
+	for i, p := range m.places {
+		if p.Exists() && !s.shelf.isLost(p) {
+			continue
+		}
+		ref := v.table.At(i).Ref
+		if m.places[i] = s.Bundles.File([]batch.Ref{ref}, height)[0]; m.places[i].Exists() {
+			m.adopted = append(m.adopted, ref)
+		}
+	}
+	return m, nil
+}
+
+// Wanted is a bundle that a chapter lacks.
+type Wanted struct {
+	Index int // in the chapter
+	chapter.Bundle
+}
+
+// Wanted returns the bundles that are still to be put, in order.
+func (m *Mender) Wanted() []Wanted {
+	var wanted []Wanted
+	for i, p := range m.places {
+		if !p.Exists() {
+			wanted = append(wanted, Wanted{i, m.table.At(i)})
+		}
+	}
+	return wanted
+}
+
+// Put stores some wanted bundles. They can be read once Commit has returned.
+func (m *Mender) Put(wanted []Wanted, bundles []*batch.Bundle) error {
+	for i, b := range bundles {
+		if b.Ref != wanted[i].Ref {
+			return fmt.Errorf("bundle %d of stream %d is not the one that was ordered", b.Number, b.Stream)
+		}
+	}
+	places, err := m.store.Bundles.Mend(bundles, m.key.height)
+	for i, p := range places {
+		m.places[wanted[i].Index] = p
+	}
+	return err
+}
+
+// Commit makes durable what has been put so far.
+func (m *Mender) Commit() error {
+	if err := m.store.shelf.putPlaces(m.key, m.places); err != nil {
+		return asFull(err)
+	}
+	m.store.Bundles.Discard(m.adopted...)
+	m.adopted = nil
+	return nil
+}
+
+func (s *Store) filedAt(height uint64) (*filed, error) {
+	k, ok := s.shelf.present().at(height)
+	if !ok {
+		return nil, ErrMissing
+	}
+	return s.shelf.summary(k)
+}
+
+func (s *Store) volumeAt(height uint64) (*volume, error) {
+	k, ok := s.shelf.present().at(height)
+	if !ok {
+		return nil, ErrMissing
+	}
+	return s.shelf.open(k)
+}
+
+// ReadSummary returns, for a peer, the summary of the chapter at a height.
+func (s *Store) ReadSummary(height uint64) ([]byte, error) {
+	f, err := s.filedAt(height)
+	if err != nil {
+		return nil, err
+	}
+	return f.Bytes, nil
+}
+
+// ReadPiece returns, for a peer, one checked piece of the chapter at a height.
+func (s *Store) ReadPiece(height uint64, piece int) ([]byte, error) {
+	f, err := s.filedAt(height)
+	if err != nil {
+		return nil, err
+	} else if piece < 0 || piece >= f.Pieces() {
+		return nil, ErrMissing
+	}
+	return f.readChecked(f.Piece(piece))
+}
+
+// ReadBundle returns, for a peer, one checked bundle of the chapter at a height.
+func (s *Store) ReadBundle(height uint64, index int) ([]byte, error) {
+	v, err := s.volumeAt(height)
+	if err != nil {
+		return nil, err
+	} else if index < 0 || index >= v.table.Len() {
+		return nil, ErrMissing
+	}
+	return v.readBundle(s.Bundles.Log, index)
+}

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/disk"
+)
+
+const (
+	// Bundles leave an eighth of the disk free, up to this much.
+	maxReserve = 1 << 30
+
+	ballastName = "ballast"
+	minBallast  = 1 << 20
+)
+
+// reserve keeps room for votes, chapters and checkpoints, and is the FS through which
+// they are written. Bundles stop short of it. Other programs do not, so part of it is
+// held by a ballast file, which is removed when a write would otherwise fail.
+type reserve struct {
+	disk.FS
+
+	mu      sync.Mutex
+	ballast int64 // size given to it by this process
+}
+
+// room returns the free bytes beyond the reserve, and the size of the reserve.
+func (r *reserve) room() (room, reserved int64, err error) {
+	free, total, err := r.Space()
+	reserved = min(total/8, maxReserve)
+	return free - reserved, reserved, err
+}
+
+// spares reports whether some bytes can be taken without touching the reserve.
+func (r *reserve) spares(size int64) bool {
+	room, _, err := r.room()
+	return err == nil && size <= room
+}
+
+// tend grows the ballast with the data, or has shed free some space if the reserve is short.
+func (r *reserve) tend(used int64, shed func() (bool, error)) error {
+	room, reserved, err := r.room()
+	if err != nil {
+		return err
+	}
+	if room < 0 {
+		_, err := shed()
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	size := min(max(used/16, minBallast), reserved/2)
+	if size <= 2*r.ballast || size > room {
+		return nil
+	}
+	f, err := r.FS.Open(ballastName, disk.Direct)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = r.FS.Create(ballastName, disk.Direct)
+	}
+	if err == nil {
+		err = errors.Join(f.Allocate(size), f.Close())
+	}
+	if disk.IsFull(err) {
+		return nil
+	}
+	r.ballast = size
+	return err
+}
+
+// spend tries a call again without the ballast, if it failed for want of space.
+func (r *reserve) spend(call func() error) error {
+	err := call()
+	if !disk.IsFull(err) {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ballast = 0
+	// Some file systems hand the space back only once the removal is durable.
+	if r.Remove(ballastName) != nil || r.SyncDir() != nil {
+		return err
+	}
+	return call()
+}
+
+func (r *reserve) Create(name string, mode disk.Mode) (f disk.File, err error) {
+	if err := r.spend(func() (err error) { f, err = r.FS.Create(name, mode); return err }); err != nil {
+		return nil, err
+	}
+	return reservedFile{f, r}, nil
+}
+
+type reservedFile struct {
+	disk.File
+	reserve *reserve
+}
+
+func (f reservedFile) Allocate(size int64) error {
+	return f.reserve.spend(func() error { return f.File.Allocate(size) })
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/store/bundlelog"
+	"github.com/tallyway/tallylog/internal/store/chapter"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// filed is a chapter on disk whose summary has been read. It is immutable.
+type filed struct {
+	*chapter.Summary
+	shelf  *shelf
+	bodyAt int64
+}
+
+func (s *shelf) summary(k key) (*filed, error) {
+	if f, ok := s.summaries.Get(k); ok {
+		return f, nil
+	}
+	f, err := s.readSummary(k)
+	if err == nil {
+		s.summaries.Add(k, f)
+	}
+	return f, err
+}
+
+func (s *shelf) readSummary(k key) (*filed, error) {
+	section, bodyAt, err := disk.ReadChecked(s.fs, k.name(kindChapter))
+	if err != nil {
+		return nil, s.noteChapter(k, err)
+	}
+	summary, err := chapter.ParseSummary(section)
+	if err != nil || keyOf(summary) != k {
+		return nil, s.noteChapter(k, disk.AsDamage(k.name(kindChapter), ErrDamaged))
+	}
+	return &filed{summary, s, bodyAt}, nil
+}
+
+// use opens the chapter's file, and notes any damage that read finds.
+func (f *filed) use(read func(disk.File) error) error {
+	k := keyOf(f.Summary)
+	name := k.name(kindChapter)
+	return f.shelf.noteChapter(k, disk.AsDamage(name, disk.With(f.shelf.fs, name, disk.Cached, read)))
+}
+
+// read returns part of the body, unchecked.
+func (f *filed) read(span chapter.Span) (b []byte, err error) {
+	err = f.use(func(file disk.File) error {
+		b, err = disk.ReadRange(file, f.bodyAt+span.Offset, span.Length)
+		return err
+	})
+	return b, err
+}
+
+// readChecked returns part of the body, after checking the pieces that it lies in.
+func (f *filed) readChecked(span chapter.Span) (b []byte, err error) {
+	b = make([]byte, 0, span.Length)
+	err = f.use(func(file disk.File) error {
+		for at, end := span.Offset, span.Offset+span.Length; at < end; at = span.Offset + int64(len(b)) {
+			i := int(at / chapter.PieceSize)
+			whole := f.Piece(i)
+			piece, err := disk.ReadRange(file, f.bodyAt+whole.Offset, whole.Length)
+			if err != nil {
+				return err
+			}
+			if !f.Holds(i, piece) {
+				return ErrDamaged
+			}
+			b = append(b, piece[at-whole.Offset:min(end-whole.Offset, whole.Length)]...)
+		}
+		return nil
+	})
+	return b, err
+}
+
+// volume is a chapter's bundles and their places. It is immutable.
+type volume struct {
+	table  chapter.Table
+	places []bundlelog.Place // nil for a chapter in memory, whose bundles are loose
+	filed  *filed            // nil likewise
+}
+
+func (s *shelf) open(k key) (*volume, error) {
+	if v, ok := s.volumes.Get(k); ok {
+		return v, nil
+	}
+	var placings int
+	s.locked(func() { placings = s.placings })
+	v, err := s.readVolume(k)
+	s.locked(func() {
+		if err == nil && placings == s.placings {
+			s.volumes.Add(k, v)
+		}
+	})
+	return v, err
+}
+
+func (s *shelf) readVolume(k key) (*volume, error) {
+	f, err := s.summary(k)
+	if err != nil {
+		return nil, err
+	}
+	table, err := f.readChecked(f.Table)
+	if err != nil {
+		return nil, err
+	}
+	section, _, err := disk.ReadChecked(s.fs, k.name(kindPlaces))
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	places, ok := decodePlaces(section, table)
+	if err != nil || !ok {
+		places = make([]bundlelog.Place, f.Bundles())
+		s.noteLost(k, bundlelog.Place{})
+	}
+	return &volume{table, places, f}, nil
+}
+
+func encodePlaces(places []bundlelog.Place) []byte {
+	m := &wire.StoredPlaces{Count: new(uint32(len(places)))}
+	for _, p := range places {
+		m.Segments, m.Offsets = append(m.Segments, p.Segment), append(m.Offsets, p.Offset)
+	}
+	return wire.Encode(m)
+}
+
+func decodePlaces(b []byte, table chapter.Table) ([]bundlelog.Place, bool) {
+	var m wire.StoredPlaces
+	n := table.Len()
+	if wire.Decode(b, &m) != nil || int(m.GetCount()) != n || len(m.Segments) != n || len(m.Offsets) != n {
+		return nil, false
+	}
+	places := make([]bundlelog.Place, n)
+	for i, number := range m.Segments {
+		if number != 0 {
+			places[i] = bundlelog.Place{Segment: number, Offset: m.Offsets[i], Size: table.At(i).Size}
+		}
+	}
+	return places, true
+}
+
+// place also looks among loose bundles, since one may be stored after its chapter.
+func (v *volume) place(log *bundlelog.Log, index int) bundlelog.Place {
+	if v.places != nil && v.places[index].Exists() {
+		return v.places[index]
+	}
+	return log.Find(v.table.At(index).Ref)
+}
+
+// readBundle returns one checked bundle, and notes a gap if it should be there and is not.
+func (v *volume) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
+	p := v.place(log, index)
+	b, err := log.ReadAt(v.table.At(index).Ref, p)
+	if v.filed != nil && absent(err) {
+		v.filed.shelf.noteLost(keyOf(v.filed.Summary), p)
+	}
+	return b, err
+}
+
+func absent(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
