@@ -142,8 +142,8 @@ func (c *Client) check(k *call) {
 	})
 }
 
-// matching joins the answers that say the same, if there are enough of them.
-func matching(answers []*wire.Proven, enough int) *wire.Proven {
+// matching joins the most answers that say the same, if there are enough of them.
+func matching(answers []*wire.Proven, enough int) (most *wire.Proven) {
 	for _, first := range answers {
 		if first == nil {
 			continue
@@ -155,10 +155,10 @@ func matching(answers []*wire.Proven, enough int) *wire.Proven {
 			}
 		}
 		if len(joined.Roots) >= enough {
-			return joined
+			most, enough = joined, len(joined.Roots)+1
 		}
 	}
-	return nil
+	return most
 }
 
 // timeout says what stood in a call's way.

@@ -168,7 +168,7 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		"not served":              {s.keys.Cluster, s.worker(), newer},
 		"may have 1 connections":  {s.keys.Cluster, s.worker(), channel},
 		"CA of any member":        {withForeigner, foreigner, channel},
-		"current CA of member ba": {foreign.Cluster, foreigner, channel},
+		"bank-0":                  {foreign.Cluster, foreigner, channel},
 		"not from the current CA": {s.keys.Cluster, foreigner, channel},
 	} {
 		if _, err := s.dial(test.cluster, test.as, test.channel); !errors.Is(err, transport.ErrDenied) || !strings.Contains(err.Error(), want) {
