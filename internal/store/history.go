@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/store/bundlelog"
 	"github.com/tallyway/tallylog/internal/store/chapter"
@@ -114,4 +115,14 @@ func (h *History) recordsAbove(height uint64) (span chapter.Records, through uin
 		}
 	}
 	return nil, f.Height, nil
+}
+
+// HeightBefore returns a height at or below which every kept block is older than a
+// time. It is the start of a chapter, so some older blocks may follow it.
+func (h *History) HeightBefore(time int64) (uint64, error) {
+	p, err := h.find(lane.ID{}, since(time))
+	if errors.Is(err, ErrTrimmed) {
+		err = nil
+	}
+	return max(p.After, h.Floor()), err
 }

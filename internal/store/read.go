@@ -22,6 +22,10 @@ func pastOffset(offset uint64) goal {
 	return func(head lane.Head, _ int64) bool { return head.End > offset }
 }
 
+func since(time int64) goal {
+	return func(_ lane.Head, at int64) bool { return at >= time }
+}
+
 // ReadLane returns events from an offset on, each checked against the lane's running
 // hash. The run has at least one event and may stop well short of maxBytes, but at the
 // lane's end it is empty. Errors are ErrTrimmed, ErrMissing and ErrDamaged.
@@ -120,7 +124,7 @@ func (h *History) diagnose(p *passage, offset uint64, cause error) error {
 // OffsetAt returns a lane's first kept offset that was appended at or after a block
 // time, or the lane's end if there is none.
 func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
-	p, err := h.find(id, func(_ lane.Head, at int64) bool { return at >= time })
+	p, err := h.find(id, since(time))
 	if errors.Is(err, ErrTrimmed) {
 		return p.Start.End, nil
 	} else if err != nil {
