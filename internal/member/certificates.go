@@ -57,15 +57,38 @@ func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration
 // Renew replaces a certificate of this CA by one for the same key, name and roles.
 // It needs no secret of the holder's.
 func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, error) {
-	der, err := config.ReadCertificate(path)
+	peer, err := f.read(path)
 	if err := cmp.Or(err, checkValidity(validity)); err != nil {
+		return identity.Peer{}, err
+	}
+	return f.certify(path, peer, validity)
+}
+
+// Certificates reads those in the folder, in order of file name.
+func (f *Folder) Certificates() ([]identity.Peer, error) {
+	names, err := fs.Glob(os.DirFS(f.Dir), "*.crt")
+	if err != nil {
+		return nil, err
+	}
+	peers := make([]identity.Peer, len(names))
+	for i, name := range names {
+		if peers[i], err = f.read(f.Path(name)); err != nil {
+			return nil, err
+		}
+	}
+	return peers, nil
+}
+
+func (f *Folder) read(path string) (identity.Peer, error) {
+	der, err := config.ReadCertificate(path)
+	if err != nil {
 		return identity.Peer{}, err
 	}
 	peer, err := f.authority.Issued(der)
 	if err != nil {
 		return identity.Peer{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return f.certify(path, peer, validity)
+	return peer, nil
 }
 
 func (f *Folder) certify(path string, peer identity.Peer, validity time.Duration) (identity.Peer, error) {

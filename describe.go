@@ -1,0 +1,108 @@
+package tallylog
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// These are the parts of the configuration that all members share.
+type (
+	// Settings are those of the whole cluster.
+	Settings = config.Settings
+	// TopicConfig is a topic's lanes and access lists.
+	TopicConfig = config.Topic
+	// GroupConfig is a group's topic, access list and timeouts.
+	GroupConfig = config.Group
+	// Card is a member's name, broker address and public keys.
+	Card = config.Card
+	// Duration is a time.Duration that is written as in "90s".
+	Duration = config.Duration
+	// Size is a number of bytes.
+	Size = config.Size
+)
+
+// ClusterInfo is a cluster's configuration, and its open relays, as of one block.
+type ClusterInfo struct {
+	Name string `json:"name"`
+	// Fingerprint is that of the cluster file, and never changes.
+	Fingerprint string        `json:"fingerprint"`
+	Version     uint64        `json:"version"`
+	Settings    Settings      `json:"settings"`
+	Members     []MemberInfo  `json:"members"`
+	Topics      []TopicConfig `json:"topics"`
+	Groups      []GroupConfig `json:"groups"`
+	Relays      []RelayInfo   `json:"relays"`
+}
+
+// MemberInfo is one member. Its ID is its broker's too.
+type MemberInfo struct {
+	ID int `json:"id"`
+	Card
+	// Banned is about its clients and relays. Its broker goes on.
+	Banned bool `json:"banned"`
+	// Revoked lists the serial numbers of certificates, in hexadecimal.
+	Revoked []string `json:"revoked"`
+}
+
+// RelayInfo is a relay with an open stream.
+type RelayInfo struct {
+	Stream   uint64 `json:"stream"`
+	Member   string `json:"member"`
+	Address  string `json:"address"`
+	Embedded bool   `json:"embedded"`
+	// Bundles counts those of its stream that have been ordered.
+	Bundles uint64 `json:"bundles"`
+}
+
+// DescribeCluster returns the configuration in force.
+func (c *Client) DescribeCluster(ctx context.Context) (*ClusterInfo, error) {
+	answer, err := c.describe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current := answer.GetCluster()
+	terms := config.TermsOf(current)
+	info := &ClusterInfo{
+		Name: terms.Name, Fingerprint: c.profile.Cluster.ID.String(), Version: current.Version,
+		Settings: terms.Settings, Topics: terms.Topics, Groups: terms.Groups, Relays: []RelayInfo{},
+	}
+	for id, m := range current.Members {
+		member := MemberInfo{id, config.CardOf(m), m.Banned, []string{}}
+		for _, serial := range m.Revoked {
+			member.Revoked = append(member.Revoked, hex.EncodeToString(serial))
+		}
+		info.Members = append(info.Members, member)
+	}
+	for _, s := range answer.GetStreams() {
+		info.Relays = append(info.Relays, RelayInfo{s.Id, current.Members[s.Member].Name, s.Address, s.Embedded, s.Next})
+	}
+	return info, nil
+}
+
+// LaneRange is the offsets [Start, End) that a lane still keeps.
+type LaneRange struct {
+	Lane  int    `json:"lane"`
+	Start uint64 `json:"start"`
+	End   uint64 `json:"end"`
+}
+
+// DescribeTopic returns each lane's range. The answer is ordered with all appends, so
+// it covers every event acknowledged before the call.
+func (c *Client) DescribeTopic(ctx context.Context, name string) ([]LaneRange, error) {
+	topic, err := c.topic(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic.Id}}})
+	if err != nil {
+		return nil, err
+	}
+	lanes := make([]LaneRange, len(result.GetTopic().GetEnds()))
+	for i, end := range result.GetTopic().GetEnds() {
+		lanes[i] = LaneRange{i, result.GetTopic().Starts[i], end}
+	}
+	return lanes, nil
+}
