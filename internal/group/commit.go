@@ -11,7 +11,7 @@ import (
 // Limits of one commit request.
 const (
 	MaxCommitLanes = 512
-	MaxRejections  = 32
+	MaxRejections  = 256
 	MaxReasonBytes = 256 // of a rejection's reason, or a lane's trouble
 
 	vouchersPerBroker = 4

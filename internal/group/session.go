@@ -14,6 +14,8 @@ const (
 	MaxNameBytes = 128
 	// SilenceLifetime is how long, in elapsed time, a statement of silence counts.
 	SilenceLifetime = 2 * time.Second
+	// EndedVersion is that of the assignment that ends a session, so it is above all others.
+	EndedVersion = math.MaxUint64
 	// endedKept is how many workers can still learn why their session ended.
 	endedKept = 1024
 )
@@ -69,7 +71,7 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	})
 	g.Workers = append(g.Workers, s.GroupWorkerState)
 	g.touch(s.Id)
-	return &wire.GroupResult{Worker: s.Id, CommitInterval: g.commitInterval(env)}, nil
+	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), CommitInterval: g.commitInterval(env)}, nil
 }
 
 func unknownGroup(name string) *wire.Refusal {
@@ -133,9 +135,8 @@ func (g *group) end(env Env, s *session, cause wire.Cause) {
 	gs.state.Ended = append(gs.state.Ended[max(0, len(gs.state.Ended)+1-endedKept):], endedAssignment(s.id(), cause))
 }
 
-// endedAssignment is a worker's last assignment, so its version is above all others.
 func endedAssignment(id wire.WorkerID, cause wire.Cause) *wire.Assignment {
-	return &wire.Assignment{Worker: uint64(id), Version: math.MaxUint64, Ended: cause}
+	return &wire.Assignment{Worker: uint64(id), Version: EndedVersion, Ended: cause}
 }
 
 func count[T any](list []T, counts func(T) bool) (n int) {

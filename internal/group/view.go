@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -25,30 +26,40 @@ func (w *Worker) Is(peer identity.Peer) bool { return w.Member == peer.Member &&
 type Workers struct {
 	// Elapsed is that block's.
 	Elapsed int64
-	// Revision differs between two views of one Groups whenever their sessions do.
-	Revision uint64
 
+	roster *roster
+}
+
+// roster is shared by the views of all blocks that change no session.
+type roster struct {
 	live  map[wire.WorkerID]*Worker
 	ended []*wire.Assignment
 	last  wire.WorkerID
 }
 
+func (ws Workers) sessions() *roster { return cmp.Or(ws.roster, &noSessions) }
+
+var noSessions roster
+
+// Same reports, in constant time, that two views have the same sessions and assignments.
+func (ws Workers) Same(other Workers) bool { return ws.roster == other.roster }
+
 // Get returns a live session.
 func (ws Workers) Get(id wire.WorkerID) (*Worker, bool) {
-	w, ok := ws.live[id]
+	w, ok := ws.sessions().live[id]
 	return w, ok
 }
 
 // All yields the live sessions in no fixed order.
-func (ws Workers) All() iter.Seq[*Worker] { return maps.Values(ws.live) }
+func (ws Workers) All() iter.Seq[*Worker] { return maps.Values(ws.sessions().live) }
 
 // Ended returns the last assignment of a session that is over, and nil for one that
 // is live or has yet to begin.
 func (ws Workers) Ended(id wire.WorkerID) *wire.Assignment {
-	if id == 0 || id > ws.last || ws.live[id] != nil {
+	if id == 0 || id > ws.sessions().last || ws.sessions().live[id] != nil {
 		return nil
 	}
-	for _, a := range slices.Backward(ws.ended) {
+	for _, a := range slices.Backward(ws.sessions().ended) {
 		if wire.WorkerID(a.Worker) == id {
 			return a
 		}
@@ -59,18 +70,18 @@ func (ws Workers) Ended(id wire.WorkerID) *wire.Assignment {
 // publish replaces the view, if any session began, changed or ended.
 func (gs *Groups) publish() {
 	touched := slices.ContainsFunc(gs.groups, func(g *group) bool { return len(g.touched) > 0 })
-	last := wire.WorkerID(gs.state.LastWorker)
-	if !touched && len(gs.view.live) == len(gs.sessions) && gs.view.last == last {
+	old, last := gs.view.sessions(), wire.WorkerID(gs.state.LastWorker)
+	if !touched && len(old.live) == len(gs.sessions) && old.last == last {
 		return
 	}
 	live := make(map[wire.WorkerID]*Worker, len(gs.sessions))
 	for id := range gs.sessions {
-		live[id] = gs.view.live[id]
+		live[id] = old.live[id]
 	}
 	for _, g := range gs.groups {
 		g.publish(live)
 	}
-	gs.view = Workers{Revision: gs.view.Revision + 1, live: live, ended: gs.state.Ended, last: last}
+	gs.view.roster = &roster{live: live, ended: gs.state.Ended, last: last}
 }
 
 // publish builds the touched workers afresh.

@@ -323,6 +323,7 @@ type GroupResult struct {
 	Lanes          []*LaneVerdict         `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`                                          // answers a commit, in its order
 	CommitInterval int64                  `protobuf:"varint,3,opt,name=commit_interval,json=commitInterval,proto3" json:"commit_interval,omitempty"` // how often the group's workers should commit
 	Info           *GroupInfo             `protobuf:"bytes,4,opt,name=info,proto3" json:"info,omitempty"`
+	Config         *Group                 `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"` // answers a join
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -381,6 +382,13 @@ func (x *GroupResult) GetCommitInterval() int64 {
 func (x *GroupResult) GetInfo() *GroupInfo {
 	if x != nil {
 		return x.Info
+	}
+	return nil
+}
+
+func (x *GroupResult) GetConfig() *Group {
+	if x != nil {
+		return x.Config
 	}
 	return nil
 }
@@ -2049,12 +2057,13 @@ const file_group_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\v2\x10.tallylog.CommitH\x00R\x06commit\x12-\n" +
 	"\asilence\x18\x03 \x01(\v2\x11.tallylog.SilenceH\x00R\asilence\x125\n" +
 	"\bdescribe\x18\x04 \x01(\v2\x17.tallylog.DescribeGroupH\x00R\bdescribeB\x04\n" +
-	"\x02op\"\xa4\x01\n" +
+	"\x02op\"\xcd\x01\n" +
 	"\vGroupResult\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12+\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x15.tallylog.LaneVerdictR\x05lanes\x12'\n" +
 	"\x0fcommit_interval\x18\x03 \x01(\x03R\x0ecommitInterval\x12'\n" +
-	"\x04info\x18\x04 \x01(\v2\x13.tallylog.GroupInfoR\x04info\"0\n" +
+	"\x04info\x18\x04 \x01(\v2\x13.tallylog.GroupInfoR\x04info\x12'\n" +
+	"\x06config\x18\x05 \x01(\v2\x0f.tallylog.GroupR\x06config\"0\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x94\x01\n" +
@@ -2265,8 +2274,9 @@ var file_group_proto_goTypes = []any{
 	(*GroupSuspicion)(nil),   // 23: tallylog.GroupSuspicion
 	(*GroupWorkerState)(nil), // 24: tallylog.GroupWorkerState
 	(*GroupStanding)(nil),    // 25: tallylog.GroupStanding
-	(*Signed)(nil),           // 26: tallylog.Signed
-	(*CertifiedPeer)(nil),    // 27: tallylog.CertifiedPeer
+	(*Group)(nil),            // 26: tallylog.Group
+	(*Signed)(nil),           // 27: tallylog.Signed
+	(*CertifiedPeer)(nil),    // 28: tallylog.CertifiedPeer
 }
 var file_group_proto_depIdxs = []int32{
 	5,  // 0: tallylog.GroupRequest.join:type_name -> tallylog.Join
@@ -2275,33 +2285,34 @@ var file_group_proto_depIdxs = []int32{
 	13, // 3: tallylog.GroupRequest.describe:type_name -> tallylog.DescribeGroup
 	9,  // 4: tallylog.GroupResult.lanes:type_name -> tallylog.LaneVerdict
 	14, // 5: tallylog.GroupResult.info:type_name -> tallylog.GroupInfo
-	7,  // 6: tallylog.Commit.lanes:type_name -> tallylog.LaneCommit
-	26, // 7: tallylog.Commit.vouchers:type_name -> tallylog.Signed
-	8,  // 8: tallylog.LaneCommit.rejections:type_name -> tallylog.Rejection
-	1,  // 9: tallylog.LaneVerdict.code:type_name -> tallylog.LaneVerdict.Code
-	12, // 10: tallylog.Assignment.grants:type_name -> tallylog.Grant
-	0,  // 11: tallylog.Assignment.ended:type_name -> tallylog.Cause
-	0,  // 12: tallylog.Grant.give_up:type_name -> tallylog.Cause
-	15, // 13: tallylog.GroupInfo.lanes:type_name -> tallylog.GroupLaneInfo
-	16, // 14: tallylog.GroupInfo.workers:type_name -> tallylog.GroupWorkerInfo
-	17, // 15: tallylog.GroupInfo.penalties:type_name -> tallylog.GroupPenaltyInfo
-	0,  // 16: tallylog.GroupLaneInfo.moving:type_name -> tallylog.Cause
-	2,  // 17: tallylog.GroupRecord.kind:type_name -> tallylog.GroupRecord.Kind
-	0,  // 18: tallylog.GroupRecord.cause:type_name -> tallylog.Cause
-	20, // 19: tallylog.GroupsSnapshot.groups:type_name -> tallylog.GroupState
-	11, // 20: tallylog.GroupsSnapshot.ended:type_name -> tallylog.Assignment
-	21, // 21: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
-	24, // 22: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
-	25, // 23: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
-	0,  // 24: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
-	22, // 25: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
-	23, // 26: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
-	27, // 27: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 6: tallylog.GroupResult.config:type_name -> tallylog.Group
+	7,  // 7: tallylog.Commit.lanes:type_name -> tallylog.LaneCommit
+	27, // 8: tallylog.Commit.vouchers:type_name -> tallylog.Signed
+	8,  // 9: tallylog.LaneCommit.rejections:type_name -> tallylog.Rejection
+	1,  // 10: tallylog.LaneVerdict.code:type_name -> tallylog.LaneVerdict.Code
+	12, // 11: tallylog.Assignment.grants:type_name -> tallylog.Grant
+	0,  // 12: tallylog.Assignment.ended:type_name -> tallylog.Cause
+	0,  // 13: tallylog.Grant.give_up:type_name -> tallylog.Cause
+	15, // 14: tallylog.GroupInfo.lanes:type_name -> tallylog.GroupLaneInfo
+	16, // 15: tallylog.GroupInfo.workers:type_name -> tallylog.GroupWorkerInfo
+	17, // 16: tallylog.GroupInfo.penalties:type_name -> tallylog.GroupPenaltyInfo
+	0,  // 17: tallylog.GroupLaneInfo.moving:type_name -> tallylog.Cause
+	2,  // 18: tallylog.GroupRecord.kind:type_name -> tallylog.GroupRecord.Kind
+	0,  // 19: tallylog.GroupRecord.cause:type_name -> tallylog.Cause
+	20, // 20: tallylog.GroupsSnapshot.groups:type_name -> tallylog.GroupState
+	11, // 21: tallylog.GroupsSnapshot.ended:type_name -> tallylog.Assignment
+	21, // 22: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
+	24, // 23: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
+	25, // 24: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
+	0,  // 25: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
+	22, // 26: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
+	23, // 27: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
+	28, // 28: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_group_proto_init() }

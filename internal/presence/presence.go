@@ -1,0 +1,162 @@
+// Package presence is the broker's end of a worker's session. It answers heartbeats,
+// pushes assignments, and tells the cluster which workers it no longer hears.
+//
+// Nothing here is signed or ordered but the statements of silence. A worker believes
+// an assignment once f+1 brokers have sent it on their own connections.
+//
+// The caller passes every executed block to Executed, in order.
+package presence
+
+import (
+	"log/slog"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Channel carries wire.Heartbeat up and wire.PresenceUpdate down.
+var Channel = transport.Channel{
+	Name:    "tallylog/presence/1",
+	Callers: identity.Worker,
+	Server:  identity.Broker,
+	Up:      transport.Limits{Head: 64, Queue: 4 << 10},
+	Down:    transport.Limits{Head: 256 << 10, Queue: 1 << 20},
+}
+
+// heartbeatsPerSecond is each member's allowance. Past it, its connections are not read.
+const heartbeatsPerSecond = 16384
+
+// Config is what a Presence runs with.
+type Config struct {
+	Loop       loop.Loop
+	Network    transport.Network
+	Trust      *identity.Trust
+	Credential *identity.Credential
+	// Submit hands a request to agreement. It is called on Loop.
+	Submit func(*identity.Request)
+	Log    *slog.Logger
+}
+
+// Presence keeps in touch with every worker of every group.
+type Presence struct {
+	config  Config
+	workers group.Workers
+	callers []*caller
+	members []allowance
+	silence silence
+}
+
+type allowance struct {
+	valve   *fair.Valve
+	limiter *rate.Limiter
+}
+
+// caller is one connection from a worker.
+type caller struct {
+	conn       transport.Conn
+	worker     wire.WorkerID
+	unanswered *wire.Heartbeat
+	sent       uint64 // version of the last assignment pushed
+}
+
+// New starts answering workers.
+func New(config Config) *Presence {
+	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}}}
+	for range config.Trust.Cluster().Size() {
+		p.members = append(p.members, allowance{fair.NewValve(config.Loop), rate.NewLimiter(heartbeatsPerSecond, heartbeatsPerSecond)})
+	}
+	config.Network.Serve(config.Loop, Channel, p.open)
+	return p
+}
+
+// Executed takes the next block. It is safe from any loop.
+func (p *Presence) Executed(block *state.Executed) {
+	// Only these are kept, so that a waiting step holds on to no payloads.
+	workers, cluster, blockTime := block.Workers, block.Cluster, block.Time
+	p.config.Loop.Post(func() {
+		p.silence.tick(p.config.Loop.Now())
+		changed := !workers.Same(p.workers)
+		p.workers = workers
+		if changed {
+			p.refresh()
+		}
+		if silent := p.silence.accuse(cluster, workers); len(silent) > 0 {
+			p.state(cluster, blockTime, &wire.Silence{Elapsed: workers.Elapsed, Workers: silent})
+		}
+	})
+}
+
+func (p *Presence) open(conn transport.Conn) transport.Handler {
+	c, member := &caller{conn: conn}, p.members[conn.Peer().Member]
+	p.callers = append(p.callers, c)
+	member.valve.Add(conn)
+	return transport.Handler{
+		Receive: transport.Decoding(func(beat *wire.Heartbeat, _ []byte) (func(), error) {
+			return func() {
+				member.valve.Charge(member.limiter, 1)
+				if id := wire.WorkerID(beat.Worker); id != c.worker {
+					c.worker, c.sent = id, 0
+				}
+				c.unanswered = beat
+				p.update(c)
+			}, nil
+		}),
+		Closed: func(error) {
+			member.valve.Remove(conn)
+			p.callers = slices.DeleteFunc(p.callers, func(other *caller) bool { return other == c })
+			p.silence.hungUp(c, p.config.Loop.Now())
+		},
+	}
+}
+
+// refresh acts on a change of sessions.
+func (p *Presence) refresh() {
+	p.silence.follow(p.workers)
+	for _, c := range p.callers {
+		p.update(c)
+	}
+}
+
+// update sends a caller its assignment if that is new, and answers its heartbeat. One
+// for a session that this broker has yet to execute waits for it.
+func (p *Presence) update(c *caller) {
+	var assignment *wire.Assignment
+	var answer *wire.Heartbeat
+	if w, live := p.workers.Get(c.worker); live && w.Is(c.conn.Peer()) {
+		assignment = w.Assignment
+		if c.unanswered != nil && p.silence.heard(c, p.config.Loop.Now(), p.workers.Elapsed) {
+			answer = c.unanswered
+		}
+		c.unanswered = nil
+	} else if c.sent != group.EndedVersion {
+		assignment = p.workers.Ended(c.worker)
+	}
+	if assignment.GetVersion() > c.sent {
+		c.sent = assignment.Version
+		transport.Send(c.conn, &wire.PresenceUpdate{Assignment: assignment, Answer: answer})
+	} else if answer != nil {
+		transport.Send(c.conn, &wire.PresenceUpdate{Answer: answer})
+	}
+}
+
+// state submits a statement of silence.
+func (p *Presence) state(cluster *identity.Cluster, blockTime int64, statement *wire.Silence) {
+	request, err := p.config.Credential.SignRequest(cluster, &wire.Request{
+		Nonce:   loop.Random(p.config.Loop, 16),
+		Expires: blockTime + int64(2*group.SilenceLifetime),
+		Op:      &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}}},
+	})
+	if err != nil {
+		p.config.Log.Error("cannot sign a statement of silence", "error", err)
+		return
+	}
+	p.config.Submit(request)
+}

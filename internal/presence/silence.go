@@ -1,0 +1,100 @@
+package presence
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// hangUpGrace is how long a worker whose connection closed has to dial again.
+	hangUpGrace = 400 * time.Millisecond
+	// outage is a gap between blocks after which every worker gets a fresh start:
+	// whatever stopped the cluster may have cut the workers off too.
+	outage = time.Second
+	// lookEvery spaces out the passes over all workers.
+	lookEvery = 25 * time.Millisecond
+	// restateEvery is how often a statement is renewed while the silence lasts.
+	restateEvery = group.SilenceLifetime / 4
+	// maxAccused bounds one statement. The rest go in the next.
+	maxAccused = 4096
+)
+
+// silence measures how long each worker has gone unheard. Its clock is the local time
+// of the latest block, so nobody is judged while none is decided, and no leader can
+// hurry it.
+type silence struct {
+	now, lookedAt time.Time
+	watches       map[wire.WorkerID]*watch
+}
+
+type watch struct {
+	caller       *caller // that was last heard
+	heardAt      time.Time
+	hungUpAt     time.Time // zero unless that caller's connection has closed
+	statedAt     time.Time
+	accusedUntil int64 // in elapsed time
+}
+
+func (s *silence) tick(now time.Time) {
+	if now.Sub(s.now) > outage {
+		for _, w := range s.watches {
+			w.heardAt, w.hungUpAt = now, time.Time{}
+		}
+	}
+	s.now = now
+}
+
+// follow watches exactly the live sessions.
+func (s *silence) follow(workers group.Workers) {
+	maps.DeleteFunc(s.watches, func(id wire.WorkerID, _ *watch) bool {
+		_, live := workers.Get(id)
+		return !live
+	})
+	for w := range workers.All() {
+		if s.watches[w.ID] == nil {
+			s.watches[w.ID] = &watch{heardAt: s.now}
+		}
+	}
+}
+
+// heard notes a live session's heartbeat, and reports whether it may be answered. An
+// answer renews a lease, so none is given while this broker's own statement could
+// still end the session.
+func (s *silence) heard(c *caller, now time.Time, elapsed int64) bool {
+	w := s.watches[c.worker]
+	w.caller, w.heardAt, w.hungUpAt = c, now, time.Time{}
+	return elapsed >= w.accusedUntil
+}
+
+func (s *silence) hungUp(c *caller, now time.Time) {
+	if w := s.watches[c.worker]; w != nil && w.caller == c {
+		w.caller, w.hungUpAt = nil, now
+	}
+}
+
+// accuse returns the workers to call silent now, by rising id.
+func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (silent []uint64) {
+	if s.now.Sub(s.lookedAt) < lookEvery {
+		return nil
+	}
+	s.lookedAt = s.now
+	for worker := range workers.All() {
+		w, timeout := s.watches[worker.ID], time.Duration(cluster.Group(worker.Group).GetSessionTimeout())
+		gone := !w.hungUpAt.IsZero() && s.now.Sub(w.hungUpAt) >= hangUpGrace
+		if (gone || s.now.Sub(w.heardAt) >= timeout) && s.now.Sub(w.statedAt) >= restateEvery {
+			silent = append(silent, uint64(worker.ID))
+		}
+	}
+	slices.Sort(silent)
+	silent = silent[:min(len(silent), maxAccused)]
+	for _, id := range silent {
+		w := s.watches[wire.WorkerID(id)]
+		w.statedAt, w.accusedUntil = s.now, workers.Elapsed+int64(group.SilenceLifetime)
+	}
+	return silent
+}
