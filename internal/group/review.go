@@ -22,15 +22,23 @@ const (
 // review measures every lane, and acts on deadlines, stalls and standings.
 func (g *group) review(env Env) {
 	g.ReviewedAt = env.Elapsed
-	deadline := g.config(env).HandoffDeadline
+	config := g.config(env)
 	for number, l := range g.Lanes {
 		measure(env, l, env.Lanes.End(g.laneID(number)))
-		if l.Moving != wire.Cause_CAUSE_NONE && env.Elapsed-l.MovingSince >= deadline {
+		if l.Moving != wire.Cause_CAUSE_NONE && env.Elapsed-l.MovingSince >= deadline(config, l.Moving) {
 			g.vacate(env, number, wire.Cause_CAUSE_DEADLINE)
 		}
 	}
 	g.takeStalledLanes(env)
 	g.reviewStandings(env)
+}
+
+// deadline is how long an owner has to give up a lane. One that stalled has had time already.
+func deadline(config *wire.Group, cause wire.Cause) int64 {
+	if cause == wire.Cause_CAUSE_STALL {
+		return min(config.HandoffDeadline, config.StallAge)
+	}
+	return config.HandoffDeadline
 }
 
 func measure(env Env, l *wire.GroupLaneState, end uint64) {

@@ -11,7 +11,7 @@ const (
 	// gains little from a few lanes. So a member with no strike, and with at most one
 	// late lane for each fewLanes of the group's, has patience times the stall age.
 	fewLanes = 64
-	patience = 6
+	patience = 8
 	// maxStalls bounds the doubling of a lane's age limit.
 	maxStalls = 10
 )

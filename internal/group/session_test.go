@@ -1,0 +1,119 @@
+package group
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func TestJoiningNeedsTheRoleAndAListedMember(t *testing.T) {
+	f := newFixture(t, 4, func(c *wire.Cluster) { c.Groups[0].Members = []uint32{0} })
+	for _, peer := range []identity.Peer{f.peer(1), f.keys.Credential(0, identity.Reader|identity.Admin).Peer, f.broker(0)} {
+		if _, refusal := f.tryJoin(peer); refusal.GetCode() != wire.Refusal_DENIED {
+			t.Errorf("%v of member %d got %v", peer.Roles, peer.Member, refusal)
+		}
+	}
+	f.join(0)
+}
+
+func TestMembersHaveTheirOwnLimitsOnWorkersAndJoins(t *testing.T) {
+	f := newFixture(t, 4, func(c *wire.Cluster) { c.Settings.MaxWorkers, c.Settings.MaxJoinsPerMinute = 3, 4 })
+	wantLimit := func(why string) {
+		t.Helper()
+		if _, refusal := f.tryJoin(f.peer(0)); refusal.GetCode() != wire.Refusal_LIMIT {
+			t.Fatalf("%s got %v", why, refusal)
+		}
+	}
+	first, second, _ := f.join(0), f.join(0), f.join(0)
+	wantLimit("a fourth worker")
+	f.expire(first)
+	f.expire(second)
+	f.join(0)
+	wantLimit("a fifth join")
+	f.join(1)
+	f.wait(15 * time.Second)
+	f.join(0)
+}
+
+func TestOnlyBrokersRecentWordsEndASession(t *testing.T) {
+	f := newFixture(t, 4)
+	c := f.join(0)
+	f.wait(5 * time.Second)
+	for member := range wire.MemberID(7) {
+		now := f.env.Elapsed
+		if f.silence(f.peer(member), now, c.id) == nil || f.silence(f.broker(member), now+1, c.id) == nil ||
+			f.silence(f.broker(member), now-int64(SilenceLifetime), c.id) == nil {
+			t.Fatal("a worker's, a future or a stale statement was taken")
+		}
+	}
+	if f.block(); len(f.grants(c)) != 4 {
+		t.Error("the worker lost lanes")
+	}
+}
+
+func TestSessionsEndWhenTheConfigurationNoLongerAllowsThem(t *testing.T) {
+	for name, edit := range map[string]func(*wire.Cluster, identity.Peer){
+		"banned":   func(c *wire.Cluster, _ identity.Peer) { c.Members[1].Banned = true },
+		"revoked":  func(c *wire.Cluster, p identity.Peer) { c.Members[1].Revoked = [][]byte{p.Serial[:]} },
+		"unlisted": func(c *wire.Cluster, _ identity.Peer) { c.Groups[0].Members = []uint32{0} },
+	} {
+		f := newFixture(t, 4)
+		stays, goes := f.join(0), f.join(1)
+		f.block()
+		f.env.Cluster = identitytest.Changed(f.env.Cluster, func(c *wire.Cluster) { edit(c, goes.peer) })
+		f.block()
+		if ended := f.view.Ended(wire.WorkerID(goes.id)); ended.GetEnded() != wire.Cause_CAUSE_DENIED || len(f.grants(stays)) != 4 {
+			t.Errorf("%s: its session ended with %v, and the other holds %v", name, ended, f.grants(stays))
+		}
+	}
+}
+
+func TestGroupsStartWhereToldAndHoldBackRetentionUntilDeleted(t *testing.T) {
+	f := newFixture(t, 2)
+	c := f.join(0)
+	f.block()
+	f.ends[0], f.ends[1] = 100, 100
+	f.commit(c, f.vouched(c, &wire.LaneCommit{Epoch: 1, Offset: 70}))
+	wantCommitted := func(edit func(*wire.Cluster), want ...uint64) {
+		t.Helper()
+		f.env.Cluster = identitytest.Changed(f.env.Cluster, edit)
+		f.block()
+		var got []uint64
+		for number := range uint32(2) {
+			if lowest, read := f.groups.Committed(lane.ID{Topic: identitytest.TopicID, Number: number}); read {
+				got = append(got, lowest)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("committed %v, want %v", got, want)
+		}
+	}
+	audit := &wire.Group{Name: "audit", Topic: uint32(identitytest.TopicID), Members: []uint32{0}, Start: []uint64{40, 999}}
+	wantCommitted(func(c *wire.Cluster) { c.Groups = append(c.Groups, audit) }, 40, 0)
+	wantCommitted(func(c *wire.Cluster) { c.Groups = c.Groups[1:] }, 40, 100)
+	if _, live := f.view.Get(wire.WorkerID(c.id)); live {
+		t.Error("a deleted group still has a worker")
+	}
+	wantCommitted(func(c *wire.Cluster) { c.Groups = nil })
+}
+
+func TestLargeGroupsCommitLessOften(t *testing.T) {
+	f := newFixture(t, 4)
+	var last *client
+	for _, test := range []struct {
+		joins int
+		want  time.Duration
+	}{{300, 200 * time.Millisecond}, {340, 400 * time.Millisecond}, {2360, time.Duration(f.config().StallAge / 4)}} {
+		for i := range test.joins {
+			last = f.join(wire.MemberID(i % 7))
+		}
+		if result, _ := f.commit(last, f.vouched(last)); time.Duration(result.CommitInterval) != test.want {
+			t.Errorf("%d workers commit every %v, want %v", last.id, time.Duration(result.CommitInterval), test.want)
+		}
+	}
+}
