@@ -1,0 +1,78 @@
+package tallylog
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// GroupInfo is a group as of one block.
+type GroupInfo struct {
+	// Version rises whenever a worker joins or a lane changes hands.
+	Version   uint64
+	Lanes     []GroupLane
+	Workers   []GroupWorker
+	Penalties []Penalty
+}
+
+// GroupLane is one lane as a group sees it.
+type GroupLane struct {
+	Lane  int
+	Owner uint64 // a worker's ID, or 0 for none
+	Epoch uint64
+	// Committed is the next offset to deliver, so End-Committed is the lag in events.
+	Committed, End uint64
+	// Lag is how long the oldest uncommitted event has waited, less up to half a second.
+	Lag time.Duration
+	// Moving says why the owner has been asked for the lane, if it has.
+	Moving Cause
+	// Trouble is the error that the owner's handler gives at Committed. The owner chose this text.
+	Trouble string
+}
+
+// GroupWorker is one session in a group.
+type GroupWorker struct {
+	ID      uint64
+	Member  string
+	Name    string // as the worker chose it
+	Leaving bool
+}
+
+// Penalty says that a member gains a group's lanes only one at a time, with a wait
+// that doubles with each strike.
+type Penalty struct {
+	Member  string
+	Strikes int
+	Wait    time.Duration // until it may gain the next
+	Reason  string
+}
+
+// DescribeGroup returns a group's lanes, workers and penalties. The answer is ordered
+// with all other requests, so it shows every commit accepted before the call.
+func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, error) {
+	if _, err := c.group(ctx, name); err != nil {
+		return nil, err
+	}
+	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: name}}}
+	result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: describe}})
+	if err != nil {
+		return nil, err
+	}
+	info, cluster := result.GetGroup().GetInfo(), c.core.Trust.Cluster()
+	memberName := func(id uint32) string { return cluster.Member(wire.MemberID(id)).GetName() }
+	g := &GroupInfo{Version: info.GetVersion()}
+	for number, l := range info.GetLanes() {
+		g.Lanes = append(g.Lanes, GroupLane{
+			Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End,
+			Lag: time.Duration(l.Lag), Moving: causeOf(l.Moving), Trouble: l.Trouble,
+		})
+	}
+	for _, w := range info.GetWorkers() {
+		g.Workers = append(g.Workers, GroupWorker{ID: w.Id, Member: memberName(w.Member), Name: w.Name, Leaving: w.Leaving})
+	}
+	for _, p := range info.GetPenalties() {
+		g.Penalties = append(g.Penalties, Penalty{Member: memberName(p.Member), Strikes: int(p.Strikes), Wait: time.Duration(p.Wait), Reason: p.Reason})
+	}
+	return g, nil
+}

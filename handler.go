@@ -1,0 +1,160 @@
+package tallylog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"strings"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/worker"
+)
+
+// Fence is a fencing token. A lane has one owner an epoch, and epochs only rise, so a
+// store that refuses writes from an epoch below the highest that it has seen is safe
+// from a worker that has lost the lane and does not know it yet.
+type Fence struct {
+	Lane   int
+	Epoch  uint64
+	Offset uint64
+}
+
+// Batch is consecutive verified events of one lane. Its Offset is that of the first.
+type Batch struct {
+	Fence
+	Events []Record
+}
+
+// Handler settles a batch. Calls for one lane never overlap; those for different lanes do.
+//
+// Returning nil commits the batch. After an error or a panic nothing is committed, and the
+// batch comes again after a pause. The context ends when the lane is lost, with a [Loss]
+// as its [context.Cause].
+type Handler func(ctx context.Context, batch Batch) error
+
+// Reject returns the error by which a handler passes over one event of its batch for
+// good. The offset and reason are listed for all who may read the topic. The batch's other
+// events count as not handled, so they come again without it.
+func Reject(offset uint64, reason string) error {
+	return &worker.Rejection{Offset: offset, Reason: reason}
+}
+
+// Commit says that a worker is credited with the offsets [From, To) of a lane.
+type Commit struct {
+	Worker   uint64
+	Lane     int
+	Epoch    uint64
+	From, To uint64
+}
+
+// Loss is the end of a lane's epoch. Its Offset is the first that was not handled.
+// As an error it matches [ErrFenced].
+type Loss struct {
+	Fence
+	Cause Cause
+}
+
+func (l Loss) Error() string {
+	return fmt.Sprintf("lost lane %d in epoch %d: %s", l.Lane, l.Epoch, l.Cause)
+}
+
+// Unwrap returns [ErrFenced].
+func (Loss) Unwrap() error { return ErrFenced }
+
+// Cause says why a lane moved.
+type Cause string
+
+// After the first four, the owner handed the lane over, so no event is delivered twice.
+const (
+	CauseBalance Cause = "balance" // another worker had too few lanes
+	CauseLeave   Cause = "leave"   // the owner left
+	CauseRelease Cause = "release" // the owner gave the lane up unasked
+	CauseStall   Cause = "stall"   // the owner let the lane fall behind
+
+	CauseDeadline Cause = "deadline" // the owner did not hand the lane over in time
+	CauseSilence  Cause = "silence"  // 2f+1 brokers stopped hearing the owner
+	CauseDenied   Cause = "denied"   // the owner may no longer work in the group
+	CauseEnded    Cause = "ended"    // the owner stopped, or its session ended too long ago to say why
+	CauseVacant   Cause = "vacant"   // the lane had no owner
+)
+
+// causeOf returns "" for no cause.
+func causeOf(cause wire.Cause) Cause {
+	if cause == wire.Cause_CAUSE_NONE {
+		return ""
+	}
+	return Cause(strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_")))
+}
+
+var errLeaseLapsed = errors.New("the worker's lease lapsed before the call began")
+
+// calls runs a worker's handler, on a goroutine for each call.
+type calls struct {
+	worker *Worker
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	mu      sync.Mutex // so that no call starts once stop has begun to wait
+	running sync.WaitGroup
+}
+
+// newCalls keeps the values of ctx, but its end lets the calls in hand finish.
+func newCalls(ctx context.Context, w *Worker) *calls {
+	c := &calls{worker: w}
+	c.ctx, c.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	return c
+}
+
+// start is a worker.Handler.
+func (c *calls) start(call worker.Call, done func(error)) (lose func(wire.Cause)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return nil
+	}
+	fence := Fence{int(call.Lane), call.Epoch, call.Offset}
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	c.running.Go(func() {
+		// This stands if the handler ends its goroutine, as t.Fatal does.
+		err := errors.New("the handler did not return")
+		defer func() {
+			if p := recover(); p != nil {
+				err = fmt.Errorf("panic: %v", p)
+				slog.ErrorContext(ctx, "a tallylog handler panicked", "lane", call.Lane, "offset", call.Offset, "panic", p, "stack", string(debug.Stack()))
+			}
+			cancel(nil)
+			done(err)
+		}()
+		err = c.call(ctx, fence, call)
+	})
+	return func(cause wire.Cause) { cancel(Loss{fence, causeOf(cause)}) }
+}
+
+func (c *calls) call(ctx context.Context, fence Fence, call worker.Call) error {
+	client := c.worker.client
+	events := newRecords(client.core.Trust.Cluster(), call.Lane, call.Offset, call.Events)
+	// The process may have been paused since the loop looked at the lease.
+	if ctx.Err() != nil || !client.loop.Now().Before(call.LeaseEnd) {
+		return errLeaseLapsed
+	}
+	return c.worker.handler(ctx, Batch{fence, events})
+}
+
+// stop cancels the calls in hand, and waits for them until ctx ends.
+func (c *calls) stop(ctx context.Context) {
+	c.mu.Lock()
+	c.cancel(ErrClosed)
+	c.mu.Unlock()
+	returned := make(chan struct{})
+	go func() {
+		c.running.Wait()
+		close(returned)
+	}()
+	select {
+	case <-returned:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,146 @@
+package worker
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// commit is one request on its way.
+type commit struct {
+	lanes      []*Lane
+	entries    []*wire.LaneCommit
+	rejections int
+	routine    bool // sent by the timer, and not for a release
+}
+
+// tick commits every lane that has news, unless the last such commit is still out.
+// It also tries again any release that failed.
+func (s *session) tick() {
+	s.timer = s.holder.Client.Loop.After(s.holder.jitter(s.interval), s.tick)
+	s.flush()
+	if s.routine > 0 {
+		return
+	}
+	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool {
+		return l.released || l.done == l.committed && l.trouble == l.troubleKnown
+	})
+	for _, c := range pack(lanes) {
+		c.routine = true
+		s.routine++
+		s.vouch(c)
+	}
+}
+
+// flushSoon lets lanes that are released together share one request.
+func (s *session) flushSoon() {
+	if !s.flushDue {
+		s.flushDue = true
+		s.holder.Client.Loop.Post(s.flush)
+	}
+}
+
+// flush sends releases, and the news that the worker is leaving. These wait for no other
+// commit: whichever is ordered second finds its work done.
+func (s *session) flush() {
+	s.flushDue = false
+	if s.closed {
+		return
+	}
+	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool { return !l.released || l.releasing })
+	for _, l := range lanes {
+		l.releasing = true
+	}
+	commits := pack(lanes)
+	if s.holder.leaving && !s.announced && len(commits) == 0 {
+		commits = []*commit{{}}
+	}
+	s.announced = s.holder.leaving
+	for _, c := range commits {
+		s.vouch(c)
+	}
+}
+
+// pack puts lanes into as few commits as the limits allow.
+func pack(lanes []*Lane) (commits []*commit) {
+	var c *commit
+	for _, l := range lanes {
+		entry := l.entry()
+		if c == nil || len(c.lanes) == group.MaxCommitLanes || c.rejections+len(entry.Rejections) > group.MaxRejections {
+			c = &commit{}
+			commits = append(commits, c)
+		}
+		c.lanes, c.entries = append(c.lanes, l), append(c.entries, entry)
+		c.rejections += len(entry.Rejections)
+	}
+	return commits
+}
+
+// vouch gets the vouchers that a commit needs, and submits it.
+func (s *session) vouch(c *commit) {
+	var spans []fetch.Span
+	for i, l := range c.lanes {
+		if to := c.entries[i].Offset; to > l.committed {
+			spans = append(spans, fetch.Span{Lane: l.Number, From: l.committed, To: to})
+		}
+	}
+	if len(spans) == 0 {
+		s.submit(c, nil)
+		return
+	}
+	s.fetcher.Vouch(spans, func(vouchers []*wire.Signed, err error) {
+		if err != nil {
+			s.conclude(c, nil, err)
+		} else {
+			s.submit(c, vouchers)
+		}
+	})
+}
+
+func (s *session) submit(c *commit, vouchers []*wire.Signed) {
+	h := s.holder
+	for i, l := range c.lanes {
+		l.releaseSent = l.releaseSent || c.entries[i].Release
+	}
+	request := &wire.Commit{Worker: uint64(s.id), Lanes: c.entries, Vouchers: vouchers, Leaving: h.leaving}
+	h.commitsOnTheWay++
+	h.submit(&wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: request}}, func(result *wire.GroupResult, err error) {
+		h.commitsOnTheWay--
+		s.conclude(c, result, err)
+		h.stopIfLeft()
+	})
+}
+
+// conclude takes a commit's result. A failure needs no more than a later try: the loss
+// of a lane or of the session comes by itself, as an assignment.
+func (s *session) conclude(c *commit, result *wire.GroupResult, err error) {
+	if c.routine {
+		s.routine--
+	}
+	for i, l := range c.lanes {
+		entry := c.entries[i]
+		accepted := err == nil && result.Lanes[i].Code == wire.LaneVerdict_ACCEPTED
+		if accepted {
+			l.accepted(entry)
+			if verdict, committed := result.Lanes[i], s.holder.Observer.Committed; committed != nil && verdict.To > verdict.From {
+				committed(l, verdict.From, verdict.To)
+			}
+		}
+		if !c.routine && (!accepted || !entry.Release) {
+			l.releasing = false
+		}
+	}
+	switch {
+	case err == nil:
+		s.interval = time.Duration(result.CommitInterval)
+	case errors.Is(err, client.ErrDenied) && !s.closed:
+		s.holder.ended(wire.Cause_CAUSE_DENIED)
+	default:
+		s.announced = false
+	}
+}

@@ -1,0 +1,115 @@
+package worker
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Lane is one epoch of a lane, as its owner holds it.
+type Lane struct {
+	Worker wire.WorkerID
+	Number uint32
+	Epoch  uint64
+	From   uint64 // the first offset of the epoch
+
+	session *session
+	wanted  wire.Cause
+	lost    bool
+
+	taken, done, committed uint64
+	rejections             []*wire.Rejection // at or above committed
+	trouble, troubleKnown  string
+
+	released    bool // by the user
+	releasing   bool // a commit that releases it is on its way, or was accepted
+	releaseSent bool // one has been submitted, so the group may have acted on it
+}
+
+// Take returns the next verified events. It returns none while the lease has lapsed,
+// and the user is woken when that ends.
+func (l *Lane) Take() (first uint64, events []fetch.Event) {
+	if l.released || !l.Leased() {
+		return l.taken, nil
+	}
+	if _, events = l.session.fetcher.Take(l.Number); len(events) == 0 {
+		return l.taken, nil
+	}
+	first = l.taken
+	l.taken += uint64(len(events))
+	return first, events
+}
+
+// Leased reports whether work on the lane's events may start now.
+func (l *Lane) Leased() bool { return !l.lost && l.session.pulse.leased() }
+
+// LeaseEnd is when Leased turns false, by the loop's Now, unless the lease is renewed.
+func (l *Lane) LeaseEnd() time.Time { return l.session.pulse.leaseEnd }
+
+// Wanted reports whether the user should finish the work in hand and call Release.
+func (l *Lane) Wanted() bool { return l.wanted != wire.Cause_CAUSE_NONE }
+
+// Next is the first offset that the user has not finished with.
+func (l *Lane) Next() uint64 { return l.done }
+
+// Committed is the offset that the group is known to have accepted.
+func (l *Lane) Committed() uint64 { return l.committed }
+
+// Finish has every event below offset committed soon. It never moves back, or past
+// what was taken.
+func (l *Lane) Finish(offset uint64) {
+	if offset = min(offset, l.taken); offset > l.done && !l.released {
+		l.done, l.trouble = offset, ""
+	}
+}
+
+// Reject finishes the event at Next, and has it listed as rejected.
+func (l *Lane) Reject(reason string) {
+	if l.done < l.taken && !l.released {
+		l.rejections = append(l.rejections, &wire.Rejection{Offset: l.done, Reason: clip(reason)})
+		l.Finish(l.done + 1)
+	}
+}
+
+// Complain shows, to all who describe the group, why the lane is stuck at Next.
+func (l *Lane) Complain(trouble string) { l.trouble = clip(trouble) }
+
+// Release hands the lane back at once, with a last commit of all that is finished.
+func (l *Lane) Release() {
+	if !l.released && !l.lost {
+		l.released = true
+		l.session.flushSoon()
+	}
+}
+
+// entry is the lane's part of a commit, with as many rejections as one may carry.
+func (l *Lane) entry() *wire.LaneCommit {
+	c := &wire.LaneCommit{
+		Lane: l.Number, Epoch: l.Epoch, Offset: l.done, Release: l.released,
+		Rejections: slices.Clone(l.rejections[:min(len(l.rejections), group.MaxRejections)]), Trouble: l.trouble,
+	}
+	if len(l.rejections) > group.MaxRejections {
+		c.Offset, c.Release = l.rejections[group.MaxRejections].Offset, false
+	}
+	return c
+}
+
+func (l *Lane) accepted(c *wire.LaneCommit) {
+	if c.Offset < l.committed {
+		return
+	}
+	l.committed, l.troubleKnown = c.Offset, c.Trouble
+	l.rejections = slices.DeleteFunc(l.rejections, func(r *wire.Rejection) bool { return r.Offset < c.Offset })
+	if !l.lost {
+		l.session.fetcher.Committed(l.Number, c.Offset)
+	}
+}
+
+// clip makes any text fit in a commit.
+func clip(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), group.MaxReasonBytes)], "?")
+}

@@ -1,0 +1,173 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/presence"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// A lease lasts for leaseBeats heartbeats, and a session for sessionBeats.
+const (
+	leaseBeats   = 4
+	sessionBeats = 6
+)
+
+// links are the presence connections to all brokers. They outlast sessions, so that
+// a new one has no dialling to wait for.
+type links struct {
+	client *client.Client
+	links  []*transport.Link
+	pulse  *pulse // of the session, if there is one
+}
+
+func newLinks(c *client.Client) *links {
+	ls := &links{client: c}
+	for broker := range c.Trust.Cluster().Size() {
+		target := func() transport.Target { return c.Target(wire.MemberID(broker)) }
+		open := func(conn transport.Conn) transport.Handler { return ls.open(broker, conn) }
+		ls.links = append(ls.links, transport.Keep(c.Loop, c.Network, presence.Channel, target, open))
+	}
+	return ls
+}
+
+func (ls *links) open(broker int, conn transport.Conn) transport.Handler {
+	if ls.pulse != nil {
+		transport.Send(conn, ls.pulse.heartbeat())
+	}
+	return transport.Handler{
+		Receive: transport.Decoding(func(update *wire.PresenceUpdate, _ []byte) (func(), error) {
+			var hash proof.Hash
+			if update.Assignment != nil {
+				hash = proof.Sum(proof.KindAssignment, wire.Encode(update.Assignment))
+			}
+			return func() {
+				if ls.pulse != nil {
+					ls.pulse.receive(broker, update, hash)
+				}
+			}, nil
+		}),
+		Closed: func(error) {
+			// A broker that saw the connection close no longer waits out the session.
+			if ls.pulse != nil {
+				ls.pulse.brokers[broker].answered, ls.pulse.brokers[broker].promised = time.Time{}, time.Time{}
+				ls.pulse.renew()
+			}
+		},
+	}
+}
+
+func (ls *links) close() {
+	for _, link := range ls.links {
+		link.Close()
+	}
+}
+
+// pulse sends one session's heartbeats, and learns its assignments and its lease.
+type pulse struct {
+	links  *links
+	worker wire.WorkerID
+	began  time.Time
+	period time.Duration
+	timer  loop.Timer
+	// assigned gets each newer assignment. resumed says that a lapsed lease is good again.
+	assigned func(*wire.Assignment)
+	resumed  func()
+
+	brokers  []brokerWord
+	version  uint64 // of the assignment in force
+	leaseEnd time.Time
+}
+
+// brokerWord is what one broker last said.
+type brokerWord struct {
+	version uint64
+	hash    proof.Hash // of its assignment
+	// answered is when the heartbeat that it last answered was sent. That becomes
+	// promised once the worker has caught up with the broker's assignment.
+	answered, promised time.Time
+}
+
+func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func()) *pulse {
+	p := &pulse{
+		links: ls, worker: worker, began: ls.client.Loop.Now(), period: timeout / sessionBeats,
+		assigned: assigned, resumed: resumed, brokers: make([]brokerWord, len(ls.links)),
+	}
+	ls.pulse = p
+	p.timer = loop.Every(ls.client.Loop, p.period, p.beat)
+	p.beat()
+	return p
+}
+
+func (p *pulse) stop() {
+	p.timer.Stop()
+	p.links.pulse, p.leaseEnd = nil, time.Time{}
+}
+
+func (p *pulse) now() time.Time { return p.links.client.Loop.Now() }
+
+func (p *pulse) leased() bool { return p.now().Before(p.leaseEnd) }
+
+func (p *pulse) heartbeat() *wire.Heartbeat {
+	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(p.now().Sub(p.began))}
+}
+
+func (p *pulse) beat() {
+	head := wire.Encode(p.heartbeat())
+	for _, link := range p.links.links {
+		if conn := link.Conn(); conn != nil {
+			conn.Send(head)
+		}
+	}
+}
+
+func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash) {
+	word := &p.brokers[broker]
+	if wire.WorkerID(update.Answer.GetWorker()) == p.worker {
+		word.answered = p.began.Add(time.Duration(update.Answer.Stamp))
+	}
+	if a := update.Assignment; wire.WorkerID(a.GetWorker()) == p.worker {
+		word.version, word.hash = a.Version, hash
+		if a.Version > p.version && p.witnessed(hash) {
+			p.version = a.Version
+			p.assigned(a)
+		}
+	}
+	if p.links.pulse == p {
+		p.renew()
+	}
+}
+
+func (p *pulse) witnessed(hash proof.Hash) bool {
+	copies := 0
+	for _, word := range p.brokers {
+		if word.hash == hash {
+			copies++
+		}
+	}
+	return copies >= p.links.client.Trust.Cluster().Witnesses()
+}
+
+// renew dates the lease from the latest heartbeat that 2f+1 brokers have answered.
+// A broker that knows of a newer assignment does not count, since a lane may be gone.
+func (p *pulse) renew() {
+	promises := make([]time.Time, len(p.brokers))
+	for i := range p.brokers {
+		word := &p.brokers[i]
+		if word.version <= p.version {
+			word.promised = word.answered
+		}
+		promises[i] = word.promised
+	}
+	slices.SortFunc(promises, time.Time.Compare)
+	lapsed := !p.leased()
+	p.leaseEnd = promises[len(promises)-p.links.client.Trust.Cluster().Quorum()].Add(leaseBeats * p.period)
+	if lapsed && p.leased() {
+		p.resumed()
+	}
+}

@@ -1,0 +1,181 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// A failed call is tried again after a pause that doubles between these.
+const (
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = 2 * time.Second
+)
+
+// Call is one batch for a handler. It is immutable.
+type Call struct {
+	Worker        wire.WorkerID
+	Lane          uint32
+	Epoch, Offset uint64
+	Events        []fetch.Event
+	// LeaseEnd is the moment, by the loop's Now, from which the call must not start.
+	LeaseEnd time.Time
+}
+
+// Handler starts a call, and must not block. It calls done once, from any goroutine,
+// even if the call is cancelled. Cancel, which may be nil, says that the lane is lost.
+type Handler func(call Call, done func(error)) (cancel func(wire.Cause))
+
+// Rejection is the error by which a handler passes one event of its call. The call's
+// other events count as not handled, and come again.
+type Rejection struct {
+	Offset uint64
+	Reason string
+}
+
+func (r *Rejection) Error() string { return fmt.Sprintf("rejected offset %d: %s", r.Offset, r.Reason) }
+
+// Runner is a Holder whose lanes go to a handler, one call at a time for each lane.
+type Runner struct {
+	*Holder
+	// Until, if set as soon as Run returns, gives each lane an offset at which its calls stop.
+	Until []uint64
+
+	loop     loop.Loop
+	handle   Handler
+	maxBatch int
+	runs     map[uint32]*run
+}
+
+// run is the handling of one lane number. It outlives an epoch while a call does, so
+// that the next epoch's calls wait for that one.
+type run struct {
+	lane     *Lane         // nil once lost
+	events   []fetch.Event // taken and unfinished, from lane.Next on
+	rejected map[uint64]string
+	calling  *Lane // the epoch of the call in hand, if any
+	cancel   func(wire.Cause)
+	retry    loop.Timer
+	pause    time.Duration
+}
+
+// Run joins a group, and passes handle at most maxBatch events a call.
+func Run(config Config, maxBatch int, handle Handler) *Runner {
+	r := &Runner{loop: config.Client.Loop, handle: handle, maxBatch: maxBatch, runs: map[uint32]*run{}}
+	r.Holder = Hold(config, r)
+	return r
+}
+
+// Wake implements User.
+func (r *Runner) Wake(l *Lane) {
+	u := r.runs[l.Number]
+	if u == nil {
+		u = &run{}
+		r.runs[l.Number] = u
+	}
+	u.lane = l
+	r.step(u)
+}
+
+// Drop implements User.
+func (r *Runner) Drop(l *Lane, cause wire.Cause) {
+	u := r.runs[l.Number]
+	if u.retry != nil {
+		u.retry.Stop()
+	}
+	if u.cancel != nil {
+		u.cancel(cause)
+	}
+	*u = run{calling: u.calling}
+}
+
+// step does the next thing that the lane allows.
+func (r *Runner) step(u *run) {
+	l := u.lane
+	switch {
+	case l == nil || u.calling == l:
+	case l.Wanted():
+		l.Release()
+	case u.calling == nil && u.retry == nil && l.Leased():
+		if events := u.nextBatch(r.limit(l)); len(events) > 0 {
+			r.call(u, Call{Worker: l.Worker, Lane: l.Number, Epoch: l.Epoch, Offset: l.Next(), Events: events, LeaseEnd: l.LeaseEnd()})
+		}
+	}
+}
+
+// limit is the most events that the lane's next call may have.
+func (r *Runner) limit(l *Lane) int {
+	if int(l.Number) >= len(r.Until) {
+		return r.maxBatch
+	}
+	return int(min(uint64(r.maxBatch), max(r.Until[l.Number], l.Next())-l.Next()))
+}
+
+// nextBatch returns the events from the lane's Next up to the first rejected one.
+func (u *run) nextBatch(limit int) []fetch.Event {
+	if len(u.events) == 0 {
+		_, u.events = u.lane.Take()
+	}
+	n := min(len(u.events), limit)
+	for offset := range u.rejected {
+		n = min(n, int(offset-u.lane.Next()))
+	}
+	return u.events[:n:n]
+}
+
+func (r *Runner) call(u *run, call Call) {
+	l := u.lane
+	u.calling = l
+	u.cancel = r.handle(call, func(err error) {
+		r.loop.Post(func() {
+			u.calling, u.cancel = nil, nil
+			if u.lane == l {
+				r.returned(u, call, err)
+			}
+			r.step(u)
+		})
+	})
+}
+
+func (r *Runner) returned(u *run, call Call, err error) {
+	end := call.Offset + uint64(len(call.Events))
+	rejection, rejected := errors.AsType[*Rejection](err)
+	switch {
+	case err == nil:
+		u.lane.Finish(end)
+		u.events, u.pause = u.events[len(call.Events):], 0
+	case rejected && call.Offset <= rejection.Offset && rejection.Offset < end:
+		if u.rejected == nil {
+			u.rejected = map[uint64]string{}
+		}
+		u.rejected[rejection.Offset] = rejection.Reason
+	default:
+		u.lane.Complain(err.Error())
+		u.pause = min(max(2*u.pause, firstRetry), lastRetry)
+		u.retry = r.loop.After(r.jitter(u.pause), func() {
+			u.retry = nil
+			r.step(u)
+		})
+	}
+	u.passRejected()
+}
+
+// passRejected finishes the rejected events that have nothing unhandled before them.
+func (u *run) passRejected() {
+	for {
+		reason, rejected := u.rejected[u.lane.Next()]
+		if !rejected {
+			break
+		}
+		delete(u.rejected, u.lane.Next())
+		u.lane.Reject(reason)
+		u.events = u.events[1:]
+	}
+	if len(u.events) == 0 {
+		u.events = nil // so that an idle lane holds on to no payloads
+	}
+}

@@ -1,0 +1,140 @@
+package tallylog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/worker"
+)
+
+const defaultMaxBatch = 1024
+
+// WorkerConfig says which group to work in. Only Group is required.
+type WorkerConfig struct {
+	Group string
+	// Name is shown to all who describe the group.
+	Name string
+	// MaxBatch bounds the events of one handler call. The default is 1,024.
+	MaxBatch int
+	// Until, if set, has an offset for each lane. No event at or past it is handled.
+	Until []uint64
+	// LeaveTimeout bounds how long Run takes to return once its context has ended.
+	// The default is the group's handoff deadline.
+	LeaveTimeout time.Duration
+
+	// These tell of the worker's progress, one at a time and in order. They hold up the
+	// whole client, so they must not block or call it.
+
+	// OnJoin is given the worker id of each new session.
+	OnJoin func(worker uint64)
+	// OnGrant is given each new lane, with the offset that it starts from.
+	OnGrant func(Fence)
+	// OnLoss is called once for each grant, when its epoch ends for any reason.
+	OnLoss func(Loss)
+	// OnCommit is given each commit that the group is seen to accept. It may come after
+	// OnLoss. If a result is lost, only the commit ledger shows that commit.
+	OnCommit func(Commit)
+}
+
+// Worker takes a share of a group's lanes, and passes their events to a handler.
+type Worker struct {
+	client  *Client
+	config  WorkerConfig
+	handler Handler
+	started atomic.Bool
+}
+
+// NewWorker returns a worker that joins its group when it is run.
+func (c *Client) NewWorker(config WorkerConfig, handler Handler) (*Worker, error) {
+	var problem string
+	switch {
+	case config.Group == "" || handler == nil:
+		problem = "a worker needs a group and a handler"
+	case len(config.Name) > group.MaxNameBytes || !utf8.ValidString(config.Name):
+		problem = fmt.Sprintf("a worker's name must be UTF-8 of at most %d bytes", group.MaxNameBytes)
+	case config.MaxBatch < 0 || config.LeaveTimeout < 0:
+		problem = "MaxBatch and LeaveTimeout must not be negative"
+	default:
+		config.Until = slices.Clone(config.Until)
+		return &Worker{client: c, config: config, handler: handler}, nil
+	}
+	return nil, fmt.Errorf("%w: %s", ErrInvalid, problem)
+}
+
+// Run works until ctx ends. It then lets the calls in hand finish, hands its lanes over
+// and returns nil. If that takes longer than LeaveTimeout, it cancels the calls and returns
+// an error that matches [ErrUnknown]. It waits out outages and joins again if its session
+// ends, so it returns sooner only if the group refuses it or the client is closed.
+//
+// A Worker runs once.
+func (w *Worker) Run(ctx context.Context) error {
+	if w.started.Swap(true) {
+		return fmt.Errorf("%w: the worker has been run before", ErrInvalid)
+	}
+	config, err := w.client.group(ctx, w.config.Group)
+	if err != nil {
+		return err
+	}
+	calls := newCalls(ctx, w)
+	stopped := make(chan error, 1)
+	var runner *worker.Runner
+	w.client.loop.Post(func() {
+		runner = worker.Run(worker.Config{
+			Client: w.client.core, Group: w.config.Group, Name: w.config.Name, Observer: w.observer(stopped),
+		}, cmp.Or(w.config.MaxBatch, defaultMaxBatch), calls.start)
+		runner.Until = w.config.Until
+	})
+	over, err := w.wait(stopped, ctx.Done())
+
+	timeout := cmp.Or(w.config.LeaveTimeout, time.Duration(config.HandoffDeadline))
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	if !over {
+		w.client.loop.Post(func() { runner.Leave() })
+		over, err = w.wait(stopped, leaving.Done())
+	}
+	if !over {
+		w.client.loop.Post(func() { runner.Stop(fmt.Errorf("%w: lanes were not handed over within %v", ErrUnknown, timeout)) })
+		_, err = w.wait(stopped, nil)
+	}
+	calls.stop(leaving)
+	return err
+}
+
+// wait reports whether the worker stopped before until was closed, and why it did.
+func (w *Worker) wait(stopped <-chan error, until <-chan struct{}) (over bool, err error) {
+	select {
+	case err := <-stopped:
+		return true, err
+	case <-w.client.done:
+		return true, ErrClosed
+	case <-until:
+		return false, nil
+	}
+}
+
+func (w *Worker) observer(stopped chan<- error) worker.Observer {
+	o := worker.Observer{Stopped: func(err error) { stopped <- err }}
+	if on := w.config.OnJoin; on != nil {
+		o.Joined = func(id wire.WorkerID) { on(uint64(id)) }
+	}
+	if on := w.config.OnGrant; on != nil {
+		o.Granted = func(l *worker.Lane) { on(Fence{int(l.Number), l.Epoch, l.From}) }
+	}
+	if on := w.config.OnLoss; on != nil {
+		o.Lost = func(l *worker.Lane, cause wire.Cause) {
+			on(Loss{Fence{int(l.Number), l.Epoch, l.Next()}, causeOf(cause)})
+		}
+	}
+	if on := w.config.OnCommit; on != nil {
+		o.Committed = func(l *worker.Lane, from, to uint64) { on(Commit{uint64(l.Worker), int(l.Number), l.Epoch, from, to}) }
+	}
+	return o
+}
