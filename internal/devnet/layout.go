@@ -80,6 +80,9 @@ func (d Dir) Broker(m int) string { return filepath.Join(d.Member(m), member.Bro
 // Relay is the path of a standalone relay's settings.
 func (d Dir) Relay(i int) string { return filepath.Join(string(d), relayName(i)+".toml") }
 
+// MemberName is as in "bank-3".
+func MemberName(m int) string { return fmt.Sprint("bank-", m) }
+
 func relayName(i int) string { return fmt.Sprint("relay-", i) }
 
 // Lay writes keys, certificates and settings. It makes no data folder: before its
@@ -111,7 +114,7 @@ func (d Dir) Lay(spec Spec) error {
 }
 
 func (d Dir) layMember(m int, broker Server, cache config.Size) (*member.Folder, error) {
-	f, err := member.Create(d.Member(m), fmt.Sprint("bank-", m), broker.Address)
+	f, err := member.Create(d.Member(m), MemberName(m), broker.Address)
 	if err != nil {
 		return nil, err
 	}

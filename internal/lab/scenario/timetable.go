@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // minStay is how long a worker stays before it may be picked to depart.
@@ -85,13 +87,8 @@ func (s *Scenario) workersOf(g *Group) (workers []Worker) {
 		n := len(workers)
 		workers = append(workers, Worker{check.Stay{Worker: fmt.Sprint(g.Name, "-", n), From: at}, g, n % s.Cluster.Brokers})
 	}
-	// The first workers join during the second quarter of the setup.
-	first, spread := -s.Setup.Duration*3/4, s.Setup.Duration/4
-	if g.Late.Duration > 0 {
-		first, spread = g.Late.Duration, 0
-	}
 	for i := range g.Workers {
-		join(first + spread*time.Duration(i)/time.Duration(g.Workers))
+		join(cmp.Or(g.Late.Duration, s.Opening(i, g.Workers)))
 	}
 	for _, at := range s.moments(random, g.Late.Duration, g.JoinsPerMinute) {
 		join(at)
@@ -128,4 +125,18 @@ func (g *Group) ending(departure int) check.Ending {
 		return check.Frozen
 	}
 	return check.Left
+}
+
+// Opening is when the i-th of n clients connects: during the second quarter of the setup.
+func (s *Scenario) Opening(i, n int) time.Duration {
+	quarter := s.Setup.Duration / 4
+	return -3*quarter + quarter*time.Duration(i)/time.Duration(n)
+}
+
+// Gang lists the members whose brokers lie.
+func (s *Scenario) Gang() (members []wire.MemberID) {
+	for _, l := range s.Liars {
+		members = append(members, wire.MemberID(l.Broker))
+	}
+	return members
 }

@@ -1,0 +1,98 @@
+// Package liar makes a real broker hostile, by wrapping its network and disk with
+// code that has its keys. Nothing that ships may import it.
+//
+// A lie is a function in the table of lies that taps a channel or wraps the disk.
+// It keeps the rules of package loop, so it runs in the simulator too. It must be
+// honest while Active is false, and must count each time that it is told.
+package liar
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// lies has every lie by name. Each function is given the way to count it.
+var lies = map[string]func(l *liar, told func()){
+	"forge":           forge,
+	"reorder":         reorder,
+	"withhold":        withhold,
+	"report-unstored": reportUnstored,
+}
+
+// Names lists the lies.
+func Names() []string { return slices.Sorted(maps.Keys(lies)) }
+
+// Check refuses names that are not those of lies.
+func Check(names []string) error {
+	for _, name := range names {
+		if lies[name] == nil {
+			return fmt.Errorf("there is no lie %q; there are %s", name, strings.Join(Names(), ", "))
+		}
+	}
+	return nil
+}
+
+// Config is a broker's host and keys, and what it is to do with them.
+type Config struct {
+	Loop       loop.Loop
+	Network    transport.Network
+	Disk       disk.FS
+	Trust      *identity.Trust
+	Credential *identity.Credential
+	Notary     *identity.Notary
+
+	// Lies must have passed Check.
+	Lies []string
+	// Gang is every hostile member, this one too.
+	Gang []wire.MemberID
+	// Active says whether to lie now. It must be safe from any goroutine.
+	Active func() bool
+	Tally  *Tally
+}
+
+// liar is a Config whose Network and Disk each lie wraps once more.
+type liar struct {
+	Config
+	deceits []deceit
+}
+
+// Wrap returns the network and disk to start the broker with.
+func Wrap(cfg Config) (transport.Network, disk.FS) {
+	l := &liar{Config: cfg}
+	for _, name := range cfg.Lies {
+		lies[name](l, func() { cfg.Tally.Add(name) })
+	}
+	return l.Network, l.Disk
+}
+
+// Tally counts acts by name. Its zero value is ready, and it is safe for concurrent use.
+type Tally struct {
+	mu     sync.Mutex
+	counts map[string]uint64
+}
+
+// Add counts one act.
+func (t *Tally) Add(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.counts == nil {
+		t.counts = map[string]uint64{}
+	}
+	t.counts[name]++
+}
+
+// Counts returns a copy of the counts.
+func (t *Tally) Counts() map[string]uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return maps.Clone(t.counts)
+}

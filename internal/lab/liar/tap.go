@@ -1,0 +1,111 @@
+package liar
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+// link is one tapped connection. Sending on it goes past the tap.
+type link struct {
+	transport.Conn
+	loop loop.Loop
+	// served is set if the peer dialled.
+	served bool
+}
+
+// tap stands between the broker and one connection. Any function may be nil.
+type tap struct {
+	// first sees the first frame that arrives, off the loop, even while the liar is not active.
+	first func(transport.Frame)
+	// out gets each frame that the broker sends, on whatever goroutine sends it,
+	// and decides what to send on the link in its place.
+	out func(transport.Frame)
+	// in gets each frame that arrives, off the loop, and decides what to pass to receive.
+	in func(f transport.Frame, receive receiver) (step func(), err error)
+}
+
+type receiver = func(transport.Frame) (step func(), err error)
+
+// tap has open make a tap for each connection of a channel. Taps apply only while the liar is active.
+func (l *liar) tap(ch transport.Channel, open func(link) tap) {
+	l.Network = tapped{l.Network, l.Active, func(name string, c link) tap {
+		if name != ch.Name {
+			return tap{}
+		}
+		return open(c)
+	}}
+}
+
+// Delayed returns a network whose every incoming frame arrives late.
+func Delayed(n transport.Network, delay time.Duration) transport.Network {
+	return tapped{n, func() bool { return true }, func(_ string, c link) tap {
+		var waiting []func() // timers may fire out of order, and steps must not
+		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
+			step, err := receive(f)
+			if step == nil || err != nil {
+				return nil, err
+			}
+			return func() {
+				waiting = append(waiting, step)
+				c.loop.After(delay, func() {
+					next := waiting[0]
+					waiting = waiting[1:]
+					next()
+				})
+			}, nil
+		}}
+	}}
+}
+
+// tapped is a network with a tap on its connections.
+type tapped struct {
+	inner  transport.Network
+	active func() bool
+	open   func(channel string, c link) tap
+}
+
+func (n tapped) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.inner.Serve(l, ch, func(c transport.Conn) transport.Handler { return n.opened(ch, link{c, l, true}, open) })
+}
+
+func (n tapped) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	n.inner.Dial(l, ch, to, func(c transport.Conn) transport.Handler { return n.opened(ch, link{c, l, false}, open) }, failed)
+}
+
+func (n tapped) opened(ch transport.Channel, c link, open transport.Opener) transport.Handler {
+	t, conn := n.open(ch.Name, c), c.Conn
+	if t.out != nil {
+		conn = &tappedConn{conn, n.active, t.out}
+	}
+	handler := open(conn)
+	if receive := handler.Receive; receive != nil {
+		handler.Receive = func(f transport.Frame) (func(), error) {
+			if t.first != nil {
+				t.first(f)
+				t.first = nil
+			}
+			if t.in != nil && n.active() {
+				return t.in(f, receive)
+			}
+			return receive(f)
+		}
+	}
+	return handler
+}
+
+type tappedConn struct {
+	transport.Conn
+	active func() bool
+	out    func(transport.Frame)
+}
+
+func (c *tappedConn) Send(head []byte, body ...[]byte) {
+	if c.active() {
+		c.out(transport.Frame{Head: head, Body: slices.Concat(body...)}) // a copy, which the tap may change
+		return
+	}
+	c.Conn.Send(head, body...)
+}
