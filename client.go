@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/query"
 	"github.com/tallyway/tallylog/internal/transport"
 )
 
@@ -29,6 +30,7 @@ type Client struct {
 	loop    *loop.System
 	network *transport.TLS
 	core    *client.Client
+	queries *query.Client
 	done    chan struct{} // closed once the loop has stopped
 	close   func()
 }
@@ -62,6 +64,7 @@ func Dial(ctx context.Context, profile string, options ...Option) (*Client, erro
 	trust := identity.NewTrust(loaded.Cluster)
 	c.network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: loaded.Credential.Current, Dial: c.dial})
 	c.core = client.New(client.Config{Loop: c.loop, Network: c.network, Trust: trust, Credential: loaded.Credential})
+	c.queries = query.NewClient(c.core)
 	c.loop.Post(c.core.Connect)
 
 	renewing, stopRenewing := context.WithCancel(context.WithoutCancel(ctx))

@@ -19,6 +19,7 @@ func (m *Machine) executeRequests(env group.Env, d *control.Decided) []Answer {
 			}
 			result.Request = r.ID[:]
 		}
+		result.Height, result.Floor = d.Height, m.retention.floor.GetHeight()
 		answers[i] = Answer{Request: r.ID, Member: r.Peer.Member, Leaf: wire.Encode(result)}
 	}
 	return answers

@@ -772,6 +772,8 @@ type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"` // its id
 	Refusal *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Height  uint64                 `protobuf:"varint,14,opt,name=height,proto3" json:"height,omitempty"` // of the block that executed it
+	Floor   uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`   // history above this height was then kept
 	// Types that are valid to be assigned to Value:
 	//
 	//	*Result_Stream
@@ -826,6 +828,20 @@ func (x *Result) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Result) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Result) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 func (x *Result) GetValue() isResult_Value {
@@ -1310,10 +1326,12 @@ const file_request_proto_rawDesc = "" +
 	"forgetName\"\x11\n" +
 	"\x0fDescribeCluster\"%\n" +
 	"\rDescribeTopic\x12\x14\n" +
-	"\x05topic\x18\x01 \x01(\rR\x05topic\"\xcf\x02\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\"\xfd\x02\n" +
 	"\x06Result\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12+\n" +
-	"\arefusal\x18\x02 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12.\n" +
+	"\arefusal\x18\x02 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x16\n" +
+	"\x06height\x18\x0e \x01(\x04R\x06height\x12\x14\n" +
+	"\x05floor\x18\x0f \x01(\x04R\x05floor\x12.\n" +
 	"\x06stream\x18\x03 \x01(\v2\x14.tallylog.StreamInfoH\x00R\x06stream\x126\n" +
 	"\bproducer\x18\x04 \x01(\v2\x18.tallylog.OpenedProducerH\x00R\bproducer\x12-\n" +
 	"\x05group\x18\x05 \x01(\v2\x15.tallylog.GroupResultH\x00R\x05group\x121\n" +

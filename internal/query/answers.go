@@ -1,0 +1,123 @@
+package query
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// A page of records ends at pageBytes, or after pageReads reads of the history.
+const (
+	pageBytes = 256 << 10
+	pageReads = 32
+)
+
+func refuse(code wire.Refusal_Code, reason string) *wire.QueryAnswer {
+	return &wire.QueryAnswer{Refusal: &wire.Refusal{Code: code, Reason: reason}}
+}
+
+// deny returns nil if the peer may ask about the topic.
+func (s *Server) deny(peer identity.Peer, topic wire.TopicID, roles identity.Roles) *wire.QueryAnswer {
+	switch {
+	case !peer.Roles.Has(roles):
+		return refuse(wire.Refusal_DENIED, "that takes one of these roles: "+roles.String())
+	case !s.cfg.Trust.Cluster().MayRead(peer.Member, topic):
+		return refuse(wire.Refusal_DENIED, "the member may not read the topic")
+	}
+	return nil
+}
+
+const historyRoles = identity.Reader | identity.Worker | identity.Admin
+
+func (s *Server) offsets(peer identity.Peer, q *wire.OffsetsQuery) (*wire.QueryAnswer, error) {
+	topic := wire.TopicID(q.Topic)
+	if denial := s.deny(peer, topic, historyRoles); denial != nil {
+		return denial, nil
+	}
+	lanes := s.cfg.Trust.Cluster().Topic(topic).GetLanes()
+	answer := &wire.QueryAnswer{}
+	for i, r := range q.Lanes {
+		if r.Lane >= lanes || i > 0 && r.Lane <= q.Lanes[i-1].Lane {
+			return refuse(wire.Refusal_INVALID, "the lanes must be the topic's, in rising order"), nil
+		}
+		offset, err := s.cfg.History.OffsetAt(lane.ID{Topic: topic, Number: r.Lane}, q.Time)
+		if err != nil {
+			return nil, err
+		}
+		answer.Offsets = append(answer.Offsets, min(max(offset, r.From), r.To))
+	}
+	return answer, nil
+}
+
+func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery) (*wire.QueryAnswer, error) {
+	topic := wire.TopicID(s.cfg.Trust.Cluster().Group(q.Group).GetTopic())
+	if denial := s.deny(peer, topic, historyRoles); denial != nil {
+		return denial, nil
+	}
+	above := max(q.From.GetHeight(), 1) - 1
+	if q.Since > 0 {
+		before, err := s.cfg.History.HeightBefore(q.Since)
+		if err != nil {
+			return nil, err
+		}
+		// At the floor, it may stand for older blocks that were wanted and are gone.
+		if before > s.cfg.History.Floor() {
+			above = max(above, before)
+		}
+	}
+	p := page{query: q, answer: &wire.QueryAnswer{}}
+	for reads := 0; above < height; reads++ {
+		if reads == pageReads {
+			p.answer.Next = &wire.RecordsPlace{Height: above + 1}
+			break
+		}
+		records, through, err := s.cfg.History.Records(above)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			if r.Height <= height && matches(q, r) && !p.add(r) {
+				return p.answer, nil
+			}
+		}
+		above = through
+	}
+	return p.answer, nil
+}
+
+// page is an answer being filled with records.
+type page struct {
+	query  *wire.RecordsQuery
+	answer *wire.QueryAnswer
+	bytes  int
+	// The height of the last record offered, and how many of that height came before it.
+	height uint64
+	index  uint32
+}
+
+// add takes the next matching record, or reports that the page is full.
+func (p *page) add(r *wire.GroupRecord) bool {
+	if p.index++; r.Height != p.height {
+		p.height, p.index = r.Height, 0
+	}
+	if from := p.query.From; r.Height == from.GetHeight() && p.index < from.GetSkip() {
+		return true
+	}
+	if p.bytes >= pageBytes {
+		p.answer.Next = &wire.RecordsPlace{Height: p.height, Skip: p.index}
+		return false
+	}
+	p.bytes += proto.Size(r)
+	p.answer.Records = append(p.answer.Records, r)
+	return true
+}
+
+func matches(q *wire.RecordsQuery, r *wire.GroupRecord) bool {
+	return r.Group == q.Group && r.Kind == q.Kind && r.Time >= q.Since &&
+		(q.Lane == nil || r.Lane == *q.Lane) &&
+		(q.Member == nil || r.Worker != 0 && r.Member == *q.Member) &&
+		(q.Offset == nil || r.From <= *q.Offset && *q.Offset < r.To) &&
+		(q.Worker == 0 || r.Worker == q.Worker || r.Previous == q.Worker)
+}

@@ -1,0 +1,155 @@
+package tallylog
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// HistoryFilter picks entries of a group's history. Only Group must be set.
+type HistoryFilter struct {
+	Group string
+	Lane  *int
+	// Offset keeps the commit or rejection that covers it. Use it with Lane.
+	Offset *uint64
+	Worker uint64
+	Member string
+	// Since and FromHeight skip older entries, and make the search quicker. Without
+	// FromHeight it starts at the oldest entry kept; with it, a gap is ErrTrimmed.
+	Since      time.Time
+	FromHeight uint64
+}
+
+// HistoryEntry is what every entry of a group's history has.
+type HistoryEntry struct {
+	Height uint64    `json:"height"`
+	Time   time.Time `json:"time"`
+	Lane   int       `json:"lane"`
+	Epoch  uint64    `json:"epoch"`
+	Worker uint64    `json:"worker"`
+	Member string    `json:"member"` // of the worker
+}
+
+// LedgerEntry credits a worker with the offsets [From, To). Each committed offset is in exactly one.
+type LedgerEntry struct {
+	HistoryEntry
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
+	// Request is the id of the commit, and Signature the worker's on it.
+	Request   []byte `json:"request"`
+	Signature []byte `json:"signature"`
+}
+
+// RejectedEvent is an event that a handler passed over.
+type RejectedEvent struct {
+	HistoryEntry
+	Offset uint64 `json:"offset"`
+	Reason string `json:"reason"`
+}
+
+// LaneMove is a lane passing from Previous to Worker. Either is 0 for no owner.
+type LaneMove struct {
+	HistoryEntry
+	Previous uint64 `json:"previous"`
+	Offset   uint64 `json:"offset"`
+	Cause    Cause  `json:"cause"`
+}
+
+// Ledger yields a group's accepted commits, oldest first, up to at least the moment
+// of the call. It takes a role of worker, reader or admin, at a member that may read
+// the group's topic. Entries are kept as long as their events.
+func (c *Client) Ledger(ctx context.Context, filter HistoryFilter) iter.Seq2[LedgerEntry, error] {
+	return history(ctx, c, filter, wire.GroupRecord_COMMIT, func(e HistoryEntry, r *wire.GroupRecord) LedgerEntry {
+		return LedgerEntry{e, r.From, r.To, r.Request, r.Signature}
+	})
+}
+
+// Rejected yields the events that a group's handlers rejected, as Ledger does commits.
+func (c *Client) Rejected(ctx context.Context, filter HistoryFilter) iter.Seq2[RejectedEvent, error] {
+	return history(ctx, c, filter, wire.GroupRecord_REJECTION, func(e HistoryEntry, r *wire.GroupRecord) RejectedEvent {
+		return RejectedEvent{e, r.From, r.Reason}
+	})
+}
+
+// Moves yields a group's changes of owner, as Ledger does commits. A filter's Worker
+// matches either side of a move.
+func (c *Client) Moves(ctx context.Context, filter HistoryFilter) iter.Seq2[LaneMove, error] {
+	return history(ctx, c, filter, wire.GroupRecord_MOVE, func(e HistoryEntry, r *wire.GroupRecord) LaneMove {
+		return LaneMove{e, r.Previous, r.From, causeOf(r.Cause)}
+	})
+}
+
+func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind wire.GroupRecord_Kind,
+	convert func(HistoryEntry, *wire.GroupRecord) T,
+) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		err := c.scanRecords(ctx, filter, kind, func(r *wire.GroupRecord) bool {
+			entry := HistoryEntry{Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker}
+			if r.Worker != 0 {
+				entry.Member = c.core.Trust.Cluster().Member(wire.MemberID(r.Member)).GetName()
+			}
+			return yield(convert(entry, r), nil)
+		})
+		if err != nil {
+			var none T
+			yield(none, err)
+		}
+	}
+}
+
+// scanRecords visits the matching records until visit returns false.
+func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
+	if _, err := c.group(ctx, filter.Group); err != nil {
+		return err
+	}
+	question, err := filter.query(c.core.Trust.Cluster(), kind)
+	if err != nil {
+		return err
+	}
+	now, err := c.submit(ctx, &wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}})
+	if err != nil {
+		return err
+	}
+	if filter.FromHeight == 0 {
+		question.From.Height = now.Floor + 1
+	}
+	for question.From != nil {
+		page, err := c.ask(ctx, &wire.Query{Height: now.Height, Question: &wire.Query_Records{Records: question}})
+		if err != nil {
+			return err
+		}
+		for _, r := range page.Records {
+			if !visit(r) {
+				return nil
+			}
+		}
+		question.From = page.Next
+	}
+	return nil
+}
+
+func (f HistoryFilter) query(cluster *identity.Cluster, kind wire.GroupRecord_Kind) (*wire.RecordsQuery, error) {
+	q := &wire.RecordsQuery{Group: f.Group, Kind: kind, From: &wire.RecordsPlace{Height: f.FromHeight}, Offset: f.Offset, Worker: f.Worker}
+	if f.Since.Unix() > 0 {
+		q.Since = f.Since.UnixNano()
+	}
+	if f.Lane != nil {
+		topic := cluster.Topic(wire.TopicID(cluster.Group(f.Group).GetTopic()))
+		if err := checkLane(topic, *f.Lane); err != nil {
+			return nil, err
+		}
+		q.Lane = new(uint32(*f.Lane))
+	}
+	if f.Member != "" {
+		member, ok := cluster.MemberNamed(f.Member)
+		if !ok {
+			return nil, fmt.Errorf("%w: member %q %w", ErrRefused, f.Member, ErrNotFound)
+		}
+		q.Member = new(uint32(member))
+	}
+	return q, nil
+}

@@ -1,0 +1,169 @@
+package tallylog
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Span says which events to read. With only a Topic, it is all that are kept and
+// all that will come.
+type Span struct {
+	Topic string
+	// Lanes are the lanes to read. None means all.
+	Lanes []int
+	// From gives the first offset of some lanes. The others start at the first kept
+	// event that was appended at or after Since.
+	From  map[int]uint64
+	Since time.Time
+	// To ends some lanes before an offset. UntilEnd ends every lane no later than
+	// where it ended when reading began.
+	To       map[int]uint64
+	UntilEnd bool
+}
+
+// Read yields a span's events, each lane's in order, outside any group. It ends
+// with the span, or with one error: ErrTrimmed if the next event of a lane is no
+// longer kept, or that of ctx. It never skips an event, and waits out any outage
+// once it has begun.
+func (c *Client) Read(ctx context.Context, span Span) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for batch, err := range c.ReadBatches(ctx, span) {
+			if err != nil {
+				yield(Record{}, err)
+			}
+			for _, record := range batch {
+				if !yield(record, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ReadBatches is Read, but yields at once all that has come for one lane.
+func (c *Client) ReadBatches(ctx context.Context, span Span) iter.Seq2[[]Record, error] {
+	return func(yield func([]Record, error) bool) {
+		if err := c.read(ctx, span, yield); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (c *Client) read(ctx context.Context, span Span, yield func([]Record, error) bool) error {
+	topic, err := c.topic(ctx, span.Topic)
+	if err != nil {
+		return err
+	}
+	ranges, err := c.resolve(ctx, topic, span)
+	if err != nil {
+		return err
+	}
+	var reader *fetch.Reader
+	c.loop.Post(func() { reader = fetch.NewReader(c.core, wire.TopicID(topic.Id), ranges) })
+	defer c.loop.Post(func() { reader.Close() })
+
+	type taken struct {
+		batches []fetch.Batch
+		err     error
+	}
+	results := make(chan taken, 1)
+	for {
+		c.loop.Post(func() { reader.Next(func(batches []fetch.Batch, err error) { results <- taken{batches, err} }) })
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.done:
+			return ErrClosed
+		case next := <-results:
+			if len(next.batches) == 0 {
+				return next.err
+			}
+			for _, b := range next.batches {
+				if !yield(newRecords(c.core.Trust.Cluster(), b.Lane, b.First, b.Events), nil) {
+					return nil
+				}
+			}
+		}
+	}
+}
+
+// resolve turns a span into offsets.
+func (c *Client) resolve(ctx context.Context, topic *wire.Topic, span Span) ([]fetch.Span, error) {
+	lanes, err := span.lanesOf(topic)
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic.Id}}})
+	if err != nil {
+		return nil, err
+	}
+	info := result.GetTopic()
+	kept := &wire.OffsetsQuery{Topic: topic.Id, Time: span.Since.UnixNano()}
+	starts := make([]uint64, len(lanes))
+	for i, lane := range lanes {
+		starts[i] = info.Starts[lane]
+		kept.Lanes = append(kept.Lanes, &wire.LaneRange{Lane: uint32(lane), From: info.Starts[lane], To: info.Ends[lane]})
+	}
+	if span.Since.Unix() > 0 {
+		answer, err := c.ask(ctx, &wire.Query{Height: result.Height, Question: &wire.Query_Offsets{Offsets: kept}})
+		if err != nil {
+			return nil, err
+		}
+		starts = answer.Offsets
+	}
+	ranges := make([]fetch.Span, len(lanes))
+	for i, lane := range lanes {
+		r := fetch.Span{Lane: uint32(lane), From: starts[i], To: math.MaxUint64}
+		if from, ok := span.From[lane]; ok {
+			r.From = from
+		}
+		if to, ok := span.To[lane]; ok {
+			r.To = to
+		}
+		if span.UntilEnd {
+			r.To = min(r.To, info.Ends[lane])
+		}
+		if r.From < min(r.To, info.Starts[lane]) {
+			return nil, fmt.Errorf("lane %d, offset %d: %w; the lane starts at %d", lane, r.From, ErrTrimmed, info.Starts[lane])
+		}
+		ranges[i] = r
+	}
+	return ranges, nil
+}
+
+func (s Span) lanesOf(topic *wire.Topic) ([]int, error) {
+	for _, lane := range slices.Concat(s.Lanes, slices.Sorted(maps.Keys(s.From)), slices.Sorted(maps.Keys(s.To))) {
+		if err := checkLane(topic, lane); err != nil {
+			return nil, err
+		}
+	}
+	lanes := slices.Compact(slices.Sorted(slices.Values(s.Lanes)))
+	if len(lanes) == 0 {
+		for lane := range int(topic.Lanes) {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes, nil
+}
+
+func checkLane(topic *wire.Topic, lane int) error {
+	if lane < 0 || lane >= int(topic.GetLanes()) {
+		return fmt.Errorf("%w: lane %d %w: topic %q has %d lanes, counted from 0", ErrRefused, lane, ErrNotFound, topic.GetName(), topic.GetLanes())
+	}
+	return nil
+}
+
+// ask puts a query to the brokers.
+func (c *Client) ask(ctx context.Context, q *wire.Query) (*wire.QueryAnswer, error) {
+	return await(ctx, c, func(done func(*wire.QueryAnswer, error)) func() {
+		return c.queries.Ask(q, timeLeft(ctx), done)
+	})
+}
