@@ -1,0 +1,42 @@
+package intake
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// PullChannel carries bundles between brokers.
+var PullChannel = transport.Channel{
+	Name:    "tallylog/pull/1",
+	Callers: identity.Broker,
+	Server:  identity.Broker,
+	Up:      transport.Limits{Head: 128, Queue: 1 << 20},
+	Down:    transport.Limits{Head: 128, Body: batch.MaxBundleBytes, Queue: 2 * maxSupplyQueue},
+}
+
+var (
+	errBadPull      = errors.New("a pull names no hash")
+	errBadSignature = errors.New("a bundle has a bad signature")
+)
+
+func pulledRef(m *wire.Pull) (batch.Ref, error) {
+	hash, ok := proof.ToHash(m.Hash)
+	if !ok {
+		return batch.Ref{}, errBadPull
+	}
+	return batch.Ref{Stream: wire.StreamID(m.Stream), Number: m.Number, Hash: hash}, nil
+}
+
+// openBundle does every check of a bundle that needs no state.
+func openBundle(c *identity.Cluster, bytes []byte) (*batch.Bundle, error) {
+	b, err := batch.ParseBundle(bytes)
+	if err == nil && !b.Verify(c) {
+		return nil, errBadSignature
+	}
+	return b, err
+}

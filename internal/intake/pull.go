@@ -1,0 +1,164 @@
+package intake
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	maxPulls = 128
+	// A peer that takes three times its usual delay is passed over for the next.
+	minHedge, maxHedge = 20 * time.Millisecond, 2 * time.Second
+	// retryRound is the pause after every peer has been tried.
+	retryRound = 50 * time.Millisecond
+)
+
+var errUnasked = errors.New("a peer answered a pull that was not made")
+
+// holder is a peer that bundles can be pulled from.
+type holder struct {
+	id    wire.MemberID
+	link  *transport.Link
+	delay time.Duration // smoothed, and raised by each failure
+	owed  int           // answers to come on this connection
+}
+
+func (h *holder) cost() time.Duration { return h.delay * time.Duration(1+h.owed) }
+
+func (h *holder) observe(delay time.Duration) { h.delay += (delay - h.delay) / 4 }
+
+// pull is the search for one bundle.
+type pull struct {
+	ref     batch.Ref
+	needed  bool // ordered, so the search never ends
+	untried []*holder
+	asked   *holder
+	askedAt time.Time
+	timer   loop.Timer
+}
+
+// puller fetches bundles by hash, from one peer after another.
+type puller struct {
+	cfg     *Config
+	holders []*holder
+	pulls   map[batch.Ref]*pull
+	arrived func(*batch.Bundle) bool
+}
+
+func newPuller(cfg *Config, arrived func(*batch.Bundle) bool) *puller {
+	p := &puller{cfg: cfg, pulls: map[batch.Ref]*pull{}, arrived: arrived}
+	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
+		if id == cfg.Self {
+			continue
+		}
+		h := &holder{id: id, delay: minHedge / 4}
+		target := func() transport.Target { return transport.BrokerTarget(cfg.Trust.Cluster(), id) }
+		h.link = transport.Keep(cfg.Loop, cfg.Network, PullChannel, target, func(c transport.Conn) transport.Handler { return p.open(h, c) })
+		p.holders = append(p.holders, h)
+	}
+	return p
+}
+
+// need pulls an ordered bundle until it comes.
+func (p *puller) need(ref batch.Ref) {
+	p.cancel(ref)
+	p.start(&pull{ref: ref, needed: true, untried: slices.Clone(p.holders)})
+}
+
+// offer asks each of the peers that report an unordered bundle once.
+func (p *puller) offer(ref batch.Ref, from []wire.MemberID) {
+	if p.pulls[ref] == nil && len(p.pulls) < maxPulls {
+		untried := slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool { return !slices.Contains(from, h.id) })
+		p.start(&pull{ref: ref, untried: untried})
+	}
+}
+
+func (p *puller) start(pl *pull) {
+	p.pulls[pl.ref] = pl
+	p.ask(pl)
+}
+
+func (p *puller) cancel(ref batch.Ref) {
+	if pl := p.pulls[ref]; pl != nil {
+		pl.timer.Stop()
+		delete(p.pulls, ref)
+	}
+}
+
+func (p *puller) ask(pl *pull) {
+	pl.asked = nil
+	pl.untried = slices.DeleteFunc(pl.untried, func(h *holder) bool { return h.link.Conn() == nil || h.owed >= maxAsked })
+	if len(pl.untried) == 0 {
+		pl.timer = p.cfg.Loop.After(retryRound, func() {
+			if delete(p.pulls, pl.ref); pl.needed {
+				p.need(pl.ref)
+			}
+		})
+		return
+	}
+	best := slices.MinFunc(pl.untried, func(a, b *holder) int { return int(a.cost() - b.cost()) })
+	pl.untried = slices.DeleteFunc(pl.untried, func(h *holder) bool { return h == best })
+	pl.asked, pl.askedAt = best, p.cfg.Loop.Now()
+	best.owed++
+	transport.Send(best.link.Conn(), &wire.Pull{Stream: uint64(pl.ref.Stream), Number: pl.ref.Number, Hash: pl.ref.Hash[:]})
+	hedge := min(max(3*best.delay, minHedge), maxHedge)
+	pl.timer = p.cfg.Loop.After(hedge, func() {
+		best.observe(hedge)
+		p.ask(pl)
+	})
+}
+
+func (p *puller) open(h *holder, c transport.Conn) transport.Handler {
+	h.owed = 0
+	return transport.Handler{
+		Receive: transport.Decoding(func(m *wire.Pull, body []byte) (func(), error) {
+			ref, err := pulledRef(m)
+			if err != nil {
+				return nil, err
+			}
+			var b *batch.Bundle
+			if len(body) > 0 {
+				if b, err = openBundle(p.cfg.Trust.Cluster(), body); err != nil {
+					return nil, err
+				} else if b.Ref != ref {
+					return nil, errUnasked
+				}
+			}
+			return func() { p.answered(h, c, ref, b) }, nil
+		}),
+		Closed: func(error) {
+			// A peer that hangs up on pulls, or forges answers, is asked last.
+			h.delay = max(h.delay, min(minHedge*time.Duration(h.owed), maxHedge))
+		},
+	}
+}
+
+func (p *puller) answered(h *holder, c transport.Conn, ref batch.Ref, b *batch.Bundle) {
+	if h.owed == 0 {
+		c.Close()
+		return
+	}
+	h.owed--
+	pl := p.pulls[ref]
+	if pl == nil {
+		return
+	}
+	delay := p.cfg.Loop.Now().Sub(pl.askedAt)
+	switch {
+	case b != nil:
+		if pl.asked == h {
+			h.observe(delay)
+		}
+		p.arrived(b)
+	case pl.asked == h:
+		h.observe(delay + minHedge)
+		pl.timer.Stop()
+		p.ask(pl)
+	}
+}

@@ -1,0 +1,179 @@
+package intake
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// maxUnwritten is how much of one member's may wait for the disk before its relays are held.
+const maxUnwritten = 8 << 20
+
+// relayConn is one relay's connection.
+type relayConn struct {
+	conn    transport.Conn
+	member  wire.MemberID
+	stream  wire.StreamID // 0 until the relay names it
+	started bool          // the stream is known here, and the relay was told where to start
+	next    uint64        // one past the last number that it sent
+	dropped bool          // something that it sent since the last status was not kept
+}
+
+// relays is the broker's end of its relays' connections.
+type relays struct {
+	cfg      *Config
+	streams  *streams
+	writer   *writer
+	arrived  func(*batch.Bundle) bool
+	conns    []*relayConn
+	shares   *shares
+	executed map[wire.StreamID]uint64 // the next number to execute, of open streams
+}
+
+func newRelays(cfg *Config, ss *streams, w *writer, arrived func(*batch.Bundle) bool) *relays {
+	rs := &relays{cfg: cfg, streams: ss, writer: w, arrived: arrived, shares: newShares(cfg), executed: map[wire.StreamID]uint64{}}
+	cfg.Network.Serve(cfg.Loop, relay.StreamChannel, rs.open)
+	return rs
+}
+
+func (rs *relays) open(c transport.Conn) transport.Handler {
+	r := &relayConn{conn: c, member: c.Peer().Member}
+	share := rs.shares.of[r.member]
+	rs.conns = append(rs.conns, r)
+	share.valve.Add(c)
+	rs.limitConns(r.member)
+	return transport.Handler{
+		Receive: transport.Decoding(func(m *wire.ToIntake, body []byte) (func(), error) {
+			if len(body) == 0 {
+				return func() { rs.subscribe(r, wire.StreamID(m.Stream)) }, nil
+			}
+			b, err := openBundle(rs.cfg.Trust.Cluster(), body)
+			if err != nil {
+				return func() { share.punish(); c.Close() }, nil //nolint:nilerr // the step closes it, and charges for the check
+			}
+			return func() { rs.receive(r, b) }, nil
+		}),
+		Closed: func(error) {
+			share.valve.Remove(c)
+			rs.conns = slices.DeleteFunc(rs.conns, func(other *relayConn) bool { return other == r })
+		},
+	}
+}
+
+// limitConns closes a member's oldest connections past one for each stream that it may have.
+func (rs *relays) limitConns(member wire.MemberID) {
+	room := rs.cfg.Trust.Cluster().Config.GetSettings().GetMaxStreams()
+	for _, r := range slices.Backward(rs.conns) {
+		switch {
+		case r.member != member:
+		case room == 0:
+			r.conn.Close()
+		default:
+			room--
+		}
+	}
+}
+
+func (rs *relays) subscribe(r *relayConn, id wire.StreamID) {
+	rs.shares.of[r.member].waste(0)
+	r.stream, r.started, r.next = id, false, 0
+	rs.sendStatus(r)
+}
+
+// admitWaiting starts the relays that learnt of their stream before this broker did.
+func (rs *relays) admitWaiting() {
+	for _, r := range rs.conns {
+		if !r.started && rs.stream(r) != nil {
+			rs.sendStatus(r)
+		}
+	}
+}
+
+// stream returns the open stream that a relay named, if it is that member's.
+func (rs *relays) stream(r *relayConn) *stream {
+	if s := rs.streams.open[r.stream]; s != nil && s.Member == r.member {
+		return s
+	}
+	return nil
+}
+
+func (rs *relays) receive(r *relayConn, b *batch.Bundle) {
+	share, s := rs.shares.of[r.member], rs.stream(r)
+	if s == nil || b.Stream != r.stream {
+		share.waste(len(b.Bytes))
+		return
+	}
+	share.spend(b)
+	repeat := b.Number < r.next
+	r.dropped = r.dropped || b.Number > r.next
+	r.next = max(r.next, b.Number+1)
+	if rs.arrived(b) {
+		rs.throttleMember(r.member)
+		return
+	}
+	// A bundle that a pull brought first is no fault of the relay's.
+	if late := b.Number < s.missing(); !late || repeat {
+		r.dropped = r.dropped || !late
+		share.waste(len(b.Bytes))
+	}
+}
+
+// expects reports whether a bundle may be on its way from its relay.
+func (rs *relays) expects(ref batch.Ref) bool {
+	return slices.ContainsFunc(rs.conns, func(r *relayConn) bool {
+		return r.started && r.stream == ref.Stream && r.next <= ref.Number
+	})
+}
+
+func (rs *relays) throttle() {
+	for member := range rs.shares.of {
+		rs.throttleMember(wire.MemberID(member))
+	}
+}
+
+func (rs *relays) throttleMember(member wire.MemberID) {
+	rs.shares.of[member].valve.SetFull(rs.writer.queue.Bytes(member) > maxUnwritten)
+}
+
+func (rs *relays) tick() {
+	rs.shares.tick()
+	for id := range rs.executed {
+		if rs.streams.open[id] == nil {
+			delete(rs.executed, id)
+		}
+	}
+	for _, r := range rs.conns {
+		rs.sendStatus(r)
+	}
+}
+
+func (rs *relays) sendStatus(r *relayConn) {
+	status := &wire.StreamStatus{Executed: rs.executed[r.stream], Pace: int64(rs.shares.of[r.member].pace)}
+	if s := rs.stream(r); s == nil {
+		status.Closed = r.stream != 0 && rs.streams.view.Used(r.stream)
+	} else if from := s.missing(); !r.started || r.dropped && from < r.next {
+		status.Resend = &from
+		r.started, r.next = true, from
+	}
+	r.dropped = false
+	transport.Send(r.conn, &wire.ToRelay{Status: status})
+}
+
+// answer sends each relay the results of its bundles in a block.
+func (rs *relays) answer(ex *state.Executed) {
+	outcomes := map[wire.StreamID][]*wire.BundleOutcome{}
+	for _, results := range ex.Results {
+		ref := results.Ref
+		outcomes[ref.Stream] = append(outcomes[ref.Stream], &wire.BundleOutcome{Number: ref.Number, Results: results.Leaves, Path: results.Path})
+		rs.executed[ref.Stream] = ref.Number + 1
+	}
+	for _, r := range rs.conns {
+		if bundles := outcomes[r.stream]; bundles != nil && rs.stream(r) != nil {
+			transport.Send(r.conn, &wire.ToRelay{Root: ex.Signed, Bundles: bundles})
+		}
+	}
+}

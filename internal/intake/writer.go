@@ -1,0 +1,119 @@
+package intake
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/store"
+)
+
+const (
+	maxWrites     = 2 // in progress at once
+	maxGroupBytes = 2 << 20
+	maxGroup      = 1024
+)
+
+// writer syncs bundles in groups, taking members in turn.
+type writer struct {
+	cfg       *Config
+	queue     *fair.Queue[*held]
+	unwritten map[batch.Ref]*held
+	writing   int
+	tickets   uint64
+	flushes   []*flush
+	full      bool
+	written   func()
+}
+
+// flush waits for the writes with tickets up to last.
+type flush struct {
+	last uint64
+	left int
+	done func()
+}
+
+func newWriter(cfg *Config, members int, written func()) *writer {
+	return &writer{cfg: cfg, queue: fair.NewQueue[*held](members), unwritten: map[batch.Ref]*held{}, written: written}
+}
+
+func (w *writer) add(h *held) {
+	if w.unwritten[h.ref] != nil {
+		return
+	}
+	w.tickets++
+	h.ticket = w.tickets
+	w.unwritten[h.ref] = h
+	w.queue.Push(h.member, h, h.size())
+	w.start()
+}
+
+// pending returns a bundle whose write is not over yet.
+func (w *writer) pending(ref batch.Ref) *batch.Bundle {
+	if h := w.unwritten[ref]; h != nil {
+		return h.bundle
+	}
+	return nil
+}
+
+// discard frees a bundle that will never be ordered, now or once it is written.
+func (w *writer) discard(h *held) {
+	if h.lost = true; h.synced {
+		w.cfg.Bundles.Discard(h.ref)
+	}
+}
+
+func (w *writer) flush(done func()) {
+	if len(w.unwritten) == 0 {
+		done()
+		return
+	}
+	w.flushes = append(w.flushes, &flush{last: w.tickets, left: len(w.unwritten), done: done})
+}
+
+func (w *writer) start() {
+	for w.writing < maxWrites && w.queue.Len() > 0 {
+		group := w.queue.Take(maxGroup, maxGroupBytes)
+		bundles := make([]*batch.Bundle, len(group))
+		for i, h := range group {
+			bundles[i] = h.bundle
+		}
+		w.writing++
+		var err error
+		w.cfg.Loop.Go(func() { err = w.cfg.Bundles.Append(bundles) }, func() { w.finish(group, err) })
+	}
+}
+
+func (w *writer) finish(group []*held, err error) {
+	full := errors.Is(err, store.ErrFull)
+	if err != nil && !full {
+		// After a failed sync nobody knows what the disk holds.
+		w.cfg.Fatal(fmt.Errorf("storing bundles: %w", err))
+		return
+	}
+	if full && !w.full {
+		w.cfg.Log.Error("the disk is full, so this broker reports no new bundles")
+	}
+	w.full = full
+	w.writing--
+	w.start()
+	for _, h := range group {
+		delete(w.unwritten, h.ref)
+		if h.synced = !full; h.lost {
+			w.discard(h)
+		}
+		for _, f := range w.flushes {
+			if h.ticket <= f.last {
+				f.left--
+			}
+		}
+	}
+	w.written()
+	for len(w.flushes) > 0 && w.flushes[0].left == 0 {
+		done := w.flushes[0].done
+		w.flushes = slices.Delete(w.flushes, 0, 1)
+		done()
+	}
+}
