@@ -154,13 +154,13 @@ func (rs *relays) tick() {
 func (rs *relays) sendStatus(r *relayConn) {
 	status := &wire.StreamStatus{Executed: rs.executed[r.stream], Pace: int64(rs.shares.of[r.member].pace)}
 	if s := rs.stream(r); s == nil {
-		status.Closed = r.stream != 0 && rs.streams.view.Used(r.stream)
+		status.Closed = r.stream != 0 && rs.streams.view.Closed(r.stream)
 	} else if from := s.missing(); !r.started || r.dropped && from < r.next {
 		status.Resend = &from
 		r.started, r.next = true, from
 	}
 	r.dropped = false
-	transport.Send(r.conn, &wire.ToRelay{Status: status})
+	transport.Send(r.conn, &wire.ToRelay{Stream: uint64(r.stream), Status: status})
 }
 
 // answer sends each relay the results of its bundles in a block.
@@ -173,7 +173,7 @@ func (rs *relays) answer(ex *state.Executed) {
 	}
 	for _, r := range rs.conns {
 		if bundles := outcomes[r.stream]; bundles != nil && rs.stream(r) != nil {
-			transport.Send(r.conn, &wire.ToRelay{Root: ex.Signed, Bundles: bundles})
+			transport.Send(r.conn, &wire.ToRelay{Stream: uint64(r.stream), Root: ex.Signed, Bundles: bundles})
 		}
 	}
 }

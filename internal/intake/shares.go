@@ -24,11 +24,11 @@ const (
 
 // share is one member's part of the signature budget, spent by its relays.
 type share struct {
-	valve     *fair.Valve
-	checks    *rate.Limiter
-	wasted    *rate.Limiter
-	producers map[wire.SessionID]bool // seen since the last count
-	pace      time.Duration
+	valve   *fair.Valve
+	checks  *rate.Limiter
+	wasted  *rate.Limiter
+	batches map[wire.SessionID]int // since the last count
+	pace    time.Duration
 }
 
 func (s *share) spend(b *batch.Bundle) {
@@ -37,9 +37,19 @@ func (s *share) spend(b *batch.Bundle) {
 		if b.Batches[i].Small() {
 			checks++
 		}
-		s.producers[b.Batches[i].Session] = true
+		s.batches[b.Batches[i].Session]++
 	}
 	s.valve.Charge(s.checks, checks)
+}
+
+// busy counts the producers that send as often as they may. A quieter one counts in part.
+func (s *share) busy() float64 {
+	full := max(1, int(countEvery/max(s.pace, goodPace)))
+	total := 0
+	for _, n := range s.batches {
+		total += min(n, full)
+	}
+	return float64(total) / float64(full)
 }
 
 func (s *share) waste(bytes int) { s.valve.Charge(s.wasted, frameCost+bytes) }
@@ -59,10 +69,10 @@ func newShares(cfg *Config) *shares {
 	ss := &shares{cfg: cfg, of: make([]*share, cfg.Trust.Cluster().Size())}
 	for i := range ss.of {
 		ss.of[i] = &share{
-			valve:     fair.NewValve(cfg.Loop),
-			checks:    rate.NewLimiter(rate.Limit(ss.budget()), int(ss.budget())),
-			wasted:    rate.NewLimiter(wasteRate, wasteBurst),
-			producers: map[wire.SessionID]bool{},
+			valve:   fair.NewValve(cfg.Loop),
+			checks:  rate.NewLimiter(rate.Limit(ss.budget()), int(ss.budget())),
+			wasted:  rate.NewLimiter(wasteRate, wasteBurst),
+			batches: map[wire.SessionID]int{},
 		}
 	}
 	ss.tick()
@@ -82,19 +92,20 @@ func (ss *shares) tick() {
 	demands := make([]float64, len(ss.of))
 	var producers float64
 	for i, s := range ss.of {
-		demands[i] = float64(len(s.producers)) / goodPace.Seconds()
-		producers += float64(len(s.producers))
+		busy := s.busy()
+		demands[i] = busy / goodPace.Seconds()
+		producers += busy
 	}
 	// One pace for all while it is a good one. Past that, only the members with more
 	// than their share of producers slow down.
 	even := min(max(minPace, seconds(producers/ss.budget())), goodPace)
 	level := fair.Level(ss.budget(), demands)
-	for _, s := range ss.of {
-		count := float64(len(s.producers))
+	for i, s := range ss.of {
+		count := demands[i] * goodPace.Seconds()
 		s.pace = max(even, seconds(count/level))
 		// The slack covers bundles' own signatures, and producers that have just come.
 		s.checks.SetLimitAt(now, rate.Limit(count/s.pace.Seconds()+ss.budget()/4))
-		clear(s.producers)
+		clear(s.batches)
 	}
 }
 

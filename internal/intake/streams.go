@@ -83,17 +83,17 @@ func newStreams(cfg *Config, members int, w *writer) *streams {
 func (ss *streams) follow(view control.Streams) {
 	ss.view = view
 	for _, id := range ss.ids {
-		if _, open := view.Get(id); !open && view.Used(id) {
+		if view.Closed(id) {
 			ss.dropBelow(ss.open[id], ^uint64(0))
 			delete(ss.open, id)
 		}
 	}
 	ss.ids = slices.DeleteFunc(ss.ids, func(id wire.StreamID) bool { return ss.open[id] == nil })
-	for id, info := range view.All() {
-		switch s := ss.open[id]; {
+	for info := range view.All() {
+		switch s := ss.open[info.ID]; {
 		case s == nil:
-			ss.open[id] = &stream{Stream: info, slots: map[uint64]*held{}}
-			ss.ids = append(ss.ids, id)
+			ss.open[info.ID] = &stream{Stream: info, slots: map[uint64]*held{}}
+			ss.ids = append(ss.ids, info.ID)
 		case s.Next < info.Next:
 			ss.dropBelow(s, info.Next)
 		}
@@ -106,7 +106,7 @@ func (ss *streams) follow(view control.Streams) {
 // adoptLoose takes up again the bundles that were synced before a restart.
 func (ss *streams) adoptLoose() {
 	for _, id := range slices.Sorted(maps.Keys(ss.loose)) {
-		if !ss.view.Used(id) {
+		if ss.open[id] == nil && !ss.view.Closed(id) {
 			continue
 		}
 		for _, ref := range ss.loose[id] {

@@ -126,6 +126,7 @@ type ToRelay struct {
 	Root          *Signed                `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Bundles       []*BundleOutcome       `protobuf:"bytes,2,rep,name=bundles,proto3" json:"bundles,omitempty"` // under that root
 	Status        *StreamStatus          `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Stream        uint64                 `protobuf:"varint,4,opt,name=stream,proto3" json:"stream,omitempty"` // that both are about
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *ToRelay) GetStatus() *StreamStatus {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *ToRelay) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
 }
 
 type BundleOutcome struct {
@@ -382,11 +390,12 @@ const file_append_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
 	"\x04pace\x18\x02 \x01(\x03R\x04pace\"\"\n" +
 	"\bToIntake\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\x04R\x06stream\"\x92\x01\n" +
+	"\x06stream\x18\x01 \x01(\x04R\x06stream\"\xaa\x01\n" +
 	"\aToRelay\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.tallylog.SignedR\x04root\x121\n" +
 	"\abundles\x18\x02 \x03(\v2\x17.tallylog.BundleOutcomeR\abundles\x12.\n" +
-	"\x06status\x18\x03 \x01(\v2\x16.tallylog.StreamStatusR\x06status\"e\n" +
+	"\x06status\x18\x03 \x01(\v2\x16.tallylog.StreamStatusR\x06status\x12\x16\n" +
+	"\x06stream\x18\x04 \x01(\x04R\x06stream\"e\n" +
 	"\rBundleOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\"\n" +

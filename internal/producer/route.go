@@ -1,0 +1,173 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	minRedial, maxRedial = 5 * time.Millisecond, 250 * time.Millisecond
+	reviewEvery          = 5 * time.Second
+	describeDeadline     = 5 * time.Second
+)
+
+// Channel carries batches to a relay, and their results back.
+var Channel = transport.Channel{
+	Name:    "tallylog/produce/1",
+	Callers: identity.Producer,
+	Server:  identity.Relay,
+	Up:      transport.Limits{Body: batch.MaxBytes, Queue: 2 * maxBuffered},
+	Down:    transport.Limits{Head: 128 << 10, Queue: 4 << 20},
+}
+
+// route is a producer's connection to the relay that it uses now.
+type route struct {
+	p       *Producer
+	relays  *relays
+	watch   *watch
+	current *wire.StreamInfo
+	conn    transport.Conn
+	// attempt counts connections, so that an old one's callbacks do nothing.
+	attempt int
+	redial  time.Duration
+	// better is a relay to move to once nothing is in flight.
+	better     *wire.StreamInfo
+	review     loop.Timer
+	describing bool
+}
+
+func newRoute(p *Producer, streams []*wire.StreamInfo) *route {
+	r := &route{p: p, relays: newRelays(p, streams)}
+	r.watch = newWatch(p, r.leave)
+	r.review = loop.Every(p.loop, reviewEvery, r.reconsider)
+	r.dial(r.relays.choose())
+	return r
+}
+
+func (r *route) dial(to *wire.StreamInfo) {
+	r.hangUp()
+	r.watch.restart()
+	if r.current, r.better = to, nil; to == nil {
+		r.leave()
+		return
+	}
+	attempt := r.attempt
+	trouble := func(error) {
+		if attempt == r.attempt {
+			r.leave()
+		}
+	}
+	target := transport.Target{Member: wire.MemberID(to.Member), Address: to.Address}
+	r.p.cfg.Client.Network.Dial(r.p.loop, Channel, target, func(c transport.Conn) transport.Handler {
+		if attempt != r.attempt {
+			c.Close()
+			return transport.Handler{}
+		}
+		r.conn = c
+		for _, b := range r.p.inFlight {
+			r.send(b)
+		}
+		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+			return r.receive(m, trouble)
+		}), Closed: trouble}
+	}, trouble)
+}
+
+func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error) {
+	var result *wire.BatchResult
+	if m.Result != nil {
+		result = new(wire.BatchResult)
+		if _, err := r.p.cfg.Client.Trust.Cluster().OpenProven(proof.KindBatchResult, m.Result, result); err != nil {
+			return nil, err
+		}
+	}
+	return func() {
+		r.p.pace = min(time.Duration(m.Pace), maxPace)
+		if result == nil {
+			return
+		}
+		if err := r.p.settle(result); err != nil {
+			trouble(err)
+		}
+	}, nil
+}
+
+func (r *route) hangUp() {
+	r.attempt++
+	if r.conn != nil {
+		r.conn.Close()
+		r.conn = nil
+	}
+}
+
+// leave gives up on the relay, and sends all that is in flight through another.
+func (r *route) leave() {
+	r.hangUp()
+	r.relays.blame(r.current)
+	r.current = nil
+	r.describe()
+	attempt := r.attempt
+	r.p.loop.After(r.redial, func() {
+		if attempt == r.attempt {
+			r.dial(r.relays.choose())
+			r.p.flow()
+		}
+	})
+	r.redial = min(max(2*r.redial, minRedial), maxRedial)
+}
+
+// describe learns of new relays and of new keys, either of which may be the cure.
+func (r *route) describe() {
+	if r.describing {
+		return
+	}
+	r.describing = true
+	r.p.cfg.Client.Describe(describeDeadline, func(info *wire.ClusterInfo, err error) {
+		if r.describing = false; err == nil {
+			r.relays.streams = info.GetStreams()
+		}
+	})
+}
+
+func (r *route) send(b *Batch) {
+	if r.conn != nil {
+		r.conn.Send(nil, b.sealed.Bytes)
+	}
+	r.watch.arm()
+}
+
+func (r *route) answered(b *Batch) {
+	r.redial = 0
+	r.watch.answered(b)
+	if r.better != nil && len(r.p.inFlight) == 0 {
+		r.dial(r.better)
+	}
+}
+
+// draining reports whether new batches must wait for a move to a better relay.
+func (r *route) draining() bool { return r.better != nil }
+
+// reconsider goes back to a relay of the producer's own member when one may work again.
+func (r *route) reconsider() {
+	if r.current == nil || r.relays.rank(r.current) == ownStandalone {
+		return
+	}
+	r.describe()
+	if best := r.relays.choose(); best != nil && r.relays.rank(best) < r.relays.rank(r.current) {
+		if r.better = best; len(r.p.inFlight) == 0 {
+			r.dial(best)
+		}
+	}
+}
+
+func (r *route) close() {
+	r.hangUp()
+	r.review.Stop()
+	r.watch.stop()
+}

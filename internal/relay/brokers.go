@@ -1,0 +1,140 @@
+package relay
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// maxQueued is how far a broker may fall behind before it is skipped. Bundles that
+	// are executed meanwhile leave the window, so this is beside windowBytes.
+	maxQueued = windowBytes + batch.MaxBundleBytes
+	// resendEvery keeps a hostile broker from having the window sent without end.
+	resendEvery = 250 * time.Millisecond
+)
+
+// StreamChannel carries bundles to a broker, and results back.
+var StreamChannel = transport.Channel{
+	Name:    "tallylog/stream/1",
+	Callers: identity.Relay,
+	Server:  identity.Broker,
+	Up:      transport.Limits{Head: 64, Body: batch.MaxBundleBytes, Queue: maxQueued + 2*batch.MaxBundleBytes},
+	Down:    transport.Limits{Head: 16 << 20, Queue: 32 << 20},
+}
+
+// broker is the relay's link to one broker.
+type broker struct {
+	id     wire.MemberID
+	loop   loop.Loop
+	link   *transport.Link
+	stream atomic.Pointer[stream] // that it was last asked about
+	status *wire.StreamStatus     // of that stream
+	// started says that the broker knows the stream, and sent is the next number for it.
+	started  bool
+	sent     uint64
+	rewindTo *uint64
+	rewound  time.Time
+}
+
+func (r *Relay) dialBroker(id wire.MemberID) *broker {
+	b := &broker{id: id, loop: r.loop}
+	target := func() transport.Target { return r.Client.Target(id) }
+	b.link = transport.Keep(r.loop, r.Client.Network, StreamChannel, target, func(c transport.Conn) transport.Handler {
+		b.greet(c, r.stream)
+		return transport.Handler{
+			Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
+				s := b.stream.Load()
+				if s == nil || wire.StreamID(m.Stream) != s.packer.Stream {
+					return nil, nil
+				}
+				claims, err := s.check(b.id, m)
+				return func() { r.heard(b, s, m.Status, claims) }, err
+			}),
+		}
+	})
+	return b
+}
+
+func (b *broker) subscribe(s *stream) {
+	b.status = nil
+	if c := b.link.Conn(); c != nil {
+		b.greet(c, s)
+	}
+}
+
+func (b *broker) greet(c transport.Conn, s *stream) {
+	b.started = false
+	if b.stream.Store(s); s != nil {
+		transport.Send(c, &wire.ToIntake{Stream: uint64(s.packer.Stream)})
+	}
+}
+
+// send queues the outstanding bundles that the broker has not been sent. It never
+// waits: one that has fallen behind skips what is executed meanwhile, and pulls it.
+func (b *broker) send(s *stream) {
+	c := b.link.Conn()
+	if c == nil || !b.started {
+		return
+	}
+	if now := b.loop.Now(); b.rewindTo != nil && now.Sub(b.rewound) >= resendEvery && c.Queued() < bundleBytes {
+		b.sent, b.rewindTo, b.rewound = min(b.sent, *b.rewindTo), nil, now
+	}
+	for b.sent = max(b.sent, s.settled.Load()); b.sent < s.next && c.Queued() < maxQueued; b.sent++ {
+		c.Send(nil, s.find(b.sent).parts...)
+	}
+}
+
+func (r *Relay) heard(b *broker, s *stream, status *wire.StreamStatus, claims []claim) {
+	if s != r.stream {
+		return
+	}
+	if status != nil {
+		b.status = status
+		switch {
+		case status.Resend == nil:
+		case b.started:
+			b.rewindTo = status.Resend
+		default:
+			b.started, b.sent, b.rewindTo = true, min(*status.Resend, s.next), nil
+		}
+		b.send(s)
+	}
+	for _, c := range claims {
+		s.count(c)
+	}
+	s.pack()
+	r.throttle()
+}
+
+// followBrokers acts on what at least one honest broker says of the stream.
+func (r *Relay) followBrokers() {
+	var closed int
+	var executed []uint64
+	var paces []int64
+	for _, b := range r.brokers {
+		if b.status.GetClosed() {
+			closed++
+		}
+		executed = append(executed, b.status.GetExecuted())
+		paces = append(paces, b.status.GetPace())
+	}
+	cluster := r.Client.Trust.Cluster()
+	if closed >= cluster.Witnesses() {
+		r.replaceStream("the cluster closed it")
+		return
+	}
+	slices.Sort(executed)
+	slices.Sort(paces)
+	r.pace = time.Duration(paces[len(paces)-cluster.Witnesses()])
+	// With 2f+1, f+1 honest brokers have sent their results, if they ever will.
+	r.stream.settle(executed[len(executed)-cluster.Quorum()])
+	r.stream.pack()
+	r.throttle()
+}

@@ -1,0 +1,111 @@
+// Package relay is the untrusted forwarder between producers and brokers. It checks
+// producers' signatures, packs their batches into the bundles of one stream, sends
+// each bundle to every broker, and hands each producer its proven results.
+//
+// It keeps nothing on disk. Whenever it cannot learn a batch's result it closes that
+// producer's connection, and the producer sends again all that is unanswered.
+package relay
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	tickEvery    = 50 * time.Millisecond
+	openDeadline = 5 * time.Second
+	reopenPause  = 250 * time.Millisecond
+)
+
+// Config wires a Relay, which runs on the client's loop and serves on its network.
+type Config struct {
+	Client *client.Client
+	// Advertise is the address that producers dial.
+	Advertise string
+	// Embedded says that it shares a broker's process, so producers prefer others.
+	Embedded bool
+	Log      *slog.Logger
+}
+
+// Relay is a running relay.
+type Relay struct {
+	Config
+	loop    loop.Loop
+	waiting *fair.Queue[sent]
+	members []*member
+	brokers []*broker
+	stream  *stream // nil until one is open
+	pace    time.Duration
+	ready   atomic.Bool
+}
+
+// sent is a batch, and the producer that waits for its result.
+type sent struct {
+	batch *batch.Batch
+	from  *producerConn
+}
+
+// Start opens a stream, and serves producers from then on.
+func Start(cfg Config) *Relay {
+	cluster := cfg.Client.Trust.Cluster()
+	r := &Relay{Config: cfg, loop: cfg.Client.Loop, waiting: fair.NewQueue[sent](cluster.Size())}
+	for id := range wire.MemberID(cluster.Size()) {
+		r.members = append(r.members, newMember(r.loop, id == cfg.Client.Credential.Member))
+		r.brokers = append(r.brokers, r.dialBroker(id))
+	}
+	cfg.Client.Network.Serve(r.loop, producer.Channel, r.openProducer)
+	loop.Every(r.loop, tickEvery, r.tick)
+	r.openStream()
+	return r
+}
+
+// Ready reports whether the relay has a stream. It is safe from any goroutine.
+func (r *Relay) Ready() bool { return r.ready.Load() }
+
+func (r *Relay) openStream() {
+	open := &wire.OpenStream{Address: r.Advertise, Key: r.Client.Credential.Peer.Key[:], Embedded: r.Embedded}
+	r.Client.Submit(&wire.Request{Op: &wire.Request_OpenStream{OpenStream: open}}, openDeadline, func(result *wire.Result, err error) {
+		if err != nil {
+			r.Log.Warn("the relay has no stream yet", "error", err)
+			r.loop.After(reopenPause, r.openStream)
+			return
+		}
+		r.stream = newStream(r, wire.StreamID(result.GetStream().GetId()), open)
+		r.ready.Store(true)
+		r.Log.Info("the relay's stream is open", "stream", r.stream.packer.Stream, "address", r.Advertise)
+		for _, b := range r.brokers {
+			b.subscribe(r.stream)
+		}
+		r.stream.pack()
+	})
+}
+
+// replaceStream gives up a stream that can order nothing more.
+func (r *Relay) replaceStream(why string) {
+	r.Log.Warn("the relay needs a new stream", "cause", why)
+	r.stream.close()
+	r.stream = nil
+	r.ready.Store(false)
+	r.loop.After(reopenPause, r.openStream)
+}
+
+func (r *Relay) tick() {
+	if r.stream == nil {
+		return
+	}
+	r.followBrokers()
+	if r.stream != nil {
+		r.stream.keepAlive()
+		for _, m := range r.members {
+			m.adjust(r.loop.Now(), r.stream.congested())
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package relay
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// The window is what may be sent and not yet executed. It is half the brokers', so
+	// a broker that lags a little still keeps what it is sent.
+	windowBundles = control.Window / 2
+	windowBytes   = 32 << 20
+	bundleBytes   = 256 << 10
+
+	// Bundles go out at once when traffic is light. Otherwise they are minGap apart,
+	// and further as more are outstanding, so that distance does not swell reports.
+	minGap         = 2 * time.Millisecond
+	gapOutstanding = 250 * time.Microsecond
+
+	keepAliveAfter = control.StreamIdle / 6
+	// queueingDelay is how much longer than twice its best a bundle may take before
+	// the cluster counts as congested.
+	queueingDelay = 30 * time.Millisecond
+)
+
+// bundle is one that was sent and has no result yet.
+type bundle struct {
+	number  uint64
+	parts   [][]byte
+	size    int
+	batches []sent
+	sentAt  time.Time
+	tally   tally
+}
+
+// stream numbers bundles, and keeps each until it is executed.
+type stream struct {
+	relay       *Relay
+	packer      batch.Packer
+	outstanding []*bundle
+	bytes       int
+	next        uint64
+	// settled is the first outstanding number. Connections read it, to skip late results unchecked.
+	settled  atomic.Uint64
+	lastSent time.Time
+	timer    loop.Timer    // for the next bundle, if one is waiting its turn
+	best     time.Duration // from sending to result, slowly forgotten
+	latest   time.Duration
+}
+
+func newStream(r *Relay, id wire.StreamID, open *wire.OpenStream) *stream {
+	return &stream{relay: r, best: time.Hour, packer: batch.Packer{
+		Cluster: r.Client.Trust.Cluster(),
+		Signer:  r.Client.Credential.Signer,
+		Key:     identity.PublicKey(open.Key),
+		Stream:  id,
+	}}
+}
+
+// pack sends as many bundles as the window and the pace allow.
+func (s *stream) pack() {
+	r := s.relay
+	for r.stream == s && r.waiting.Len() > 0 && len(s.outstanding) < windowBundles && s.bytes < windowBytes {
+		gap := max(minGap, time.Duration(len(s.outstanding))*gapOutstanding)
+		if wait := gap - r.loop.Now().Sub(s.lastSent); wait > 0 && !s.filled() {
+			if s.timer == nil {
+				s.timer = r.loop.After(wait, func() {
+					s.timer = nil
+					s.pack()
+					r.throttle()
+				})
+			}
+			return
+		}
+		// A bundle grows with the backlog, so that the window is full by bytes, not by count.
+		batches := r.waiting.Take(batch.MaxBatches, bundleBytes*(1+len(s.outstanding)/32))
+		if batches = slices.DeleteFunc(batches, func(b sent) bool { return b.from.gone }); len(batches) > 0 {
+			s.send(batches)
+		}
+	}
+}
+
+// filled reports whether a whole bundle is waiting, so that there is no reason to wait.
+func (s *stream) filled() bool {
+	bytes := 0
+	for id := range s.relay.members {
+		bytes += s.relay.waiting.Bytes(wire.MemberID(id))
+	}
+	return bytes >= bundleBytes*(1+len(s.outstanding)/32) || s.relay.waiting.Len() >= batch.MaxBatches
+}
+
+func (s *stream) send(batches []sent) {
+	r := s.relay
+	b := &bundle{number: s.next, batches: batches, sentAt: r.loop.Now()}
+	s.outstanding = append(s.outstanding, b)
+	plain := make([]*batch.Batch, len(batches))
+	for i := range batches {
+		plain[i] = batches[i].batch
+		b.size += len(plain[i].Bytes)
+	}
+	s.next, s.bytes, s.lastSent = s.next+1, s.bytes+b.size, b.sentAt
+	var err error
+	if b.parts, err = s.packer.Pack(b.number, plain); err != nil {
+		r.replaceStream("signing a bundle: " + err.Error())
+		return
+	}
+	for _, broker := range r.brokers {
+		broker.send(s)
+	}
+}
+
+// keepAlive sends an empty bundle now and then, since an idle stream is closed.
+func (s *stream) keepAlive() {
+	if len(s.outstanding) == 0 && s.relay.loop.Now().Sub(s.lastSent) > keepAliveAfter {
+		s.send(nil)
+	}
+}
+
+// find returns an outstanding bundle, or nil.
+func (s *stream) find(number uint64) *bundle {
+	if i := number - s.settled.Load(); i < uint64(len(s.outstanding)) {
+		return s.outstanding[i]
+	}
+	return nil
+}
+
+// settle forgets the bundles below next, which were executed. Producers that have
+// had no result for one of them must ask again.
+func (s *stream) settle(next uint64) {
+	for len(s.outstanding) > 0 && s.outstanding[0].number < next {
+		b := s.outstanding[0]
+		s.outstanding[0], s.outstanding = nil, s.outstanding[1:]
+		s.settled.Store(b.number + 1)
+		s.bytes -= b.size
+		for _, unanswered := range b.batches {
+			unanswered.from.drop()
+		}
+		s.latest = s.relay.loop.Now().Sub(b.sentAt)
+		s.best = min(s.latest, s.best+s.best/4096)
+	}
+}
+
+func (s *stream) congested() bool {
+	return len(s.outstanding) > 0 && s.latest > 2*s.best+queueingDelay
+}
+
+func (s *stream) close() {
+	s.settle(s.next)
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+}
