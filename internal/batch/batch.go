@@ -62,7 +62,8 @@ type Batch struct {
 // Item is one event of a batch.
 type Item struct {
 	Event        lane.Event
-	At           uint32 // first byte in its bundle
+	Lane         lane.ID // copied out, so that execution need not touch the bytes
+	At           uint32  // first byte in its bundle
 	Digest, Leaf proof.Hash
 }
 
@@ -132,7 +133,7 @@ func (b *Batch) parse(leaves []byte) ([]byte, error) {
 		if item.Event, rest, err = lane.CutEvent(rest); err != nil {
 			return nil, ErrMalformed
 		}
-		item.Digest = item.Event.Digest()
+		item.Lane, item.Digest = item.Event.Lane(), item.Event.Digest()
 		item.Leaf = lane.Leaf(&item.Digest)
 		leaves = append(leaves, item.Leaf[:]...)
 	}
