@@ -15,6 +15,7 @@ var PullChannel = transport.Channel{
 	Name:    "tallylog/pull/1",
 	Callers: identity.Broker,
 	Server:  identity.Broker,
+	Conns:   8,
 	Up:      transport.Limits{Head: 128, Queue: 1 << 20},
 	Down:    transport.Limits{Head: 128, Body: batch.MaxBundleBytes, Queue: 2 * maxSupplyQueue},
 }

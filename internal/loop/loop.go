@@ -26,7 +26,9 @@ type Loop interface {
 	Wall() time.Time
 	// Rand is unpredictable outside the simulator. Use it only on the loop.
 	Rand() *rand.Rand
-	// Fork returns a new loop of the same process, which stops with this one.
+	// Fork returns a new loop of the same process, which stops with this one. It runs
+	// nothing until this loop's current function returns, so parts that call each other
+	// can be built there one by one.
 	Fork() Loop
 	// Stop drops all that is queued and all that comes later. It is safe from any goroutine.
 	Stop()

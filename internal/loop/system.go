@@ -22,12 +22,18 @@ type System struct {
 
 // New starts a loop.
 func New() *System {
-	var seed [32]byte
-	_, _ = crand.Read(seed[:]) // documented never to fail
-	s := &System{rand: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1)}
-	s.running.Go(s.run)
+	s := newSystem()
+	s.start()
 	return s
 }
+
+func newSystem() *System {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // documented never to fail
+	return &System{rand: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1)}
+}
+
+func (s *System) start() { s.running.Go(s.run) }
 
 func (s *System) run() {
 	var batch []func()
@@ -92,7 +98,8 @@ func (s *System) Rand() *rand.Rand { return s.rand }
 
 // Fork implements Loop.
 func (s *System) Fork() Loop {
-	fork := New()
+	fork := newSystem()
+	s.Post(fork.start)
 	s.mu.Lock()
 	s.forks = append(s.forks, fork)
 	s.mu.Unlock()

@@ -7,12 +7,14 @@
 package producer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/state"
@@ -23,6 +25,10 @@ const (
 	// maxPace is the most that a relay can ask for. One that asks more is slow, and is left.
 	maxPace        = 250 * time.Millisecond
 	keepAliveAfter = state.SessionIdle / 4
+	upkeepEvery    = 5 * time.Second
+	// The cluster must remember the results of all that is in flight, for repeats.
+	maxInFlight       = state.SessionWindow / 4
+	maxInFlightEvents = 32 << 10
 )
 
 // Config wires a Producer.
@@ -43,16 +49,19 @@ type Producer struct {
 	buffer  *buffer
 	route   *route
 
-	sequence   uint64
-	cursor     []byte
-	inFlight   []*Batch
-	events     int // in flight
-	pace       time.Duration
-	lastSealed time.Time
-	paceTimer  loop.Timer
-	idleTimer  loop.Timer
-	drained    []func()
-	failure    error
+	sequence    uint64
+	cursor      []byte
+	inFlight    []*Batch
+	events      int // in flight
+	pace        time.Duration
+	lastSealed  time.Time
+	paceTimer   loop.Timer
+	upkeepTimer loop.Timer
+	renewedWith *identity.Credential
+	renewedAt   time.Time
+	drained     []func()
+	failure     error // that later sends get
+	lost        error // of the first batch that was not appended
 }
 
 // Open starts a session, fencing any earlier one of the same name.
@@ -83,14 +92,26 @@ func Open(cfg Config, deadline time.Duration, done func(*Producer, error)) (canc
 func start(cfg Config, opened *wire.OpenedProducer, relays []*wire.StreamInfo) *Producer {
 	p := &Producer{cfg: cfg, loop: cfg.Client.Loop, session: wire.SessionID(opened.GetSession()), opened: opened.GetCursor()}
 	p.cursor, p.lastSealed = p.opened, p.loop.Now().Add(-maxPace)
+	p.renewedWith, p.renewedAt = cfg.Client.Credential.Current(), p.loop.Now()
 	p.buffer = newBuffer(func() { p.loop.Post(p.flow) })
 	p.route = newRoute(p, relays)
-	p.idleTimer = loop.Every(p.loop, keepAliveAfter/2, func() {
-		if len(p.inFlight) == 0 && p.loop.Now().Sub(p.lastSealed) > keepAliveAfter {
-			_, _, _ = p.Add(nil, nil) // a failed session needs no keeping
+	p.upkeepTimer = loop.Every(p.loop, upkeepEvery, p.upkeep)
+	return p
+}
+
+// upkeep keeps the session from ending by idleness, or with its first certificate.
+func (p *Producer) upkeep() {
+	c := p.cfg.Client
+	current := c.Credential.Current()
+	if current == p.renewedWith && p.loop.Now().Sub(p.renewedAt) < keepAliveAfter {
+		return
+	}
+	renew := &wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: &wire.RenewProducer{Session: uint64(p.session)}}}
+	c.Submit(renew, upkeepEvery, func(_ *wire.Result, err error) {
+		if !errors.Is(err, client.ErrUnknown) {
+			p.renewedWith, p.renewedAt = current, p.loop.Now()
 		}
 	})
-	return p
 }
 
 // Session returns the session's id.
@@ -108,7 +129,7 @@ func (p *Producer) Add(cursor []byte, events []lane.Fields) (Ticket, <-chan stru
 
 // flow seals and sends as many batches as the window and the pace allow.
 func (p *Producer) flow() {
-	for p.failure == nil && !p.route.draining() && len(p.inFlight) < state.WindowBatches && p.events+batch.MaxEvents <= state.WindowEvents {
+	for p.failure == nil && !p.route.draining() && len(p.inFlight) < maxInFlight && p.events < maxInFlightEvents {
 		wait := p.pace - p.loop.Now().Sub(p.lastSealed)
 		b, more := p.buffer.take(wait <= 0)
 		if b == nil {
@@ -179,6 +200,7 @@ func (p *Producer) settle(result *wire.BatchResult) error {
 }
 
 func (p *Producer) resolve(b *Batch, offsets []uint64, err error) {
+	p.lost = cmp.Or(p.lost, err)
 	p.buffer.release(b)
 	b.finish(offsets, err)
 	if p.cfg.Resolved != nil {
@@ -197,7 +219,7 @@ func (p *Producer) fail(inFlight, cause error, unsent ...*Batch) {
 		p.failure = fmt.Errorf("%w: %w", client.ErrRefused, cause)
 	}
 	p.route.close()
-	p.idleTimer.Stop()
+	p.upkeepTimer.Stop()
 	unsent = append(unsent, p.buffer.close(p.failure)...)
 	for _, b := range p.inFlight {
 		p.resolve(b, nil, inFlight)
@@ -210,10 +232,10 @@ func (p *Producer) fail(inFlight, cause error, unsent ...*Batch) {
 }
 
 // Drain takes no more events, and calls done once every batch has its outcome,
-// with the error that ended the session if one did.
+// with the error of the first that was not appended.
 func (p *Producer) Drain(done func(error)) {
 	p.buffer.stop(fmt.Errorf("%w: the producer is %w", client.ErrRefused, client.ErrClosed))
-	p.drained = append(p.drained, func() { done(p.failure) })
+	p.drained = append(p.drained, func() { done(p.lost) })
 	p.loop.Post(p.checkDrained)
 }
 

@@ -25,6 +25,7 @@ var StreamChannel = transport.Channel{
 	Name:    "tallylog/stream/1",
 	Callers: identity.Relay,
 	Server:  identity.Broker,
+	Conns:   2 * identity.MaxStreams,
 	Up:      transport.Limits{Head: 64, Body: batch.MaxBundleBytes, Queue: maxQueued + 2*batch.MaxBundleBytes},
 	Down:    transport.Limits{Head: 16 << 20, Queue: 32 << 20},
 }

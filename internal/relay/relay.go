@@ -53,7 +53,7 @@ type sent struct {
 	from  *producerConn
 }
 
-// Start opens a stream, and serves producers from then on.
+// Start opens a stream, and serves producers from then on. Call it on the client's loop.
 func Start(cfg Config) *Relay {
 	cluster := cfg.Client.Trust.Cluster()
 	r := &Relay{Config: cfg, loop: cfg.Client.Loop, waiting: fair.NewQueue[sent](cluster.Size())}

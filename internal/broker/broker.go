@@ -1,0 +1,208 @@
+// Package broker wires one member's broker together. Each part has a loop of its own:
+//
+//	relays ─bundles→ intake ─holdings→ order ─decided→ intake ─ready→ execute
+//	execute ─executed→ feed (consumers), front (requests), presence (workers), intake (relays)
+package broker
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/execute"
+	"github.com/tallyway/tallylog/internal/feed"
+	"github.com/tallyway/tallylog/internal/front"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/intake"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/presence"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Config is all that a broker runs on.
+type Config struct {
+	// Loop stops the whole broker when it is stopped.
+	Loop    loop.Loop
+	Network transport.Network
+	Disk    disk.FS
+	// Genesis is the cluster file's first version. Trust is shared with Network.
+	Genesis    *identity.Cluster
+	Trust      *identity.Trust
+	Credential *identity.Credential
+	Notary     *identity.Notary
+	// CacheBytes bounds the recent events kept in memory. Zero means the default.
+	CacheBytes int64
+	Log        *slog.Logger
+	// Fatal gets the error that stopped the broker. It may be called from any goroutine.
+	Fatal func(error)
+}
+
+// Broker is a running broker. Its methods are safe from any goroutine.
+type Broker struct {
+	cfg      Config
+	store    *store.Store
+	order    *order.Order
+	intake   *intake.Intake
+	executor *execute.Executor
+	feed     *feed.Feed
+	front    *front.Front
+	presence *presence.Presence
+	relay    *relay.Relay
+
+	executed   atomic.Uint64
+	checkpoint atomic.Uint64
+	// caughtUpAt is the height to execute before answering consumers, once it votes.
+	caughtUpAt atomic.Pointer[uint64]
+	serving    atomic.Bool
+}
+
+// Start opens the data folder and starts every part. Call it on cfg.Loop, which it
+// blocks meanwhile: the parts run on forks.
+func Start(cfg Config) (*Broker, error) {
+	b := &Broker{cfg: cfg}
+	var err error
+	if b.store, err = store.Open(cfg.Disk, cfg.Genesis.ID, cfg.Notary.Broker); err != nil {
+		return nil, err
+	}
+	machine, ordering, err := b.restore()
+	if err != nil {
+		return nil, err
+	}
+	cfg.Trust.Set(ordering.Cluster())
+	b.executed.Store(machine.Height())
+	b.checkpoint.Store(machine.Height())
+
+	if err := b.startOrder(cfg.Loop.Fork(), ordering); err != nil {
+		return nil, err
+	}
+	b.startIntake(cfg.Loop.Fork(), ordering.Streams())
+	b.startExecutor(cfg.Loop.Fork(), machine)
+	b.startServing(cfg.Loop)
+	return b, nil
+}
+
+// restore loads the latest checkpoint twice: control state runs ahead of execution.
+func (b *Broker) restore() (*state.Machine, *control.State, error) {
+	checkpoint, snapshot, err := b.store.LatestCheckpoint()
+	if err != nil || checkpoint.Height == 0 {
+		return state.New(b.cfg.Genesis), control.New(b.cfg.Genesis), err
+	}
+	machine, err := state.Restore(b.cfg.Genesis, snapshot)
+	if err != nil {
+		return nil, nil, fmt.Errorf("the checkpoint of height %d: %w", checkpoint.Height, err)
+	}
+	ordering, err := state.ControlOf(b.cfg.Genesis, snapshot)
+	return machine, ordering, err
+}
+
+func (b *Broker) fatal(err error) {
+	b.cfg.Loop.Stop()
+	b.cfg.Fatal(err)
+}
+
+func (b *Broker) startOrder(l loop.Loop, ordering *control.State) (err error) {
+	cfg := b.cfg
+	b.order, err = order.New(order.Config{
+		Loop: l, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, Credential: cfg.Credential,
+		Votes: b.store.Votes, State: ordering, Log: cfg.Log, Fatal: b.fatal,
+		Decided: func(d *control.Decided) { b.intake.Decided(d) },
+		Reported: func(r *control.Report) {
+			b.intake.Reported(r)
+			b.executor.Reported(r)
+		},
+		Behind: b.behind,
+		Voting: b.voting,
+	})
+	return err
+}
+
+func (b *Broker) startIntake(l loop.Loop, streams control.Streams) {
+	cfg := b.cfg
+	b.intake = intake.New(intake.Config{
+		Loop: l, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Broker,
+		Bundles: b.store.Bundles, Streams: streams, Log: cfg.Log, Fatal: b.fatal,
+		Hold:  b.order.Hold,
+		Ready: func(block *control.Block, bundles []*batch.Bundle) { b.executor.Execute(block, bundles) },
+		Stuck: b.behind,
+	})
+}
+
+func (b *Broker) startExecutor(l loop.Loop, machine *state.Machine) {
+	cfg := b.cfg
+	b.executor = execute.New(execute.Config{
+		Loop: l, Trust: cfg.Trust, Notary: cfg.Notary, Store: b.store, Machine: machine, Log: cfg.Log, Fatal: b.fatal,
+		Executed:     b.publish,
+		Flush:        b.intake.Flush,
+		Checkpointed: b.checkpoint.Store,
+		Stable:       b.order.Trim,
+	})
+}
+
+func (b *Broker) startServing(l loop.Loop) {
+	cfg := b.cfg
+	b.feed = feed.New(feed.Config{
+		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary,
+		History: b.store.History, CacheBytes: cfg.CacheBytes, Log: cfg.Log,
+	})
+	b.front = front.New(front.Config{Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Submit: b.order.Submit, Status: b.Status})
+	b.presence = presence.New(presence.Config{
+		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Credential: cfg.Credential, Submit: b.order.Submit, Log: cfg.Log,
+	})
+	b.relay = relay.Start(relay.Config{
+		Client:    client.New(client.Config{Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Credential: cfg.Credential}),
+		Advertise: cfg.Trust.Cluster().Member(cfg.Notary.Broker).GetAddress(),
+		Embedded:  true,
+		Log:       cfg.Log,
+	})
+}
+
+// publish hands an executed block to every part that answers clients.
+func (b *Broker) publish(ex *state.Executed) {
+	b.feed.Executed(ex)
+	b.intake.Executed(ex)
+	b.front.Executed(ex)
+	b.presence.Executed(ex)
+	b.executed.Store(ex.Height)
+	b.order.Progress(ex.Height, proof.Hash(ex.Root.GetTree()), b.checkpoint.Load())
+	if at := b.caughtUpAt.Load(); at != nil && ex.Height >= *at && !b.serving.Swap(true) {
+		b.feed.SetServing(true)
+		b.cfg.Log.Info("the broker has caught up", "height", ex.Height)
+	}
+}
+
+func (b *Broker) voting(voting bool) {
+	if height, _, _, _ := b.order.Status(); voting {
+		b.caughtUpAt.Store(&height)
+	}
+}
+
+func (b *Broker) behind(height uint64) {
+	b.cfg.Log.Warn("peers no longer have what this broker needs", "height", height)
+}
+
+// Status is the broker's own account of itself.
+func (b *Broker) Status() *wire.BrokerStatus {
+	height, term, leader, voting := b.order.Status()
+	status := &wire.BrokerStatus{
+		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
+		Height: height, Term: term, Leader: uint32(leader),
+		Executed: b.executed.Load(), Checkpoint: b.checkpoint.Load(),
+	}
+	if voting && b.serving.Load() {
+		status.State = wire.BrokerStatus_VOTING
+	}
+	return status
+}
+
+// Resign hands leadership to another broker, if this one leads.
+func (b *Broker) Resign() { b.order.Resign() }

@@ -1,0 +1,209 @@
+package tallylog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// MaxEventSize is the most bytes that one event's key, value and headers may have together.
+const MaxEventSize = lane.MaxEventSize
+
+// Event is what a producer sends.
+type Event struct {
+	Topic string
+	// Key chooses the lane, by Kafka's murmur2 rule. Events with neither a key nor a
+	// Lane go to the lanes in turn, so they have no order among them.
+	Key     []byte
+	Value   []byte
+	Headers []Header
+	// Timestamp is the producer's own. If it is zero, Send uses the present time.
+	Timestamp time.Time
+	// Lane, if not nil, is used in place of the key's.
+	Lane *int
+}
+
+// Position is where an event was appended.
+type Position struct {
+	Lane   int
+	Offset uint64
+}
+
+// Producer appends events. It is safe for concurrent use. Sends are appended in the
+// order in which they were made, each whole or not at all, and never twice.
+type Producer struct {
+	client *Client
+	core   *producer.Producer
+	turn   atomic.Uint32 // for events with no key
+
+	closeOnce sync.Once
+	closeErr  error
+}
+
+// OpenProducer starts a session. It fences the member's last session of that name,
+// whose unanswered sends are settled for good by then, and Cursor says how far those
+// got. With an empty name the producer fences nothing and cannot resume.
+func (c *Client) OpenProducer(ctx context.Context, name string) (*Producer, error) {
+	core, err := await(ctx, c, func(done func(*producer.Producer, error)) func() {
+		return producer.Open(producer.Config{Client: c.core, Name: name}, timeLeft(ctx), done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	p := &Producer{client: c, core: core}
+	p.turn.Store(uint32(core.Session()))
+	return p, nil
+}
+
+// Cursor returns the cursor of the last send that an earlier session of this name
+// appended, or nil if there was none.
+func (p *Producer) Cursor() []byte { return p.core.Cursor() }
+
+// Send copies events into the producer's buffer, and blocks only while that is full.
+// The cursor, of up to 256 bytes, is stored if and when they are; nil keeps the last.
+// One send holds up to 4,096 events and about 4 MiB. If Send fails, nothing was sent,
+// and the error matches ErrRefused.
+func (p *Producer) Send(ctx context.Context, cursor []byte, events ...Event) (Pending, error) {
+	var one [1]lane.Fields
+	fields := one[:0]
+	for i := range events {
+		f, err := p.place(ctx, &events[i])
+		if err != nil {
+			return Pending{}, err
+		}
+		fields = append(fields, f)
+	}
+	for {
+		if err := p.client.usable(ctx); err != nil {
+			return Pending{}, fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+		ticket, room, err := p.core.Add(cursor, fields)
+		if err != nil {
+			return Pending{}, err
+		}
+		if room == nil {
+			return Pending{p.client, ticket}, nil
+		}
+		select {
+		case <-room:
+		case <-ctx.Done():
+		case <-p.client.done:
+		}
+	}
+}
+
+// place finds an event's lane. It refuses what the cluster would, since a batch that
+// the cluster refuses ends the session.
+func (p *Producer) place(ctx context.Context, e *Event) (lane.Fields, error) {
+	topic, err := p.client.topic(ctx, e.Topic)
+	if err != nil {
+		return lane.Fields{}, err
+	}
+	id := lane.ID{Topic: wire.TopicID(topic.GetId())}
+	if err := p.checkWriter(ctx, id.Topic, e.Topic); err != nil {
+		return lane.Fields{}, err
+	}
+	switch {
+	case e.Lane != nil && (*e.Lane < 0 || *e.Lane >= int(topic.GetLanes())):
+		return lane.Fields{}, fmt.Errorf("%w: lane %d %w: topic %q has lanes 0 to %d", ErrRefused, *e.Lane, ErrNotFound, e.Topic, topic.GetLanes()-1)
+	case e.Lane != nil:
+		id.Number = uint32(*e.Lane)
+	case e.Key != nil:
+		id.Number = lane.OfKey(e.Key, topic.GetLanes())
+	default:
+		id.Number = p.turn.Add(1) % topic.GetLanes()
+	}
+	timestamp := e.Timestamp
+	if timestamp.IsZero() {
+		timestamp = time.Now()
+	}
+	return lane.Fields{Lane: id, Timestamp: timestamp.UnixNano(), Key: e.Key, Value: e.Value, Headers: e.Headers}, nil
+}
+
+func (p *Producer) checkWriter(ctx context.Context, topic wire.TopicID, name string) error {
+	core := p.client.core
+	if core.Trust.Cluster().MayWrite(core.Credential.Member, topic) {
+		return nil
+	}
+	// The right may be newer than this client's configuration.
+	if _, err := p.client.describe(ctx); err == nil && core.Trust.Cluster().MayWrite(core.Credential.Member, topic) {
+		return nil
+	}
+	return fmt.Errorf("%w: this member is %w to write topic %q", ErrRefused, ErrDenied, name)
+}
+
+// Close waits until every send has its outcome, and ends the session. If ctx ends
+// first, what was sent fails with ErrUnknown and the rest with ErrRefused. It returns
+// the error that kept any send from being appended. Later calls return the same.
+func (p *Producer) Close(ctx context.Context) error {
+	p.closeOnce.Do(func() {
+		_, p.closeErr = await(ctx, p.client, func(done func(struct{}, error)) func() {
+			p.core.Drain(func(err error) { done(struct{}{}, err) })
+			return nil
+		})
+		p.client.loop.Post(p.core.Abandon)
+		if p.closeErr == nil {
+			// The cluster ends an idle session by itself, so a failure here loses nothing.
+			_, _ = p.client.submit(ctx, p.core.CloseRequest())
+		}
+	})
+	return p.closeErr
+}
+
+// Pending is the outcome of one send, to come. The producer keeps trying until the
+// outcome is certain, whether or not anyone waits for it.
+type Pending struct {
+	client *Client
+	ticket producer.Ticket
+}
+
+var errNeverSent = errors.New("this Pending is not from a successful Send")
+
+// Wait returns each event's position, once 2f+1 brokers have synced the events and
+// f+1 have signed for their places. An error matches ErrRefused if they never will be
+// appended, and otherwise ErrUnknown. If ctx ends first, Wait may be called again.
+func (p Pending) Wait(ctx context.Context) ([]Position, error) { return p.AppendTo(ctx, nil) }
+
+// AppendTo is Wait for a caller that reuses a slice.
+func (p Pending) AppendTo(ctx context.Context, positions []Position) ([]Position, error) {
+	if p.client == nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, errNeverSent)
+	}
+	if !p.Ready() {
+		select {
+		case <-p.ticket.Done():
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
+		case <-p.client.done:
+			return nil, fmt.Errorf("%w: the client is %w", ErrUnknown, ErrClosed)
+		}
+	}
+	lanes, offsets, err := p.ticket.Outcome()
+	if err != nil {
+		return nil, err
+	}
+	for i := range lanes {
+		positions = append(positions, Position{int(lanes[i]), offsets[i]})
+	}
+	return positions, nil
+}
+
+// Ready reports whether the outcome is final, so that Wait would not block.
+func (p Pending) Ready() bool {
+	if p.client == nil {
+		return true
+	}
+	select {
+	case <-p.ticket.Done():
+		return true
+	default:
+		return false
+	}
+}
