@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,10 @@ import (
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
+
+// blocksKept is how many blocks below a stable checkpoint stay, so that a broker that
+// lags a little needs no checkpoint.
+const blocksKept = 2048
 
 // checkpoint is one that was taken, and may not be on disk yet.
 type checkpoint struct {
@@ -21,6 +26,8 @@ type checkpoints struct {
 	cfg       *Config
 	unwritten []checkpoint
 	unstable  []checkpoint
+	stable    checkpoint
+	trimmed   uint64   // the stable height at the last trim
 	heights   []uint64 // of each broker's latest
 }
 
@@ -43,7 +50,10 @@ func (cs *checkpoints) write() {
 	var err error
 	work := func() { _, err = cs.cfg.Store.WriteCheckpoint(c.chapter, c.snapshot.Encode()) }
 	done := func() {
-		if err != nil {
+		if errors.Is(err, store.ErrFull) {
+			cs.cfg.Loop.After(store.TendPeriod, cs.write)
+			return
+		} else if err != nil {
 			cs.cfg.Fatal(fmt.Errorf("writing the checkpoint of height %d: %w", c.height, err))
 			return
 		}
@@ -67,7 +77,25 @@ func (cs *checkpoints) reached(broker wire.MemberID, height uint64) {
 	for len(cs.unstable) > 0 && cs.unstable[0].height <= quorum {
 		c := cs.unstable[0]
 		cs.unstable = cs.unstable[1:]
-		cs.cfg.Store.Trim(c.floor, c.height)
-		cs.cfg.Stable(c.height)
+		cs.stable = c
+		cs.cfg.Stable(c.height - min(c.height, blocksKept))
 	}
+}
+
+// tend prepares the next files and removes old ones, for as long as the broker runs.
+func (cs *checkpoints) tend() {
+	var err error
+	stable, trimmed := cs.stable, cs.trimmed
+	cs.cfg.Loop.Go(func() {
+		if err = cs.cfg.Store.Tend(); err == nil && stable.height > trimmed {
+			err = cs.cfg.Store.Trim(stable.floor, stable.height)
+		}
+	}, func() {
+		if err != nil {
+			cs.cfg.Fatal(fmt.Errorf("tending the data folder: %w", err))
+			return
+		}
+		cs.trimmed = stable.height
+		cs.cfg.Loop.After(store.TendPeriod, cs.tend)
+	})
 }

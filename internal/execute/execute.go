@@ -20,9 +20,8 @@ type Config struct {
 	Trust  *identity.Trust
 	Notary *identity.Notary
 	Store  *store.Store
-	// Machine is as of the checkpoint at height From, or new if that is 0.
+	// Machine is as of the checkpoint that the broker starts from.
 	Machine *state.Machine
-	From    uint64
 	Log     *slog.Logger
 	Fatal   func(error)
 	// Executed gets each block's outcome, after History has it.
@@ -42,11 +41,12 @@ type Executor struct {
 	checkpoints *checkpoints
 }
 
-// New returns an executor that waits for the block after From.
+// New returns an executor that waits for the block after Machine's.
 func New(cfg Config) *Executor {
 	e := &Executor{cfg: cfg}
 	e.roots = newRoots(cfg.Trust.Cluster(), cfg.Notary.Broker)
 	e.checkpoints = newCheckpoints(&e.cfg)
+	e.checkpoints.tend()
 	return e
 }
 

@@ -26,7 +26,7 @@ type Bundles interface {
 	Append([]*batch.Bundle) error
 	Read(batch.Ref) ([]byte, error)
 	Loose() []batch.Ref
-	Discard(batch.Ref)
+	Discard(...batch.Ref)
 }
 
 // Config wires an Intake. Its callbacks run on Loop.
