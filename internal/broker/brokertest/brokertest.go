@@ -1,0 +1,100 @@
+// Package brokertest runs whole brokers and relays on a simulated host, for tests.
+package brokertest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Cluster is a running cluster. An error that stops a broker fails the test.
+type Cluster struct {
+	*simhost.World
+	Keys  *identitytest.Keys
+	Nodes []*Node
+	t     testing.TB
+	extra int // machines beside the brokers'
+}
+
+// Node is one broker's machine, and its latest process.
+type Node struct {
+	*simhost.Process
+	Broker *broker.Broker
+}
+
+// Start sets up a new cluster, and runs it until every broker votes.
+func Start(t testing.TB, keys *identitytest.Keys, seed uint64) *Cluster {
+	t.Helper()
+	c := &Cluster{World: simhost.New(seed), Keys: keys, t: t}
+	if testing.Verbose() {
+		c.Log = t.Output()
+	}
+	for id := range wire.MemberID(keys.Cluster.Size()) {
+		machine := c.Machine(keys.Cluster.Member(id).GetAddress())
+		if err := store.Create(machine.Disk.Mount(), keys.Cluster.ID, id); err != nil {
+			t.Fatal(err)
+		}
+		c.Nodes = append(c.Nodes, &Node{Process: &simhost.Process{Machine: machine}})
+		c.Restart(id)
+	}
+	c.Await("every broker votes", 10*time.Second, c.AllVoting)
+	c.RunFor(200 * time.Millisecond) // for the embedded relays to open their streams
+	return c
+}
+
+// Restart starts a broker whose last process has ended.
+func (c *Cluster) Restart(id wire.MemberID) {
+	c.t.Helper()
+	node, trust, credential := c.Nodes[id], identity.NewTrust(c.Keys.Cluster), c.Keys.Credential(id, identity.Broker|identity.Relay)
+	node.Process = node.Machine.Start(trust, credential)
+	var err error
+	node.Broker, err = broker.Start(broker.Config{
+		Loop: node.Loop, Network: node.Network, Disk: node.Disk, Log: node.Log,
+		Genesis: c.Keys.Cluster, Trust: trust, Credential: credential, Notary: c.Keys.Notary(id),
+		Fatal: func(err error) { c.t.Errorf("broker %d stopped: %v", id, err) },
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// AllVoting reports whether every broker that is running has recovered.
+func (c *Cluster) AllVoting() bool {
+	return !slices.ContainsFunc(c.Nodes, func(n *Node) bool {
+		return n.Alive() && n.Broker.Status().GetState() != wire.BrokerStatus_VOTING
+	})
+}
+
+// Await runs the cluster until done, and fails the test if limit passes first.
+func (c *Cluster) Await(what string, limit time.Duration, done func() bool) {
+	c.t.Helper()
+	if !c.RunUntil(limit, done) {
+		c.t.Fatalf("%v passed before %s", limit, what)
+	}
+}
+
+// Client starts a process on a machine of its own.
+func (c *Cluster) Client(member wire.MemberID, roles identity.Roles) (*client.Client, *simhost.Process) {
+	c.extra++
+	trust, credential := identity.NewTrust(c.Keys.Cluster), c.Keys.Credential(member, roles)
+	p := c.Machine(fmt.Sprintf("machine-%d:7400", c.extra)).Start(trust, credential)
+	return client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential}), p
+}
+
+// Relay starts a standalone relay, and runs the cluster until it has a stream.
+func (c *Cluster) Relay(member wire.MemberID) *simhost.Process {
+	c.t.Helper()
+	core, p := c.Client(member, identity.Relay)
+	c.Await("the relay has a stream", 10*time.Second, relay.Start(relay.Config{Client: core, Advertise: p.Machine.Address, Log: p.Log}).Ready)
+	return p
+}

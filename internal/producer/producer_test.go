@@ -1,0 +1,159 @@
+package producer_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func TestRetriesAcrossBrokenConnectionsAreStoredOnceInOrder(t *testing.T) {
+	c := start(t)
+	relay := c.Relay(1)
+	a, b := open(t, c, 1, ""), open(t, c, 2, "")
+	for i := range 20 {
+		load(c, 50*time.Millisecond, a, b)
+		relay.Machine.Reset(0.5)
+		c.Nodes[i%7].Machine.Reset(0.3)
+	}
+	a.expectAllOnceInOrder()
+	b.expectAllOnceInOrder()
+}
+
+func TestAProducerSoonLeavesADeadOrFrozenRelay(t *testing.T) {
+	for name, fault := range map[string]func(*simhost.Process){"killed": (*simhost.Process).Kill, "frozen": (*simhost.Process).Freeze} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t)
+			relay := c.Relay(1)
+			s := open(t, c, 1, "")
+			load(c, 200*time.Millisecond, s)
+			fault(relay)
+			load(c, time.Second, s)
+			s.expectAllOnceInOrder()
+			if s.dials != 2 || s.longest > 250*time.Millisecond {
+				t.Errorf("%d relays dialled, and %v without an outcome", s.dials, s.longest)
+			}
+		})
+	}
+}
+
+func TestALeaderChangeMovesNoProducer(t *testing.T) {
+	c := start(t)
+	leader := c.Nodes[0].Broker.Status().GetLeader()
+	s := open(t, c, wire.MemberID(leader+3)%7, "")
+	load(c, 200*time.Millisecond, s)
+	c.Nodes[leader].Freeze()
+	load(c, time.Second, s)
+	s.expectAllOnceInOrder()
+	if s.dials != 1 || s.longest > 500*time.Millisecond {
+		t.Errorf("%d relays dialled, and %v without an outcome", s.dials, s.longest)
+	}
+}
+
+func TestNothingIsAcknowledgedWithoutAQuorumAndAllIsOnceItReturns(t *testing.T) {
+	c := start(t)
+	s := open(t, c, 0, "")
+	for _, n := range c.Nodes[4:] {
+		n.Machine.PowerLoss()
+	}
+	load(c, 4*time.Second, s)
+	if final(s.tickets[0]) {
+		t.Fatal("four brokers settled a batch")
+	}
+	c.Restart(4)
+	c.Await("appends work", 2*time.Second, func() bool { return final(s.tickets[len(s.tickets)-1]) })
+	s.expectAllOnceInOrder()
+}
+
+func TestAllBrokersLosingPowerLosesNothing(t *testing.T) {
+	c := start(t)
+	s := open(t, c, 0, "")
+	for range 3 {
+		load(c, 300*time.Millisecond, s)
+		for _, n := range c.Nodes {
+			n.Machine.PowerLoss()
+		}
+		for id := range wire.MemberID(7) {
+			c.Restart(id)
+		}
+		load(c, 2*time.Second, s)
+	}
+	s.expectAllOnceInOrder()
+}
+
+func TestBrokersThatARelayCannotReachPullItsBundles(t *testing.T) {
+	c := start(t)
+	relay := c.Relay(1)
+	s := open(t, c, 1, "")
+	c.Cut(relay.Machine, c.Nodes[5].Machine)
+	c.Cut(relay.Machine, c.Nodes[6].Machine)
+	load(c, 500*time.Millisecond, s)
+	s.expectAllOnceInOrder()
+	height := c.Nodes[0].Broker.Status().GetExecuted()
+	c.Await("the two execute too", 200*time.Millisecond, func() bool {
+		return min(c.Nodes[5].Broker.Status().GetExecuted(), c.Nodes[6].Broker.Status().GetExecuted()) >= height
+	})
+}
+
+func TestReopeningFencesTheOldSessionAndReturnsItsCursor(t *testing.T) {
+	c := start(t)
+	old := open(t, c, 0, "outbox")
+	old.send([]byte("row 7"))
+	if err := old.outcome(old.send(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if got := open(t, c, 0, "outbox").Cursor(); string(got) != "row 7" {
+		t.Errorf("the cursor is %q", got)
+	}
+	if err := old.outcome(old.send([]byte("row 8"))); !errors.Is(err, client.ErrFenced) || !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the old session's send gave %v", err)
+	}
+	if _, _, err := old.Add(nil, old.event(1)); !errors.Is(err, client.ErrFenced) {
+		t.Errorf("a later send gave %v", err)
+	}
+	if got := open(t, c, 0, "outbox").Cursor(); string(got) != "row 7" {
+		t.Errorf("a refused batch moved the cursor to %q", got)
+	}
+}
+
+func TestAbandoningLeavesTheSentUnknownAndTheUnsentRefused(t *testing.T) {
+	c := start(t)
+	s := open(t, c, 0, "")
+	for _, n := range c.Nodes {
+		n.Freeze()
+	}
+	sent := s.send(nil)
+	c.RunFor(time.Second)
+	unsent := s.send(nil)
+	s.Abandon()
+	if err := s.outcome(sent); !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrRefused) {
+		t.Errorf("the sent event gave %v", err)
+	}
+	if err := s.outcome(unsent); !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnknown) {
+		t.Errorf("the unsent event gave %v", err)
+	}
+}
+
+func TestTheLargestEventsFillTheBufferAndThenPass(t *testing.T) {
+	c := start(t)
+	s := open(t, c, 0, "")
+	if _, _, err := s.Add(nil, s.event(lane.MaxEventSize+1)); !errors.Is(err, client.ErrLimit) || !errors.Is(err, client.ErrRefused) {
+		t.Errorf("an event over the limit gave %v", err)
+	}
+	for {
+		ticket, room, err := s.Add(nil, s.event(lane.MaxEventSize))
+		if err != nil || len(s.tickets) > 16 {
+			t.Fatalf("after %d events: %v", len(s.tickets), err)
+		}
+		if room != nil {
+			s.expectAllOnceInOrder()
+			<-room
+			return
+		}
+		s.tickets = append(s.tickets, ticket)
+	}
+}
