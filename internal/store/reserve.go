@@ -55,7 +55,7 @@ func (r *reserve) tend(used int64, shed func() (bool, error)) error {
 	if size <= 2*r.ballast || size > room {
 		return nil
 	}
-	f, err := r.FS.Open(ballastName, disk.Direct)
+	f, err := r.Open(ballastName, disk.Direct)
 	if errors.Is(err, fs.ErrNotExist) {
 		f, err = r.FS.Create(ballastName, disk.Direct)
 	}

@@ -55,7 +55,7 @@ type Series struct {
 
 // Open finds the series among a folder's names. Call Resume before writing.
 func Open(cfg Config, names []string) *Series {
-	s := &Series{cfg: cfg, paced: cfg.MinSize}
+	s := &Series{cfg: cfg, paced: cfg.MinSize, tends: fewestTends}
 	for _, name := range names {
 		seg := Segment{kind: cfg.Kind}
 		_, err := fmt.Sscanf(name, cfg.Kind+nameFormat, &seg.Number, &seg.Size, &seg.tag)
