@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -123,7 +122,7 @@ func (c *calls) start(call worker.Call, done func(error)) (lose func(wire.Cause)
 		defer func() {
 			if p := recover(); p != nil {
 				err = fmt.Errorf("panic: %v", p)
-				slog.ErrorContext(ctx, "a tallylog handler panicked", "lane", call.Lane, "offset", call.Offset, "panic", p, "stack", string(debug.Stack()))
+				c.worker.client.log.ErrorContext(ctx, "a handler panicked", "lane", call.Lane, "offset", call.Offset, "panic", p, "stack", string(debug.Stack()))
 			}
 			cancel(nil)
 			done(err)
