@@ -127,8 +127,8 @@ func (f *fixture) commit(c *client, commit *wire.Commit) (*wire.GroupResult, *wi
 	return f.execute(c.peer, &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}})
 }
 
-func (f *fixture) silence(peer identity.Peer, elapsed int64, workers ...uint64) *wire.Refusal {
-	_, refusal := f.execute(peer, &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: &wire.Silence{Elapsed: elapsed, Workers: workers}}})
+func (f *fixture) silence(peer identity.Peer, at int64, workers ...uint64) *wire.Refusal {
+	_, refusal := f.execute(peer, &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: &wire.Silence{Time: at, Workers: workers}}})
 	return refusal
 }
 
@@ -138,7 +138,7 @@ func (f *fixture) broker(member wire.MemberID) identity.Peer {
 
 func (f *fixture) expire(c *client) {
 	for broker := range wire.MemberID(5) {
-		f.silence(f.broker(broker), f.env.Elapsed, c.id)
+		f.silence(f.broker(broker), f.env.Time, c.id)
 	}
 }
 

@@ -128,7 +128,6 @@ func (gs *Groups) EndBlock(env Env) Changes {
 		}
 	}
 	gs.publish()
-	gs.view.Elapsed = env.Elapsed
 	changes := Changes{Records: gs.records, Workers: gs.view}
 	gs.records = nil
 	return changes

@@ -12,7 +12,7 @@ import (
 const (
 	// MaxNameBytes bounds a worker's name.
 	MaxNameBytes = 128
-	// SilenceLifetime is how long, in elapsed time, a statement of silence counts.
+	// SilenceLifetime is how long, in block time, a statement of silence counts.
 	SilenceLifetime = 2 * time.Second
 	// EndedVersion is that of the assignment that ends a session, so it is above all others.
 	EndedVersion = math.MaxUint64
@@ -98,8 +98,8 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 	if !peer.Roles.Has(identity.Broker) {
 		return nil, refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
 	}
-	until := statement.GetElapsed() + int64(SilenceLifetime)
-	if statement.GetElapsed() > env.Elapsed || until <= env.Elapsed {
+	until := statement.GetTime() + int64(SilenceLifetime)
+	if statement.GetTime() > env.Time || until <= env.Time {
 		return nil, refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
 	}
 	for _, id := range statement.GetWorkers() {
@@ -111,7 +111,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 			s.SilentUntil = make([]int64, env.Cluster.Size())
 		}
 		s.SilentUntil[peer.Member] = max(s.SilentUntil[peer.Member], until)
-		if count(s.SilentUntil, func(until int64) bool { return until > env.Elapsed }) >= env.Cluster.Quorum() {
+		if count(s.SilentUntil, func(until int64) bool { return until > env.Time }) >= env.Cluster.Quorum() {
 			s.group.end(env, s, wire.Cause_CAUSE_SILENCE)
 		}
 	}

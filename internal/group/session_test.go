@@ -45,7 +45,7 @@ func TestOnlyBrokersRecentWordsEndASession(t *testing.T) {
 	c := f.join(0)
 	f.wait(5 * time.Second)
 	for member := range wire.MemberID(7) {
-		now := f.env.Elapsed
+		now := f.env.Time
 		if f.silence(f.peer(member), now, c.id) == nil || f.silence(f.broker(member), now+1, c.id) == nil ||
 			f.silence(f.broker(member), now-int64(SilenceLifetime), c.id) == nil {
 			t.Fatal("a worker's, a future or a stale statement was taken")

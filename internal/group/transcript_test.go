@@ -117,7 +117,7 @@ func (p *player) do(verb string, args []string) {
 		p.doCommit(p.client(args[0]), args[1:], verb == "leave")
 	case "silence":
 		for _, broker := range args[1:] {
-			p.silence(p.broker(wire.MemberID(number(p.tb, broker))), p.env.Elapsed, p.client(args[0]).id)
+			p.silence(p.broker(wire.MemberID(number(p.tb, broker))), p.env.Time, p.client(args[0]).id)
 		}
 	case "wait":
 		d, err := time.ParseDuration(args[0])

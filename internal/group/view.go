@@ -23,12 +23,7 @@ type Worker struct {
 func (w *Worker) Is(peer identity.Peer) bool { return w.Member == peer.Member && w.Key == peer.Key }
 
 // Workers is an immutable view of all sessions after one block. The zero value has none.
-type Workers struct {
-	// Elapsed is that block's.
-	Elapsed int64
-
-	roster *roster
-}
+type Workers struct{ roster *roster }
 
 // roster is shared by the views of all blocks that change no session.
 type roster struct {

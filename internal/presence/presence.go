@@ -82,14 +82,14 @@ func (p *Presence) Executed(block *state.Executed) {
 	// Only these are kept, so that a waiting step holds on to no payloads.
 	workers, cluster, blockTime := block.Workers, block.Cluster, block.Time
 	p.config.Loop.Post(func() {
-		p.silence.tick(p.config.Loop.Now())
+		p.silence.tick(p.config.Loop.Now(), blockTime)
 		changed := !workers.Same(p.workers)
 		p.workers = workers
 		if changed {
 			p.refresh()
 		}
 		if silent := p.silence.accuse(cluster, workers); len(silent) > 0 {
-			p.state(cluster, blockTime, &wire.Silence{Elapsed: workers.Elapsed, Workers: silent})
+			p.state(cluster, &wire.Silence{Time: blockTime, Workers: silent})
 		}
 	})
 }
@@ -132,7 +132,7 @@ func (p *Presence) update(c *caller) {
 	var answer *wire.Heartbeat
 	if w, live := p.workers.Get(c.worker); live && w.Is(c.conn.Peer()) {
 		assignment = w.Assignment
-		if c.unanswered != nil && p.silence.heard(c, p.config.Loop.Now(), p.workers.Elapsed) {
+		if c.unanswered != nil && p.silence.heard(c, p.config.Loop.Now()) {
 			answer = c.unanswered
 		}
 		c.unanswered = nil
@@ -148,10 +148,10 @@ func (p *Presence) update(c *caller) {
 }
 
 // state submits a statement of silence.
-func (p *Presence) state(cluster *identity.Cluster, blockTime int64, statement *wire.Silence) {
+func (p *Presence) state(cluster *identity.Cluster, statement *wire.Silence) {
 	request, err := p.config.Credential.SignRequest(cluster, &wire.Request{
 		Nonce:   loop.Random(p.config.Loop, 16),
-		Expires: blockTime + int64(2*group.SilenceLifetime),
+		Expires: statement.Time + int64(2*group.SilenceLifetime),
 		Op:      &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}}},
 	})
 	if err != nil {

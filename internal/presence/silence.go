@@ -29,6 +29,7 @@ const (
 // hurry it.
 type silence struct {
 	now, lookedAt time.Time
+	blockTime     int64
 	watches       map[wire.WorkerID]*watch
 }
 
@@ -37,16 +38,16 @@ type watch struct {
 	heardAt      time.Time
 	hungUpAt     time.Time // zero unless that caller's connection has closed
 	statedAt     time.Time
-	accusedUntil int64 // in elapsed time
+	accusedUntil int64 // in block time
 }
 
-func (s *silence) tick(now time.Time) {
+func (s *silence) tick(now time.Time, blockTime int64) {
 	if now.Sub(s.now) > outage {
 		for _, w := range s.watches {
 			w.heardAt, w.hungUpAt = now, time.Time{}
 		}
 	}
-	s.now = now
+	s.now, s.blockTime = now, blockTime
 }
 
 // follow watches exactly the live sessions.
@@ -65,10 +66,10 @@ func (s *silence) follow(workers group.Workers) {
 // heard notes a live session's heartbeat, and reports whether it may be answered. An
 // answer renews a lease, so none is given while this broker's own statement could
 // still end the session.
-func (s *silence) heard(c *caller, now time.Time, elapsed int64) bool {
+func (s *silence) heard(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
 	w.caller, w.heardAt, w.hungUpAt = c, now, time.Time{}
-	return elapsed >= w.accusedUntil
+	return s.blockTime >= w.accusedUntil
 }
 
 func (s *silence) hungUp(c *caller, now time.Time) {
@@ -94,7 +95,7 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	silent = silent[:min(len(silent), maxAccused)]
 	for _, id := range silent {
 		w := s.watches[wire.WorkerID(id)]
-		w.statedAt, w.accusedUntil = s.now, workers.Elapsed+int64(group.SilenceLifetime)
+		w.statedAt, w.accusedUntil = s.now, s.blockTime+int64(group.SilenceLifetime)
 	}
 	return silent
 }

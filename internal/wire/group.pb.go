@@ -713,7 +713,7 @@ func (x *LaneVerdict) GetTo() uint64 {
 // Silence is a broker's statement that it has not heard from these workers.
 type Silence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Elapsed       int64                  `protobuf:"varint,1,opt,name=elapsed,proto3" json:"elapsed,omitempty"` // of the broker's latest executed block
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // of the broker's latest executed block
 	Workers       []uint64               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -749,9 +749,9 @@ func (*Silence) Descriptor() ([]byte, []int) {
 	return file_group_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Silence) GetElapsed() int64 {
+func (x *Silence) GetTime() int64 {
 	if x != nil {
-		return x.Elapsed
+		return x.Time
 	}
 	return 0
 }
@@ -1878,7 +1878,7 @@ type GroupWorkerState struct {
 	JoinedAt      int64                  `protobuf:"varint,4,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
 	Leaving       bool                   `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
-	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, when its statement goes stale
+	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, the block time at which its statement goes stale
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2096,9 +2096,9 @@ const file_group_proto_rawDesc = "" +
 	"\tNOT_OWNER\x10\x03\x12\f\n" +
 	"\bBACKWARD\x10\x04\x12\f\n" +
 	"\bPAST_END\x10\x05\x12\r\n" +
-	"\tUNVOUCHED\x10\x06\"=\n" +
-	"\aSilence\x12\x18\n" +
-	"\aelapsed\x18\x01 \x01(\x03R\aelapsed\x12\x18\n" +
+	"\tUNVOUCHED\x10\x06\"7\n" +
+	"\aSilence\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
 	"\aworkers\x18\x02 \x03(\x04R\aworkers\"\x8e\x01\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
