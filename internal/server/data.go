@@ -1,0 +1,49 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/store"
+)
+
+// CreateData makes the data folder of a broker in a cluster that has never run. Used
+// at any later time, it makes a broker that has forgotten its votes and does not know.
+func CreateData(cfg *config.Broker) error {
+	return withData(cfg, func(dir *disk.Dir) error { return store.Create(dir, cfg.Cluster.ID, cfg.Credential.Member) })
+}
+
+// MarkRestored records that a stopped broker's data may be old, so that it will not
+// vote until the others have ordered its rejoin.
+func MarkRestored(cfg *config.Broker) error {
+	return withData(cfg, func(dir *disk.Dir) error {
+		s, err := store.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
+		if err != nil {
+			return err
+		}
+		return s.Votes.SetMustRejoin(true)
+	})
+}
+
+// withData holds the data folder's lock while use runs.
+func withData(cfg *config.Broker, use func(*disk.Dir) error) error {
+	dir, err := disk.OpenDir(cfg.Data)
+	if err != nil {
+		return err
+	}
+	if err = use(dir); errors.Is(err, store.ErrForeign) {
+		err = fmt.Errorf("%s: %w", cfg.Data, err)
+	}
+	return errors.Join(err, dir.Close())
+}
+
+// lockedData says if another process holds the data folder, and never makes one.
+func lockedData(cfg *config.Broker) error {
+	if _, err := os.Stat(cfg.Data); err == nil {
+		return withData(cfg, func(*disk.Dir) error { return nil })
+	}
+	return nil
+}

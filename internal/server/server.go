@@ -1,0 +1,131 @@
+// Package server runs a broker or relay on a real clock, network and disk. Each Run
+// function returns once all that it started has ended.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+// ErrListen means that an address is in use, or is not this machine's.
+var ErrListen = errors.New("cannot listen")
+
+// Host is what a server runs on.
+type Host struct {
+	Loop       loop.Loop
+	Trust      *identity.Trust
+	Credential *identity.Credential
+	Network    transport.Network
+	// A relay has neither of these.
+	Notary *identity.Notary
+	Disk   disk.FS
+}
+
+// Option sees the host before the server starts, and may wrap its Network and Disk.
+type Option func(*Host)
+
+// RunBroker runs a broker until ctx ends or the broker cannot safely go on.
+func RunBroker(ctx context.Context, cfg *config.Broker, log *slog.Logger, options ...Option) error {
+	log = log.With("broker", cfg.Credential.Member)
+	// The port is taken first, so that a refusal leaves the data folder untouched. A second
+	// start of one broker finds both in use, and the folder is the better thing to name.
+	listener, err := listen(cfg.Listen)
+	if err != nil {
+		return cmp.Or(lockedData(cfg), err)
+	}
+	defer func() { _ = listener.Close() }()
+	return withData(cfg, func(dir *disk.Dir) error {
+		return run(ctx, cfg.Identity, listener, log, func(host *Host, fatal func(error)) error {
+			host.Disk, host.Notary = dir, identity.NewNotary(cfg.Cluster, cfg.Credential.Member, cfg.Credential.Signer)
+			host.apply(options)
+			_, err := broker.Start(broker.Config{
+				Loop: host.Loop, Network: host.Network, Disk: host.Disk, Trust: host.Trust,
+				Credential: host.Credential, Notary: host.Notary, Log: log,
+				Genesis: cfg.Cluster, CacheBytes: int64(cfg.CacheBytes), Fatal: fatal,
+			})
+			return err
+		})
+	})
+}
+
+// RunRelay runs a standalone relay until ctx ends.
+func RunRelay(ctx context.Context, cfg *config.Relay, log *slog.Logger, options ...Option) error {
+	log = log.With("relay", cfg.Credential.Peer.Name)
+	listener, err := listen(cfg.Listen)
+	if err != nil {
+		return err
+	}
+	return run(ctx, cfg.Identity, listener, log, func(host *Host, _ func(error)) error {
+		host.apply(options)
+		c := client.New(client.Config{Loop: host.Loop, Network: host.Network, Trust: host.Trust, Credential: host.Credential})
+		relay.Start(relay.Config{Client: c, Advertise: cfg.Advertise, Log: log})
+		return nil
+	})
+}
+
+func (h *Host) apply(options []Option) {
+	for _, option := range options {
+		option(h)
+	}
+}
+
+// run calls start on the host's loop, and ends everything at the first fatal error.
+func run(ctx context.Context, id config.Identity, listener net.Listener, log *slog.Logger, start func(host *Host, fatal func(error)) error) error {
+	running, fatal := context.WithCancelCause(ctx)
+	defer fatal(nil)
+	var renewing sync.WaitGroup
+	renewing.Go(func() { id.KeepRenewed(running, log) })
+
+	l, trust := loop.New(), identity.NewTrust(id.Cluster)
+	network := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: id.Credential.Current, Listener: listener, Log: log})
+	l.Post(func() {
+		if err := start(&Host{Loop: l, Trust: trust, Credential: id.Credential, Network: network}, fatal); err != nil {
+			fatal(err)
+			return
+		}
+		log.Info("listening", "address", listener.Addr().String(), "cluster", id.Cluster.Config.Name)
+	})
+
+	<-running.Done()
+	err := context.Cause(running)
+	l.Stop()
+	network.Close()
+	l.Wait()
+	renewing.Wait()
+	if errors.Is(err, context.Cause(ctx)) {
+		log.Info("stopped")
+		return nil
+	}
+	return err
+}
+
+func listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w on %s: %w", ErrListen, address, cmp.Or(errors.Unwrap(err), err))
+	}
+	return listener, nil
+}
+
+// CheckListen reports whether a server could listen at an address now.
+func CheckListen(address string) error {
+	listener, err := listen(address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
