@@ -45,7 +45,10 @@ func Start(t testing.TB, keys *identitytest.Keys, seed uint64) *Cluster {
 			t.Fatal(err)
 		}
 		c.Nodes = append(c.Nodes, &Node{Process: &simhost.Process{Machine: machine}})
-		c.Restart(id)
+	}
+	// Only now, since a dial of a machine that does not exist yet takes long to fail.
+	for id := range c.Nodes {
+		c.Restart(wire.MemberID(id))
 	}
 	c.Await("every broker votes", 10*time.Second, c.AllVoting)
 	c.RunFor(200 * time.Millisecond) // for the embedded relays to open their streams
