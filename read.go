@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -58,6 +59,10 @@ func (c *Client) ReadBatches(ctx context.Context, span Span) iter.Seq2[[]Record,
 }
 
 func (c *Client) read(ctx context.Context, span Span, yield func([]Record, error) bool) error {
+	// Brokers would only hang up, which looks like an outage.
+	if !c.core.Credential.Peer.Roles.Has(identity.Reader | identity.Worker) {
+		return fmt.Errorf("%w: reading is %w without the role reader or worker", ErrRefused, ErrDenied)
+	}
 	topic, err := c.topic(ctx, span.Topic)
 	if err != nil {
 		return err

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/server"
+)
+
+// patience bounds waits for what must happen. It is no measure of speed.
+const patience = time.Minute
+
+const scriptPorts = 10
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallylog": main}) }
+
+// TestScripts runs the real command against real broker processes. Each script has
+// free ports in $PORT0 to $PORT9, and the commands below.
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"cluster": cluster, "start": start, "signal": signal, "ends": ends,
+			"exits": exits, "eventually": eventually,
+		},
+	})
+}
+
+type processesKey struct{}
+
+type processes map[string]*devnet.Process
+
+func setUp(env *testscript.Env) error {
+	first, err := devnet.FreePorts(scriptPorts)
+	for i := range scriptPorts {
+		env.Setenv(fmt.Sprint("PORT", i), strconv.Itoa(first+i))
+	}
+	env.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1")
+	env.Values[processesKey{}] = processes{}
+	return err
+}
+
+// cluster
+//
+// runs four brokers, broker-0 to broker-3, in the folder c. It has a topic of four
+// lanes, and settings for one relay on $PORT9.
+func cluster(ts *testscript.TestScript, _ bool, _ []string) {
+	port, err := strconv.Atoi(ts.Getenv("PORT0"))
+	ts.Check(err)
+	dir := devnet.Dir(ts.MkAbs("c"))
+	spec := devnet.Spec{Terms: devnet.DefaultTerms(4), Brokers: devnet.Loopback(port, 4), Relays: devnet.Loopback(port+9, 1)}
+	ts.Check(dir.Lay(spec))
+	for m := range spec.Brokers {
+		cfg, err := config.LoadBroker(dir.Broker(m))
+		ts.Check(err)
+		ts.Check(server.CreateData(cfg))
+		start(ts, false, []string{fmt.Sprint("broker-", m), "tallylog", "broker", "--config", dir.Broker(m), "--until-stdin-closes"})
+	}
+	ts.Setenv("TALLYLOG_PROFILE", dir.Profile())
+	eventually(ts, false, []string{`(?s)(voting.*){4}`, "tallylog", "status"})
+}
+
+// start NAME COMMAND...
+//
+// runs a command in the background, with its output in NAME.log.
+func start(ts *testscript.TestScript, _ bool, args []string) {
+	cmd := exec.Command(args[1], args[2:]...)
+	cmd.Dir = ts.MkAbs(".")
+	for _, name := range []string{"PATH", "GORACE", "GOCOVERDIR", "TALLYLOG_PROFILE"} {
+		cmd.Env = append(cmd.Env, name+"="+ts.Getenv(name))
+	}
+	p, err := devnet.Start(cmd, filepath.Join(cmd.Dir, args[0]+".log"))
+	ts.Check(err)
+	ts.Value(processesKey{}).(processes)[args[0]] = p
+	ts.Defer(func() { devnet.Stop(p) })
+}
+
+// signal TERM|KILL|STOP NAME...
+func signal(ts *testscript.TestScript, _ bool, args []string) {
+	signals := map[string]os.Signal{"TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL, "STOP": syscall.SIGSTOP}
+	for _, name := range args[1:] {
+		ts.Check(ts.Value(processesKey{}).(processes)[name].Signal(signals[args[0]]))
+	}
+}
+
+// ends CODE NAME...
+//
+// waits for background commands. The code of one that was killed is -1.
+func ends(ts *testscript.TestScript, _ bool, args []string) {
+	for _, name := range args[1:] {
+		p := ts.Value(processesKey{}).(processes)[name]
+		timer := time.AfterFunc(patience, func() { _ = p.Signal(syscall.SIGQUIT) })
+		err := p.Wait()
+		timer.Stop()
+		ts.Logf("%.4000s", ts.ReadFile(name+".log"))
+		wantCode(ts, args[0], err)
+	}
+}
+
+// exits CODE COMMAND...
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	wantCode(ts, args[0], ts.Exec(args[1], args[2:]...))
+}
+
+func wantCode(ts *testscript.TestScript, want string, err error) {
+	code := 0
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		code, err = exit.ExitCode(), nil
+	}
+	if err != nil || strconv.Itoa(code) != want {
+		ts.Fatalf("exit code %d (error %v), want %s", code, err, want)
+	}
+}
+
+// eventually PATTERN COMMAND...
+//
+// runs a command again and again, until its output matches.
+func eventually(ts *testscript.TestScript, _ bool, args []string) {
+	pattern := regexp.MustCompile("(?m)" + args[0])
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		_ = ts.Exec(args[1], args[2:]...)
+		if pattern.MatchString(ts.ReadFile("stdout") + ts.ReadFile("stderr")) {
+			return
+		}
+		if time.Now().After(deadline) {
+			ts.Fatalf("%s never printed %s", strings.Join(args[1:], " "), args[0])
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/member"
+)
+
+func (a *app) cert() *cobra.Command {
+	return parent("cert", "Issue, list, renew and revoke a member's own certificates",
+		a.certIssue(), a.certList(), a.certRenew())
+}
+
+type certificateView struct {
+	Name     string    `json:"name"`
+	Roles    []string  `json:"roles"`
+	Serial   string    `json:"serial"`
+	Expires  time.Time `json:"expires"`
+	Expiring bool      `json:"expiring"`
+}
+
+func (a *app) printCertificates(peers ...identity.Peer) error {
+	views := make([]certificateView, len(peers))
+	for i, p := range peers {
+		expires := time.Unix(0, p.NotAfter).UTC()
+		views[i] = certificateView{p.Name, p.Roles.Names(), p.Serial.String(), expires, time.Until(expires) < config.ExpiryWarning}
+	}
+	return a.print(map[string]any{"certificates": views}, func(t *table) {
+		t.row("NAME", "ROLES", "SERIAL", "EXPIRES")
+		for _, v := range views {
+			t.row(v.Name, v.Roles, v.Serial, v.Expires, when(v.Expiring, "renew it now"))
+		}
+	})
+}
+
+func validityFlag(cmd *cobra.Command, validity *time.Duration) {
+	cmd.Flags().DurationVar(validity, "valid-for", member.DefaultValidity, "how long the certificate lasts")
+}
+
+func (a *app) certIssue() *cobra.Command {
+	var dir, advertise string
+	var roleNames []string
+	var validity time.Duration
+	cmd := &cobra.Command{
+		Use:   "issue NAME --dir FOLDER --roles ROLE,...",
+		Short: "Make a key, a certificate and a profile for a client or relay",
+		Long: `Write NAME.key, NAME.crt and NAME.toml in the member's folder. Their holder needs
+those three files and cluster.toml, and must not be given ca.key.`,
+		Example: `  tallylog cert issue outbox --dir bank-a --roles producer
+  tallylog cert issue relay-1 --dir bank-a --roles relay --advertise r1.a.example:7400`,
+		Args: arguments(1),
+		RunE: a.local(func(args []string) error {
+			roles, rolesErr := identity.ParseRoles(roleNames)
+			f, err := member.Open(dir)
+			if err := cmp.Or(rolesErr, err); err != nil {
+				return err
+			}
+			settings, err := holderSettings(f.Identity(args[0]), roles, advertise)
+			if err != nil {
+				return err
+			}
+			peer, err := f.Issue(args[0], roles, validity, settings)
+			if err != nil {
+				return err
+			}
+			note("wrote %s", f.Path(args[0]+".toml"))
+			return a.printCertificates(peer)
+		}),
+	}
+	folderFlag(cmd, &dir)
+	validityFlag(cmd, &validity)
+	cmd.Flags().StringSliceVar(&roleNames, "roles", nil, "relay, or any of "+identity.Clients.String())
+	cmd.Flags().StringVar(&advertise, "advertise", "", "the `HOST:PORT` at which producers reach a relay")
+	return cmd
+}
+
+func holderSettings(id config.IdentityFile, roles identity.Roles, advertise string) (any, error) {
+	switch {
+	case roles.Has(identity.Broker):
+		return nil, errors.New("a member has one broker certificate, which setup init makes and cert renew renews")
+	case roles == identity.Relay && advertise != "":
+		return config.RelayFile{IdentityFile: id, Advertise: advertise}, identity.CheckAddress(advertise)
+	case roles.Has(identity.Relay) || advertise != "":
+		return nil, errors.New("a relay needs --advertise and no other role, and only a relay takes --advertise")
+	}
+	return config.ProfileFile{IdentityFile: id}, nil
+}
+
+func (a *app) certList() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:     "list --dir FOLDER",
+		Short:   "List the certificates in a member's folder, and when they expire",
+		Example: "  tallylog cert list --dir bank-a",
+		Args:    arguments(0),
+		RunE: a.local(func([]string) error {
+			f, err := member.Open(dir)
+			if err != nil {
+				return err
+			}
+			peers, err := f.Certificates()
+			if err != nil {
+				return err
+			}
+			return a.printCertificates(peers...)
+		}),
+	}
+	folderFlag(cmd, &dir)
+	return cmd
+}
+
+func (a *app) certRenew() *cobra.Command {
+	var dir string
+	var validity time.Duration
+	cmd := &cobra.Command{
+		Use:   "renew CERTIFICATE --dir FOLDER",
+		Short: "Replace a certificate file by a later one for the same key",
+		Long: `Replace a certificate file by a later one for the same key, name and roles.
+
+A running broker, relay or client takes it up within seconds of its arrival at the
+path that its settings name. It needs no restart and no vote.`,
+		Example: "  tallylog cert renew bank-a/broker.crt --dir bank-a",
+		Args:    arguments(1),
+		RunE: a.local(func(args []string) error {
+			f, err := member.Open(dir)
+			if err != nil {
+				return err
+			}
+			peer, err := f.Renew(args[0], validity)
+			if err != nil {
+				return err
+			}
+			return a.printCertificates(peer)
+		}),
+	}
+	folderFlag(cmd, &dir)
+	validityFlag(cmd, &validity)
+	return cmd
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+const profileVariable = "TALLYLOG_PROFILE"
+
+// clientFlags are those of every command that talks to a cluster.
+type clientFlags struct {
+	profile string
+	timeout time.Duration
+}
+
+func (f *clientFlags) addClientFlags(root *cobra.Command) {
+	root.PersistentFlags().StringVar(&f.profile, "profile", "", "the client's profile `FILE` (default $"+profileVariable+")")
+	root.PersistentFlags().DurationVar(&f.timeout, "timeout", 30*time.Second, "the longest wait for any one answer from the cluster")
+}
+
+func (f *clientFlags) profilePath() string { return cmp.Or(f.profile, os.Getenv(profileVariable)) }
+
+// clientAction is the body of a command that talks to a cluster.
+type clientAction func(ctx context.Context, c *tallylog.Client, args []string) error
+
+// stream is for commands that may run for ever. They bound each wait themselves.
+func (a *app) stream(do clientAction) func(*cobra.Command, []string) error {
+	return a.run(func(ctx context.Context, args []string) error {
+		if a.profilePath() == "" {
+			return badInputf("no profile: pass --profile FILE or set %s", profileVariable)
+		}
+		if a.timeout <= 0 {
+			return badInputf("--timeout must be above zero")
+		}
+		c, err := a.dial(ctx, a.profilePath())
+		if err != nil {
+			return err
+		}
+		defer func() { _ = c.Close() }()
+		return do(ctx, c, args)
+	})
+}
+
+func (a *app) dial(ctx context.Context, path string) (*tallylog.Client, error) {
+	c, err := tallylog.Dial(ctx, path)
+	return c, badInput(err)
+}
+
+// change is for commands that end within the timeout.
+func (a *app) change(do clientAction) func(*cobra.Command, []string) error {
+	return a.stream(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		ctx, cancel := context.WithTimeout(ctx, a.timeout)
+		defer cancel()
+		return do(ctx, c, args)
+	})
+}
+
+// query is change for commands that write nothing, and so have no outcome to be unsure of.
+func (a *app) query(do clientAction) func(*cobra.Command, []string) error {
+	return a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		return unknownAs(exitFailed, do(ctx, c, args))
+	})
+}
+
+// poll calls done until it reports true or fails, or ctx ends.
+func poll(ctx context.Context, done func() (bool, error)) error {
+	for {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}

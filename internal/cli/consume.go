@@ -1,0 +1,244 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+type consumeFlags struct {
+	group, keySep string
+	lanes         []int
+	offset        offsetFlag
+	since         timeFlag
+	untilEnd      bool
+	count         uint64
+}
+
+func (a *app) consume() *cobra.Command {
+	var flags consumeFlags
+	cmd := &cobra.Command{
+		Use:   "consume TOPIC",
+		Short: "Print verified events, as a reader or as a worker of a group",
+		Long: `Print verified events as they come, one a line. Each lane's events are in order.
+
+Alone, it reads from the oldest kept events and commits nothing. With --group, it
+takes a share of the group's lanes, commits what it has printed, and hands its lanes
+over when interrupted.`,
+		Example: `  tallylog consume payments --until-end
+  tallylog consume payments --lanes 3,7 --offset -10 --json
+  tallylog consume payments --since 15m
+  tallylog consume payments --group settlement`,
+		Args:              arguments(1),
+		ValidArgsFunction: topics.complete(a),
+		RunE: a.stream(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			// A reader that goes away, as head does, must not keep a worker from leaving in good order.
+			signal.Ignore(syscall.SIGPIPE)
+			r := &consumption{consumeFlags: flags, app: a, client: c, out: newSink()}
+			return ignore(unknownAs(exitFailed, r.run(ctx, args[0])), syscall.EPIPE)
+		}),
+	}
+	f := cmd.Flags()
+	f.StringVar(&flags.group, "group", "", "work in this `GROUP`")
+	f.BoolVar(&flags.untilEnd, "until-end", false, "exit at the lane ends that hold now")
+	f.IntSliceVar(&flags.lanes, "lanes", nil, "read only these `LANE`s")
+	f.Var(&flags.offset, "offset", "start each lane at `OFFSET`: a number, -N for its last N events, start or end")
+	f.Var(&flags.since, "since", "start at this `TIME` of appending, as in 2027-01-04T09:00:00Z, or so long ago, as in 15m")
+	f.Uint64VarP(&flags.count, "count", "n", 0, "exit after `N` events")
+	f.StringVar(&flags.keySep, "key-sep", "", "print each event's key and `SEP` before its value")
+	cmd.MarkFlagsMutuallyExclusive("group", "offset", "since")
+	cmd.MarkFlagsMutuallyExclusive("group", "lanes")
+	cmd.MarkFlagsMutuallyExclusive("group", "count")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("group", groups.complete(a)))
+	return cmd
+}
+
+// consumption is one run of consume.
+type consumption struct {
+	consumeFlags
+	app    *app
+	client *tallylog.Client
+	out    *sink
+	// ranges are the topic's lanes as they were at the start.
+	ranges []tallylog.LaneRange
+}
+
+func (r *consumption) run(ctx context.Context, topic string) error {
+	if err := r.open(ctx, topic); err != nil {
+		return err
+	}
+	if r.group != "" {
+		return r.work(ctx)
+	}
+	return cmp.Or(r.read(ctx, topic), r.out.flush())
+}
+
+func (r *consumption) open(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
+	defer cancel()
+	cluster, topic, err := topics.fetch(ctx, r.client, name)
+	if err != nil {
+		return err
+	}
+	for _, lane := range r.lanes {
+		if err := checkLane(topic, lane); err != nil {
+			return badInput(err)
+		}
+	}
+	if r.group != "" {
+		group, err := groups.find(cluster, r.group)
+		if err != nil {
+			return err
+		}
+		if group.Topic != name {
+			return badInputf("group %s works on topic %s, not %s", group.Name, group.Topic, name)
+		}
+	}
+	r.ranges, err = r.client.DescribeTopic(ctx, name)
+	return err
+}
+
+// span also returns how many events it holds at most, or 0 if it has no end.
+func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
+	span = tallylog.Span{Topic: topic, Since: r.since.Time, From: map[int]uint64{}, To: map[int]uint64{}}
+	for _, l := range r.ranges {
+		if r.lanes != nil && !slices.Contains(r.lanes, l.Lane) {
+			continue
+		}
+		span.Lanes = append(span.Lanes, l.Lane)
+		from, given := r.offset.in(l)
+		if given {
+			span.From[l.Lane] = from
+		}
+		if r.untilEnd {
+			span.To[l.Lane] = max(from, l.End)
+			total += int64(span.To[l.Lane] - from)
+		}
+	}
+	return span, total
+}
+
+func (r *consumption) read(ctx context.Context, topic string) error {
+	span, total := r.span(topic)
+	bar := newProgress("reading", total, true)
+	defer bar.finish()
+	reading, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	// Events that are known to exist must come, so silence is a failure.
+	watchdog := time.AfterFunc(r.app.timeout, func() {
+		if r.untilEnd {
+			stop(fmt.Errorf("no event came for %v (try tallylog status)", r.app.timeout))
+		}
+	})
+	defer watchdog.Stop()
+
+	left := cmp.Or(r.count, math.MaxUint64)
+	for records, err := range r.client.ReadBatches(reading, span) {
+		if err != nil {
+			return r.ended(ctx, cmp.Or(context.Cause(reading), err))
+		}
+		watchdog.Stop()
+		records = records[:min(uint64(len(records)), left)]
+		if err := r.print(records, nil); err != nil {
+			return err
+		}
+		if left -= uint64(len(records)); left == 0 {
+			break
+		}
+		bar.add(len(records))
+		watchdog.Reset(r.app.timeout)
+	}
+	return nil
+}
+
+// ended treats an interruption as the usual end of a stream that has no other.
+func (r *consumption) ended(ctx context.Context, err error) error {
+	switch {
+	case ctx.Err() == nil:
+		return err
+	case r.untilEnd && r.group == "":
+		return errors.New("interrupted before the end")
+	}
+	return nil
+}
+
+func (r *consumption) work(ctx context.Context) error {
+	working, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	config := tallylog.WorkerConfig{Group: r.group, Name: "consume"}
+	if r.untilEnd {
+		for _, l := range r.ranges {
+			config.Until = append(config.Until, l.End)
+		}
+		go func() { stop(cmp.Or(r.awaitCommitted(working), io.EOF)) }()
+	}
+	worker, err := r.client.NewWorker(config, func(_ context.Context, b tallylog.Batch) error {
+		// Returning nil commits, so the lines must have left this process by then.
+		err := cmp.Or(r.print(b.Events, &b.Epoch), r.out.flush())
+		if err != nil {
+			stop(err)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := worker.Run(working); err != nil && !errors.Is(err, context.Canceled) {
+		return exitWith(exitCode(err), err)
+	}
+	return r.ended(ctx, ignore(context.Cause(working), io.EOF))
+}
+
+// awaitCommitted returns once the group, with whatever workers, has passed the ends.
+func (r *consumption) awaitCommitted(ctx context.Context) error {
+	return poll(ctx, func() (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
+		defer cancel()
+		group, err := r.client.DescribeGroup(ctx, r.group)
+		return err == nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool {
+			return l.Committed < r.ranges[l.Lane].End
+		}), err
+	})
+}
+
+func (r *consumption) print(records []tallylog.Record, epoch *uint64) error {
+	var text bytes.Buffer
+	encoder := newEncoder(&text)
+	for i := range records {
+		record := &records[i]
+		if r.app.json {
+			if err := encoder.Encode(newRecordLine(record, epoch)); err != nil {
+				return err
+			}
+			continue
+		}
+		if r.keySep != "" && record.Key != nil {
+			text.Write(r.shown(record.Key))
+			text.WriteString(r.keySep)
+		}
+		text.Write(r.shown(record.Value))
+		text.WriteByte('\n')
+	}
+	_, err := r.out.Write(text.Bytes())
+	return err
+}
+
+// shown keeps other members' bytes from driving a terminal. A pipe gets them as they are.
+func (r *consumption) shown(b []byte) []byte {
+	if r.out.terminal {
+		return []byte(printable(string(b)))
+	}
+	return b
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/store"
+)
+
+const (
+	exitDone = iota
+	exitFailed
+	exitUsage
+	exitRefused
+	exitUnknown
+)
+
+// exitError is an error whose command has chosen the exit code.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+func exitWith(code int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{err, code}
+}
+
+func badInput(err error) error { return exitWith(exitUsage, err) }
+
+func badInputf(format string, args ...any) error { return badInput(fmt.Errorf(format, args...)) }
+
+// inputErrors are mended by changing what was given, not by trying again.
+var inputErrors = []error{
+	tallylog.ErrInvalid, tallylog.ErrNotFound, tallylog.ErrTrimmed,
+	disk.ErrLocked, store.ErrForeign, server.ErrListen,
+}
+
+func exitCode(err error) int {
+	if chosen, ok := errors.AsType[exitError](err); ok {
+		return chosen.code
+	}
+	switch {
+	case errors.Is(err, tallylog.ErrUnknown):
+		return exitUnknown
+	case slices.ContainsFunc(inputErrors, func(target error) bool { return errors.Is(err, target) }):
+		return exitUsage
+	case errors.Is(err, tallylog.ErrRefused):
+		return exitRefused
+	}
+	return exitFailed
+}
+
+// unknownAs gives another code to an unknown outcome of something that writes nothing.
+func unknownAs(code int, err error) error {
+	if errors.Is(err, tallylog.ErrUnknown) {
+		return exitWith(code, fmt.Errorf("the cluster did not answer (try tallylog status): %w", err))
+	}
+	return err
+}
+
+// ignore returns nil for an error that only marks an expected end.
+func ignore(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog"
+)
+
+// offsetFlag is a place in every lane. The zero value is the oldest kept event.
+type offsetFlag struct {
+	text    string
+	n       uint64
+	fromEnd bool
+}
+
+func (f *offsetFlag) Set(text string) (err error) {
+	*f = offsetFlag{text: text}
+	switch text {
+	case "start":
+		f.text = ""
+	case "end":
+		f.fromEnd = true
+	default:
+		text, f.fromEnd = strings.CutPrefix(text, "-")
+		if f.n, err = strconv.ParseUint(text, 10, 63); err != nil {
+			return errors.New("give a number, -N for the last N events, start or end")
+		}
+	}
+	return nil
+}
+
+func (f *offsetFlag) String() string { return f.text }
+func (*offsetFlag) Type() string     { return "offset" }
+
+// in returns the place in one lane, and false if it is just the oldest kept event.
+func (f *offsetFlag) in(l tallylog.LaneRange) (offset uint64, given bool) {
+	switch {
+	case f.fromEnd:
+		return l.End - min(f.n, l.End-l.Start), true
+	case f.text != "":
+		return f.n, true
+	}
+	return l.Start, false
+}
+
+// timeFlag is an instant, given with its zone or as so long ago.
+type timeFlag struct{ time.Time }
+
+func (f *timeFlag) Set(text string) (err error) {
+	if ago, err := time.ParseDuration(text); err == nil {
+		f.Time = time.Now().Add(-ago.Abs())
+		return nil
+	}
+	if f.Time, err = time.Parse(time.RFC3339, text); err != nil {
+		return errors.New("give a time with its zone, as in 2027-01-04T09:00:00Z, or how long ago, as in 15m")
+	}
+	return nil
+}
+
+func (f *timeFlag) String() string { return when(!f.IsZero(), f.Format(time.RFC3339)) }
+func (*timeFlag) Type() string     { return "time" }

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+)
+
+// print writes value if JSON was asked for, and otherwise what text adds to a table.
+func (a *app) print(value any, text func(*table)) error {
+	if a.json {
+		return newEncoder(os.Stdout).Encode(value)
+	}
+	t := &table{tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)}
+	text(t)
+	return t.out.Flush()
+}
+
+func newEncoder(w io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder
+}
+
+// table aligns the cells of consecutive rows.
+type table struct{ out *tabwriter.Writer }
+
+func (t *table) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = printable(cellText(cell))
+	}
+	fmt.Fprintln(t.out, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
+
+// section starts a new table under a blank line.
+func (t *table) section(headings ...any) {
+	t.row()
+	t.row(headings...)
+}
+
+func cellText(cell any) string {
+	switch cell := cell.(type) {
+	case []string:
+		return strings.Join(cell, ",")
+	case time.Time:
+		return cell.UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprint(cell)
+}
+
+// printable spells out control characters, so that text cannot forge a line or a
+// column, or send commands to the terminal.
+func printable(text string) string {
+	var b strings.Builder
+	for _, r := range text {
+		if unicode.IsPrint(r) {
+			b.WriteRune(r)
+		} else {
+			b.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		}
+	}
+	return b.String()
+}
+
+// note tells the user something that is not data.
+func note(format string, args ...any) {
+	fmt.Fprintln(os.Stderr, printable(fmt.Sprintf(format, args...)))
+}
+
+func (a *app) logger() *slog.Logger {
+	if a.json {
+		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, nil))
+}
+
+// when is a cell that is empty unless something holds.
+func when(holds bool, text string) string {
+	if holds {
+		return text
+	}
+	return ""
+}

@@ -1,0 +1,230 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lane"
+)
+
+const (
+	// Lines that have already arrived go in one send, until it has this many or this size.
+	sendLines = 512
+	sendBytes = 128 << 10
+	// maxSends is how many may wait for their acknowledgement.
+	maxSends = 256
+)
+
+// production is one run of produce. One goroutine reads and sends, and another waits.
+type production struct {
+	produceFlags
+	timeout  time.Duration
+	topic    tallylog.TopicConfig
+	producer *tallylog.Producer
+	input    *lines
+	// sum covers the lines taken so far. It is nil unless the run can be resumed.
+	sum hash.Hash
+	// sending is held from a send until it is queued, so that none is overlooked.
+	sending sync.Mutex
+}
+
+// send is some lines on their way, or why nothing follows.
+type send struct {
+	lines   []uint64
+	pending tallylog.Pending
+	err     error
+}
+
+func (p *production) open(ctx context.Context, c *tallylog.Client, topic string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	if _, p.topic, err = topics.fetch(ctx, c, topic); err != nil {
+		return err
+	}
+	p.producer, err = c.OpenProducer(ctx, p.resume)
+	return err
+}
+
+// run returns once every line that it sent is acknowledged, or at the first that is not.
+func (p *production) run(ctx context.Context, acknowledged func(line uint64, at tallylog.Position) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	sends := make(chan send, maxSends)
+	// A read of standard input cannot be interrupted, so the reader is left behind.
+	context.AfterFunc(ctx, func() {
+		p.sending.Lock()
+		defer p.sending.Unlock()
+		close(sends)
+	})
+	go p.feed(ctx, sends)
+
+	var last uint64
+	for s := range sends {
+		if s.err != nil {
+			p.close(ctx)
+			return ignore(s.err, io.EOF)
+		}
+		positions, err := p.wait(ctx, s.pending)
+		if err != nil {
+			return fmt.Errorf("line %d and all after it: %w", s.lines[0], err)
+		}
+		for i, at := range positions {
+			last = s.lines[i]
+			if err := acknowledged(last, at); err != nil {
+				return exitWith(exitUnknown, fmt.Errorf("lines after %d may have been appended too: %w", last, err))
+			}
+		}
+	}
+	p.close(ctx)
+	return exitWith(exitFailed, fmt.Errorf("interrupted: nothing after line %d was appended by this run", last))
+}
+
+// wait outlasts an interruption, so that the user learns what was appended.
+func (p *production) wait(ctx context.Context, pending tallylog.Pending) ([]tallylog.Position, error) {
+	ctx = context.WithoutCancel(ctx)
+	waiting, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	if positions, err := pending.Wait(waiting); err == nil || waiting.Err() == nil {
+		return positions, err
+	}
+	// Closing settles every send, and what never left this process is then refused for certain.
+	_ = p.producer.Close(waiting)
+	positions, err := pending.Wait(ctx)
+	if err != nil {
+		err = fmt.Errorf("no acknowledgement within %v (try tallylog status): %w", p.timeout, err)
+	}
+	return positions, err
+}
+
+// close frees the session at once. Were it to fail, the session would expire unaided.
+func (p *production) close(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_ = p.producer.Close(ctx)
+}
+
+// feed sends the input, and last of all queues the reason why it stopped.
+func (p *production) feed(ctx context.Context, sends chan<- send) {
+	queue := func(next func() send) bool {
+		p.sending.Lock()
+		defer p.sending.Unlock()
+		if ctx.Err() != nil {
+			return false
+		}
+		s := next()
+		sends <- s
+		return s.err == nil
+	}
+	err := p.skipAppended()
+	for err == nil {
+		var numbers []uint64
+		var events []tallylog.Event
+		numbers, events, err = p.gather()
+		if len(events) > 0 && !queue(func() send { return p.send(ctx, numbers, events) }) {
+			return
+		}
+	}
+	queue(func() send { return send{err: err} })
+}
+
+func (p *production) send(ctx context.Context, numbers []uint64, events []tallylog.Event) send {
+	pending, err := p.producer.Send(ctx, p.cursor(numbers[len(numbers)-1]), events...)
+	if err != nil {
+		err = fmt.Errorf("line %d and all after it: %w", numbers[0], err)
+	}
+	return send{numbers, pending, err}
+}
+
+// gather waits for one line, and takes those that have arrived with it. It returns
+// the good lines before a bad one together with the error.
+func (p *production) gather() (numbers []uint64, events []tallylog.Event, err error) {
+	for size := 0; len(events) == 0 || len(events) < sendLines && size < sendBytes && p.input.ready(); {
+		line, err := p.input.next()
+		if errors.Is(err, io.EOF) {
+			return numbers, events, err
+		}
+		if err == nil && p.format == "json" && len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		event := tallylog.Event{Topic: p.topic.Name}
+		if err == nil {
+			err = p.parse(line, &event)
+		}
+		if err != nil {
+			return numbers, events, badInputf("line %d: %w; it and later lines were not sent", p.input.number, err)
+		}
+		p.take(line)
+		numbers, events, size = append(numbers, p.input.number), append(events, event), size+len(line)
+	}
+	return numbers, events, nil
+}
+
+func (p *production) parse(line []byte, e *tallylog.Event) error {
+	if p.format == "json" {
+		if err := parseEventLine(bytes.TrimSpace(line), e); err != nil {
+			return err
+		}
+	} else if key, value, found := bytes.Cut(line, []byte(p.keySep)); found && p.keySep != "" {
+		e.Key, e.Value = key, value
+	} else {
+		e.Value = line
+	}
+	if e.Lane != nil {
+		if err := checkLane(p.topic, *e.Lane); err != nil {
+			return err
+		}
+	}
+	if fields := (lane.Fields{Key: e.Key, Value: e.Value, Headers: e.Headers}); fields.Size() > lane.MaxEventSize {
+		return errEventSize
+	}
+	return nil
+}
+
+// take adds a line to the sum. Blank ones are left out, since JSON input skips them.
+func (p *production) take(line []byte) {
+	if p.sum != nil && len(bytes.TrimSpace(line)) > 0 {
+		p.sum.Write(line)
+		p.sum.Write([]byte{'\n'})
+	}
+}
+
+// cursor names the input up to a line, so that other input cannot pass for it.
+func (p *production) cursor(line uint64) []byte {
+	if p.sum == nil {
+		return nil
+	}
+	return p.sum.Sum(binary.BigEndian.AppendUint64(nil, line))
+}
+
+func (p *production) skipAppended() error {
+	if p.resume == "" {
+		return nil
+	}
+	p.sum = sha256.New()
+	fmt.Fprintln(p.sum, p.topic.Name)
+	cursor := p.producer.Cursor()
+	if len(cursor) == 0 {
+		return nil
+	}
+	for len(cursor) >= 8 && p.input.number < binary.BigEndian.Uint64(cursor) {
+		line, err := p.input.next()
+		if err != nil {
+			break
+		}
+		p.take(line)
+	}
+	if !bytes.Equal(cursor, p.cursor(p.input.number)) {
+		return badInputf("producer %q has appended other input, or to another topic: give --resume a new name", p.resume)
+	}
+	note("resuming after line %d", p.input.number)
+	return nil
+}

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"os"
+
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/term"
+)
+
+// progress is a bar on standard error. A nil one shows nothing.
+type progress struct {
+	display *mpb.Progress
+	bar     *mpb.Bar
+}
+
+// newProgress returns nil unless the total is known, someone is watching, and the
+// command's data will not be printed over the bar.
+func newProgress(label string, total int64, printsData bool) *progress {
+	if total <= 0 || !isTerminal(os.Stderr) || printsData && isTerminal(os.Stdout) {
+		return nil
+	}
+	display := mpb.New(mpb.WithOutput(os.Stderr), mpb.WithWidth(40))
+	return &progress{display, display.AddBar(total,
+		mpb.BarRemoveOnComplete(),
+		mpb.PrependDecorators(decor.Name(label, decor.WCSyncSpaceR), decor.Percentage()),
+		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))}
+}
+
+func (p *progress) add(n int) {
+	if p != nil {
+		p.bar.IncrBy(n)
+	}
+}
+
+// Write counts bytes.
+func (p *progress) Write(b []byte) (int, error) {
+	p.add(len(b))
+	return len(b), nil
+}
+
+func (p *progress) finish() {
+	if p != nil {
+		p.bar.Abort(true)
+		p.display.Wait()
+	}
+}
+
+func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
+
+// fileSize is 0 for a pipe or terminal.
+func fileSize(f *os.File) int64 {
+	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+		return info.Size()
+	}
+	return 0
+}

@@ -1,0 +1,121 @@
+// Package cli is the tallylog command. Each command has a file. Data goes to standard
+// output and all else to standard error, and text that members chose is printed
+// through a table or as JSON, so that it cannot drive the terminal.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Main runs the command that os.Args names, and returns the exit code.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// The first signal asks for an orderly end, and a second one kills.
+	context.AfterFunc(ctx, stop)
+
+	a := &app{}
+	cmd, err := a.root().ExecuteContextC(ctx)
+	if err == nil {
+		return exitDone
+	}
+	fmt.Fprintln(os.Stderr, "tallylog:", printable(err.Error()))
+	if !a.started {
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		return exitUsage
+	}
+	return exitCode(err)
+}
+
+// app holds the flags that commands share.
+type app struct {
+	clientFlags
+	json bool
+	// started is false until cobra has accepted the command line.
+	started bool
+}
+
+func (a *app) root() *cobra.Command {
+	root := parent("tallylog", "A message log whose consumer groups keep working when brokers lie")
+	root.Long = root.Short + `.
+
+Exit codes: 0 done, 1 failed, 2 bad usage or input, 3 refused (nothing more was
+written), 4 outcome unknown.`
+	root.Example = `  tallylog dev --dir /tmp/tally &
+  export TALLYLOG_PROFILE=/tmp/tally/client.toml
+  echo 'acct-1:pay 10' | tallylog produce payments --key-sep :
+  tallylog consume payments --until-end`
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.PersistentFlags().BoolVar(&a.json, "json", false, "print JSON, one value a line")
+	a.addClientFlags(root)
+
+	section(root, "Events", a.produce(), a.consume())
+	section(root, "Inspecting and changing the cluster", a.status(), a.group())
+	section(root, "Servers", a.dev(), a.broker(), a.relay())
+	section(root, "Keys", a.setup(), a.cert())
+	root.AddCommand(a.version())
+	return root
+}
+
+func section(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+// parent is a command that only holds others. Left to cobra, a misspelt one among
+// them would print the help and succeed.
+func parent(use, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: use, Short: short, Args: cobra.ArbitraryArgs, SuggestionsMinimumDistance: 2,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return cmd.Help()
+			}
+			if near := cmd.SuggestionsFor(args[0]); len(near) > 0 {
+				return fmt.Errorf("unknown command %q: did you mean %q?", args[0], near[0])
+			}
+			return fmt.Errorf("unknown command %q", args[0])
+		},
+	}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// action is the body of a command.
+type action func(ctx context.Context, args []string) error
+
+func (a *app) run(do action) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		a.started = true
+		return do(cmd.Context(), args)
+	}
+}
+
+// local is for commands that only read and write files, so any failure is the input's.
+func (a *app) local(do func(args []string) error) func(*cobra.Command, []string) error {
+	return a.run(func(_ context.Context, args []string) error { return badInput(do(args)) })
+}
+
+func requiredFlag(cmd *cobra.Command, into *string, name, usage string) {
+	cmd.Flags().StringVar(into, name, "", usage+" (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired(name))
+}
+
+// arguments is cobra.ExactArgs with a message that shows what is wanted.
+func arguments(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != n {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}
