@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/query"
 	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // Client is one certificate's connections to a cluster. It is safe for concurrent use.
@@ -26,6 +27,7 @@ type Client struct {
 	profile *config.Profile
 	log     *slog.Logger
 	dial    transport.DialFunc
+	lied    func(wire.MemberID)
 
 	loop    *loop.System
 	network *transport.TLS
@@ -46,6 +48,14 @@ func WithDialer(dial func(ctx context.Context, network, address string) (net.Con
 // WithLogger sends the client's warnings to log, in place of slog.Default.
 func WithLogger(log *slog.Logger) Option { return func(c *Client) { c.log = log } }
 
+// Lie is a broker caught signing something false. The client has already turned to other brokers.
+type Lie struct{ Broker int }
+
+// OnLie has the client report each lie that it catches. The function must not block or call the client.
+func OnLie(report func(Lie)) Option {
+	return func(c *Client) { c.lied = func(broker wire.MemberID) { report(Lie{int(broker)}) } }
+}
+
 // Dial reads the profile at the given path, and connects in the background, again
 // and again if need be. It succeeds even while the cluster is down. The client
 // lasts until Close, however soon ctx ends.
@@ -63,7 +73,7 @@ func Dial(ctx context.Context, profile string, options ...Option) (*Client, erro
 	}
 	trust := identity.NewTrust(loaded.Cluster)
 	c.network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: loaded.Credential.Current, Dial: c.dial})
-	c.core = client.New(client.Config{Loop: c.loop, Network: c.network, Trust: trust, Credential: loaded.Credential})
+	c.core = client.New(client.Config{Loop: c.loop, Network: c.network, Trust: trust, Credential: loaded.Credential, Lied: c.lied})
 	c.queries = query.NewClient(c.core)
 	c.loop.Post(c.core.Connect)
 

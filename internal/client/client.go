@@ -31,6 +31,8 @@ type Config struct {
 	Network    transport.Network
 	Trust      *identity.Trust
 	Credential *identity.Credential
+	// Lied, if set, is told of each broker that is caught signing something false.
+	Lied func(wire.MemberID)
 }
 
 // Client submits requests. It dials the brokers when it first needs them.

@@ -121,6 +121,9 @@ func (c *cursor) advance() {
 		c.release(truth, end)
 	}
 	for _, s := range liars {
+		if tell := f.cfg.Client.Lied; tell != nil && !s.lied {
+			tell(s.id)
+		}
 		s.lied = true
 		f.dismiss(s)
 	}
