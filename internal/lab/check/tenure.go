@@ -88,7 +88,8 @@ func (t *Tenure) add(e Event) {
 	}
 	t.Sum += fingerprint(t.Lane, e.Offset, e.Content)
 	t.To++
-	if t.To%t.block == 0 || e.Sent < t.FirstCall && t.To-t.From <= t.block {
+	inherited := t.Group != "" && e.Sent < t.FirstCall && t.To-t.From <= t.block
+	if inherited || t.To%t.block == 0 {
 		t.Marks = append(t.Marks, Mark{t.To, t.Sum})
 	}
 }

@@ -26,6 +26,12 @@ var lies = map[string]func(l *liar, told func()){
 	"reorder":         reorder,
 	"withhold":        withhold,
 	"report-unstored": reportUnstored,
+	"send-to-few":     sendToFew,
+	"send-gaps":       sendGaps,
+	"replay-batches":  replayBatches,
+	"deny-bundles":    denyBundles,
+	"forge-bundles":   forgeBundles,
+	"flood-pulls":     floodPulls,
 }
 
 // Names lists the lies.

@@ -25,6 +25,8 @@ type tap struct {
 	out func(transport.Frame)
 	// in gets each frame that arrives, off the loop, and decides what to pass to receive.
 	in func(f transport.Frame, receive receiver) (step func(), err error)
+	// closed runs on the loop when the connection has ended.
+	closed func()
 }
 
 type receiver = func(transport.Frame) (step func(), err error)
@@ -91,6 +93,13 @@ func (n tapped) opened(ch transport.Channel, c link, open transport.Opener) tran
 				return t.in(f, receive)
 			}
 			return receive(f)
+		}
+	}
+	if closed := handler.Closed; t.closed != nil {
+		handler.Closed = func(err error) {
+			if t.closed(); closed != nil {
+				closed(err)
+			}
 		}
 	}
 	return handler

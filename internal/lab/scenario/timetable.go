@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -139,4 +140,14 @@ func (s *Scenario) Gang() (members []wire.MemberID) {
 		members = append(members, wire.MemberID(l.Broker))
 	}
 	return members
+}
+
+// Summary says in a line or three what the run is.
+func (s *Scenario) Summary() string {
+	text := fmt.Sprintf("%s: %d brokers, %d lanes, %d producers and %d workers; %.0f events/s for %v",
+		s.Name, s.Cluster.Brokers, s.Cluster.Lanes, s.Load.Producers, s.Groups[0].Workers, s.Load.Rate, s.Length)
+	for _, l := range s.Liars {
+		text += fmt.Sprintf("\nbroker %d lies: %s", l.Broker, strings.Join(l.Lies, ", "))
+	}
+	return text
 }

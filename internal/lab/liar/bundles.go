@@ -1,0 +1,148 @@
+package liar
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/intake"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// gapAfter is how many bundles a relay that leaves gaps sends to each broker before one.
+	gapAfter = 50
+	// replayDepth is how many batches back a replaying relay reaches.
+	replayDepth = 16
+
+	pullsEvery   = 5 * time.Millisecond
+	pullsAtATime = 16
+)
+
+// filterBundles has the embedded relay send a broker only the bundles that keep accepts.
+func (l *liar) filterBundles(told func(), open func(to wire.MemberID) (keep func(bundle []byte) bool)) {
+	l.tap(relay.StreamChannel, func(c link) tap {
+		if c.served {
+			return tap{}
+		}
+		keep := open(c.Peer().Member)
+		return tap{out: func(f transport.Frame) {
+			if len(f.Body) > 0 && !keep(f.Body) {
+				told()
+				return
+			}
+			c.Send(f.Head, f.Body)
+		}}
+	})
+}
+
+// sendToFew keeps its relay's bundles from f honest brokers. They are ordered all the same, so those must pull.
+func sendToFew(l *liar, told func()) {
+	var starved []wire.MemberID
+	for m := wire.MemberID(0); len(starved) < l.Trust.Cluster().Faulty(); m++ {
+		if !slices.Contains(l.Gang, m) {
+			starved = append(starved, m)
+		}
+	}
+	l.filterBundles(told, func(to wire.MemberID) func([]byte) bool {
+		return func([]byte) bool { return !slices.Contains(starved, to) }
+	})
+}
+
+// sendGaps has its relay hold a bundle back from everyone, and go on with later ones.
+func sendGaps(l *liar, told func()) {
+	l.filterBundles(told, func(wire.MemberID) func([]byte) bool {
+		return func(bundle []byte) bool {
+			b, err := batch.ParseBundle(bundle)
+			return err != nil || b.Number%gapAfter != gapAfter-1
+		}
+	})
+}
+
+// replayBatches has its relay submit an earlier batch again after each new one.
+func replayBatches(l *liar, told func()) {
+	l.tap(producer.Channel, func(link) tap {
+		var seen []transport.Frame
+		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
+			fresh, err := receive(f)
+			if err != nil {
+				return nil, err
+			}
+			seen = append(seen[max(0, len(seen)-replayDepth):], f)
+			again, err := receive(seen[0])
+			told()
+			return func() { fresh(); again() }, err
+		}}
+	})
+}
+
+// answerPulls changes each bundle that another broker pulls.
+func (l *liar) answerPulls(told func(), change func(bundle []byte) []byte) {
+	l.tap(intake.PullChannel, func(c link) tap {
+		if !c.served {
+			return tap{}
+		}
+		return tap{out: func(f transport.Frame) {
+			if len(f.Body) > 0 {
+				told()
+				f.Body = change(f.Body)
+			}
+			c.Send(f.Head, f.Body)
+		}}
+	})
+}
+
+// denyBundles says that it does not have the bundles that it reported.
+func denyBundles(l *liar, told func()) { l.answerPulls(told, func([]byte) []byte { return nil }) }
+
+// forgeBundles answers pulls in turn with a changed bundle, and with the true one that was pulled before.
+func forgeBundles(l *liar, told func()) {
+	var stale []byte
+	l.answerPulls(told, func(bundle []byte) []byte {
+		if answer := stale; answer != nil {
+			stale = nil
+			return answer
+		}
+		stale = slices.Clone(bundle)
+		bundle[len(bundle)-1] ^= 1
+		return bundle
+	})
+}
+
+// floodPulls asks every other broker for a bundle again and again, and throws the answers away.
+func floodPulls(l *liar, told func()) {
+	var wanted atomic.Pointer[[]byte] // an encoded wire.Pull
+	l.tap(relay.StreamChannel, func(link) tap {
+		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
+			if len(f.Body) > 0 && wanted.Load() == nil {
+				if b, err := batch.ParseBundle(f.Body); err == nil {
+					wanted.Store(new(wire.Encode(&wire.Pull{Stream: uint64(b.Stream), Number: b.Number, Hash: b.Hash[:]})))
+				}
+			}
+			return receive(f)
+		}}
+	})
+	l.tap(intake.PullChannel, func(c link) tap {
+		if c.served {
+			return tap{}
+		}
+		ticker := loop.Every(c.loop, pullsEvery, func() {
+			for i, pull := 0, wanted.Load(); i < pullsAtATime && pull != nil && l.Active(); i++ {
+				c.Send(*pull)
+				told()
+			}
+		})
+		return tap{closed: ticker.Stop, in: func(f transport.Frame, receive receiver) (func(), error) {
+			if pull := wanted.Load(); pull != nil && bytes.Equal(f.Head, *pull) {
+				return nil, nil
+			}
+			return receive(f)
+		}}
+	})
+}

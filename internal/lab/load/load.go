@@ -1,0 +1,133 @@
+// Package load plays a scenario's producers, workers and readers through the public
+// client, and records what they saw. Each has a client of its own. The load is open
+// loop: an event is due at a time that does not depend on how the cluster is doing.
+package load
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/clock"
+	"github.com/tallyway/tallylog/internal/lab/grow"
+	"github.com/tallyway/tallylog/internal/lab/record"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
+)
+
+const (
+	// Block is how many offsets share one of the checker's sums.
+	Block     = 4096
+	maxErrors = 10
+)
+
+// Part is every Of-th item, starting with Index. Its zero value is none.
+type Part struct {
+	Index int `toml:"index"`
+	Of    int `toml:"of"`
+}
+
+func (p Part) has(i int) bool { return p.Of > 0 && i%p.Of == p.Index }
+
+// Share is one process's part of the load.
+type Share struct {
+	Producers Part `toml:"producers"`
+	// Workers also deals out the replays.
+	Workers Part `toml:"workers"`
+	// Watch is set for the one process that follows the cluster's status and offsets.
+	Watch bool `toml:"watch"`
+}
+
+// Config is what Run needs.
+type Config struct {
+	Share
+	Scenario *scenario.Scenario
+	Dir      devnet.Dir
+	Clock    *clock.Clock
+	// Origin is the calendar time of the load's start, which events' timestamps count from.
+	Origin   time.Time
+	Progress io.Writer
+}
+
+// process is the state that one process's clients share.
+type process struct {
+	Config
+	payloads *payloads
+	members  map[string]uint32 // by name
+
+	mu     sync.Mutex
+	record *record.Load
+}
+
+// Run plays the share until the scenario's end.
+func Run(ctx context.Context, cfg Config) *record.Load {
+	s := cfg.Scenario
+	p := &process{Config: cfg, payloads: newPayloads(s), members: map[string]uint32{}}
+	p.record = &record.Load{History: check.New(Block), Groups: map[string]*record.Deliveries{}}
+	for m := range s.Cluster.Brokers {
+		p.members[devnet.MemberName(m)] = uint32(m)
+	}
+	for _, g := range s.Groups {
+		p.record.Groups[g.Name] = &record.Deliveries{}
+	}
+	ctx, cancel := cfg.Clock.Deadline(ctx, s.End())
+	defer cancel()
+
+	var running sync.WaitGroup
+	start := func(name string, at time.Duration, play func() error) {
+		running.Go(func() {
+			if cfg.Clock.Until(ctx, at) {
+				p.fail(name, play())
+			}
+		})
+	}
+	for i := range s.Load.Producers {
+		if cfg.Producers.has(i) {
+			start(producerName(i), s.Opening(i, s.Load.Producers), func() error { return p.produce(ctx, i) })
+		}
+	}
+	for i, w := range s.Workers() {
+		if cfg.Workers.has(i) {
+			start(w.Worker, w.From, func() error { return p.work(ctx, w) })
+		}
+	}
+	for i, r := range s.Replays {
+		if cfg.Workers.has(i) {
+			name := fmt.Sprint("replay-", i)
+			start(name, r.At.Duration, func() error { return p.replay(ctx, name, r) })
+		}
+	}
+	if cfg.Watch {
+		start("watcher", s.Opening(0, 1), func() error { return p.watch(ctx) })
+	}
+	running.Wait()
+	return p.record
+}
+
+// dial makes a client that shares nothing with any other.
+func (p *process) dial(ctx context.Context, member int, options ...tallylog.Option) (*tallylog.Client, error) {
+	return tallylog.Dial(ctx, p.Dir.MemberProfile(member), append(options, tallylog.OnLie(p.caught))...)
+}
+
+func (p *process) caught(lie tallylog.Lie) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	*grow.At(&p.record.LiesCaught, lie.Broker)++
+}
+
+func (p *process) fail(name string, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil && len(p.record.Errors) < maxErrors {
+		p.record.Errors = append(p.record.Errors, fmt.Sprintf("%s at %v: %v", name, p.Clock.Now().Round(time.Millisecond), err))
+	}
+}
+
+// measured reports whether an event that was due at a time counts toward the percentiles.
+func (p *process) measured(due time.Duration) bool { return due >= p.Scenario.WarmUp.Duration }
+
+func second(t time.Duration) int { return int(max(t, 0) / time.Second) }

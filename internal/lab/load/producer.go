@@ -1,0 +1,182 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/grow"
+)
+
+const (
+	// sendEvery is the least time between one producer's sends. Waiting for it counts as latency.
+	sendEvery = time.Millisecond
+	// One send of a backlog stays well inside a batch's limits.
+	maxSendEvents = 256
+	maxSendBytes  = 256 << 10
+	// backlog is how many seconds of sends may be waiting for their results.
+	backlog  = 8
+	slabSize = 4 * maxSendEvents
+)
+
+func producerName(i int) string { return fmt.Sprint("producer-", i) }
+
+// producer is one open-loop sender.
+type producer struct {
+	*process
+	member   int
+	arrivals *arrivals
+	outcomes *check.Producer
+	sends    chan send
+
+	events      []tallylog.Event
+	slab        []sent
+	dueBySecond []uint64
+	dueMeasured uint64
+	lastAck     time.Duration
+}
+
+// send is one call of Send that awaits its result.
+type send struct {
+	pending tallylog.Pending
+	events  []sent
+}
+
+type sent struct {
+	due     time.Duration
+	content check.Content
+}
+
+// produce plays one producer. It may send late events for the first quarter of the
+// drain, and waits for results until the last.
+func (p *process) produce(ctx context.Context, index int) error {
+	s, name := p.Scenario, producerName(index)
+	sendsPerSecond := min(s.Load.Rate/float64(s.Load.Producers), float64(time.Second/sendEvery))
+	pr := &producer{
+		process: p, member: s.MemberOf(index), arrivals: p.newArrivals(name),
+		outcomes: p.record.History.Producer(name), sends: make(chan send, backlog*(int(sendsPerSecond)+1)),
+	}
+	defer pr.countDue()
+	sending, stopSending := p.Clock.Deadline(ctx, s.Length.Duration+s.Drain.Duration/4)
+	defer stopSending()
+	waiting, stopWaiting := p.Clock.Deadline(ctx, s.End()-s.Drain.Duration/4)
+	defer stopWaiting()
+
+	client, err := p.dial(sending, pr.member)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	session, err := client.OpenProducer(sending, name)
+	if err != nil {
+		return err
+	}
+	var collector sync.WaitGroup
+	collector.Go(func() { pr.collect(waiting, name) })
+	defer collector.Wait()
+	defer close(pr.sends)
+	if err := pr.pace(sending, session); sending.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (p *producer) pace(ctx context.Context, session *tallylog.Producer) error {
+	for end := p.Scenario.Length.Duration; p.arrivals.due < end && ctx.Err() == nil; {
+		now := p.Clock.Now()
+		if wait := p.arrivals.due - now; wait > 0 {
+			time.Sleep(min(max(wait, sendEvery), time.Second))
+			continue
+		}
+		notes := p.gather(min(now, end-1))
+		pending, err := session.Send(ctx, nil, p.events...)
+		if err != nil {
+			p.settle(notes, nil, err)
+			return err
+		}
+		p.sends <- send{pending, notes}
+	}
+	return nil
+}
+
+// gather fills p.events with what is due by now, and returns what to remember of them.
+func (p *producer) gather(now time.Duration) []sent {
+	if len(p.slab) < maxSendEvents {
+		p.slab = make([]sent, slabSize)
+	}
+	p.events, p.arrivals.keys = p.events[:0], p.arrivals.keys[:0]
+	for size := 0; p.arrivals.due <= now && len(p.events) < maxSendEvents && size < maxSendBytes; p.next() {
+		e := p.arrivals.event()
+		p.slab[len(p.events)] = sent{p.arrivals.due, check.ContentOf(uint32(p.member), e.Timestamp.UnixNano(), e.Key, e.Value)}
+		p.events = append(p.events, e)
+		size += len(e.Value)
+	}
+	notes := p.slab[:len(p.events)]
+	p.slab = p.slab[len(p.events):]
+	return notes
+}
+
+// next counts the event that is due, and moves past it.
+func (p *producer) next() {
+	*grow.At(&p.dueBySecond, second(p.arrivals.due))++
+	if p.measured(p.arrivals.due) {
+		p.dueMeasured++
+	}
+	p.arrivals.advance()
+}
+
+// countDue records every event of the timetable, those never sent too.
+func (p *producer) countDue() {
+	for p.arrivals.due < p.Scenario.Length.Duration {
+		p.next()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for s, n := range p.dueBySecond {
+		*grow.At(&p.record.Sent.DueBySecond, s) += n
+	}
+	*grow.At(&p.record.Sent.DueByMember, p.member) += p.dueMeasured
+}
+
+func (p *producer) collect(ctx context.Context, name string) {
+	var positions []tallylog.Position
+	for s := range p.sends {
+		var err error
+		positions, err = s.pending.AppendTo(ctx, positions[:0])
+		p.settle(s.events, positions, err)
+		if ctx.Err() == nil {
+			p.fail(name, err)
+		}
+	}
+}
+
+// settle records the outcome of one send.
+func (p *producer) settle(events []sent, positions []tallylog.Position, err error) {
+	now := p.Clock.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	totals := &p.record.Sent
+	for i, e := range events {
+		switch {
+		case errors.Is(err, tallylog.ErrRefused):
+			p.outcomes.Refused(e.content)
+		case err != nil:
+			p.outcomes.Unknown(e.content)
+		default:
+			p.outcomes.Acknowledged(uint32(positions[i].Lane), positions[i].Offset, e.content)
+			if p.measured(e.due) {
+				totals.AckLatency.Add(now - e.due)
+			}
+		}
+	}
+	longest := grow.At(&totals.WaitBySecond, second(now))
+	*longest = max(*longest, now-max(p.lastAck, events[0].due))
+	if err == nil {
+		p.lastAck = now
+		*grow.At(&totals.AckedByMilli, int(max(now, 0)/time.Millisecond)) = true
+	}
+}

@@ -1,0 +1,101 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/record"
+)
+
+const (
+	statusEvery   = 100 * time.Millisecond
+	statusTimeout = 300 * time.Millisecond
+	describeEvery = 500 * time.Millisecond
+	progressEvery = 2 * time.Second
+)
+
+// watch follows the brokers' status and each group's offsets until the end.
+func (p *process) watch(ctx context.Context) error {
+	client, err := p.dial(ctx, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	var watching sync.WaitGroup
+	for _, g := range p.Scenario.Groups {
+		watching.Go(func() { p.watchGroup(ctx, client, g.Name) })
+	}
+	for p.Clock.Until(ctx, p.Clock.Now()+statusEvery) {
+		p.noteStatus(ctx, client)
+	}
+	watching.Wait()
+	return nil
+}
+
+func (p *process) noteStatus(ctx context.Context, client *tallylog.Client) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := client.Status(ctx)
+	if err != nil {
+		return
+	}
+	state := record.State{At: p.Clock.Now(), Leader: -1}
+	if status.Leader != nil {
+		state.Leader = *status.Leader
+	}
+	for _, b := range status.Brokers {
+		state.Brokers = append(state.Brokers, string(b.State))
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.record.States = append(p.record.States, state)
+}
+
+func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group string) {
+	var last []tallylog.GroupLane
+	var shownAt time.Duration
+	var shownEnd uint64
+	for p.Clock.Until(ctx, p.Clock.Now()+describeEvery) {
+		info, err := client.DescribeGroup(ctx, group)
+		if err != nil {
+			continue // there is no quorum now
+		}
+		now := p.Clock.Now()
+		end, lag := p.noteLanes(now, group, last, info.Lanes)
+		last = info.Lanes
+		if now-shownAt >= progressEvery {
+			fmt.Fprintf(p.Progress, "%5.0fs %9.0f events/s appended   %s: %d workers, %d events not yet committed\n",
+				now.Seconds(), float64(end-shownEnd)/(now-shownAt).Seconds(), group, len(info.Workers), lag)
+			shownAt, shownEnd = now, end
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range last {
+		p.noteCommit(group, l)
+	}
+}
+
+// noteLanes keeps only the reads that could show a broken promise: those on either
+// side of a new epoch or a step back. It returns the sum of the lanes' ends, and of their lags.
+func (p *process) noteLanes(now time.Duration, group string, before, lanes []tallylog.GroupLane) (end, lag uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, l := range lanes {
+		end, lag = end+l.End, lag+l.End-min(l.Committed, l.End)
+		if i < len(before) && before[i].End > 0 && (l.Epoch != before[i].Epoch || l.Committed < before[i].Committed) {
+			p.noteCommit(group, before[i])
+			p.noteCommit(group, l)
+		}
+	}
+	p.record.Lags = append(p.record.Lags, record.Lag{At: now, Group: group, Events: lag})
+	return end, lag
+}
+
+func (p *process) noteCommit(group string, l tallylog.GroupLane) {
+	p.record.History.Committed(check.Commit{Group: group, Lane: uint32(l.Lane), Epoch: l.Epoch, Offset: l.Committed})
+}

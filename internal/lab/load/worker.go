@@ -1,0 +1,153 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/grow"
+	"github.com/tallyway/tallylog/internal/lab/record"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
+)
+
+var (
+	errUnplugged      = errors.New("the worker was killed or frozen")
+	errEventSignature = errors.New("an event's own signature is bad")
+)
+
+// worker is one member of a group.
+type worker struct {
+	*process
+	spec   scenario.Worker
+	plug   plug
+	totals *record.Deliveries
+	holds  map[int]*hold // by lane, under process.mu
+}
+
+// hold is a worker's latest tenure of one lane.
+type hold struct {
+	tenure   *check.Tenure
+	returned time.Duration // when the last call did
+}
+
+// scratch has room for one handler call's events.
+var scratch = sync.Pool{New: func() any { return new([]check.Event) }}
+
+// work plays one worker from its join to its departure. One that stays is
+// unplugged at the end, so that the end of the run moves no lanes.
+func (p *process) work(ctx context.Context, spec scenario.Worker) error {
+	w := &worker{process: p, spec: spec, totals: p.record.Groups[spec.Group.Name], holds: map[int]*hold{}}
+	p.mu.Lock()
+	stay := p.record.History.Join(spec.Worker, p.Clock.Now())
+	p.mu.Unlock()
+
+	client, err := p.dial(ctx, spec.Member, tallylog.WithDialer(w.plug.dial))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	member, err := client.NewWorker(tallylog.WorkerConfig{Group: spec.Group.Name, Name: spec.Worker, OnLoss: w.lost}, w.handle)
+	if err != nil {
+		return err
+	}
+	staying, leave := context.WithCancel(context.WithoutCancel(ctx))
+	defer leave()
+	var departure sync.WaitGroup
+	defer departure.Wait()
+	departure.Go(func() {
+		if spec.Ending != check.Staying && p.Clock.Until(ctx, spec.To) {
+			stay.To, stay.Ending = p.Clock.Now(), spec.Ending
+			w.depart(client, leave)
+		}
+		<-ctx.Done()
+		w.plug.cut()
+		_ = client.Close()
+	})
+	if err := member.Run(staying); !w.plug.dead.Load() {
+		return errors.Join(err, client.Close())
+	}
+	return nil
+}
+
+func (w *worker) depart(client *tallylog.Client, leave func()) {
+	switch w.spec.Ending {
+	case check.Killed:
+		w.plug.cut()
+	case check.Frozen:
+		w.plug.silence()
+	default:
+		leave()
+		return
+	}
+	_ = client.Close()
+}
+
+func (w *worker) lost(loss tallylog.Loss) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.plug.dead.Load() && loss.Cause != tallylog.CauseBalance && loss.Cause != tallylog.CauseLeave {
+		w.record.LanesLost++
+	}
+}
+
+func (w *worker) handle(ctx context.Context, b tallylog.Batch) error {
+	if w.Scenario.Load.Signed && !w.payloads.verify(b.Events) {
+		w.fail(w.spec.Worker, errEventSignature)
+	}
+	now := w.Clock.Now()
+	buffer := scratch.Get().(*[]check.Event)
+	defer scratch.Put(buffer)
+	*buffer = w.appendSeen((*buffer)[:0], b.Events)
+	if w.plug.dead.Load() {
+		return errUnplugged
+	}
+	w.note(now, b, *buffer)
+	if pause := w.spec.Group.HandlerTime.Duration; pause > 0 && !w.Clock.Until(ctx, now+pause) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// appendSeen reduces records to what the checker needs.
+func (p *process) appendSeen(events []check.Event, records []tallylog.Record) []check.Event {
+	for i := range records {
+		r := &records[i]
+		stamp := r.Timestamp.UnixNano()
+		events = append(events, check.Event{
+			Offset:  r.Offset,
+			Content: check.ContentOf(p.members[r.Member], stamp, r.Key, r.Value),
+			Sent:    time.Duration(stamp - p.Origin.UnixNano()),
+		})
+	}
+	return events
+}
+
+func (w *worker) note(now time.Duration, b tallylog.Batch, events []check.Event) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	lane, totals := b.Fence.Lane, w.totals
+	h := w.holds[lane]
+	if h == nil || h.tenure.Epoch != b.Fence.Epoch {
+		owner := check.Owner{Group: w.spec.Group.Name, Lane: uint32(lane), Epoch: b.Fence.Epoch, Worker: w.spec.Worker}
+		h = &hold{tenure: w.record.History.Tenure(owner)}
+		w.holds[lane] = h
+	} else if w.measured(events[0].Sent) {
+		totals.Stall = max(totals.Stall, now-max(h.returned, events[0].Sent))
+	}
+	h.returned = now + w.spec.Group.HandlerTime.Duration
+	h.tenure.Deliver(now, events)
+
+	*grow.At(&totals.HandledBySecond, second(now)) += uint64(len(events))
+	for i, e := range events {
+		// A forged timestamp is the checker's business, and must not size a slice.
+		due := min(e.Sent, w.Scenario.Length.Duration)
+		grow.At(&totals.BySecond, second(due)).Add(now - due)
+		if w.measured(due) {
+			grow.At(&totals.ByMember, w.members[b.Events[i].Member]).Add(now - due)
+			grow.At(&totals.ByLane, lane).Add(now - due)
+		}
+	}
+}

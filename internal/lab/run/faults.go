@@ -1,0 +1,178 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/lab/record"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
+	"github.com/tallyway/tallylog/internal/server"
+)
+
+// leaderLookup is how long before a fault each host asks who leads. Asking at the
+// fault's own time could find the next leader, and strike that too.
+const leaderLookup = 500 * time.Millisecond
+
+// supervisor owns one server's process.
+type supervisor struct {
+	host    *Host
+	process Process
+
+	mu    sync.Mutex
+	child *devnet.Process // nil while a fault keeps it down
+}
+
+// begin starts the server, with a new data folder if the run is new.
+func (s *supervisor) begin() error {
+	if s.process.Kind == Broker && s.host.clock.Now() < 0 {
+		cfg, err := s.host.brokerConfig(s.process)
+		if err != nil {
+			return err
+		}
+		if err := server.CreateData(cfg); err != nil {
+			return err
+		}
+	}
+	return s.resume()
+}
+
+// resume wakes the server, or starts it if it is down.
+func (s *supervisor) resume() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.child != nil {
+		return s.child.Signal(syscall.SIGCONT)
+	}
+	child, err := s.host.start(s.process)
+	if err == nil {
+		s.child = child
+		go s.watch(child)
+	}
+	return err
+}
+
+// watch notes a death that no fault caused.
+func (s *supervisor) watch(child *devnet.Process) {
+	err := child.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.child == child {
+		s.child = nil
+		died := s.host.lastWords(s.process, err)
+		fmt.Fprintln(os.Stderr, s.process.Name(), "died:", died)
+		_ = s.note(record.Note{Died: died}) // it has been printed
+	}
+}
+
+// strike reports whether there was a process to strike.
+func (s *supervisor) strike(action scenario.Action) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	child := s.child
+	switch {
+	case child == nil:
+		return false, nil
+	case action == scenario.Freeze:
+		return true, child.Signal(syscall.SIGSTOP)
+	case action == scenario.Stop:
+		devnet.Stop(child)
+	default:
+		_, _ = child.Signal(os.Kill), child.Wait()
+	}
+	s.child = nil
+	if action == scenario.Wipe {
+		return true, os.RemoveAll(s.host.dataPath(s.process))
+	}
+	return true, nil
+}
+
+// end stops the server and frees its disk.
+func (s *supervisor) end() error {
+	_, err := s.strike(scenario.Kill)
+	if s.process.Kind == Broker {
+		err = errors.Join(err, os.RemoveAll(s.host.dataPath(s.process)))
+	}
+	return err
+}
+
+func (s *supervisor) note(n record.Note) error {
+	n.At, n.Server = s.host.clock.Now(), s.process.Name()
+	return n.Append(s.host.Out)
+}
+
+// playFault does and undoes one fault, to those of its targets that are on this host.
+func (h *Host) playFault(ctx context.Context, index int, servers map[string]*supervisor) error {
+	fault := h.Scenario.Faults[index]
+	targets := slices.Clone(fault.Targets)
+	if i := slices.Index(targets, scenario.Leader); i >= 0 {
+		targets[i] = h.leaderAt(ctx, fault.At.Duration-leaderLookup)
+	}
+	errs := make([]error, len(targets))
+	var striking sync.WaitGroup
+	for i, name := range targets {
+		if s := servers[name]; s != nil {
+			striking.Go(func() { errs[i] = s.playFault(ctx, index, fault) })
+		}
+	}
+	striking.Wait()
+	return errors.Join(errs...)
+}
+
+func (s *supervisor) playFault(ctx context.Context, index int, fault scenario.Fault) error {
+	if !s.host.clock.Until(ctx, fault.At.Duration) {
+		return nil
+	}
+	if struck, err := s.strike(fault.Do); !struck || err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "fault:", fault.Do, s.process.Name())
+	if err := s.note(record.Note{Struck: &index}); err != nil {
+		return err
+	}
+	if fault.For.Duration == 0 || !s.host.clock.Until(ctx, min(fault.At.Duration+fault.For.Duration, s.host.Scenario.End())) {
+		return nil
+	}
+	return errors.Join(s.resume(), s.note(record.Note{Undone: &index}))
+}
+
+// leaderAt names the broker that leads at a time. If none is found it names nothing,
+// and the report says that the fault did not fire.
+func (h *Host) leaderAt(ctx context.Context, at time.Duration) string {
+	if !h.clock.Until(ctx, at) {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderLookup*4/5)
+	defer cancel()
+	client, err := tallylog.Dial(ctx, h.dir.Profile())
+	if err != nil {
+		return ""
+	}
+	defer func() { _ = client.Close() }()
+	status, err := client.Status(ctx)
+	if err != nil || status.Leader == nil {
+		return ""
+	}
+	return scenario.BrokerName(*status.Leader)
+}
+
+// lastWords says how a process ended, with the first line of its crash or else its log's last.
+func (h *Host) lastWords(p Process, exit error) string {
+	log, _ := os.ReadFile(h.logPath(p)) // an unreadable log adds nothing
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	crash := slices.IndexFunc(lines, func(line string) bool {
+		return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ")
+	})
+	if crash < 0 {
+		crash = len(lines) - 1
+	}
+	return fmt.Sprintf("%v: %s", exit, lines[crash])
+}

@@ -1,0 +1,164 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/lab/clock"
+)
+
+// linger is how long servers outlive the load, so that no client sees them go.
+const linger = 500 * time.Millisecond
+
+// Host is one machine's part in one playing of a plan.
+type Host struct {
+	*Plan
+	Name string
+	// Start is when the setup begins, on the timekeeper's clock.
+	Start time.Time
+	// Data holds the brokers' folders while the run lasts, and Out gets records and logs.
+	Data, Out string
+	// Profile leaves CPU and heap profiles of every process in Out.
+	Profile bool
+	// Command makes the command that calls RunProcess with this Host and that name.
+	Command func(process string) *exec.Cmd
+
+	clock *clock.Clock
+}
+
+// origin is the calendar time at which the load starts.
+func (h *Host) origin() time.Time { return h.Start.Add(h.Scenario.Setup.Duration) }
+
+// followTime starts the clock, and keeps it in step with the timekeeper's until ctx ends.
+func (h *Host) followTime(ctx context.Context) error {
+	h.clock = clock.New(h.origin())
+	if h.Timekeeper == "" || h.Timekeeper == h.Name {
+		return nil
+	}
+	conn, err := net.Dial("udp", net.JoinHostPort(h.Timekeeper, strconv.Itoa(h.TimePort)))
+	if err != nil {
+		return err
+	}
+	go func() {
+		h.clock.Follow(ctx, conn)
+		_ = conn.Close()
+	}()
+	return nil
+}
+
+// keepTime answers the other hosts until ctx ends.
+func (h *Host) keepTime(ctx context.Context) error {
+	conn, err := net.ListenPacket("udp", net.JoinHostPort(listenHost(h.Name), strconv.Itoa(h.TimePort)))
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	go h.clock.Echo(conn)
+	return nil
+}
+
+// Play runs this host's processes and faults to the scenario's end. Called after the
+// load has started, as after a power loss, it starts the servers on whatever data they have.
+func (h *Host) Play(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	processes, err := h.prepare(ctx)
+	if err != nil {
+		return err
+	}
+	if !h.clock.Until(ctx, -h.Scenario.Setup.Duration) {
+		return context.Cause(ctx)
+	}
+	fmt.Fprintf(os.Stderr, "%s: starting %d processes; the load starts in %v\n", h.Name, len(processes), -h.clock.Now().Round(time.Second))
+
+	servers := map[string]*supervisor{}
+	var running sync.WaitGroup
+	try := func(f func() error) {
+		running.Go(func() {
+			if err := f(); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	for _, p := range processes {
+		if p.server() {
+			servers[p.Name()] = &supervisor{host: h, process: p}
+		} else {
+			try(func() error { return h.runLoad(ctx, p) })
+		}
+	}
+	for _, s := range servers {
+		if err := s.begin(); err != nil {
+			cancel(err)
+		}
+	}
+	for i, fault := range h.Scenario.Faults {
+		if len(servers) > 0 && fault.At.Duration > h.clock.Now() {
+			try(func() error { return h.playFault(ctx, i, servers) })
+		}
+	}
+	h.clock.Until(ctx, h.Scenario.End()+linger)
+	running.Wait()
+	for _, s := range servers {
+		try(s.end)
+	}
+	running.Wait()
+	return context.Cause(ctx)
+}
+
+// prepare sets the clock and folders up, and returns this host's processes.
+func (h *Host) prepare(ctx context.Context) (processes []Process, err error) {
+	if err := errors.Join(h.followTime(ctx), os.MkdirAll(h.Out, 0o755), os.MkdirAll(h.Data, 0o700)); err != nil {
+		return nil, err
+	}
+	if h.clock.Now() > h.Scenario.End() {
+		return nil, fmt.Errorf("a run that started at %s is over", h.Start.Format(time.DateTime))
+	}
+	for _, p := range h.Processes {
+		if p.Host != h.Name {
+			continue
+		}
+		if _, err := os.Stat(h.logPath(p)); err == nil && h.clock.Now() < 0 {
+			return nil, fmt.Errorf("%s holds the records of another run", h.Out)
+		}
+		processes = append(processes, p)
+	}
+	if len(processes) == 0 {
+		return nil, fmt.Errorf("the plan has no host %q", h.Name)
+	}
+	if h.Timekeeper == h.Name {
+		err = h.keepTime(ctx)
+	}
+	return processes, err
+}
+
+func (h *Host) logPath(p Process) string  { return filepath.Join(h.Out, p.Name()+".log") }
+func (h *Host) dataPath(p Process) string { return filepath.Join(h.Data, p.Name()) }
+
+func (h *Host) start(p Process) (*devnet.Process, error) {
+	cmd := h.Command(p.Name())
+	cmd.ExtraFiles = []*os.File{os.Stderr} // becomes progressFD
+	return devnet.Start(cmd, h.logPath(p))
+}
+
+// runLoad returns once the process has saved its record.
+func (h *Host) runLoad(ctx context.Context, p Process) error {
+	child, err := h.start(p)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = child.Signal(os.Kill) })()
+	if err := child.Wait(); err != nil {
+		return fmt.Errorf("%s: %s", p.Name(), h.lastWords(p, err))
+	}
+	return nil
+}

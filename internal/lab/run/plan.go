@@ -1,0 +1,206 @@
+// Package run plays a scenario on real processes. A Plan is a folder of keys,
+// settings and placements. Each machine plays its own part of the plan's timetable
+// with Host.Play and takes no commands from any other, and Judge reads the records
+// that they leave. Every process is this program, started again by Host.Command.
+package run
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/lab/flood"
+	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/lab/load"
+	"github.com/tallyway/tallylog/internal/lab/record"
+	"github.com/tallyway/tallylog/internal/lab/report"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
+)
+
+const (
+	planFile = "plan.toml"
+	loopback = "127.0.0.1"
+)
+
+// Kind is what a process does.
+type Kind string
+
+// The kinds of process.
+const (
+	Broker Kind = "broker"
+	Relay  Kind = "relay"
+	Load   Kind = "load"
+	Flood  Kind = "flood"
+)
+
+// Process is one process's place in a plan.
+type Process struct {
+	Kind  Kind       `toml:"kind"`
+	Index int        `toml:"index"`
+	Host  string     `toml:"host"`
+	Share load.Share `toml:"share,omitempty"`
+}
+
+// Name is as in "broker-3".
+func (p Process) Name() string { return fmt.Sprint(p.Kind, "-", p.Index) }
+
+func (p Process) server() bool { return p.Kind == Broker || p.Kind == Relay }
+
+// Plan is a scenario laid out over machines.
+type Plan struct {
+	// Timekeeper is the host whose clock all follow, at TimePort. It is empty on one machine.
+	Timekeeper string             `toml:"timekeeper"`
+	TimePort   int                `toml:"time_port"`
+	Processes  []Process          `toml:"process"`
+	Scenario   *scenario.Scenario `toml:"scenario"`
+
+	dir devnet.Dir
+}
+
+// Placement says which machines do what. With fewer hosts than brokers, relay hosts
+// and one more, every kind of process is dealt over all of them.
+type Placement struct {
+	// Hosts are one for each broker, then RelayHosts for the relays, then the rest for clients.
+	// Each flood takes one from the end, if there are enough.
+	Hosts      []string
+	RelayHosts int
+	// ProducerHosts of the clients' hosts run only producers, and the others only
+	// workers. With zero, all run both.
+	ProducerHosts int
+	// Processes is the number of load processes on each clients' host.
+	Processes int
+	// BasePort starts the range of ports: one for each server, and one for the time.
+	BasePort int
+}
+
+// Lay writes a plan into a folder, which must be new or empty.
+func Lay(dir string, s *scenario.Scenario, place Placement) (*Plan, error) {
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty", dir)
+	}
+	for _, l := range s.Liars {
+		if err := liar.Check(l.Lies); err != nil {
+			return nil, err
+		}
+	}
+	for _, f := range s.Floods {
+		if err := flood.Check(f.With); err != nil {
+			return nil, err
+		}
+	}
+	p := &Plan{Scenario: s, dir: devnet.Dir(dir), TimePort: place.BasePort + len(s.Servers())}
+	if err := p.place(place); err != nil {
+		return nil, err
+	}
+	spec := devnet.Spec{Terms: terms(s), CacheBytes: s.Cluster.CacheBytes}
+	for i, process := range p.Processes {
+		port := strconv.Itoa(place.BasePort + i)
+		server := devnet.Server{Address: net.JoinHostPort(process.Host, port), Listen: net.JoinHostPort(listenHost(process.Host), port)}
+		switch process.Kind {
+		case Broker:
+			spec.Brokers = append(spec.Brokers, server)
+		case Relay:
+			spec.Relays = append(spec.Relays, server)
+		}
+	}
+	if err := p.dir.Lay(spec); err != nil {
+		return nil, err
+	}
+	return p, config.Create(filepath.Join(dir, planFile), config.Encode(p), config.Public)
+}
+
+// listenHost keeps a run on loopback addresses off the network.
+func listenHost(host string) string {
+	if net.ParseIP(host).IsLoopback() {
+		return host
+	}
+	return "0.0.0.0"
+}
+
+func (p *Plan) place(place Placement) error {
+	c := p.Scenario.Cluster
+	if len(place.Hosts) == 0 || slices.Contains(place.Hosts, "") || place.Processes < 1 || place.RelayHosts < 0 {
+		return errors.New("a plan needs named hosts, and at least one load process on each")
+	}
+	brokers, relays, clients := place.Hosts, place.Hosts, place.Hosts
+	if servers := c.Brokers + place.RelayHosts; len(place.Hosts) > servers {
+		brokers, relays, clients = place.Hosts[:c.Brokers], place.Hosts[c.Brokers:servers], place.Hosts[servers:]
+	}
+	floods := clients
+	if n := len(clients) - len(p.Scenario.Floods); n > 0 {
+		clients, floods = clients[:n], clients[n:]
+	}
+	if len(relays) == 0 {
+		relays = clients
+	}
+	if place.ProducerHosts < 0 || place.ProducerHosts >= len(clients) {
+		return fmt.Errorf("the producers' hosts must leave one of the %d clients' hosts for workers", len(clients))
+	}
+	for i := range c.Brokers {
+		p.Processes = append(p.Processes, Process{Kind: Broker, Index: i, Host: brokers[i%len(brokers)]})
+	}
+	for i := range c.Relays {
+		p.Processes = append(p.Processes, Process{Kind: Relay, Index: i, Host: relays[i%len(relays)]})
+	}
+	loads, producing := len(clients)*place.Processes, place.ProducerHosts*place.Processes
+	for i := range loads {
+		share := load.Share{Watch: i == 0}
+		if of := cmp.Or(producing, loads); i < of {
+			share.Producers = load.Part{Index: i, Of: of}
+		}
+		if i >= producing {
+			share.Workers = load.Part{Index: i - producing, Of: loads - producing}
+		}
+		p.Processes = append(p.Processes, Process{Kind: Load, Index: i, Host: clients[i/place.Processes], Share: share})
+	}
+	for i := range p.Scenario.Floods {
+		p.Processes = append(p.Processes, Process{Kind: Flood, Index: i, Host: floods[i%len(floods)]})
+	}
+	if len(place.Hosts) > 1 {
+		p.Timekeeper = clients[0]
+	}
+	return nil
+}
+
+func terms(s *scenario.Scenario) config.Terms {
+	t := devnet.DefaultTerms(uint32(s.Cluster.Lanes))
+	group := t.Groups[0]
+	if len(s.Floods) > 0 {
+		t.Topics = append(t.Topics, t.Topics[0])
+		t.Topics[1].Name = flood.Topic
+	}
+	t.Settings, t.Groups = s.Settings, nil
+	for _, g := range s.Groups {
+		group.Name, group.Copies = g.Name, g.Copies
+		t.Groups = append(t.Groups, group)
+	}
+	return t
+}
+
+// Open reads the plan in a folder.
+func Open(dir string) (*Plan, error) {
+	p := &Plan{dir: devnet.Dir(dir), Scenario: &scenario.Scenario{}}
+	return p, config.Read(filepath.Join(dir, planFile), p)
+}
+
+// Judge reports on the records that all hosts left, gathered anywhere below one folder.
+func (p *Plan) Judge(records string) (*report.Report, error) {
+	gathered, err := record.Gather(records)
+	if err != nil {
+		return nil, err
+	}
+	var loads []string
+	for _, process := range p.Processes {
+		if !process.server() {
+			loads = append(loads, process.Name())
+		}
+	}
+	return report.New(p.Scenario, loads, gathered)
+}

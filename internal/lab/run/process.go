@@ -1,0 +1,161 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/flood"
+	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/lab/load"
+	"github.com/tallyway/tallylog/internal/lab/record"
+	"github.com/tallyway/tallylog/internal/server"
+)
+
+// progressFD is where a process writes for the person watching. All else goes to its log.
+const progressFD = 3
+
+// RunProcess is the whole life of one process that Play started.
+func (h *Host) RunProcess(ctx context.Context, name string) error {
+	i := slices.IndexFunc(h.Processes, func(p Process) bool { return p.Name() == name })
+	if i < 0 {
+		return fmt.Errorf("the plan has no process %q", name)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // it ends when the parent does
+		cancel()
+	}()
+	if err := h.followTime(ctx); err != nil {
+		return err
+	}
+	if h.Profile {
+		go func() {
+			if err := h.profile(ctx, name); err != nil {
+				slog.Error("cannot save a profile", "error", err)
+			}
+		}()
+	}
+	switch p := h.Processes[i]; p.Kind {
+	case Broker:
+		return h.runBroker(ctx, p)
+	case Relay:
+		return h.runRelay(ctx, p)
+	case Flood:
+		return h.runFlood(ctx, p)
+	default:
+		return h.save(ctx, p, load.Run(ctx, load.Config{
+			Share: p.Share, Scenario: h.Scenario, Dir: h.dir, Clock: h.clock,
+			Origin: h.origin(), Progress: os.NewFile(progressFD, "progress"),
+		}))
+	}
+}
+
+func (h *Host) runFlood(ctx context.Context, p Process) error {
+	spec, tally := h.Scenario.Floods[p.Index], &liar.Tally{}
+	flooding, stop := h.clock.Deadline(ctx, h.Scenario.Length.Duration)
+	defer stop()
+	h.clock.Until(ctx, spec.At.Duration)
+	err := flood.Run(flooding, flood.Config{Dir: h.dir, Member: spec.Member, Kinds: spec.With, Group: h.Scenario.Groups[0].Name, Count: tally.Add})
+	return errors.Join(err, h.save(ctx, p, &record.Load{History: check.New(load.Block), Floods: tally.Counts()}))
+}
+
+// save keeps a client process's record, unless the run was cut short.
+func (h *Host) save(ctx context.Context, p Process, result *record.Load) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	result.Name, result.Clock, result.CPU = p.Name(), h.clock.Accuracy(), usage().CPU
+	return result.Save(h.Out)
+}
+
+func (h *Host) brokerConfig(p Process) (*config.Broker, error) {
+	cfg, err := config.LoadBroker(h.dir.Broker(p.Index))
+	if err == nil {
+		cfg.Data = h.dataPath(p)
+	}
+	return cfg, err
+}
+
+func (h *Host) runBroker(ctx context.Context, p Process) error {
+	cfg, err := h.brokerConfig(p)
+	if err != nil {
+		return err
+	}
+	tally := &liar.Tally{}
+	go h.noteUsage(ctx, p, tally)
+	return server.RunBroker(ctx, cfg, slog.Default(), func(host *server.Host) {
+		if delay := h.Scenario.Cluster.Delay.Duration; delay > 0 {
+			host.Network = liar.Delayed(host.Network, delay)
+		}
+		for _, l := range h.Scenario.Liars {
+			if l.Broker == p.Index {
+				host.Network, host.Disk = liar.Wrap(liar.Config{
+					Loop: host.Loop, Network: host.Network, Disk: host.Disk, Trust: host.Trust, Credential: host.Credential, Notary: host.Notary,
+					Lies: l.Lies, Gang: h.Scenario.Gang(), Active: func() bool { return h.clock.Now() >= l.At.Duration }, Tally: tally,
+				})
+			}
+		}
+	})
+}
+
+func (h *Host) runRelay(ctx context.Context, p Process) error {
+	cfg, err := config.LoadRelay(h.dir.Relay(p.Index))
+	if err != nil {
+		return err
+	}
+	go h.noteUsage(ctx, p, &liar.Tally{})
+	return server.RunRelay(ctx, cfg, slog.Default())
+}
+
+// noteUsage records a server's totals on each second of the run.
+func (h *Host) noteUsage(ctx context.Context, p Process, tally *liar.Tally) {
+	for next := h.clock.Now(); h.clock.Until(ctx, next); next = max(h.clock.Now().Truncate(time.Second)+time.Second, 0) {
+		u := usage()
+		u.Lies = tally.Counts()
+		if err := (record.Note{At: h.clock.Now(), Server: p.Name(), Usage: &u}).Append(h.Out); err != nil {
+			slog.Error("cannot record usage", "error", err)
+		}
+	}
+}
+
+func usage() record.Usage {
+	var r syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for bad arguments
+	peak := uint64(r.Maxrss)
+	if runtime.GOOS != "darwin" {
+		peak *= 1024
+	}
+	return record.Usage{PID: os.Getpid(), CPU: time.Duration(r.Utime.Nano() + r.Stime.Nano()), PeakRSS: peak}
+}
+
+// profile covers the load from its warm-up on.
+func (h *Host) profile(ctx context.Context, name string) error {
+	h.clock.Until(ctx, h.Scenario.WarmUp.Duration)
+	cpu, err := os.Create(filepath.Join(h.Out, name+".cpu.pprof"))
+	if err != nil {
+		return err
+	}
+	if err := pprof.StartCPUProfile(cpu); err != nil {
+		return errors.Join(err, cpu.Close())
+	}
+	h.clock.Until(ctx, h.Scenario.Length.Duration)
+	pprof.StopCPUProfile()
+	heap, err := os.Create(filepath.Join(h.Out, name+".heap.pprof"))
+	if err != nil {
+		return errors.Join(err, cpu.Close())
+	}
+	return errors.Join(pprof.WriteHeapProfile(heap), heap.Close(), cpu.Close())
+}
