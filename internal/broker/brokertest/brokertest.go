@@ -55,18 +55,21 @@ func Start(t testing.TB, keys *identitytest.Keys, seed uint64) *Cluster {
 	return c
 }
 
-// Restart starts a broker whose last process has ended.
-func (c *Cluster) Restart(id wire.MemberID) {
+// Restart starts a broker whose last process has ended. Each edit may change its configuration.
+func (c *Cluster) Restart(id wire.MemberID, edits ...func(*broker.Config)) {
 	c.t.Helper()
 	node, trust, credential := c.Nodes[id], identity.NewTrust(c.Keys.Cluster), c.Keys.Credential(id, identity.Broker|identity.Relay)
 	node.Process = node.Machine.Start(trust, credential)
-	var err error
-	node.Broker, err = broker.Start(broker.Config{
+	config := broker.Config{
 		Loop: node.Loop, Network: node.Network, Disk: node.Disk, Log: node.Log,
 		Genesis: c.Keys.Cluster, Trust: trust, Credential: credential, Notary: c.Keys.Notary(id),
 		Fatal: func(err error) { c.t.Errorf("broker %d stopped: %v", id, err) },
-	})
-	if err != nil {
+	}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	var err error
+	if node.Broker, err = broker.Start(config); err != nil {
 		c.t.Fatal(err)
 	}
 }

@@ -26,6 +26,8 @@ var lies = map[string]func(l *liar, told func()){
 	"reorder":         reorder,
 	"withhold":        withhold,
 	"report-unstored": reportUnstored,
+	"call-silent":     callSilent,
+	"mislead-workers": misleadWorkers,
 	"send-to-few":     sendToFew,
 	"send-gaps":       sendGaps,
 	"replay-batches":  replayBatches,
