@@ -36,7 +36,7 @@ func main() {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(demoCommand(), runCommand(), planCommand(), roleCommand(), judgeCommand())
+	root.AddCommand(demoCommand(), runCommand(), planCommand(), roleCommand(), judgeCommand(), simCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err == nil {

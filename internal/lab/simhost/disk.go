@@ -81,6 +81,17 @@ func (d *Disk) Snapshot() Snapshot {
 	return s
 }
 
+// Synced copies only what a power loss is certain to keep.
+func (d *Disk) Synced() Snapshot {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s := Snapshot{map[string]image{}}
+	for name, file := range d.durable {
+		s.files[name] = file.durable.clone()
+	}
+	return s
+}
+
 // Restore is a power loss that rolls the disk back to a snapshot, of any disk.
 func (d *Disk) Restore(s Snapshot) {
 	d.reboot(func() {

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/lab/sim"
+)
+
+const (
+	// A run's heap is small and short-lived, so collecting it less often saves much time.
+	simGCPercent  = 800
+	progressEvery = 10 * time.Second
+)
+
+func simCommand() *cobra.Command {
+	var from, count uint64
+	var logged, failFast bool
+	cmd := &cobra.Command{
+		Use:   "sim",
+		Short: "Run the whole system in a seeded simulator, under faults and lies",
+		Long: "Each seed picks a cluster, its liars and a storm of faults, and replays exactly.\n" +
+			"Seeds run on all cores, or as many as GOMAXPROCS says. Failing ones are printed.",
+		Example: "  tallylab sim --seeds 1000\n  tallylab sim --from 417 --log | less",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			debug.SetGCPercent(simGCPercent)
+			summary := simSummary{out: cmd.OutOrStdout(), fired: map[string]int{}, began: time.Now()}
+			if logged {
+				summary.add(sim.Run(from, summary.out))
+			} else {
+				summary.play(cmd.Context(), cmd.ErrOrStderr(), from, count, failFast)
+			}
+			return failed(errors.Join(summary.finish(), cmd.Context().Err()))
+		},
+	}
+	cmd.Flags().Uint64Var(&from, "from", 1, "first seed")
+	cmd.Flags().Uint64Var(&count, "seeds", 100, "how many seeds to run")
+	cmd.Flags().BoolVar(&failFast, "fail-fast", false, "stop at the first seed that fails")
+	cmd.Flags().BoolVar(&logged, "log", false, "run only the first seed, and print every process's log")
+	cmd.MarkFlagsMutuallyExclusive("seeds", "log")
+	return cmd
+}
+
+type simSummary struct {
+	out                     io.Writer
+	began                   time.Time
+	seeds, failures, events int
+	fired                   map[string]int // seeds in which each fault or lie did
+	slowest                 sim.Result     // to recover, of those that passed
+}
+
+func (s *simSummary) play(ctx context.Context, progress io.Writer, from, count uint64, failFast bool) {
+	reported := s.began
+	for result := range sim.Seeds(ctx, from, count, runtime.GOMAXPROCS(0)) {
+		if s.add(result); failFast && s.failures > 0 {
+			return
+		}
+		if time.Since(reported) >= progressEvery {
+			reported = time.Now()
+			fmt.Fprintf(progress, "%d of %d seeds, %d failed\n", s.seeds, count, s.failures)
+		}
+	}
+}
+
+func (s *simSummary) add(r sim.Result) {
+	s.seeds++
+	s.events += r.Acknowledged
+	for name := range r.Fired {
+		s.fired[name]++
+	}
+	if len(r.Violations) > 0 {
+		s.failures++
+		fmt.Fprintln(s.out, r)
+	} else if r.Recovery > s.slowest.Recovery {
+		s.slowest = r
+	}
+}
+
+func (s *simSummary) finish() error {
+	table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "FAULT OR LIE\tSEEDS")
+	for _, name := range slices.Sorted(maps.Keys(s.fired)) {
+		fmt.Fprintf(table, "%s\t%d\n", name, s.fired[name])
+	}
+	fmt.Fprintf(table, "%d seeds and %d acknowledged events in %v; the slowest to recover was seed %d, in %v\n",
+		s.seeds, s.events, time.Since(s.began).Round(time.Second), s.slowest.Seed, s.slowest.Recovery.Round(time.Millisecond))
+	if err := table.Flush(); err != nil || s.failures == 0 {
+		return err
+	}
+	return fmt.Errorf("%d seeds failed; replay one with: tallylab sim --from SEED --log", s.failures)
+}

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// ampleDisk is more room than any run needs.
+const ampleDisk = 1 << 40
+
+// brokerNode is a broker's machine.
+type brokerNode struct {
+	*node
+	id        wire.MemberID
+	character character
+	notary    *identity.Notary
+	broker    *broker.Broker // nil until it has started
+	backups   []simhost.Snapshot
+
+	dieAfterVote, syncMayFail bool
+}
+
+func (r *run) addBrokers() {
+	for id := range r.plan.characters {
+		r.addBroker(wire.MemberID(id))
+	}
+	for id, c := range r.plan.characters {
+		if c == twinned {
+			r.addBroker(wire.MemberID(id))
+		}
+	}
+}
+
+func (r *run) addBroker(id wire.MemberID) {
+	b := &brokerNode{id: id, character: r.plan.characters[id], notary: r.keys.Notary(id)}
+	b.node = r.newNode(r.keys.Cluster.Member(id).Address, r.keys.Credential(id, identity.Broker), b.start)
+	b.SyncTime = r.plan.syncTime
+	if err := store.Create(b.Disk.Mount(), r.keys.Cluster.ID, id); err != nil {
+		r.violate(StaysUp, "%s: %v", b.Address, err)
+	}
+	r.brokers = append(r.brokers, b)
+	b.backUp()
+}
+
+func (b *brokerNode) backUp() {
+	if b.character != sound && !b.run.calm {
+		b.backups = append(b.backups, b.Disk.Snapshot())
+		b.run.After(between(b.run.rand, 200*time.Millisecond, 2*time.Second), b.backUp)
+	}
+}
+
+func (b *brokerNode) start(p *simhost.Process, trust *identity.Trust) {
+	r := b.run
+	config := broker.Config{
+		Loop: p.Loop, Network: r.witness.watch(b, p.Network), Disk: p.Disk, Log: p.Log,
+		Genesis: r.keys.Cluster, Trust: trust, Credential: b.credential, Notary: b.notary,
+		CacheBytes: r.plan.cacheBytes, Fatal: func(err error) { b.stopped(p, err) },
+	}
+	if b.character == lying {
+		config.Network, config.Disk = liar.Wrap(liar.Config{
+			Loop: p.Loop, Network: config.Network, Disk: p.Disk, Trust: trust, Credential: b.credential, Notary: b.notary,
+			Lies: r.plan.lies, Gang: r.plan.gang(), Tally: &r.lies,
+			Active: func() bool { return r.Elapsed() >= r.plan.honestFor },
+		})
+	}
+	var err error
+	if b.broker, err = broker.Start(config); err != nil {
+		b.stopped(p, err)
+	}
+}
+
+// stopped judges why a broker gave up.
+func (b *brokerNode) stopped(p *simhost.Process, err error) {
+	if !p.Alive() {
+		return // it saw its own power fail
+	}
+	p.Log.Warn("stopped", "error", err)
+	p.Kill()
+	b.keepDown(superviseEvery)
+	switch {
+	case b.syncMayFail && errors.Is(err, syscall.EIO):
+	case b.character != lying:
+		b.run.violate(StaysUp, "%s stopped: %v", b.Address, err)
+	}
+}
+
+func (b *brokerNode) failSync() {
+	b.syncMayFail = true
+	b.Disk.FailSyncAt(1 + b.run.rand.IntN(6))
+}
+
+func (b *brokerNode) fillDisk(lasts time.Duration) {
+	free, total, err := b.Disk.Mount().Space()
+	if err == nil && b.alive() {
+		b.Disk.SetCapacity(total - free + b.run.rand.Int64N(1<<b.run.rand.IntN(22)))
+		b.run.undoAfter(lasts, func() { b.Disk.SetCapacity(ampleDisk) })
+	}
+}
+
+func (b *brokerNode) rot(time.Duration) {
+	b.run.log.Info("flipped a bit", "file", b.Disk.Rot())
+	if b.run.rand.IntN(2) == 0 {
+		b.kill()
+	}
+}
+
+// rollBack puts an old copy of the disk in place. An honest operator marks it.
+func (b *brokerNode) rollBack(lasts time.Duration) {
+	b.Disk.Restore(pick(b.run.rand, b.backups))
+	b.keepDown(lasts)
+	if b.character == forgetful {
+		s, err := b.open(b.Disk.Mount())
+		if err == nil {
+			err = s.Votes.SetMustRejoin(true)
+		}
+		if err != nil {
+			b.Disk.Wipe() // the other way that the operator has
+		}
+	}
+}
+
+func (b *brokerNode) open(folder disk.FS) (*store.Store, error) {
+	return store.Open(folder, b.run.keys.Cluster.ID, b.id)
+}
+
+// openCopy opens a snapshot of its disk, and leaves the disk alone.
+func (b *brokerNode) openCopy(snapshot simhost.Snapshot) (*store.Store, error) {
+	scratch := simhost.NewDisk(0)
+	scratch.Restore(snapshot)
+	return b.open(scratch.Mount())
+}
+
+func drawLies(r *rand.Rand) []string {
+	names := liar.Names()
+	r.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names[:1+r.IntN(4)]
+}

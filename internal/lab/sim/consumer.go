@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/worker"
+)
+
+// deliveries is what consumers got, by lane and offset.
+type deliveries []map[uint64]lane.Event
+
+func (r *run) deliver(t *check.Tenure, first uint64, events []fetch.Event) {
+	if r.delivered[t.Lane] == nil {
+		r.delivered[t.Lane] = map[uint64]lane.Event{}
+	}
+	noted := make([]check.Event, len(events))
+	for i, e := range events {
+		offset := first + uint64(i)
+		key, value := e.Event.KeyValue()
+		noted[i] = check.Event{Offset: offset, Content: check.ContentOf(uint32(e.Origin.Member), e.Event.Timestamp(), key, value)}
+		r.delivered[t.Lane][offset] = e.Event
+	}
+	t.Deliver(r.Elapsed(), noted)
+}
+
+// groupWorker is one process of a worker. Its handler is sometimes slow, fails or rejects.
+type groupWorker struct {
+	run     *run
+	client  *client.Client
+	tenures map[check.Owner]*check.Tenure
+}
+
+func (r *run) addWorker(index int) {
+	r.addClient(fmt.Sprint("worker-", index), identity.Worker, func(n *node, c *client.Client) {
+		w, process := &groupWorker{r, c, map[check.Owner]*check.Tenure{}}, n.process
+		observer := worker.Observer{
+			Granted: func(l *worker.Lane) {
+				process.Log.Info("granted", "worker", l.Worker, "lane", l.Number, "epoch", l.Epoch, "from", l.From)
+				w.cheatLater(l)
+			},
+			Lost: func(l *worker.Lane, cause wire.Cause) {
+				process.Log.Info("lost", "worker", l.Worker, "lane", l.Number, "epoch", l.Epoch, "cause", cause)
+			},
+			Stopped: func(err error) {
+				process.Log.Info("stopped", "error", err)
+				process.Kill()
+			},
+		}
+		config := worker.Config{Client: c, Group: identitytest.Group, Name: n.Address, Observer: observer}
+		n.leave = worker.Run(config, 1+r.rand.IntN(8), w.handle).Leave
+	})
+}
+
+func (w *groupWorker) handle(call worker.Call, done func(error)) func(wire.Cause) {
+	r := w.run
+	owner := check.Owner{Group: identitytest.Group, Lane: call.Lane, Epoch: call.Epoch, Worker: fmt.Sprint("worker ", call.Worker)}
+	if w.tenures[owner] == nil {
+		w.tenures[owner] = r.history.Tenure(owner)
+	}
+	r.deliver(w.tenures[owner], call.Offset, call.Events)
+
+	var err error
+	takes := between(r.rand, 10*time.Microsecond, 20*time.Millisecond)
+	switch luck := r.rand.IntN(60); {
+	case r.calm:
+	case luck == 0:
+		takes = between(r.rand, 100*time.Millisecond, 4*time.Second)
+	case luck == 1:
+		err = errors.New("the database is down")
+	case luck == 2:
+		err = &worker.Rejection{Offset: call.Offset + r.rand.Uint64N(uint64(len(call.Events))), Reason: "poison"}
+	}
+	w.client.Loop.After(takes, func() { done(err) })
+	return nil
+}
+
+// addReader adds a program that follows one lane from a random offset, outside any group.
+func (r *run) addReader() {
+	r.addClient("reader", identity.Reader, func(_ *node, c *client.Client) {
+		number := r.rand.Uint32N(r.plan.lanes)
+		tenure := r.history.Tenure(check.Owner{Lane: number, Worker: "the reader"})
+		var fetcher *fetch.Fetcher
+		fetcher = fetch.New(fetch.Config{
+			Client: c, Topic: identitytest.TopicID, Copies: r.plan.copies,
+			Ready: func(uint32) {
+				first, events := fetcher.Take(number)
+				r.deliver(tenure, first, events)
+			},
+			Failed: func(_ uint32, err error) {
+				if !errors.Is(err, client.ErrTrimmed) || r.plan.retention == ampleRetention {
+					r.violate(Progress, "the reader failed: %v", err)
+				}
+			},
+		})
+		fetcher.Open(number, 0, r.rand.Uint64N(uint64(len(r.delivered[number]))+1))
+	})
+}

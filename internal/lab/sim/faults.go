@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// fault is one kind of trouble. It strikes for about the given time, and returns
+// where, or "" if there was nothing to strike.
+type fault struct {
+	name   string
+	strike func(r *run, lasts time.Duration) string
+}
+
+var faults = []fault{
+	{"kill", onAnyNode(func(n *node, lasts time.Duration) { n.kill(); n.keepDown(lasts) })},
+	{"power-loss", onAnyNode(func(n *node, lasts time.Duration) { n.PowerLoss(); n.keepDown(lasts) })},
+	{"freeze", onAnyNode(freeze)},
+	{"reset", onAnyNode(func(n *node, _ time.Duration) { n.Reset(n.run.rand.Float64()) })},
+	{"slow-link", onAnyNode(func(n *node, lasts time.Duration) { swell(n.run, &n.Latency, lasts) })},
+	{"clock-step", onAnyNode(func(n *node, _ time.Duration) { stepClock(n, time.Second) })},
+	{"partition", partition},
+	{"one-way-cuts", cutOneWay},
+	{"blackout", blackout},
+	{"kill-leader", killLeader},
+
+	{"power-loss-mid-write", onBroker(func(b *brokerNode, _ time.Duration) { b.Disk.PowerLossAt(1 + b.run.rand.IntN(12)) })},
+	{"power-loss-after-vote", onBroker(func(b *brokerNode, _ time.Duration) { b.dieAfterVote = true })},
+	{"failed-sync", onBroker(func(b *brokerNode, _ time.Duration) { b.failSync() })},
+	{"slow-disk", onBroker(func(b *brokerNode, lasts time.Duration) { swell(b.run, &b.SyncTime, lasts) })},
+	{"full-disk", onBroker((*brokerNode).fillDisk)},
+
+	{"wipe", onBroker(func(b *brokerNode, lasts time.Duration) { b.Disk.Wipe(); b.keepDown(lasts) }, forgetful, twinned)},
+	{"rot", onBroker((*brokerNode).rot, forgetful)},
+	{"old-disk", onBroker((*brokerNode).rollBack, forgetful, rolledBack, twinned)},
+	{"wild-clock", onBroker(func(b *brokerNode, _ time.Duration) { stepClock(b.node, 24*time.Hour) }, forgetful, rolledBack, twinned, lying)},
+
+	{"client-clock", onClient(func(n *node, _ time.Duration) { stepClock(n, 24*time.Hour) })},
+	{"leave", onClient(leave)},
+	{"zombie", onClient(zombie)},
+}
+
+// storm strikes with the plan's faults at random moments.
+func (r *run) storm() {
+	var strike func()
+	strike = func() {
+		if r.calm || len(r.plan.faults) == 0 {
+			return
+		}
+		f, lasts := pick(r.rand, r.plan.faults), between(r.rand, 30*time.Millisecond, 5*time.Second)
+		if where := f.strike(r, lasts); where != "" {
+			r.result.Fired[f.name]++
+			r.log.Warn("fault", "kind", f.name, "where", where, "lasts", lasts.Round(time.Millisecond))
+		}
+		r.After(time.Duration(r.rand.ExpFloat64()*float64(r.plan.faultGap)), strike)
+	}
+	r.After(between(r.rand, 100*time.Millisecond, time.Second), strike)
+	r.runUntil(r.plan.storm, func() bool { return false })
+}
+
+// undoAfter ends a fault when its time is up, or else when the storm ends.
+func (r *run) undoAfter(lasts time.Duration, undo func()) {
+	r.After(min(lasts, r.plan.storm-r.Elapsed()), undo)
+}
+
+func (r *run) endFaults() {
+	r.calm = true
+	r.Latency.Rare, r.Scheduling.Rare, r.Work.Rare = 0, 0, 0
+	for _, b := range r.brokers {
+		b.Disk.PowerLossAt(0)
+		b.Disk.FailSyncAt(0)
+		b.dieAfterVote = false
+	}
+}
+
+func (r *run) nodes() []*node {
+	nodes := slices.Clone(r.clients)
+	for _, b := range r.brokers {
+		nodes = append(nodes, b.node)
+	}
+	return nodes
+}
+
+// onBroker strikes a broker with one of the given characters, or with none given, any.
+func onBroker(strike func(*brokerNode, time.Duration), characters ...character) func(*run, time.Duration) string {
+	return func(r *run, lasts time.Duration) string {
+		fit := slices.DeleteFunc(slices.Clone(r.brokers), func(b *brokerNode) bool {
+			return len(characters) > 0 && !slices.Contains(characters, b.character)
+		})
+		if len(fit) == 0 {
+			return ""
+		}
+		b := pick(r.rand, fit)
+		strike(b, lasts)
+		return b.Address
+	}
+}
+
+func onClient(strike func(*node, time.Duration)) func(*run, time.Duration) string {
+	return func(r *run, lasts time.Duration) string {
+		n := pick(r.rand, r.clients)
+		strike(n, lasts)
+		return n.Address
+	}
+}
+
+func onAnyNode(strike func(*node, time.Duration)) func(*run, time.Duration) string {
+	return func(r *run, lasts time.Duration) string {
+		if r.rand.IntN(3) == 0 {
+			return onClient(strike)(r, lasts)
+		}
+		return onBroker(func(b *brokerNode, lasts time.Duration) { strike(b.node, lasts) })(r, lasts)
+	}
+}
+
+func freeze(n *node, lasts time.Duration) {
+	if n.alive() {
+		n.process.Freeze()
+		n.run.undoAfter(lasts, n.process.Thaw)
+	}
+}
+
+// zombie starts a client again while its frozen process is yet to wake.
+func zombie(n *node, lasts time.Duration) {
+	if old := n.process; n.alive() && !n.credential.Peer.Roles.Has(identity.Relay) {
+		freeze(n, lasts)
+		n.start()
+		n.run.undoAfter(2*lasts, old.Kill)
+	}
+}
+
+func leave(n *node, lasts time.Duration) {
+	if n.alive() && n.leave != nil {
+		n.process.Loop.Post(n.leave)
+		n.keepDown(lasts)
+	}
+}
+
+func swell(r *run, delay *time.Duration, lasts time.Duration) {
+	extra := between(r.rand, 5*time.Millisecond, 500*time.Millisecond)
+	*delay += extra
+	r.undoAfter(lasts, func() { *delay -= extra })
+}
+
+// stepClock's error lasts through the calm.
+func stepClock(n *node, most time.Duration) {
+	n.Skew = between(n.run.rand, time.Millisecond, most) * pick(n.run.rand, []time.Duration{-1, 1})
+}
+
+func partition(r *run, lasts time.Duration) string {
+	var side []*simhost.Machine
+	var names []string
+	for _, n := range some(r.rand, r.nodes(), pick(r.rand, []float64{0.2, 0.5})) {
+		side, names = append(side, n.Machine), append(names, n.Address)
+	}
+	r.Heal()
+	r.Partition(side...)
+	r.undoAfter(lasts, r.Heal)
+	return strings.Join(names, " ")
+}
+
+func cutOneWay(r *run, lasts time.Duration) string {
+	var cuts []string
+	for range 1 + r.rand.IntN(2*len(r.brokers)) {
+		from, to := pick(r.rand, r.nodes()), pick(r.rand, r.brokers).node
+		if r.rand.IntN(2) == 0 {
+			from, to = to, from
+		}
+		r.Cut(from.Machine, to.Machine)
+		cuts = append(cuts, from.Address+">"+to.Address)
+	}
+	r.undoAfter(lasts, r.Heal)
+	return strings.Join(cuts, " ")
+}
+
+func blackout(r *run, lasts time.Duration) string {
+	for _, b := range r.brokers {
+		b.PowerLoss()
+		b.keepDown(between(r.rand, time.Millisecond, lasts))
+	}
+	return "all brokers"
+}
+
+func killLeader(r *run, lasts time.Duration) string {
+	b := r.brokers[r.witness.term%uint64(r.keys.Cluster.Size())]
+	b.kill()
+	b.keepDown(lasts)
+	return b.Address
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const superviseEvery = 50 * time.Millisecond
+
+// node is a machine, and a program that is started again whenever it has ended.
+type node struct {
+	*simhost.Machine
+	run        *run
+	credential *identity.Credential
+	program    func(*simhost.Process, *identity.Trust)
+	process    *simhost.Process
+	downUntil  time.Duration
+	// leave, if the program sets it, ends it in good order.
+	leave func()
+}
+
+func (r *run) newNode(address string, credential *identity.Credential, program func(*simhost.Process, *identity.Trust)) *node {
+	n := &node{Machine: r.Machine(address), run: r, credential: credential, program: program}
+	r.After(time.Duration(r.rand.Int64N(int64(superviseEvery))), n.supervise)
+	return n
+}
+
+func (n *node) supervise() {
+	if !n.alive() && (n.run.calm || n.run.Elapsed() >= n.downUntil) {
+		n.start()
+	}
+	n.run.After(superviseEvery, n.supervise)
+}
+
+func (n *node) alive() bool { return n.process != nil && n.process.Alive() }
+
+func (n *node) start() {
+	trust := identity.NewTrust(n.run.keys.Cluster)
+	n.process, n.leave = n.Start(trust, n.credential), nil
+	n.program(n.process, trust)
+}
+
+func (n *node) kill() {
+	if n.alive() {
+		n.process.Kill()
+	}
+}
+
+func (n *node) keepDown(d time.Duration) { n.downUntil = n.run.Elapsed() + d }
+
+// addClient adds a node of a random member, whose program needs a client.
+func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) *node {
+	member := wire.MemberID(r.rand.IntN(r.keys.Cluster.Size()))
+	return r.addClientAs(name, r.keys.Credential(member, roles), program)
+}
+
+func (r *run) addClientAs(name string, credential *identity.Credential, program func(*node, *client.Client)) *node {
+	var n *node
+	n = r.newNode(name, credential, func(p *simhost.Process, trust *identity.Trust) {
+		program(n, client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential}))
+	})
+	r.clients = append(r.clients, n)
+	return n
+}
+
+func (r *run) addRelay(i int) {
+	r.addClient(fmt.Sprintf("relay-%d:7400", i), identity.Relay, func(n *node, c *client.Client) {
+		relay.Start(relay.Config{Client: c, Advertise: n.Address, Log: n.process.Log})
+	})
+}

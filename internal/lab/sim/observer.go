@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	observeEvery     = time.Second
+	observeCalmEvery = 300 * time.Millisecond
+)
+
+// observer is a client that no fault ends. It reads the group's offsets and the
+// streams, and decides when all work is finished.
+type observer struct {
+	run        *run
+	client     *client.Client
+	finished   bool
+	waitingFor error
+	// catchUpTo is a height that was decided after all rows were committed.
+	catchUpTo uint64
+}
+
+func (r *run) addObserver() {
+	trust, credential := identity.NewTrust(r.keys.Cluster), r.keys.Credential(0, identity.Clients)
+	p := r.Machine("observer").Start(trust, credential)
+	r.observer = &observer{run: r, client: client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})}
+	p.Loop.After(observeEvery, r.observer.look)
+}
+
+func (o *observer) look() {
+	r, rowsLeft := o.run, o.rowsLeft()
+	o.client.Describe(requestDeadline, func(info *wire.ClusterInfo, _ error) {
+		for _, stream := range info.GetStreams() {
+			r.witness.ordered(stream)
+		}
+	})
+	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}}
+	o.client.Submit(&wire.Request{Op: &wire.Request_Group{Group: describe}}, requestDeadline, func(result *wire.Result, err error) {
+		lanes := result.GetGroup().GetInfo().GetLanes()
+		for number, l := range lanes {
+			r.history.Committed(check.Commit{Group: identitytest.Group, Lane: uint32(number), Epoch: l.Epoch, Offset: l.Committed})
+		}
+		if o.waitingFor = errors.Join(err, rowsLeft, uncommitted(lanes)); o.waitingFor == nil {
+			o.waitingFor = o.brokersBehind(result.Height)
+		}
+		o.finished = o.waitingFor == nil
+		if r.calm {
+			o.client.Loop.After(observeCalmEvery, o.look)
+		} else {
+			o.client.Loop.After(min(observeEvery, r.plan.storm-r.Elapsed()+observeCalmEvery), o.look)
+		}
+	})
+}
+
+func (o *observer) rowsLeft() error {
+	if !o.run.calm {
+		return errors.New("the storm is not over")
+	}
+	for _, box := range o.run.outboxes {
+		if box.stored < len(box.rows) {
+			return fmt.Errorf("%s has stored %d of %d rows", box.name(), box.stored, len(box.rows))
+		}
+	}
+	return nil
+}
+
+func uncommitted(lanes []*wire.GroupLaneInfo) error {
+	for number, l := range lanes {
+		if l.Committed < l.End {
+			return fmt.Errorf("lane %d is committed up to %d of %d (worker %d, epoch %d)", number, l.Committed, l.End, l.Owner, l.Epoch)
+		}
+	}
+	return nil
+}
+
+func (o *observer) brokersBehind(height uint64) error {
+	if o.catchUpTo == 0 {
+		o.catchUpTo = height - 1
+	}
+	var honest []*brokerNode
+	for _, b := range o.run.brokers {
+		if !b.character.honest() {
+			continue
+		}
+		if !b.alive() {
+			return fmt.Errorf("%s is down", b.Address)
+		}
+		if s := b.broker.Status(); s.State != wire.BrokerStatus_VOTING || s.Executed < o.catchUpTo {
+			return fmt.Errorf("%s is %v, and has decided %d and executed %d of %d", b.Address, s.State, s.Height, s.Executed, o.catchUpTo)
+		}
+		honest = append(honest, b)
+	}
+	for _, b := range honest {
+		if err := b.historyMissing(); err != nil {
+			return fmt.Errorf("%s: %w", b.Address, err)
+		}
+	}
+	return nil
+}
+
+// historyMissing compares a broker's checkpointed history with what consumers got.
+func (b *brokerNode) historyMissing() error {
+	s, err := b.openCopy(b.Disk.Snapshot())
+	if err != nil {
+		return err
+	}
+	for number, delivered := range b.run.delivered {
+		id := lane.ID{Topic: identitytest.TopicID, Number: uint32(number)}
+		from, err := s.History.OffsetAt(id, 0)
+		for run := (lane.Run{}); err == nil; from = run.After().End {
+			if run, err = s.History.ReadLane(id, from, math.MaxInt32); len(run.Entries) == 0 {
+				break
+			}
+			for i, entry := range run.Entries {
+				if offset := from + uint64(i); !bytes.Equal(entry.Event, delivered[offset]) {
+					b.run.violate(StoredByAll, "%s has another event at offset %d of lane %d", b.Address, offset, number)
+				}
+			}
+		}
+		// The scrub that finds rot takes longer than any run.
+		if err != nil && (b.character == sound || !errors.Is(err, store.ErrDamaged)) {
+			return fmt.Errorf("lane %d from %d: %w", number, from, err)
+		}
+	}
+	return nil
+}

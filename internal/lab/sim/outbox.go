@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/producer"
+)
+
+const (
+	requestDeadline = 5 * time.Second
+	retryPause      = 100 * time.Millisecond
+	pollEvery       = 20 * time.Millisecond
+)
+
+// outbox is an application's growing table of rows. Its program sends them under a
+// name, and after any failure resumes from the cursor that the cluster gives back.
+type outbox struct {
+	run      *run
+	index    int
+	rows     []lane.Fields
+	stored   int // rows known to be appended
+	sessions []*session
+}
+
+// session is one opening of an outbox's producer.
+type session struct {
+	*outbox
+	client   *client.Client
+	producer *producer.Producer
+	notes    *check.Producer
+	next     int // row
+	pending  []send
+	err      error // that ended it
+}
+
+type send struct {
+	row     int
+	content check.Content
+	ticket  producer.Ticket
+}
+
+// rowID is an event's key.
+type rowID struct{ outbox, row int }
+
+func (id rowID) key() []byte {
+	return binary.BigEndian.AppendUint32([]byte{byte(id.outbox)}, uint32(id.row))
+}
+
+func parseRowID(key []byte) rowID {
+	var b [5]byte
+	copy(b[:], key)
+	return rowID{int(b[0]), int(binary.BigEndian.Uint32(b[1:]))}
+}
+
+func (r *run) addOutbox(index int) {
+	o := &outbox{run: r, index: index}
+	r.outboxes = append(r.outboxes, o)
+	r.addClient(o.name(), identity.Producer, o.open)
+	var work func()
+	work = func() {
+		if !r.calm {
+			o.grow()
+			r.After(time.Duration(r.rand.ExpFloat64()*float64(r.plan.rowGap)), work)
+		}
+	}
+	work()
+}
+
+func (o *outbox) name() string { return fmt.Sprint("outbox-", o.index) }
+
+func (o *outbox) grow() {
+	r := o.run
+	for range 1 + r.rand.IntN(6) {
+		o.rows = append(o.rows, lane.Fields{
+			Lane:  lane.ID{Topic: identitytest.TopicID, Number: r.rand.Uint32N(r.plan.lanes)},
+			Key:   rowID{o.index, len(o.rows)}.key(),
+			Value: fmt.Appendf(nil, "%*d", r.rand.IntN(1<<r.rand.IntN(12)), r.rand.Uint32()),
+		})
+	}
+}
+
+func (o *outbox) open(n *node, c *client.Client) {
+	s, process := &session{outbox: o, client: c, notes: o.run.history.Producer(o.name())}, n.process
+	again := func() {
+		// A process that has been replaced must not fence its successor for ever.
+		if n.process != process {
+			process.Kill()
+			return
+		}
+		c.Loop.After(retryPause, func() { o.open(n, c) })
+	}
+	producer.Open(producer.Config{Client: c, Name: o.name(), Resolved: s.resolved}, requestDeadline, func(p *producer.Producer, err error) {
+		if err != nil {
+			again()
+			return
+		}
+		cursor, _ := binary.Uvarint(p.Cursor())
+		s.producer, s.next = p, int(cursor)
+		o.sessions, o.stored = append(o.sessions, s), max(o.stored, s.next)
+		s.poll(again)
+	})
+}
+
+// poll sends the new rows, until the session fails.
+func (s *session) poll(failed func()) {
+	var ticker loop.Timer
+	ticker = loop.Every(s.client.Loop, pollEvery, func() {
+		if err := s.sendRows(); err != nil {
+			s.run.log.Info("producer failed", "name", s.name(), "error", err)
+			ticker.Stop()
+			failed()
+		}
+	})
+}
+
+func (s *session) sendRows() error {
+	for s.err == nil && s.next < len(s.rows) {
+		event := s.rows[s.next]
+		event.Timestamp = int64(s.producer.Session()) // so that each attempt can be told apart
+		ticket, full, err := s.producer.Add(binary.AppendUvarint(nil, uint64(s.next+1)), []lane.Fields{event})
+		if err != nil || full != nil {
+			return err
+		}
+		content := check.ContentOf(uint32(s.client.Credential.Member), event.Timestamp, event.Key, event.Value)
+		s.pending = append(s.pending, send{s.next, content, ticket})
+		s.next++
+	}
+	return s.err
+}
+
+func (s *session) resolved(b *producer.Batch) {
+	for ; len(s.pending) > 0 && s.pending[0].ticket.Batch == b; s.pending = s.pending[1:] {
+		sent := s.pending[0]
+		lanes, offsets, err := sent.ticket.Outcome()
+		switch s.err = err; {
+		case err == nil:
+			s.notes.Acknowledged(lanes[0], offsets[0], sent.content)
+			s.stored = max(s.stored, sent.row+1)
+			s.run.result.Acknowledged++
+		case errors.Is(err, client.ErrRefused) == errors.Is(err, client.ErrUnknown):
+			s.run.violate(check.RefusedIsFinal, "a failure must be either refused or unknown: %v", err)
+		case errors.Is(err, client.ErrRefused):
+			s.notes.Refused(sent.content)
+		default:
+			s.notes.Unknown(sent.content)
+		}
+	}
+}
+
+// abandon notes the sends whose process never learnt their outcome.
+func (o *outbox) abandon() {
+	for _, s := range o.sessions {
+		for _, sent := range s.pending {
+			s.notes.Unknown(sent.content)
+		}
+	}
+}
+
+// judgeRows checks, at the end, that the lanes hold each row once and in order.
+func (r *run) judgeRows() {
+	found := map[rowID]bool{}
+	for number, events := range r.delivered {
+		next := map[int]int{} // by outbox
+		for offset := range uint64(len(events)) {
+			key, _ := events[offset].KeyValue()
+			id := parseRowID(key)
+			if found[id] || id.row < next[id.outbox] {
+				r.violate(ExactlyOnce, "lane %d: row %d of outbox %d at offset %d is a repeat, or out of order", number, id.row, id.outbox, offset)
+			}
+			found[id], next[id.outbox] = true, id.row+1
+		}
+	}
+	for _, o := range r.outboxes {
+		for row := range o.rows {
+			if !found[rowID{o.index, row}] {
+				r.violate(ExactlyOnce, "row %d of outbox %d is in no lane", row, o.index)
+			}
+		}
+	}
+}

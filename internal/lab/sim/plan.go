@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// ampleRetention is more bytes than any run appends.
+const ampleRetention = 1 << 30
+
+// character is what a broker may do wrong. All but the sound count against f.
+type character string
+
+const (
+	// A sound broker may still crash, freeze, lose power or fill its disk at any time.
+	sound character = "sound"
+	// A forgetful one's disk may be wiped, damaged or restored, and its clock far off.
+	forgetful character = "forgetful"
+	// A rolledBack one may get an old disk that nobody marked, and so may vote twice.
+	rolledBack character = "rolled-back"
+	// A twinned one runs twice under one key.
+	twinned character = "twinned"
+	lying   character = "lying"
+)
+
+func (c character) honest() bool { return c == sound || c == forgetful }
+
+// plan is what a seed picks before the run begins. Each seed has only some kinds
+// of fault, since one that is always present would mask the others.
+type plan struct {
+	characters []character // by member
+	lies       []string
+	honestFor  time.Duration // before the lies begin
+	faults     []fault
+	storm      time.Duration
+	faultGap   time.Duration
+
+	latency, scheduling, work simhost.Delay
+	syncTime                  time.Duration
+
+	lanes                      uint32
+	copies                     wire.Copies
+	checkpointBytes, retention uint64
+	cacheBytes                 int64
+	relays, producers, workers int
+	rowGap                     time.Duration
+}
+
+func drawPlan(r *rand.Rand) plan {
+	latency := between(r, 200*time.Microsecond, 20*time.Millisecond)
+	return plan{
+		characters: drawCharacters(r, pick(r, []int{4, 4, 4, 7})),
+		lies:       drawLies(r),
+		honestFor:  between(r, 10*time.Millisecond, 3*time.Second),
+		faults:     some(r, faults, pick(r, []float64{0.15, 0.3, 0.6})),
+		storm:      between(r, 2*time.Second, 10*time.Second),
+		faultGap:   between(r, 150*time.Millisecond, time.Second),
+
+		latency:    simhost.Delay{Min: latency / 2, Max: latency, Rare: pick(r, []float64{0, 0.001, 0.01}), Spike: 200 * time.Millisecond},
+		scheduling: simhost.Delay{Max: between(r, 10*time.Microsecond, time.Millisecond), Rare: pick(r, []float64{0, 0.001}), Spike: 50 * time.Millisecond},
+		work:       simhost.Delay{Max: between(r, 100*time.Microsecond, 3*time.Millisecond), Rare: pick(r, []float64{0, 0.01}), Spike: 100 * time.Millisecond},
+		syncTime:   between(r, 100*time.Microsecond, 5*time.Millisecond),
+
+		lanes:           1 + r.Uint32N(5),
+		copies:          pick(r, []wire.Copies{wire.Copies_COPIES_FULL, wire.Copies_COPIES_FULL, wire.Copies_COPIES_DIGEST}),
+		checkpointBytes: pick(r, []uint64{2 << 10, 8 << 10, 1 << 20}),
+		retention:       pick(r, []uint64{8 << 10, ampleRetention}),
+		cacheBytes:      pick(r, []int64{1 << 10, 1 << 20}),
+		relays:          r.IntN(2),
+		producers:       1 + r.IntN(2),
+		workers:         1 + r.IntN(3),
+		rowGap:          between(r, 100*time.Millisecond, 600*time.Millisecond),
+	}
+}
+
+func drawCharacters(r *rand.Rand, n int) []character {
+	characters := make([]character, n)
+	for i := range characters {
+		characters[i] = sound
+		if faulty := (n - 1) / 3; i < faulty {
+			characters[i] = pick(r, []character{sound, forgetful, forgetful, rolledBack, twinned, twinned, lying, lying, lying})
+		}
+	}
+	r.Shuffle(n, func(i, j int) { characters[i], characters[j] = characters[j], characters[i] })
+	return characters
+}
+
+// gang is the members whose brokers lie.
+func (p *plan) gang() (members []wire.MemberID) {
+	for id, c := range p.characters {
+		if c == lying {
+			members = append(members, wire.MemberID(id))
+		}
+	}
+	return members
+}
+
+func (p *plan) keys() *identitytest.Keys {
+	return identitytest.New(len(p.characters), 0, func(c *wire.Cluster) {
+		c.Topics[0].Lanes = p.lanes
+		c.Settings.CheckpointBytes, c.Settings.RetentionBytes = p.checkpointBytes, p.retention
+		// Short deadlines let a short storm reach them.
+		g := c.Groups[0]
+		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
+	}).Cheap()
+}
+
+func (p *plan) String() string {
+	var names []string
+	for _, f := range p.faults {
+		names = append(names, f.name)
+	}
+	return fmt.Sprintf("brokers %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
+		p.characters, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),
+		p.lanes, p.copies, p.checkpointBytes, p.retention)
+}

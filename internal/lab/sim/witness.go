@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// auditOneIn is how rarely a statement is checked against the disk, which is slow.
+const auditOneIn = 100
+
+// witness reads all that brokers send each other, and checks it across brokers and restarts.
+type witness struct {
+	run     *run
+	votes   map[ballot]agree.Claim
+	accepts map[agree.Claim]brokerSet
+	decided map[uint64]proof.Hash // blocks, by height
+	roots   map[uint64]proof.Hash
+	holders map[slot]brokerSet
+	hostile brokerSet // may have said anything
+	term    uint64    // the highest that an honest broker has voted in
+	last    []byte    // frame, since each goes to several brokers in a row
+}
+
+// ballot is one chance to vote.
+type ballot struct {
+	voter        wire.MemberID
+	kind         wire.Vote_Kind
+	height, term uint64
+}
+
+type slot struct {
+	stream wire.StreamID
+	number uint64
+}
+
+type brokerSet uint64
+
+func (s brokerSet) size() int { return bits.OnesCount64(uint64(s)) }
+
+func newWitness(r *run) *witness {
+	w := &witness{
+		run: r, votes: map[ballot]agree.Claim{}, accepts: map[agree.Claim]brokerSet{},
+		decided: map[uint64]proof.Hash{}, roots: map[uint64]proof.Hash{}, holders: map[slot]brokerSet{},
+	}
+	for _, id := range r.plan.gang() {
+		w.hostile |= 1 << id
+	}
+	return w
+}
+
+// watch returns a network that shows the witness what a broker sends on the order channel.
+func (w *witness) watch(b *brokerNode, network transport.Network) transport.Network {
+	return watchedNetwork{network, func(head []byte) { w.sent(b, head) }}
+}
+
+func (w *witness) sent(b *brokerNode, head []byte) {
+	var frame wire.OrderFrame
+	if !b.alive() || bytes.Equal(head, w.last) || wire.Decode(head, &frame) != nil {
+		return
+	}
+	w.last = head
+	if vote := frame.GetAgreement().GetVote(); vote != nil && vote.Broker == uint32(b.id) {
+		w.voted(b, vote)
+	}
+	var report wire.Report
+	if signed := frame.GetReport(); signed != nil && b.character != lying && wire.Decode(signed.Body, &report) == nil {
+		w.reported(b, &report)
+	}
+}
+
+func (w *witness) voted(b *brokerNode, vote *wire.Signed) {
+	r := w.run
+	claim, err := agree.ReadClaim(vote)
+	if err != nil || claim.Kind == agree.Complaint {
+		return
+	}
+	if claim.Kind == agree.Accept {
+		if w.accepts[claim] |= 1 << b.id; (w.accepts[claim] | w.hostile).size() >= w.quorum() {
+			w.agreeOn(w.decided, "block", claim.Height, claim.Block)
+		}
+	}
+	if !b.character.honest() {
+		return
+	}
+	key := ballot{b.id, claim.Kind, claim.Height, claim.Term}
+	if earlier, again := w.votes[key]; again {
+		if earlier != claim {
+			r.violate(OneVote, "%s voted %+v, and then %+v", b.Address, earlier, claim)
+		}
+		return
+	}
+	w.votes[key], w.term = claim, max(w.term, claim.Term)
+	w.audit(b, "a vote", func(s *store.Store) bool {
+		for record := range s.Votes.Scan(claim.Height) {
+			if bytes.Contains(record.Data, vote.Signature) {
+				return true
+			}
+		}
+		return false
+	})
+	if b.dieAfterVote && r.rand.IntN(3) == 0 {
+		b.dieAfterVote = false
+		r.After(r.plan.latency.Max, b.PowerLoss)
+	}
+}
+
+// quorum is worked out here too, so that a wrong one in the product shows.
+func (w *witness) quorum() int { return 2*(len(w.run.plan.characters)/3) + 1 }
+
+func (w *witness) agreeOn(known map[uint64]proof.Hash, what string, height uint64, hash proof.Hash) {
+	if other, ok := known[height]; ok && other != hash {
+		w.run.violate(OneHistory, "height %d has the %s %.8s and also %.8s", height, what, other, hash)
+	}
+	known[height] = hash
+}
+
+func (w *witness) reported(b *brokerNode, report *wire.Report) {
+	if root, ok := proof.ToHash(report.Root); ok && report.Executed > 0 {
+		w.agreeOn(w.roots, "root", report.Executed, root)
+	}
+	for _, h := range report.Holdings {
+		at := slot{wire.StreamID(h.Stream), h.First}
+		for hash := range slices.Chunk(h.Hashes, proof.Size) {
+			if w.holders[at]&(1<<b.id) == 0 {
+				w.holders[at] |= 1 << b.id
+				w.audit(b, "a report", func(s *store.Store) bool {
+					_, err := s.Bundles.Read(batch.Ref{Stream: at.stream, Number: at.number, Hash: proof.Hash(hash)})
+					return err == nil
+				})
+			}
+			at.number++
+		}
+	}
+}
+
+// audit sometimes asks whether a power loss now would keep what backs a statement.
+func (w *witness) audit(b *brokerNode, statement string, backed func(*store.Store) bool) {
+	if b.character != sound || w.run.rand.IntN(auditOneIn) > 0 {
+		return
+	}
+	if s, err := b.openCopy(b.Disk.Synced()); err != nil || !backed(s) {
+		w.run.violate(SyncedFirst, "%s sent %s that its disk does not back (error: %v)", b.Address, statement, err)
+	}
+}
+
+// ordered checks that a quorum reported each bundle that a stream has had ordered.
+func (w *witness) ordered(stream *wire.StreamInfo) {
+	for number := range stream.Next {
+		if n := (w.holders[slot{wire.StreamID(stream.Id), number}] | w.hostile).size(); n < w.quorum() {
+			w.run.violate(SyncedFirst, "bundle %d of stream %d was ordered with %d holders", number, stream.Id, n)
+		}
+	}
+}
+
+type watchedNetwork struct {
+	transport.Network
+	sent func(head []byte)
+}
+
+func (n watchedNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, n.wrap(ch, open))
+}
+
+func (n watchedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	n.Network.Dial(l, ch, to, n.wrap(ch, open), failed)
+}
+
+func (n watchedNetwork) wrap(ch transport.Channel, open transport.Opener) transport.Opener {
+	if ch.Name != order.Channel.Name {
+		return open
+	}
+	return func(c transport.Conn) transport.Handler { return open(&watchedConn{c, n.sent}) }
+}
+
+type watchedConn struct {
+	transport.Conn
+	sent func(head []byte)
+}
+
+func (c *watchedConn) Send(head []byte, body ...[]byte) {
+	c.sent(head)
+	c.Conn.Send(head, body...)
+}
