@@ -3,6 +3,8 @@ package control
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -57,6 +59,10 @@ func OpenBlock(c *identity.Cluster, encoded []byte, cache *Cache) (*Block, error
 	if len(encoded) > MaxBlockBytes {
 		return nil, fmt.Errorf("block of %d bytes is over the limit of %d", len(encoded), MaxBlockBytes)
 	}
+	// Counting first keeps a block of millions of empty entries from being decoded.
+	if limit := (reportsPerBroker+shareRequests)*c.Size() + 3; countFields(encoded) > limit {
+		return nil, fmt.Errorf("block has more than %d fields", limit)
+	}
 	body := new(wire.Block)
 	if err := wire.Decode(encoded, body); err != nil {
 		return nil, fmt.Errorf("block: %w", err)
@@ -84,4 +90,15 @@ func OpenBlock(c *identity.Cluster, encoded []byte, cache *Cache) (*Block, error
 	}
 	b.opened = true
 	return b, nil
+}
+
+func countFields(encoded []byte) (fields int) {
+	for ; len(encoded) > 0; fields++ {
+		_, _, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			break
+		}
+		encoded = encoded[size:]
+	}
+	return fields
 }

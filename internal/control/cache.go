@@ -60,7 +60,7 @@ func (k *Cache) OpenRequest(c *identity.Cluster, signed *wire.SignedRequest) (*i
 
 // AddRequest remembers a request that was checked or made elsewhere.
 func (k *Cache) AddRequest(r *identity.Request) {
-	k.requests.put(r.Signed.GetSignature(), r, 2*requestSize(r))
+	k.requests.put(r.Signed.GetSignature(), r, footprint(r))
 }
 
 func sameRequest(a, b *wire.SignedRequest) bool {

@@ -14,7 +14,7 @@ const (
 
 	// Bounds of one member's queue in a pool.
 	queueRequests = 2048
-	queueBytes    = 4 << 20
+	queueBytes    = 8 << 20
 )
 
 // Pool is what one broker knows that is not yet in a block.
@@ -58,7 +58,7 @@ func (p *Pool) AddRequest(s *State, r *identity.Request) error {
 	if len(q.requests) >= queueRequests || q.bytes >= queueBytes {
 		return ErrBusy
 	}
-	q.requests, q.bytes = append(q.requests, r), q.bytes+requestSize(r)
+	q.requests, q.bytes = append(q.requests, r), q.bytes+footprint(r)
 	p.queued[r.ID] = true
 	return nil
 }
@@ -81,7 +81,7 @@ func (p *Pool) Prune(s *State) {
 			if !s.spent(r) {
 				return false
 			}
-			q.bytes -= requestSize(r)
+			q.bytes -= footprint(r)
 			delete(p.queued, r.ID)
 			return true
 		})

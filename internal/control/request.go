@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -20,8 +22,7 @@ const (
 	// A block takes no more of a member's requests once it has this many, or this weight.
 	shareRequests = 128
 	shareWeight   = 128 << 10
-	// readWeight is added for a small request that has a large answer.
-	readWeight = 8 << 10
+	heavyWeight   = shareWeight / 4
 )
 
 // Reasons why a request cannot go in a block.
@@ -48,7 +49,9 @@ func rolesFor(request *wire.Request) identity.Roles {
 		return identity.Broker
 	case *wire.Request_OpenProducer, *wire.Request_RenewProducer, *wire.Request_CloseProducer:
 		return identity.Producer
-	case *wire.Request_Ping, *wire.Request_DescribeCluster, *wire.Request_DescribeTopic, *wire.Request_Group:
+	case *wire.Request_Propose, *wire.Request_Approve, *wire.Request_Withdraw, *wire.Request_Revoke:
+		return identity.Admin
+	case *wire.Request_Ping, *wire.Request_ListProducers, *wire.Request_DescribeCluster, *wire.Request_DescribeTopic, *wire.Request_Group:
 		// The group core knows which of its operations need which role.
 		return identity.Anyone
 	}
@@ -81,9 +84,34 @@ func requestSize(r *identity.Request) int {
 	return len(r.Signed.GetBody()) + len(r.Signed.GetCertificate())
 }
 
-func weight(r *identity.Request) int {
-	if body := r.Body; body.GetDescribeCluster() != nil || body.GetDescribeTopic() != nil || body.GetGroup().GetDescribe() != nil {
-		return requestSize(r) + readWeight
+// footprint is about the memory that a request takes. An entry of two bytes on the wire
+// can decode to a whole struct.
+func footprint(r *identity.Request) int {
+	commit, next := r.Body.GetGroup().GetCommit(), r.Body.GetPropose().GetNext()
+	entries := len(commit.GetLanes()) + len(commit.GetVouchers()) + len(r.Body.GetRevoke().GetSerials()) +
+		len(next.GetMembers()) + len(next.GetTopics()) + len(next.GetGroups())
+	for _, lane := range commit.GetLanes() {
+		entries += len(lane.GetRejections())
+	}
+	return 2*requestSize(r) + 128*entries
+}
+
+// weight is a request's size, plus a charge for a large answer or for much work.
+func (s *State) weight(r *identity.Request) int {
+	switch op := r.Body.GetOp().(type) {
+	case *wire.Request_DescribeCluster:
+		if op.DescribeCluster.GetProposals() || op.DescribeCluster.GetMembersChanges() {
+			return shareWeight
+		}
+		return requestSize(r) + proto.Size(s.cluster.Config)
+	case *wire.Request_ListProducers:
+		return shareWeight
+	case *wire.Request_DescribeTopic, *wire.Request_Propose, *wire.Request_Revoke:
+		return requestSize(r) + heavyWeight
+	case *wire.Request_Group:
+		if op.Group.GetDescribe() != nil {
+			return requestSize(r) + heavyWeight
+		}
 	}
 	return requestSize(r)
 }
@@ -133,14 +161,14 @@ func (a *admission) take(r *identity.Request) error {
 		return ErrBusy
 	}
 	a.taken[r.ID] = true
-	a.shares[r.Peer.Member].add(r)
+	a.shares[r.Peer.Member].add(a.state.weight(r))
 	return nil
 }
 
 // share is what one member's requests take of a block.
 type share struct{ requests, weight int }
 
-func (s *share) add(r *identity.Request) { s.requests, s.weight = s.requests+1, s.weight+weight(r) }
+func (s *share) add(weight int) { s.requests, s.weight = s.requests+1, s.weight+weight }
 
 // full takes the number of the member's ids that were remembered before the block.
 func (s share) full(used int) bool {
@@ -151,7 +179,7 @@ func (s share) full(used int) bool {
 func (s *State) spend(requests []*identity.Request) {
 	shares := make([]share, s.cluster.Size())
 	for _, r := range requests {
-		shares[r.Peer.Member].add(r)
+		shares[r.Peer.Member].add(s.weight(r))
 	}
 	for member, share := range shares {
 		if share.full(s.used.counts[member]) {

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -13,6 +14,10 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 	snapshot := &wire.ControlSnapshot{
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(),
+		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt),
+	}
+	for _, p := range s.proposals {
+		snapshot.Proposals = append(snapshot.Proposals, p.signed())
 	}
 	for stream := range s.streams.All() {
 		snapshot.Streams = append(snapshot.Streams, &wire.StreamSnapshot{
@@ -45,6 +50,15 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 			ID: wire.StreamID(stream.GetId()), Member: holder.Member, Key: key, Address: stream.GetAddress(),
 			Embedded: stream.GetEmbedded(), Next: stream.GetNext(), holder: holder, active: stream.GetActive(),
 		})
+	}
+	s.changes = slices.Clip(snapshot.GetMembersChanges())
+	copy(s.paidAt, snapshot.GetChangesPaidAt())
+	for _, signed := range snapshot.GetProposals() {
+		p, err := openProposal(cluster, signed)
+		if err != nil {
+			return nil, fmt.Errorf("snapshot's proposal: %w", err)
+		}
+		s.proposals = append(s.proposals, p)
 	}
 	if err := s.used.restore(snapshot.GetUsed()); err != nil {
 		return nil, err

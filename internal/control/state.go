@@ -10,6 +10,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
@@ -27,6 +28,7 @@ type State struct {
 	cluster       *identity.Cluster
 	streams       Streams
 	used          usedSet
+	governance
 	// sated is the last height at which each member had its full share of requests.
 	// Only timers read it, so snapshots leave it out.
 	sated []uint64
@@ -43,6 +45,8 @@ type Decided struct {
 	// Cluster and Streams are as the block leaves them, in force from the next height.
 	Cluster *identity.Cluster
 	Streams Streams
+	// MembersChanges is the proof of every change of keys or addresses so far.
+	MembersChanges []*wire.MembersChange
 	// Rejoined lists the brokers' rejoin requests that the block ordered.
 	Rejoined []*identity.Request
 	// Results has an entry for each of the block's requests. It is nil for one whose
@@ -52,7 +56,11 @@ type Decided struct {
 
 // New returns the state before the first block.
 func New(genesis *identity.Cluster) *State {
-	return &State{cluster: genesis, used: newUsedSet(genesis.Size()), sated: make([]uint64, genesis.Size())}
+	members := genesis.Size()
+	return &State{
+		cluster: genesis, used: newUsedSet(members), sated: make([]uint64, members),
+		governance: governance{paidAt: make([]int64, members)},
+	}
 }
 
 // Height returns the height of the last applied block, or 0.
@@ -72,6 +80,9 @@ func (s *State) Cluster() *identity.Cluster { return s.cluster }
 
 // Streams returns the streams that the next block can order from.
 func (s *State) Streams() Streams { return s.streams }
+
+// MembersChanges returns the proof of every change of keys or addresses so far, for Follow.
+func (s *State) MembersChanges() []*wire.MembersChange { return slices.Clip(s.changes) }
 
 // Check returns nil if the block may be the next one.
 func (s *State) Check(b *Block) error {
@@ -137,7 +148,7 @@ func (s *State) Apply(b *Block) *Decided {
 		}
 	}
 	s.closeStreams()
-	d.Cluster, d.Streams = s.cluster, s.streams
+	d.Cluster, d.Streams, d.MembersChanges = s.cluster, s.streams, s.MembersChanges()
 	return d
 }
 
@@ -156,15 +167,23 @@ func (s *State) execute(r *identity.Request, d *Decided) *wire.Result {
 		d.Rejoined = append(d.Rejoined, r)
 		return &wire.Result{}
 	case *wire.Request_DescribeCluster:
-		return &wire.Result{Value: &wire.Result_Cluster{Cluster: s.describe()}}
+		return &wire.Result{Value: &wire.Result_Cluster{Cluster: s.describe(op.DescribeCluster)}}
+	case *wire.Request_Propose, *wire.Request_Approve, *wire.Request_Withdraw, *wire.Request_Revoke:
+		return s.govern(r)
 	}
 	return nil
 }
 
-func (s *State) describe() *wire.ClusterInfo {
+func (s *State) describe(op *wire.DescribeCluster) *wire.ClusterInfo {
 	info := &wire.ClusterInfo{Cluster: s.cluster.Config}
 	for stream := range s.streams.All() {
 		info.Streams = append(info.Streams, stream.Info())
+	}
+	if op.GetProposals() {
+		info.Proposals = s.listProposals()
+	}
+	if op.GetMembersChanges() {
+		info.MembersChanges = s.MembersChanges()
 	}
 	return info
 }

@@ -8,10 +8,10 @@ import (
 // removes groups, and ends the sessions that are no longer allowed.
 func (gs *Groups) configure(env Env) {
 	config := env.Cluster.Config
-	if gs.state.ClusterVersion == config.Version {
+	if gs.state.ClusterVersion == config.Version && gs.state.ClusterRevocations == env.Cluster.Revocations() {
 		return
 	}
-	gs.state.ClusterVersion = config.Version
+	gs.state.ClusterVersion, gs.state.ClusterRevocations = config.Version, env.Cluster.Revocations()
 	if gs.state.JoinsPaidAt == nil {
 		gs.state.JoinsPaidAt = make([]int64, env.Cluster.Size())
 	}

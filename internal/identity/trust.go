@@ -15,11 +15,11 @@ func NewTrust(c *Cluster) *Trust {
 // Cluster returns the configuration held now.
 func (t *Trust) Cluster() *Cluster { return t.cluster.Load() }
 
-// Set moves to c if it is a later version of the same cluster.
+// Set moves to c if it is a later configuration of the same cluster.
 func (t *Trust) Set(c *Cluster) {
 	for {
 		old := t.cluster.Load()
-		if c.ID != old.ID || c.Version() <= old.Version() || t.cluster.CompareAndSwap(old, c) {
+		if c.ID != old.ID || !c.after(old) || t.cluster.CompareAndSwap(old, c) {
 			return
 		}
 	}

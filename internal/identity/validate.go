@@ -185,7 +185,7 @@ func (c *Cluster) checkList(what string, members []uint32) error {
 
 // checkSuccession holds what no vote may change, because stored data depends on it.
 func checkSuccession(old, next *Cluster) error {
-	if next.Version() <= old.Version() {
+	if !next.after(old) {
 		return fmt.Errorf("version %d does not follow version %d", next.Version(), old.Version())
 	}
 	sameName := func(a, b *wire.Member) bool { return a.Name == b.Name }

@@ -16,6 +16,8 @@ type Outcome struct {
 	Time    int64
 	Cluster *identity.Cluster // in force from the next height
 	Root    *wire.Root
+	// MembersChanges is the proof of every change of keys or addresses so far.
+	MembersChanges []*wire.MembersChange
 
 	Bundles []*batch.Bundle
 	Results []BundleResults // one for each of Bundles

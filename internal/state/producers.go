@@ -84,6 +84,14 @@ func byEnd(a, b *session) int {
 
 func maxProducers(env group.Env) int { return int(env.Cluster.Config.GetSettings().GetMaxProducers()) }
 
+// openSession returns nil for a session that has ended or never was.
+func (p *producers) openSession(id wire.SessionID) *session {
+	if s := p.sessions[id]; s != nil && s.ended == nil {
+		return s
+	}
+	return nil
+}
+
 // open starts a session, and fences the last one of the same name.
 func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProducer) (*wire.OpenedProducer, *wire.Refusal) {
 	key, use := nameKey{holder.Member, op.GetName()}, &p.members[holder.Member]
@@ -96,7 +104,7 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 			return nil, control.Refuse(wire.Refusal_LIMIT, "the member already has %d producer names; forget some, or raise max_producers", limit)
 		}
 	}
-	if old := p.sessions[last.session]; old != nil && old.ended == nil {
+	if old := p.openSession(last.session); old != nil {
 		p.end(env, old, control.Refuse(wire.Refusal_FENCED, "producer %s was opened again", key.name))
 	} else if use.open >= maxProducers(env) {
 		return nil, control.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (max_producers)", maxProducers(env))

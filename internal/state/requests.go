@@ -38,6 +38,9 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 		return &wire.Result{Refusal: m.producers.renew(env, r.Peer, op.RenewProducer)}
 	case *wire.Request_CloseProducer:
 		return &wire.Result{Refusal: m.producers.close(env, r.Peer, op.CloseProducer)}
+	case *wire.Request_ListProducers:
+		list, refusal := m.producers.list(env, r.Peer.Member, op.ListProducers)
+		return &wire.Result{Value: &wire.Result_Producers{Producers: list}, Refusal: refusal}
 	case *wire.Request_DescribeTopic:
 		info, refusal := m.describeTopic(env, r.Peer.Member, wire.TopicID(op.DescribeTopic.GetTopic()))
 		return &wire.Result{Value: &wire.Result_Topic{Topic: info}, Refusal: refusal}

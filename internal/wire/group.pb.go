@@ -1400,14 +1400,15 @@ func (x *GroupRecord) GetCause() Cause {
 // GroupsSnapshot is the replicated state of all groups. Its instants count
 // elapsed time, which stands still during an outage.
 type GroupsSnapshot struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	ClusterVersion uint64                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // that the groups were last matched to
-	LastWorker     uint64                 `protobuf:"varint,2,opt,name=last_worker,json=lastWorker,proto3" json:"last_worker,omitempty"`
-	Groups         []*GroupState          `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Ended          []*Assignment          `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`                                          // the latest sessions to end, oldest first
-	JoinsPaidAt    []int64                `protobuf:"varint,5,rep,packed,name=joins_paid_at,json=joinsPaidAt,proto3" json:"joins_paid_at,omitempty"` // for each member, when its joins so far stop counting
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion     uint64                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // that the groups were last matched to
+	LastWorker         uint64                 `protobuf:"varint,2,opt,name=last_worker,json=lastWorker,proto3" json:"last_worker,omitempty"`
+	Groups             []*GroupState          `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Ended              []*Assignment          `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`                                          // the latest sessions to end, oldest first
+	JoinsPaidAt        []int64                `protobuf:"varint,5,rep,packed,name=joins_paid_at,json=joinsPaidAt,proto3" json:"joins_paid_at,omitempty"` // for each member, when its joins so far stop counting
+	ClusterRevocations uint64                 `protobuf:"varint,6,opt,name=cluster_revocations,json=clusterRevocations,proto3" json:"cluster_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupsSnapshot) Reset() {
@@ -1473,6 +1474,13 @@ func (x *GroupsSnapshot) GetJoinsPaidAt() []int64 {
 		return x.JoinsPaidAt
 	}
 	return nil
+}
+
+func (x *GroupsSnapshot) GetClusterRevocations() uint64 {
+	if x != nil {
+		return x.ClusterRevocations
+	}
+	return 0
 }
 
 type GroupState struct {
@@ -2157,14 +2165,15 @@ const file_group_proto_rawDesc = "" +
 	"\n" +
 	"\x06COMMIT\x10\x00\x12\r\n" +
 	"\tREJECTION\x10\x01\x12\b\n" +
-	"\x04MOVE\x10\x02\"\xd8\x01\n" +
+	"\x04MOVE\x10\x02\"\x89\x02\n" +
 	"\x0eGroupsSnapshot\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1f\n" +
 	"\vlast_worker\x18\x02 \x01(\x04R\n" +
 	"lastWorker\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.tallylog.GroupStateR\x06groups\x12*\n" +
 	"\x05ended\x18\x04 \x03(\v2\x14.tallylog.AssignmentR\x05ended\x12\"\n" +
-	"\rjoins_paid_at\x18\x05 \x03(\x03R\vjoinsPaidAt\"\x8e\x02\n" +
+	"\rjoins_paid_at\x18\x05 \x03(\x03R\vjoinsPaidAt\x12/\n" +
+	"\x13cluster_revocations\x18\x06 \x01(\x04R\x12clusterRevocations\"\x8e\x02\n" +
 	"\n" +
 	"GroupState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -76,7 +76,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11, 0}
+	return file_request_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type BatchResult_Status int32
@@ -128,7 +128,7 @@ func (x BatchResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchResult_Status.Descriptor instead.
 func (BatchResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16, 0}
+	return file_request_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // SignedRequest is a request with its author's certificate and signature.
@@ -215,6 +215,11 @@ type Request struct {
 	//	*Request_DescribeTopic
 	//	*Request_Ping
 	//	*Request_RenewProducer
+	//	*Request_ListProducers
+	//	*Request_Propose
+	//	*Request_Approve
+	//	*Request_Withdraw
+	//	*Request_Revoke
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -352,6 +357,51 @@ func (x *Request) GetRenewProducer() *RenewProducer {
 	return nil
 }
 
+func (x *Request) GetListProducers() *ListProducers {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListProducers); ok {
+			return x.ListProducers
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetPropose() *Propose {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Propose); ok {
+			return x.Propose
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetApprove() *Approve {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Approve); ok {
+			return x.Approve
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetWithdraw() *Withdraw {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Withdraw); ok {
+			return x.Withdraw
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRevoke() *Revoke {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -392,6 +442,26 @@ type Request_RenewProducer struct {
 	RenewProducer *RenewProducer `protobuf:"bytes,11,opt,name=renew_producer,json=renewProducer,proto3,oneof"`
 }
 
+type Request_ListProducers struct {
+	ListProducers *ListProducers `protobuf:"bytes,12,opt,name=list_producers,json=listProducers,proto3,oneof"`
+}
+
+type Request_Propose struct {
+	Propose *Propose `protobuf:"bytes,13,opt,name=propose,proto3,oneof"`
+}
+
+type Request_Approve struct {
+	Approve *Approve `protobuf:"bytes,14,opt,name=approve,proto3,oneof"`
+}
+
+type Request_Withdraw struct {
+	Withdraw *Withdraw `protobuf:"bytes,15,opt,name=withdraw,proto3,oneof"`
+}
+
+type Request_Revoke struct {
+	Revoke *Revoke `protobuf:"bytes,16,opt,name=revoke,proto3,oneof"`
+}
+
 func (*Request_OpenStream) isRequest_Op() {}
 
 func (*Request_Rejoin) isRequest_Op() {}
@@ -409,6 +479,16 @@ func (*Request_DescribeTopic) isRequest_Op() {}
 func (*Request_Ping) isRequest_Op() {}
 
 func (*Request_RenewProducer) isRequest_Op() {}
+
+func (*Request_ListProducers) isRequest_Op() {}
+
+func (*Request_Propose) isRequest_Op() {}
+
+func (*Request_Approve) isRequest_Op() {}
+
+func (*Request_Withdraw) isRequest_Op() {}
+
+func (*Request_Revoke) isRequest_Op() {}
 
 // OpenStream also closes the member's stream at the same address.
 type OpenStream struct {
@@ -687,15 +767,320 @@ func (x *CloseProducer) GetForgetName() bool {
 	return false
 }
 
-type DescribeCluster struct {
+// ListProducers asks for a page of one member's producers.
+type ListProducers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"` // the last session of the page before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *ListProducers) Reset() {
+	*x = ListProducers{}
+	mi := &file_request_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProducers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProducers) ProtoMessage() {}
+
+func (x *ListProducers) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProducers.ProtoReflect.Descriptor instead.
+func (*ListProducers) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListProducers) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *ListProducers) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// Propose asks for the next version of the configuration, and approves it. The
+// proposal's id is that of the request.
+type Propose struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          *Cluster               `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // with no revoked certificates
+	Note          string                 `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Propose) Reset() {
+	*x = Propose{}
+	mi := &file_request_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Propose) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Propose) ProtoMessage() {}
+
+func (x *Propose) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Propose.ProtoReflect.Descriptor instead.
+func (*Propose) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Propose) GetNext() *Cluster {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Propose) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type Approve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proposal      []byte                 `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Approve) Reset() {
+	*x = Approve{}
+	mi := &file_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Approve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Approve) ProtoMessage() {}
+
+func (x *Approve) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Approve.ProtoReflect.Descriptor instead.
+func (*Approve) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Approve) GetProposal() []byte {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+// Withdraw takes back the member's approval, or its own proposal.
+type Withdraw struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proposal      []byte                 `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdraw) Reset() {
+	*x = Withdraw{}
+	mi := &file_request_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdraw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdraw) ProtoMessage() {}
+
+func (x *Withdraw) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
+func (*Withdraw) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Withdraw) GetProposal() []byte {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+// Revoke names certificates of the member's own CA.
+type Revoke struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serials       [][]byte               `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoke) Reset() {
+	*x = Revoke{}
+	mi := &file_request_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoke) ProtoMessage() {}
+
+func (x *Revoke) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
+func (*Revoke) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Revoke) GetSerials() [][]byte {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+// MembersChange is a proposal with its approvals. With those of 2f+1 members, it
+// proves a change of keys or addresses to anyone who knew the keys before.
+type MembersChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Proposal      *SignedRequest         `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Approvals     []*SignedRequest       `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembersChange) Reset() {
+	*x = MembersChange{}
+	mi := &file_request_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembersChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembersChange) ProtoMessage() {}
+
+func (x *MembersChange) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembersChange.ProtoReflect.Descriptor instead.
+func (*MembersChange) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MembersChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MembersChange) GetProposal() *SignedRequest {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *MembersChange) GetApprovals() []*SignedRequest {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
+}
+
+type DescribeCluster struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Proposals      bool                   `protobuf:"varint,1,opt,name=proposals,proto3" json:"proposals,omitempty"`
+	MembersChanges bool                   `protobuf:"varint,2,opt,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *DescribeCluster) Reset() {
 	*x = DescribeCluster{}
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +1092,7 @@ func (x *DescribeCluster) String() string {
 func (*DescribeCluster) ProtoMessage() {}
 
 func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +1105,21 @@ func (x *DescribeCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCluster.ProtoReflect.Descriptor instead.
 func (*DescribeCluster) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{8}
+	return file_request_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DescribeCluster) GetProposals() bool {
+	if x != nil {
+		return x.Proposals
+	}
+	return false
+}
+
+func (x *DescribeCluster) GetMembersChanges() bool {
+	if x != nil {
+		return x.MembersChanges
+	}
+	return false
 }
 
 type DescribeTopic struct {
@@ -732,7 +1131,7 @@ type DescribeTopic struct {
 
 func (x *DescribeTopic) Reset() {
 	*x = DescribeTopic{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +1143,7 @@ func (x *DescribeTopic) String() string {
 func (*DescribeTopic) ProtoMessage() {}
 
 func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +1156,7 @@ func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTopic.ProtoReflect.Descriptor instead.
 func (*DescribeTopic) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeTopic) GetTopic() uint32 {
@@ -781,6 +1180,8 @@ type Result struct {
 	//	*Result_Group
 	//	*Result_Cluster
 	//	*Result_Topic
+	//	*Result_Proposal
+	//	*Result_Producers
 	Value         isResult_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -788,7 +1189,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1201,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1214,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Result) GetRequest() []byte {
@@ -896,6 +1297,24 @@ func (x *Result) GetTopic() *TopicInfo {
 	return nil
 }
 
+func (x *Result) GetProposal() *ProposalInfo {
+	if x != nil {
+		if x, ok := x.Value.(*Result_Proposal); ok {
+			return x.Proposal
+		}
+	}
+	return nil
+}
+
+func (x *Result) GetProducers() *ProducerList {
+	if x != nil {
+		if x, ok := x.Value.(*Result_Producers); ok {
+			return x.Producers
+		}
+	}
+	return nil
+}
+
 type isResult_Value interface {
 	isResult_Value()
 }
@@ -920,6 +1339,14 @@ type Result_Topic struct {
 	Topic *TopicInfo `protobuf:"bytes,7,opt,name=topic,proto3,oneof"`
 }
 
+type Result_Proposal struct {
+	Proposal *ProposalInfo `protobuf:"bytes,12,opt,name=proposal,proto3,oneof"`
+}
+
+type Result_Producers struct {
+	Producers *ProducerList `protobuf:"bytes,13,opt,name=producers,proto3,oneof"`
+}
+
 func (*Result_Stream) isResult_Value() {}
 
 func (*Result_Producer) isResult_Value() {}
@@ -929,6 +1356,10 @@ func (*Result_Group) isResult_Value() {}
 func (*Result_Cluster) isResult_Value() {}
 
 func (*Result_Topic) isResult_Value() {}
+
+func (*Result_Proposal) isResult_Value() {}
+
+func (*Result_Producers) isResult_Value() {}
 
 // Refusal says why a request or batch changed nothing.
 type Refusal struct {
@@ -941,7 +1372,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1384,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1397,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -996,7 +1427,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1439,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1452,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamInfo) GetId() uint64 {
@@ -1069,7 +1500,7 @@ type OpenedProducer struct {
 
 func (x *OpenedProducer) Reset() {
 	*x = OpenedProducer{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1512,7 @@ func (x *OpenedProducer) String() string {
 func (*OpenedProducer) ProtoMessage() {}
 
 func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1525,7 @@ func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedProducer.ProtoReflect.Descriptor instead.
 func (*OpenedProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpenedProducer) GetSession() uint64 {
@@ -1112,16 +1543,18 @@ func (x *OpenedProducer) GetCursor() []byte {
 }
 
 type ClusterInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Streams       []*StreamInfo          `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Cluster        *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Streams        []*StreamInfo          `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	Proposals      []*ProposalInfo        `protobuf:"bytes,3,rep,name=proposals,proto3" json:"proposals,omitempty"`                                 // if asked for
+	MembersChanges []*MembersChange       `protobuf:"bytes,4,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"` // if asked for
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1566,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1579,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClusterInfo) GetCluster() *Cluster {
@@ -1163,6 +1596,249 @@ func (x *ClusterInfo) GetStreams() []*StreamInfo {
 	return nil
 }
 
+func (x *ClusterInfo) GetProposals() []*ProposalInfo {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
+func (x *ClusterInfo) GetMembersChanges() []*MembersChange {
+	if x != nil {
+		return x.MembersChanges
+	}
+	return nil
+}
+
+type ProposalInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Proposer      uint32                 `protobuf:"varint,2,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	Approvers     []uint32               `protobuf:"varint,3,rep,packed,name=approvers,proto3" json:"approvers,omitempty"` // the proposer too
+	Applied       bool                   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Next          *Cluster               `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"` // only in ClusterInfo, as is the note
+	Note          string                 `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProposalInfo) Reset() {
+	*x = ProposalInfo{}
+	mi := &file_request_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposalInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposalInfo) ProtoMessage() {}
+
+func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposalInfo.ProtoReflect.Descriptor instead.
+func (*ProposalInfo) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ProposalInfo) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ProposalInfo) GetProposer() uint32 {
+	if x != nil {
+		return x.Proposer
+	}
+	return 0
+}
+
+func (x *ProposalInfo) GetApprovers() []uint32 {
+	if x != nil {
+		return x.Approvers
+	}
+	return nil
+}
+
+func (x *ProposalInfo) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *ProposalInfo) GetNext() *Cluster {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ProposalInfo) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type ProducerList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Producers     []*ProducerInfo        `protobuf:"bytes,1,rep,name=producers,proto3" json:"producers,omitempty"` // by rising session
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProducerList) Reset() {
+	*x = ProducerList{}
+	mi := &file_request_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProducerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProducerList) ProtoMessage() {}
+
+func (x *ProducerList) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProducerList.ProtoReflect.Descriptor instead.
+func (*ProducerList) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ProducerList) GetProducers() []*ProducerInfo {
+	if x != nil {
+		return x.Producers
+	}
+	return nil
+}
+
+func (x *ProducerList) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// ProducerInfo is an open session, or a name whose last session has ended.
+type ProducerInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"` // shown only to its own member
+	Open          bool                   `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
+	Holder        string                 `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"` // the name in its certificate
+	Batches       uint64                 `protobuf:"varint,6,opt,name=batches,proto3" json:"batches,omitempty"`
+	Idle          int64                  `protobuf:"varint,7,opt,name=idle,proto3" json:"idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProducerInfo) Reset() {
+	*x = ProducerInfo{}
+	mi := &file_request_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProducerInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProducerInfo) ProtoMessage() {}
+
+func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProducerInfo.ProtoReflect.Descriptor instead.
+func (*ProducerInfo) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ProducerInfo) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ProducerInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ProducerInfo) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ProducerInfo) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *ProducerInfo) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *ProducerInfo) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *ProducerInfo) GetIdle() int64 {
+	if x != nil {
+		return x.Idle
+	}
+	return 0
+}
+
 type TopicInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Starts        []uint64               `protobuf:"varint,1,rep,packed,name=starts,proto3" json:"starts,omitempty"` // oldest kept offset of each lane
@@ -1173,7 +1849,7 @@ type TopicInfo struct {
 
 func (x *TopicInfo) Reset() {
 	*x = TopicInfo{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1861,7 @@ func (x *TopicInfo) String() string {
 func (*TopicInfo) ProtoMessage() {}
 
 func (x *TopicInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1874,7 @@ func (x *TopicInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicInfo.ProtoReflect.Descriptor instead.
 func (*TopicInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TopicInfo) GetStarts() []uint64 {
@@ -1228,7 +1904,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1916,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1929,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BatchResult) GetBatch() []byte {
@@ -1293,7 +1969,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xc7\x04\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xc5\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x127\n" +
@@ -1307,7 +1983,12 @@ const file_request_proto_rawDesc = "" +
 	"\x0edescribe_topic\x18\t \x01(\v2\x17.tallylog.DescribeTopicH\x00R\rdescribeTopic\x12$\n" +
 	"\x04ping\x18\n" +
 	" \x01(\v2\x0e.tallylog.PingH\x00R\x04ping\x12@\n" +
-	"\x0erenew_producer\x18\v \x01(\v2\x17.tallylog.RenewProducerH\x00R\rrenewProducerB\x04\n" +
+	"\x0erenew_producer\x18\v \x01(\v2\x17.tallylog.RenewProducerH\x00R\rrenewProducer\x12@\n" +
+	"\x0elist_producers\x18\f \x01(\v2\x17.tallylog.ListProducersH\x00R\rlistProducers\x12-\n" +
+	"\apropose\x18\r \x01(\v2\x11.tallylog.ProposeH\x00R\apropose\x12-\n" +
+	"\aapprove\x18\x0e \x01(\v2\x11.tallylog.ApproveH\x00R\aapprove\x120\n" +
+	"\bwithdraw\x18\x0f \x01(\v2\x12.tallylog.WithdrawH\x00R\bwithdraw\x12*\n" +
+	"\x06revoke\x18\x10 \x01(\v2\x10.tallylog.RevokeH\x00R\x06revokeB\x04\n" +
 	"\x02op\"T\n" +
 	"\n" +
 	"OpenStream\x12\x18\n" +
@@ -1323,10 +2004,28 @@ const file_request_proto_rawDesc = "" +
 	"\rCloseProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1f\n" +
 	"\vforget_name\x18\x02 \x01(\bR\n" +
-	"forgetName\"\x11\n" +
-	"\x0fDescribeCluster\"%\n" +
+	"forgetName\"=\n" +
+	"\rListProducers\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"D\n" +
+	"\aPropose\x12%\n" +
+	"\x04next\x18\x01 \x01(\v2\x11.tallylog.ClusterR\x04next\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\"%\n" +
+	"\aApprove\x12\x1a\n" +
+	"\bproposal\x18\x01 \x01(\fR\bproposal\"&\n" +
+	"\bWithdraw\x12\x1a\n" +
+	"\bproposal\x18\x01 \x01(\fR\bproposal\"\"\n" +
+	"\x06Revoke\x12\x18\n" +
+	"\aserials\x18\x01 \x03(\fR\aserials\"\x95\x01\n" +
+	"\rMembersChange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\bproposal\x18\x02 \x01(\v2\x17.tallylog.SignedRequestR\bproposal\x125\n" +
+	"\tapprovals\x18\x03 \x03(\v2\x17.tallylog.SignedRequestR\tapprovals\"X\n" +
+	"\x0fDescribeCluster\x12\x1c\n" +
+	"\tproposals\x18\x01 \x01(\bR\tproposals\x12'\n" +
+	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\"%\n" +
 	"\rDescribeTopic\x12\x14\n" +
-	"\x05topic\x18\x01 \x01(\rR\x05topic\"\xfd\x02\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\"\xeb\x03\n" +
 	"\x06Result\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x16\n" +
@@ -1336,7 +2035,9 @@ const file_request_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\v2\x18.tallylog.OpenedProducerH\x00R\bproducer\x12-\n" +
 	"\x05group\x18\x05 \x01(\v2\x15.tallylog.GroupResultH\x00R\x05group\x121\n" +
 	"\acluster\x18\x06 \x01(\v2\x15.tallylog.ClusterInfoH\x00R\acluster\x12+\n" +
-	"\x05topic\x18\a \x01(\v2\x13.tallylog.TopicInfoH\x00R\x05topicB\a\n" +
+	"\x05topic\x18\a \x01(\v2\x13.tallylog.TopicInfoH\x00R\x05topic\x124\n" +
+	"\bproposal\x18\f \x01(\v2\x16.tallylog.ProposalInfoH\x00R\bproposal\x126\n" +
+	"\tproducers\x18\r \x01(\v2\x16.tallylog.ProducerListH\x00R\tproducersB\a\n" +
 	"\x05value\"\xa2\x01\n" +
 	"\aRefusal\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tallylog.Refusal.CodeR\x04code\x12\x16\n" +
@@ -1359,10 +2060,30 @@ const file_request_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x01(\x04R\x04next\"B\n" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"j\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xe2\x01\n" +
 	"\vClusterInfo\x12+\n" +
 	"\acluster\x18\x01 \x01(\v2\x11.tallylog.ClusterR\acluster\x12.\n" +
-	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\"7\n" +
+	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x124\n" +
+	"\tproposals\x18\x03 \x03(\v2\x16.tallylog.ProposalInfoR\tproposals\x12@\n" +
+	"\x0fmembers_changes\x18\x04 \x03(\v2\x17.tallylog.MembersChangeR\x0emembersChanges\"\xad\x01\n" +
+	"\fProposalInfo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
+	"\bproposer\x18\x02 \x01(\rR\bproposer\x12\x1c\n" +
+	"\tapprovers\x18\x03 \x03(\rR\tapprovers\x12\x18\n" +
+	"\aapplied\x18\x04 \x01(\bR\aapplied\x12%\n" +
+	"\x04next\x18\x05 \x01(\v2\x11.tallylog.ClusterR\x04next\x12\x12\n" +
+	"\x04note\x18\x06 \x01(\tR\x04note\"X\n" +
+	"\fProducerList\x124\n" +
+	"\tproducers\x18\x01 \x03(\v2\x16.tallylog.ProducerInfoR\tproducers\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xae\x01\n" +
+	"\fProducerInfo\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x12\n" +
+	"\x04open\x18\x04 \x01(\bR\x04open\x12\x16\n" +
+	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x18\n" +
+	"\abatches\x18\x06 \x01(\x04R\abatches\x12\x12\n" +
+	"\x04idle\x18\a \x01(\x03R\x04idle\"7\n" +
 	"\tTopicInfo\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xe1\x01\n" +
@@ -1390,7 +2111,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_request_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: tallylog.Refusal.Code
 	(BatchResult_Status)(0), // 1: tallylog.BatchResult.Status
@@ -1402,45 +2123,68 @@ var file_request_proto_goTypes = []any{
 	(*OpenProducer)(nil),    // 7: tallylog.OpenProducer
 	(*RenewProducer)(nil),   // 8: tallylog.RenewProducer
 	(*CloseProducer)(nil),   // 9: tallylog.CloseProducer
-	(*DescribeCluster)(nil), // 10: tallylog.DescribeCluster
-	(*DescribeTopic)(nil),   // 11: tallylog.DescribeTopic
-	(*Result)(nil),          // 12: tallylog.Result
-	(*Refusal)(nil),         // 13: tallylog.Refusal
-	(*StreamInfo)(nil),      // 14: tallylog.StreamInfo
-	(*OpenedProducer)(nil),  // 15: tallylog.OpenedProducer
-	(*ClusterInfo)(nil),     // 16: tallylog.ClusterInfo
-	(*TopicInfo)(nil),       // 17: tallylog.TopicInfo
-	(*BatchResult)(nil),     // 18: tallylog.BatchResult
-	(*GroupRequest)(nil),    // 19: tallylog.GroupRequest
-	(*GroupResult)(nil),     // 20: tallylog.GroupResult
-	(*Cluster)(nil),         // 21: tallylog.Cluster
+	(*ListProducers)(nil),   // 10: tallylog.ListProducers
+	(*Propose)(nil),         // 11: tallylog.Propose
+	(*Approve)(nil),         // 12: tallylog.Approve
+	(*Withdraw)(nil),        // 13: tallylog.Withdraw
+	(*Revoke)(nil),          // 14: tallylog.Revoke
+	(*MembersChange)(nil),   // 15: tallylog.MembersChange
+	(*DescribeCluster)(nil), // 16: tallylog.DescribeCluster
+	(*DescribeTopic)(nil),   // 17: tallylog.DescribeTopic
+	(*Result)(nil),          // 18: tallylog.Result
+	(*Refusal)(nil),         // 19: tallylog.Refusal
+	(*StreamInfo)(nil),      // 20: tallylog.StreamInfo
+	(*OpenedProducer)(nil),  // 21: tallylog.OpenedProducer
+	(*ClusterInfo)(nil),     // 22: tallylog.ClusterInfo
+	(*ProposalInfo)(nil),    // 23: tallylog.ProposalInfo
+	(*ProducerList)(nil),    // 24: tallylog.ProducerList
+	(*ProducerInfo)(nil),    // 25: tallylog.ProducerInfo
+	(*TopicInfo)(nil),       // 26: tallylog.TopicInfo
+	(*BatchResult)(nil),     // 27: tallylog.BatchResult
+	(*GroupRequest)(nil),    // 28: tallylog.GroupRequest
+	(*Cluster)(nil),         // 29: tallylog.Cluster
+	(*GroupResult)(nil),     // 30: tallylog.GroupResult
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
 	5,  // 1: tallylog.Request.rejoin:type_name -> tallylog.Rejoin
 	7,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
 	9,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
-	19, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
-	10, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
-	11, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
+	28, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
+	16, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
+	17, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
 	6,  // 7: tallylog.Request.ping:type_name -> tallylog.Ping
 	8,  // 8: tallylog.Request.renew_producer:type_name -> tallylog.RenewProducer
-	13, // 9: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	14, // 10: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	15, // 11: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	20, // 12: tallylog.Result.group:type_name -> tallylog.GroupResult
-	16, // 13: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	17, // 14: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	0,  // 15: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	21, // 16: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	14, // 17: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	1,  // 18: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	13, // 19: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 9: tallylog.Request.list_producers:type_name -> tallylog.ListProducers
+	11, // 10: tallylog.Request.propose:type_name -> tallylog.Propose
+	12, // 11: tallylog.Request.approve:type_name -> tallylog.Approve
+	13, // 12: tallylog.Request.withdraw:type_name -> tallylog.Withdraw
+	14, // 13: tallylog.Request.revoke:type_name -> tallylog.Revoke
+	29, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
+	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
+	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
+	19, // 17: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	20, // 18: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	21, // 19: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	30, // 20: tallylog.Result.group:type_name -> tallylog.GroupResult
+	22, // 21: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	26, // 22: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	23, // 23: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
+	24, // 24: tallylog.Result.producers:type_name -> tallylog.ProducerList
+	0,  // 25: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
+	29, // 26: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	20, // 27: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	23, // 28: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
+	15, // 29: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
+	29, // 30: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	25, // 31: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	1,  // 32: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	19, // 33: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -1460,13 +2204,20 @@ func file_request_proto_init() {
 		(*Request_DescribeTopic)(nil),
 		(*Request_Ping)(nil),
 		(*Request_RenewProducer)(nil),
+		(*Request_ListProducers)(nil),
+		(*Request_Propose)(nil),
+		(*Request_Approve)(nil),
+		(*Request_Withdraw)(nil),
+		(*Request_Revoke)(nil),
 	}
-	file_request_proto_msgTypes[10].OneofWrappers = []any{
+	file_request_proto_msgTypes[16].OneofWrappers = []any{
 		(*Result_Stream)(nil),
 		(*Result_Producer)(nil),
 		(*Result_Group)(nil),
 		(*Result_Cluster)(nil),
 		(*Result_Topic)(nil),
+		(*Result_Proposal)(nil),
+		(*Result_Producers)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1474,7 +2225,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -116,17 +116,20 @@ func (x *StateSnapshot) GetGroups() *GroupsSnapshot {
 }
 
 type ControlSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Elapsed       int64                  `protobuf:"varint,4,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
-	Cluster       *Cluster               `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	LastStream    uint64                 `protobuf:"varint,6,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
-	Streams       []*StreamSnapshot      `protobuf:"bytes,7,rep,name=streams,proto3" json:"streams,omitempty"`
-	Used          []*UsedRequests        `protobuf:"bytes,8,rep,name=used,proto3" json:"used,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Height         uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Time           int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Elapsed        int64                  `protobuf:"varint,4,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
+	Cluster        *Cluster               `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	LastStream     uint64                 `protobuf:"varint,6,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
+	Streams        []*StreamSnapshot      `protobuf:"bytes,7,rep,name=streams,proto3" json:"streams,omitempty"`
+	Used           []*UsedRequests        `protobuf:"bytes,8,rep,name=used,proto3" json:"used,omitempty"`
+	Proposals      []*MembersChange       `protobuf:"bytes,9,rep,name=proposals,proto3" json:"proposals,omitempty"` // open ones, with their approvals so far
+	MembersChanges []*MembersChange       `protobuf:"bytes,10,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
+	ChangesPaidAt  []int64                `protobuf:"varint,11,rep,packed,name=changes_paid_at,json=changesPaidAt,proto3" json:"changes_paid_at,omitempty"` // for each member
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ControlSnapshot) Reset() {
@@ -211,6 +214,27 @@ func (x *ControlSnapshot) GetStreams() []*StreamSnapshot {
 func (x *ControlSnapshot) GetUsed() []*UsedRequests {
 	if x != nil {
 		return x.Used
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetProposals() []*MembersChange {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetMembersChanges() []*MembersChange {
+	if x != nil {
+		return x.MembersChanges
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetChangesPaidAt() []int64 {
+	if x != nil {
+		return x.ChangesPaidAt
 	}
 	return nil
 }
@@ -865,7 +889,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\x99\x02\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xba\x03\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -875,7 +899,11 @@ const file_snapshot_proto_rawDesc = "" +
 	"\vlast_stream\x18\x06 \x01(\x04R\n" +
 	"lastStream\x122\n" +
 	"\astreams\x18\a \x03(\v2\x18.tallylog.StreamSnapshotR\astreams\x12*\n" +
-	"\x04used\x18\b \x03(\v2\x16.tallylog.UsedRequestsR\x04used\"\xc5\x01\n" +
+	"\x04used\x18\b \x03(\v2\x16.tallylog.UsedRequestsR\x04used\x125\n" +
+	"\tproposals\x18\t \x03(\v2\x17.tallylog.MembersChangeR\tproposals\x12@\n" +
+	"\x0fmembers_changes\x18\n" +
+	" \x03(\v2\x17.tallylog.MembersChangeR\x0emembersChanges\x12&\n" +
+	"\x0fchanges_paid_at\x18\v \x03(\x03R\rchangesPaidAt\"\xc5\x01\n" +
 	"\x0eStreamSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06holder\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x06holder\x12\x10\n" +
@@ -952,8 +980,9 @@ var file_snapshot_proto_goTypes = []any{
 	(*TopicEnds)(nil),         // 10: tallylog.TopicEnds
 	(*GroupsSnapshot)(nil),    // 11: tallylog.GroupsSnapshot
 	(*Cluster)(nil),           // 12: tallylog.Cluster
-	(*CertifiedPeer)(nil),     // 13: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 14: tallylog.Refusal
+	(*MembersChange)(nil),     // 13: tallylog.MembersChange
+	(*CertifiedPeer)(nil),     // 14: tallylog.CertifiedPeer
+	(*Refusal)(nil),           // 15: tallylog.Refusal
 }
 var file_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
@@ -964,20 +993,22 @@ var file_snapshot_proto_depIdxs = []int32{
 	12, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
 	2,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
 	3,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
-	13, // 8: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	6,  // 9: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	7,  // 10: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	13, // 11: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	14, // 12: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	9,  // 13: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	9,  // 14: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	9,  // 15: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	10, // 16: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
+	13, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
+	14, // 10: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	6,  // 11: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	7,  // 12: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	14, // 13: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	15, // 14: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	9,  // 15: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	9,  // 16: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	9,  // 17: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	10, // 18: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
@@ -86,4 +88,35 @@ func (c *Chain) OpenStream(relay *identity.Credential, address string) *identity
 // Ping returns a request that does nothing.
 func (c *Chain) Ping(author *identity.Credential) *identity.Request {
 	return c.Sign(author, &wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}})
+}
+
+// Propose returns a request for the next version of the configuration, as edit leaves it.
+func (c *Chain) Propose(admin *identity.Credential, edit func(*wire.Cluster)) *identity.Request {
+	next := proto.CloneOf(c.State.Cluster().Config)
+	next.Version++
+	for _, m := range next.Members {
+		m.Revoked = nil
+	}
+	edit(next)
+	return c.Sign(admin, &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}})
+}
+
+// Approve returns a request that approves a proposal.
+func (c *Chain) Approve(admin *identity.Credential, proposal *identity.Request) *identity.Request {
+	return c.Sign(admin, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: proposal.ID[:]}}})
+}
+
+// Change returns the requests by which the first 2f+1 members make that next version.
+func (c *Chain) Change(edit func(*wire.Cluster)) []*identity.Request {
+	requests := []*identity.Request{c.Propose(c.Keys.Credential(0, identity.Admin), edit)}
+	for member := 1; member < c.Keys.Cluster.Quorum(); member++ {
+		requests = append(requests, c.Approve(c.Keys.Credential(wire.MemberID(member), identity.Admin), requests[0]))
+	}
+	return requests
+}
+
+// Revoke returns a request by which the holder's own member revokes a certificate.
+func (c *Chain) Revoke(holder *identity.Credential) *identity.Request {
+	op := &wire.Revoke{Serials: [][]byte{holder.Peer.Serial[:]}}
+	return c.Sign(c.Keys.Credential(holder.Member, identity.Admin), &wire.Request{Op: &wire.Request_Revoke{Revoke: op}})
 }

@@ -1,0 +1,72 @@
+package control
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Follow moves c past untrusted proofs that members' keys or addresses changed, oldest
+// first, and skips those that c already knows. Each needs admins of 2f+1 members under
+// the CAs that c knows by then. It needs no block or clock, so an empty disk, or a client
+// with only the cluster file, can learn whose signatures to believe.
+func Follow(c *identity.Cluster, changes ...*wire.MembersChange) (*identity.Cluster, error) {
+	for _, change := range changes {
+		if change.GetVersion() <= c.Version() {
+			continue
+		}
+		var err error
+		if c, err = follow(c, change); err != nil {
+			return nil, fmt.Errorf("change of members in version %d: %w", change.GetVersion(), err)
+		}
+	}
+	return c, nil
+}
+
+func follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster, error) {
+	p, err := openProposal(c, change)
+	if err != nil {
+		return nil, err
+	}
+	members := map[wire.MemberID]bool{}
+	for _, r := range append(p.approvals, p.Request) {
+		revoked := slices.ContainsFunc(c.Member(r.Peer.Member).GetRevoked(), func(serial []byte) bool { return bytes.Equal(serial, r.Peer.Serial[:]) })
+		if r.Peer.Roles.Has(identity.Admin) && !revoked {
+			members[r.Peer.Member] = true
+		}
+	}
+	if len(members) < c.Quorum() {
+		return nil, fmt.Errorf("approved by %d members, not %d", len(members), c.Quorum())
+	}
+	return succeed(c, p.Body.GetPropose().GetNext())
+}
+
+// openProposal undoes proposal.signed, and checks every signature.
+func openProposal(c *identity.Cluster, signed *wire.MembersChange) (*proposal, error) {
+	if len(signed.GetApprovals()) >= c.Size() {
+		return nil, errors.New("more approvals than members")
+	}
+	request, err := c.OpenRequest(signed.GetProposal())
+	if err != nil {
+		return nil, err
+	}
+	if request.Body.GetPropose().GetNext().GetVersion() != signed.GetVersion() {
+		return nil, errors.New("the proposal is for another version")
+	}
+	p := &proposal{Request: request}
+	for _, approval := range signed.GetApprovals() {
+		r, err := c.OpenRequest(approval)
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(r.Body.GetApprove().GetProposal(), p.ID[:]) {
+			return nil, errors.New("an approval is of another proposal")
+		}
+		p.approvals = append(p.approvals, r)
+	}
+	return p, nil
+}

@@ -1,0 +1,59 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/control/controltest"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// newChain returns seven brokers whose first block opened stream 1, for member 0.
+func newChain(edits ...func(*wire.Cluster)) *controltest.Chain {
+	c := controltest.New(identitytest.New(7, 1, edits...).Cheap())
+	c.Decide(nil, c.OpenStream(c.Keys.Credential(0, identity.Relay), "relay:1"))
+	return c
+}
+
+// refs names bundles of stream 1.
+func refs(numbers ...uint64) []batch.Ref {
+	var list []batch.Ref
+	for _, number := range numbers {
+		list = append(list, batch.Ref{Stream: 1, Number: number, Hash: proof.Hash{byte(number), 1}})
+	}
+	return list
+}
+
+func do(c *controltest.Chain, r *identity.Request) *wire.Result { return c.Decide(nil, r).Results[0] }
+
+func wantRefusal(t *testing.T, result *wire.Result, want wire.Refusal_Code) {
+	t.Helper()
+	if result.GetRefusal() == nil || result.Refusal.Code != want {
+		t.Fatalf("result is %v, want a refusal %v", result, want)
+	}
+}
+
+func wantBundles(t *testing.T, got, want []batch.Ref) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Fatalf("bundles are %v, want %v", got, want)
+	}
+}
+
+// restart replaces the chain's state by one restored from its encoded snapshot.
+func restart(t *testing.T, c *controltest.Chain) {
+	t.Helper()
+	snapshot := new(wire.ControlSnapshot)
+	err := wire.Decode(wire.Encode(c.State.Snapshot()), snapshot)
+	if err == nil {
+		c.State, err = control.Restore(c.Keys.Cluster, snapshot)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
