@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"hash"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -36,3 +37,12 @@ func (r *Receipt) Add(digest *proof.Hash) {
 
 // Sum returns the receipt for the events so far.
 func (r *Receipt) Sum() proof.Hash { return proof.Hash(r.running.Sum(r.scratch[:0])) }
+
+// Voucher is what a source signs for the worker with that key, if its receipts are right.
+func Voucher(hello *wire.FeedHello, key identity.PublicKey, receipts *wire.FeedReceipts) *wire.Voucher {
+	v := &wire.Voucher{Group: hello.GetGroup(), Worker: hello.GetWorker(), WorkerKey: key[:]}
+	for _, r := range receipts.GetLanes() {
+		v.Ranges = append(v.Ranges, &wire.VouchedRange{Lane: r.Lane, Epoch: r.Epoch, From: r.From, To: r.To})
+	}
+	return v
+}

@@ -108,15 +108,18 @@ func (f *Feed) SetServing(serving bool) {
 }
 
 // Executed offers the next executed block to consumers.
-func (f *Feed) Executed(e *state.Executed) {
+func (f *Feed) Executed(e *state.Executed) { f.Publish(BlockOf(e)) }
+
+// BlockOf takes what delivery needs from an executed block.
+func BlockOf(e *state.Executed) Block {
 	b := Block{Height: e.Height, Root: e.Signed, Lanes: e.Lanes, Runs: e.Runs}
 	for _, bundle := range e.Bundles {
 		b.Bytes += int64(cap(bundle.Bytes))
 	}
-	f.Publish(b)
+	return b
 }
 
-// Publish is Executed for a caller that has no state machine.
+// Publish is Executed for a block that is already converted.
 func (f *Feed) Publish(b Block) { f.cfg.Loop.Post(func() { f.publish(b) }) }
 
 func (f *Feed) publish(b Block) {

@@ -36,14 +36,12 @@ func (c *consumer) vouch(hello *wire.FeedHello, receipts *wire.FeedReceipts) (*w
 	if len(receipts.Lanes) == 0 {
 		return nil, errors.New("no receipt to vouch for")
 	}
-	key := c.conn.Peer().Key
-	voucher := &wire.Voucher{Group: hello.Group, Worker: hello.Worker, WorkerKey: key[:]}
 	for _, r := range receipts.Lanes {
 		hash, ok := proof.ToHash(r.Hash)
 		if !ok || subtle.ConstantTimeCompare(r.Seal, c.sealer.seal(r.Lane, r.Epoch, r.From, r.To, &hash)) != 1 {
 			return nil, errors.New("a receipt does not match what was sent")
 		}
-		voucher.Ranges = append(voucher.Ranges, &wire.VouchedRange{Lane: r.Lane, Epoch: r.Epoch, From: r.From, To: r.To})
 	}
+	voucher := delivery.Voucher(hello, c.conn.Peer().Key, receipts)
 	return &wire.FeedVoucher{Id: receipts.Id, Voucher: c.feed.cfg.Notary.Sign(group.DomainVoucher, voucher)}, nil
 }

@@ -3,8 +3,6 @@ package fetch
 import (
 	"slices"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/delivery"
 )
 
 // A fetcher holds about budget bytes of events that were not yet taken, in even
@@ -118,6 +116,3 @@ func (c *cursor) repay() {
 		next.grant()
 	}
 }
-
-// Every lane's share must hold the largest event when there are few lanes.
-const _ = uint(maxShare - delivery.MaxCost)

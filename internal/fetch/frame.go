@@ -13,8 +13,7 @@ import (
 // Whether its events lead to its heads is for the loop to find out.
 type frame struct {
 	*wire.FeedDown
-	parts   []part
-	voucher *wire.Voucher
+	parts []part
 }
 
 type part struct {
@@ -37,8 +36,7 @@ func openFrame(c *identity.Cluster, topic wire.TopicID, from wire.MemberID, down
 	}
 	fr := &frame{FeedDown: down}
 	if down.Voucher != nil {
-		fr.voucher = &wire.Voucher{}
-		if signed := down.Voucher.Voucher; signed.GetBroker() != uint32(from) || c.Open(group.DomainVoucher, signed, fr.voucher) != nil {
+		if signed := down.Voucher.Voucher; signed.GetBroker() != uint32(from) || c.Open(group.DomainVoucher, signed, &wire.Voucher{}) != nil {
 			return nil, errProtocol
 		}
 	}

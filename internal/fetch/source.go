@@ -84,7 +84,7 @@ func (s *source) deliver(fr *frame) error {
 		}
 	}
 	if fr.Voucher != nil {
-		return s.vouched(fr.Voucher, fr.voucher)
+		return s.vouched(fr.Voucher)
 	}
 	return nil
 }

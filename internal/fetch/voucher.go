@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -90,18 +91,12 @@ func (s *source) ask(r *voucherRequest) {
 }
 
 // vouched takes an answer. A source must answer in order, and skip nothing.
-func (s *source) vouched(answer *wire.FeedVoucher, voucher *wire.Voucher) error {
+func (s *source) vouched(answer *wire.FeedVoucher) error {
 	if len(s.asked) == 0 || answer.Id < s.asked[0].receipts.Id {
 		return nil // asked before the source was last dropped
 	}
 	f, a := s.fetcher, s.asked[0]
-	key := f.cfg.Client.Credential.Peer.Key
-	sameRange := func(v *wire.VouchedRange, r *wire.FeedReceipt) bool {
-		return v.Lane == r.Lane && v.Epoch == r.Epoch && v.From == r.From && v.To == r.To
-	}
-	// Comparing lengths too keeps a padded voucher from pushing a commit past its size limit.
-	if voucher.Group != f.hello.Group || voucher.Worker != f.hello.Worker || !bytes.Equal(voucher.WorkerKey, key[:]) ||
-		!slices.EqualFunc(voucher.Ranges, a.receipts.Lanes, sameRange) || len(wire.Encode(voucher)) != len(answer.Voucher.Body) {
+	if !bytes.Equal(answer.Voucher.Body, wire.Encode(delivery.Voucher(f.hello, f.cfg.Client.Credential.Peer.Key, a.receipts))) {
 		return errProtocol
 	}
 	s.asked = slices.Delete(s.asked, 0, 1)

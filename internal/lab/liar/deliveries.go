@@ -20,6 +20,8 @@ type source struct {
 	hello *wire.FeedHello
 	// forks has the false running hash of each subscription that was lied to.
 	forks map[fork]proof.Hash
+	// firsts has the first event sent on each lane.
+	firsts map[lane.ID]lane.Entry
 }
 
 type fork struct {
@@ -35,7 +37,7 @@ func (l *liar) deceive(d deceit) {
 	}
 	connections := 0
 	l.tap(delivery.Channel, func(c link) tap {
-		s, change := &source{liar: l, link: c, forks: map[fork]proof.Hash{}}, l.deceits[connections%len(l.deceits)]
+		s, change := &source{liar: l, link: c, forks: map[fork]proof.Hash{}, firsts: map[lane.ID]lane.Entry{}}, l.deceits[connections%len(l.deceits)]
 		connections++
 		return tap{
 			first: func(f transport.Frame) {

@@ -22,18 +22,23 @@ import (
 
 // lies has every lie by name. Each function is given the way to count it.
 var lies = map[string]func(l *liar, told func()){
-	"forge":           forge,
-	"reorder":         reorder,
-	"withhold":        withhold,
-	"report-unstored": reportUnstored,
-	"call-silent":     callSilent,
-	"mislead-workers": misleadWorkers,
-	"send-to-few":     sendToFew,
-	"send-gaps":       sendGaps,
-	"replay-batches":  replayBatches,
-	"deny-bundles":    denyBundles,
-	"forge-bundles":   forgeBundles,
-	"flood-pulls":     floodPulls,
+	"forge":             forge,
+	"reorder":           reorder,
+	"withhold":          withhold,
+	"report-unstored":   reportUnstored,
+	"call-silent":       callSilent,
+	"mislead-workers":   misleadWorkers,
+	"send-to-few":       sendToFew,
+	"send-gaps":         sendGaps,
+	"replay-batches":    replayBatches,
+	"deny-bundles":      denyBundles,
+	"forge-bundles":     forgeBundles,
+	"flood-pulls":       floodPulls,
+	"stale-ranges":      staleRanges,
+	"deny-data":         denyData,
+	"drip":              drip,
+	"withhold-vouchers": withholdVouchers,
+	"vouch-for-anyone":  vouchForAnyone,
 }
 
 // Names lists the lies.

@@ -1,0 +1,207 @@
+package fetch
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+var seeds = flag.Int("seeds", 16, "how many runs with random faults")
+
+func TestTwoLyingSourcesAreReplacedAndRemembered(t *testing.T) {
+	for _, lie := range []string{"forge", "reorder", "stale-ranges", "withhold", "deny-data", "withhold-vouchers"} {
+		t.Run(lie, func(t *testing.T) {
+			bothCopies(t, func(t *testing.T, copies wire.Copies) {
+				r := newRig(t, setup{copies: copies, lies: map[wire.MemberID]string{1: lie, 2: lie}})
+				r.lying = false
+				// Between them they have none, one or both of the liars, carrying bytes or not.
+				var consumers []*consumer
+				for id := range wire.WorkerID(brokers) {
+					consumers = append(consumers, r.consume(id+1, 0, 1))
+				}
+				r.world.RunFor(50 * ms)
+				r.flow(100*ms, 0, 1)
+				r.lying = true
+				r.flow(time.Second, 0, 1)
+				for _, c := range consumers {
+					t.Logf("worker %d waited %v, and %v for vouchers", c.cfg.Worker, c.delay, c.vouchDelay)
+					c.mustHaveWaitedAtMost(100 * ms)
+					c.mustAvoid(1, 2)
+				}
+				told := r.tally.Counts()[lie]
+				r.flow(time.Second, 0, 1)
+				for _, c := range consumers {
+					c.mustCatchUp(100 * ms)
+					c.mustHaveWaitedAtMost(10 * ms)
+				}
+				if after := r.tally.Counts()[lie]; told == 0 || after != told {
+					t.Fatalf("%d lies were told at first, and %d later", told, after-told)
+				}
+			})
+		})
+	}
+}
+
+func TestADrippingSourceIsReplaced(t *testing.T) {
+	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "drip", 3: "drip"}})
+	c := r.consume(1, 0)
+	r.flow(3*time.Second, 0)
+	c.mustHaveWaitedAtMost(100 * ms)
+	c.mustAvoid(1, 3)
+	r.flow(time.Second, 0)
+	c.mustHaveWaitedAtMost(10 * ms)
+}
+
+func TestDeadFrozenAndCutOffSourcesAreReplaced(t *testing.T) {
+	faults := map[string]func(*broker){
+		"killed":    func(b *broker) { b.process.Kill() },
+		"frozen":    func(b *broker) { b.process.Freeze() },
+		"unplugged": func(b *broker) { b.process.Machine.PowerLoss() },
+		"cut off":   func(b *broker) { b.cutOff = true },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			bothCopies(t, func(t *testing.T, copies wire.Copies) {
+				r := newRig(t, setup{copies: copies})
+				c := r.consume(1, 0, 1)
+				r.flow(200*ms, 0, 1)
+				fault(r.brokers[1])
+				fault(r.brokers[2])
+				r.flow(time.Second, 0, 1)
+				c.mustCatchUp(100 * ms)
+				t.Log(c.delay)
+				c.mustHaveWaitedAtMost(100 * ms)
+				c.mustAvoid(1, 2)
+			})
+		})
+	}
+}
+
+func TestSourcesThatAllKeepQuietAreFoundOutByHeight(t *testing.T) {
+	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+	c := r.consume(1, 0)
+	r.idle(time.Second)
+	r.brokers[3].cutOff = true
+	r.append(1, 10, 0)
+	r.idle(3 * time.Second)
+	c.mustCatchUp(0)
+	c.mustAvoid(1, 2, 3)
+}
+
+func TestIdleLanesAndStalledClustersCauseNoChurn(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	r.flow(100*ms, 0)
+	r.idle(10 * time.Second)
+	r.world.RunFor(10 * time.Second)
+	c.delay = 0
+	r.flow(100*ms, 0)
+	c.mustHaveWaitedAtMost(10 * ms)
+	if !c.choice.addedAt.IsZero() {
+		t.Fatal("a spare was tried")
+	}
+}
+
+func TestOnePauseOfABrokerMovesNobody(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	r.flow(200*ms, 0)
+	r.brokers[2].process.Freeze()
+	r.flow(80*ms, 0)
+	r.brokers[2].process.Thaw()
+	r.flow(time.Second, 0)
+	c.mustAvoid(0, 4, 5, 6)
+}
+
+func TestTheNearestSourcesAreFoundAndKept(t *testing.T) {
+	r := newRig(t, setup{})
+	for id, latency := range []time.Duration{0, 32 * ms, 32 * ms, 20 * ms, 20 * ms, 0, 0} {
+		r.brokers[id].process.Machine.Latency = latency
+	}
+	c := r.consume(1, 0)
+	r.flow(time.Second, 0)
+	// Everything moves away, so that the first choice is no longer the best.
+	for id, latency := range []time.Duration{32 * ms, 0, 0, 0, 20 * ms, 32 * ms, 20 * ms} {
+		r.brokers[id].process.Machine.Latency = latency
+	}
+	r.flow(6*time.Second, 0)
+	c.mustAvoid(0, 4, 5, 6)
+	settled := c.choice.addedAt
+	if r.flow(2*time.Second, 0); c.choice.addedAt != settled {
+		t.Fatal("still trying spares")
+	}
+}
+
+func TestWorkersSpreadEvenlyAlsoAfterABrokerDies(t *testing.T) {
+	r := newRig(t, setup{})
+	var consumers []*consumer
+	for id := range wire.WorkerID(70) {
+		consumers = append(consumers, r.consume(id+1, uint32(id%16)))
+	}
+	loads := func() []int {
+		counts := make([]int, brokers)
+		for _, c := range consumers {
+			for _, id := range c.sourceIDs() {
+				counts[id]++
+			}
+		}
+		return counts
+	}
+	r.flow(100*ms, lanesUpTo(16)...)
+	if counts := loads(); slices.Min(counts) != 30 || slices.Max(counts) != 30 {
+		t.Fatalf("brokers have %v workers", counts)
+	}
+	r.brokers[0].process.Kill()
+	r.flow(100*ms, lanesUpTo(16)...)
+	if counts := loads(); counts[0] != 0 || slices.Max(counts) > 42 {
+		t.Fatalf("brokers have %v workers", counts)
+	}
+}
+
+func TestEveryEventArrivesThroughRandomFaults(t *testing.T) {
+	lies := []string{"forge", "reorder", "stale-ranges", "withhold", "deny-data", "withhold-vouchers", "drip", "vouch-for-anyone"}
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := newRig(t, setup{
+				seed: seed, copies: wire.Copies(seed % 2), cacheBytes: 64 << 10 << (seed % 5), lanes: 1024,
+				lies: map[wire.MemberID]string{1: lies[seed/2%8], 3: lies[seed/3%8]},
+			})
+			consumers := []*consumer{r.consume(1, 0, 1), r.consume(2, 2), r.consume(0, lanesUpTo(1024)...)}
+			random := r.world.Rand()
+			for range 20 {
+				b := r.brokers[random.IntN(brokers)]
+				switch random.IntN(6) {
+				case 0:
+					b.process.Machine.Reset(0.7)
+				case 1:
+					b.process.Freeze()
+					r.world.After(time.Duration(random.IntN(400))*ms, b.process.Thaw)
+				case 2:
+					b.gap = !b.gap
+				case 3:
+					b.process.Machine.Latency = time.Duration(random.IntN(40)) * ms
+				case 4:
+					r.append(2, 100_000, uint32(random.IntN(3)))
+				case 5:
+					r.lying = !r.lying
+				}
+				r.flow(50*ms, 0, 1, 2)
+			}
+			for _, b := range r.brokers {
+				b.gap = false
+			}
+			r.idle(2 * time.Second)
+			for _, c := range consumers {
+				c.mustCatchUp(3 * time.Second)
+			}
+			r.idle(3 * time.Second)
+			for _, c := range consumers {
+				c.mustAvoid()
+			}
+		})
+	}
+}
