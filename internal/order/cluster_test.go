@@ -1,4 +1,4 @@
-package order
+package order_test
 
 import (
 	"fmt"
@@ -10,10 +10,11 @@ import (
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/order"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -31,6 +32,11 @@ type cluster struct {
 	waits   []time.Duration // from each request's submission to its first decision
 	lastAt  time.Duration   // of the last new block
 	longest time.Duration   // between two new blocks
+	bundles int
+
+	gang    []wire.MemberID
+	lying   bool
+	told    liar.Tally
 	exposed map[wire.MemberID]bool
 }
 
@@ -38,10 +44,9 @@ type broker struct {
 	*simhost.Machine
 	id      wire.MemberID
 	process *simhost.Process
-	order   *Order
+	order   *order.Order
 	votes   *store.Votes
-	wrap    func(*simhost.Process) transport.Network // set for a liar
-	start   *control.State                           // its checkpoint, if any
+	lies    []string
 	height  uint64
 	behind  bool
 	failure error
@@ -93,20 +98,16 @@ func (c *cluster) start(brokers ...*broker) {
 		b.process = b.Start(trust, credential)
 		folder, err := store.Open(b.process.Disk, c.keys.Cluster.ID, b.id)
 		c.must(err)
-		network := b.process.Network
-		if b.wrap != nil {
-			network = b.wrap(b.process)
-		}
-		state := control.New(c.keys.Cluster)
-		if b.start != nil {
-			state, b.start = b.start, nil
-		}
-		b.votes, b.height, b.behind, b.failure = folder.Votes, state.Height(), false, nil
-		b.order, err = New(Config{
+		network, _ := liar.Wrap(liar.Config{
+			Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential, Notary: c.keys.Notary(b.id),
+			Lies: b.lies, Gang: c.gang, Active: func() bool { return c.lying }, Tally: &c.told,
+		})
+		b.votes, b.height, b.behind, b.failure = folder.Votes, 0, false, nil
+		b.order, err = order.New(order.Config{
 			Loop: b.process.Loop, Network: network, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
-			Votes: folder.Votes, State: state, Log: b.process.Log,
+			Votes: folder.Votes, State: control.New(c.keys.Cluster), Log: b.process.Log,
 			Fatal:    func(err error) { b.failure = err },
-			Decided:  func(d *control.Decided) { c.decided(b, d.Block) },
+			Decided:  func(d *control.Decided) { c.decided(b, d) },
 			Reported: func(*control.Report) {},
 			Behind:   func(uint64) { b.behind = true },
 			Voting:   func(bool) {},
@@ -116,7 +117,8 @@ func (c *cluster) start(brokers ...*broker) {
 	}
 }
 
-func (c *cluster) decided(b *broker, block *control.Block) {
+func (c *cluster) decided(b *broker, d *control.Decided) {
+	block := d.Block
 	if block.Height <= b.height {
 		c.t.Fatalf("broker %d went from height %d to %d", b.id, b.height, block.Height)
 	}
@@ -127,7 +129,7 @@ func (c *cluster) decided(b *broker, block *control.Block) {
 		}
 		return
 	}
-	c.chain = append(c.chain, block)
+	c.chain, c.bundles = append(c.chain, block), c.bundles+len(d.Bundles)
 	c.longest, c.lastAt = max(c.longest, c.Elapsed()-c.lastAt), c.Elapsed()
 	for _, r := range block.Requests {
 		if at, ok := c.sent[r.ID]; ok {
@@ -138,7 +140,7 @@ func (c *cluster) decided(b *broker, block *control.Block) {
 }
 
 func (c *cluster) lied(first, _ *wire.Signed) {
-	if c.brokers[first.Broker].wrap == nil {
+	if !slices.Contains(c.gang, wire.MemberID(first.Broker)) {
 		c.t.Fatalf("honest broker %d voted twice", first.Broker)
 	}
 	c.exposed[wire.MemberID(first.Broker)] = true

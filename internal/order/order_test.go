@@ -1,4 +1,4 @@
-package order
+package order_test
 
 import (
 	"testing"
@@ -8,6 +8,7 @@ import (
 )
 
 func TestRequestsAreOrderedInThreeMessagesAndThreeSyncs(t *testing.T) {
+	t.Parallel()
 	for _, n := range []int{4, 7} {
 		c := newCluster(t, n, 1)
 		const delay, sync = 5 * time.Millisecond, time.Millisecond
@@ -26,22 +27,20 @@ func TestRequestsAreOrderedInThreeMessagesAndThreeSyncs(t *testing.T) {
 }
 
 func TestBundleIsOrderedOnceAQuorumHoldsIt(t *testing.T) {
+	t.Parallel()
 	c := running(t, 7, 1)
 	c.openStream()
-	next := func() uint64 {
-		stream, _ := c.brokers[0].order.state.Streams().Get(1)
-		return stream.Next
-	}
 	c.hold(0, c.brokers[3:]...)
 	c.RunFor(time.Second)
-	if next() != 0 {
+	if c.bundles != 0 {
 		t.Fatal("a bundle with four holders was ordered")
 	}
 	c.hold(0, c.brokers[2])
-	c.await(20*time.Millisecond, "the bundle", func() bool { return next() == 1 })
+	c.await(20*time.Millisecond, "the bundle", func() bool { return c.bundles == 1 })
 }
 
 func TestIdleClusterMakesAFewBlocksASecond(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7, 1)
 	c.start(c.brokers...)
 	c.RunFor(10 * time.Second)
@@ -52,6 +51,7 @@ func TestIdleClusterMakesAFewBlocksASecond(t *testing.T) {
 }
 
 func TestFailedSyncSilencesTheBroker(t *testing.T) {
+	t.Parallel()
 	c := running(t, 4, 1)
 	c.brokers[3].process.Kill()
 	c.brokers[2].Disk.FailSyncAt(1)
@@ -64,6 +64,7 @@ func TestFailedSyncSilencesTheBroker(t *testing.T) {
 }
 
 func TestPausedBrokerCatchesUpAndBlamesNobody(t *testing.T) {
+	t.Parallel()
 	c := running(t, 7, 1)
 	paused := c.brokers[4]
 	paused.process.Freeze()
@@ -71,13 +72,14 @@ func TestPausedBrokerCatchesUpAndBlamesNobody(t *testing.T) {
 	paused.process.Thaw()
 	c.awaitProgress(time.Second, paused)
 	c.RunFor(time.Second)
-	if paused.order.core.Complained() {
+	if paused.order.Complained() {
 		t.Error("it complained of the leader")
 	}
 	c.atMost("stall", c.stall(), 50*time.Millisecond)
 }
 
 func TestQuorumReturns(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{300 * time.Millisecond, 20 * time.Second} {
 		c := running(t, 7, 1)
 		c.Partition(c.brokers[0].Machine, c.brokers[1].Machine, c.brokers[2].Machine)

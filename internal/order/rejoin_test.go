@@ -1,11 +1,14 @@
-package order
+package order_test
 
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/order"
 )
 
 func TestNewClusterStartsWithAQuorumOnly(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7, 1)
 	c.start(c.brokers[3:]...)
 	c.RunFor(3 * time.Second)
@@ -32,6 +35,7 @@ func (c *cluster) wantRejoin(b *broker, since int) {
 }
 
 func TestRestartedBrokerVotesOnlyAboveItsRejoin(t *testing.T) {
+	t.Parallel()
 	disks := map[string]func(*cluster, *broker){
 		"intact": func(_ *cluster, b *broker) { b.PowerLoss() },
 		"empty":  func(_ *cluster, b *broker) { b.PowerLoss(); b.Disk.Wipe() },
@@ -50,7 +54,7 @@ func TestRestartedBrokerVotesOnlyAboveItsRejoin(t *testing.T) {
 				fail(c, b)
 				since := len(c.chain)
 				c.start(b)
-				c.awaitVoting(deadAfter+time.Second, b) // its peers must first give up their old links
+				c.awaitVoting(order.DeadAfter+time.Second, b) // its peers must first give up their old links
 				c.wantRejoin(b, since)
 				c.RunFor(100 * time.Millisecond)
 				if b.votes.MustRejoin() {
@@ -62,6 +66,7 @@ func TestRestartedBrokerVotesOnlyAboveItsRejoin(t *testing.T) {
 }
 
 func TestAllLosePowerTogether(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		c := running(t, 4, seed)
 		for range 3 {
@@ -77,6 +82,7 @@ func TestAllLosePowerTogether(t *testing.T) {
 }
 
 func TestIntactLogIsTrustedWhenTheOthersCannotDecideAlone(t *testing.T) {
+	t.Parallel()
 	c := running(t, 7, 1)
 	for _, b := range c.brokers[:3] {
 		b.process.Kill()
@@ -87,6 +93,7 @@ func TestIntactLogIsTrustedWhenTheOthersCannotDecideAlone(t *testing.T) {
 }
 
 func TestLostLogIsNeverTrusted(t *testing.T) {
+	t.Parallel()
 	for _, wipe := range []bool{true, false} {
 		c := running(t, 4, 1)
 		b := c.brokers[1]
@@ -115,6 +122,7 @@ func TestLostLogIsNeverTrusted(t *testing.T) {
 }
 
 func TestOldDiskDoesNotVoteWhileThoseWhoKnowAreSlowToAnswer(t *testing.T) {
+	t.Parallel()
 	c := running(t, 7, 1)
 	b := c.brokers[6]
 	old := b.Disk.Snapshot()
@@ -124,17 +132,19 @@ func TestOldDiskDoesNotVoteWhileThoseWhoKnowAreSlowToAnswer(t *testing.T) {
 	for _, other := range c.brokers[:3] {
 		c.Cut(other.Machine, b.Machine)
 	}
+	since := len(c.chain)
 	c.start(b)
 	c.RunFor(3 * time.Second)
-	since := len(c.chain) - 400
 	if b.voting() {
-		c.wantRejoin(b, max(since, 0))
+		t.Fatal("it votes on the word of three peers")
 	}
 	c.Heal()
 	c.awaitVoting(3*time.Second, b)
+	c.wantRejoin(b, since)
 }
 
 func TestBrokerBehindTheKeptBlocksTakesACheckpoint(t *testing.T) {
+	t.Parallel()
 	c := running(t, 4, 1)
 	b := c.brokers[3]
 	b.PowerLoss()

@@ -1,4 +1,4 @@
-package order
+package order_test
 
 import (
 	"testing"
@@ -8,6 +8,7 @@ import (
 )
 
 func TestFailedLeaderIsReplacedInHalfASecond(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*cluster, *broker){
 		"killed":      func(_ *cluster, b *broker) { b.process.Kill() },
 		"frozen":      func(_ *cluster, b *broker) { b.process.Freeze() },
@@ -38,6 +39,7 @@ func TestFailedLeaderIsReplacedInHalfASecond(t *testing.T) {
 }
 
 func TestResignationHandsOverAtOnce(t *testing.T) {
+	t.Parallel()
 	c := running(t, 7, 1)
 	c.brokers[1].order.Resign()
 	c.RunFor(100 * time.Millisecond)
@@ -56,6 +58,7 @@ func spread(c *cluster) {
 }
 
 func TestHonestLeaderIsKept(t *testing.T) {
+	t.Parallel()
 	conditions := map[string]func(*cluster){
 		"across sites": spread,
 		"on slow disks": func(c *cluster) {
@@ -88,6 +91,7 @@ func TestHonestLeaderIsKept(t *testing.T) {
 }
 
 func TestFrozenLeaderIsReplacedAcrossSites(t *testing.T) {
+	t.Parallel()
 	c := running(t, 7, 1)
 	spread(c)
 	c.RunFor(2 * time.Second)
@@ -98,6 +102,7 @@ func TestFrozenLeaderIsReplacedAcrossSites(t *testing.T) {
 }
 
 func TestRequestsSentOnlyToFollowersDoNotDeposeTheLeader(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 7, 1)
 	c.start(c.brokers...)
 	c.awaitProgress(2*time.Second, c.brokers...)
@@ -113,6 +118,7 @@ func TestRequestsSentOnlyToFollowersDoNotDeposeTheLeader(t *testing.T) {
 }
 
 func TestFloodOfRequestsDoesNotDeposeTheLeader(t *testing.T) {
+	t.Parallel()
 	c := running(t, 4, 1)
 	for range 3000 { // more than a member's queue holds, in another order at the leader
 		c.submit(c.request(3), c.brokers[0])
@@ -123,6 +129,7 @@ func TestFloodOfRequestsDoesNotDeposeTheLeader(t *testing.T) {
 }
 
 func TestBundleAfterAGapStartsNoTimer(t *testing.T) {
+	t.Parallel()
 	c := running(t, 7, 1)
 	c.openStream()
 	c.hold(6, c.brokers...)

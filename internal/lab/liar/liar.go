@@ -39,6 +39,12 @@ var lies = map[string]func(l *liar, told func()){
 	"drip":              drip,
 	"withhold-vouchers": withholdVouchers,
 	"vouch-for-anyone":  vouchForAnyone,
+	"equivocate":        equivocate,
+	"censor":            censor,
+	"replay-requests":   replayRequests,
+	"lead-slowly":       leadSlowly,
+	"starve":            starve,
+	"complain":          complain,
 }
 
 // Names lists the lies.

@@ -1,0 +1,193 @@
+package liar
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// slowLead is how long a slow leader sits on each proposal. What is due may wait for
+// two of them, and is still just inside the shortest timeout.
+const slowLead = 60 * time.Millisecond
+
+// ballot is a message with a vote of the liar's own, on its way to one broker.
+type ballot struct {
+	*wire.Agreement
+	agree.Claim
+	to link
+}
+
+func (b ballot) send() { b.to.Send(agreementFrame(b.Agreement)) }
+
+func (b ballot) isProposal() bool { return b.Kind == agree.Write && len(b.Agreement.Block) > 0 }
+
+// tapVotes has each of the broker's votes go to instead, on agreement's loop, to decide
+// what to send. Complaints of the gang's own leaders are dropped.
+func (l *liar) tapVotes(instead func(ballot)) {
+	l.tap(order.Channel, func(c link) tap {
+		return tap{in: hideOwnLies, out: func(f transport.Frame) {
+			m := agreementIn(f)
+			claim, err := agree.ReadClaim(m.GetVote())
+			switch {
+			case m.GetVote() == nil || err != nil:
+				c.Send(f.Head)
+			case claim.Kind != agree.Complaint || !l.gangLeads(claim.Term):
+				instead(ballot{m, claim, c})
+			}
+		}}
+	})
+}
+
+// hideOwnLies keeps the honest broker inside a liar from seeing that it signed two
+// proposals, since it would then resign.
+func hideOwnLies(f transport.Frame, receive receiver) (func(), error) {
+	if m := agreementIn(f); m.GetLeaderSignature() != nil {
+		m.LeaderSignature = nil
+		f.Head = agreementFrame(m)
+	}
+	return receive(f)
+}
+
+func agreementIn(f transport.Frame) *wire.Agreement {
+	var frame wire.OrderFrame
+	_ = wire.Decode(f.Head, &frame) // the broker refuses what does not decode
+	return frame.GetAgreement()
+}
+
+func agreementFrame(m *wire.Agreement) []byte {
+	return wire.Encode(&wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: m}})
+}
+
+func (l *liar) gangLeads(term uint64) bool {
+	return slices.Contains(l.Gang, wire.MemberID(term%uint64(l.Trust.Cluster().Size())))
+}
+
+// sign makes the ballot's vote say what its claim now does.
+func (l *liar) sign(b ballot) { b.Vote = agree.Sign(l.Notary, b.Claim).Signed }
+
+// editBlock changes the block of a proposal that the leader was free to choose, and
+// reports whether it did.
+func (l *liar) editBlock(b ballot, edit func(*wire.Block)) bool {
+	var block wire.Block
+	if !b.isProposal() || len(b.Certificate) > 0 || wire.Decode(b.Agreement.Block, &block) != nil {
+		return false
+	}
+	edit(&block)
+	honest := b.Claim.Block
+	b.Agreement.Block = wire.Encode(&block)
+	b.Claim.Block = proof.Sum(proof.KindBlock, b.Agreement.Block)
+	l.sign(b)
+	return b.Claim.Block != honest
+}
+
+// equivocate proposes a second valid block to the brokers of odd id, and follows each
+// of its other WRITEs and ACCEPTs with one for a block that does not exist.
+func equivocate(l *liar, told func()) {
+	l.tapVotes(func(b ballot) {
+		if b.to.Peer().Member%2 == 1 && l.editBlock(b, func(block *wire.Block) { slices.Reverse(block.Reports) }) {
+			told()
+		}
+		b.send()
+		if !b.isProposal() && (b.Kind == agree.Write || b.Kind == agree.Accept) {
+			b.Claim.Block[0] ^= 1
+			l.sign(b)
+			b.send()
+			told()
+		}
+	})
+}
+
+// censor, as leader, leaves out the requests of the last honest member and the bundles
+// of every stream of odd id, and decides valid blocks as fast as it can.
+func censor(l *liar, told func()) {
+	cluster := l.Trust.Cluster()
+	victim := wire.MemberID(cluster.Size() - 1)
+	for slices.Contains(l.Gang, victim) {
+		victim--
+	}
+	l.tapVotes(func(b ballot) {
+		if l.editBlock(b, func(block *wire.Block) {
+			block.Requests = slices.DeleteFunc(block.Requests, func(r *wire.SignedRequest) bool { return r.Member == uint32(victim) })
+			block.Reports = l.censorReports(block.Reports, cluster.Quorum())
+		}) {
+			told()
+		}
+		b.send()
+	})
+}
+
+// censorReports keeps a bare quorum, in which the liar's own denies the odd streams.
+func (l *liar) censorReports(reports []*wire.Signed, quorum int) []*wire.Signed {
+	var own wire.Report
+	var others []*wire.Signed
+	for _, r := range reports {
+		if r.Broker == uint32(l.Notary.Broker) {
+			_ = wire.Decode(r.Body, &own) // the broker checked it
+		} else if len(others) < quorum-1 && !slices.ContainsFunc(others, func(o *wire.Signed) bool { return o.Broker == r.Broker }) {
+			others = append(others, r)
+		}
+	}
+	own.Holdings = slices.DeleteFunc(own.Holdings, func(h *wire.Holding) bool { return h.Stream%2 == 1 })
+	return append(others, l.Notary.Sign(control.DomainReport, &own))
+}
+
+// replayRequests, as leader, puts the first request that it ever proposed in later blocks too.
+func replayRequests(l *liar, told func()) {
+	var first *wire.SignedRequest
+	var height uint64
+	l.tapVotes(func(b ballot) {
+		if l.editBlock(b, func(block *wire.Block) {
+			if first == nil && len(block.Requests) > 0 {
+				first, height = block.Requests[0], block.Height
+			} else if first != nil && block.Height > height {
+				block.Requests = append(block.Requests, first)
+			}
+		}) {
+			told()
+		}
+		b.send()
+	})
+}
+
+// leadSlowly sends each proposal late, and all else on time.
+func leadSlowly(l *liar, told func()) {
+	l.tapVotes(func(b ballot) {
+		if !b.isProposal() {
+			b.send()
+			return
+		}
+		told()
+		b.to.loop.After(slowLead, b.send)
+	})
+}
+
+// starve, as leader, sends the last f brokers no proposal.
+func starve(l *liar, told func()) {
+	cluster := l.Trust.Cluster()
+	l.tapVotes(func(b ballot) {
+		if b.isProposal() && int(b.to.Peer().Member) >= cluster.Quorum() {
+			told()
+			return
+		}
+		b.send()
+	})
+}
+
+// complain follows each ACCEPT with a complaint of that term, unless the gang leads it.
+func complain(l *liar, told func()) {
+	l.tapVotes(func(b ballot) {
+		b.send()
+		if b.Kind == agree.Accept && !l.gangLeads(b.Term) {
+			b.Claim = agree.Claim{Kind: agree.Complaint, Term: b.Term}
+			l.sign(b)
+			b.send()
+			told()
+		}
+	})
+}

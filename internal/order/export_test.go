@@ -1,0 +1,15 @@
+package order
+
+// DeadAfter is how long a silent link is kept.
+const DeadAfter = deadAfter
+
+// Complained reports whether the broker has complained of the current term.
+func (o *Order) Complained() bool { return o.core.Complained() }
+
+// Early returns how many messages for later heights are held.
+func (o *Order) Early() (n int) {
+	for _, p := range o.peers {
+		n += len(p.early)
+	}
+	return n
+}
