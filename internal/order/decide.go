@@ -131,10 +131,21 @@ func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
 		o.log.afterSync(func() {
 			o.send(s.To, &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: s.Message.Wire()}})
 			if s.To == agree.Everyone || s.To == o.self {
-				o.core.Step(s.Message)
-				o.drain()
+				o.stepOwn(s.Message)
 			}
 		})
+	}
+}
+
+// stepOwn checks the broker's own vote like any other. If its signer failed, or its key
+// was replaced, that vote would spoil the certificates that it shows to others.
+func (o *Order) stepOwn(m *agree.Message) {
+	if m.Vote == nil || !o.core.Stage().Needs(m.Vote.Claim) {
+		return
+	}
+	if _, err := agree.OpenVote(o.state.Cluster(), m.Vote.Signed); err == nil {
+		o.core.Step(m)
+		o.drain()
 	}
 }
 

@@ -70,7 +70,8 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 		return l.checkAgreement(c.Agreement, v, a)
 	case *wire.OrderFrame_Report:
 		a.work += signatureWork
-		if r, err := o.cache.OpenReport(v.cluster, c.Report); err == nil && r.Broker() == p.id {
+		// The newest keys, since a broker that is far behind needs reports to find a checkpoint.
+		if r, err := o.cache.OpenReport(o.cfg.Trust.Cluster(), c.Report); err == nil && r.Broker() == p.id {
 			a.step = func() { o.takeReport(r) }
 		}
 	case *wire.OrderFrame_Request:
