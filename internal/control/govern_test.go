@@ -173,7 +173,8 @@ func TestABanStopsClientsAndRelaysButNotTheBroker(t *testing.T) {
 func TestReplacedKeysCountNowhereFromTheNextHeight(t *testing.T) {
 	c, pool, cache := newChain(), control.NewPool(7), new(control.Cache)
 	old := c.Keys.Credential(6, identity.Reader)
-	reports, ping := append(c.Reports()[:4], c.Report(6)), c.Ping(old)
+	reports, ping := c.Reports(), c.Ping(old)
+	reports[4] = c.Report(6)
 	for _, r := range reports {
 		pool.AddReport(r)
 		cache.AddReport(r)

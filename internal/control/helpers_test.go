@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/control/controltest"
@@ -38,7 +40,7 @@ func wantRefusal(t *testing.T, result *wire.Result, want wire.Refusal_Code) {
 	}
 }
 
-func wantBundles(t *testing.T, got, want []batch.Ref) {
+func wantBundles(t rapid.TB, got, want []batch.Ref) {
 	t.Helper()
 	if !slices.Equal(got, want) {
 		t.Fatalf("bundles are %v, want %v", got, want)
@@ -46,7 +48,7 @@ func wantBundles(t *testing.T, got, want []batch.Ref) {
 }
 
 // restart replaces the chain's state by one restored from its encoded snapshot.
-func restart(t *testing.T, c *controltest.Chain) {
+func restart(t rapid.TB, c *controltest.Chain) {
 	t.Helper()
 	snapshot := new(wire.ControlSnapshot)
 	err := wire.Decode(wire.Encode(c.State.Snapshot()), snapshot)

@@ -17,9 +17,10 @@ const DomainReport identity.Domain = "tallylog/report/1"
 const (
 	// Window is how far past a stream's next number a broker holds and reports bundles.
 	Window = 256
-	// MaxReportHashes bounds the bundles of one report, and MaxHoldings its runs.
+	// MaxReportHashes bounds the bundles of one report.
 	MaxReportHashes = 2048
-	MaxHoldings     = 512
+	// MaxHoldings bounds its runs.
+	MaxHoldings = 512
 	// MaxReportBytes bounds a report's encoded body.
 	MaxReportBytes = MaxReportHashes*proof.Size + MaxHoldings*32 + 128
 )

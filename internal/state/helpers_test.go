@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/state"
@@ -21,7 +23,7 @@ func newLog(edits ...func(*wire.Cluster)) *statetest.Log {
 func laneID(number uint32) lane.ID { return lane.ID{Topic: identitytest.TopicID, Number: number} }
 
 // results decodes the results of a block's first bundle.
-func results(t testing.TB, outcome *state.Outcome) []*wire.BatchResult {
+func results(t rapid.TB, outcome *state.Outcome) []*wire.BatchResult {
 	t.Helper()
 	var all []*wire.BatchResult
 	for _, leaf := range outcome.Results[0].Leaves {

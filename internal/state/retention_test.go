@@ -1,0 +1,93 @@
+package state_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/state/statetest"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+var kilobyte = strings.Repeat("x", 1000)
+
+func retain(age time.Duration, bytes, checkpointBytes uint64) func(*wire.Cluster) {
+	return func(c *wire.Cluster) {
+		c.Settings.RetentionAge, c.Settings.RetentionBytes, c.Settings.CheckpointBytes = int64(age), bytes, checkpointBytes
+	}
+}
+
+func noGroups(c *wire.Cluster) { c.Groups = nil }
+
+// checkpoints records lane 0's end at each checkpoint.
+func checkpoints(l *statetest.Log) map[uint64]uint64 {
+	ends := map[uint64]uint64{}
+	l.Executed = func(_ *control.Decided, o *state.Outcome) {
+		if o.Checkpoint {
+			ends[o.Height] = o.Lanes.End(laneID(0))
+		}
+	}
+	return ends
+}
+
+func TestCheckpointsFallByBytesAndByTimeWhenQuiet(t *testing.T) {
+	l := newLog(retain(24*time.Hour, 1<<30, 10_000))
+	ends := checkpoints(l)
+	for range 100 {
+		l.Append(event(0, kilobyte))
+	}
+	busy := len(ends)
+	idle(l, 3*time.Minute)
+	if quiet := len(ends) - busy; busy < 10 || busy > 13 || quiet != 3 {
+		t.Errorf("%d checkpoints in 100 kB, and %d in three quiet minutes", busy, quiet)
+	}
+}
+
+func TestHistoryPastTheSizeGoesInSmallStepsWithFewMarks(t *testing.T) {
+	const kept = 500 // blocks, each a checkpoint
+	l := newLog(noGroups)
+	size := uint64(len(l.Append(event(0, kilobyte)).Bundles[0].Bytes))
+	l = newLog(noGroups, retain(time.Hour, kept*size, size))
+	ends := checkpoints(l)
+	for i := range 4 * kept {
+		o := l.Append(event(0, kilobyte))
+		start, end := o.Lanes.Start(laneID(0)), o.Lanes.End(laneID(0))
+		if held := end - start; held < min(end, kept) || held > kept+kept/10 {
+			t.Fatalf("after %d blocks, offsets %d to %d are kept", i+1, start, end)
+		}
+		if start != ends[o.Floor] {
+			t.Fatalf("the lane starts at %d, and ended at %d at the floor", start, ends[o.Floor])
+		}
+	}
+	snapshot := new(wire.StateSnapshot)
+	if err := wire.Decode(l.Machine.Snapshot().Encode(), snapshot); err != nil || len(snapshot.Retention.Marks) > kept/10 {
+		t.Errorf("state has %d marks (%v)", len(snapshot.GetRetention().GetMarks()), err)
+	}
+}
+
+func TestHistoryGoesOnlyOncePastTheAge(t *testing.T) {
+	l := newLog(noGroups, retain(20*time.Second, 1<<30, 1<<20))
+	l.Append(event(0, "old"))
+	if start := idle(l, 19*time.Second).Lanes.Start(laneID(0)); start != 0 {
+		t.Fatal("a young event went")
+	}
+	l.Append(event(0, "young"))
+	restart(t, l)
+	if start := idle(l, 11*time.Second).Lanes.Start(laneID(0)); start != 1 {
+		t.Errorf("the lane starts at %d", start)
+	}
+}
+
+func TestNothingUncommittedIsRemoved(t *testing.T) {
+	l := newLog(retain(4*time.Second, 1000, 1000))
+	l.Append(event(0, kilobyte))
+	if o := idle(l, time.Minute); o.Lanes.Start(laneID(0)) != 0 || o.Floor >= 3 {
+		t.Fatalf("the floor passed the group's offset, to height %d", o.Floor)
+	}
+	l.Execute(nil, l.Change(noGroups)...)
+	if start := idle(l, 2*time.Second).Lanes.Start(laneID(0)); start != 1 {
+		t.Errorf("with the group gone, the lane starts at %d", start)
+	}
+}
