@@ -115,8 +115,10 @@ func requests(ctx context.Context, f flooder) error {
 
 func oldReads(ctx context.Context, f flooder) error {
 	return f.repeat(ctx, readers, func(client *tallylog.Client) {
-		for range client.ReadBatches(ctx, tallylog.Span{Topic: devnet.Topic, UntilEnd: true}) {
-			f.count()
+		for _, err := range client.ReadBatches(ctx, tallylog.Span{Topic: devnet.Topic, UntilEnd: true}) {
+			if err == nil {
+				f.count()
+			}
 		}
 	})
 }

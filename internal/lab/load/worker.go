@@ -128,10 +128,10 @@ func (p *process) appendSeen(events []check.Event, records []tallylog.Record) []
 func (w *worker) note(now time.Duration, b tallylog.Batch, events []check.Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	lane, totals := b.Fence.Lane, w.totals
+	lane, totals := b.Lane, w.totals
 	h := w.holds[lane]
-	if h == nil || h.tenure.Epoch != b.Fence.Epoch {
-		owner := check.Owner{Group: w.spec.Group.Name, Lane: uint32(lane), Epoch: b.Fence.Epoch, Worker: w.spec.Worker}
+	if h == nil || h.tenure.Epoch != b.Epoch {
+		owner := check.Owner{Group: w.spec.Group.Name, Lane: uint32(lane), Epoch: b.Epoch, Worker: w.spec.Worker}
 		h = &hold{tenure: w.record.History.Tenure(owner)}
 		w.holds[lane] = h
 	} else if w.measured(events[0].Sent) {

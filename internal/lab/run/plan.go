@@ -118,7 +118,7 @@ func Lay(dir string, s *scenario.Scenario, place Placement) (*Plan, error) {
 
 // listenHost keeps a run on loopback addresses off the network.
 func listenHost(host string) string {
-	if net.ParseIP(host).IsLoopback() {
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		return host
 	}
 	return "0.0.0.0"

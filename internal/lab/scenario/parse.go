@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,12 +28,8 @@ func Read(path string, changes ...string) (*Scenario, error) {
 // Parse reads a scenario, and applies changes such as "load.rate=5000" or
 // "groups.0.copies=digest".
 func Parse(path string, text []byte, changes ...string) (*Scenario, error) {
-	// The text is read alone first, so that its errors give its own line numbers.
-	if err := config.Decode(path, text, defaults()); err != nil {
-		return nil, err
-	}
-	tree := map[string]any{}
-	if err := config.Decode(path, text, &tree); err != nil {
+	tree, err := decodeTree(path, text, maxBases)
+	if err != nil {
 		return nil, err
 	}
 	for _, change := range changes {
@@ -49,6 +47,42 @@ func Parse(path string, text []byte, changes ...string) (*Scenario, error) {
 		return nil, err
 	}
 	return s, s.validate()
+}
+
+// maxBases ends a chain of files that are each other's bases.
+const maxBases = 8
+
+// decodeTree returns a file's settings laid over those of its base.
+func decodeTree(path string, text []byte, bases int) (map[string]any, error) {
+	// Decoding the text alone gives errors with its own line numbers.
+	var alone Scenario
+	tree := map[string]any{}
+	if err := cmp.Or(config.Decode(path, text, &alone), config.Decode(path, text, &tree)); err != nil || alone.Base == "" {
+		return tree, err
+	}
+	if bases == 0 {
+		return nil, fmt.Errorf("%s: more than %d files are each other's bases", path, maxBases)
+	}
+	delete(tree, "base")
+	path = filepath.Join(filepath.Dir(path), alone.Base)
+	text, err := config.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	base, err := decodeTree(path, text, bases-1)
+	return overlay(base, tree), err
+}
+
+func overlay(base, top map[string]any) map[string]any {
+	for key, below := range base {
+		belowTable, _ := below.(map[string]any)
+		if table, ok := top[key].(map[string]any); ok {
+			overlay(belowTable, table)
+		} else if top[key] == nil {
+			top[key] = below
+		}
+	}
+	return top
 }
 
 func defaults() *Scenario {

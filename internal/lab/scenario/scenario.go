@@ -15,6 +15,8 @@ type Duration = config.Duration
 // Scenario is one run.
 type Scenario struct {
 	Name string `toml:"name"`
+	// Base is a file whose settings this one starts from. Tables are merged, and lists replaced.
+	Base string `toml:"base,omitempty"`
 	Seed uint64 `toml:"seed"`
 	// Setup is the time before the load, for servers to start and workers to join.
 	Setup  Duration `toml:"setup"`

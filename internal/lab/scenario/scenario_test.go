@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -24,10 +25,11 @@ func clearing(t *testing.T, changes ...string) *Scenario {
 
 func TestEveryScenarioFileIsValidAndSurvivesEncoding(t *testing.T) {
 	paths, _ := filepath.Glob(folder + "/*.toml")
-	if len(paths) == 0 {
+	nested, _ := filepath.Glob(folder + "/*/*.toml")
+	if len(paths) == 0 || len(nested) == 0 {
 		t.Fatal("no scenarios")
 	}
-	for _, path := range paths {
+	for _, path := range append(paths, nested...) {
 		s, err := Read(path)
 		if err != nil {
 			t.Fatal(err)
@@ -74,6 +76,20 @@ func TestChangesReachTablesListsAndText(t *testing.T) {
 	}
 	if before, during := s.Load.RateAt(time.Second), s.Load.RateAt(2*time.Second); before != 5000 || during != 10000 {
 		t.Errorf("rates %v and %v", before, during)
+	}
+}
+
+func TestAFileStartsFromItsBase(t *testing.T) {
+	s, err := Parse(folder+"/new.toml", []byte("base = 'clearing.toml'\r\nload.rate = 7"))
+	if err != nil || s.Load.Rate != 7 || s.Load.Producers != 210 || len(s.Groups) != 1 {
+		t.Errorf("got %+v, %v", s, err)
+	}
+	path := filepath.Join(t.TempDir(), "loop.toml")
+	if err := os.WriteFile(path, []byte("base = 'loop.toml'"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Read(path); err == nil {
+		t.Error("a file may be its own base")
 	}
 }
 

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/devnet"
+)
+
+const (
+	// asProgram makes the test binary, and every process that it starts, act as tallylab.
+	asProgram = "TALLYLAB_TEST_AS_PROGRAM"
+	folder    = "../../scenarios/"
+)
+
+var everyScenario = flag.Bool("scenarios", false, "run a small version of every fault, liar and flood scenario, at about 35 s each")
+
+// small keeps a scenario's timetable, at a load for two cores.
+var small = []string{
+	"--rate=300", "--set=load.producers=7", "--set=load.shares=[]", "--set=load.hot_share=0.2",
+	"--set=cluster.lanes=32", "--set=cluster.cache_bytes=16MiB", "--set=settings.retention_bytes=64MiB", "--set=groups.0.workers=14",
+}
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asProgram) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func tallylab(t *testing.T, args ...string) (stdout, stderr string, code int) {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
+	var out, errs strings.Builder
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), asProgram+"=1"), &out, &errs
+	if err := cmd.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
+		t.Error(err)
+	}
+	return out.String(), errs.String(), cmd.ProcessState.ExitCode()
+}
+
+func succeed(t *testing.T, args ...string) string {
+	stdout, stderr, code := tallylab(t, args...)
+	if code != 0 {
+		t.Errorf("tallylab %s: exit code %d\n%s%s", strings.Join(args, " "), code, stderr, stdout)
+	}
+	return stdout
+}
+
+func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *testing.T) {
+	dir := t.TempDir()
+	plan, records := filepath.Join(dir, "plan"), filepath.Join(dir, "records")
+	port, err := devnet.FreePorts(8)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hosts := []string{"127.0.0.1", "localhost"}
+	succeed(t, append([]string{
+		"plan", folder + "demo.toml", "--dir", plan, "--hosts", strings.Join(hosts, ","), fmt.Sprint("--base-port=", port), "--duration=8s",
+		`--set=liars=[{broker=6, lies=["forge", "report-unstored"]}]`, `--set=faults=[{at="4s", do="kill", targets=["leader"], for="1s"}]`,
+	}, small...)...)
+
+	start := fmt.Sprint(time.Now().Unix() + 1)
+	var playing sync.WaitGroup
+	for _, host := range hosts {
+		playing.Go(func() {
+			succeed(t, "role", "--dir", plan, "--host", host, "--start", start, "--data", filepath.Join(dir, host), "--out", filepath.Join(records, host))
+		})
+	}
+	playing.Wait()
+
+	var report map[string]any
+	if err := json.Unmarshal([]byte(succeed(t, "judge", "--dir", plan, "--json", records)), &report); err != nil {
+		t.Fatal(err)
+	}
+	if report["violations"] != 0.0 || report["events_matched"] != report["events_due"] {
+		t.Errorf("got %v", report)
+	}
+	for _, field := range []string{
+		"events_per_s", "p50_ms", "p99_ms", "worst_lane_p99_ms", "unmoved_stall_ms", "broker_cpu_us_per_event",
+		"broker_peak_rss_mb", "leader_changes", "lies_caught", "clock_error_max_ms",
+	} {
+		if n, _ := report[field].(float64); n <= 0 {
+			t.Errorf("%s is %v", field, report[field])
+		}
+	}
+}
+
+func TestSmallVersionsOfTheScenarios(t *testing.T) {
+	if !*everyScenario {
+		t.Skip("give -scenarios to run these")
+	}
+	t.Run("demo", func(t *testing.T) { succeed(t, "demo") })
+	for _, kind := range []string{"faults", "liars", "floods"} {
+		paths, _ := filepath.Glob(folder + kind + "/*.toml")
+		for _, path := range paths {
+			t.Run(kind+"/"+filepath.Base(path), func(t *testing.T) {
+				t.Parallel()
+				succeed(t, append([]string{"run", path, "--duration=24s", "--set=setup=5s"}, small...)...)
+			})
+		}
+	}
+}
+
+func TestBadInputIsRefusedBeforeAnythingStarts(t *testing.T) {
+	full := t.TempDir()
+	if err := os.WriteFile(filepath.Join(full, "keep"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for want, args := range map[string][]string{
+		"no such file":   {"run", "missing.toml"},
+		"load.rate":      {"demo", "--rate=0"},
+		`no lie "fib"`:   {"demo", `--set=liars.0.lies=["fib"]`},
+		"copies must be": {"demo", "--set=groups.0.copies=some"},
+		"is not empty":   {"plan", folder + "demo.toml", "--hosts=127.0.0.1", "--dir", full},
+		"needs --out":    {"demo", "--profile"},
+		`"dir" not set`:  {"judge", full},
+	} {
+		if _, stderr, code := tallylab(t, args...); code != exitUsage || !strings.Contains(stderr, want) {
+			t.Errorf("%v: exit code %d and %q, want %q", args, code, stderr, want)
+		}
+	}
+}
