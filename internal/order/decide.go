@@ -152,7 +152,7 @@ func (o *Order) stepOwn(m *agree.Message) {
 // lead proposes or resigns, and reports whether it did.
 func (o *Order) lead() bool {
 	switch {
-	case o.resigned && o.core.Leader() == o.self && !o.core.Complained():
+	case o.core.Leader() == o.self && !o.core.Complained() && (o.resigned || !o.voting && o.othersSuffice()):
 		o.core.Complain()
 	case o.core.MayPropose():
 		block := o.pool.Build(o.state, o.core.Stage().Term)

@@ -83,10 +83,17 @@ func (o *Order) mayTrustLog() bool {
 	if o.rejoin.lost || answered < cluster.Quorum() || o.height() < o.rejoin.past.reached || o.isBehind() {
 		return false
 	}
-	if answered == cluster.Size() && o.count(o.isVoting) < cluster.Quorum() {
+	if answered == cluster.Size() && !o.othersSuffice() {
 		return true
 	}
 	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.timeout()
+}
+
+// othersSuffice reports whether the brokers that vote could order this one's rejoin.
+// Before a cluster's first block, they are waiting for its first leader.
+func (o *Order) othersSuffice() bool {
+	first := o.height() == 1 && o.core.Leader() == o.self
+	return !first && o.count(o.isVoting) >= o.state.Cluster().Quorum()
 }
 
 func (o *Order) startVoting(why string) {

@@ -21,6 +21,19 @@ func TestNewClusterStartsWithAQuorumOnly(t *testing.T) {
 	c.awaitVoting(time.Second, c.brokers...)
 }
 
+func TestNewClusterKeepsItsFirstLeader(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		c := newCluster(t, 7, seed)
+		for _, i := range c.Rand().Perm(7) {
+			c.start(c.brokers[i])
+			c.RunFor(time.Duration(c.Rand().IntN(20)) * time.Millisecond)
+		}
+		c.awaitProgress(2*time.Second, c.brokers...)
+		c.wantTerm(c.brokers[3], 0)
+	}
+}
+
 // wantRejoin fails unless a block that is new since the given height holds b's rejoin.
 func (c *cluster) wantRejoin(b *broker, since int) {
 	c.t.Helper()

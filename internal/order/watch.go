@@ -142,7 +142,7 @@ func (o *Order) judgeWait(wait time.Duration) {
 	absent := leader.dropped || o.clock.now()-leader.heard >= timeout
 	switch {
 	case o.isBehind(): // the block may be on its way
-	case absent && wait > o.quorumDelay((*delays).worst):
+	case absent && wait > o.quorumDelay((*delays).typical):
 		o.complain("it is out of reach", false)
 	case wait >= timeout:
 		o.complain("it left something unordered", true)
