@@ -20,14 +20,15 @@ func (e ends) End(id lane.ID) uint64 { return e[id.Number] }
 
 // fixture drives one Groups, of seven members and one group, a block at a time.
 type fixture struct {
-	tb      testing.TB
-	keys    *identitytest.Keys
-	groups  *Groups
-	env     Env
-	ends    ends
-	view    Workers
-	records []*wire.GroupRecord
-	peers   map[wire.MemberID]identity.Peer
+	tb       testing.TB
+	keys     *identitytest.Keys
+	notaries []*identity.Notary
+	groups   *Groups
+	env      Env
+	ends     ends
+	view     Workers
+	records  []*wire.GroupRecord
+	peers    map[wire.MemberID]identity.Peer
 }
 
 // client is a worker, as far as the group can tell.
@@ -41,6 +42,9 @@ func newFixture(tb testing.TB, lanes int, edits ...func(*wire.Cluster)) *fixture
 	f := &fixture{
 		tb: tb, keys: identitytest.New(7, 1, edits...).Cheap(), groups: New(), ends: make(ends, lanes),
 		peers: map[wire.MemberID]identity.Peer{},
+	}
+	for broker := range wire.MemberID(7) {
+		f.notaries = append(f.notaries, f.keys.Notary(broker))
 	}
 	start := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 	f.env = Env{Cluster: f.keys.Cluster, Height: 1, Time: start.UnixNano(), Lanes: f.ends}
@@ -109,7 +113,7 @@ func (f *fixture) voucher(c *client, ranges ...*wire.VouchedRange) *wire.Voucher
 
 func (f *fixture) sign(voucher *wire.Voucher, brokers ...wire.MemberID) (signed []*wire.Signed) {
 	for _, broker := range brokers {
-		signed = append(signed, f.keys.Notary(broker).Sign(DomainVoucher, voucher))
+		signed = append(signed, f.notaries[broker].Sign(DomainVoucher, voucher))
 	}
 	return signed
 }

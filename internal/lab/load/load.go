@@ -95,6 +95,7 @@ func Run(ctx context.Context, cfg Config) *record.Load {
 			start(w.Worker, w.From, func() error { return p.work(ctx, w) })
 		}
 	}
+	p.startRogues(ctx, start)
 	for i, r := range s.Replays {
 		if cfg.Workers.has(i) {
 			name := fmt.Sprint("replay-", i)

@@ -16,6 +16,7 @@ const (
 	statusTimeout = 300 * time.Millisecond
 	describeEvery = 500 * time.Millisecond
 	progressEvery = 2 * time.Second
+	lateAfter     = time.Second
 )
 
 // watch follows the brokers' status and each group's offsets until the end.
@@ -85,14 +86,18 @@ func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group
 func (p *process) noteLanes(now time.Duration, group string, before, lanes []tallylog.GroupLane) (end, lag uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	late := 0
 	for i, l := range lanes {
+		if l.Lag >= lateAfter {
+			late++
+		}
 		end, lag = end+l.End, lag+l.End-min(l.Committed, l.End)
 		if i < len(before) && before[i].End > 0 && (l.Epoch != before[i].Epoch || l.Committed < before[i].Committed) {
 			p.noteCommit(group, before[i])
 			p.noteCommit(group, l)
 		}
 	}
-	p.record.Lags = append(p.record.Lags, record.Lag{At: now, Group: group, Events: lag})
+	p.record.Lags = append(p.record.Lags, record.Lag{At: now, Group: group, Events: lag, LateLanes: late})
 	return end, lag
 }
 

@@ -52,6 +52,8 @@ type Deliveries struct {
 	HandledBySecond []uint64
 	// Stall is the longest that a lane had an event due and no handler call, within one tenure.
 	Stall time.Duration
+	// RogueGrants counts, for each lane, the times that a rogue was granted it.
+	RogueGrants []uint64
 }
 
 // Replay is one read of old events.
@@ -72,6 +74,8 @@ type Lag struct {
 	At     time.Duration
 	Group  string
 	Events uint64
+	// LateLanes counts the lanes with an event that had waited a second or more.
+	LateLanes int
 }
 
 // Note is one line about a server. Lines are written at once, since a server or

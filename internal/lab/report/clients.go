@@ -32,7 +32,8 @@ type Group struct {
 	AfterFreeze Millis `json:"takeover_after_freeze_max_ms"`
 	LagMax      uint64 `json:"lag_max_events"`
 	// CaughtUp is how long a late group took to come within a second of the load.
-	CaughtUp Millis `json:"caught_up_ms,omitempty"`
+	CaughtUp Millis  `json:"caught_up_ms,omitempty"`
+	Rogues   *Rogues `json:"rogues,omitempty"`
 
 	P99ByMember  []Millis `json:"p99_by_member_ms"`
 	P99BySecond  []Millis `json:"p99_by_second_ms"`
@@ -117,6 +118,7 @@ func (b *builder) group(spec scenario.Group) Group {
 			fold(&d.ByMember, part.ByMember, merged)
 			fold(&d.ByLane, part.ByLane, merged)
 			fold(&d.HandledBySecond, part.HandledBySecond, add)
+			fold(&d.RogueGrants, part.RogueGrants, add)
 			d.Stall = max(d.Stall, part.Stall)
 		}
 	}
@@ -129,6 +131,7 @@ func (b *builder) group(spec scenario.Group) Group {
 		P99ByMember:  p99s(d.ByMember, b.sent.DueByMember),
 		P99BySecond:  p99s(d.BySecond, b.sent.DueBySecond),
 		RateBySecond: d.HandledBySecond,
+		Rogues:       b.rogues(spec, d),
 	}
 	all := record.Histogram{Lost: g.Undelivered}
 	for _, h := range d.ByMember {

@@ -129,7 +129,8 @@ func rules(s *scenario.Scenario) check.Rules {
 	for _, g := range s.Groups {
 		r.Drained = append(r.Drained, g.Name)
 	}
-	if !s.OutsideFaults {
+	// Rogues make lanes move, and events repeat, though no honest worker came or went.
+	if !s.OutsideFaults && !slices.ContainsFunc(s.Groups, func(g scenario.Group) bool { return len(g.Rogues) > 0 }) {
 		r.MoveWindow = moveWindow
 	}
 	return r

@@ -24,6 +24,9 @@ func (r *Report) WriteText(out io.Writer) error {
 		row("  latency", "p50 %v, p99 %v, p99.9 %v", g.P50, g.P99, g.P999)
 		row("  worst lane", "p99 %v, or %v if orphaned; longest stall in place %v", g.WorstLane, g.WorstOrphan, g.UnmovedStall)
 		row("  lane moves", "%d handoffs, p99 pause %v; %d takeovers, longest %v", g.Handoffs, g.HandoffP99, g.Takeovers, g.Takeover)
+		if g.Rogues != nil {
+			row("  rogue workers", "%v", g.Rogues)
+		}
 		if g.CaughtUp > 0 {
 			row("  caught up in", "%v, from %d events behind", g.CaughtUp, g.LagMax)
 		}

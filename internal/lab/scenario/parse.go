@@ -147,6 +147,7 @@ func (s *Scenario) validate() error {
 	for _, g := range s.Groups {
 		r.need(g.Name != "" && g.Workers > 0, "each group needs a name and workers")
 		r.need(min(g.JoinsPerMinute, g.DeparturesPerMinute) >= 0 && min(g.KillEvery, g.FreezeEvery) >= 0, "group %s: churn cannot be negative", g.Name)
+		s.validateRogues(&r, &g)
 	}
 	for _, replay := range s.Replays {
 		r.need(replay.Lanes > 0 && replay.Lanes <= c.Lanes, "a replay's lanes must be from 1 to cluster.lanes")

@@ -93,6 +93,8 @@ type Group struct {
 	// One departure in KillEvery is a kill, and one in FreezeEvery a silent freeze.
 	KillEvery   int `toml:"kill_every"`
 	FreezeEvery int `toml:"freeze_every"`
+	// Rogues come on top of Workers, which belong to the other members.
+	Rogues []Rogues `toml:"rogues"`
 }
 
 // Replay reads the first Lanes lanes from their oldest kept events to their ends.

@@ -83,10 +83,10 @@ func (s *Scenario) Workers() (all []Worker) {
 }
 
 func (s *Scenario) workersOf(g *Group) (workers []Worker) {
-	random := s.Rand("churn of " + g.Name)
+	random, members := s.Rand("churn of "+g.Name), s.honestMembers(g)
 	join := func(at time.Duration) {
 		n := len(workers)
-		workers = append(workers, Worker{check.Stay{Worker: fmt.Sprint(g.Name, "-", n), From: at}, g, n % s.Cluster.Brokers})
+		workers = append(workers, Worker{check.Stay{Worker: fmt.Sprint(g.Name, "-", n), From: at}, g, members[n%len(members)]})
 	}
 	for i := range g.Workers {
 		join(cmp.Or(g.Late.Duration, s.Opening(i, g.Workers)))

@@ -1,0 +1,72 @@
+package report
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/grow"
+	"github.com/tallyway/tallylog/internal/lab/record"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
+)
+
+// Rogues are contained once so large a share of lanes is on time and stays so, which must
+// take no longer than containWithin.
+const (
+	containedShare = 0.95
+	containWithin  = 30 * time.Second
+)
+
+// Rogues is what hostile workers did to a group.
+type Rogues struct {
+	Grants      uint64  `json:"lanes_granted"`
+	WorstOnTime float64 `json:"worst_share_on_time"`
+	// Contained runs from the first rogue's start until the last time that too few lanes were on time.
+	Contained Millis `json:"contained_after_ms"`
+	// HonestP99 is of the lanes that no rogue ever held.
+	HonestP99 Millis `json:"honest_lanes_p99_ms"`
+}
+
+func (r *Rogues) String() string {
+	return fmt.Sprintf("granted %d lanes; %.0f%% on time at worst, and %.0f%% or more after %v; other lanes p99 %v",
+		r.Grants, 100*r.WorstOnTime, 100*containedShare, r.Contained, r.HonestP99)
+}
+
+// rogues returns nil for a group that has none.
+func (b *builder) rogues(spec scenario.Group, d record.Deliveries) *Rogues {
+	if len(spec.Rogues) == 0 {
+		return nil
+	}
+	r := &Rogues{Grants: sum(d.RogueGrants), WorstOnTime: 1}
+	var honest record.Histogram
+	for lane, latencies := range d.ByLane {
+		if *grow.At(&d.RogueGrants, lane) == 0 {
+			honest.Merge(latencies)
+		}
+	}
+	r.HonestP99 = Millis(honest.Quantile(0.99))
+
+	began := b.scenario.Length.Duration
+	for _, rogues := range spec.Rogues {
+		began = min(began, rogues.At.Duration)
+	}
+	for _, l := range b.run.Loads {
+		for _, lag := range l.Lags {
+			if lag.Group != spec.Name || lag.At < began || lag.At > b.scenario.Length.Duration {
+				continue
+			}
+			onTime := 1 - float64(lag.LateLanes)/float64(b.scenario.Cluster.Lanes)
+			if r.WorstOnTime = min(r.WorstOnTime, round(onTime)); onTime < containedShare {
+				r.Contained = max(r.Contained, Millis(lag.At-began))
+			}
+		}
+	}
+	switch {
+	case r.Grants == 0:
+		b.problem("%s: no rogue was ever granted a lane", spec.Name)
+	case b.scenario.Length.Duration-began <= containWithin:
+		b.problem("%s: the run must go on for more than %v after the rogues start", spec.Name, containWithin)
+	case time.Duration(r.Contained) > containWithin:
+		b.problem("%s: rogues were not contained within %v", spec.Name, containWithin)
+	}
+	return r
+}
