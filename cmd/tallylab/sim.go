@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// A run's heap is small and short-lived, so collecting it less often saves much time.
-	simGCPercent  = 800
-	progressEvery = 10 * time.Second
+	// A run makes much garbage and keeps little, so a heap of fixed size saves much time.
+	simHeapPerCore = 128 << 20
+	progressEvery  = 10 * time.Second
 )
 
 func simCommand() *cobra.Command {
@@ -34,7 +34,8 @@ func simCommand() *cobra.Command {
 		Example: "  tallylab sim --seeds 1000\n  tallylab sim --from 417 --log | less",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			debug.SetGCPercent(simGCPercent)
+			debug.SetGCPercent(-1)
+			debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+1) * simHeapPerCore)
 			summary := simSummary{out: cmd.OutOrStdout(), fired: map[string]int{}, began: time.Now()}
 			if logged {
 				summary.add(sim.Run(from, summary.out))

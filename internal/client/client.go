@@ -7,7 +7,6 @@ package client
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
@@ -39,13 +38,13 @@ type Config struct {
 type Client struct {
 	Config
 
-	brokers    []*broker
-	calls      []*call // in the order of Submit
-	sent       map[identity.RequestID]*call
-	polls      []*poll
-	lastPoll   uint64
-	describing bool
-	closed     bool
+	brokers  []*broker
+	calls    []*call // in the order of Submit
+	sent     map[identity.RequestID]*call
+	polls    []*poll
+	lastPoll uint64
+	follower follower
+	closed   bool
 }
 
 // broker is the link to one broker, and what that broker last said.
@@ -69,6 +68,7 @@ func (c *Client) Target(member wire.MemberID) transport.Target {
 // Close fails all that is pending with ErrClosed, and ends the connections.
 func (c *Client) Close() {
 	c.closed = true
+	c.follower.stop()
 	for _, b := range c.brokers {
 		b.link.Close()
 	}
@@ -88,6 +88,7 @@ func (c *Client) Connect() {
 			func() transport.Target { return c.Target(id) },
 			func(conn transport.Conn) transport.Handler { return c.opened(id, conn) })})
 	}
+	c.follower.ticker = loop.Every(c.Loop, followEvery, c.follow)
 }
 
 func (c *Client) opened(id wire.MemberID, conn transport.Conn) transport.Handler {
@@ -121,53 +122,33 @@ func (c *Client) replied(id wire.MemberID, reply *wire.FrontReply, request []byt
 			}
 		}
 	}
-	c.follow()
+	c.describeIfStale()
 }
 
 // blockTime estimates the next block's time, whatever this machine's clock says.
 // It reports false while too few brokers are within reach to order anything.
 func (c *Client) blockTime() (int64, bool) {
 	var offsets []int64
-	up := 0
 	for _, b := range c.brokers {
 		if b.heard {
 			offsets = append(offsets, b.ahead)
 		}
-		if b.link.Conn() != nil {
-			up++
-		}
 	}
 	cluster := c.Trust.Cluster()
-	if len(offsets) < cluster.Quorum() || up < cluster.Witnesses() {
+	if len(offsets) < cluster.Quorum() || c.count(isUp) < cluster.Witnesses() {
 		return 0, false
 	}
 	slices.Sort(offsets)
 	return c.Loop.Now().UnixNano() + offsets[len(offsets)/2], true
 }
 
-// follow fetches the configuration once f+1 brokers say that it has changed.
-func (c *Client) follow() {
-	const patience = 5 * time.Second
-	cluster, newer := c.Trust.Cluster(), 0
-	for _, b := range c.brokers {
-		if b.version > cluster.Version() {
-			newer++
-		}
-	}
-	if newer >= cluster.Witnesses() && !c.describing {
-		c.describing = true
-		c.Describe(patience, func(*wire.ClusterInfo, error) { c.describing = false })
-	}
-}
+func isUp(b *broker) bool { return b.link.Conn() != nil }
 
-// Describe gets the configuration and the open streams, and moves Trust forward.
-func (c *Client) Describe(deadline time.Duration, done func(*wire.ClusterInfo, error)) (cancel func()) {
-	request := &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{}}}
-	return c.Submit(request, deadline, func(result *wire.Result, err error) {
-		// An answer older than Trust has no next version to offer.
-		if next, stale := c.Trust.Cluster().Next(result.GetCluster().GetCluster()); err == nil && stale == nil {
-			c.Trust.Set(next)
+func (c *Client) count(matches func(*broker) bool) (n int) {
+	for _, b := range c.brokers {
+		if matches(b) {
+			n++
 		}
-		done(result.GetCluster(), err)
-	})
+	}
+	return n
 }

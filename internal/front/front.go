@@ -47,6 +47,7 @@ type Front struct {
 	config    Config
 	members   []*member
 	blockTime int64
+	changes   []*wire.MembersChange
 	version   uint64 // of the configuration, as clients were last told
 }
 
@@ -75,6 +76,7 @@ func New(config Config) *Front {
 		})
 	}
 	config.Network.Serve(config.Loop, client.Channel, f.open)
+	config.Network.Serve(config.Loop, client.MembersChannel, f.open)
 	loop.Every(config.Loop, tidyEvery, f.tidy)
 	return f
 }
@@ -82,9 +84,9 @@ func New(config Config) *Front {
 // Executed takes each block's results, in order. It is safe from any loop.
 func (f *Front) Executed(e *state.Executed) {
 	// Copied out, so that the queued step does not keep the block's payloads.
-	answers, signed, blockTime := e.Answers, e.Signed, e.Time
+	answers, signed, blockTime, changes := e.Answers, e.Signed, e.Time, e.MembersChanges
 	f.config.Loop.Post(func() {
-		f.blockTime = blockTime
+		f.blockTime, f.changes = blockTime, changes
 		for _, a := range answers {
 			m, result := f.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}}
 			m.recent.add(a.Request, result)
@@ -130,7 +132,7 @@ func (f *Front) receive(c transport.Conn, call *wire.FrontCall) (func(), error) 
 	if signed == nil {
 		return func() {
 			f.charge(c, minCallCost)
-			f.reply(c, &wire.FrontReply{Asked: call.GetStatus(), Status: f.config.Status()})
+			f.reply(c, f.answer(call))
 		}, nil
 	}
 	request, err := f.config.Trust.Cluster().OpenRequest(signed)
@@ -142,6 +144,19 @@ func (f *Front) receive(c transport.Conn, call *wire.FrontCall) (func(), error) 
 		return nil, errors.New("request in another's name")
 	}
 	return func() { f.submit(c, request) }, nil
+}
+
+// answer replies to a call that is not a request.
+func (f *Front) answer(call *wire.FrontCall) *wire.FrontReply {
+	if call.GetStatus() > 0 {
+		return &wire.FrontReply{Asked: call.GetStatus(), Status: f.config.Status()}
+	}
+	for _, change := range f.changes {
+		if change.Version > call.GetMembersAfter() {
+			return &wire.FrontReply{MembersChange: change}
+		}
+	}
+	return &wire.FrontReply{MembersChange: &wire.MembersChange{}}
 }
 
 func (f *Front) submit(c transport.Conn, r *identity.Request) {

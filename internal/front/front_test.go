@@ -2,9 +2,12 @@ package front_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/control"
@@ -188,6 +191,61 @@ func TestClientFollowsANewConfigurationUnaided(t *testing.T) {
 	if got := c.Target(6).Address; got != "elsewhere:1" || len(r.submitted) != 1 {
 		t.Errorf("broker 6 is at %s after %d requests", got, len(r.submitted))
 	}
+}
+
+func TestClientFollowsChangesOfMostKeysAndAddressesByTheirApprovals(t *testing.T) {
+	r, fresh := newRig(), identitytest.New(7, 2).Cheap()
+	replace := func(c *identity.Cluster, ids ...int) *identity.Cluster {
+		return identitytest.Changed(c, func(config *wire.Cluster) {
+			for _, id := range ids {
+				config.Members[id] = proto.CloneOf(fresh.Cluster.Config.Members[id])
+				config.Members[id].Address = fmt.Sprint("moved:", id)
+			}
+		})
+	}
+	second := replace(r.keys.Cluster, 3, 4, 5, 6)
+	third := identitytest.Changed(second, func(c *wire.Cluster) { c.Members[2].Address, c.Members[6].Address = "moved:2", "broker-6:7400" })
+	admin := func(keys *identitytest.Keys, m wire.MemberID) *identity.Credential {
+		return keys.Credential(m, identity.Admin)
+	}
+	proofs := []*wire.MembersChange{
+		r.approved(t, second, admin(r.keys, 0), admin(r.keys, 1), admin(r.keys, 2), admin(r.keys, 3), admin(r.keys, 4)),
+		r.approved(t, third, admin(r.keys, 0), admin(fresh, 3), admin(fresh, 4), admin(fresh, 5), admin(fresh, 6)),
+	}
+	forged := r.approved(t, replace(r.keys.Cluster, 2), admin(r.keys, 1), admin(r.keys, 1), admin(fresh, 2), admin(fresh, 3), admin(fresh, 4))
+
+	// Only a liar and broker 6, under a CA that the client has never seen, are in reach.
+	r.brokers[1].front.Executed(&state.Executed{Outcome: &state.Outcome{MembersChanges: []*wire.MembersChange{forged}}})
+	for _, id := range []int{0, 2, 3, 4, 5, 6} {
+		r.brokers[id].Kill()
+	}
+	trust := identity.NewTrust(third)
+	p := r.brokers[6].Machine.Start(trust, fresh.Credential(6, identity.Broker))
+	front.New(front.Config{Loop: p.Loop, Network: p.Network, Trust: trust}).Executed(&state.Executed{Outcome: &state.Outcome{MembersChanges: proofs}})
+
+	c, _ := r.client()
+	c.Connect()
+	if r.RunFor(5 * time.Second); !proto.Equal(c.Trust.Cluster().Config, third.Config) {
+		t.Errorf("the client knows version %d", c.Trust.Cluster().Version())
+	}
+}
+
+// approved returns a proposal of the first admin's, with approvals by the rest.
+func (r *rig) approved(t *testing.T, next *identity.Cluster, admins ...*identity.Credential) *wire.MembersChange {
+	change := &wire.MembersChange{Version: next.Version()}
+	body := &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next.Config}}}
+	for i, admin := range admins {
+		request, err := admin.SignRequest(r.keys.Cluster, body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if i > 0 {
+			change.Approvals = append(change.Approvals, request.Signed)
+			continue
+		}
+		change.Proposal, body = request.Signed, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: request.ID[:]}}}
+	}
+	return change
 }
 
 func TestStatusNamesDeadAndSilentBrokers(t *testing.T) {

@@ -11,6 +11,8 @@ const (
 	maxBackoff   = 250 * time.Millisecond
 	// A connection that lasted this long was no failure, so the back-off starts anew.
 	settledAfter = time.Second
+	// An open link looks this often whether its server has moved.
+	retargetEvery = time.Second
 )
 
 // Link is a connection that is dialled again whenever it is down. Use it only on its loop.
@@ -21,6 +23,7 @@ type Link struct {
 	target  func() Target
 	open    Opener
 
+	dialled Target
 	conn    Conn
 	err     error
 	backoff time.Duration
@@ -28,8 +31,8 @@ type Link struct {
 	closed  bool
 }
 
-// Keep starts a link. It asks target before each dial, so that it follows a
-// server that moves, and calls open for each new connection.
+// Keep starts a link. It asks target again and again, so that it follows a server
+// that moves, and calls open for each new connection.
 func Keep(l loop.Loop, network Network, ch Channel, target func() Target, open Opener) *Link {
 	k := &Link{loop: l, network: network, channel: ch, target: target, open: open, backoff: firstBackoff}
 	k.dial()
@@ -54,7 +57,10 @@ func (k *Link) Close() {
 	}
 }
 
-func (k *Link) dial() { k.network.Dial(k.loop, k.channel, k.target(), k.opened, k.down) }
+func (k *Link) dial() {
+	k.dialled = k.target()
+	k.network.Dial(k.loop, k.channel, k.dialled, k.opened, k.down)
+}
 
 func (k *Link) opened(c Conn) Handler {
 	if k.closed {
@@ -63,8 +69,14 @@ func (k *Link) opened(c Conn) Handler {
 	}
 	k.conn, k.err = c, nil
 	since := k.loop.Now()
+	retarget := loop.Every(k.loop, retargetEvery, func() {
+		if k.target() != k.dialled {
+			c.Close()
+		}
+	})
 	inner := k.open(c)
 	return Handler{Receive: inner.Receive, Closed: func(err error) {
+		retarget.Stop()
 		if k.loop.Now().Sub(since) >= settledAfter {
 			k.backoff = firstBackoff
 		}

@@ -15,7 +15,8 @@ import (
 type Channel struct {
 	// Name carries the protocol's version, as in "tallylog/feed/1".
 	Name string
-	// Callers may dial the channel, and Server answers it.
+	// Callers may dial the channel, and Server answers it. With no Server, callers
+	// accept whoever answers, and know no Peer: all that it says must prove itself.
 	Callers, Server identity.Roles
 	// Up bounds what callers send, and Down what the server sends.
 	Up, Down Limits

@@ -77,6 +77,7 @@ type FrontCall struct {
 	//
 	//	*FrontCall_Submit
 	//	*FrontCall_Status
+	//	*FrontCall_MembersAfter
 	Call          isFrontCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -137,6 +138,15 @@ func (x *FrontCall) GetStatus() uint64 {
 	return 0
 }
 
+func (x *FrontCall) GetMembersAfter() uint64 {
+	if x != nil {
+		if x, ok := x.Call.(*FrontCall_MembersAfter); ok {
+			return x.MembersAfter
+		}
+	}
+	return 0
+}
+
 type isFrontCall_Call interface {
 	isFrontCall_Call()
 }
@@ -149,9 +159,15 @@ type FrontCall_Status struct {
 	Status uint64 `protobuf:"varint,2,opt,name=status,proto3,oneof"` // a number above 0, which the reply repeats
 }
 
+type FrontCall_MembersAfter struct {
+	MembersAfter uint64 `protobuf:"varint,3,opt,name=members_after,json=membersAfter,proto3,oneof"` // a version, to ask for the next change of keys or addresses
+}
+
 func (*FrontCall_Submit) isFrontCall_Call() {}
 
 func (*FrontCall_Status) isFrontCall_Call() {}
+
+func (*FrontCall_MembersAfter) isFrontCall_Call() {}
 
 // FrontReply is what a broker sends on the request channel. The first one on a
 // connection has no result or status.
@@ -162,6 +178,7 @@ type FrontReply struct {
 	Result        *Proven                `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`    // under its own root
 	Asked         uint64                 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
 	Status        *BrokerStatus          `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
+	MembersChange *MembersChange         `protobuf:"bytes,6,opt,name=members_change,json=membersChange,proto3" json:"members_change,omitempty"` // with version 0 if there is none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +244,13 @@ func (x *FrontReply) GetAsked() uint64 {
 func (x *FrontReply) GetStatus() *BrokerStatus {
 	if x != nil {
 		return x.Status
+	}
+	return nil
+}
+
+func (x *FrontReply) GetMembersChange() *MembersChange {
+	if x != nil {
+		return x.MembersChange
 	}
 	return nil
 }
@@ -352,18 +376,20 @@ var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
 	"\n" +
-	"\vfront.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"`\n" +
+	"\vfront.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x87\x01\n" +
 	"\tFrontCall\x121\n" +
 	"\x06submit\x18\x01 \x01(\v2\x17.tallylog.SignedRequestH\x00R\x06submit\x12\x18\n" +
-	"\x06status\x18\x02 \x01(\x04H\x00R\x06statusB\x06\n" +
-	"\x04call\"\xac\x01\n" +
+	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12%\n" +
+	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfterB\x06\n" +
+	"\x04call\"\xec\x01\n" +
 	"\n" +
 	"FrontReply\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\x06result\x18\x03 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x04R\x05asked\x12.\n" +
-	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\"\xe6\x02\n" +
+	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
+	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\"\xe6\x02\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -407,17 +433,19 @@ var file_front_proto_goTypes = []any{
 	(*BrokerStatus)(nil),    // 3: tallylog.BrokerStatus
 	(*SignedRequest)(nil),   // 4: tallylog.SignedRequest
 	(*Proven)(nil),          // 5: tallylog.Proven
+	(*MembersChange)(nil),   // 6: tallylog.MembersChange
 }
 var file_front_proto_depIdxs = []int32{
 	4, // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
 	5, // 1: tallylog.FrontReply.result:type_name -> tallylog.Proven
 	3, // 2: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
-	0, // 3: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
+	0, // 4: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -430,6 +458,7 @@ func file_front_proto_init() {
 	file_front_proto_msgTypes[0].OneofWrappers = []any{
 		(*FrontCall_Submit)(nil),
 		(*FrontCall_Status)(nil),
+		(*FrontCall_MembersAfter)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -50,6 +50,7 @@ func (r *run) addBroker(id wire.MemberID) {
 	}
 	r.brokers = append(r.brokers, b)
 	b.backUp()
+	b.operate()
 }
 
 func (b *brokerNode) backUp() {

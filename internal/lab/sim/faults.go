@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // fault is one kind of trouble. It strikes for about the given time, and returns
@@ -25,8 +28,10 @@ var faults = []fault{
 	{"clock-step", onAnyNode(func(n *node, _ time.Duration) { stepClock(n, time.Second) })},
 	{"partition", partition},
 	{"one-way-cuts", cutOneWay},
+	{"lost-votes", loseVotes},
 	{"blackout", blackout},
 	{"kill-leader", killLeader},
+	{"reconfigure", reconfigure},
 
 	{"power-loss-mid-write", onBroker(func(b *brokerNode, _ time.Duration) { b.Disk.PowerLossAt(1 + b.run.rand.IntN(12)) })},
 	{"power-loss-after-vote", onBroker(func(b *brokerNode, _ time.Duration) { b.dieAfterVote = true })},
@@ -175,6 +180,18 @@ func cutOneWay(r *run, lasts time.Duration) string {
 	}
 	r.undoAfter(lasts, r.Heal)
 	return strings.Join(cuts, " ")
+}
+
+// loseVotes leaves rounds half done, which is when agreement is hardest. A connection
+// that stays open loses nothing, so this stands for very unlucky resets.
+func loseVotes(r *run, lasts time.Duration) string {
+	w, kind := r.witness, pick(r.rand, []wire.Vote_Kind{agree.Write, agree.Accept, agree.Accept, agree.Change, agree.Complaint})
+	w.losing, w.spared = map[wire.Vote_Kind]bool{kind: true}, 0
+	for _, b := range some(r.rand, r.brokers, pick(r.rand, []float64{0, 0.3})) {
+		w.spared |= 1 << b.id
+	}
+	r.undoAfter(lasts, func() { w.losing = nil })
+	return fmt.Sprintf("every %v but those to %b", kind, w.spared)
 }
 
 func blackout(r *run, lasts time.Duration) string {

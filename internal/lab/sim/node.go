@@ -19,6 +19,8 @@ type node struct {
 	run        *run
 	credential *identity.Credential
 	program    func(*simhost.Process, *identity.Trust)
+	cluster    *identity.Cluster // as its cluster file has it
+	trust      *identity.Trust
 	process    *simhost.Process
 	downUntil  time.Duration
 	// leave, if the program sets it, ends it in good order.
@@ -26,7 +28,7 @@ type node struct {
 }
 
 func (r *run) newNode(address string, credential *identity.Credential, program func(*simhost.Process, *identity.Trust)) *node {
-	n := &node{Machine: r.Machine(address), run: r, credential: credential, program: program}
+	n := &node{Machine: r.Machine(address), run: r, credential: credential, program: program, cluster: r.keys.Cluster}
 	r.After(time.Duration(r.rand.Int64N(int64(superviseEvery))), n.supervise)
 	return n
 }
@@ -41,9 +43,9 @@ func (n *node) supervise() {
 func (n *node) alive() bool { return n.process != nil && n.process.Alive() }
 
 func (n *node) start() {
-	trust := identity.NewTrust(n.run.keys.Cluster)
-	n.process, n.leave = n.Start(trust, n.credential), nil
-	n.program(n.process, trust)
+	n.trust = identity.NewTrust(n.cluster)
+	n.process, n.leave = n.Start(n.trust, n.credential), nil
+	n.program(n.process, n.trust)
 }
 
 func (n *node) kill() {
@@ -55,18 +57,17 @@ func (n *node) kill() {
 func (n *node) keepDown(d time.Duration) { n.downUntil = n.run.Elapsed() + d }
 
 // addClient adds a node of a random member, whose program needs a client.
-func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) *node {
+func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) {
 	member := wire.MemberID(r.rand.IntN(r.keys.Cluster.Size()))
-	return r.addClientAs(name, r.keys.Credential(member, roles), program)
+	r.addClientAs(name, r.keys.Credential(member, roles), program)
 }
 
-func (r *run) addClientAs(name string, credential *identity.Credential, program func(*node, *client.Client)) *node {
+func (r *run) addClientAs(name string, credential *identity.Credential, program func(*node, *client.Client)) {
 	var n *node
 	n = r.newNode(name, credential, func(p *simhost.Process, trust *identity.Trust) {
 		program(n, client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential}))
 	})
 	r.clients = append(r.clients, n)
-	return n
 }
 
 func (r *run) addRelay(i int) {

@@ -33,10 +33,8 @@ type observer struct {
 }
 
 func (r *run) addObserver() {
-	trust, credential := identity.NewTrust(r.keys.Cluster), r.keys.Credential(0, identity.Clients)
-	p := r.Machine("observer").Start(trust, credential)
-	r.observer = &observer{run: r, client: client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})}
-	p.Loop.After(observeEvery, r.observer.look)
+	r.observer = &observer{run: r, client: r.steadyClient("observer", r.keys.Credential(0, identity.Clients))}
+	r.observer.client.Loop.After(observeEvery, r.observer.look)
 }
 
 func (o *observer) look() {

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/liar"
@@ -80,6 +82,8 @@ type run struct {
 
 	brokers   []*brokerNode // by member, and then the twins
 	clients   []*node       // relays too
+	admins    []*client.Client
+	latest    *identity.Trust
 	outboxes  []*outbox
 	witness   *witness
 	observer  *observer
@@ -119,6 +123,7 @@ func Run(seed uint64, log io.Writer) (result Result) {
 func (r *run) build() {
 	r.keys = r.plan.keys()
 	r.Latency, r.Scheduling, r.Work = r.plan.latency, r.plan.scheduling, r.plan.work
+	r.latest = identity.NewTrust(r.keys.Cluster)
 	r.witness = newWitness(r)
 	r.delivered = make(deliveries, r.plan.lanes)
 	r.addBrokers()

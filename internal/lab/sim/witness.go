@@ -28,7 +28,12 @@ type witness struct {
 	holders map[slot]brokerSet
 	hostile brokerSet // may have said anything
 	term    uint64    // the highest that an honest broker has voted in
-	last    []byte    // frame, since each goes to several brokers in a row
+	// The last frame, since each goes to several brokers in a row, and whether to lose it.
+	last     []byte
+	lastLost bool
+	// losing is the kinds of vote that reach no broker outside spared.
+	losing map[wire.Vote_Kind]bool
+	spared brokerSet
 }
 
 // ballot is one chance to vote.
@@ -60,7 +65,10 @@ func newWitness(r *run) *witness {
 
 // watch returns a network that shows the witness what a broker sends on the order channel.
 func (w *witness) watch(b *brokerNode, network transport.Network) transport.Network {
-	return watchedNetwork{network, func(head []byte) { w.sent(b, head) }}
+	return watchedNetwork{network, func(to wire.MemberID, head []byte) bool {
+		w.sent(b, head)
+		return !w.lastLost || w.spared&(1<<to) != 0
+	}}
 }
 
 func (w *witness) sent(b *brokerNode, head []byte) {
@@ -68,7 +76,7 @@ func (w *witness) sent(b *brokerNode, head []byte) {
 	if !b.alive() || bytes.Equal(head, w.last) || wire.Decode(head, &frame) != nil {
 		return
 	}
-	w.last = head
+	w.last, w.lastLost = head, false
 	if vote := frame.GetAgreement().GetVote(); vote != nil && vote.Broker == uint32(b.id) {
 		w.voted(b, vote)
 	}
@@ -81,7 +89,7 @@ func (w *witness) sent(b *brokerNode, head []byte) {
 func (w *witness) voted(b *brokerNode, vote *wire.Signed) {
 	r := w.run
 	claim, err := agree.ReadClaim(vote)
-	if err != nil || claim.Kind == agree.Complaint {
+	if w.lastLost = w.losing[claim.Kind]; err != nil || claim.Kind == agree.Complaint {
 		return
 	}
 	if claim.Kind == agree.Accept {
@@ -101,8 +109,8 @@ func (w *witness) voted(b *brokerNode, vote *wire.Signed) {
 	}
 	w.votes[key], w.term = claim, max(w.term, claim.Term)
 	w.audit(b, "a vote", func(s *store.Store) bool {
-		for record := range s.Votes.Scan(claim.Height) {
-			if bytes.Contains(record.Data, vote.Signature) {
+		for record, err := range s.Votes.Scan(claim.Height) {
+			if err == nil && bytes.Contains(record.Data, vote.Signature) {
 				return true
 			}
 		}
@@ -164,7 +172,7 @@ func (w *witness) ordered(stream *wire.StreamInfo) {
 
 type watchedNetwork struct {
 	transport.Network
-	sent func(head []byte)
+	passes func(to wire.MemberID, head []byte) bool
 }
 
 func (n watchedNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
@@ -179,15 +187,16 @@ func (n watchedNetwork) wrap(ch transport.Channel, open transport.Opener) transp
 	if ch.Name != order.Channel.Name {
 		return open
 	}
-	return func(c transport.Conn) transport.Handler { return open(&watchedConn{c, n.sent}) }
+	return func(c transport.Conn) transport.Handler { return open(&watchedConn{c, n.passes}) }
 }
 
 type watchedConn struct {
 	transport.Conn
-	sent func(head []byte)
+	passes func(to wire.MemberID, head []byte) bool
 }
 
 func (c *watchedConn) Send(head []byte, body ...[]byte) {
-	c.sent(head)
-	c.Conn.Send(head, body...)
+	if c.passes(c.Peer().Member, head) {
+		c.Conn.Send(head, body...)
+	}
 }

@@ -54,6 +54,9 @@ type packet struct {
 func (c *conn) machine() *Machine { return c.network.process.Machine }
 
 func (c *conn) authenticate(member wire.MemberID) (err error) {
+	if c.roles == 0 {
+		return nil
+	}
 	if c.peer, err = c.network.trust.Cluster().Authenticate(member, c.other.network.credential.Certificate); err != nil {
 		return fmt.Errorf("%w: %w", transport.ErrDenied, err)
 	}
@@ -62,7 +65,7 @@ func (c *conn) authenticate(member wire.MemberID) (err error) {
 
 func (c *conn) admit() error {
 	cluster, now := c.network.trust.Cluster(), c.loop.Wall()
-	if cluster == c.judgedBy && now.UnixNano() < c.peer.NotAfter {
+	if c.roles == 0 || cluster == c.judgedBy && now.UnixNano() < c.peer.NotAfter {
 		return nil
 	}
 	c.judgedBy = cluster

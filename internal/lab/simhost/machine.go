@@ -12,7 +12,7 @@ import (
 )
 
 // Machine is an address, a clock and a disk, which outlive its processes.
-// Its fields, but for Address and Disk, may change at any moment.
+// Its fields, but for Disk, may change at any moment.
 type Machine struct {
 	Address string
 	Disk    *Disk

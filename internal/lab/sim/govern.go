@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// reconfigure has the members vote for new keys and addresses for some sound brokers.
+// One keeps its address, so that clients with the first cluster file have a way in.
+func reconfigure(r *run, _ time.Duration) string {
+	if r.admins == nil {
+		for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
+			r.admins = append(r.admins, r.steadyClient(fmt.Sprint("admin-", member), r.keys.Credential(member, identity.Admin)))
+		}
+	}
+	next := proto.CloneOf(r.latestCluster().Config)
+	next.Version++
+	anchor := slices.Index(r.plan.characters, sound)
+	var changed []wire.MemberID
+	for _, b := range some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8})) {
+		if b.character != sound {
+			continue
+		}
+		member := next.Members[b.id]
+		member.BrokerKey = r.brokerKey(b.id, next.Version).Public().(ed25519.PublicKey)
+		if int(b.id) != anchor && r.rand.IntN(2) == 0 {
+			member.Address = fmt.Sprintf("broker-%d:%d", b.id, 7400+next.Version)
+		}
+		changed = append(changed, b.id)
+	}
+	r.admins[0].Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, r.approve)
+	return fmt.Sprint("brokers ", changed)
+}
+
+func (r *run) approve(proposed *wire.Result, err error) {
+	if err != nil {
+		return
+	}
+	approval := &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: proposed.GetProposal().GetId()}}}
+	for _, admin := range r.admins[1:] {
+		admin.Loop.Post(func() { admin.Submit(approval, requestDeadline, func(*wire.Result, error) {}) })
+	}
+}
+
+// steadyClient returns a client whose machine no fault strikes.
+func (r *run) steadyClient(name string, credential *identity.Credential) *client.Client {
+	trust := identity.NewTrust(r.keys.Cluster)
+	p := r.Machine(name).Start(trust, credential)
+	return client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})
+}
+
+func (r *run) brokerKey(id wire.MemberID, version uint64) ed25519.PrivateKey {
+	return r.keys.Key(fmt.Sprint("broker-", id, "-", version))
+}
+
+// latestCluster returns the newest configuration that any sound broker has known.
+func (r *run) latestCluster() *identity.Cluster {
+	for _, b := range r.brokers {
+		if b.character == sound && b.trust != nil {
+			r.latest.Set(b.trust.Cluster())
+		}
+	}
+	return r.latest.Cluster()
+}
+
+// operate plays the broker's operator, who restarts it with its new key and address.
+func (b *brokerNode) operate() {
+	r := b.run
+	cluster := r.latestCluster()
+	if member := cluster.Member(b.id); !slices.Equal(member.BrokerKey, b.cluster.Member(b.id).BrokerKey) {
+		for version := range cluster.Version() + 1 {
+			if key := r.brokerKey(b.id, version); key.Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(member.BrokerKey)) {
+				b.notary = identity.NewNotary(cluster, b.id, key)
+			}
+		}
+		b.kill()
+		b.cluster, b.Address = cluster, member.Address
+		r.result.Fired["new-broker-key"]++
+	}
+	r.After(between(r.rand, 50*time.Millisecond, time.Second), b.operate)
+}
