@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/lab/run"
 )
 
 const (
@@ -59,13 +59,14 @@ func succeed(t *testing.T, args ...string) string {
 func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *testing.T) {
 	dir := t.TempDir()
 	plan, records := filepath.Join(dir, "plan"), filepath.Join(dir, "records")
-	port, err := devnet.FreePorts(8)
+	local, ports, err := run.Local()
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer func() { _ = ports.Close() }()
 	hosts := []string{"127.0.0.1", "localhost"}
 	succeed(t, append([]string{
-		"plan", folder + "demo.toml", "--dir", plan, "--hosts", strings.Join(hosts, ","), fmt.Sprint("--base-port=", port), "--duration=8s",
+		"plan", folder + "demo.toml", "--dir", plan, "--hosts", strings.Join(hosts, ","), fmt.Sprint("--base-port=", local.BasePort), "--duration=8s",
 		`--set=liars=[{broker=6, lies=["forge", "report-unstored"]}]`, `--set=faults=[{at="4s", do="kill", targets=["leader"], for="1s"}]`,
 	}, small...)...)
 

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -81,10 +80,11 @@ func demoCommand() *cobra.Command {
 }
 
 func (l *localRun) play(ctx context.Context, s *scenario.Scenario) error {
-	place, err := run.Local(s)
+	place, ports, err := run.Local()
 	if err != nil {
 		return failed(err)
 	}
+	defer func() { _ = ports.Close() }()
 	dir, err := os.MkdirTemp("", "tallylab-")
 	if err != nil {
 		return failed(err)
@@ -115,13 +115,5 @@ func judge(plan *run.Plan, records string, asJSON bool) error {
 	if err != nil {
 		return failed(err)
 	}
-	if asJSON {
-		err = json.NewEncoder(os.Stdout).Encode(report)
-	} else {
-		err = report.WriteText(os.Stdout)
-	}
-	if err == nil && !report.Passed {
-		err = fmt.Errorf("the run failed, with %d violations and %d other problems", report.Violations, len(report.Problems))
-	}
-	return failed(err)
+	return failed(report.Print(os.Stdout, asJSON))
 }

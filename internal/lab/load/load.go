@@ -51,6 +51,8 @@ type Config struct {
 	// Origin is the calendar time of the load's start, which events' timestamps count from.
 	Origin   time.Time
 	Progress io.Writer
+	// Peer is nil for Tallylog.
+	Peer Peer
 }
 
 // process is the state that one process's clients share.

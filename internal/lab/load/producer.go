@@ -31,7 +31,8 @@ type producer struct {
 	member   int
 	arrivals *arrivals
 	outcomes *check.Producer
-	sends    chan send
+	session  Session
+	sends    chan []sent // those that await their outcomes
 
 	events      []tallylog.Event
 	slab        []sent
@@ -40,12 +41,7 @@ type producer struct {
 	lastAck     time.Duration
 }
 
-// send is one call of Send that awaits its result.
-type send struct {
-	pending tallylog.Pending
-	events  []sent
-}
-
+// sent is what is remembered of an event until its outcome.
 type sent struct {
 	due     time.Duration
 	content check.Content
@@ -58,7 +54,7 @@ func (p *process) produce(ctx context.Context, index int) error {
 	sendsPerSecond := min(s.Load.Rate/float64(s.Load.Producers), float64(time.Second/sendEvery))
 	pr := &producer{
 		process: p, member: s.MemberOf(index), arrivals: p.newArrivals(name),
-		outcomes: p.record.History.Producer(name), sends: make(chan send, backlog*(int(sendsPerSecond)+1)),
+		outcomes: p.record.History.Producer(name), sends: make(chan []sent, backlog*(int(sendsPerSecond)+1)),
 	}
 	defer pr.countDue()
 	sending, stopSending := p.Clock.Deadline(ctx, s.Length.Duration+s.Drain.Duration/4)
@@ -66,26 +62,22 @@ func (p *process) produce(ctx context.Context, index int) error {
 	waiting, stopWaiting := p.Clock.Deadline(ctx, s.End()-s.Drain.Duration/4)
 	defer stopWaiting()
 
-	client, err := p.dial(sending, pr.member)
-	if err != nil {
+	var err error
+	if pr.session, err = p.open(sending, pr.member, name, cap(pr.sends)); err != nil {
 		return err
 	}
-	defer func() { _ = client.Close() }()
-	session, err := client.OpenProducer(sending, name)
-	if err != nil {
-		return err
-	}
+	defer pr.session.Close()
 	var collector sync.WaitGroup
 	collector.Go(func() { pr.collect(waiting, name) })
 	defer collector.Wait()
 	defer close(pr.sends)
-	if err := pr.pace(sending, session); sending.Err() == nil {
+	if err := pr.pace(sending); sending.Err() == nil {
 		return err
 	}
 	return nil
 }
 
-func (p *producer) pace(ctx context.Context, session *tallylog.Producer) error {
+func (p *producer) pace(ctx context.Context) error {
 	for end := p.Scenario.Length.Duration; p.arrivals.due < end && ctx.Err() == nil; {
 		now := p.Clock.Now()
 		if wait := p.arrivals.due - now; wait > 0 {
@@ -93,12 +85,11 @@ func (p *producer) pace(ctx context.Context, session *tallylog.Producer) error {
 			continue
 		}
 		notes := p.gather(min(now, end-1))
-		pending, err := session.Send(ctx, nil, p.events...)
-		if err != nil {
+		if err := p.session.Send(ctx, p.events); err != nil {
 			p.settle(notes, nil, err)
 			return err
 		}
-		p.sends <- send{pending, notes}
+		p.sends <- notes
 	}
 	return nil
 }
@@ -144,10 +135,10 @@ func (p *producer) countDue() {
 
 func (p *producer) collect(ctx context.Context, name string) {
 	var positions []tallylog.Position
-	for s := range p.sends {
+	for events := range p.sends {
 		var err error
-		positions, err = s.pending.AppendTo(ctx, positions[:0])
-		p.settle(s.events, positions, err)
+		positions, err = p.session.Outcome(ctx, positions[:0])
+		p.settle(events, positions, err)
 		if ctx.Err() == nil {
 			p.fail(name, err)
 		}

@@ -43,6 +43,9 @@ func (p *process) work(ctx context.Context, spec scenario.Worker) error {
 	p.mu.Lock()
 	stay := p.record.History.Join(spec.Worker, p.Clock.Now())
 	p.mu.Unlock()
+	if p.Peer != nil {
+		return p.Peer.Work(ctx, spec, w.handle)
+	}
 
 	client, err := p.dial(ctx, spec.Member, tallylog.WithDialer(w.plug.dial))
 	if err != nil {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -12,8 +13,21 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/check"
 )
 
-// WriteText prints the main figures, each promise's outcome and the verdict.
-func (r *Report) WriteText(out io.Writer) error {
+// Print writes the report, and returns an error if the run did not pass.
+func (r *Report) Print(out io.Writer, asJSON bool) (err error) {
+	if asJSON {
+		err = json.NewEncoder(out).Encode(r)
+	} else {
+		err = r.writeText(out)
+	}
+	if err == nil && !r.Passed {
+		err = fmt.Errorf("the run failed, with %d violations and %d other problems", r.Violations, len(r.Problems))
+	}
+	return err
+}
+
+// writeText gives the main figures, each promise's outcome and the verdict.
+func (r *Report) writeText(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
 	row := func(name, format string, args ...any) { fmt.Fprintf(w, name+"\t"+format+"\n", args...) }
 

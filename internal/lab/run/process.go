@@ -8,11 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/pprof"
 	"slices"
-	"syscall"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/lab/check"
@@ -77,7 +74,7 @@ func (h *Host) save(ctx context.Context, p Process, result *record.Load) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	result.Name, result.Clock, result.CPU = p.Name(), h.clock.Accuracy(), usage().CPU
+	result.Name, result.Clock, result.CPU = p.Name(), h.clock.Accuracy(), record.OwnUsage().CPU
 	return result.Save(h.Out)
 }
 
@@ -95,7 +92,11 @@ func (h *Host) runBroker(ctx context.Context, p Process) error {
 		return err
 	}
 	tally := &liar.Tally{}
-	go h.noteUsage(ctx, p, tally)
+	go record.NoteUsage(ctx, h.clock, h.Out, p.Name(), func() record.Usage {
+		usage := record.OwnUsage()
+		usage.Lies = tally.Counts()
+		return usage
+	})
 	return server.RunBroker(ctx, cfg, slog.Default(), func(host *server.Host) {
 		if delay := h.Scenario.Cluster.Delay.Duration; delay > 0 {
 			host.Network = liar.Delayed(host.Network, delay)
@@ -116,29 +117,8 @@ func (h *Host) runRelay(ctx context.Context, p Process) error {
 	if err != nil {
 		return err
 	}
-	go h.noteUsage(ctx, p, &liar.Tally{})
+	go record.NoteUsage(ctx, h.clock, h.Out, p.Name(), record.OwnUsage)
 	return server.RunRelay(ctx, cfg, slog.Default())
-}
-
-// noteUsage records a server's totals on each second of the run.
-func (h *Host) noteUsage(ctx context.Context, p Process, tally *liar.Tally) {
-	for next := h.clock.Now(); h.clock.Until(ctx, next); next = max(h.clock.Now().Truncate(time.Second)+time.Second, 0) {
-		u := usage()
-		u.Lies = tally.Counts()
-		if err := (record.Note{At: h.clock.Now(), Server: p.Name(), Usage: &u}).Append(h.Out); err != nil {
-			slog.Error("cannot record usage", "error", err)
-		}
-	}
-}
-
-func usage() record.Usage {
-	var r syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for bad arguments
-	peak := uint64(r.Maxrss)
-	if runtime.GOOS != "darwin" {
-		peak *= 1024
-	}
-	return record.Usage{PID: os.Getpid(), CPU: time.Duration(r.Utime.Nano() + r.Stime.Nano()), PeakRSS: peak}
 }
 
 // profile covers the load from its warm-up on.

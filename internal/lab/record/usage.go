@@ -1,0 +1,32 @@
+package record
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/clock"
+)
+
+// OwnUsage returns this process's totals.
+func OwnUsage() Usage {
+	var r syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for bad arguments
+	peak := uint64(r.Maxrss)
+	if runtime.GOOS != "darwin" {
+		peak *= 1024
+	}
+	return Usage{PID: os.Getpid(), CPU: time.Duration(r.Utime.Nano() + r.Stime.Nano()), PeakRSS: peak}
+}
+
+// NoteUsage records a server's usage now, and on each second of the load until ctx ends.
+func NoteUsage(ctx context.Context, c *clock.Clock, dir, server string, usage func() Usage) {
+	for next := c.Now(); c.Until(ctx, next); next = max(c.Now().Truncate(time.Second)+time.Second, 0) {
+		if err := (Note{At: c.Now(), Server: server, Usage: new(usage())}).Append(dir); err != nil {
+			slog.Error("cannot record usage", "error", err)
+		}
+	}
+}
