@@ -14,9 +14,10 @@ const (
 
 // problem is the assignor's input, and after solve its output. Workers are indexes.
 type problem struct {
-	lanes      []planLane
-	members    []int // of each worker
-	allowances []int // for each member, how many more lanes it may take
+	lanes   []planLane
+	members []int // of each worker
+	// allowances says how many more lanes each member may take. Some worker's is unlimited.
+	allowances []int
 }
 
 type planLane struct {
@@ -57,11 +58,6 @@ func (p *problem) solve() (changed []int) {
 
 	takers := newQueue(shares, poorer)
 	for _, number := range orphans {
-		if !p.findTaker(takers) {
-			// A lane is better off with a member that should wait than with none.
-			p.allowances = slices.Repeat([]int{unlimited}, len(p.allowances))
-			takers = newQueue(shares, poorer)
-		}
 		p.give(number, takers, shares)
 	}
 	return append(orphans, p.balance(takers, shares)...)
@@ -70,7 +66,7 @@ func (p *problem) solve() (changed []int) {
 func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 	givers := newQueue(shares, richer)
 	var held map[int][]int
-	for p.findTaker(takers) && givers.first().count > takers.first().count+1 {
+	for givers.first().count > p.nextTaker(takers).count+1 {
 		if held == nil {
 			held = p.lanesOfWorkersAbove(takers.first().count+1, shares)
 		}
@@ -123,16 +119,16 @@ func (p *problem) evenest(lanes []int, giver, taker uint64) int {
 	return i
 }
 
-// findTaker drops takers until the first is one whose member may take a lane.
-func (p *problem) findTaker(takers *queue) bool {
-	for takers.Len() > 0 && p.allowances[p.members[takers.first().worker]] == 0 {
+// nextTaker drops takers until the first is one whose member may take a lane.
+func (p *problem) nextTaker(takers *queue) share {
+	for p.allowances[p.members[takers.first().worker]] == 0 {
 		heap.Pop(takers)
 	}
-	return takers.Len() > 0
+	return takers.first()
 }
 
 func (p *problem) give(number int, takers *queue, shares []share) {
-	taker := &shares[takers.first().worker]
+	taker := &shares[p.nextTaker(takers).worker]
 	p.lanes[number].worker = taker.worker
 	p.allowances[p.members[taker.worker]]--
 	taker.add(p.lanes[number], 1)

@@ -84,6 +84,7 @@ func TestAssignorKeepsAllowancesAndLeavesNoLaneOut(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := drawProblem(t, 200, 30)
 		allowed := rapid.SliceOfN(rapid.SampledFrom([]int{0, 1, unlimited}), 3, 3).Draw(t, "allowances")
+		allowed[p.members[0]] = unlimited
 		p.allowances = slices.Clone(allowed)
 		gained := make([]int, 3)
 		for _, number := range p.solve() {

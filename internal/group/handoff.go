@@ -25,7 +25,7 @@ func (g *group) askToGiveUp(env Env, l *wire.GroupLaneState, cause wire.Cause) {
 // vacate takes a lane from its owner. The end of the block grants it again.
 func (g *group) vacate(env Env, number int, cause wire.Cause) {
 	l := g.Lanes[number]
-	g.suspectIfAbandoned(env, l)
+	g.noteVacating(env, l, cause)
 	g.moves[uint32(number)] = g.recordMove(env, number, cause)
 	g.touch(l.Owner)
 	l.Owner, l.Moving, l.MovingSince = 0, wire.Cause_CAUSE_NONE, 0

@@ -63,13 +63,14 @@ func (c census) healthy() bool {
 func (g *group) takeStalledLanes(env Env) {
 	stallAge := g.config(env).StallAge
 	c := g.takeCensus(env, stallAge)
+	g.Healthy = c.healthy()
 	var stalled []*wire.GroupLaneState
 	for _, l := range g.Lanes {
 		if l.Owner == 0 || l.Moving == wire.Cause_CAUSE_STALL {
 			continue
 		}
 		// Trouble that all share is nobody's fault, and each gets time to recover from it.
-		if !c.healthy() {
+		if !g.Healthy {
 			l.MemberSince = env.Elapsed
 		}
 		limit := stallAge << l.Stalls
@@ -119,23 +120,23 @@ func median(values []uint64) uint64 {
 
 // take asks for stalled lanes back, if some other member can have them.
 func (g *group) take(env Env, stalled []*wire.GroupLaneState, c census) {
-	takers := g.allowances(env)
-	for member, present := range c.present {
-		if !present || takers[member] != unlimited {
-			takers[member] = 0
-		}
-	}
 	for _, l := range stalled {
-		others := slices.Clone(takers)
-		others[l.Member] = 0
-		if slices.Max(others) == 0 {
+		if !g.hasOtherTaker(c, l.Member) {
 			continue
 		}
-		takers = others
 		g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
 		g.Standings[l.Member].Suspected = true
 		l.Target = 0
 		// If the lane is slow for everyone, someone must be left to finish it.
 		l.Stalls = min(l.Stalls+1, maxStalls)
 	}
+}
+
+func (g *group) hasOtherTaker(c census, than uint32) bool {
+	for member, present := range c.present {
+		if present && uint32(member) != than && goodStanding(g.Standings[member]) {
+			return true
+		}
+	}
+	return false
 }

@@ -34,16 +34,51 @@ func flap(perBlock int, stay time.Duration, h habit) attack {
 	}
 }
 
+// trickle keeps a few workers, each of which leaves just before its lanes count as stalled.
+func trickle() attack {
+	joined := map[time.Duration]*actor{}
+	return func(c *crowd, since time.Duration) {
+		if since%time.Second == 0 {
+			joined[since] = c.add(wire.MemberID(5+since/time.Second%2), idle)
+		}
+		if a := joined[since-4*time.Second]; a != nil {
+			c.expire(a.client)
+		}
+	}
+}
+
+// relay has old, well-behaved workers wait in line, so that the two members can pass
+// stalled lanes back and forth.
+func relay(c *crowd, since time.Duration) {
+	const wave = 226
+	if since == 0 {
+		for i := range 24 * wave {
+			c.add(wire.MemberID(5+i/wave%2), honest)
+		}
+		c.run(time.Duration(shortSession))
+	}
+	for _, a := range c.actors {
+		if a.peer.Member < 5 {
+			continue
+		}
+		if a.habit = idle; since > 0 && since%(4*time.Second) == 0 && len(c.grants(a.client)) > 0 {
+			c.expire(a.client)
+		}
+	}
+}
+
 func TestLanesAreOnTimeWithin30sOfAnAttackAndStaySo(t *testing.T) {
 	for name, attack := range map[string]attack{
-		"a few idle workers":      occupy(2, idle),
-		"a fair share idle":       occupy(12, idle),
-		"a fair share dripping":   occupy(12, drips),
-		"most workers idle":       occupy(500, idle),
-		"idle, but quick to obey": occupy(12, func(_ uint32, committed, _ uint64) (uint64, bool) { return committed, true }),
-		"fast flapping":           flap(10, 500*time.Millisecond, idle),
-		"leaving before the age":  flap(2, 4*time.Second, drips),
-		"slow flapping":           flap(2, 25*time.Second, idle),
+		"a few idle workers":           occupy(2, idle),
+		"a fair share idle":            occupy(12, idle),
+		"a fair share dripping":        occupy(12, drips),
+		"most workers idle":            occupy(500, idle),
+		"idle, but quick to obey":      occupy(12, func(_ uint32, committed, _ uint64) (uint64, bool) { return committed, true }),
+		"fast flapping":                flap(10, 500*time.Millisecond, idle),
+		"leaving before the age":       flap(2, 4*time.Second, drips),
+		"slow flapping":                flap(2, 25*time.Second, idle),
+		"flapping under the limit":     trickle(),
+		"passing lanes back and forth": relay,
 		"one lane kept, one not": occupy(12, func(lane uint32, committed, end uint64) (uint64, bool) {
 			return []uint64{committed, end}[lane%2], false
 		}),
@@ -68,6 +103,17 @@ func TestLanesAreOnTimeWithin30sOfAnAttackAndStaySo(t *testing.T) {
 				t.Errorf("an honest member has %v", c.describe().Penalties[i])
 			}
 		})
+	}
+}
+
+func TestALoneMembersWorkersShareEvenlyWhateverItsStanding(t *testing.T) {
+	c := newCrowd(newFixture(t, 16), 1, 1)
+	for range 2 * flapsPerMinute {
+		c.expire(c.join(0))
+	}
+	second := c.add(0, honest)
+	if c.run(time.Second); len(c.describe().Penalties) != 1 || len(c.grants(second.client)) != 8 {
+		t.Errorf("with penalties %v, its second worker has %v", c.describe().Penalties, c.grants(second.client))
 	}
 }
 
@@ -118,6 +164,17 @@ func TestHonestTroubleIsNotPunished(t *testing.T) {
 				c.add(old.peer.Member, honest)
 				old.leaving = true
 				c.step()
+			}
+		},
+		"a machine with all of a member's workers goes silent": func(c *crowd) {
+			c.run(time.Duration(shortSession))
+			lost := slices.DeleteFunc(slices.Clone(c.actors), func(a *actor) bool { return a.peer.Member != 0 })
+			for _, a := range lost {
+				a.habit = idle
+			}
+			c.run(time.Duration(c.config().SessionTimeout) + 300*time.Millisecond)
+			for _, a := range lost {
+				c.expire(a.client)
 			}
 		},
 		"a flooded lane": func(c *crowd) {

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/wire"
@@ -13,18 +14,24 @@ const (
 	// A session that ends within shortSession is a flap. A rolling deploy makes none.
 	shortSession   = int64(20 * time.Second)
 	flapsPerMinute = 30
+	// A session that leaves a late lane behind uses up more of the same allowance.
+	lateLeavesPerMinute = 3
 )
 
-// allowances returns how many lanes each member may gain now.
+func goodStanding(s *wire.GroupStanding) bool { return !s.Suspected && s.Strikes == 0 }
+
+// allowances returns how many lanes each member may gain now. Members are held back only
+// in favour of another, so none is unless some worker's member is in good standing.
 func (g *group) allowances(env Env) []int {
+	favoured := slices.ContainsFunc(g.Workers, func(w *wire.GroupWorkerState) bool {
+		return !w.Leaving && goodStanding(g.Standings[w.Peer.Member])
+	})
 	allowances := make([]int, len(g.Standings))
 	for member, s := range g.Standings {
-		switch {
-		case s.Suspected || env.Elapsed < s.NextLaneAt:
-		case s.Strikes > 0:
-			allowances[member] = 1
-		default:
+		if !favoured || goodStanding(s) {
 			allowances[member] = unlimited
+		} else if !s.Suspected && env.Elapsed >= s.NextLaneAt {
+			allowances[member] = 1
 		}
 	}
 	return allowances
@@ -48,12 +55,16 @@ func (g *group) strike(env Env, member uint32, reason string) {
 	g.noteGain(env, int(member))
 }
 
-// suspectIfAbandoned is called as a lane leaves its owner. The owner's member is
-// suspected if the lane was asked back for stalling and is still late.
-func (g *group) suspectIfAbandoned(env Env, l *wire.GroupLaneState) {
-	config := g.config(env)
-	if l.Moving == wire.Cause_CAUSE_STALL && !onTime(env, l, config.GetStallAge()) {
-		l.Suspicion = &wire.GroupSuspicion{Member: l.Member, Until: env.Elapsed + config.GetStallAge()}
+// noteVacating judges the state in which a lane leaves its owner.
+func (g *group) noteVacating(env Env, l *wire.GroupLaneState, cause wire.Cause) {
+	stallAge := g.config(env).GetStallAge()
+	if l.Moving == wire.Cause_CAUSE_STALL && !onTime(env, l, stallAge) {
+		l.Suspicion = &wire.GroupSuspicion{Member: l.Member, Until: env.Elapsed + stallAge}
+	}
+	// Departing is a way to shed a lane just before it counts as stalled. A worker that
+	// merely dies leaves its lanes younger than the stall age.
+	if s := g.session(l.Owner); g.Healthy && (s.Leaving || cause == wire.Cause_CAUSE_SILENCE) {
+		s.LeftLate = s.LeftLate || age(env, l) >= stallAge || s.short(env) && age(env, l) >= stallAge/4
 	}
 }
 
@@ -66,12 +77,16 @@ func (g *group) noteAdvance(env Env, l *wire.GroupLaneState) {
 	l.Suspicion, l.Stalls = nil, 0
 }
 
-// noteEnd counts a short session against its member.
+func (s *session) short(env Env) bool { return env.Elapsed-s.JoinedAt < shortSession }
+
+// noteEnd counts a session that was short, or left a late lane, against its member.
 func (g *group) noteEnd(env Env, s *session) {
-	if g.config(env) == nil || env.Elapsed-s.JoinedAt >= shortSession {
-		return
-	}
-	if !spend(&g.Standings[s.Peer.Member].FlapsPaidAt, env.Elapsed, flapsPerMinute) {
+	paidAt := &g.Standings[s.Peer.Member].FlapsPaidAt
+	switch {
+	case g.config(env) == nil:
+	case s.LeftLate && !spend(paidAt, env.Elapsed, lateLeavesPerMinute):
+		g.strike(env, s.Peer.Member, "its workers keep leaving late lanes behind")
+	case !s.LeftLate && s.short(env) && !spend(paidAt, env.Elapsed, flapsPerMinute):
 		g.strike(env, s.Peer.Member, "its workers keep leaving soon after they join")
 	}
 }
@@ -92,7 +107,7 @@ func (g *group) reviewStandings(env Env) {
 	}
 	for member, s := range g.Standings {
 		// A member that is held back may be due a lane by now.
-		g.unsettled = g.unsettled || s.Suspected || s.Strikes > 0
+		g.unsettled = g.unsettled || !goodStanding(s)
 		s.Suspected = suspected[member]
 		if s.Strikes > 0 && env.Elapsed-s.StruckAt >= forgiveAfter {
 			s.Strikes, s.StruckAt = s.Strikes-1, env.Elapsed

@@ -1492,6 +1492,7 @@ type GroupState struct {
 	Workers       []*GroupWorkerState    `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`     // by rising id
 	Standings     []*GroupStanding       `protobuf:"bytes,6,rep,name=standings,proto3" json:"standings,omitempty"` // for each member
 	ReviewedAt    int64                  `protobuf:"varint,7,opt,name=reviewed_at,json=reviewedAt,proto3" json:"reviewed_at,omitempty"`
+	Healthy       bool                   `protobuf:"varint,8,opt,name=healthy,proto3" json:"healthy,omitempty"` // whether lateness was the exception then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1574,13 @@ func (x *GroupState) GetReviewedAt() int64 {
 		return x.ReviewedAt
 	}
 	return 0
+}
+
+func (x *GroupState) GetHealthy() bool {
+	if x != nil {
+		return x.Healthy
+	}
+	return false
 }
 
 type GroupLaneState struct {
@@ -1887,6 +1895,7 @@ type GroupWorkerState struct {
 	Leaving       bool                   `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
 	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, the block time at which its statement goes stale
+	LeftLate      bool                   `protobuf:"varint,8,opt,name=left_late,json=leftLate,proto3" json:"left_late,omitempty"`                 // it has left a late lane behind
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1968,6 +1977,13 @@ func (x *GroupWorkerState) GetSilentUntil() []int64 {
 		return x.SilentUntil
 	}
 	return nil
+}
+
+func (x *GroupWorkerState) GetLeftLate() bool {
+	if x != nil {
+		return x.LeftLate
+	}
+	return false
 }
 
 // GroupStanding is what a group holds against a member.
@@ -2173,7 +2189,7 @@ const file_group_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x14.tallylog.GroupStateR\x06groups\x12*\n" +
 	"\x05ended\x18\x04 \x03(\v2\x14.tallylog.AssignmentR\x05ended\x12\"\n" +
 	"\rjoins_paid_at\x18\x05 \x03(\x03R\vjoinsPaidAt\x12/\n" +
-	"\x13cluster_revocations\x18\x06 \x01(\x04R\x12clusterRevocations\"\x8e\x02\n" +
+	"\x13cluster_revocations\x18\x06 \x01(\x04R\x12clusterRevocations\"\xa8\x02\n" +
 	"\n" +
 	"GroupState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -2183,7 +2199,8 @@ const file_group_proto_rawDesc = "" +
 	"\aworkers\x18\x05 \x03(\v2\x1a.tallylog.GroupWorkerStateR\aworkers\x125\n" +
 	"\tstandings\x18\x06 \x03(\v2\x17.tallylog.GroupStandingR\tstandings\x12\x1f\n" +
 	"\vreviewed_at\x18\a \x01(\x03R\n" +
-	"reviewedAt\"\xfb\x04\n" +
+	"reviewedAt\x12\x18\n" +
+	"\ahealthy\x18\b \x01(\bR\ahealthy\"\xfb\x04\n" +
 	"\x0eGroupLaneState\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -2212,7 +2229,7 @@ const file_group_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\">\n" +
 	"\x0eGroupSuspicion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xd7\x01\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xf4\x01\n" +
 	"\x10GroupWorkerState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04peer\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x04peer\x12\x12\n" +
@@ -2220,7 +2237,8 @@ const file_group_proto_rawDesc = "" +
 	"\tjoined_at\x18\x04 \x01(\x03R\bjoinedAt\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
-	"\fsilent_until\x18\a \x03(\x03R\vsilentUntil\"\xc2\x01\n" +
+	"\fsilent_until\x18\a \x03(\x03R\vsilentUntil\x12\x1b\n" +
+	"\tleft_late\x18\b \x01(\bR\bleftLate\"\xc2\x01\n" +
 	"\rGroupStanding\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\rR\astrikes\x12\x1b\n" +
 	"\tstruck_at\x18\x02 \x01(\x03R\bstruckAt\x12 \n" +
