@@ -171,12 +171,15 @@ func (b *Broker) publish(ex *state.Executed) {
 	b.feed.Executed(ex)
 	b.intake.Executed(ex)
 	b.front.Executed(ex)
-	b.presence.Executed(ex)
 	b.executed.Store(ex.Height)
 	b.order.Progress(ex.Height, proof.Hash(ex.Root.GetTree()), b.checkpoint.Load())
 	if at := b.caughtUpAt.Load(); at != nil && ex.Height >= *at && !b.serving.Swap(true) {
 		b.feed.SetServing(true)
 		b.cfg.Log.Info("the broker has caught up", "height", ex.Height)
+	}
+	// An old block may show a session that has since ended, whose lease must not be renewed.
+	if b.serving.Load() {
+		b.presence.Executed(ex)
 	}
 }
 

@@ -4,7 +4,7 @@
 // Nothing here is signed or ordered but the statements of silence. A worker believes
 // an assignment once f+1 brokers have sent it on their own connections.
 //
-// The caller passes every executed block to Executed, in order.
+// Once its broker has caught up, the caller passes every block to Executed, in order.
 package presence
 
 import (
