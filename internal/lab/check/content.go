@@ -84,9 +84,10 @@ func (j *judge) judgeContent(lane uint32, tenures []*Tenure) {
 // judgeStray explains one event that was delivered and never acknowledged.
 func (j *judge) judgeStray(lane uint32, offset uint64, got uint32) {
 	matches := func(c Content) bool { return fingerprint(lane, offset, c) == got }
-	if i := slices.IndexFunc(j.all.Unknown, matches); i >= 0 {
-		j.all.Unknown = slices.Delete(j.all.Unknown, i, i+1)
-	} else if slices.ContainsFunc(j.all.Refused, matches) {
+	unknown := &j.all.Unknown
+	if i := slices.IndexFunc(unknown.Contents, matches); i >= 0 {
+		*unknown = Unplaced{unknown.Count - 1, slices.Delete(unknown.Contents, i, i+1)}
+	} else if slices.ContainsFunc(j.all.Refused.Contents, matches) {
 		j.violate(RefusedIsFinal, "lane %d: the event at %d was refused", lane, offset)
 	} else {
 		j.violate(OneOrder, "lane %d: the event at %d was never sent, or is stored twice", lane, offset)
@@ -95,7 +96,7 @@ func (j *judge) judgeStray(lane uint32, offset uint64, got uint32) {
 
 // judgeStrays requires a send of unknown outcome for each offset that no producer was told of.
 func (j *judge) judgeStrays() {
-	unknown, refused := uint64(len(j.all.Unknown)), uint64(len(j.all.Refused))
+	unknown, refused := j.all.Unknown.Count, j.all.Refused.Count
 	switch {
 	case j.strays <= unknown:
 	case j.strays <= unknown+refused:

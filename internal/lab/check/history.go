@@ -47,12 +47,11 @@ type History struct {
 	// 1, even events of unknown outcome are matched with what was sent.
 	Block uint64
 	// Acknowledged has an entry for each lane up to the highest one used.
-	Acknowledged []LaneAcks
-	Unknown      []Content
-	Refused      []Content
-	Tenures      []*Tenure
-	Stays        []*Stay
-	Commits      []Commit
+	Acknowledged     []LaneAcks
+	Unknown, Refused Unplaced
+	Tenures          []*Tenure
+	Stays            []*Stay
+	Commits          []Commit
 	// Broken holds violations that one client saw by itself.
 	Broken []Violation
 }
@@ -62,6 +61,22 @@ type LaneAcks struct {
 	End    uint64 // one past the highest offset
 	Counts []uint32
 	Sums   []uint32
+}
+
+// Unplaced is events that were given no position. Their contents can be of use, and are kept, only if Block is 1.
+type Unplaced struct {
+	Count    uint64
+	Contents []Content
+}
+
+func (u *Unplaced) add(c Content, block uint64) {
+	if u.Count++; block == 1 {
+		u.Contents = append(u.Contents, c)
+	}
+}
+
+func (u *Unplaced) merge(other Unplaced) {
+	u.Count, u.Contents = u.Count+other.Count, append(u.Contents, other.Contents...)
 }
 
 // New returns an empty history.
@@ -97,10 +112,10 @@ func (p *Producer) Acknowledged(lane uint32, offset uint64, c Content) {
 }
 
 // Unknown notes an event that may or may not have been appended.
-func (p *Producer) Unknown(c Content) { p.history.Unknown = append(p.history.Unknown, c) }
+func (p *Producer) Unknown(c Content) { p.history.Unknown.add(c, p.history.Block) }
 
 // Refused notes an event that must never be delivered.
-func (p *Producer) Refused(c Content) { p.history.Refused = append(p.history.Refused, c) }
+func (p *Producer) Refused(c Content) { p.history.Refused.add(c, p.history.Block) }
 
 // Ending says how a worker's stay ended.
 type Ending int

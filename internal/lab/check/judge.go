@@ -164,8 +164,8 @@ func merge(histories []*History) *History {
 				*grow.At(&sum.Sums, block) += acks.Sums[block]
 			}
 		}
-		all.Unknown = append(all.Unknown, h.Unknown...)
-		all.Refused = append(all.Refused, h.Refused...)
+		all.Unknown.merge(h.Unknown)
+		all.Refused.merge(h.Refused)
 		all.Tenures = append(all.Tenures, h.Tenures...)
 		all.Stays = append(all.Stays, h.Stays...)
 		all.Broken = append(all.Broken, h.Broken...)

@@ -50,6 +50,7 @@ func (p *process) noteStatus(ctx context.Context, client *tallylog.Client) {
 	}
 	for _, b := range status.Brokers {
 		state.Brokers = append(state.Brokers, string(b.State))
+		state.Executed = append(state.Executed, b.Executed)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

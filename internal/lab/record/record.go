@@ -67,6 +67,8 @@ type State struct {
 	At      time.Duration
 	Leader  int // -1 if none is known
 	Brokers []string
+	// Executed is each broker's height, or 0 if it did not answer.
+	Executed []uint64
 }
 
 // Lag is how many appended events a group had not yet committed.

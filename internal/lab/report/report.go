@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/lab/check"
@@ -80,6 +81,12 @@ func (m Millis) String() string {
 		return "never"
 	}
 	return fmt.Sprintf("%.1f ms", time.Duration(m).Seconds()*1000)
+}
+
+// whole is the short form, with no fraction or unit.
+func (m Millis) whole() string {
+	whole, _, _ := strings.Cut(m.String(), ".")
+	return whole
 }
 
 func round(x float64) float64 { return math.Round(x*100) / 100 }

@@ -17,6 +17,8 @@ type Server struct {
 	Name    string  `json:"name"`
 	Cores   float64 `json:"cores"` // after the warm-up
 	PeakRSS float64 `json:"peak_rss_mb"`
+	// Blocks is the rate at which a broker executed them.
+	Blocks float64 `json:"blocks_per_s,omitempty"`
 }
 
 // Liar counts one broker's lies.
@@ -66,12 +68,13 @@ func (b *builder) addServers() {
 			}
 		})
 		cores := float64(cpu) / float64(max(alive, 1))
-		server := Server{name, round(cores), round(float64(peak) / 1e6)}
-		b.Servers = append(b.Servers, server)
+		server := Server{Name: name, Cores: round(cores), PeakRSS: round(float64(peak) / 1e6)}
 		if i < b.scenario.Cluster.Brokers {
 			b.BrokerCPU = max(b.BrokerCPU, round(cores*1e6/max(b.Rate, 1)))
 			b.BrokerPeakRSS = max(b.BrokerPeakRSS, server.PeakRSS)
+			server.Blocks = b.blockRate(i)
 		}
+		b.Servers = append(b.Servers, server)
 	}
 	for _, n := range b.run.Notes {
 		if n.Died != "" {
@@ -88,6 +91,17 @@ func (b *builder) addServers() {
 		}
 		leader = s.Leader
 	}
+}
+
+func (b *builder) blockRate(broker int) float64 {
+	seen := slices.DeleteFunc(slices.Clone(b.states), func(s record.State) bool {
+		return s.At < b.scenario.WarmUp.Duration || s.At > b.scenario.Length.Duration || s.Executed[broker] == 0
+	})
+	if len(seen) < 2 {
+		return 0
+	}
+	first, last := seen[0], seen[len(seen)-1]
+	return round((float64(last.Executed[broker]) - float64(first.Executed[broker])) / (last.At - first.At).Seconds())
 }
 
 func (b *builder) addLiars() {

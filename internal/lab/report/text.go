@@ -41,11 +41,14 @@ func (r *Report) writeText(out io.Writer) error {
 		if g.Rogues != nil {
 			row("  rogue workers", "%v", g.Rogues)
 		}
+		row("  p99 by second", "%s", each(g.P99BySecond, Millis.whole))
 		if g.CaughtUp > 0 {
 			row("  caught up in", "%v, from %d events behind", g.CaughtUp, g.LagMax)
 		}
 	}
 	row("Busiest broker", "%.1f µs of CPU an event, %.0f MB", r.BrokerCPU, r.BrokerPeakRSS)
+	row("Servers' cores", "%s", each(r.Servers, func(s Server) string { return fmt.Sprint(s.Cores) }))
+	row("Blocks a second", "%s", each(r.Servers, func(s Server) string { return strings.TrimPrefix(fmt.Sprintf("%.0f", s.Blocks), "0") }))
 	row("Upsets", "%d leader changes, %d lanes lost by healthy workers", r.LeaderChanges, r.LanesLost)
 	for _, l := range r.Liars {
 		row("Liar", "broker %d told %s; clients caught it %d times", l.Broker, counts(l.Told), l.Caught)
@@ -83,6 +86,14 @@ func (r *Report) writeText(out io.Writer) error {
 		fmt.Fprintln(w, "\nEvery promise held.")
 	}
 	return w.Flush()
+}
+
+func each[T any](items []T, show func(T) string) string {
+	words := make([]string, len(items))
+	for i, item := range items {
+		words[i] = show(item)
+	}
+	return strings.TrimSpace(strings.Join(words, " "))
 }
 
 func counts(byName map[string]uint64) string {
