@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/proof"
@@ -16,7 +18,8 @@ import (
 // A checkpoint is a checked file that holds a wire.StoredCheckpoint.
 const checkpointFormat = "checkpoint-%016d"
 
-// newestKept checkpoints stay beside the stable one, so that damage to one costs little.
+// newestKept checkpoints stay beside the stable one, so that damage to one costs little,
+// and peers that write theirs at different moments still offer one in common.
 const newestKept = 3
 
 // Checkpoint names the state and all history as of a height. Its hash is the same on
@@ -33,10 +36,34 @@ type Snapshot struct {
 	summary *chapter.Summary
 }
 
-// mark is the latest checkpoint, and the hash of the chapter that ends there.
-type mark struct {
+// Offer is a checkpoint that peers may fetch.
+type Offer struct {
 	Checkpoint
+	Size uint64 // of Snapshot.Bytes
+}
+
+// mark is a written checkpoint, and the hash of the chapter that ends there.
+type mark struct {
+	Offer
 	chapter proof.Hash
+}
+
+func (s *Store) latest() mark { return (*s.recent.Load())[0] }
+
+func (s *Store) setLatest(snapshot *Snapshot) {
+	m := mark{Offer{snapshot.Checkpoint, uint64(proto.Size(snapshot.content()))}, snapshot.summary.Hash}
+	older := *s.recent.Load()
+	s.recent.Store(new(append([]mark{m}, older[:min(len(older), newestKept-1)]...)))
+}
+
+// Offers returns the newest checkpoints. It does not block.
+func (s *Store) Offers() (offers []Offer) {
+	for _, m := range *s.recent.Load() {
+		if m.Height > 0 {
+			offers = append(offers, m.Offer)
+		}
+	}
+	return offers
 }
 
 // ParseSnapshot reads what Bytes returned on another broker. Whether to believe it is
@@ -66,7 +93,7 @@ func (s *Snapshot) content() *wire.CheckpointContent {
 func (s *Snapshot) Bytes() []byte { return wire.Encode(s.content()) }
 
 // Latest returns the newest checkpoint that is written. It does not block.
-func (s *Store) Latest() Checkpoint { return s.latest.Load().Checkpoint }
+func (s *Store) Latest() Checkpoint { return s.latest().Checkpoint }
 
 // LatestCheckpoint returns the newest checkpoint and its state, which is nil if there is none.
 func (s *Store) LatestCheckpoint() (Checkpoint, []byte, error) {
@@ -104,7 +131,7 @@ func readCheckpoint(folder disk.FS, height uint64) (*wire.StoredCheckpoint, *Sna
 
 // findCheckpoints makes the newest sound checkpoint the latest, and returns it, or nils.
 func (s *Store) findCheckpoints(names []string) (*wire.StoredCheckpoint, *chapter.Summary, error) {
-	s.latest.Store(&mark{})
+	s.recent.Store(&[]mark{{}})
 	for _, name := range names {
 		var height uint64
 		if _, err := fmt.Sscanf(name, checkpointFormat, &height); err == nil && name == checkpointName(height) {
@@ -114,7 +141,7 @@ func (s *Store) findCheckpoints(names []string) (*wire.StoredCheckpoint, *chapte
 	for _, height := range slices.Backward(s.checkpoints) {
 		stored, snapshot, err := readCheckpoint(s.reserve, height)
 		if err == nil {
-			s.latest.Store(&mark{snapshot.Checkpoint, snapshot.summary.Hash})
+			s.setLatest(snapshot)
 			return stored, snapshot.summary, nil
 		} else if !errors.Is(err, ErrDamaged) {
 			return nil, nil, err
@@ -128,7 +155,7 @@ func (s *Store) findCheckpoints(names []string) (*wire.StoredCheckpoint, *chapte
 func (s *Store) WriteCheckpoint(c *Chapter, state []byte) (Checkpoint, error) {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
-	previous := s.latest.Load()
+	previous := s.latest()
 	if c.After != previous.Height {
 		return Checkpoint{}, fmt.Errorf("the chapter after height %d does not follow the checkpoint at %d", c.After, previous.Height)
 	}
@@ -172,7 +199,7 @@ func (s *Store) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error 
 	if i, found := slices.BinarySearch(s.checkpoints, snapshot.Height); !found {
 		s.checkpoints = slices.Insert(s.checkpoints, i, snapshot.Height)
 	}
-	s.latest.Store(&mark{snapshot.Checkpoint, snapshot.summary.Hash})
+	s.setLatest(snapshot)
 	return nil
 }
 

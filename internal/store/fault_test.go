@@ -111,7 +111,7 @@ func copyBundles(t *testing.T, st, sound *store.Store, height uint64) {
 		must(t, err)
 		bundle, err := batch.ParseBundle(b)
 		must(t, err)
-		must(t, m.Put([]store.Wanted{w}, []*batch.Bundle{bundle}))
+		must(t, m.Put([]store.Fetched{{Index: w.Index, Bundle: bundle}}))
 	}
 	must(t, m.Commit())
 }

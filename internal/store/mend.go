@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/batch"
@@ -45,7 +44,7 @@ func (s *Store) visitGaps(visit func(top, bottom uint64, absent bool, newer *key
 // NextGap returns the newest gap below a height. Only the newest of several absent
 // chapters can be named, since each is proved by the one after it.
 func (s *Store) NextGap(below uint64) (gap Gap, found bool, err error) {
-	latest := s.latest.Load()
+	latest := s.latest()
 	s.visitGaps(func(top, _ uint64, absent bool, newer *key) bool {
 		if top >= below || absent && newer == nil && top != latest.Height {
 			return true
@@ -67,18 +66,16 @@ func (s *Store) NextGap(below uint64) (gap Gap, found bool, err error) {
 	return gap, found, err
 }
 
-// HasRoom reports whether so many bytes of history can be filled in, with room to
-// spare for live bundles.
-func (s *Store) HasRoom(size int64) bool {
+// HasRoom reports whether history may be filled in. Live bundles come first, so it
+// turns false well before they are refused.
+func (s *Store) HasRoom() bool {
 	_, released := s.Bundles.Bytes()
-	return s.reserve.spares(size - released)
+	room, reserved, err := s.reserve.room()
+	return err == nil && room+released >= reserved/4
 }
 
 // PutChapter stores a chapter whose summary and pieces the caller has checked.
 func (s *Store) PutChapter(summary *chapter.Summary, body []byte) error {
-	if !s.reserve.spares(int64(len(body))) {
-		return ErrFull
-	}
 	return asFull(s.shelf.putChapter(summary, body))
 }
 
@@ -128,16 +125,21 @@ func (m *Mender) Wanted() []Wanted {
 	return wanted
 }
 
+// Fetched is a wanted bundle that the caller has checked.
+type Fetched struct {
+	Index  int
+	Bundle *batch.Bundle
+}
+
 // Put stores some wanted bundles. They can be read once Commit has returned.
-func (m *Mender) Put(wanted []Wanted, bundles []*batch.Bundle) error {
-	for i, b := range bundles {
-		if b.Ref != wanted[i].Ref {
-			return fmt.Errorf("bundle %d of stream %d is not the one that was ordered", b.Number, b.Stream)
-		}
+func (m *Mender) Put(fetched []Fetched) error {
+	bundles := make([]*batch.Bundle, len(fetched))
+	for i, f := range fetched {
+		bundles[i] = f.Bundle
 	}
 	places, err := m.store.Bundles.Mend(bundles, m.key.height)
 	for i, p := range places {
-		m.places[wanted[i].Index] = p
+		m.places[fetched[i].Index] = p
 	}
 	return err
 }

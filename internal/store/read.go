@@ -31,7 +31,7 @@ func since(time int64) goal {
 // lane's end it is empty. Errors are ErrTrimmed, ErrMissing and ErrDamaged.
 func (h *History) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
 	run, err := h.readLane(id, from, maxBytes)
-	if absent(err) {
+	if IsAbsent(err) {
 		// The chapter may have moved to disk, or been trimmed, under the first try.
 		again, againErr := h.readLane(id, from, maxBytes)
 		if !errors.Is(againErr, ErrMissing) {
@@ -102,7 +102,7 @@ func (h *History) readEntries(p *passage, head lane.Head, rows chapter.Rows, max
 // diagnose finds whether the row or the bundle is to blame for an event that could
 // not be read, so that the right one becomes a gap.
 func (h *History) diagnose(p *passage, offset uint64, cause error) error {
-	if cause != nil && !absent(cause) {
+	if cause != nil && !IsAbsent(cause) {
 		return cause
 	}
 	if _, rows, err := p.rows(offset, offset+1); err == nil {

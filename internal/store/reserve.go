@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Bundles leave an eighth of the disk free, up to this much.
+	// Bundles leave a quarter of the disk free, up to this much.
 	maxReserve = 1 << 30
 
 	ballastName = "ballast"
@@ -29,7 +29,7 @@ type reserve struct {
 // room returns the free bytes beyond the reserve, and the size of the reserve.
 func (r *reserve) room() (room, reserved int64, err error) {
 	free, total, err := r.Space()
-	reserved = min(total/8, maxReserve)
+	reserved = min(total/4, maxReserve)
 	return free - reserved, reserved, err
 }
 

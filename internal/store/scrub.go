@@ -35,7 +35,7 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 			cost, err = s.scrubStep()
 			budget -= max(cost, minScrubCost)
 		}
-		if err != nil && !absent(err) {
+		if err != nil && !IsAbsent(err) {
 			return false, err
 		}
 	}

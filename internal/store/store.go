@@ -42,6 +42,9 @@ var (
 	ErrFull = bundlelog.ErrFull
 )
 
+// IsAbsent reports whether an error means that the data must be had from another broker.
+func IsAbsent(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
+
 // Store is an open data folder. It holds no file open, and needs no closing.
 type Store struct {
 	Votes   *Votes
@@ -51,9 +54,9 @@ type Store struct {
 	reserve *reserve
 	shelf   *shelf
 
-	checkpointing sync.Mutex // held while checkpoints are written or removed
-	checkpoints   []uint64   // heights, rising
-	latest        atomic.Pointer[mark]
+	checkpointing sync.Mutex             // held while checkpoints are written or removed
+	checkpoints   []uint64               // heights, rising
+	recent        atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
 	scrub         scrubber
 }
 

@@ -154,10 +154,8 @@ func (v *volume) place(log *bundlelog.Log, index int) bundlelog.Place {
 func (v *volume) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
 	p := v.place(log, index)
 	b, err := log.ReadAt(v.table.At(index).Ref, p)
-	if v.filed != nil && absent(err) {
+	if v.filed != nil && IsAbsent(err) {
 		v.filed.shelf.noteLost(keyOf(v.filed.Summary), p)
 	}
 	return b, err
 }
-
-func absent(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }

@@ -1,0 +1,163 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	firstDelay = 10 * time.Millisecond
+	// A peer has four times its usual delay to answer, within these bounds.
+	minTimeout, maxTimeout = time.Second, 30 * time.Second
+	// failureDelay is what an answer that was of no use counts for.
+	failureDelay = 200 * time.Millisecond
+)
+
+// answer is what a peer sent. It is empty if the peer lacks the data or did not answer.
+type answer struct {
+	head *wire.RepairAnswer
+	body []byte
+}
+
+// peer is a broker that can be asked.
+type peer struct {
+	id      wire.MemberID
+	loop    loop.Loop
+	link    *transport.Link
+	delay   time.Duration // smoothed
+	waiting []*call
+}
+
+type call struct {
+	asked time.Time
+	timer loop.Timer
+	done  func(answer)
+}
+
+func dialPeers(cfg *Config) []*peer {
+	var peers []*peer
+	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
+		if id == cfg.Notary.Broker {
+			continue
+		}
+		p := &peer{id: id, loop: cfg.Loop, delay: firstDelay}
+		p.link = transport.Keep(cfg.Loop, cfg.Network, Channel, func() transport.Target {
+			return transport.Target{Member: id, Address: cfg.Trust.Cluster().Member(id).GetAddress()}
+		}, p.open)
+		peers = append(peers, p)
+	}
+	return peers
+}
+
+func (p *peer) open(c transport.Conn) transport.Handler {
+	return transport.Handler{
+		Receive: transport.Decoding(func(m *wire.RepairAnswer, body []byte) (func(), error) {
+			return func() {
+				if len(p.waiting) == 0 {
+					c.Close()
+					return
+				}
+				p.finish(answer{m, body})
+			}, nil
+		}),
+		Closed: func(error) {
+			for len(p.waiting) > 0 {
+				p.finish(answer{})
+			}
+		},
+	}
+}
+
+func (p *peer) ready() bool { return p.link.Conn() != nil && len(p.waiting) < maxAsked }
+
+// ask calls done once, and never before it returns.
+func (p *peer) ask(m *wire.RepairAsk, done func(answer)) {
+	if !p.ready() {
+		p.loop.Post(func() { done(answer{}) })
+		return
+	}
+	conn := p.link.Conn()
+	transport.Send(conn, m)
+	timeout := min(max(4*p.cost(), minTimeout), maxTimeout)
+	p.waiting = append(p.waiting, &call{p.loop.Now(), p.loop.After(timeout, conn.Close), done})
+}
+
+func (p *peer) finish(a answer) {
+	c := p.waiting[0]
+	p.waiting = slices.Delete(p.waiting, 0, 1)
+	c.timer.Stop()
+	p.observe(p.loop.Now().Sub(c.asked))
+	c.done(a)
+}
+
+// observe believes a long delay at once, and a short one slowly.
+func (p *peer) observe(delay time.Duration) { p.delay = max(delay, p.delay+(delay-p.delay)/4) }
+
+func (p *peer) cost() time.Duration { return p.delay * time.Duration(1+len(p.waiting)) }
+
+// verdict is what a download makes of an answer.
+type verdict int
+
+const (
+	tryAnother verdict = iota
+	askAgain
+	complete
+)
+
+// download is something to be had from peers.
+type download interface {
+	next() *wire.RepairAsk
+	// take checks an answer to next, and keeps what is sound. It runs off the loop.
+	take(answer) verdict
+}
+
+// fetch tries each peer once, the quickest first, and reports whether the download is complete.
+func fetch(l loop.Loop, d download, untried []*peer, done func(ok bool)) {
+	untried = slices.DeleteFunc(slices.Clone(untried), func(p *peer) bool { return !p.ready() })
+	if len(untried) == 0 {
+		l.Post(func() { done(false) })
+		return
+	}
+	slices.SortStableFunc(untried, func(a, b *peer) int { return cmp.Compare(a.cost(), b.cost()) })
+	untried[0].supply(d, func(ok bool) {
+		if ok {
+			done(true)
+		} else {
+			fetch(l, d, untried[1:], done)
+		}
+	})
+}
+
+func (p *peer) supply(d download, done func(ok bool)) {
+	p.ask(d.next(), func(a answer) {
+		var v verdict
+		p.loop.Go(func() { v = d.take(a) }, func() {
+			switch v {
+			case askAgain:
+				p.supply(d, done)
+			case tryAnother:
+				p.observe(max(p.delay, failureDelay))
+				done(false)
+			case complete:
+				done(true)
+			}
+		})
+	})
+}
+
+// fetchAll runs at least one download side by side, and reports whether all are complete.
+func fetchAll[D download](l loop.Loop, downloads []D, peers []*peer, done func(ok bool)) {
+	left, all := len(downloads), true
+	for _, d := range downloads {
+		fetch(l, d, peers, func(ok bool) {
+			if left, all = left-1, all && ok; left == 0 {
+				done(all)
+			}
+		})
+	}
+}

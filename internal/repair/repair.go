@@ -1,0 +1,84 @@
+// Package repair is the part of a broker that gets stored data from its peers, and
+// gives them its own. It fetches a checkpoint when the broker is too far behind for
+// blocks, fills the gaps in history at a bounded rate, and scrubs the disk for more.
+//
+// Nothing that a peer sends is believed: a checkpoint needs f+1 brokers' signatures,
+// and its hash proves every chapter and bundle before it. The caller installs
+// checkpoints. Methods are safe from any loop.
+package repair
+
+import (
+	"log/slog"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/store/chapter"
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+const (
+	// pieceSize is what an answer should hold, so that none holds up a link or disk for long.
+	pieceSize = chapter.PieceSize
+	// maxAnswer leaves room for a bundle of the largest size after a full piece.
+	maxAnswer = pieceSize + batch.MaxBundleBytes
+	// maxAsked bounds one peer's unanswered asks.
+	maxAsked = 8
+	// maxBundlesAsked bounds the disk reads for one ask.
+	maxBundlesAsked = 128
+)
+
+// Channel carries wire.RepairAsk up and wire.RepairAnswer down.
+var Channel = transport.Channel{
+	Name:    "tallylog/repair/1",
+	Callers: identity.Broker,
+	Server:  identity.Broker,
+	Up:      transport.Limits{Head: 1 << 10, Queue: 64 << 10},
+	Down:    transport.Limits{Head: 1 << 20, Body: maxAnswer, Queue: maxAsked * maxAnswer},
+}
+
+// Config wires a Repair. Its callbacks run on Loop.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Notary  *identity.Notary
+	Store   *store.Store
+	// Streams are those of the checkpoint that the broker starts from.
+	Streams control.Streams
+	Log     *slog.Logger
+	// Fatal gets an error of the disk, other than damage or want of space.
+	Fatal func(error)
+	// Fetched gets a proven checkpoint. No other is fetched until done is called, from any loop.
+	Fetched func(snapshot *store.Snapshot, done func())
+}
+
+// Repair is a running repair.
+type Repair struct {
+	cfg      Config
+	transfer *transfer
+	keeper   *keeper
+}
+
+// New starts to serve peers, to fill gaps and to scrub.
+func New(cfg Config) *Repair {
+	r := &Repair{cfg: cfg}
+	peers := dialPeers(&r.cfg)
+	r.transfer = &transfer{cfg: &r.cfg, peers: peers}
+	r.keeper = startKeeper(&r.cfg, peers)
+	serve(&r.cfg)
+	return r
+}
+
+// Behind says that the broker needs a checkpoint at or past a height. It makes one
+// attempt, so call it again for as long as that is so.
+func (r *Repair) Behind(height uint64) {
+	r.cfg.Loop.Post(func() { r.transfer.start(height) })
+}
+
+// Installed gives the streams of a checkpoint that the broker has jumped to.
+func (r *Repair) Installed(streams control.Streams) {
+	r.cfg.Loop.Post(func() { r.keeper.passed = &streams })
+}

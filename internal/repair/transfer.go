@@ -1,0 +1,128 @@
+package repair
+
+import (
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// DomainOffer is for a wire.CheckpointOffer.
+const DomainOffer identity.Domain = "tallylog/checkpoints/1"
+
+// maxOffered bounds the checkpoints that count in one offer.
+const maxOffered = 8
+
+// transfer fetches a checkpoint, one attempt at a time.
+type transfer struct {
+	cfg   *Config
+	peers []*peer
+	busy  bool
+}
+
+// poll collects offers. A checkpoint is proved by f+1 of them, since one is honest. To
+// want 2f+1 would strand a broker that the others need for their quorum.
+type poll struct {
+	cluster *identity.Cluster
+	need    uint64
+	heard   int
+	offered []*candidate
+}
+
+type candidate struct {
+	store.Offer
+	holders []*peer
+}
+
+func (t *transfer) start(need uint64) {
+	if t.busy || need <= t.cfg.Store.Latest().Height {
+		return
+	}
+	t.busy = true
+	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need}, len(t.peers)
+	for _, from := range t.peers {
+		from.ask(&wire.RepairAsk{Kind: wire.RepairAsk_OFFER}, func(a answer) {
+			if left == 0 {
+				return
+			}
+			left--
+			p.add(from, a.head.GetOffer())
+			if best := p.best(); best != nil {
+				left = 0
+				t.fetch(best)
+			} else if left == 0 {
+				t.busy = false
+			}
+		})
+	}
+}
+
+func (p *poll) add(from *peer, signed *wire.Signed) {
+	var offer wire.CheckpointOffer
+	if wire.MemberID(signed.GetBroker()) != from.id || p.cluster.Open(DomainOffer, signed, &offer) != nil {
+		return
+	}
+	p.heard++
+	for _, m := range offer.Checkpoints[:min(len(offer.Checkpoints), maxOffered)] {
+		if hash, ok := proof.ToHash(m.Hash); ok && m.Height >= p.need {
+			p.count(from, store.Offer{Checkpoint: store.Checkpoint{Height: m.Height, Hash: hash}, Size: m.Size})
+		}
+	}
+}
+
+func (p *poll) count(from *peer, offer store.Offer) {
+	for _, c := range p.offered {
+		if c.Offer == offer {
+			if c.holders[len(c.holders)-1] != from {
+				c.holders = append(c.holders, from)
+			}
+			return
+		}
+	}
+	p.offered = append(p.offered, &candidate{offer, []*peer{from}})
+}
+
+// best returns the highest proven checkpoint, once a quorum with this broker is heard.
+func (p *poll) best() (best *candidate) {
+	for _, c := range p.offered {
+		if p.heard+1 >= p.cluster.Quorum() && len(c.holders) >= p.cluster.Witnesses() && (best == nil || c.Height > best.Height) {
+			best = c
+		}
+	}
+	return best
+}
+
+func (t *transfer) fetch(c *candidate) {
+	t.cfg.Log.Info("fetching a checkpoint, because this broker is far behind", "height", c.Height, "bytes", c.Size)
+	d := &checkpointDownload{offer: c.Offer}
+	fetch(t.cfg.Loop, d, c.holders, func(ok bool) {
+		if t.busy = ok; ok {
+			t.cfg.Fetched(d.snapshot, func() { t.cfg.Loop.Post(func() { t.busy = false }) })
+		}
+	})
+}
+
+// checkpointDownload takes all pieces from one peer, since only the whole can be checked.
+type checkpointDownload struct {
+	offer    store.Offer
+	content  []byte
+	snapshot *store.Snapshot
+}
+
+func (d *checkpointDownload) next() *wire.RepairAsk {
+	return &wire.RepairAsk{Kind: wire.RepairAsk_CHECKPOINT, Height: d.offer.Height, Piece: uint32(len(d.content) / pieceSize)}
+}
+
+func (d *checkpointDownload) take(a answer) verdict {
+	if left := d.offer.Size - uint64(len(d.content)); uint64(len(a.body)) == min(left, pieceSize) {
+		if d.content = append(d.content, a.body...); left > pieceSize {
+			return askAgain
+		}
+		if snapshot, err := store.ParseSnapshot(d.content); err == nil && snapshot.Checkpoint == d.offer.Checkpoint {
+			d.snapshot = snapshot
+			return complete
+		}
+	}
+	d.content = nil
+	return tryAnother
+}
