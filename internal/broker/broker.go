@@ -2,10 +2,10 @@
 //
 //	relays ─bundles→ intake ─holdings→ order ─decided→ intake ─ready→ execute
 //	execute ─executed→ feed (consumers), front (requests), presence (workers), intake (relays)
+//	order, intake ─behind→ repair ─checkpoint→ execute, intake, order
 package broker
 
 import (
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 
@@ -23,6 +23,7 @@ import (
 	"github.com/tallyway/tallylog/internal/presence"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/repair"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -54,13 +55,14 @@ type Broker struct {
 	order    *order.Order
 	intake   *intake.Intake
 	executor *execute.Executor
+	repair   *repair.Repair
 	feed     *feed.Feed
 	front    *front.Front
 	presence *presence.Presence
 	relay    *relay.Relay
 
-	executed   atomic.Uint64
-	checkpoint atomic.Uint64
+	executed atomic.Uint64
+	changes  atomic.Pointer[[]*wire.MembersChange]
 	// caughtUpAt is the height to execute before answering consumers, once it votes.
 	caughtUpAt atomic.Pointer[uint64]
 	serving    atomic.Bool
@@ -74,35 +76,23 @@ func Start(cfg Config) (*Broker, error) {
 	if b.store, err = store.Open(cfg.Disk, cfg.Genesis.ID, cfg.Notary.Broker); err != nil {
 		return nil, err
 	}
-	machine, ordering, err := b.restore()
+	machine, ordering, err := b.restoreLatest()
 	if err != nil {
 		return nil, err
 	}
 	cfg.Trust.Set(ordering.Cluster())
 	b.executed.Store(machine.Height())
-	b.checkpoint.Store(machine.Height())
+	b.changes.Store(new(ordering.MembersChanges()))
+	streams := ordering.Streams()
 
 	if err := b.startOrder(cfg.Loop.Fork(), ordering); err != nil {
 		return nil, err
 	}
-	b.startIntake(cfg.Loop.Fork(), ordering.Streams())
+	b.startIntake(cfg.Loop.Fork(), streams)
+	b.startRepair(cfg.Loop.Fork(), streams)
 	b.startExecutor(cfg.Loop.Fork(), machine)
 	b.startServing(cfg.Loop)
 	return b, nil
-}
-
-// restore loads the latest checkpoint twice: control state runs ahead of execution.
-func (b *Broker) restore() (*state.Machine, *control.State, error) {
-	checkpoint, snapshot, err := b.store.LatestCheckpoint()
-	if err != nil || checkpoint.Height == 0 {
-		return state.New(b.cfg.Genesis), control.New(b.cfg.Genesis), err
-	}
-	machine, err := state.Restore(b.cfg.Genesis, snapshot)
-	if err != nil {
-		return nil, nil, fmt.Errorf("the checkpoint of height %d: %w", checkpoint.Height, err)
-	}
-	ordering, err := state.ControlOf(b.cfg.Genesis, snapshot)
-	return machine, ordering, err
 }
 
 func (b *Broker) fatal(err error) {
@@ -141,10 +131,10 @@ func (b *Broker) startExecutor(l loop.Loop, machine *state.Machine) {
 	cfg := b.cfg
 	b.executor = execute.New(execute.Config{
 		Loop: l, Trust: cfg.Trust, Notary: cfg.Notary, Store: b.store, Machine: machine, Log: cfg.Log, Fatal: b.fatal,
-		Executed:     b.publish,
-		Flush:        b.intake.Flush,
-		Checkpointed: b.checkpoint.Store,
-		Stable:       b.order.Trim,
+		Executed: b.publish,
+		Flush:    b.intake.Flush,
+		Skipped:  b.intake.Skipped,
+		Stable:   b.order.Trim,
 	})
 }
 
@@ -172,7 +162,8 @@ func (b *Broker) publish(ex *state.Executed) {
 	b.intake.Executed(ex)
 	b.front.Executed(ex)
 	b.executed.Store(ex.Height)
-	b.order.Progress(ex.Height, proof.Hash(ex.Root.GetTree()), b.checkpoint.Load())
+	b.changes.Store(&ex.MembersChanges)
+	b.order.Progress(ex.Height, proof.Hash(ex.Root.GetTree()), b.store.Latest())
 	if at := b.caughtUpAt.Load(); at != nil && ex.Height >= *at && !b.serving.Swap(true) {
 		b.feed.SetServing(true)
 		b.cfg.Log.Info("the broker has caught up", "height", ex.Height)
@@ -189,17 +180,13 @@ func (b *Broker) voting(voting bool) {
 	}
 }
 
-func (b *Broker) behind(height uint64) {
-	b.cfg.Log.Warn("peers no longer have what this broker needs", "height", height)
-}
-
 // Status is the broker's own account of itself.
 func (b *Broker) Status() *wire.BrokerStatus {
 	height, term, leader, voting := b.order.Status()
 	status := &wire.BrokerStatus{
 		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
 		Height: height, Term: term, Leader: uint32(leader),
-		Executed: b.executed.Load(), Checkpoint: b.checkpoint.Load(),
+		Executed: b.executed.Load(), Checkpoint: b.store.Latest().Height,
 	}
 	if voting && b.serving.Load() {
 		status.State = wire.BrokerStatus_VOTING

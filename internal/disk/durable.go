@@ -84,6 +84,23 @@ func WriteFile(folder FS, name string, parts ...[]byte) error {
 	})
 }
 
+// Resync writes part of a file again, and syncs it. Recovery needs this for bytes that
+// it can read and that may not be durable: after a failed sync, the kernel keeps the
+// pages in its cache and never writes them again.
+func Resync(folder FS, name string, from, to int64) error {
+	return With(folder, name, Cached, func(f File) error {
+		for at := from - from%Align; at < to; at += Align {
+			// An unreadable page is damage, which is dealt with where it is read.
+			if page, err := ReadRange(f, at, min(Align, to-at)); err == nil {
+				if _, err := f.WriteAt(page, at); err != nil {
+					return err
+				}
+			}
+		}
+		return f.Sync()
+	})
+}
+
 // ReadFile returns all of a file.
 func ReadFile(folder FS, name string) (data []byte, err error) {
 	err = With(folder, name, Cached, func(f File) error {

@@ -5,97 +5,113 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// blocksKept is how many blocks below a stable checkpoint stay, so that a broker that
-// lags a little needs no checkpoint.
-const blocksKept = 2048
+const (
+	// blocksKept is how many blocks below a stable checkpoint stay while there is room,
+	// so that a broker that lags a little needs no checkpoint.
+	blocksKept = 2048
+	// maxUnwritten bounds the chapters that wait in memory.
+	maxUnwritten = 3
+)
 
-// checkpoint is one that was taken, and may not be on disk yet.
-type checkpoint struct {
-	height, floor uint64
-	snapshot      *state.Snapshot
-	chapter       *store.Chapter
+// job puts one checkpoint on disk.
+type job struct {
+	write func() error // blocks
+	done  func()
 }
 
 // checkpoints writes checkpoints one at a time, and frees what a stable one covers.
 type checkpoints struct {
 	cfg       *Config
-	unwritten []checkpoint
-	unstable  []checkpoint
-	stable    checkpoint
-	trimmed   uint64   // the stable height at the last trim
-	heights   []uint64 // of each broker's latest
+	hashes    *comparison
+	unwritten []job
+	written   func()
+	stalled   bool // for want of space
 }
 
-func newCheckpoints(cfg *Config) *checkpoints {
-	return &checkpoints{cfg: cfg, heights: make([]uint64, cfg.Trust.Cluster().Size())}
+func startCheckpoints(cfg *Config, written func()) *checkpoints {
+	cs := &checkpoints{cfg: cfg, written: written, hashes: newComparison("checkpoint", cfg.Trust.Cluster(), cfg.Notary.Broker)}
+	_ = cs.noteLatest() // no peer has been heard, so none can differ
+	cs.tend()
+	return cs
 }
 
-func (cs *checkpoints) take(outcome *state.Outcome) {
-	cs.unwritten = append(cs.unwritten, checkpoint{
-		height: outcome.Height, floor: outcome.Floor,
-		snapshot: cs.cfg.Machine.Snapshot(), chapter: cs.cfg.Store.History.Cut(),
-	})
-	if len(cs.unwritten) == 1 {
+func (cs *checkpoints) noteLatest() error {
+	latest := cs.cfg.Store.Latest()
+	return cs.hashes.own(latest.Height, latest.Hash[:])
+}
+
+func (cs *checkpoints) backedUp() bool { return len(cs.unwritten) >= maxUnwritten }
+
+// take queues a checkpoint of the block just executed.
+func (cs *checkpoints) take() {
+	snapshot, chapter := cs.cfg.Machine.Snapshot(), cs.cfg.Store.History.Cut()
+	cs.add(job{func() error {
+		_, err := cs.cfg.Store.WriteCheckpoint(chapter, snapshot.Encode())
+		return err
+	}, func() {}})
+}
+
+func (cs *checkpoints) install(snapshot *store.Snapshot, done func()) {
+	cs.add(job{func() error { return cs.cfg.Store.Install(snapshot) }, done})
+}
+
+func (cs *checkpoints) add(j job) {
+	if cs.unwritten = append(cs.unwritten, j); len(cs.unwritten) == 1 {
 		cs.write()
 	}
 }
 
 func (cs *checkpoints) write() {
-	c := cs.unwritten[0]
+	l, j := cs.cfg.Loop, cs.unwritten[0]
 	var err error
-	work := func() { _, err = cs.cfg.Store.WriteCheckpoint(c.chapter, c.snapshot.Encode()) }
-	done := func() {
-		if errors.Is(err, store.ErrFull) {
-			cs.cfg.Loop.After(store.TendPeriod, cs.write)
-			return
-		} else if err != nil {
-			cs.cfg.Fatal(fmt.Errorf("writing the checkpoint of height %d: %w", c.height, err))
-			return
-		}
-		cs.unstable = append(cs.unstable, checkpoint{height: c.height, floor: c.floor})
-		cs.cfg.Checkpointed(c.height)
-		cs.reached(cs.cfg.Notary.Broker, c.height)
-		if cs.unwritten = slices.Delete(cs.unwritten, 0, 1); len(cs.unwritten) > 0 {
-			cs.write()
-		}
-	}
-	cs.cfg.Flush(func() { cs.cfg.Loop.Post(func() { cs.cfg.Loop.Go(work, done) }) })
+	cs.cfg.Flush(func() {
+		l.Post(func() { l.Go(func() { err = j.write() }, func() { cs.finish(j, err) }) })
+	})
 }
 
-// reached notes a broker's latest checkpoint.
-func (cs *checkpoints) reached(broker wire.MemberID, height uint64) {
-	if cs.heights[broker] == height {
+func (cs *checkpoints) finish(j job, err error) {
+	full := errors.Is(err, store.ErrFull)
+	if full && !cs.stalled {
+		cs.cfg.Log.Error("the disk has no room for a checkpoint; free some space")
+	}
+	if cs.stalled = full; full {
+		cs.cfg.Loop.After(10*store.TendPeriod, cs.write)
 		return
 	}
-	cs.heights[broker] = height
-	quorum := slices.Sorted(slices.Values(cs.heights))[len(cs.heights)-cs.cfg.Trust.Cluster().Quorum()]
-	for len(cs.unstable) > 0 && cs.unstable[0].height <= quorum {
-		c := cs.unstable[0]
-		cs.unstable = cs.unstable[1:]
-		cs.stable = c
-		cs.cfg.Stable(c.height - min(c.height, blocksKept))
+	if err != nil {
+		cs.cfg.Fatal(fmt.Errorf("writing a checkpoint: %w", err))
+		return
 	}
+	if err := cs.noteLatest(); err != nil {
+		cs.cfg.Fatal(err)
+		return
+	}
+	if cs.unwritten = slices.Delete(cs.unwritten, 0, 1); len(cs.unwritten) > 0 {
+		cs.write()
+	}
+	j.done()
+	cs.written()
 }
 
 // tend prepares the next files and removes old ones, for as long as the broker runs.
 func (cs *checkpoints) tend() {
+	st, stable := cs.cfg.Store, cs.hashes.stable()
+	kept := uint64(blocksKept)
+	if st.IsLow() {
+		kept = 0
+	}
+	cs.cfg.Stable(stable - min(stable, kept))
 	var err error
-	stable, trimmed := cs.stable, cs.trimmed
 	cs.cfg.Loop.Go(func() {
-		if err = cs.cfg.Store.Tend(); err == nil && stable.height > trimmed {
-			err = cs.cfg.Store.Trim(stable.floor, stable.height)
-		}
+		err = errors.Join(st.Trim(st.History.Floor(), stable), st.Tend())
 	}, func() {
 		if err != nil {
 			cs.cfg.Fatal(fmt.Errorf("tending the data folder: %w", err))
 			return
 		}
-		cs.trimmed = stable.height
 		cs.cfg.Loop.After(store.TendPeriod, cs.tend)
 	})
 }

@@ -1,6 +1,6 @@
 // Package execute is the part of a broker that runs decided blocks. It signs each
-// block's root, keeps history and checkpoints, and stops the broker if its roots
-// differ from the others'. Methods are safe from any loop.
+// block's root, keeps history and checkpoints, and stops the broker if its roots or
+// checkpoints differ from the others'. Methods are safe from any loop.
 package execute
 
 import (
@@ -26,10 +26,10 @@ type Config struct {
 	Fatal   func(error)
 	// Executed gets each block's outcome, after History has it.
 	Executed func(*state.Executed)
+	// Skipped gets the bundles of a block that an installed checkpoint covers.
+	Skipped func([]*batch.Bundle)
 	// Flush calls back, on any loop, once all bundles executed so far are written.
 	Flush func(done func())
-	// Checkpointed gets the height of each checkpoint that is on disk.
-	Checkpointed func(height uint64)
 	// Stable gets a height that no broker needs earlier blocks to start from.
 	Stable func(height uint64)
 }
@@ -37,42 +37,86 @@ type Config struct {
 // Executor runs blocks in order.
 type Executor struct {
 	cfg         Config
-	roots       *roots
+	roots       *comparison
 	checkpoints *checkpoints
+	// Blocks wait while a checkpoint is installed, or while the disk is far behind.
+	waiting    []readyBlock
+	installing bool
+}
+
+type readyBlock struct {
+	block   *control.Block
+	bundles []*batch.Bundle
 }
 
 // New returns an executor that waits for the block after Machine's.
 func New(cfg Config) *Executor {
 	e := &Executor{cfg: cfg}
-	e.roots = newRoots(cfg.Trust.Cluster(), cfg.Notary.Broker)
-	e.checkpoints = newCheckpoints(&e.cfg)
-	e.checkpoints.tend()
+	e.roots = newComparison("root", cfg.Trust.Cluster(), cfg.Notary.Broker)
+	e.checkpoints = startCheckpoints(&e.cfg, e.run)
 	return e
 }
 
 // Execute runs the next block.
 func (e *Executor) Execute(block *control.Block, bundles []*batch.Bundle) {
 	e.cfg.Loop.Post(func() {
-		outcome := e.cfg.Machine.Execute(block, bundles)
-		if err := e.roots.own(outcome.Root); err != nil {
+		e.waiting = append(e.waiting, readyBlock{block, bundles})
+		e.run()
+	})
+}
+
+func (e *Executor) run() {
+	for len(e.waiting) > 0 && !e.installing && !e.checkpoints.backedUp() {
+		next := e.waiting[0]
+		e.waiting[0], e.waiting = readyBlock{}, e.waiting[1:]
+		if next.block.Height <= e.cfg.Machine.Height() {
+			e.cfg.Skipped(next.bundles)
+		} else if err := e.execute(next); err != nil {
 			e.cfg.Fatal(err)
 			return
 		}
-		e.cfg.Store.History.Add(outcome)
-		e.cfg.Executed(&state.Executed{Outcome: outcome, Signed: e.cfg.Notary.Sign(identity.DomainRoot, outcome.Root)})
-		if outcome.Checkpoint {
-			e.checkpoints.take(outcome)
+	}
+}
+
+func (e *Executor) execute(b readyBlock) error {
+	outcome := e.cfg.Machine.Execute(b.block, b.bundles)
+	if err := e.roots.own(outcome.Height, outcome.Root.Tree); err != nil {
+		return err
+	}
+	e.cfg.Store.History.Add(outcome)
+	e.cfg.Executed(&state.Executed{Outcome: outcome, Signed: e.cfg.Notary.Sign(identity.DomainRoot, outcome.Root)})
+	if outcome.Checkpoint {
+		e.checkpoints.take()
+	}
+	return nil
+}
+
+// Install jumps to a proven checkpoint and the machine restored from it, unless
+// execution has passed it meanwhile. Once it is durable, done says which. Calls must
+// not overlap.
+func (e *Executor) Install(snapshot *store.Snapshot, machine *state.Machine, done func(jumped bool)) {
+	e.cfg.Loop.Post(func() {
+		if snapshot.Height <= e.cfg.Machine.Height() {
+			done(false)
+			return
 		}
+		e.installing = true
+		e.checkpoints.install(snapshot, func() {
+			e.cfg.Machine, e.installing = machine, false
+			done(true)
+		})
 	})
 }
 
 // Reported takes a peer's report, which says what it has executed and checkpointed.
 func (e *Executor) Reported(r *control.Report) {
 	e.cfg.Loop.Post(func() {
-		if err := e.roots.peer(r.Broker(), r.Body.GetExecuted(), r.Body.GetRoot()); err != nil {
-			e.cfg.Fatal(err)
-			return
+		err := e.roots.peer(r.Broker(), r.Body.GetExecuted(), r.Body.GetRoot())
+		if err == nil {
+			err = e.checkpoints.hashes.peer(r.Broker(), r.Body.GetCheckpoint(), r.Body.GetCheckpointHash())
 		}
-		e.checkpoints.reached(r.Broker(), r.Body.GetCheckpoint())
+		if err != nil {
+			e.cfg.Fatal(err)
+		}
 	})
 }

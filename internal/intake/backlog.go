@@ -50,7 +50,6 @@ type backlog struct {
 	ahead    int
 	armed    bool      // a timer will call fetch
 	progress time.Time // when a wanted bundle last came, or none was wanted
-	skipped  uint64    // blocks up to this height are covered by a checkpoint
 }
 
 func newBacklog(cfg *Config, p *puller) *backlog {
@@ -60,9 +59,6 @@ func newBacklog(cfg *Config, p *puller) *backlog {
 // add queues a block. have holds what the broker has of its bundles, and expected
 // says whether a relay may still bring one.
 func (bl *backlog) add(d *control.Decided, have []*held, expected func(batch.Ref) bool) {
-	if d.Height <= bl.skipped {
-		return
-	}
 	wb := &waitingBlock{block: d.Block, bundles: make([]*batch.Bundle, len(have))}
 	for i, h := range have {
 		if h != nil && h.bundle != nil && (!h.synced || bl.ahead < maxAhead) {
@@ -191,7 +187,6 @@ func (bl *backlog) read(w *want) {
 }
 
 func (bl *backlog) skipTo(height uint64) {
-	bl.skipped = height
 	for len(bl.blocks) > 0 && bl.blocks[0].block.Height <= height {
 		bl.release(bl.pop().bundles)
 	}

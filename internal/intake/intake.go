@@ -56,6 +56,7 @@ type Intake struct {
 	puller  *puller
 	backlog *backlog
 	relays  *relays
+	decided uint64 // height
 }
 
 // New starts an intake.
@@ -80,6 +81,10 @@ func New(cfg Config) *Intake {
 // Decided takes the next decided block.
 func (in *Intake) Decided(d *control.Decided) {
 	in.cfg.Loop.Post(func() {
+		if d.Height <= in.decided {
+			return // a checkpoint covers it
+		}
+		in.decided = d.Height
 		have := make([]*held, len(d.Bundles))
 		for i, ref := range d.Bundles {
 			have[i] = in.streams.order(ref)
@@ -94,8 +99,16 @@ func (in *Intake) Decided(d *control.Decided) {
 func (in *Intake) Install(height uint64, streams control.Streams) {
 	in.cfg.Loop.Post(func() {
 		in.backlog.skipTo(height)
-		in.streams.follow(streams)
+		if height > in.decided {
+			in.decided = height
+			in.streams.jump(streams)
+		}
 	})
+}
+
+// Skipped takes back the bundles of a block that was Ready, and that a checkpoint covers.
+func (in *Intake) Skipped(bundles []*batch.Bundle) {
+	in.cfg.Loop.Post(func() { in.backlog.executed(bundles) })
 }
 
 // Reported takes a peer's report, which says what can be pulled from it.

@@ -103,6 +103,20 @@ func (ss *streams) follow(view control.Streams) {
 	}
 }
 
+// jump is follow for a checkpoint's view. The bundles that it passes may have been
+// ordered, so they stay on disk, for repair to file or discard.
+func (ss *streams) jump(view control.Streams) {
+	for _, id := range ss.ids {
+		later, open := view.Get(id)
+		for n := range ss.open[id].slots {
+			if !open || n < later.Next {
+				ss.take(ss.open[id], n)
+			}
+		}
+	}
+	ss.follow(view)
+}
+
 // adoptLoose takes up again the bundles that were synced before a restart.
 func (ss *streams) adoptLoose() {
 	for _, id := range slices.Sorted(maps.Keys(ss.loose)) {
@@ -110,11 +124,13 @@ func (ss *streams) adoptLoose() {
 			continue
 		}
 		for _, ref := range ss.loose[id] {
-			// Two under one number mean that the number was ordered, so the one that
-			// is dropped was never owed to anyone, or can be pulled again.
-			if s := ss.open[id]; s != nil && ref.Number >= s.Next && s.slots[ref.Number] == nil {
+			switch s := ss.open[id]; {
+			case s == nil || ref.Number < s.Next: // left for repair, as in jump
+			case s.slots[ref.Number] == nil:
 				s.slots[ref.Number] = &held{ref: ref, member: s.Member, synced: true}
-			} else {
+			default:
+				// Two under one number mean that the number was ordered, so the one that
+				// is dropped was never owed to anyone, or can be pulled again.
 				ss.cfg.Bundles.Discard(ref)
 			}
 		}

@@ -1,11 +1,13 @@
 package order
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -14,9 +16,10 @@ const reportGap = time.Millisecond
 
 // reporter holds what goes in this broker's next report.
 type reporter struct {
-	holdings             []*wire.Holding
-	executed, checkpoint uint64
-	root                 []byte
+	holdings   []*wire.Holding
+	executed   uint64
+	checkpoint store.Checkpoint
+	root       []byte
 
 	latest  *control.Report // nil until the log is replayed
 	sent    time.Duration
@@ -47,7 +50,7 @@ func (o *Order) Hold(holdings []*wire.Holding) {
 }
 
 // Progress sets what later reports say of execution and checkpoints.
-func (o *Order) Progress(executed uint64, root proof.Hash, checkpoint uint64) {
+func (o *Order) Progress(executed uint64, root proof.Hash, checkpoint store.Checkpoint) {
 	o.cfg.Loop.Post(func() {
 		o.reporter.executed, o.reporter.root, o.reporter.checkpoint = executed, root[:], checkpoint
 	})
@@ -57,7 +60,8 @@ func (o *Order) report() {
 	r := &o.reporter
 	r.sent = o.clock.now()
 	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
-		Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root, Checkpoint: r.checkpoint,
+		Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root,
+		Checkpoint: r.checkpoint.Height, CheckpointHash: slices.Clone(r.checkpoint.Hash[:]),
 	})
 	o.cache.AddReport(r.latest)
 	o.send(agree.Everyone, reportFrame(r.latest))

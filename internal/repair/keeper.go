@@ -76,7 +76,7 @@ func (k *keeper) fillBelow(height uint64, done func(whole bool)) {
 	var gap store.Gap
 	var found bool
 	k.onDisk(func() (err error) {
-		if gap, found, err = k.cfg.Store.NextGap(height); found && !k.cfg.Store.HasRoom() {
+		if gap, found, err = k.cfg.Store.NextGap(height); found && k.cfg.Store.IsLow() {
 			return store.ErrFull
 		}
 		return err

@@ -39,7 +39,7 @@ type call struct {
 	done  func(answer)
 }
 
-func dialPeers(cfg *Config) []*peer {
+func dialPeers(cfg *Config, connected func(*peer)) []*peer {
 	var peers []*peer
 	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
 		if id == cfg.Notary.Broker {
@@ -48,7 +48,10 @@ func dialPeers(cfg *Config) []*peer {
 		p := &peer{id: id, loop: cfg.Loop, delay: firstDelay}
 		p.link = transport.Keep(cfg.Loop, cfg.Network, Channel, func() transport.Target {
 			return transport.Target{Member: id, Address: cfg.Trust.Cluster().Member(id).GetAddress()}
-		}, p.open)
+		}, func(c transport.Conn) transport.Handler {
+			connected(p)
+			return p.open(c)
+		})
 		peers = append(peers, p)
 	}
 	return peers

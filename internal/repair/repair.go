@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/store/chapter"
 	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const (
@@ -36,7 +37,7 @@ var Channel = transport.Channel{
 	Callers: identity.Broker,
 	Server:  identity.Broker,
 	Up:      transport.Limits{Head: 1 << 10, Queue: 64 << 10},
-	Down:    transport.Limits{Head: 1 << 20, Body: maxAnswer, Queue: maxAsked * maxAnswer},
+	Down:    transport.Limits{Head: 4 << 20, Body: maxAnswer, Queue: maxAsked * maxAnswer},
 }
 
 // Config wires a Repair. Its callbacks run on Loop.
@@ -51,6 +52,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Fatal gets an error of the disk, other than damage or want of space.
 	Fatal func(error)
+	// MembersChanges returns the proofs of all changes of keys, from any goroutine.
+	MembersChanges func() []*wire.MembersChange
 	// Fetched gets a proven checkpoint. No other is fetched until done is called, from any loop.
 	Fetched func(snapshot *store.Snapshot, done func())
 }
@@ -65,9 +68,10 @@ type Repair struct {
 // New starts to serve peers, to fill gaps and to scrub.
 func New(cfg Config) *Repair {
 	r := &Repair{cfg: cfg}
-	peers := dialPeers(&r.cfg)
-	r.transfer = &transfer{cfg: &r.cfg, peers: peers}
-	r.keeper = startKeeper(&r.cfg, peers)
+	r.transfer = &transfer{cfg: &r.cfg}
+	// A broker that missed changes of keys must learn them before it can reach everyone.
+	r.transfer.peers = dialPeers(&r.cfg, func(p *peer) { r.transfer.askOffer(p, func(*wire.Signed) {}) })
+	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
 	serve(&r.cfg)
 	return r
 }

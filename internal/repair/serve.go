@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -113,6 +114,10 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 			offer.Checkpoints = append(offer.Checkpoints, &wire.OfferedCheckpoint{Height: o.Height, Hash: o.Hash[:], Size: o.Size})
 		}
 		r.head.Offer = s.cfg.Notary.Sign(DomainOffer, offer)
+		changes := s.cfg.MembersChanges()
+		if i := slices.IndexFunc(changes, func(c *wire.MembersChange) bool { return c.Version > m.Version }); i >= 0 {
+			r.head.Change = changes[i]
+		}
 	case wire.RepairAsk_CHECKPOINT:
 		s.readCheckpoint(m, r)
 	case wire.RepairAsk_SUMMARY:

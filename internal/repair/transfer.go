@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/store"
@@ -41,13 +42,13 @@ func (t *transfer) start(need uint64) {
 	t.busy = true
 	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need}, len(t.peers)
 	for _, from := range t.peers {
-		from.ask(&wire.RepairAsk{Kind: wire.RepairAsk_OFFER}, func(a answer) {
+		t.askOffer(from, func(offer *wire.Signed) {
 			if left == 0 {
 				return
 			}
 			left--
-			p.add(from, a.head.GetOffer())
-			if best := p.best(); best != nil {
+			p.add(from, offer)
+			if best := p.best(); best != nil && !t.outdated(p) {
 				left = 0
 				t.fetch(best)
 			} else if left == 0 {
@@ -56,6 +57,27 @@ func (t *transfer) start(need uint64) {
 		})
 	}
 }
+
+// askOffer first follows any changes of keys that the peer can prove.
+func (t *transfer) askOffer(from *peer, done func(*wire.Signed)) {
+	known := t.cfg.Trust.Cluster()
+	from.ask(&wire.RepairAsk{Kind: wire.RepairAsk_OFFER, Version: known.Version()}, func(a answer) {
+		if a.head.GetChange() == nil {
+			done(a.head.GetOffer())
+			return
+		}
+		next, err := control.Follow(known, a.head.Change)
+		if err != nil || next == known {
+			done(nil)
+			return
+		}
+		t.cfg.Trust.Set(next)
+		t.askOffer(from, done)
+	})
+}
+
+// outdated reports whether a poll has counted signatures under keys that may since have been replaced.
+func (t *transfer) outdated(p *poll) bool { return t.cfg.Trust.Cluster() != p.cluster }
 
 func (p *poll) add(from *peer, signed *wire.Signed) {
 	var offer wire.CheckpointOffer
@@ -82,7 +104,8 @@ func (p *poll) count(from *peer, offer store.Offer) {
 	p.offered = append(p.offered, &candidate{offer, []*peer{from}})
 }
 
-// best returns the highest proven checkpoint, once a quorum with this broker is heard.
+// best returns the highest proven checkpoint, once this broker and those heard are a
+// quorum. Old keys could otherwise answer before anyone tells of their replacement.
 func (p *poll) best() (best *candidate) {
 	for _, c := range p.offered {
 		if p.heard+1 >= p.cluster.Quorum() && len(c.holders) >= p.cluster.Witnesses() && (best == nil || c.Height > best.Height) {

@@ -220,9 +220,12 @@ func (s *Store) Install(snapshot *Snapshot) error {
 }
 
 // Trim removes history at or below floor, but none above the stable checkpoint, and
-// removes old checkpoints.
+// removes old checkpoints. While a checkpoint is being written it does nothing, so
+// that its caller can go on to Tend: call it again and again.
 func (s *Store) Trim(floor, stable uint64) error {
-	s.checkpointing.Lock()
+	if !s.checkpointing.TryLock() {
+		return nil
+	}
 	defer s.checkpointing.Unlock()
 	latest := s.Latest().Height
 	floor = min(floor, stable, latest)

@@ -249,3 +249,26 @@ func TestAFailedSyncFailsEveryLaterAppend(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatRecoveryFindsAfterAFailedSyncIsDurable(t *testing.T) {
+	script, d := newScript(4, 10_000), simhost.NewDisk(1)
+	st := create(t, d.Mount())
+	must(t, st.Tend())
+	d.FailSyncAt(1)
+	bundlesErr := st.Bundles.Append(script.Blocks[3].Bundles)
+	d.FailSyncAt(1)
+	if st.Votes.Append([]store.VoteRecord{{Height: 1, Data: make([]byte, 10_000)}}) == nil || bundlesErr == nil {
+		t.Fatal("a failed sync went unnoticed")
+	}
+	for _, when := range []string{"a restart", "a power loss"} {
+		st = open(t, d.Mount())
+		votes := 0
+		for range st.Votes.Scan(1) {
+			votes++
+		}
+		if loose := len(st.Bundles.Loose()); loose != 1 || votes != 1 || st.Votes.MustRejoin() {
+			t.Errorf("after %s: %d bundles, %d votes, marked %v", when, loose, votes, st.Votes.MustRejoin())
+		}
+		d.PowerLoss()
+	}
+}

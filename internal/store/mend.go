@@ -66,14 +66,6 @@ func (s *Store) NextGap(below uint64) (gap Gap, found bool, err error) {
 	return gap, found, err
 }
 
-// HasRoom reports whether history may be filled in. Live bundles come first, so it
-// turns false well before they are refused.
-func (s *Store) HasRoom() bool {
-	_, released := s.Bundles.Bytes()
-	room, reserved, err := s.reserve.room()
-	return err == nil && room+released >= reserved/4
-}
-
 // PutChapter stores a chapter whose summary and pieces the caller has checked.
 func (s *Store) PutChapter(summary *chapter.Summary, body []byte) error {
 	return asFull(s.shelf.putChapter(summary, body))

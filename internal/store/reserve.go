@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/disk"
 )
@@ -21,38 +23,52 @@ const (
 // held by a ballast file, which is removed when a write would otherwise fail.
 type reserve struct {
 	disk.FS
+	seen atomic.Pointer[space]
 
 	mu      sync.Mutex
 	ballast int64 // size given to it by this process
 }
 
-// room returns the free bytes beyond the reserve, and the size of the reserve.
-func (r *reserve) room() (room, reserved int64, err error) {
-	free, total, err := r.Space()
-	reserved = min(total/4, maxReserve)
-	return free - reserved, reserved, err
+// space is the free and total bytes of the disk.
+type space struct{ free, total int64 }
+
+func (s space) reserved() int64 { return min(s.total/4, maxReserve) }
+
+// room is the free bytes beyond the reserve.
+func (s space) room() int64 { return s.free - s.reserved() }
+
+func (s space) low(reusable int64) bool { return s.room()+reusable < s.reserved()/4 }
+
+func (r *reserve) measure() (s space, err error) {
+	if s.free, s.total, err = r.Space(); err == nil {
+		r.seen.Store(&s)
+	}
+	return s, err
 }
+
+// lastSeen does not block.
+func (r *reserve) lastSeen() space { return *cmp.Or(r.seen.Load(), &space{}) }
 
 // spares reports whether some bytes can be taken without touching the reserve.
 func (r *reserve) spares(size int64) bool {
-	room, _, err := r.room()
-	return err == nil && size <= room
+	s, err := r.measure()
+	return err == nil && size <= s.room()
 }
 
 // tend grows the ballast with the data, or has shed free some space if the reserve is short.
 func (r *reserve) tend(used int64, shed func() (bool, error)) error {
-	room, reserved, err := r.room()
+	s, err := r.measure()
 	if err != nil {
 		return err
 	}
-	if room < 0 {
+	if s.room() < 0 {
 		_, err := shed()
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	size := min(max(used/16, minBallast), reserved/2)
-	if size <= 2*r.ballast || size > room {
+	size := min(max(used/16, minBallast), s.reserved()/2)
+	if size <= 2*r.ballast || size > s.room() {
 		return nil
 	}
 	f, err := r.Open(ballastName, disk.Direct)

@@ -9,6 +9,7 @@ import (
 // to the newest, and through each one's pieces and then its bundles.
 type scrubber struct {
 	done    atomic.Uint64 // height of the last chapter finished in this pass
+	passes  atomic.Uint64
 	current *volume
 	next    int // piece, or past the pieces, bundle
 }
@@ -26,6 +27,7 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 			i := present.above(max(s.scrub.done.Load(), s.History.Floor()))
 			if i == len(present) || present[i].height > s.Latest().Height {
 				s.scrub.done.Store(0)
+				s.scrub.passes.Add(1)
 				return true, nil
 			}
 			budget -= minScrubCost

@@ -99,6 +99,9 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store, err
 	if err != nil {
 		return nil, err
 	}
+	if err := s.Bundles.Resync(); err != nil {
+		return nil, err
+	}
 	if s.Votes, err = votelog.Open(s.reserve, names); err != nil {
 		return nil, err
 	}

@@ -24,14 +24,15 @@ const (
 // Report is a broker's statement of all that it holds and is not yet ordered.
 // Each report replaces the last, so none has to be sent again.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Clock         int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	Holdings      []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`      // by rising stream and number, with no overlap
-	Executed      uint64                 `protobuf:"varint,3,opt,name=executed,proto3" json:"executed,omitempty"`     // height
-	Root          []byte                 `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`              // of that height
-	Checkpoint    uint64                 `protobuf:"varint,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // height of the latest one written
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Clock          int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Holdings       []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`      // by rising stream and number, with no overlap
+	Executed       uint64                 `protobuf:"varint,3,opt,name=executed,proto3" json:"executed,omitempty"`     // height
+	Root           []byte                 `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`              // of that height
+	Checkpoint     uint64                 `protobuf:"varint,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // height of the latest one written
+	CheckpointHash []byte                 `protobuf:"bytes,6,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -97,6 +98,13 @@ func (x *Report) GetCheckpoint() uint64 {
 		return x.Checkpoint
 	}
 	return 0
+}
+
+func (x *Report) GetCheckpointHash() []byte {
+	if x != nil {
+		return x.CheckpointHash
+	}
+	return nil
 }
 
 // Holding is a run of consecutive synced bundles of one stream.
@@ -241,7 +249,7 @@ var File_block_proto protoreflect.FileDescriptor
 
 const file_block_proto_rawDesc = "" +
 	"\n" +
-	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x9d\x01\n" +
+	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xc6\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12-\n" +
 	"\bholdings\x18\x02 \x03(\v2\x11.tallylog.HoldingR\bholdings\x12\x1a\n" +
@@ -249,7 +257,8 @@ const file_block_proto_rawDesc = "" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\x04R\n" +
-	"checkpoint\"O\n" +
+	"checkpoint\x12'\n" +
+	"\x0fcheckpoint_hash\x18\x06 \x01(\fR\x0echeckpointHash\"O\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +

@@ -83,6 +83,7 @@ type RepairAsk struct {
 	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"` // of the checkpoint, or the one that ends the chapter
 	Piece         uint32                 `protobuf:"varint,3,opt,name=piece,proto3" json:"piece,omitempty"`
 	Bundles       []uint32               `protobuf:"varint,4,rep,packed,name=bundles,proto3" json:"bundles,omitempty"` // positions in the chapter
+	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`        // of the configuration that the asker knows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,11 +146,19 @@ func (x *RepairAsk) GetBundles() []uint32 {
 	return nil
 }
 
+func (x *RepairAsk) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // RepairAnswer heads a frame whose body is the data, or empty if the peer lacks it.
 type RepairAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offer         *Signed                `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`         // a CheckpointOffer
 	Sizes         []uint32               `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"` // of the bundles in the body, as asked; 0 for one that it lacks
+	Change        *MembersChange         `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`       // with an offer: the first that the asker does not know
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +203,13 @@ func (x *RepairAnswer) GetOffer() *Signed {
 func (x *RepairAnswer) GetSizes() []uint32 {
 	if x != nil {
 		return x.Sizes
+	}
+	return nil
+}
+
+func (x *RepairAnswer) GetChange() *MembersChange {
+	if x != nil {
+		return x.Change
 	}
 	return nil
 }
@@ -307,22 +323,24 @@ var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\btallylog\x1a\fsigned.proto\"\xc9\x01\n" +
+	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xe3\x01\n" +
 	"\tRepairAsk\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tallylog.RepairAsk.KindR\x04kind\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\rR\x05piece\x12\x18\n" +
-	"\abundles\x18\x04 \x03(\rR\abundles\"F\n" +
+	"\abundles\x18\x04 \x03(\rR\abundles\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"F\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05OFFER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"CHECKPOINT\x10\x01\x12\v\n" +
 	"\aSUMMARY\x10\x02\x12\t\n" +
 	"\x05PIECE\x10\x03\x12\v\n" +
-	"\aBUNDLES\x10\x04\"L\n" +
+	"\aBUNDLES\x10\x04\"}\n" +
 	"\fRepairAnswer\x12&\n" +
 	"\x05offer\x18\x01 \x01(\v2\x10.tallylog.SignedR\x05offer\x12\x14\n" +
-	"\x05sizes\x18\x02 \x03(\rR\x05sizes\"P\n" +
+	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12/\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.tallylog.MembersChangeR\x06change\"P\n" +
 	"\x0fCheckpointOffer\x12=\n" +
 	"\vcheckpoints\x18\x01 \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\"S\n" +
 	"\x11OfferedCheckpoint\x12\x16\n" +
@@ -351,16 +369,18 @@ var file_repair_proto_goTypes = []any{
 	(*CheckpointOffer)(nil),   // 3: tallylog.CheckpointOffer
 	(*OfferedCheckpoint)(nil), // 4: tallylog.OfferedCheckpoint
 	(*Signed)(nil),            // 5: tallylog.Signed
+	(*MembersChange)(nil),     // 6: tallylog.MembersChange
 }
 var file_repair_proto_depIdxs = []int32{
 	0, // 0: tallylog.RepairAsk.kind:type_name -> tallylog.RepairAsk.Kind
 	5, // 1: tallylog.RepairAnswer.offer:type_name -> tallylog.Signed
-	4, // 2: tallylog.CheckpointOffer.checkpoints:type_name -> tallylog.OfferedCheckpoint
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: tallylog.RepairAnswer.change:type_name -> tallylog.MembersChange
+	4, // 3: tallylog.CheckpointOffer.checkpoints:type_name -> tallylog.OfferedCheckpoint
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -368,6 +388,7 @@ func file_repair_proto_init() {
 	if File_repair_proto != nil {
 		return
 	}
+	file_request_proto_init()
 	file_signed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -55,6 +55,7 @@ type Log struct {
 	series  *segment.Series
 	heat    heat
 	buffers sync.Pool
+	scanned []stretch // by Open
 
 	placing sync.Mutex // held while room is claimed, which may mean making a segment
 	active  segment.Segment

@@ -16,6 +16,8 @@ const (
 	maxSegment = 1 << 30
 	// maxBlindScan bounds what is read when every checkpoint has been lost.
 	maxBlindScan = 4 << 30
+	// maxUnsynced is well above all the writes that can be under way at once.
+	maxUnsynced = 8 * maxWrite
 )
 
 // Config is what a log starts from.
@@ -87,9 +89,33 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 				l.hold(chapter.RefAt(frame.Body[1:]), Place{seg.Number, uint32(frame.Offset), uint32(len(frame.Body) - labelSize)})
 			}
 		}
-		// After a kill, frames may be whole and yet not synced.
-		return f.Sync()
+		if l.tail.Segment == seg.Number {
+			l.scanned = append(l.scanned, stretch{seg, from, int64(l.tail.Offset)})
+		}
+		return nil
 	})
+}
+
+// stretch is part of a segment.
+type stretch struct {
+	segment  segment.Segment
+	from, to int64
+}
+
+// Resync makes durable the last frames that Open found, which a process that was
+// killed, or whose sync failed, may not have. Call it before reporting any bundle.
+func (l *Log) Resync() error {
+	left := int64(maxUnsynced)
+	for _, s := range slices.Backward(l.scanned) {
+		length := min(s.to-s.from, left)
+		if err := disk.Resync(l.fs, s.segment.Name(), s.to-length, s.to); err != nil {
+			return err
+		}
+		if left -= length; left == 0 {
+			break
+		}
+	}
+	return nil
 }
 
 // Manifest returns what Open needs to know about the frames written so far, as if

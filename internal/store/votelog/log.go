@@ -44,11 +44,11 @@ type Log struct {
 // file is a segment that holds synced frames.
 type file struct {
 	segment.Segment
-	end          int64
-	lastSequence uint64
-	topHeight    uint64
-	stops        []stop
-	closed       bool // it takes no more frames
+	lastStart, end int64 // of the last frame
+	lastSequence   uint64
+	topHeight      uint64
+	stops          []stop
+	closed         bool // it takes no more frames
 }
 
 // stop is a place from which Scan may start, for heights above all that came before.
@@ -70,7 +70,7 @@ func (f *file) note(sequence uint64, records []Record, end int64) {
 	if f.end/stopSpacing != end/stopSpacing {
 		f.stops = append(f.stops, stop{f.end, f.topHeight})
 	}
-	f.lastSequence, f.end = sequence, end
+	f.lastSequence, f.lastStart, f.end = sequence, f.end, end
 	for _, r := range records {
 		f.topHeight = max(f.topHeight, r.Height)
 	}

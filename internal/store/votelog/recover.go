@@ -34,8 +34,7 @@ func Open(folder disk.FS, names []string) (*Log, error) {
 		l.wholeFrom = l.next
 	}
 	if tail, _ := l.survey(); tail.Number > 0 {
-		// After a kill, the last frame may be whole and yet not synced.
-		if err := disk.With(folder, tail.Name(), disk.Cached, disk.File.Sync); err != nil {
+		if err := disk.Resync(folder, tail.Name(), tail.lastStart, tail.end); err != nil {
 			return nil, err
 		}
 	}

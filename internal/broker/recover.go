@@ -1,0 +1,71 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/repair"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// restoreLatest loads the broker's own latest checkpoint, or the state before any block.
+func (b *Broker) restoreLatest() (*state.Machine, *control.State, error) {
+	checkpoint, encoded, err := b.store.LatestCheckpoint()
+	if err != nil || checkpoint.Height == 0 {
+		return state.New(b.cfg.Genesis), control.New(b.cfg.Genesis), err
+	}
+	return b.restore(checkpoint.Height, encoded)
+}
+
+// restore loads a checkpoint twice: control state runs ahead of execution.
+func (b *Broker) restore(height uint64, encoded []byte) (*state.Machine, *control.State, error) {
+	machine, machineErr := state.Restore(b.cfg.Genesis, encoded)
+	ordering, controlErr := state.ControlOf(b.cfg.Genesis, encoded)
+	if err := errors.Join(machineErr, controlErr); err != nil {
+		return nil, nil, fmt.Errorf("the checkpoint of height %d: %w", height, err)
+	}
+	return machine, ordering, nil
+}
+
+func (b *Broker) startRepair(l loop.Loop, streams control.Streams) {
+	cfg := b.cfg
+	b.repair = repair.New(repair.Config{
+		Loop: l, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary,
+		Store: b.store, Streams: streams, Log: cfg.Log, Fatal: b.fatal,
+		MembersChanges: func() []*wire.MembersChange { return *b.changes.Load() },
+		Fetched: func(snapshot *store.Snapshot, done func()) {
+			var machine *state.Machine
+			var ordering *control.State
+			var err error
+			l.Go(func() { machine, ordering, err = b.restore(snapshot.Height, snapshot.State) }, func() {
+				if err != nil {
+					b.fatal(err)
+					return
+				}
+				b.install(snapshot, machine, ordering, done)
+			})
+		},
+	})
+}
+
+// install moves every part to a checkpoint, the disk first: once the vote log has
+// jumped, a restart could not go on from an earlier one.
+func (b *Broker) install(snapshot *store.Snapshot, machine *state.Machine, ordering *control.State, done func()) {
+	b.executor.Install(snapshot, machine, func(jumped bool) {
+		if jumped {
+			b.cfg.Log.Info("installed a checkpoint from peers", "height", snapshot.Height)
+			b.cfg.Trust.Set(ordering.Cluster())
+			b.executed.Store(snapshot.Height)
+			b.intake.Install(snapshot.Height, ordering.Streams())
+			b.repair.Installed(ordering.Streams())
+			b.order.Install(ordering)
+		}
+		done()
+	})
+}
+
+func (b *Broker) behind(height uint64) { b.repair.Behind(height) }
