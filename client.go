@@ -67,6 +67,16 @@ func Dial(ctx context.Context, profile string, options ...Option) (*Client, erro
 	if err != nil {
 		return nil, fmt.Errorf("%w profile: %w", ErrInvalid, err)
 	}
+	return newClient(ctx, loaded, options...), nil
+}
+
+// as returns a second client of the same cluster, under another certificate.
+func (c *Client) as(ctx context.Context, id config.Identity) *Client {
+	id.Cluster = c.core.Trust.Cluster()
+	return newClient(ctx, &config.Profile{Identity: id}, WithDialer(c.dial), WithLogger(c.log))
+}
+
+func newClient(ctx context.Context, loaded *config.Profile, options ...Option) *Client {
 	c := &Client{profile: loaded, log: slog.Default(), loop: loop.New(), done: make(chan struct{})}
 	for _, option := range options {
 		option(c)
@@ -83,7 +93,7 @@ func Dial(ctx context.Context, profile string, options ...Option) (*Client, erro
 		stopRenewing()
 		c.shutDown()
 	})
-	return c, nil
+	return c
 }
 
 // Close breaks the client's connections at once, and fails what is pending with

@@ -3,6 +3,8 @@ package tallylog
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -105,4 +107,71 @@ func (c *Client) DescribeTopic(ctx context.Context, name string) ([]LaneRange, e
 		lanes[i] = LaneRange{i, result.GetTopic().Starts[i], end}
 	}
 	return lanes, nil
+}
+
+// OffsetsAt returns, for each lane, the first kept offset that was appended at or after
+// a time, or else the lane's end.
+func (c *Client) OffsetsAt(ctx context.Context, name string, at time.Time) ([]uint64, error) {
+	topic, err := c.topic(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	spans, err := c.resolve(ctx, topic, Span{Since: at})
+	var offsets []uint64
+	for _, span := range spans {
+		offsets = append(offsets, span.From)
+	}
+	return offsets, err
+}
+
+// ProducerInfo is an open session, or a name whose last session has ended.
+type ProducerInfo struct {
+	Member  string `json:"member"`
+	Session uint64 `json:"session"`
+	Name    string `json:"name"` // as the producer chose it
+	// Cursor is shown only to the producer's own member.
+	Cursor []byte `json:"cursor_base64,omitempty"`
+	Open   bool   `json:"open"`
+	// These are of an open session: its certificate's name, the batches that it has
+	// appended, and the time since the last.
+	Holder  string   `json:"holder"`
+	Batches uint64   `json:"batches"`
+	Idle    Duration `json:"idle"`
+}
+
+// Producers lists one member's producers, oldest first.
+func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, error) {
+	id, ok := c.core.Trust.Cluster().MemberNamed(member)
+	if !ok {
+		return nil, fmt.Errorf("%w: member %q %w", ErrRefused, member, ErrNotFound)
+	}
+	var producers []ProducerInfo
+	for after, more := uint64(0), true; more; {
+		result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_ListProducers{ListProducers: &wire.ListProducers{Member: uint32(id), After: after}}})
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range result.GetProducers().GetProducers() {
+			after = p.Session
+			producers = append(producers, ProducerInfo{member, p.Session, p.Name, p.Cursor, p.Open, p.Holder, p.Batches, Duration{Duration: time.Duration(p.Idle)}})
+		}
+		more = result.GetProducers().GetMore()
+	}
+	return producers, nil
+}
+
+// ClusterFile returns the profile's cluster file with proof of every change of keys and
+// addresses since. Any member can check it, so it may travel by any route. A member
+// whose keys were replaced needs it in order to start.
+func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
+	info, err := c.describeMore(ctx, &wire.DescribeCluster{MembersChanges: true})
+	if err != nil {
+		return nil, err
+	}
+	return config.Encode(c.profile.ClusterFile.With(info.GetMembersChanges())), nil
+}
+
+func (c *Client) describeMore(ctx context.Context, what *wire.DescribeCluster) (*wire.ClusterInfo, error) {
+	result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: what}})
+	return result.GetCluster(), err
 }

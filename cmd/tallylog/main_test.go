@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	ossignal "os/signal"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -14,18 +16,41 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/spf13/cobra"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
 // patience bounds waits for what must happen. It is no measure of speed.
-const patience = time.Minute
+const patience = 30 * time.Second
 
 const scriptPorts = 10
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallylog": main}) }
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter})
+}
+
+// rejecter works in the settlement group until SIGTERM, and rejects each event that has
+// a key, with its value as the reason.
+func rejecter() {
+	ctx, stop := ossignal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	c, err := tallylog.Dial(ctx, os.Getenv("TALLYLOG_PROFILE"))
+	cobra.CheckErr(err)
+	worker, err := c.NewWorker(tallylog.WorkerConfig{Group: devnet.Group, Name: "\x1b[2J"}, func(_ context.Context, b tallylog.Batch) error {
+		for _, event := range b.Events {
+			if event.Key != nil {
+				return tallylog.Reject(event.Offset, string(event.Value))
+			}
+		}
+		return nil
+	})
+	cobra.CheckErr(err)
+	cobra.CheckErr(worker.Run(ctx))
+}
 
 // TestScripts runs the real command against real broker processes. Each script has
 // free ports in $PORT0 to $PORT9, and the commands below.
@@ -34,7 +59,7 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"cluster": cluster, "start": start, "signal": signal, "ends": ends,
-			"exits": exits, "eventually": eventually,
+			"exits": exits, "eventually": eventually, "capture": capture,
 		},
 	})
 }
@@ -139,4 +164,15 @@ func eventually(ts *testscript.TestScript, _ bool, args []string) {
 			ts.Fatalf("%s never printed %s", strings.Join(args[1:], " "), args[0])
 		}
 	}
+}
+
+// capture NAME PATTERN
+//
+// sets a variable to the pattern's first group in the last command's output.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	match := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile("stdout"))
+	if match == nil {
+		ts.Fatalf("no match for %s", args[1])
+	}
+	ts.Setenv(args[0], match[1])
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyway/tallylog/internal/order"
 	"github.com/tallyway/tallylog/internal/presence"
 	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/query"
 	"github.com/tallyway/tallylog/internal/relay"
 	"github.com/tallyway/tallylog/internal/repair"
 	"github.com/tallyway/tallylog/internal/state"
@@ -57,6 +58,7 @@ type Broker struct {
 	executor *execute.Executor
 	repair   *repair.Repair
 	feed     *feed.Feed
+	queries  *query.Server
 	front    *front.Front
 	presence *presence.Presence
 	relay    *relay.Relay
@@ -144,6 +146,7 @@ func (b *Broker) startServing(l loop.Loop) {
 		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary,
 		History: b.store.History, CacheBytes: cfg.CacheBytes, Log: cfg.Log,
 	})
+	b.queries = query.NewServer(query.Config{Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, History: b.store.History})
 	b.front = front.New(front.Config{Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Submit: b.order.Submit, Status: b.Status})
 	b.presence = presence.New(presence.Config{
 		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Credential: cfg.Credential, Submit: b.order.Submit, Log: cfg.Log,
@@ -159,6 +162,7 @@ func (b *Broker) startServing(l loop.Loop) {
 // publish hands an executed block to every part that answers clients.
 func (b *Broker) publish(ex *state.Executed) {
 	b.feed.Executed(ex)
+	b.queries.Executed(ex)
 	b.intake.Executed(ex)
 	b.front.Executed(ex)
 	b.executed.Store(ex.Height)

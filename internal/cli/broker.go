@@ -51,7 +51,7 @@ have ordered its return and it has caught up.`,
 		if err := server.MarkRestored(cfg); err != nil {
 			return err
 		}
-		return a.print(map[string]string{"marked": cfg.Data}, func(t *table) { t.row("marked", cfg.Data) })
+		return a.report("marked", cfg.Data)
 	})
 }
 

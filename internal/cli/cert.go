@@ -2,11 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/member"
@@ -14,7 +17,7 @@ import (
 
 func (a *app) cert() *cobra.Command {
 	return parent("cert", "Issue, list, renew and revoke a member's own certificates",
-		a.certIssue(), a.certList(), a.certRenew())
+		a.certIssue(), a.certList(), a.certRenew(), a.certRevoke())
 }
 
 type certificateView struct {
@@ -143,3 +146,45 @@ path that its settings name. It needs no restart and no vote.`,
 	validityFlag(cmd, &validity)
 	return cmd
 }
+
+func (a *app) certRevoke() *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke CERTIFICATE|SERIAL",
+		Short: "End one of your member's certificates for good; it needs no vote",
+		Long: `End one of your member's certificates for good. It needs an admin's profile, and no vote.
+
+Brokers drop its connections and refuse its requests. Each renewal has a serial number
+of its own, so revoke every one that has not expired.`,
+		Example: "  tallylog cert revoke bank-a/outbox.crt --profile bank-a/ops.toml",
+		Args:    arguments(1),
+		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			serial, err := a.serialOf(args[0])
+			if err != nil {
+				return badInput(err)
+			}
+			if err := c.Admin().Revoke(ctx, serial); err != nil {
+				return err
+			}
+			return a.report("revoked", serial)
+		}),
+	}
+}
+
+// serialOf refuses another member's certificate, whose number would revoke nothing.
+func (a *app) serialOf(arg string) (string, error) {
+	if serialPattern.MatchString(arg) {
+		return arg, nil
+	}
+	der, derErr := config.ReadCertificate(arg)
+	profile, err := config.LoadProfile(a.profilePath())
+	if err := cmp.Or(derErr, err); err != nil {
+		return "", err
+	}
+	peer, err := profile.Cluster.Authenticate(profile.Credential.Member, der)
+	if err == nil && peer.Roles.Has(identity.Broker) {
+		err = errors.New("brokers' votes count by the key in the configuration: end that with member replace")
+	}
+	return peer.Serial.String(), err
+}
+
+var serialPattern = regexp.MustCompile(`^[0-9a-fA-F]{32}$`)

@@ -64,7 +64,7 @@ func (a *app) change(do clientAction) func(*cobra.Command, []string) error {
 // query is change for commands that write nothing, and so have no outcome to be unsure of.
 func (a *app) query(do clientAction) func(*cobra.Command, []string) error {
 	return a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
-		return unknownAs(exitFailed, do(ctx, c, args))
+		return unwritten(do(ctx, c, args))
 	})
 }
 

@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"os/signal"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,15 +45,14 @@ over when interrupted.`,
 			// A reader that goes away, as head does, must not keep a worker from leaving in good order.
 			signal.Ignore(syscall.SIGPIPE)
 			r := &consumption{consumeFlags: flags, app: a, client: c, out: newSink()}
-			return ignore(unknownAs(exitFailed, r.run(ctx, args[0])), syscall.EPIPE)
+			return ignore(unwritten(r.run(ctx, args[0])), syscall.EPIPE)
 		}),
 	}
 	f := cmd.Flags()
 	f.StringVar(&flags.group, "group", "", "work in this `GROUP`")
 	f.BoolVar(&flags.untilEnd, "until-end", false, "exit at the lane ends that hold now")
 	f.IntSliceVar(&flags.lanes, "lanes", nil, "read only these `LANE`s")
-	f.Var(&flags.offset, "offset", "start each lane at `OFFSET`: a number, -N for its last N events, start or end")
-	f.Var(&flags.since, "since", "start at this `TIME` of appending, as in 2027-01-04T09:00:00Z, or so long ago, as in 15m")
+	startFlags(cmd, &flags.offset, &flags.since)
 	f.Uint64VarP(&flags.count, "count", "n", 0, "exit after `N` events")
 	f.StringVar(&flags.keySep, "key-sep", "", "print each event's key and `SEP` before its value")
 	cmd.MarkFlagsMutuallyExclusive("group", "offset", "since")
@@ -134,22 +131,19 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 	span, total := r.span(topic)
 	bar := newProgress("reading", total, true)
 	defer bar.finish()
-	reading, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	// Events that are known to exist must come, so silence is a failure.
-	watchdog := time.AfterFunc(r.app.timeout, func() {
-		if r.untilEnd {
-			stop(fmt.Errorf("no event came for %v (try tallylog status)", r.app.timeout))
-		}
-	})
-	defer watchdog.Stop()
+	reading, watchdog := r.app.watch(ctx)
+	defer watchdog.close()
+	// Only events that are known to exist must come in time.
+	if !r.untilEnd {
+		watchdog.pause()
+	}
 
 	left := cmp.Or(r.count, math.MaxUint64)
 	for records, err := range r.client.ReadBatches(reading, span) {
 		if err != nil {
-			return r.ended(ctx, cmp.Or(context.Cause(reading), err))
+			return r.ended(ctx, watchdog.explain(err))
 		}
-		watchdog.Stop()
+		watchdog.pause()
 		records = records[:min(uint64(len(records)), left)]
 		if err := r.print(records, nil); err != nil {
 			return err
@@ -158,7 +152,9 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 			break
 		}
 		bar.add(len(records))
-		watchdog.Reset(r.app.timeout)
+		if r.untilEnd {
+			watchdog.resume()
+		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/disk"
@@ -59,10 +60,11 @@ func exitCode(err error) int {
 	return exitFailed
 }
 
-// unknownAs gives another code to an unknown outcome of something that writes nothing.
-func unknownAs(code int, err error) error {
-	if errors.Is(err, tallylog.ErrUnknown) {
-		return exitWith(code, fmt.Errorf("the cluster did not answer (try tallylog status): %w", err))
+// unwritten is for an error of something that writes nothing, so that no outcome is unknown.
+func unwritten(err error) error {
+	if _, chosen := errors.AsType[exitError](err); !chosen && errors.Is(err, tallylog.ErrUnknown) {
+		cause := strings.TrimPrefix(err.Error(), tallylog.ErrUnknown.Error()+": ")
+		return fmt.Errorf("%w: the cluster did not answer (try tallylog status): %s", tallylog.ErrRefused, cause)
 	}
 	return err
 }

@@ -6,8 +6,18 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/tallyway/tallylog"
 )
+
+const timeUsage = "`TIME`, as in 2027-01-04T09:00:00Z, or so long ago, as in 15m"
+
+func startFlags(cmd *cobra.Command, offset *offsetFlag, since *timeFlag) {
+	cmd.Flags().Var(offset, "offset", "start each lane at `OFFSET`: a number, -N for its last N events, start or end")
+	cmd.Flags().Var(since, "since", "start at the first event appended from this "+timeUsage)
+	cmd.MarkFlagsMutuallyExclusive("offset", "since")
+}
 
 // offsetFlag is a place in every lane. The zero value is the oldest kept event.
 type offsetFlag struct {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -13,7 +14,56 @@ import (
 
 func (a *app) group() *cobra.Command {
 	return parent("group", "List, describe and change consumer groups, and look up their history",
-		a.groupDescribe())
+		a.groupList(), a.groupDescribe(), a.groupLedger(), a.groupRejected(), a.groupMoves(),
+		a.groupCreate(), a.groupUpdate(), a.groupDelete())
+}
+
+// groupSummary has no activity if the profile may not read the group's topic.
+type groupSummary struct {
+	tallylog.GroupConfig
+	Workers *int `json:"workers,omitempty"`
+	*lagView
+}
+
+func (a *app) groupList() *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List the groups, with their lag", Example: "  tallylog group list", Args: arguments(0),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			summaries, err := summariseGroups(ctx, c)
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{"groups": summaries}, func(t *table) {
+				t.row("GROUP", "TOPIC", "WORKERS", "LAG", "OLDEST", "COPIES", "MEMBERS")
+				for _, g := range summaries {
+					if g.Workers == nil {
+						t.row(g.Name, g.Topic, "-", "-", "-", g.Copies, g.Members)
+					} else {
+						t.row(g.Name, g.Topic, *g.Workers, g.Lag, g.LagSeconds, g.Copies, g.Members)
+					}
+				}
+			})
+		}),
+	}
+}
+
+func summariseGroups(ctx context.Context, c *tallylog.Client) ([]groupSummary, error) {
+	cluster, err := c.DescribeCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]groupSummary, len(cluster.Groups))
+	for i, g := range cluster.Groups {
+		summaries[i].GroupConfig = g
+		info, err := c.DescribeGroup(ctx, g.Name)
+		if err == nil {
+			v := newGroupView(info)
+			summaries[i].Workers, summaries[i].lagView = new(len(v.Workers)), &v.lagView
+		} else if !errors.Is(err, tallylog.ErrDenied) {
+			return nil, err
+		}
+	}
+	return summaries, nil
 }
 
 type groupView struct {
@@ -99,7 +149,7 @@ func (a *app) groupDescribe() *cobra.Command {
 		Use:     "describe GROUP",
 		Short:   "Show each lane's owner, offsets and lag, and the workers",
 		Example: "  tallylog group describe settlement",
-		Args:    arguments(1),
+		Args:    arguments(1), ValidArgsFunction: groups.complete(a),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			info, err := c.DescribeGroup(ctx, args[0])
 			if err != nil {

@@ -66,6 +66,35 @@ func (k kind[T]) fetch(ctx context.Context, c *tallylog.Client, name string) (*t
 	return cluster, found, err
 }
 
+// list is the command that prints them all.
+func (k kind[T]) list(a *app, text func(*table, ...T)) *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: fmt.Sprintf("List the %ss", k.noun), Example: fmt.Sprintf("  tallylog %s list", k.noun), Args: arguments(0),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			cluster, err := c.DescribeCluster(ctx)
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{k.noun + "s": k.all(cluster)}, func(t *table) { text(t, k.all(cluster)...) })
+		}),
+	}
+}
+
+// describe is the command that prints one.
+func (k kind[T]) describe(a *app, argument, example string, text func(*table, T)) *cobra.Command {
+	return &cobra.Command{
+		Use: "describe " + argument, Short: "Show one " + k.noun, Example: fmt.Sprintf("  tallylog %s describe %s", k.noun, example),
+		Args: arguments(1), ValidArgsFunction: k.complete(a),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			_, found, err := k.fetch(ctx, c, args[0])
+			if err != nil {
+				return err
+			}
+			return a.print(found, func(t *table) { text(t, found) })
+		}),
+	}
+}
+
 // complete offers the cluster's names to a shell.
 func (k kind[T]) complete(a *app) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"reflect"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -18,7 +19,7 @@ func (a *app) print(value any, text func(*table)) error {
 	if a.json {
 		return newEncoder(os.Stdout).Encode(value)
 	}
-	t := &table{tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)}
+	t := newTable(os.Stdout)
 	text(t)
 	return t.out.Flush()
 }
@@ -32,6 +33,8 @@ func newEncoder(w io.Writer) *json.Encoder {
 // table aligns the cells of consecutive rows.
 type table struct{ out *tabwriter.Writer }
 
+func newTable(w io.Writer) *table { return &table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)} }
+
 func (t *table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
@@ -44,6 +47,13 @@ func (t *table) row(cells ...any) {
 func (t *table) section(headings ...any) {
 	t.row()
 	t.row(headings...)
+}
+
+// fields adds a row for each field of a flat struct, under its name in JSON.
+func (t *table) fields(v any) {
+	for field, value := range reflect.ValueOf(v).Fields() {
+		t.row(field.Tag.Get("json"), value.Interface())
+	}
 }
 
 func cellText(cell any) string {
@@ -88,4 +98,9 @@ func when(holds bool, text string) string {
 		return text
 	}
 	return ""
+}
+
+// report prints the one result of a command.
+func (a *app) report(what, value string) error {
+	return a.print(map[string]string{what: value}, func(t *table) { t.row(what, value) })
 }

@@ -59,7 +59,7 @@ func (f produceFlags) check() error {
 func (a *app) runProduce(ctx context.Context, c *tallylog.Client, topic string, flags produceFlags) error {
 	p := &production{produceFlags: flags, timeout: a.timeout}
 	if err := p.open(ctx, c, topic); err != nil {
-		return unknownAs(exitRefused, err)
+		return unwritten(err)
 	}
 	bar := newProgress("appending", fileSize(os.Stdin), a.json)
 	defer bar.finish()

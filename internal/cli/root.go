@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,9 @@ func Main() int {
 	if err == nil {
 		return exitDone
 	}
-	fmt.Fprintln(os.Stderr, "tallylog:", printable(err.Error()))
+	for line := range strings.SplitSeq("tallylog: "+err.Error(), "\n") {
+		note("%s", line)
+	}
 	if !a.started {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		return exitUsage
@@ -56,7 +59,7 @@ written), 4 outcome unknown.`
 	a.addClientFlags(root)
 
 	section(root, "Events", a.produce(), a.consume())
-	section(root, "Inspecting and changing the cluster", a.status(), a.group())
+	section(root, "Inspecting and changing the cluster", a.status(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal())
 	section(root, "Servers", a.dev(), a.broker(), a.relay())
 	section(root, "Keys", a.setup(), a.cert())
 	root.AddCommand(a.version())
@@ -106,8 +109,15 @@ func (a *app) local(do func(args []string) error) func(*cobra.Command, []string)
 }
 
 func requiredFlag(cmd *cobra.Command, into *string, name, usage string) {
-	cmd.Flags().StringVar(into, name, "", usage+" (required)")
-	cobra.CheckErr(cmd.MarkFlagRequired(name))
+	cmd.Flags().StringVar(into, name, "", usage)
+	require(cmd, name)
+}
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+		cmd.Flags().Lookup(name).Usage += " (required)"
+	}
 }
 
 // arguments is cobra.ExactArgs with a message that shows what is wanted.

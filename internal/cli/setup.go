@@ -43,8 +43,7 @@ func (a *app) setupInit() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			card := f.Path(member.CardFile)
-			return a.print(map[string]string{"card": card}, func(t *table) { t.row("card", card) })
+			return a.report("card", f.Path(member.CardFile))
 		}),
 	}
 	folderFlag(cmd, &dir)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -22,6 +23,12 @@ type ClusterFile struct {
 	Terms
 	Members    []Card      `toml:"member"`
 	Signatures []Signature `toml:"signature,omitempty"`
+	Changes    []Change    `toml:"change,omitempty"`
+}
+
+// Change proves that 2f+1 members approved new keys or addresses. It is no part of the fingerprint.
+type Change struct {
+	Proof Base64 `toml:"proof"`
 }
 
 // Signature is one member's consent to a cluster file.
@@ -63,7 +70,7 @@ func (f *ClusterFile) Sealed() (*identity.Cluster, error) {
 	var missing []string
 	for id, card := range f.Members {
 		if !slices.ContainsFunc(f.Signatures, func(s Signature) bool {
-			return s.Member == card.Name && c.Verify(c.CAKey(wire.MemberID(id)), DomainFounding, nil, s.Signature)
+			return s.Member == card.Name && c.Verify(c.Issuer(wire.MemberID(id)), DomainFounding, nil, s.Signature)
 		}) {
 			missing = append(missing, card.Name)
 		}
@@ -75,12 +82,39 @@ func (f *ClusterFile) Sealed() (*identity.Cluster, error) {
 	return c, nil
 }
 
-// LoadCluster reads a cluster file that every member has signed.
-func LoadCluster(path string) (*identity.Cluster, error) {
-	var file ClusterFile
-	if err := Read(path, &file); err != nil {
-		return nil, err
+// With returns a copy that holds the given proofs of changes.
+func (f ClusterFile) With(changes []*wire.MembersChange) ClusterFile {
+	f.Changes = nil
+	for _, change := range changes {
+		f.Changes = append(f.Changes, Change{wire.Encode(change)})
 	}
-	c, err := file.Sealed()
-	return c, in(path, err)
+	return f
+}
+
+// Known is a cluster as far as its file tells.
+type Known struct {
+	ClusterFile ClusterFile
+	// Genesis is version 1, and Cluster the latest version that the file proves.
+	Genesis, Cluster *identity.Cluster
+}
+
+// LoadCluster reads a cluster file that every member has signed.
+func LoadCluster(path string) (Known, error) {
+	var k Known
+	err := Read(path, &k.ClusterFile)
+	if err != nil {
+		return k, err
+	}
+	if k.Genesis, err = k.ClusterFile.Sealed(); err != nil {
+		return k, in(path, err)
+	}
+	changes := make([]*wire.MembersChange, len(k.ClusterFile.Changes))
+	for i, change := range k.ClusterFile.Changes {
+		changes[i] = &wire.MembersChange{}
+		if err := wire.Decode(change.Proof, changes[i]); err != nil {
+			return k, in(path, err)
+		}
+	}
+	k.Cluster, err = control.Follow(k.Genesis, changes...)
+	return k, in(path, err)
 }

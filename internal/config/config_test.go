@@ -145,8 +145,8 @@ func FuzzLoadCluster(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		path := filepath.Join(t.TempDir(), "cluster.toml")
 		check(t, os.WriteFile(path, text, config.Public))
-		if got, err := config.LoadCluster(path); err == nil && got.Config.Name != want.Config.Name {
-			t.Errorf("loaded a cluster that nobody signed: %v", got.Config)
+		if got, err := config.LoadCluster(path); err == nil && got.Genesis.Config.Name != want.Genesis.Config.Name {
+			t.Errorf("loaded a cluster that nobody signed: %v", got.Genesis.Config)
 		}
 	})
 }

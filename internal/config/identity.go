@@ -34,7 +34,7 @@ type IdentityFile struct {
 
 // Identity is who a process is, and in which cluster.
 type Identity struct {
-	Cluster    *identity.Cluster
+	Known
 	Credential *identity.Credential
 	// CertificatePath is where a renewed certificate will appear.
 	CertificatePath string
@@ -44,12 +44,16 @@ func (f IdentityFile) load(path string, role identity.Roles) (Identity, error) {
 	if err := required("cluster", f.Cluster); err != nil {
 		return Identity{}, in(path, err)
 	}
-	c, err := LoadCluster(beside(path, f.Cluster))
+	known, err := LoadCluster(beside(path, f.Cluster))
 	if err != nil {
 		return Identity{}, err
 	}
-	credential, err := f.credential(path, c, role)
-	return Identity{c, credential, beside(path, f.Certificate)}, err
+	return f.identity(path, known, role)
+}
+
+func (f CredentialFile) identity(path string, known Known, role identity.Roles) (Identity, error) {
+	credential, err := f.credential(path, known.Cluster, role)
+	return Identity{known, credential, beside(path, f.Certificate)}, err
 }
 
 func (f CredentialFile) credential(path string, c *identity.Cluster, role identity.Roles) (*identity.Credential, error) {

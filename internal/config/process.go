@@ -22,7 +22,7 @@ type ProfileFile struct {
 // Profile is a loaded ProfileFile.
 type Profile struct {
 	Identity
-	Approvers []*identity.Credential
+	Approvers []Identity
 }
 
 // LoadProfile reads a profile and all that it names.
@@ -37,11 +37,11 @@ func LoadProfile(path string) (*Profile, error) {
 	}
 	profile := &Profile{Identity: id}
 	for _, approver := range file.Approvers {
-		credential, err := approver.credential(path, id.Cluster, identity.Admin)
+		other, err := approver.identity(path, id.Known, identity.Admin)
 		if err != nil {
 			return nil, err
 		}
-		profile.Approvers = append(profile.Approvers, credential)
+		profile.Approvers = append(profile.Approvers, other)
 	}
 	return profile, nil
 }

@@ -85,7 +85,7 @@ func (t Terms) Wire(cards []Card) (*wire.Cluster, error) {
 		c.Topics = append(c.Topics, w)
 	}
 	for _, group := range t.Groups {
-		w, err := group.Wire(c)
+		w, err := group.Wire(c, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -96,21 +96,35 @@ func (t Terms) Wire(cards []Card) (*wire.Cluster, error) {
 
 // TermsOf undoes Terms.Wire for a valid configuration.
 func TermsOf(c *wire.Cluster) Terms {
-	s := c.Settings
-	t := Terms{Name: c.Name, Topics: []Topic{}, Groups: []Group{}, Settings: Settings{
-		duration(s.RetentionAge), Size(s.RetentionBytes), Size(s.CheckpointBytes),
-		s.BatchesPerSecond, s.MaxWorkers, s.MaxJoinsPerMinute, s.MaxProducers, s.MaxStreams,
-	}}
-	for _, w := range c.Topics {
-		t.Topics = append(t.Topics, Topic{w.Name, w.Lanes, memberNames(c, w.Writers), memberNames(c, w.Readers)})
+	t := Terms{Name: c.Name, Settings: SettingsOf(c.Settings), Topics: []Topic{}, Groups: []Group{}}
+	for _, topic := range c.Topics {
+		t.Topics = append(t.Topics, TopicOf(c, topic))
 	}
-	for _, w := range c.Groups {
-		t.Groups = append(t.Groups, Group{
-			w.Name, c.Topics[w.Topic-1].Name, memberNames(c, w.Members), copiesNames[w.Copies],
-			duration(w.SessionTimeout), duration(w.HandoffDeadline), duration(w.StallAge),
-		})
+	for _, group := range c.Groups {
+		t.Groups = append(t.Groups, GroupOf(c, group))
 	}
 	return t
+}
+
+// SettingsOf undoes Settings.Wire.
+func SettingsOf(s *wire.Settings) Settings {
+	return Settings{
+		duration(s.RetentionAge), Size(s.RetentionBytes), Size(s.CheckpointBytes),
+		s.BatchesPerSecond, s.MaxWorkers, s.MaxJoinsPerMinute, s.MaxProducers, s.MaxStreams,
+	}
+}
+
+// TopicOf undoes Topic.Wire.
+func TopicOf(c *wire.Cluster, t *wire.Topic) Topic {
+	return Topic{t.Name, t.Lanes, MemberNames(c, t.Writers), MemberNames(c, t.Readers)}
+}
+
+// GroupOf undoes Group.Wire.
+func GroupOf(c *wire.Cluster, g *wire.Group) Group {
+	return Group{
+		g.Name, c.Topics[g.Topic-1].Name, MemberNames(c, g.Members), copiesNames[g.Copies],
+		duration(g.SessionTimeout), duration(g.HandoffDeadline), duration(g.StallAge),
+	}
 }
 
 // Wire returns the settings as a configuration holds them.
@@ -134,7 +148,7 @@ func (t Topic) Wire(c *wire.Cluster, id uint32) (*wire.Topic, error) {
 }
 
 // Wire resolves the group's names in c.
-func (g Group) Wire(c *wire.Cluster) (*wire.Group, error) {
+func (g Group) Wire(c *wire.Cluster, start []uint64) (*wire.Group, error) {
 	topic := slices.IndexFunc(c.Topics, func(t *wire.Topic) bool { return t.Name == g.Topic })
 	if topic < 0 {
 		return nil, fmt.Errorf("group %q: there is no topic %q", g.Name, g.Topic)
@@ -148,7 +162,7 @@ func (g Group) Wire(c *wire.Cluster) (*wire.Group, error) {
 		return nil, fmt.Errorf("group %q: %w", g.Name, err)
 	}
 	return &wire.Group{
-		Name: g.Name, Topic: c.Topics[topic].Id, Members: members, Copies: wire.Copies(copies),
+		Name: g.Name, Topic: c.Topics[topic].Id, Members: members, Copies: wire.Copies(copies), Start: start,
 		SessionTimeout:  g.SessionTimeout.Nanoseconds(),
 		HandoffDeadline: g.HandoffDeadline.Nanoseconds(),
 		StallAge:        g.StallAge.Nanoseconds(),
@@ -173,7 +187,8 @@ func memberIDs(c *wire.Cluster, names []string) ([]uint32, error) {
 	return slices.Compact(ids), nil
 }
 
-func memberNames(c *wire.Cluster, ids []uint32) []string {
+// MemberNames spells out a valid list of members.
+func MemberNames(c *wire.Cluster, ids []uint32) []string {
 	names := make([]string, len(ids))
 	for i, id := range ids {
 		names[i] = c.Members[id].Name

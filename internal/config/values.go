@@ -56,8 +56,10 @@ func (s *Size) UnmarshalText(text []byte) error {
 // Base64 is bytes written as text.
 type Base64 []byte
 
+func (b Base64) String() string { return base64.StdEncoding.EncodeToString(b) }
+
 // MarshalText implements encoding.TextMarshaler.
-func (b Base64) MarshalText() ([]byte, error) { return base64.StdEncoding.AppendEncode(nil, b), nil }
+func (b Base64) MarshalText() ([]byte, error) { return []byte(b.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Base64) UnmarshalText(text []byte) (err error) {

@@ -150,6 +150,3 @@ func nanos(t time.Time) int64 {
 	}
 	return int64(max(t.Sub(time.Unix(0, 0)), 0))
 }
-
-// CAKey returns the key of a known member's CA.
-func (c *Cluster) CAKey(m wire.MemberID) PublicKey { return c.members[m].ca }

@@ -1,0 +1,222 @@
+package tallylog
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Admin acts for one member, and needs a certificate with the admin role. What belongs
+// to all changes only by a proposal that 2f+1 members have approved.
+type Admin struct{ client *Client }
+
+// Admin returns the client's administrative calls.
+func (c *Client) Admin() Admin { return Admin{c} }
+
+// Difference is one setting that a proposal changes.
+type Difference = config.Difference
+
+// Proposal is the next version of the configuration, as one member wants it. When one
+// is applied, all others are void, so an approval never counts for other changes.
+type Proposal struct {
+	// ID is a hash that covers the whole proposed configuration.
+	ID       string `json:"id"`
+	Proposer string `json:"proposer"`
+	// Note is the proposer's own account. Judge by Changes, which this client worked out.
+	Note      string       `json:"note"`
+	Version   uint64       `json:"version"`
+	Changes   []Difference `json:"changes"`
+	Approvers []string     `json:"approvers"`
+	Needed    int          `json:"needed"`
+	Applied   bool         `json:"applied"`
+}
+
+// Propose puts changes to the members, and approves them for its own. Approvers in the
+// profile then approve too, so on a development cluster it is applied at once.
+func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Proposal, error) {
+	if _, err := a.client.describe(ctx); err != nil {
+		return nil, unasked(err)
+	}
+	current := a.client.core.Trust.Cluster()
+	next, err := changed(current, changes)
+	if err == nil && !utf8.ValidString(note) {
+		err = errors.New("the note must be UTF-8")
+	}
+	if err != nil {
+		return nil, invalid(err)
+	}
+	result, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next, Note: note}}})
+	if err != nil {
+		return nil, err
+	}
+	info := result.GetProposal()
+	info.Next, info.Note = next, note
+	p, err := newProposal(current, info)
+	if err != nil {
+		return nil, err
+	}
+	return p, a.approveForOthers(ctx, p)
+}
+
+func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error) {
+	next := proto.CloneOf(current.Config)
+	next.Version++
+	for _, m := range next.Members {
+		m.Revoked = nil
+	}
+	for _, change := range changes {
+		if change.apply == nil {
+			return nil, errors.New("a Change must come from one of this package's functions")
+		}
+		if err := change.apply(next); err != nil {
+			return nil, err
+		}
+	}
+	checked, err := current.Next(next)
+	if err != nil {
+		return nil, err
+	}
+	if len(config.Differences(current.Config, checked.Config)) == 0 {
+		return nil, errors.New("this would change nothing")
+	}
+	return checked.Config, nil
+}
+
+func (a Admin) approveForOthers(ctx context.Context, p *Proposal) error {
+	for _, approver := range a.client.profile.Approvers {
+		if p.Applied || a.client.core.Trust.Cluster().Admits(approver.Credential.Peer, time.Now().UnixNano()) != nil {
+			continue
+		}
+		other := a.client.as(ctx, approver)
+		if err := cmp.Or(other.Admin().approve(ctx, p), other.Close()); err != nil {
+			return fmt.Errorf("%w: proposal %s was made, but an approval failed: %s", ErrUnknown, p.ID, err.Error())
+		}
+	}
+	return nil
+}
+
+// Proposals returns the open ones, oldest first.
+func (a Admin) Proposals(ctx context.Context) ([]*Proposal, error) {
+	info, err := a.client.describeMore(ctx, &wire.DescribeCluster{Proposals: true})
+	if err != nil {
+		return nil, err
+	}
+	current, err := a.client.profile.Genesis.Next(info.GetCluster())
+	if err != nil {
+		return nil, err
+	}
+	proposals := make([]*Proposal, len(info.GetProposals()))
+	for i, open := range info.GetProposals() {
+		if proposals[i], err = newProposal(current, open); err != nil {
+			return nil, err
+		}
+	}
+	return proposals, nil
+}
+
+// Proposal returns one that is open.
+func (a Admin) Proposal(ctx context.Context, id string) (*Proposal, error) {
+	proposals, err := a.Proposals(ctx)
+	if err != nil {
+		return nil, unasked(err)
+	}
+	// A prefix will not do: a proposer could search for a second proposal that shares it.
+	i := slices.IndexFunc(proposals, func(p *Proposal) bool { return p.ID == id })
+	if i < 0 {
+		return nil, fmt.Errorf("%w: open proposal %.80q %w: give its whole id; it may have been applied, withdrawn or overtaken", ErrRefused, id, ErrNotFound)
+	}
+	return proposals[i], nil
+}
+
+// Approve adds the member's approval. The one that makes 2f+1 applies the proposal.
+func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
+	p, err := a.Proposal(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return p, a.approve(ctx, p)
+}
+
+func (a Admin) approve(ctx context.Context, p *Proposal) error {
+	id, err := decodeHex("proposal id", p.ID, proof.Size)
+	if err != nil {
+		return err
+	}
+	result, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: id}}})
+	if err == nil {
+		p.count(a.client.core.Trust.Cluster(), result.GetProposal())
+	}
+	return err
+}
+
+// Withdraw takes back the member's approval or, if it is the proposer, the proposal.
+func (a Admin) Withdraw(ctx context.Context, id string) error {
+	proposal, err := decodeHex("proposal id", id, proof.Size)
+	if err == nil {
+		_, err = a.client.submit(ctx, &wire.Request{Op: &wire.Request_Withdraw{Withdraw: &wire.Withdraw{Proposal: proposal}}})
+	}
+	return err
+}
+
+// Revoke ends certificates of the member's own CA for good, by their serial numbers
+// in hexadecimal. It needs no vote.
+func (a Admin) Revoke(ctx context.Context, serials ...string) error {
+	revoke := &wire.Revoke{}
+	for _, text := range serials {
+		serial, err := decodeHex("serial number", text, len(identity.Serial{}))
+		if err != nil {
+			return err
+		}
+		revoke.Serials = append(revoke.Serials, serial)
+	}
+	_, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Revoke{Revoke: revoke}})
+	return err
+}
+
+// newProposal fills in defaults as the brokers will, so that Changes are what takes effect.
+func newProposal(current *identity.Cluster, info *wire.ProposalInfo) (*Proposal, error) {
+	next, err := current.Next(info.Next)
+	if err != nil {
+		return nil, err
+	}
+	p := &Proposal{
+		ID: hex.EncodeToString(info.Id), Proposer: current.Member(wire.MemberID(info.Proposer)).GetName(), Note: info.Note,
+		Version: next.Version(), Changes: config.Differences(current.Config, next.Config), Needed: current.Quorum(),
+	}
+	p.count(current, info)
+	return p, nil
+}
+
+func (p *Proposal) count(c *identity.Cluster, info *wire.ProposalInfo) {
+	p.Approvers, p.Applied = config.MemberNames(c.Config, info.GetApprovers()), info.GetApplied()
+}
+
+func decodeHex(what, text string, size int) ([]byte, error) {
+	b, err := hex.DecodeString(text)
+	if err != nil || len(b) != size {
+		return nil, invalid(fmt.Errorf("%s %.80q is not %d hexadecimal digits", what, text, 2*size))
+	}
+	return b, nil
+}
+
+func invalid(err error) error { return fmt.Errorf("%w: %w: %w", ErrRefused, ErrInvalid, err) }
+
+// unasked is for a failed read before a write: whatever became of it, nothing was written.
+func unasked(err error) error {
+	if errors.Is(err, ErrUnknown) {
+		return fmt.Errorf("%w: the cluster did not answer: %s", ErrRefused, err.Error())
+	}
+	return err
+}

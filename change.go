@@ -1,0 +1,103 @@
+package tallylog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Change is one edit of the shared configuration, for [Admin.Propose]. In access
+// lists "*" stands for every member, and any setting left zero gets its default.
+type Change struct{ apply func(*wire.Cluster) error }
+
+// CreateTopic adds a topic. Its name and number of lanes can never change.
+func CreateTopic(topic TopicConfig) Change {
+	return Change{func(c *wire.Cluster) error {
+		created, err := topic.Wire(c, uint32(len(c.Topics)+1))
+		c.Topics = append(c.Topics, created)
+		return err
+	}}
+}
+
+// UpdateTopic changes a topic's access lists.
+func UpdateTopic(name string, edit func(*TopicConfig)) Change {
+	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) (err error) {
+		topic := config.TopicOf(c, c.Topics[i])
+		edit(&topic)
+		c.Topics[i], err = topic.Wire(c, c.Topics[i].Id)
+		return err
+	})
+}
+
+// CreateGroup adds a group. It starts at the given offset of each lane, or with nil at
+// the oldest kept events. [Client.OffsetsAt] gives the offsets for a time.
+func CreateGroup(group GroupConfig, start []uint64) Change {
+	return Change{func(c *wire.Cluster) error {
+		created, err := group.Wire(c, start)
+		c.Groups = append(c.Groups, created)
+		return err
+	}}
+}
+
+// UpdateGroup changes a group's members, copies or timeouts. Nothing moves its offsets.
+func UpdateGroup(name string, edit func(*GroupConfig)) Change {
+	return changeNamed("group", name, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) (err error) {
+		group := config.GroupOf(c, c.Groups[i])
+		edit(&group)
+		c.Groups[i], err = group.Wire(c, c.Groups[i].Start)
+		return err
+	})
+}
+
+// DeleteGroup forgets a group and its offsets, so that retention no longer waits for it.
+func DeleteGroup(name string) Change {
+	return changeNamed("group", name, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) error {
+		c.Groups = slices.Delete(c.Groups, i, i+1)
+		return nil
+	})
+}
+
+// UpdateSettings changes those of the whole cluster.
+func UpdateSettings(edit func(*Settings)) Change {
+	return Change{func(c *wire.Cluster) error {
+		settings := config.SettingsOf(c.Settings)
+		edit(&settings)
+		c.Settings = settings.Wire()
+		return nil
+	}}
+}
+
+// Ban shuts out a member's clients and relays, or lets them back. Its broker goes on.
+func Ban(member string, banned bool) Change {
+	return changeMember(member, func(m *wire.Member) { m.Banned = banned })
+}
+
+// MoveMember gives a member's broker another address.
+func MoveMember(member, address string) Change {
+	return changeMember(member, func(m *wire.Member) { m.Address = address })
+}
+
+// ReplaceMember gives the member of the card's name its keys and address. Every
+// certificate from the old CA stops working.
+func ReplaceMember(card Card) Change {
+	return changeMember(card.Name, func(m *wire.Member) { m.Ca, m.BrokerKey, m.Address = card.CA, card.BrokerKey, card.Address })
+}
+
+func changeMember(name string, edit func(*wire.Member)) Change {
+	return changeNamed("member", name, (*wire.Cluster).GetMembers, func(c *wire.Cluster, i int) error {
+		edit(c.Members[i])
+		return nil
+	})
+}
+
+func changeNamed[T interface{ GetName() string }](kind, name string, list func(*wire.Cluster) []T, edit func(c *wire.Cluster, i int) error) Change {
+	return Change{func(c *wire.Cluster) error {
+		i := slices.IndexFunc(list(c), func(x T) bool { return x.GetName() == name })
+		if i < 0 {
+			return fmt.Errorf("%s %q %w", kind, name, ErrNotFound)
+		}
+		return edit(c, i)
+	}}
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+func groupFlags(cmd *cobra.Command, g *tallylog.GroupConfig) {
+	f := cmd.Flags()
+	f.StringSliceVar(&g.Members, "members", nil, "the `MEMBERS` that may work in it, or '*' for all")
+	f.StringVar(&g.Copies, "copies", "", "full, or digest: a third of the traffic, but a broker in league with a worker can stand in for its receipt")
+	f.DurationVar(&g.SessionTimeout.Duration, "session-timeout", 0, "how long a silent worker keeps its lanes")
+	f.DurationVar(&g.HandoffDeadline.Duration, "handoff-deadline", 0, "how long an owner may take to give up a lane")
+	f.DurationVar(&g.StallAge.Duration, "stall-age", 0, "how old an uncommitted event may get before its lane moves")
+}
+
+// groupStart is where a new group begins.
+type groupStart struct {
+	offset offsetFlag
+	since  timeFlag
+	lanes  map[string]int64
+}
+
+func (a *app) groupCreate() *cobra.Command {
+	var group tallylog.GroupConfig
+	var start groupStart
+	cmd := &cobra.Command{
+		Use:   "create GROUP --topic TOPIC --members MEMBERS",
+		Short: "Propose a new group, from the oldest kept events or any later place",
+		Example: `  tallylog group create audit --topic payments --members bank-0
+  tallylog group create replay --topic payments --members '*' --since 2h`,
+		Args: arguments(1),
+	}
+	requiredFlag(cmd, &group.Topic, "topic", "the `TOPIC` that it works on")
+	groupFlags(cmd, &group)
+	require(cmd, "members")
+	startFlags(cmd, &start.offset, &start.since)
+	cmd.Flags().StringToInt64Var(&start.lanes, "lane-offsets", nil, "start some lanes elsewhere, as in `3=120,7=98`")
+	return a.proposing(cmd, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
+		group.Name = args[0]
+		offsets, err := start.resolve(ctx, c, group.Topic)
+		return tallylog.CreateGroup(group, offsets), err
+	})
+}
+
+// resolve turns the start into offsets now, so that approvers see exactly what they sign.
+func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic string) ([]uint64, error) {
+	if s.offset.text == "" && s.since.IsZero() && s.lanes == nil {
+		return nil, nil
+	}
+	offsets, err := c.OffsetsAt(ctx, topic, s.since.Time)
+	if err != nil {
+		return nil, err
+	}
+	ranges, err := c.DescribeTopic(ctx, topic)
+	if err != nil {
+		return nil, err
+	}
+	unused := len(s.lanes)
+	for i, l := range ranges {
+		if offset, ok := s.offset.in(l); ok {
+			offsets[i] = offset
+		}
+		if offset, ok := s.lanes[strconv.Itoa(l.Lane)]; ok && offset >= 0 {
+			offsets[i] = uint64(offset)
+			unused--
+		}
+		if offsets[i] < l.Start || offsets[i] > l.End {
+			return nil, badInputf("lane %d can start at offsets %d to %d, not %d", l.Lane, l.Start, l.End, offsets[i])
+		}
+	}
+	if unused > 0 {
+		return nil, badInputf("--lane-offsets takes lanes from 0 to %d, and offsets from 0", len(ranges)-1)
+	}
+	return offsets, nil
+}
+
+func (a *app) groupUpdate() *cobra.Command {
+	var flags tallylog.GroupConfig
+	cmd := &cobra.Command{
+		Use: "update GROUP", Short: "Propose other members, copies or timeouts for a group",
+		Example: "  tallylog group update settlement --handoff-deadline 45s",
+		Args:    arguments(1), ValidArgsFunction: groups.complete(a),
+	}
+	groupFlags(cmd, &flags)
+	return a.proposing(cmd, offline(func(args []string) tallylog.Change {
+		return tallylog.UpdateGroup(args[0], func(g *tallylog.GroupConfig) {
+			given(cmd, "members", &g.Members, flags.Members)
+			given(cmd, "copies", &g.Copies, flags.Copies)
+			given(cmd, "session-timeout", &g.SessionTimeout, flags.SessionTimeout)
+			given(cmd, "handoff-deadline", &g.HandoffDeadline, flags.HandoffDeadline)
+			given(cmd, "stall-age", &g.StallAge, flags.StallAge)
+		})
+	}))
+}
+
+func (a *app) groupDelete() *cobra.Command {
+	return a.proposing(&cobra.Command{
+		Use: "delete GROUP", Short: "Propose to forget a group, so that retention no longer waits for it",
+		Example: "  tallylog group delete replay",
+		Args:    arguments(1), ValidArgsFunction: groups.complete(a),
+	}, offline(func(args []string) tallylog.Change { return tallylog.DeleteGroup(args[0]) }))
+}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+)
+
+func (a *app) member() *cobra.Command {
+	return parent("member", "List and describe members, ban them, and replace their keys or address",
+		members.list(a, printMembers), members.describe(a, "NAME", "bank-0", printMember),
+		a.memberBan("ban", "Propose to shut out a member's clients and relays", true),
+		a.memberBan("unban", "Propose to let a banned member back", false),
+		a.memberMove(), a.memberReplace())
+}
+
+func printMembers(t *table, all ...tallylog.MemberInfo) {
+	t.row("ID", "MEMBER", "ADDRESS", "BANNED", "REVOKED")
+	for _, m := range all {
+		t.row(m.ID, m.Name, m.Address, m.Banned, len(m.Revoked))
+	}
+}
+
+func printMember(t *table, m tallylog.MemberInfo) {
+	printMembers(t, m)
+	t.section("broker_key", m.BrokerKey)
+	t.row("ca", m.CA)
+	for _, serial := range m.Revoked {
+		t.row("revoked", serial)
+	}
+}
+
+func (a *app) memberBan(verb, short string, banned bool) *cobra.Command {
+	return a.proposing(&cobra.Command{
+		Use: verb + " MEMBER", Short: short, Example: fmt.Sprintf("  tallylog member %s bank-6", verb),
+		Args: arguments(1), ValidArgsFunction: members.complete(a),
+	}, offline(func(args []string) tallylog.Change { return tallylog.Ban(args[0], banned) }))
+}
+
+func (a *app) memberMove() *cobra.Command {
+	return a.proposing(&cobra.Command{
+		Use: "move MEMBER HOST:PORT", Short: "Propose another address for a member's broker",
+		Example: "  tallylog member move bank-6 new.bank-6.example:7400",
+		Args:    arguments(2), ValidArgsFunction: members.complete(a),
+	}, offline(func(args []string) tallylog.Change { return tallylog.MoveMember(args[0], args[1]) }))
+}
+
+func (a *app) memberReplace() *cobra.Command {
+	return a.proposing(&cobra.Command{
+		Use: "replace CARD", Short: "Propose a member's new card, with new keys",
+		Long: `Propose a member's new card, which it has made with setup init in a new folder.
+
+Approvers must compare the proposal with a card that they got from that member itself.
+Once it is applied, the old CA's certificates stop working. Give the member the output
+of cluster export as its cluster.toml, and it can start its broker.`,
+		Example: "  tallylog member replace bank-6-card.toml",
+		Args:    arguments(1),
+	}, func(_ context.Context, _ *tallylog.Client, args []string) (tallylog.Change, error) {
+		var card tallylog.Card
+		err := config.Read(args[0], &card)
+		return tallylog.ReplaceMember(card), badInput(err)
+	})
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+func (a *app) proposal() *cobra.Command {
+	return parent("proposal", "Read, approve and withdraw changes that need 2f+1 members",
+		a.proposalList(), a.proposalShow(), a.proposalApprove(), a.proposalWithdraw())
+}
+
+// drafter works out the change that a command asks for.
+type drafter func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error)
+
+// proposing completes a command that proposes one change.
+func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
+	var reason string
+	cmd.Flags().StringVar(&reason, "note", "", "`TEXT` for the members who will judge the proposal")
+	cmd.RunE = a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		change, err := draft(ctx, c, args)
+		if err != nil {
+			return unwritten(err)
+		}
+		p, err := c.Admin().Propose(ctx, reason, change)
+		if err != nil {
+			return err
+		}
+		return a.printProposal(p)
+	})
+	return cmd
+}
+
+// offline is a drafter that need not ask the cluster.
+func offline(draft func(args []string) tallylog.Change) drafter {
+	return func(_ context.Context, _ *tallylog.Client, args []string) (tallylog.Change, error) {
+		return draft(args), nil
+	}
+}
+
+// given copies a flag's value if it was on the command line.
+func given[T any](cmd *cobra.Command, flag string, to *T, value T) {
+	if cmd.Flags().Changed(flag) {
+		*to = value
+	}
+}
+
+func (a *app) printProposal(p *tallylog.Proposal) error {
+	return a.print(p, func(t *table) {
+		state := fmt.Sprintf("open: it needs %d more to run tallylog proposal approve", p.Needed-len(p.Approvers))
+		if p.Applied {
+			state = fmt.Sprint("applied as version ", p.Version)
+		}
+		t.row("proposal", p.ID)
+		t.row("proposer", p.Proposer)
+		if p.Note != "" {
+			t.row("its note", p.Note)
+		}
+		t.row("approved by", p.Approvers)
+		t.row("state", state)
+		t.section("SUBJECT", "SETTING", "CHANGE")
+		for _, d := range p.Changes {
+			t.row(d.Subject, d.Setting, cmp.Or(d.Old, "(none)")+" -> "+cmp.Or(d.New, "(none)"))
+		}
+	})
+}
+
+func (a *app) proposalList() *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List the open proposals", Example: "  tallylog proposal list", Args: arguments(0),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			proposals, err := c.Admin().Proposals(ctx)
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{"proposals": proposals}, func(t *table) {
+				t.row("ID", "PROPOSER", "APPROVALS", "CHANGES")
+				for _, p := range proposals {
+					var subjects []string
+					for _, d := range p.Changes {
+						subjects = append(subjects, d.Subject)
+					}
+					t.row(p.ID, p.Proposer, fmt.Sprintf("%d of %d", len(p.Approvers), p.Needed), strings.Join(slices.Compact(subjects), ", "))
+				}
+			})
+		}),
+	}
+}
+
+func (a *app) proposalShow() *cobra.Command {
+	return &cobra.Command{
+		Use: "show ID", Short: "Show all that a proposal would change", Example: "  tallylog proposal show $ID", Args: arguments(1),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			p, err := c.Admin().Proposal(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return a.printProposal(p)
+		}),
+	}
+}
+
+func (a *app) proposalApprove() *cobra.Command {
+	return &cobra.Command{
+		Use: "approve ID", Short: "Approve a proposal for your member", Example: "  tallylog proposal approve $ID", Args: arguments(1),
+		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			p, err := c.Admin().Approve(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return a.printProposal(p)
+		}),
+	}
+}
+
+func (a *app) proposalWithdraw() *cobra.Command {
+	return &cobra.Command{
+		Use: "withdraw ID", Short: "Take back your member's approval, or its own proposal", Example: "  tallylog proposal withdraw $ID", Args: arguments(1),
+		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			if err := c.Admin().Withdraw(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.report("withdrawn", args[0])
+		}),
+	}
+}

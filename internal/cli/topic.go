@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+func (a *app) topic() *cobra.Command {
+	return parent("topic", "List, describe, create and change topics",
+		topics.list(a, printTopics), a.topicDescribe(), a.topicCreate(), a.topicUpdate())
+}
+
+func printTopics(t *table, all ...tallylog.TopicConfig) {
+	t.row("TOPIC", "LANES", "WRITERS", "READERS")
+	for _, topic := range all {
+		t.row(topic.Name, topic.Lanes, topic.Writers, topic.Readers)
+	}
+}
+
+type topicView struct {
+	tallylog.TopicConfig
+	// Events counts those that are kept.
+	Events uint64               `json:"events"`
+	Ranges []tallylog.LaneRange `json:"ranges"`
+}
+
+func (a *app) topicDescribe() *cobra.Command {
+	return &cobra.Command{
+		Use: "describe TOPIC", Short: "Show the offsets that each lane keeps", Example: "  tallylog topic describe payments",
+		Args: arguments(1), ValidArgsFunction: topics.complete(a),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) (err error) {
+			var v topicView
+			if _, v.TopicConfig, err = topics.fetch(ctx, c, args[0]); err != nil {
+				return err
+			}
+			if v.Ranges, err = c.DescribeTopic(ctx, v.Name); err != nil {
+				return err
+			}
+			for _, l := range v.Ranges {
+				v.Events += l.End - l.Start
+			}
+			return a.print(v, func(t *table) {
+				t.row("LANE", "START", "END", "EVENTS")
+				for _, l := range v.Ranges {
+					t.row(l.Lane, l.Start, l.End, l.End-l.Start)
+				}
+				t.row("all", "", "", v.Events)
+				t.row()
+				printTopics(t, v.TopicConfig)
+			})
+		}),
+	}
+}
+
+func accessFlags(cmd *cobra.Command, topic *tallylog.TopicConfig) {
+	cmd.Flags().StringSliceVar(&topic.Writers, "writers", nil, "the `MEMBERS` that may write, or '*' for all")
+	cmd.Flags().StringSliceVar(&topic.Readers, "readers", nil, "the `MEMBERS` that may read, or '*' for all")
+}
+
+func (a *app) topicCreate() *cobra.Command {
+	var topic tallylog.TopicConfig
+	cmd := &cobra.Command{
+		Use:     "create TOPIC --lanes N --writers MEMBERS --readers MEMBERS",
+		Short:   "Propose a new topic",
+		Example: "  tallylog topic create refunds --lanes 64 --writers bank-0,bank-1 --readers '*'",
+		Args:    arguments(1),
+	}
+	cmd.Flags().Uint32Var(&topic.Lanes, "lanes", 0, "the number of lanes, which can never change")
+	accessFlags(cmd, &topic)
+	require(cmd, "lanes", "writers", "readers")
+	return a.proposing(cmd, offline(func(args []string) tallylog.Change {
+		topic.Name = args[0]
+		return tallylog.CreateTopic(topic)
+	}))
+}
+
+func (a *app) topicUpdate() *cobra.Command {
+	var flags tallylog.TopicConfig
+	cmd := &cobra.Command{
+		Use: "update TOPIC", Short: "Propose other access lists for a topic",
+		Example: "  tallylog topic update refunds --writers bank-0,bank-1,bank-2",
+		Args:    arguments(1), ValidArgsFunction: topics.complete(a),
+	}
+	accessFlags(cmd, &flags)
+	return a.proposing(cmd, offline(func(args []string) tallylog.Change {
+		return tallylog.UpdateTopic(args[0], func(topic *tallylog.TopicConfig) {
+			given(cmd, "writers", &topic.Writers, flags.Writers)
+			given(cmd, "readers", &topic.Readers, flags.Readers)
+		})
+	}))
+}

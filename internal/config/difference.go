@@ -1,0 +1,78 @@
+package config
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Difference is one setting that two configurations do not share. Old is empty if its
+// subject is new, and New if its subject is gone.
+type Difference struct {
+	Subject string `json:"subject"` // as in "topic payments"
+	Setting string `json:"setting"`
+	Old     string `json:"old"`
+	New     string `json:"new"`
+}
+
+// Differences lists all that changes between two valid configurations, but for
+// revocations, which no vote decides.
+func Differences(old, next *wire.Cluster) []Difference {
+	before, after := subjects(old), subjects(next)
+	var differences []Difference
+	for _, subject := range keysOfBoth(before, after) {
+		for _, setting := range keysOfBoth(before[subject], after[subject]) {
+			if was, is := before[subject][setting], after[subject][setting]; was != is {
+				differences = append(differences, Difference{subject, setting, was, is})
+			}
+		}
+	}
+	return differences
+}
+
+func subjects(c *wire.Cluster) map[string]map[string]string {
+	all := map[string]map[string]string{"cluster": fields(SettingsOf(c.Settings))}
+	for _, m := range c.Members {
+		all["member "+m.Name] = fields(struct {
+			Card
+			Banned bool `json:"banned"`
+		}{CardOf(m), m.Banned})
+	}
+	for _, t := range c.Topics {
+		all["topic "+t.Name] = fields(TopicOf(c, t))
+	}
+	for _, g := range c.Groups {
+		all["group "+g.Name] = fields(struct {
+			Group
+			Start []uint64 `json:"start,omitempty"`
+		}{GroupOf(c, g), g.Start})
+	}
+	return all
+}
+
+// fields goes by way of JSON, so that a setting added to a struct cannot be left out.
+func fields(v any) map[string]string {
+	var raw map[string]json.RawMessage
+	text, err := json.Marshal(v)
+	if err == nil {
+		err = json.Unmarshal(text, &raw)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("config: %T is no JSON object: %v", v, err))
+	}
+	values := make(map[string]string)
+	for name, value := range raw {
+		// No valid setting holds a quote of its own.
+		values[name] = strings.ReplaceAll(string(value), `"`, "")
+	}
+	delete(values, "name")
+	return values
+}
+
+func keysOfBoth[V any](a, b map[string]V) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b)))))
+}
