@@ -162,7 +162,7 @@ func (c *cluster) request(member wire.MemberID) *identity.Request {
 	r, err := c.clients[member].SignRequest(c.keys.Cluster, &wire.Request{
 		Nonce:   fmt.Append(nil, c.Rand().Uint64()),
 		Expires: c.Now().Add(control.Lifetime).UnixNano(),
-		Op:      &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{}},
+		Op:      &wire.Request_CloseProducer{CloseProducer: &wire.CloseProducer{}},
 	})
 	c.must(err)
 	return r
@@ -244,8 +244,8 @@ func (c *cluster) measure() { c.waits, c.longest, c.lastAt = nil, 0, c.Elapsed()
 
 func (c *cluster) stall() time.Duration { return max(c.longest, c.Elapsed()-c.lastAt) }
 
-func (c *cluster) percentile(p int) time.Duration {
-	return slices.Sorted(slices.Values(c.waits))[(len(c.waits)-1)*p/100]
+func percentile(waits []time.Duration, p int) time.Duration {
+	return slices.Sorted(slices.Values(waits))[(len(waits)-1)*p/100]
 }
 
 func (c *cluster) atMost(what string, got, limit time.Duration) {

@@ -23,7 +23,7 @@ func withLiars(t *testing.T, lie string, gang ...wire.MemberID) (c *cluster, hea
 	c.run()
 	c.openStream()
 	c.RunFor(500 * time.Millisecond)
-	healthy = c.percentile(99)
+	healthy = percentile(c.waits, 99)
 	c.measure()
 	c.lying = true
 	return c, healthy
@@ -39,7 +39,7 @@ func TestTwoLyingLeadersInARowAreReplaced(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 			c.measure()
 			c.RunFor(2 * time.Second)
-			c.atMost("p99", c.percentile(99), 2*healthy)
+			c.atMost("p99", percentile(c.waits, 99), 2*healthy)
 			c.wantTerm(c.brokers[4], 2)
 			if c.told.Counts()[lie] == 0 || len(c.sent) > 1 {
 				t.Errorf("told %d times; %d requests are left out", c.told.Counts()[lie], len(c.sent))
@@ -68,7 +68,7 @@ func TestEndlessComplaintsChangeNothing(t *testing.T) {
 	t.Parallel()
 	c, healthy := withLiars(t, "complain", 5, 6)
 	c.RunFor(3 * time.Second)
-	c.atMost("p99", c.percentile(99), 2*healthy)
+	c.atMost("p99", percentile(c.waits, 99), 2*healthy)
 	c.wantTerm(c.brokers[3], 0)
 	if c.told.Counts()["complain"] == 0 {
 		t.Error("nobody complained")

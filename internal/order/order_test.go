@@ -21,7 +21,7 @@ func TestRequestsAreOrderedInThreeMessagesAndThreeSyncs(t *testing.T) {
 		c.awaitProgress(2*time.Second, c.brokers...)
 		c.load(70 * time.Millisecond)
 		c.RunFor(2 * time.Second)
-		c.atMost("median wait", c.percentile(50).Round(sync/10), 3*delay+3*sync)
+		c.atMost("median wait", percentile(c.waits, 50).Round(sync/10), 3*delay+3*sync)
 		c.wantTerm(c.brokers[0], 0)
 	}
 }

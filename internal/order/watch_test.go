@@ -50,10 +50,13 @@ func TestResignationHandsOverAtOnce(t *testing.T) {
 	c.wantTerm(c.brokers[0], 2)
 }
 
-// spread puts the brokers in four sites, with round trips of 20 to 65 ms between them.
+// sites are four places, with round trips of 20 to 64 ms between them. A frame takes the
+// sum of its ends' latencies, so two machines in one site are no closer than that.
+var sites = []time.Duration{4 * time.Millisecond, 6 * time.Millisecond, 14 * time.Millisecond, 18 * time.Millisecond}
+
 func spread(c *cluster) {
 	for i, b := range c.brokers {
-		b.Latency = []time.Duration{4, 6, 14, 18}[i%4] * time.Millisecond
+		b.Latency = sites[i%len(sites)]
 	}
 }
 
