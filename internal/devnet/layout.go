@@ -32,8 +32,10 @@ type Server struct{ Address, Listen string }
 type Spec struct {
 	Terms   config.Terms
 	Brokers []Server
-	// Relays are standalone. Relay N belongs to member N modulo the number of members.
-	Relays []Server
+	// Relays are standalone. Relay N belongs to member RelayOwners[N], or by default to
+	// member N modulo the number of members.
+	Relays      []Server
+	RelayOwners []int
 	// CacheBytes is each broker's; zero means the default.
 	CacheBytes config.Size
 }
@@ -102,7 +104,11 @@ func (d Dir) Lay(spec Spec) error {
 		return err
 	}
 	for i, relay := range spec.Relays {
-		if err := d.layRelay(i, folders[i%len(folders)], relay); err != nil {
+		owner := i % len(folders)
+		if spec.RelayOwners != nil {
+			owner = spec.RelayOwners[i]
+		}
+		if err := d.layRelay(i, folders[owner], relay); err != nil {
 			return err
 		}
 	}

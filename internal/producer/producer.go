@@ -94,7 +94,7 @@ func start(cfg Config, opened *wire.OpenedProducer, relays []*wire.StreamInfo) *
 	p.cursor, p.lastSealed = p.opened, p.loop.Now().Add(-maxPace)
 	p.renewedWith, p.renewedAt = cfg.Client.Credential.Current(), p.loop.Now()
 	p.buffer = newBuffer(func() { p.loop.Post(p.flow) })
-	p.route = newRoute(p, relays)
+	p.route = newRoute(p, newRelays(p, relays, opened.GetTurn()))
 	p.upkeepTimer = loop.Every(p.loop, upkeepEvery, p.upkeep)
 	return p
 }

@@ -32,6 +32,8 @@ type blame struct {
 type relays struct {
 	p       *Producer
 	streams []*wire.StreamInfo
+	// turn picks among equals. A few dozen random picks would be far from even.
+	turn int
 	// blames is by member and kind, not by stream: a hostile member can open new streams at will.
 	blames map[blameKey]blame
 }
@@ -41,8 +43,8 @@ type blameKey struct {
 	embedded bool
 }
 
-func newRelays(p *Producer, streams []*wire.StreamInfo) *relays {
-	return &relays{p: p, streams: streams, blames: map[blameKey]blame{}}
+func newRelays(p *Producer, streams []*wire.StreamInfo, turn uint32) *relays {
+	return &relays{p: p, streams: streams, turn: int(turn), blames: map[blameKey]blame{}}
 }
 
 func (rs *relays) blame(s *wire.StreamInfo) {
@@ -99,5 +101,5 @@ func (rs *relays) choose() *wire.StreamInfo {
 	if len(best) == 0 {
 		return nil
 	}
-	return best[rs.p.loop.Rand().IntN(len(best))]
+	return best[rs.turn%len(best)]
 }

@@ -42,8 +42,8 @@ type route struct {
 	describing bool
 }
 
-func newRoute(p *Producer, streams []*wire.StreamInfo) *route {
-	r := &route{p: p, relays: newRelays(p, streams)}
+func newRoute(p *Producer, relays *relays) *route {
+	r := &route{p: p, relays: relays}
 	r.watch = newWatch(p, r.leave)
 	r.review = loop.Every(p.loop, reviewEvery, r.reconsider)
 	r.dial(r.relays.choose())

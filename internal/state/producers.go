@@ -119,7 +119,7 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 			use.names++
 		}
 	}
-	return &wire.OpenedProducer{Session: uint64(s.id), Cursor: s.cursor}, nil
+	return &wire.OpenedProducer{Session: uint64(s.id), Cursor: s.cursor, Turn: uint32(use.open)}, nil
 }
 
 // held returns a session if the peer has the key that opened it.

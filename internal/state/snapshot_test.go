@@ -33,7 +33,7 @@ func history() (*statetest.Log, *statetest.Producer) {
 // Brokers that disagree on this root would stop each other. Once a format is released,
 // a change here needs a new RulesVersion.
 func TestAFixedHistoryHasAFixedRoot(t *testing.T) {
-	const want = "0ed863cceb981d48bdd2010131143822fb96a2aa837c28ebb0db68bfe2592777"
+	const want = "36663cbb93c537ea4ea9339f21c60aca2e63ddc66c6664571bbadd587210166c"
 	for _, restarted := range []bool{false, true} {
 		l, p := history()
 		if restarted {

@@ -1494,6 +1494,7 @@ type OpenedProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Turn          uint32                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"` // the member's count of open sessions, which spreads them over its relays
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1541,13 @@ func (x *OpenedProducer) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *OpenedProducer) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
 }
 
 type ClusterInfo struct {
@@ -2057,10 +2065,11 @@ const file_request_proto_rawDesc = "" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bembedded\x18\x04 \x01(\bR\bembedded\x12\x12\n" +
-	"\x04next\x18\x05 \x01(\x04R\x04next\"B\n" +
+	"\x04next\x18\x05 \x01(\x04R\x04next\"V\n" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xe2\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x12\n" +
+	"\x04turn\x18\x03 \x01(\rR\x04turn\"\xe2\x01\n" +
 	"\vClusterInfo\x12+\n" +
 	"\acluster\x18\x01 \x01(\v2\x11.tallylog.ClusterR\acluster\x12.\n" +
 	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x124\n" +

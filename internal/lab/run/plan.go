@@ -110,6 +110,7 @@ func Lay(dir string, s *scenario.Scenario, place Placement) (*Plan, error) {
 			spec.Relays = append(spec.Relays, server)
 		}
 	}
+	spec.RelayOwners = p.Scenario.RelayOwners()
 	if err := p.dir.Lay(spec); err != nil {
 		return nil, err
 	}

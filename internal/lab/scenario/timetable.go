@@ -151,3 +151,22 @@ func (s *Scenario) Summary() string {
 	}
 	return text
 }
+
+// RelayOwners returns each relay's member. Every member gets one, and each of the
+// rest goes to the member with the most traffic for each relay that it has.
+func (s *Scenario) RelayOwners() []int {
+	traffic, relays := make([]float64, s.Cluster.Brokers), make([]float64, s.Cluster.Brokers)
+	copy(traffic, s.Load.Shares)
+	owners := make([]int, s.Cluster.Relays)
+	for i := range owners {
+		owner := i % len(relays)
+		for member := range relays {
+			if i >= len(relays) && traffic[member]/relays[member] > traffic[owner]/relays[owner] {
+				owner = member
+			}
+		}
+		owners[i] = owner
+		relays[owner]++
+	}
+	return owners
+}
