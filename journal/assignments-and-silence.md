@@ -1,0 +1,49 @@
+# Assignments are pushed unsigned, and silence is counted in replicated state
+
+## The problem
+
+A handoff may pause a lane for 100 ms, and a killed worker's lanes must move within a second. Two brokers may lie
+about both. The first design put each assignment in the block's signed tree, and ended a session by one request
+that carried 2f+1 signed statements of silence.
+
+## Assignments
+
+1. **A leaf in the tree of the block that changed it.** A broker that restarts from a checkpoint has no such leaf for
+   a worker that reconnects, so a second, polled path would be needed. Rejected on paper.
+2. **A leaf for every worker in every block.** Work for each worker in each block. Rejected on paper.
+3. **Each broker sends the current assignment on its own TLS connection, and the worker adopts one that f+1 sent.**
+   Chosen. Nobody shows an assignment to a third party, so a signature adds nothing to the connection's identity. One
+   path serves joins, moves, reconnects and ended sessions. The price is that an assignment must be the same bytes
+   on every broker for as long as its version stands, so a grant carries the offset at which the epoch began and not
+   the moving committed one. A property test restarts a twin from its snapshot before every block to check that.
+
+Only assignments tell a worker that it has lost a lane. A failed commit says the same sooner, but acting on both gave
+two paths with different knowledge of the cause.
+
+## Silence
+
+Gathering statements needs another channel between brokers, and someone to gather. Instead each broker submits its
+statement as an ordinary request, and execution ends the session when 2f+1 recent ones stand. A kill costs up to
+seven small requests.
+
+Statements were first dated by elapsed time, like every other deadline. That was wrong: elapsed time nearly stands
+still in an outage, so a statement made just before one would count after it. They now carry block time. This came
+to light while writing a lying broker, which had no way to know the elapsed time.
+
+A timer that looks for silence while the last block is recent was also rejected. If every connection is reset as an
+outage begins, the 400 ms allowed after a hang-up runs out before the last block stops being recent. So silence is
+judged only when a block arrives, and a gap of over a second between blocks gives every worker a fresh start. The
+price is up to one idle block period on each takeover.
+
+## The lease
+
+2f+1 answers and 2f+1 statements share only one honest broker, so that one must not do both: a broker answers no
+heartbeat while its own statement still counts. Two more conditions came from asking how a woken worker could renew a
+lease that it should not have. An answer counts only once the worker has adopted that broker's latest assignment,
+and a restarting broker answers nothing while it replays old blocks.
+
+## Releases do not queue
+
+One commit in flight for each worker would be simplest, but a release would then wait out a routine commit's round of
+vouchers and agreement, about doubling the pause. Commits are safe in either order, since vouchers may overhang and
+credit starts at the committed offset, so a release goes at once in a request of its own.

@@ -1,0 +1,54 @@
+# Telling a stalling worker from a slow one
+
+## The problem
+
+Two hostile members must not keep more than 5% of lanes late for over 30 s. Yet an honest call that takes 30 s must not
+be punished. For one lane the two look the same for those 30 s, so no single age limit can do both.
+
+## The choice
+
+Count lanes. Slow honest calls are few, and an attack needs many. A member with no strike may have one late lane for
+each 64 of the group's, for eight times the stall age. Two members can so hold 3% of lanes. Past that count the plain
+stall age applies to all of its late lanes.
+
+The rules were tried against modelled workers that drive the real group core (`stall_test.go`): 256 lanes, 30 honest
+workers, two hostile members, and default settings. A lane counts as on time with under a second's events waiting.
+The figures are the last moment, in a 90 s run, at which under 95% were.
+
+| Attack | First rules | Now |
+|---|---|---|
+| 24 idle workers, or 24 that drip | 15.5 s | 10.5 s |
+| 1,000 idle workers | 15.5 s | 10.5 s |
+| 100 joins a second, each dead in 0.5 s | 1.6 s | 1.6 s |
+| 20 joins a second, each dead in 4 s | 9.1 s | 8.0 s |
+| 20 joins a second, each dead in 25 s | 24.9 s | 14.9 s |
+| Stall some lanes and serve the others | 35.4 s | 25.4 s |
+| Old workers pass lanes between the two members | never, 12% on time | 12.1 s |
+
+The last row's first figure was taken after the deadline below had been shortened.
+
+## What failed
+
+- **Stalling in turn.** Lanes taken from one hostile member went to the other, which had served its own lanes well.
+  Each wave waited out the 10 s handoff deadline. An owner that has stalled has had its time, so it now gets the
+  stall age if that is shorter.
+- **Passing lanes back and forth.** Each new member gets a fresh stall age with a lane, and only short sessions counted
+  as flaps. So two members lined up thousands of old workers, and each left after 4 s. Now a departure that leaves a
+  lane past the stall age counts against the member. An honest machine that dies leaves lanes about 3.3 s old, and is
+  not counted.
+- **Six times the stall age** for the few slow lanes is 30 s, and took the lane from the 30 s handler. It is eight.
+- **Holding back a lone member.** After a strike a member gained one lane at a time, even from its own workers when no
+  other member had any. A penalty now applies only in favour of someone.
+
+## Rejected on paper
+
+- **Act only while most lanes are on time.** With 1,000 idle workers the hostile members held 88% of lanes, so that
+  test would protect them. The group also counts as healthy if most members are on time.
+- **Bar a member for a time, then trust it again.** It would take its full share and stall it again. One lane for each
+  wait keeps the lanes at risk to a few.
+- **Spare any owner that commits more than most.** One hot lane would let it stall all its others. The late lane itself
+  must be moving too.
+
+## Still open
+
+An owner that catches up just before each stall age is never moved. The operator's only defence is a lower stall age.
