@@ -98,7 +98,7 @@ func (c *Client) DescribeTopic(ctx context.Context, name string) ([]LaneRange, e
 	if err != nil {
 		return nil, err
 	}
-	result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic.Id}}})
+	result, err := c.describeLanes(ctx, topic)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -26,6 +29,7 @@ type HistoryFilter struct {
 
 // HistoryEntry is what every entry of a group's history has.
 type HistoryEntry struct {
+	Group  string    `json:"group"`
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
 	Lane   int       `json:"lane"`
@@ -63,37 +67,45 @@ type LaneMove struct {
 // of the call. It takes a role of worker, reader or admin, at a member that may read
 // the group's topic. Entries are kept as long as their events.
 func (c *Client) Ledger(ctx context.Context, filter HistoryFilter) iter.Seq2[LedgerEntry, error] {
-	return history(ctx, c, filter, wire.GroupRecord_COMMIT, func(e HistoryEntry, r *wire.GroupRecord) LedgerEntry {
-		return LedgerEntry{e, r.From, r.To, r.Request, r.Signature}
-	})
+	return history(ctx, c, filter, wire.GroupRecord_COMMIT, newLedgerEntry)
 }
 
 // Rejected yields the events that a group's handlers rejected, as Ledger does commits.
 func (c *Client) Rejected(ctx context.Context, filter HistoryFilter) iter.Seq2[RejectedEvent, error] {
-	return history(ctx, c, filter, wire.GroupRecord_REJECTION, func(e HistoryEntry, r *wire.GroupRecord) RejectedEvent {
-		return RejectedEvent{e, r.From, r.Reason}
-	})
+	return history(ctx, c, filter, wire.GroupRecord_REJECTION, newRejectedEvent)
 }
 
 // Moves yields a group's changes of owner, as Ledger does commits. A filter's Worker
 // matches either side of a move.
 func (c *Client) Moves(ctx context.Context, filter HistoryFilter) iter.Seq2[LaneMove, error] {
-	return history(ctx, c, filter, wire.GroupRecord_MOVE, func(e HistoryEntry, r *wire.GroupRecord) LaneMove {
-		return LaneMove{e, r.Previous, r.From, causeOf(r.Cause)}
-	})
+	return history(ctx, c, filter, wire.GroupRecord_MOVE, newLaneMove)
+}
+
+func newHistoryEntry(cluster *identity.Cluster, r *wire.GroupRecord) HistoryEntry {
+	entry := HistoryEntry{Group: r.Group, Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker}
+	if r.Worker != 0 {
+		entry.Member = cluster.Member(wire.MemberID(r.Member)).GetName()
+	}
+	return entry
+}
+
+func newLedgerEntry(cluster *identity.Cluster, r *wire.GroupRecord) LedgerEntry {
+	return LedgerEntry{newHistoryEntry(cluster, r), r.From, r.To, r.Request, r.Signature}
+}
+
+func newRejectedEvent(cluster *identity.Cluster, r *wire.GroupRecord) RejectedEvent {
+	return RejectedEvent{newHistoryEntry(cluster, r), r.From, r.Reason}
+}
+
+func newLaneMove(cluster *identity.Cluster, r *wire.GroupRecord) LaneMove {
+	return LaneMove{newHistoryEntry(cluster, r), r.Previous, r.From, causeOf(r.Cause)}
 }
 
 func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind wire.GroupRecord_Kind,
-	convert func(HistoryEntry, *wire.GroupRecord) T,
+	convert func(*identity.Cluster, *wire.GroupRecord) T,
 ) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		err := c.scanRecords(ctx, filter, kind, func(r *wire.GroupRecord) bool {
-			entry := HistoryEntry{Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker}
-			if r.Worker != 0 {
-				entry.Member = c.core.Trust.Cluster().Member(wire.MemberID(r.Member)).GetName()
-			}
-			return yield(convert(entry, r), nil)
-		})
+		err := c.scanRecords(ctx, filter, kind, func(r *wire.GroupRecord) bool { return yield(convert(c.core.Trust.Cluster(), r), nil) })
 		if err != nil {
 			var none T
 			yield(none, err)
@@ -117,28 +129,32 @@ func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wir
 	if filter.FromHeight == 0 {
 		question.From.Height = now.Floor + 1
 	}
-	for question.From != nil {
-		page, err := c.ask(ctx, &wire.Query{Height: now.Height, Question: &wire.Query_Records{Records: question}})
-		if err != nil {
+	return c.scanPages(ctx, &wire.Query{Height: now.Height, Question: &wire.Query_Records{Records: question}}, func(page *wire.Attested) bool {
+		return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(r) })
+	})
+}
+
+// scanPages visits the pages of a query for records until visit returns false.
+func (c *Client) scanPages(ctx context.Context, q *wire.Query, visit func(*wire.Attested) bool) error {
+	for {
+		page, err := c.ask(ctx, q)
+		if err != nil || !visit(page) || page.Answer.Next == nil {
 			return err
 		}
-		for _, r := range page.Records {
-			if !visit(r) {
-				return nil
-			}
-		}
-		question.From = page.Next
+		q = proto.CloneOf(q)
+		q.GetRecords().From = page.Answer.Next
 	}
-	return nil
 }
 
 func (f HistoryFilter) query(cluster *identity.Cluster, kind wire.GroupRecord_Kind) (*wire.RecordsQuery, error) {
-	q := &wire.RecordsQuery{Group: f.Group, Kind: kind, From: &wire.RecordsPlace{Height: f.FromHeight}, Offset: f.Offset, Worker: f.Worker}
+	topic := cluster.Topic(wire.TopicID(cluster.Group(f.Group).GetTopic()))
+	q := &wire.RecordsQuery{
+		Group: f.Group, Topic: topic.GetId(), Kind: kind, From: &wire.RecordsPlace{Height: f.FromHeight}, Offset: f.Offset, Worker: f.Worker,
+	}
 	if f.Since.Unix() > 0 {
 		q.Since = f.Since.UnixNano()
 	}
 	if f.Lane != nil {
-		topic := cluster.Topic(wire.TopicID(cluster.Group(f.Group).GetTopic()))
 		if err := checkLane(topic, *f.Lane); err != nil {
 			return nil, err
 		}

@@ -106,7 +106,7 @@ func (c *Client) resolve(ctx context.Context, topic *wire.Topic, span Span) ([]f
 	if err != nil {
 		return nil, err
 	}
-	result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic.Id}}})
+	result, err := c.describeLanes(ctx, topic)
 	if err != nil {
 		return nil, err
 	}
@@ -118,11 +118,11 @@ func (c *Client) resolve(ctx context.Context, topic *wire.Topic, span Span) ([]f
 		kept.Lanes = append(kept.Lanes, &wire.LaneRange{Lane: uint32(lane), From: info.Starts[lane], To: info.Ends[lane]})
 	}
 	if span.Since.Unix() > 0 {
-		answer, err := c.ask(ctx, &wire.Query{Height: result.Height, Question: &wire.Query_Offsets{Offsets: kept}})
+		found, err := c.ask(ctx, &wire.Query{Height: result.Height, Question: &wire.Query_Offsets{Offsets: kept}})
 		if err != nil {
 			return nil, err
 		}
-		starts = answer.Offsets
+		starts = found.Answer.Offsets
 	}
 	ranges := make([]fetch.Span, len(lanes))
 	for i, lane := range lanes {
@@ -166,9 +166,14 @@ func checkLane(topic *wire.Topic, lane int) error {
 	return nil
 }
 
+// describeLanes gets the lanes' starts and ends, and the height at which they held.
+func (c *Client) describeLanes(ctx context.Context, topic *wire.Topic) (*wire.Result, error) {
+	return c.submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic.Id}}})
+}
+
 // ask puts a query to the brokers.
-func (c *Client) ask(ctx context.Context, q *wire.Query) (*wire.QueryAnswer, error) {
-	return await(ctx, c, func(done func(*wire.QueryAnswer, error)) func() {
+func (c *Client) ask(ctx context.Context, q *wire.Query) (*wire.Attested, error) {
+	return await(ctx, c, func(done func(*wire.Attested, error)) func() {
 		return c.queries.Ask(q, timeLeft(ctx), done)
 	})
 }

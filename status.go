@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -41,7 +42,9 @@ type BrokerStatus struct {
 	State   BrokerState `json:"state"`
 	// Problem is why it is unreachable, or what it is recovering from.
 	Problem string `json:"problem,omitempty"`
-	Term    uint64 `json:"term"`
+	// Lied is not the broker's own word: there is signed evidence, which ProveLie fetches.
+	Lied bool   `json:"lied"`
+	Term uint64 `json:"term"`
 	// Height, Executed and Checkpoint are the latest blocks that it has decided,
 	// executed and written a checkpoint of.
 	Height     uint64 `json:"height"`
@@ -53,14 +56,24 @@ type BrokerStatus struct {
 
 // Status asks every broker about itself. It needs no quorum.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	answers, err := await(ctx, c, func(done func([]*wire.BrokerStatus, error)) func() {
-		c.core.Status(min(timeLeft(ctx), statusTimeout), func(s []*wire.BrokerStatus) { done(s, nil) })
-		return nil
-	})
+	answers, err := c.brokerStatuses(ctx)
 	if err != nil {
 		return Status{}, err
 	}
-	return newStatus(c.core.Trust.Cluster(), answers), nil
+	status := newStatus(c.core.Trust.Cluster(), answers)
+	var checks sync.WaitGroup
+	for id := range status.Brokers {
+		checks.Go(func() { status.Brokers[id].Lied = c.provenLiar(ctx, id, answers) })
+	}
+	checks.Wait()
+	return status, nil
+}
+
+func (c *Client) brokerStatuses(ctx context.Context) ([]*wire.BrokerStatus, error) {
+	return await(ctx, c, func(done func([]*wire.BrokerStatus, error)) func() {
+		c.core.Status(min(timeLeft(ctx), statusTimeout), func(s []*wire.BrokerStatus) { done(s, nil) })
+		return nil
+	})
 }
 
 func newStatus(cluster *identity.Cluster, answers []*wire.BrokerStatus) Status {

@@ -9,10 +9,12 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/tallyway/tallylog/internal/answer"
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/evidence"
 	"github.com/tallyway/tallylog/internal/execute"
 	"github.com/tallyway/tallylog/internal/feed"
 	"github.com/tallyway/tallylog/internal/front"
@@ -22,7 +24,6 @@ import (
 	"github.com/tallyway/tallylog/internal/order"
 	"github.com/tallyway/tallylog/internal/presence"
 	"github.com/tallyway/tallylog/internal/proof"
-	"github.com/tallyway/tallylog/internal/query"
 	"github.com/tallyway/tallylog/internal/relay"
 	"github.com/tallyway/tallylog/internal/repair"
 	"github.com/tallyway/tallylog/internal/state"
@@ -58,7 +59,8 @@ type Broker struct {
 	executor *execute.Executor
 	repair   *repair.Repair
 	feed     *feed.Feed
-	queries  *query.Server
+	answers  *answer.Server
+	evidence *evidence.Keeper
 	front    *front.Front
 	presence *presence.Presence
 	relay    *relay.Relay
@@ -87,6 +89,7 @@ func Start(cfg Config) (*Broker, error) {
 	b.changes.Store(new(ordering.MembersChanges()))
 	streams := ordering.Streams()
 
+	b.evidence = evidence.NewKeeper(evidence.Config{Loop: cfg.Loop.Fork(), Trust: cfg.Trust, Disk: cfg.Disk, Log: cfg.Log})
 	if err := b.startOrder(cfg.Loop.Fork(), ordering); err != nil {
 		return nil, err
 	}
@@ -114,6 +117,7 @@ func (b *Broker) startOrder(l loop.Loop, ordering *control.State) (err error) {
 		},
 		Behind: b.behind,
 		Voting: b.voting,
+		Lied:   func(first, second *wire.Signed) { b.evidence.Offer(cfg.Notary.Broker, evidence.OfVotes(first, second)) },
 	})
 	return err
 }
@@ -146,8 +150,12 @@ func (b *Broker) startServing(l loop.Loop) {
 		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary,
 		History: b.store.History, CacheBytes: cfg.CacheBytes, Log: cfg.Log,
 	})
-	b.queries = query.NewServer(query.Config{Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, History: b.store.History})
-	b.front = front.New(front.Config{Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Submit: b.order.Submit, Status: b.Status})
+	b.answers = answer.New(answer.Config{
+		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: b.store.History, Evidence: b.evidence,
+	})
+	b.front = front.New(front.Config{
+		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Submit: b.order.Submit, Status: b.Status, Accused: b.evidence.Offer,
+	})
 	b.presence = presence.New(presence.Config{
 		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Credential: cfg.Credential, Submit: b.order.Submit, Log: cfg.Log,
 	})
@@ -162,8 +170,8 @@ func (b *Broker) startServing(l loop.Loop) {
 // publish hands an executed block to every part that answers clients.
 func (b *Broker) publish(ex *state.Executed) {
 	b.feed.Executed(ex)
-	b.queries.Executed(ex)
 	b.intake.Executed(ex)
+	b.answers.Executed(ex.Height)
 	b.front.Executed(ex)
 	b.executed.Store(ex.Height)
 	b.changes.Store(&ex.MembersChanges)
@@ -190,7 +198,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	status := &wire.BrokerStatus{
 		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
 		Height: height, Term: term, Leader: uint32(leader),
-		Executed: b.executed.Load(), Checkpoint: b.store.Latest().Height,
+		Executed: b.executed.Load(), Checkpoint: b.store.Latest().Height, Liars: b.evidence.Liars(),
 	}
 	if voting && b.serving.Load() {
 		status.State = wire.BrokerStatus_VOTING

@@ -29,10 +29,10 @@ func printBrokers(t *table, status tallylog.Status) {
 	t.row("ID", "MEMBER", "ADDRESS", "STATE", "HEIGHT", "DISK FREE")
 	for _, b := range status.Brokers {
 		if b.State == tallylog.Unreachable {
-			t.row(b.ID, b.Member, b.Address, b.State, "-", "-", b.Problem)
+			t.row(b.ID, b.Member, b.Address, b.State, "-", "-", when(b.Lied, "LIED ")+b.Problem)
 			continue
 		}
 		leads := status.Leader != nil && *status.Leader == b.ID
-		t.row(b.ID, b.Member, b.Address, b.State, b.Height, humanize.IBytes(uint64(b.DiskFree)), when(leads, "leader")+b.Problem)
+		t.row(b.ID, b.Member, b.Address, b.State, b.Height, humanize.IBytes(uint64(b.DiskFree)), when(b.Lied, "LIED ")+when(leads, "leader")+b.Problem)
 	}
 }

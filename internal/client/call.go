@@ -129,8 +129,15 @@ func (c *Client) check(k *call) {
 	var result wire.Result
 	var err error
 	before := slices.Clone(k.answers)
-	c.Loop.Go(func() { _, err = cluster.OpenProven(proof.KindResult, candidate, &result) }, func() {
+	var lies []*wire.Evidence
+	c.Loop.Go(func() {
+		_, err = cluster.OpenProven(proof.KindResult, candidate, &result)
+		lies = falseRoots(cluster, before)
+	}, func() {
 		k.checking = false
+		for _, e := range lies {
+			c.Accuse(wire.MemberID(e.Broker), e)
+		}
 		switch {
 		case err == nil && result.Refusal != nil:
 			c.end(k, nil, RefusalError(result.Refusal))

@@ -53,6 +53,7 @@ type broker struct {
 	heard   bool
 	ahead   int64 // its clock less Loop.Now
 	version uint64
+	accused *accusation // nil unless it was caught lying
 }
 
 // New returns a client that has no connections yet.
@@ -98,6 +99,7 @@ func (c *Client) opened(id wire.MemberID, conn transport.Conn) transport.Handler
 	for _, p := range c.polls {
 		p.ask(conn)
 	}
+	c.handInEvidence(conn)
 	return transport.Handler{Receive: transport.Decoding(func(reply *wire.FrontReply, _ []byte) (func(), error) {
 		var result wire.Result
 		if err := wire.Decode(reply.GetResult().GetLeaf(), &result); err != nil {

@@ -17,43 +17,64 @@ import (
 
 // consumer is one connection from a worker or reader.
 type consumer struct {
-	feed   *Feed
-	conn   transport.Conn
-	member wire.MemberID
-	sealer sealer
-	number uint64 // picks its turn in the tick
+	feed    *Feed
+	conn    transport.Conn
+	member  wire.MemberID
+	account *account
+	serial  uint64 // higher for a newer connection
+	sealer  sealer
+	number  uint64 // picks its turn in the tick
 
 	hello         *wire.FeedHello
 	subscriptions map[uint32]*subscription
 	due           []*subscription // may have something to send
 	cold          []*subscription // wait for a turn at the disk
+	parked        []*subscription // wait for their member's share
 	reading       int             // reads queued or running
 	stored        int             // reads done and not yet sent
 	lastSent      time.Time
+	owner         bool       // it had lanes of its own then
 	turn          loop.Timer // nil unless a flush is coming
 }
 
 func (f *Feed) accept(conn transport.Conn) transport.Handler {
+	member := conn.Peer().Member
+	f.accepted++
 	c := &consumer{
-		feed: f, conn: conn, member: conn.Peer().Member,
+		feed: f, conn: conn, member: member, account: f.accounts[member], serial: f.accepted,
 		sealer:        sealer(loop.Random(f.cfg.Loop, len(sealer{}))),
 		number:        f.cfg.Loop.Rand().Uint64(),
 		subscriptions: make(map[uint32]*subscription),
 	}
 	f.consumers = append(f.consumers, c)
+	c.account.valve.Add(conn)
 	var hello *wire.FeedHello // the receiving side's own copy, as it runs off the loop
-	receive := func(up *wire.FeedUp, _ []byte) (func(), error) {
+	receive := func(frame transport.Frame) (func(), error) {
+		up, size := &wire.FeedUp{}, len(frame.Head)
+		if err := wire.Decode(frame.Head, up); err != nil {
+			return nil, err
+		}
 		if (hello == nil) == (up.Hello == nil) {
 			return nil, errors.New("a hello must come first, and once")
 		}
 		if hello == nil {
 			hello = up.Hello
-			return func() { c.greet(up.Hello) }, nil
+			return func() { c.greet(up.Hello) }, checkHello(hello)
 		}
 		voucher, err := c.vouch(hello, up.Receipts)
-		return func() { c.serve(up.Subscriptions, voucher) }, err
+		return func() {
+			c.account.chargeCall(up, size)
+			c.serve(up.Subscriptions, voucher)
+		}, err
 	}
-	return transport.Handler{Receive: transport.Decoding(receive), Closed: c.closed}
+	return transport.Handler{Receive: receive, Closed: c.closed}
+}
+
+func checkHello(hello *wire.FeedHello) error {
+	if hello.Group == "" {
+		return nil
+	}
+	return identity.CheckName("group", hello.Group)
 }
 
 func (c *consumer) greet(hello *wire.FeedHello) {
@@ -154,16 +175,20 @@ func (c *consumer) open(m *wire.FeedSubscription) (*subscription, error) {
 	if m.Lane >= f.cfg.Trust.Cluster().Topic(id.Topic).GetLanes() {
 		return nil, fmt.Errorf("topic %d has no lane %d", id.Topic, m.Lane)
 	}
-	if f.accounts[c.member].subscriptions >= maxSubscriptions {
+	if c.account.subscriptions >= maxSubscriptions {
 		return nil, fmt.Errorf("a member may have %d lanes open at one broker", maxSubscriptions)
 	}
 	s := &subscription{consumer: c, lane: id, id: m.Id, epoch: m.Epoch, from: m.From, next: m.From}
+	if f.block.Lanes != nil {
+		head, _ := f.block.Lanes.Head(id)
+		s.newFrom = head.End
+	}
 	if c.hello.Group != "" {
 		s.receipt = delivery.NewReceipt(c.hello, m.Lane, m.Epoch, m.From)
 	}
 	c.subscriptions[m.Lane] = s
 	f.subscribers[id] = append(f.subscribers[id], s)
-	f.accounts[c.member].subscriptions++
+	c.account.subscriptions++
 	return s, nil
 }
 
@@ -182,10 +207,10 @@ func (c *consumer) dropAll() {
 	for _, s := range c.subscriptions {
 		c.drop(s)
 	}
-	for _, s := range slices.Concat(c.due, c.cold) {
+	for _, s := range slices.Concat(c.due, c.cold, c.parked) {
 		s.rest()
 	}
-	c.due, c.cold = nil, nil
+	c.due, c.cold, c.parked = nil, nil, nil
 }
 
 func (c *consumer) wakeAll() {
@@ -200,5 +225,9 @@ func (c *consumer) wakeAll() {
 func (c *consumer) closed(error) {
 	c.dropAll()
 	c.cancelTurn()
+	c.account.valve.Remove(c.conn)
+	if id := wire.WorkerID(c.hello.GetWorker()); c.feed.workers[id] == c {
+		delete(c.feed.workers, id)
+	}
 	c.feed.consumers = slices.DeleteFunc(c.feed.consumers, func(other *consumer) bool { return other == c })
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
@@ -39,10 +40,11 @@ type Lanes interface {
 
 // Block is what delivery needs of an executed block.
 type Block struct {
-	Height uint64
-	Root   *wire.Signed
-	Lanes  Lanes
-	Runs   []lane.Run
+	Height  uint64
+	Root    *wire.Signed
+	Lanes   Lanes
+	Runs    []lane.Run
+	Workers group.Workers
 	// Bytes is the size of the buffers that the runs' events lie in.
 	Bytes int64
 }
@@ -56,7 +58,9 @@ type Config struct {
 	History History
 	// CacheBytes bounds the recent events kept in memory. Zero means 512 MiB.
 	CacheBytes int64
-	Log        *slog.Logger
+	// SendBytes is about what the machine can send in a second. Zero means 600 MiB.
+	SendBytes int64
+	Log       *slog.Logger
 }
 
 // Feed serves one broker's consumers. Its exported methods are safe from any loop.
@@ -70,7 +74,9 @@ type Feed struct {
 
 	consumers   []*consumer
 	subscribers map[lane.ID][]*subscription
-	accounts    []account // by member
+	workers     map[wire.WorkerID]*consumer // each one's newest connection
+	accepted    uint64
+	accounts    []*account // by member
 	woken       []*consumer
 }
 
@@ -83,8 +89,12 @@ func New(cfg Config) *Feed {
 		reads:       newReads(members),
 		pace:        pace{tick: minTick},
 		subscribers: make(map[lane.ID][]*subscription),
-		accounts:    make([]account, members),
+		workers:     make(map[wire.WorkerID]*consumer),
 	}
+	for range members {
+		f.accounts = append(f.accounts, newAccount(cfg.Loop))
+	}
+	f.shareSpare()
 	cfg.Network.Serve(cfg.Loop, delivery.Channel, f.accept)
 	loop.Every(cfg.Loop, statusPeriod, f.survey)
 	return f
@@ -112,7 +122,7 @@ func (f *Feed) Executed(e *state.Executed) { f.Publish(BlockOf(e)) }
 
 // BlockOf takes what delivery needs from an executed block.
 func BlockOf(e *state.Executed) Block {
-	b := Block{Height: e.Height, Root: e.Signed, Lanes: e.Lanes, Runs: e.Runs}
+	b := Block{Height: e.Height, Root: e.Signed, Lanes: e.Lanes, Runs: e.Runs, Workers: e.Workers}
 	for _, bundle := range e.Bundles {
 		b.Bytes += int64(cap(bundle.Bytes))
 	}
@@ -150,7 +160,7 @@ func (f *Feed) publish(b Block) {
 func (f *Feed) survey() {
 	f.cache.trim(f.cfg.Loop.Now())
 	f.pace.measure(f.consumers, f.cfg.Loop.Now())
-	f.shed()
+	f.shareSpare()
 	for _, c := range f.consumers {
 		c.sendStatus()
 	}

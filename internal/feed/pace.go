@@ -11,6 +11,8 @@ const (
 	// frameSpacing is the mean time between a loaded broker's frames. Each costs a
 	// packet and a signature check, so a broker sends about 16,000 a second at most.
 	frameSpacing = 60 * time.Microsecond
+	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
+	maxOthers = 32
 )
 
 // tickFor is the pacing rule: the time between two frames to one consumer, when so
@@ -21,21 +23,26 @@ func tickFor(busy int) time.Duration {
 
 // pace spreads deliveries in time.
 type pace struct {
-	tick time.Duration
-	sent uint64 // bytes since the last measure
-	load uint64 // bytes a second
+	tick           time.Duration
+	sent, sentFree uint64 // bytes since the last measure
+	load, freeLoad uint64 // bytes a second
 }
 
 func (p *pace) measure(consumers []*consumer, now time.Time) {
-	busy := 0
+	owners, others := 0, 0
 	for _, c := range consumers {
-		if now.Sub(c.lastSent) < statusPeriod {
-			busy++
+		switch {
+		case now.Sub(c.lastSent) >= statusPeriod:
+		case c.owner:
+			owners++
+		default:
+			others++
 		}
 	}
-	p.tick = tickFor(busy)
-	p.load = (p.load + p.sent*uint64(time.Second/statusPeriod)) / 2
-	p.sent = 0
+	p.tick = tickFor(owners + min(others, maxOthers))
+	average := func(load, sent uint64) uint64 { return (load + sent*uint64(time.Second/statusPeriod)) / 2 }
+	p.load, p.freeLoad = average(p.load, p.sent), average(p.freeLoad, p.sentFree)
+	p.sent, p.sentFree = 0, 0
 }
 
 // idle reports whether a consumer's last turn passed unused, so that it need not wait for its next.

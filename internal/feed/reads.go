@@ -12,6 +12,7 @@ const (
 	maxReads = 8
 	// maxConsumerReads bounds one consumer's reads, from being queued until they are sent.
 	maxConsumerReads = 16
+	maxMemberReads   = 128
 	readBytes        = 256 << 10
 	// minReadCharge is what the smallest read counts for in its member's share.
 	minReadCharge = 16 << 10
@@ -31,10 +32,11 @@ func (s *subscription) readSize() int { return int(max(min(s.credit-s.spent, rea
 
 // queueReads asks the disk for the consumer's cold lanes, in turn.
 func (c *consumer) queueReads() {
-	for len(c.cold) > 0 && c.reading+c.stored < maxConsumerReads {
+	for len(c.cold) > 0 && c.reading+c.stored < maxConsumerReads && c.account.reads < maxMemberReads {
 		var s *subscription
 		s, c.cold = shift(c.cold)
 		c.reading++
+		c.account.reads++
 		c.feed.reads.queue.Push(c.member, s, max(s.readSize(), minReadCharge))
 	}
 	c.feed.startReads()
@@ -62,10 +64,13 @@ func (f *Feed) startReads() {
 func (s *subscription) finishRead(run *lane.Run, err error) {
 	c := s.consumer
 	c.reading--
+	c.account.reads--
 	switch {
 	case s.dropped:
 		s.rest()
-		c.queueReads()
+		if len(c.cold) > 0 {
+			c.awaitTurn()
+		}
 		return
 	case err != nil || len(run.Entries) == 0:
 		c.feed.cfg.Log.Debug("cannot read a lane", "lane", s.lane, "offset", s.next, "error", err)
@@ -73,6 +78,7 @@ func (s *subscription) finishRead(run *lane.Run, err error) {
 	default:
 		s.stored = run
 		c.stored++
+		c.account.reads++
 	}
 	s.makeDue()
 	if c.reading == 0 {
@@ -84,7 +90,7 @@ func (s *subscription) finishRead(run *lane.Run, err error) {
 }
 
 func (s *subscription) retryLater() {
-	s.missing, s.state = false, cold
+	s.missing, s.state = false, held
 	s.consumer.feed.cfg.Loop.After(readRetry, func() {
 		if s.rest(); !s.dropped && s.wake() {
 			s.consumer.schedule()

@@ -21,6 +21,10 @@ type frame struct {
 	body        [][]byte
 	cost, bytes uint64
 	behind      bool // some part stops short of the latest block's head
+
+	grants       []*wire.Grant
+	inDebt, paid bool
+	freeCost     uint64
 }
 
 func (fr *frame) full() bool {
@@ -71,14 +75,14 @@ func (c *consumer) flush() {
 		c.sendFrame()
 	}
 	c.queueReads()
-	if len(c.due) > 0 {
+	if len(c.due) > 0 || len(c.cold) > 0 && c.reading == 0 {
 		c.awaitTurn()
 	}
 }
 
 func (c *consumer) sendFrame() {
 	f := c.feed
-	fr := &frame{down: wire.FeedDown{Height: f.block.Height}, body: make([][]byte, 0, 16)}
+	fr := &frame{down: wire.FeedDown{Height: f.block.Height}, body: make([][]byte, 0, 16), grants: c.grants(), inDebt: c.account.debt() > 0}
 	// Those that become due again wait for the next frame, so a lane has one part in each.
 	for left := len(c.due); left > 0 && !fr.full(); left-- {
 		var s *subscription
@@ -90,8 +94,12 @@ func (c *consumer) sendFrame() {
 	}
 	f.prove(wire.TopicID(c.hello.Topic), fr)
 	transport.Send(c.conn, &fr.down, fr.body...)
-	c.lastSent = f.cfg.Loop.Now()
+	c.lastSent, c.owner = f.cfg.Loop.Now(), len(fr.grants) > 0
 	f.pace.sent += fr.bytes
+	f.pace.sentFree += min(fr.freeCost, fr.bytes)
+	if fr.paid {
+		c.account.chargeFrame(int(fr.cost - fr.freeCost))
+	}
 }
 
 // prove puts the frame's heads under a signature: the block's own, if it can.

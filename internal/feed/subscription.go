@@ -12,7 +12,7 @@ type progress uint8
 const (
 	resting progress = iota // at the lane's end, or out of credit
 	due                     // in its consumer's due queue
-	cold                    // waiting for the disk
+	held                    // waiting for the disk, or for its member's share
 )
 
 // subscription is one consumer's place in one lane.
@@ -20,6 +20,7 @@ type subscription struct {
 	consumer        *consumer
 	lane            lane.ID
 	id, epoch, from uint64
+	newFrom         uint64 // the lane's end when it began
 	headsOnly       bool
 	dropped         bool
 	state           progress
@@ -50,7 +51,7 @@ func (s *subscription) makeDue() {
 func (s *subscription) rest() {
 	s.state = resting
 	if s.dropped {
-		s.consumer.feed.accounts[s.consumer.member].subscriptions--
+		s.consumer.account.subscriptions--
 	}
 }
 
@@ -58,6 +59,7 @@ func (s *subscription) forgetStored() {
 	if s.stored != nil {
 		s.stored = nil
 		s.consumer.stored--
+		s.consumer.account.reads--
 	}
 }
 
@@ -69,6 +71,12 @@ func (s *subscription) serve(fr *frame) {
 		s.rest()
 		return
 	}
+	free := s.free(fr.grants)
+	if !free && fr.inDebt {
+		s.park()
+		return
+	}
+	fr.paid = fr.paid || !free
 	if start := lanes.Start(s.lane); s.next < start {
 		fr.notice(s).Reason = &wire.FeedNotice_Trimmed{Trimmed: start}
 		s.forgetStored()
@@ -82,7 +90,10 @@ func (s *subscription) serve(fr *frame) {
 		return
 	}
 	head, _ := lanes.Head(s.lane)
-	s.addPart(fr, head)
+	before := fr.cost
+	if s.addPart(fr, head); free {
+		fr.freeCost += fr.cost - before
+	}
 	switch {
 	case s.needs > 0:
 		fr.notice(s).Reason = &wire.FeedNotice_Needs{Needs: s.needs}
@@ -93,7 +104,7 @@ func (s *subscription) serve(fr *frame) {
 	case s.stored != nil || c.feed.cache.from(s.lane, s.next) != nil:
 		s.makeDue()
 	default:
-		s.state = cold
+		s.state = held
 		c.cold = append(c.cold, s)
 	}
 }

@@ -65,7 +65,7 @@ func (f *Fetcher) fill() {
 func (f *Fetcher) start() bool {
 	c := &f.choice
 	for _, s := range c.home {
-		if s.serving() && s.beganAt.IsZero() {
+		if s.usable() && s.beganAt.IsZero() {
 			f.activate(s)
 		}
 	}
@@ -109,7 +109,7 @@ func (f *Fetcher) spare(orSuspect bool) *source {
 	var good, suspect []*source
 	for _, s := range f.sources {
 		switch {
-		case s.active || s.lied || !s.serving():
+		case s.active || !s.usable():
 		case !s.suspect(now):
 			good = append(good, s)
 		case orSuspect && now.Sub(s.endedAt) >= minRest:

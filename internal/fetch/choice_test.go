@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/state/statetest"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -15,6 +17,7 @@ var seeds = flag.Int("seeds", 16, "how many runs with random faults")
 func TestTwoLyingSourcesAreReplacedAndRemembered(t *testing.T) {
 	for _, lie := range []string{"forge", "reorder", "stale-ranges", "withhold", "deny-data", "withhold-vouchers"} {
 		t.Run(lie, func(t *testing.T) {
+			t.Parallel()
 			bothCopies(t, func(t *testing.T, copies wire.Copies) {
 				r := newRig(t, setup{copies: copies, lies: map[wire.MemberID]string{1: lie, 2: lie}})
 				r.lying = false
@@ -28,12 +31,14 @@ func TestTwoLyingSourcesAreReplacedAndRemembered(t *testing.T) {
 				r.lying = true
 				r.flow(time.Second, 0, 1)
 				for _, c := range consumers {
-					t.Logf("worker %d waited %v, and %v for vouchers", c.cfg.Worker, c.delay, c.vouchDelay)
 					c.mustHaveWaitedAtMost(100 * ms)
 					c.mustAvoid(1, 2)
+					if c.vouchDelay > 100*ms {
+						t.Fatalf("a commit waited %v for vouchers", c.vouchDelay)
+					}
 				}
 				told := r.tally.Counts()[lie]
-				r.flow(time.Second, 0, 1)
+				r.flow(300*ms, 0, 1)
 				for _, c := range consumers {
 					c.mustCatchUp(100 * ms)
 					c.mustHaveWaitedAtMost(10 * ms)
@@ -44,6 +49,43 @@ func TestTwoLyingSourcesAreReplacedAndRemembered(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAForgerIsConvictedWithEvidenceThatHolds(t *testing.T) {
+	bothCopies(t, func(t *testing.T, copies wire.Copies) {
+		// With digest copies, broker 1 sends the bytes and broker 2 only heads.
+		for _, liar := range []wire.MemberID{1, 2} {
+			for _, late := range []time.Duration{0, 3 * ms, 12 * ms} {
+				r := newRig(t, setup{copies: copies, lies: map[wire.MemberID]string{liar: "forge"}})
+				r.lying = false
+				c := r.consume(1, 0)
+				r.flow(50*ms, 0)
+				r.brokers[liar].process.Machine.Latency = late
+				r.lying = true
+				r.flow(300*ms, 0)
+				if r.accused[liar] != brokers {
+					t.Fatalf("with liar %d %v late, %d brokers got evidence", liar, late, r.accused[liar])
+				}
+				c.mustAvoid(liar)
+			}
+		}
+	})
+}
+
+func TestAnEventThatOnlyALiarClaimsCostsItItsPlace(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	r.flow(50*ms, 0)
+	head := lane.Head{End: c.next[0], Chain: c.cursor(0).verified.Chain}
+	invented := statetest.Event(0, "invented")
+	entry := lane.Entry{Event: invented.Append(nil)}
+	entry.Chain = head.Next(entry.Origin, new(lane.Leaf(new(entry.Event.Digest())))).Chain
+	run := lane.Run{Lane: entry.Event.Lane(), Before: head, Entries: []lane.Entry{entry}}
+	block := r.brokers[1].latest
+	block.Height, block.Runs = block.Height+1, []lane.Run{run}
+	r.brokers[1].feed.Publish(block)
+	r.world.RunFor(3 * time.Second)
+	c.mustAvoid(1)
 }
 
 func TestADrippingSourceIsReplaced(t *testing.T) {
@@ -73,7 +115,6 @@ func TestDeadFrozenAndCutOffSourcesAreReplaced(t *testing.T) {
 				fault(r.brokers[2])
 				r.flow(time.Second, 0, 1)
 				c.mustCatchUp(100 * ms)
-				t.Log(c.delay)
 				c.mustHaveWaitedAtMost(100 * ms)
 				c.mustAvoid(1, 2)
 			})
@@ -166,6 +207,7 @@ func TestEveryEventArrivesThroughRandomFaults(t *testing.T) {
 	lies := []string{"forge", "reorder", "stale-ranges", "withhold", "deny-data", "withhold-vouchers", "drip", "vouch-for-anyone"}
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, setup{
 				seed: seed, copies: wire.Copies(seed % 2), cacheBytes: 64 << 10 << (seed % 5), lanes: 1024,
 				lies: map[wire.MemberID]string{1: lies[seed/2%8], 3: lies[seed/3%8]},

@@ -8,7 +8,6 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -107,7 +106,7 @@ func (c *cursor) checkTrimmed() {
 func (c *cursor) advance() {
 	f := c.fetcher
 	// Each conviction changes the tracks, so they are found first and dismissed last.
-	liars := c.contradicting(nil, c.verified.End)
+	liars := c.convict(nil, c.verified.End)
 	c.disputed = false
 	for _, t := range c.tracks {
 		if t.known < t.claimed.End && t.known >= c.verified.End {
@@ -117,15 +116,12 @@ func (c *cursor) advance() {
 		}
 	}
 	if truth, end := c.agreed(); truth != nil {
-		liars = append(liars, c.contradicting(truth, end)...)
+		liars = append(liars, c.convict(truth, end)...)
 		c.release(truth, end)
 	}
-	for _, s := range liars {
-		if tell := f.cfg.Client.Lied; tell != nil && !s.lied {
-			tell(s.id)
-		}
-		s.lied = true
-		f.dismiss(s)
+	for _, liar := range liars {
+		f.cfg.Client.Accuse(liar.source.id, liar.evidence)
+		f.dismiss(liar.source)
 	}
 	c.mendTracks()
 	c.grant()
@@ -155,37 +151,6 @@ func (c *cursor) agreed() (truth *track, end uint64) {
 		}
 	}
 	return truth, end
-}
-
-// contradicting returns the sources whose signed heads cannot be true, given that
-// truth is right up to end. A nil truth stands for the verified head alone.
-func (c *cursor) contradicting(truth *track, end uint64) (liars []*source) {
-	if truth == nil && !c.anchored {
-		return nil
-	}
-	right := func(offset uint64) proof.Hash {
-		if truth == nil {
-			return c.verified.Chain
-		}
-		return *truth.chainAt(offset)
-	}
-	for _, t := range c.tracks {
-		if _, wrong := t.firstWrong(right, end); wrong {
-			liars = append(liars, t.source)
-		}
-	}
-	return liars
-}
-
-// firstWrong finds an offset, up to end, at which the track signed for a wrong running hash.
-func (t *track) firstWrong(right func(offset uint64) proof.Hash, end uint64) (offset uint64, wrong bool) {
-	for i := range t.marks {
-		if head := &t.marks[i].head; head.End <= end && head.Chain != right(head.End) {
-			return head.End, true
-		}
-	}
-	// The head that covers end may lie past it.
-	return end, t.known > end && *t.chainAt(end) != right(end)
 }
 
 func (c *cursor) release(truth *track, end uint64) {

@@ -10,7 +10,9 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/evidence"
 	"github.com/tallyway/tallylog/internal/feed"
+	"github.com/tallyway/tallylog/internal/front"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
@@ -34,7 +36,6 @@ type setup struct {
 	copies     wire.Copies
 	cacheBytes int64
 	lies       map[wire.MemberID]string
-	edit       func(*wire.Cluster)
 }
 
 // rig is real feeds on a simulated network, all given the blocks of one state machine.
@@ -49,6 +50,7 @@ type rig struct {
 	appended map[uint32][]time.Time
 	lying    bool
 	tally    liar.Tally
+	accused  map[wire.MemberID]int // evidence handed in
 }
 
 type broker struct {
@@ -56,6 +58,7 @@ type broker struct {
 	process *simhost.Process
 	trust   *identity.Trust
 	feed    *feed.Feed
+	latest  feed.Block
 	cutOff  bool   // from the other brokers, so that it executes nothing
 	gap     bool   // its disk has nothing
 	start   uint64 // of every lane
@@ -64,13 +67,10 @@ type broker struct {
 func newRig(t testing.TB, s setup) *rig {
 	keys := identitytest.New(brokers, 1, func(c *wire.Cluster) {
 		c.Topics[0].Lanes, c.Groups[0].Copies = max(s.lanes, identitytest.Lanes), s.copies
-		if s.edit != nil {
-			s.edit(c)
-		}
 	}).Cheap()
 	r := &rig{
 		setup: s, t: t, world: simhost.New(s.seed), keys: keys, log: statetest.New(keys), lying: true,
-		truth: map[uint32][]lane.Entry{}, appended: map[uint32][]time.Time{},
+		truth: map[uint32][]lane.Entry{}, appended: map[uint32][]time.Time{}, accused: map[wire.MemberID]int{},
 	}
 	for id := range wire.MemberID(brokers) {
 		r.brokers = append(r.brokers, r.startBroker(id))
@@ -95,7 +95,16 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 		Loop: p.Loop, Network: network, Trust: b.trust, Notary: r.keys.Notary(id), History: b, CacheBytes: r.cacheBytes, Log: p.Log,
 	})
 	b.feed.SetServing(true)
+	front.New(front.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, Accused: r.judge})
 	return b
+}
+
+func (r *rig) judge(_ wire.MemberID, e *wire.Evidence) {
+	broker := wire.MemberID(e.Broker)
+	if _, err := evidence.Verify(r.keys.Cluster, e); err != nil || r.lies[broker] == "" {
+		r.t.Fatalf("bad evidence against broker %d: %v", broker, err)
+	}
+	r.accused[broker]++
 }
 
 func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
@@ -108,6 +117,7 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 		if !b.cutOff {
 			block := feed.BlockOf(r.log.Signed(wire.MemberID(id), o))
 			block.Lanes = trimmed{block.Lanes, b.start}
+			b.latest = block
 			b.feed.Publish(block)
 		}
 	}

@@ -53,6 +53,9 @@ func (s *source) opened(conn transport.Conn) transport.Handler {
 // serving reports whether the broker is connected, has recovered and admits this consumer.
 func (s *source) serving() bool { return s.status != nil && s.status.Refusal == "" }
 
+// usable is false for a proven liar too: there are at most f, so none is ever needed.
+func (s *source) usable() bool { return s.serving() && !s.fetcher.cfg.Client.Caught(s.id) }
+
 func (s *source) receive(fr *frame) {
 	f := s.fetcher
 	s.height = fr.Height

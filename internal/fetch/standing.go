@@ -23,7 +23,6 @@ type standing struct {
 	shunFor      time.Duration
 	shunnedUntil time.Time
 	stale        bool // it executes far behind the others
-	lied         bool // it signed a false head, so it is never used again
 	leaving      bool // it is to make way for a broker with less load
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/control"
@@ -40,6 +41,8 @@ type Config struct {
 	Trust   *identity.Trust
 	Submit  func(*identity.Request)
 	Status  func() *wire.BrokerStatus
+	// Accused gets what a member says is evidence of a lie.
+	Accused func(by wire.MemberID, e *wire.Evidence)
 }
 
 // Front answers one broker's clients.
@@ -128,6 +131,13 @@ func (f *Front) open(c transport.Conn) transport.Handler {
 }
 
 func (f *Front) receive(c transport.Conn, call *wire.FrontCall) (func(), error) {
+	if e := call.GetAccuse(); e != nil {
+		size := proto.Size(e)
+		return func() {
+			f.charge(c, max(size, minCallCost))
+			f.config.Accused(c.Peer().Member, e)
+		}, nil
+	}
 	signed := call.GetSubmit()
 	if signed == nil {
 		return func() {

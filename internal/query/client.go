@@ -1,6 +1,6 @@
-// Package query asks brokers about their history: offsets by time, and a group's
-// records. Nothing is ordered, so a query names a height, and the client believes
-// an answer once f+1 brokers have given it.
+// Package query asks brokers about their history: offsets by time, a group's records,
+// single events and evidence. Nothing is ordered, so a query names a height, and the
+// client believes an answer once f+1 brokers have given it. Package answer is the brokers' end.
 //
 // Take the height from the result of any request: it then covers all that was
 // acknowledged before that request.
@@ -15,19 +15,20 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/evidence"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// Channel carries wire.Query up and wire.QueryReply down.
+// Channel carries wire.QueryCall up and wire.QueryReply down.
 var Channel = transport.Channel{
 	Name:    "tallylog/query/1",
 	Callers: identity.Clients,
 	Server:  identity.Broker,
 	Up:      transport.Limits{Head: 256 << 10, Queue: 16 << 20},
-	Down:    transport.Limits{Head: 1 << 20, Queue: 16 << 20},
+	Down:    transport.Limits{Head: 2 << 20, Queue: 16 << 20},
 }
 
 const (
@@ -46,16 +47,73 @@ type Client struct {
 // inquiry is one query, until it is answered or given up.
 type inquiry struct {
 	query *wire.Query
-	done  func(*wire.QueryAnswer, error)
-	timer loop.Timer
-	// brokers are those to ask: f+1 at first, and all once that has taken too long.
+	// brokers are those to ask: the first few at once, and all when that takes too long.
 	brokers []int
-	asked   []bool              // by broker
-	answers []*wire.QueryAnswer // by broker
+	few     int
+	// heard takes each broker's answer once, and expired runs at the deadline.
+	heard   func(from wire.MemberID, reply *wire.QueryReply)
+	expired func()
+
+	id              uint64
+	timer           loop.Timer
+	asked, answered []bool // by broker
 }
 
 // NewClient dials nothing until it is asked something.
 func NewClient(core *client.Client) *Client { return &Client{core: core} }
+
+// Ask gets the answer that f+1 brokers give, with their attestations if the query
+// asks for those. Unless cancelled, done runs once, by the deadline.
+func (c *Client) Ask(query *wire.Query, deadline time.Duration, done func(*wire.Attested, error)) (cancel func()) {
+	cluster := c.core.Trust.Cluster()
+	var replies []*wire.QueryReply
+	q := &inquiry{query: query, brokers: c.core.Loop.Rand().Perm(cluster.Size()), few: cluster.Witnesses()}
+	q.expired = func() { done(nil, errors.New("too few brokers gave the same answer in time")) }
+	q.heard = func(from wire.MemberID, reply *wire.QueryReply) {
+		result := &wire.Attested{Query: query, Answer: reply.Answer}
+		if query.Attest && (reply.Attestation.GetBroker() != uint32(from) || !attests(cluster, reply.Attestation, result)) {
+			return
+		}
+		replies = append(replies, reply)
+		matching := slices.DeleteFunc(slices.Clone(replies), func(r *wire.QueryReply) bool { return !proto.Equal(r.Answer, reply.Answer) })
+		if len(matching) < cluster.Witnesses() {
+			return
+		}
+		for _, r := range matching {
+			if query.Attest {
+				result.Attestations = append(result.Attestations, r.Attestation)
+			}
+		}
+		c.forget(q)
+		done(result, failure(reply.Answer))
+	}
+	return c.start(q, deadline)
+}
+
+func failure(answer *wire.QueryAnswer) error {
+	if answer.Trimmed {
+		return fmt.Errorf("that history is %w", client.ErrTrimmed)
+	}
+	return client.RefusalError(answer.Refusal)
+}
+
+// Evidence asks the holders for evidence against a broker, and gives the first that
+// is sound, or nil. One answer is enough, since evidence speaks for itself.
+func (c *Client) Evidence(against wire.MemberID, holders []int, deadline time.Duration, done func(*wire.Evidence)) (cancel func()) {
+	query := &wire.Query{Question: &wire.Query_EvidenceAgainst{EvidenceAgainst: uint32(against)}}
+	q, left := &inquiry{query: query, brokers: holders, few: 1, expired: func() { done(nil) }}, len(holders)
+	q.heard = func(_ wire.MemberID, reply *wire.QueryReply) {
+		e := reply.Answer.Evidence
+		if _, err := evidence.Verify(c.core.Trust.Cluster(), e); err != nil || e.Broker != uint32(against) {
+			e = nil
+		}
+		if left--; e != nil || left == 0 {
+			c.forget(q)
+			done(e)
+		}
+	}
+	return c.start(q, deadline)
+}
 
 func (c *Client) connect() {
 	for id := wire.MemberID(len(c.links)); int(id) < c.core.Trust.Cluster().Size(); id++ {
@@ -72,71 +130,48 @@ func (c *Client) connect() {
 	}
 }
 
-// Ask takes the query over. Unless cancelled, done runs once, by the deadline.
-func (c *Client) Ask(query *wire.Query, deadline time.Duration, done func(*wire.QueryAnswer, error)) (cancel func()) {
+func (c *Client) start(q *inquiry, deadline time.Duration) (cancel func()) {
 	c.connect()
 	c.lastID++
-	query.Id = c.lastID
-	l, n := c.core.Loop, len(c.links)
-	all := l.Rand().Perm(n)
-	q := &inquiry{
-		query: query, done: done, brokers: all[:c.core.Trust.Cluster().Witnesses()],
-		asked: make([]bool, n), answers: make([]*wire.QueryAnswer, n),
-	}
+	q.id, q.asked, q.answered = c.lastID, make([]bool, len(c.links)), make([]bool, len(c.links))
 	c.pending = append(c.pending, q)
-	end := l.Now().Add(deadline)
-	var try func(wait time.Duration)
-	try = func(wait time.Duration) {
-		c.send(q)
-		q.timer = l.After(min(wait, end.Sub(l.Now())), func() {
-			if !l.Now().Before(end) {
-				c.forget(q)
-				done(nil, errors.New("too few brokers gave the same answer in time"))
-				return
-			}
-			q.brokers = all
-			try(min(2*wait, maxRetry))
-		})
-	}
-	try(firstRetry)
+	c.try(q, firstRetry, c.core.Loop.Now().Add(deadline))
 	return func() { c.forget(q) }
 }
 
+func (c *Client) try(q *inquiry, wait time.Duration, end time.Time) {
+	l := c.core.Loop
+	c.send(q)
+	q.timer = l.After(min(wait, end.Sub(l.Now())), func() {
+		if l.Now().Before(end) {
+			q.few = len(q.brokers)
+			c.try(q, min(2*wait, maxRetry), end)
+			return
+		}
+		c.forget(q)
+		q.expired()
+	})
+}
+
 func (c *Client) send(q *inquiry) {
-	for _, id := range q.brokers {
-		if conn := c.links[id].Conn(); conn != nil && !q.asked[id] {
+	for _, id := range q.brokers[:q.few] {
+		if conn := c.links[id].Conn(); conn != nil && !q.asked[id] && !q.answered[id] {
 			q.asked[id] = true
-			transport.Send(conn, q.query)
+			transport.Send(conn, &wire.QueryCall{Id: q.id, Query: q.query})
 		}
 	}
 }
 
 func (c *Client) replied(from wire.MemberID, reply *wire.QueryReply) {
-	i := slices.IndexFunc(c.pending, func(q *inquiry) bool { return q.query.Id == reply.Id })
-	if i < 0 {
+	i := slices.IndexFunc(c.pending, func(q *inquiry) bool { return q.id == reply.Id })
+	if i < 0 || !c.pending[i].asked[from] {
 		return
 	}
-	q, answer := c.pending[i], reply.Answer
-	if answer == nil {
-		q.asked[from] = false
-		return
+	q := c.pending[i]
+	if q.asked[from] = false; reply.Answer != nil {
+		q.answered[from] = true
+		q.heard(from, reply)
 	}
-	q.answers[from] = answer
-	matching := 0
-	for _, other := range q.answers {
-		if proto.Equal(other, answer) {
-			matching++
-		}
-	}
-	if matching < c.core.Trust.Cluster().Witnesses() {
-		return
-	}
-	c.forget(q)
-	if answer.Trimmed {
-		q.done(nil, fmt.Errorf("that history is %w", client.ErrTrimmed))
-		return
-	}
-	q.done(answer, client.RefusalError(answer.Refusal))
 }
 
 func (c *Client) forget(q *inquiry) {

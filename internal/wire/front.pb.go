@@ -77,6 +77,7 @@ type FrontCall struct {
 	//
 	//	*FrontCall_Submit
 	//	*FrontCall_Status
+	//	*FrontCall_Accuse
 	//	*FrontCall_MembersAfter
 	Call          isFrontCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
@@ -138,6 +139,15 @@ func (x *FrontCall) GetStatus() uint64 {
 	return 0
 }
 
+func (x *FrontCall) GetAccuse() *Evidence {
+	if x != nil {
+		if x, ok := x.Call.(*FrontCall_Accuse); ok {
+			return x.Accuse
+		}
+	}
+	return nil
+}
+
 func (x *FrontCall) GetMembersAfter() uint64 {
 	if x != nil {
 		if x, ok := x.Call.(*FrontCall_MembersAfter); ok {
@@ -159,6 +169,10 @@ type FrontCall_Status struct {
 	Status uint64 `protobuf:"varint,2,opt,name=status,proto3,oneof"` // a number above 0, which the reply repeats
 }
 
+type FrontCall_Accuse struct {
+	Accuse *Evidence `protobuf:"bytes,9,opt,name=accuse,proto3,oneof"` // it gets no reply
+}
+
 type FrontCall_MembersAfter struct {
 	MembersAfter uint64 `protobuf:"varint,3,opt,name=members_after,json=membersAfter,proto3,oneof"` // a version, to ask for the next change of keys or addresses
 }
@@ -166,6 +180,8 @@ type FrontCall_MembersAfter struct {
 func (*FrontCall_Submit) isFrontCall_Call() {}
 
 func (*FrontCall_Status) isFrontCall_Call() {}
+
+func (*FrontCall_Accuse) isFrontCall_Call() {}
 
 func (*FrontCall_MembersAfter) isFrontCall_Call() {}
 
@@ -267,7 +283,8 @@ type BrokerStatus struct {
 	Checkpoint    uint64                 `protobuf:"varint,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	DiskFree      int64                  `protobuf:"varint,8,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
 	DiskTotal     int64                  `protobuf:"varint,9,opt,name=disk_total,json=diskTotal,proto3" json:"disk_total,omitempty"`
-	Problem       string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"` // why it is unreachable, or what it is recovering from
+	Liars         []uint32               `protobuf:"varint,20,rep,packed,name=liars,proto3" json:"liars,omitempty"` // the brokers that it holds evidence against
+	Problem       string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`     // why it is unreachable, or what it is recovering from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +382,13 @@ func (x *BrokerStatus) GetDiskTotal() int64 {
 	return 0
 }
 
+func (x *BrokerStatus) GetLiars() []uint32 {
+	if x != nil {
+		return x.Liars
+	}
+	return nil
+}
+
 func (x *BrokerStatus) GetProblem() string {
 	if x != nil {
 		return x.Problem
@@ -376,10 +400,11 @@ var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
 	"\n" +
-	"\vfront.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x87\x01\n" +
+	"\vfront.proto\x12\btallylog\x1a\x0eevidence.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xb5\x01\n" +
 	"\tFrontCall\x121\n" +
 	"\x06submit\x18\x01 \x01(\v2\x17.tallylog.SignedRequestH\x00R\x06submit\x12\x18\n" +
-	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12%\n" +
+	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12,\n" +
+	"\x06accuse\x18\t \x01(\v2\x12.tallylog.EvidenceH\x00R\x06accuse\x12%\n" +
 	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfterB\x06\n" +
 	"\x04call\"\xec\x01\n" +
 	"\n" +
@@ -389,7 +414,7 @@ const file_front_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x04R\x05asked\x12.\n" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
-	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\"\xe6\x02\n" +
+	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\"\xfc\x02\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -402,7 +427,8 @@ const file_front_proto_rawDesc = "" +
 	"checkpoint\x12\x1b\n" +
 	"\tdisk_free\x18\b \x01(\x03R\bdiskFree\x12\x1d\n" +
 	"\n" +
-	"disk_total\x18\t \x01(\x03R\tdiskTotal\x12\x18\n" +
+	"disk_total\x18\t \x01(\x03R\tdiskTotal\x12\x14\n" +
+	"\x05liars\x18\x14 \x03(\rR\x05liars\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\"4\n" +
 	"\x05State\x12\x0f\n" +
@@ -432,20 +458,22 @@ var file_front_proto_goTypes = []any{
 	(*FrontReply)(nil),      // 2: tallylog.FrontReply
 	(*BrokerStatus)(nil),    // 3: tallylog.BrokerStatus
 	(*SignedRequest)(nil),   // 4: tallylog.SignedRequest
-	(*Proven)(nil),          // 5: tallylog.Proven
-	(*MembersChange)(nil),   // 6: tallylog.MembersChange
+	(*Evidence)(nil),        // 5: tallylog.Evidence
+	(*Proven)(nil),          // 6: tallylog.Proven
+	(*MembersChange)(nil),   // 7: tallylog.MembersChange
 }
 var file_front_proto_depIdxs = []int32{
 	4, // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
-	5, // 1: tallylog.FrontReply.result:type_name -> tallylog.Proven
-	3, // 2: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
-	6, // 3: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
-	0, // 4: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
+	6, // 2: tallylog.FrontReply.result:type_name -> tallylog.Proven
+	3, // 3: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
+	7, // 4: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
+	0, // 5: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -453,11 +481,13 @@ func file_front_proto_init() {
 	if File_front_proto != nil {
 		return
 	}
+	file_evidence_proto_init()
 	file_request_proto_init()
 	file_signed_proto_init()
 	file_front_proto_msgTypes[0].OneofWrappers = []any{
 		(*FrontCall_Submit)(nil),
 		(*FrontCall_Status)(nil),
+		(*FrontCall_Accuse)(nil),
 		(*FrontCall_MembersAfter)(nil),
 	}
 	type x struct{}

@@ -21,16 +21,70 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type QueryCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Query         *Query                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryCall) Reset() {
+	*x = QueryCall{}
+	mi := &file_query_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryCall) ProtoMessage() {}
+
+func (x *QueryCall) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryCall.ProtoReflect.Descriptor instead.
+func (*QueryCall) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *QueryCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *QueryCall) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
 // Query asks about history up to a height, so that every honest broker that has
 // executed so far gives the same answer.
 type Query struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Attest bool                   `protobuf:"varint,2,opt,name=attest,proto3" json:"attest,omitempty"` // sign the answer, so that it can be shown to others
 	// Types that are valid to be assigned to Question:
 	//
 	//	*Query_Offsets
 	//	*Query_Records
+	//	*Query_Event
+	//	*Query_EvidenceAgainst
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -38,7 +92,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_query_proto_msgTypes[0]
+	mi := &file_query_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +104,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[0]
+	mi := &file_query_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,14 +117,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Query) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
+	return file_query_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Query) GetHeight() uint64 {
@@ -78,6 +125,13 @@ func (x *Query) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *Query) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
 }
 
 func (x *Query) GetQuestion() isQuery_Question {
@@ -105,6 +159,24 @@ func (x *Query) GetRecords() *RecordsQuery {
 	return nil
 }
 
+func (x *Query) GetEvent() *EventQuery {
+	if x != nil {
+		if x, ok := x.Question.(*Query_Event); ok {
+			return x.Event
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetEvidenceAgainst() uint32 {
+	if x != nil {
+		if x, ok := x.Question.(*Query_EvidenceAgainst); ok {
+			return x.EvidenceAgainst
+		}
+	}
+	return 0
+}
+
 type isQuery_Question interface {
 	isQuery_Question()
 }
@@ -117,9 +189,81 @@ type Query_Records struct {
 	Records *RecordsQuery `protobuf:"bytes,4,opt,name=records,proto3,oneof"`
 }
 
+type Query_Event struct {
+	Event *EventQuery `protobuf:"bytes,5,opt,name=event,proto3,oneof"`
+}
+
+type Query_EvidenceAgainst struct {
+	EvidenceAgainst uint32 `protobuf:"varint,6,opt,name=evidence_against,json=evidenceAgainst,proto3,oneof"` // a broker
+}
+
 func (*Query_Offsets) isQuery_Question() {}
 
 func (*Query_Records) isQuery_Question() {}
+
+func (*Query_Event) isQuery_Question() {}
+
+func (*Query_EvidenceAgainst) isQuery_Question() {}
+
+type EventQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Lane          uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventQuery) Reset() {
+	*x = EventQuery{}
+	mi := &file_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventQuery) ProtoMessage() {}
+
+func (x *EventQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventQuery.ProtoReflect.Descriptor instead.
+func (*EventQuery) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EventQuery) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *EventQuery) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *EventQuery) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
 
 // OffsetsQuery asks for each lane's first offset that was appended at or after a time.
 type OffsetsQuery struct {
@@ -133,7 +277,7 @@ type OffsetsQuery struct {
 
 func (x *OffsetsQuery) Reset() {
 	*x = OffsetsQuery{}
-	mi := &file_query_proto_msgTypes[1]
+	mi := &file_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +289,7 @@ func (x *OffsetsQuery) String() string {
 func (*OffsetsQuery) ProtoMessage() {}
 
 func (x *OffsetsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[1]
+	mi := &file_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +302,7 @@ func (x *OffsetsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetsQuery.ProtoReflect.Descriptor instead.
 func (*OffsetsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{1}
+	return file_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OffsetsQuery) GetTopic() uint32 {
@@ -193,7 +337,7 @@ type LaneRange struct {
 
 func (x *LaneRange) Reset() {
 	*x = LaneRange{}
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +349,7 @@ func (x *LaneRange) String() string {
 func (*LaneRange) ProtoMessage() {}
 
 func (x *LaneRange) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +362,7 @@ func (x *LaneRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRange.ProtoReflect.Descriptor instead.
 func (*LaneRange) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LaneRange) GetLane() uint32 {
@@ -253,13 +397,14 @@ type RecordsQuery struct {
 	Member        *uint32                `protobuf:"varint,6,opt,name=member,proto3,oneof" json:"member,omitempty"`
 	Offset        *uint64                `protobuf:"varint,7,opt,name=offset,proto3,oneof" json:"offset,omitempty"` // that the record's range holds
 	Worker        uint64                 `protobuf:"varint,8,opt,name=worker,proto3" json:"worker,omitempty"`       // 0 for any
+	Topic         uint32                 `protobuf:"varint,9,opt,name=topic,proto3" json:"topic,omitempty"`         // of the group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordsQuery) Reset() {
 	*x = RecordsQuery{}
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +416,7 @@ func (x *RecordsQuery) String() string {
 func (*RecordsQuery) ProtoMessage() {}
 
 func (x *RecordsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +429,7 @@ func (x *RecordsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsQuery.ProtoReflect.Descriptor instead.
 func (*RecordsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordsQuery) GetGroup() string {
@@ -343,6 +488,13 @@ func (x *RecordsQuery) GetWorker() uint64 {
 	return 0
 }
 
+func (x *RecordsQuery) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
 // RecordsPlace is a height, and how many matching records of it to pass over.
 type RecordsPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +506,7 @@ type RecordsPlace struct {
 
 func (x *RecordsPlace) Reset() {
 	*x = RecordsPlace{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +518,7 @@ func (x *RecordsPlace) String() string {
 func (*RecordsPlace) ProtoMessage() {}
 
 func (x *RecordsPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +531,7 @@ func (x *RecordsPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsPlace.ProtoReflect.Descriptor instead.
 func (*RecordsPlace) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordsPlace) GetHeight() uint64 {
@@ -400,13 +552,14 @@ type QueryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Answer        *QueryAnswer           `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"` // absent if the broker cannot answer now
+	Attestation   *Signed                `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +571,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +584,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QueryReply) GetId() uint64 {
@@ -448,6 +601,66 @@ func (x *QueryReply) GetAnswer() *QueryAnswer {
 	return nil
 }
 
+func (x *QueryReply) GetAttestation() *Signed {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+// Attestation holds the SHA-256 sums of a query and of its answer.
+type Attestation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Query         []byte                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	Answer        []byte                 `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attestation) Reset() {
+	*x = Attestation{}
+	mi := &file_query_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attestation) ProtoMessage() {}
+
+func (x *Attestation) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
+func (*Attestation) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Attestation) GetQuery() []byte {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *Attestation) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 type QueryAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -455,13 +668,15 @@ type QueryAnswer struct {
 	Offsets       []uint64               `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	Records       []*GroupRecord         `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	Next          *RecordsPlace          `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
+	Event         *EventFacts            `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
+	Evidence      *Evidence              `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryAnswer) Reset() {
 	*x = QueryAnswer{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +688,7 @@ func (x *QueryAnswer) String() string {
 func (*QueryAnswer) ProtoMessage() {}
 
 func (x *QueryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +701,7 @@ func (x *QueryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryAnswer.ProtoReflect.Descriptor instead.
 func (*QueryAnswer) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QueryAnswer) GetRefusal() *Refusal {
@@ -524,18 +739,167 @@ func (x *QueryAnswer) GetNext() *RecordsPlace {
 	return nil
 }
 
+func (x *QueryAnswer) GetEvent() *EventFacts {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *QueryAnswer) GetEvidence() *Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+// EventFacts is an event, where it came from, and the rest of what its producer signed.
+type EventFacts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Event         []byte                 `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Key           []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Session       uint64                 `protobuf:"varint,6,opt,name=session,proto3" json:"session,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Acked         uint64                 `protobuf:"varint,8,opt,name=acked,proto3" json:"acked,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Leaves        []byte                 `protobuf:"bytes,10,opt,name=leaves,proto3" json:"leaves,omitempty"` // of all the batch's events
+	Signature     []byte                 `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventFacts) Reset() {
+	*x = EventFacts{}
+	mi := &file_query_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventFacts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventFacts) ProtoMessage() {}
+
+func (x *EventFacts) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventFacts.ProtoReflect.Descriptor instead.
+func (*EventFacts) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EventFacts) GetEvent() []byte {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *EventFacts) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *EventFacts) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *EventFacts) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *EventFacts) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *EventFacts) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *EventFacts) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *EventFacts) GetAcked() uint64 {
+	if x != nil {
+		return x.Acked
+	}
+	return 0
+}
+
+func (x *EventFacts) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *EventFacts) GetLeaves() []byte {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
+func (x *EventFacts) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\btallylog\x1a\vgroup.proto\x1a\rrequest.proto\"\xa3\x01\n" +
-	"\x05Query\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\x122\n" +
+	"\vquery.proto\x12\btallylog\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
+	"\tQueryCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\x86\x02\n" +
+	"\x05Query\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
 	"\aoffsets\x18\x03 \x01(\v2\x16.tallylog.OffsetsQueryH\x00R\aoffsets\x122\n" +
-	"\arecords\x18\x04 \x01(\v2\x16.tallylog.RecordsQueryH\x00R\arecordsB\n" +
+	"\arecords\x18\x04 \x01(\v2\x16.tallylog.RecordsQueryH\x00R\arecords\x12,\n" +
+	"\x05event\x18\x05 \x01(\v2\x14.tallylog.EventQueryH\x00R\x05event\x12+\n" +
+	"\x10evidence_against\x18\x06 \x01(\rH\x00R\x0fevidenceAgainstB\n" +
 	"\n" +
-	"\bquestion\"c\n" +
+	"\bquestion\"N\n" +
+	"\n" +
+	"EventQuery\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"c\n" +
 	"\fOffsetsQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
@@ -543,7 +907,7 @@ const file_query_proto_rawDesc = "" +
 	"\tLaneRange\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\"\xa0\x02\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\"\xb6\x02\n" +
 	"\fRecordsQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tallylog.GroupRecord.KindR\x04kind\x12*\n" +
@@ -552,23 +916,44 @@ const file_query_proto_rawDesc = "" +
 	"\x04lane\x18\x05 \x01(\rH\x00R\x04lane\x88\x01\x01\x12\x1b\n" +
 	"\x06member\x18\x06 \x01(\rH\x01R\x06member\x88\x01\x01\x12\x1b\n" +
 	"\x06offset\x18\a \x01(\x04H\x02R\x06offset\x88\x01\x01\x12\x16\n" +
-	"\x06worker\x18\b \x01(\x04R\x06workerB\a\n" +
+	"\x06worker\x18\b \x01(\x04R\x06worker\x12\x14\n" +
+	"\x05topic\x18\t \x01(\rR\x05topicB\a\n" +
 	"\x05_laneB\t\n" +
 	"\a_memberB\t\n" +
 	"\a_offset\":\n" +
 	"\fRecordsPlace\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04skip\x18\x02 \x01(\rR\x04skip\"K\n" +
+	"\x04skip\x18\x02 \x01(\rR\x04skip\"\x7f\n" +
 	"\n" +
 	"QueryReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
-	"\x06answer\x18\x02 \x01(\v2\x15.tallylog.QueryAnswerR\x06answer\"\xcb\x01\n" +
+	"\x06answer\x18\x02 \x01(\v2\x15.tallylog.QueryAnswerR\x06answer\x122\n" +
+	"\vattestation\x18\x03 \x01(\v2\x10.tallylog.SignedR\vattestation\";\n" +
+	"\vAttestation\x12\x14\n" +
+	"\x05query\x18\x01 \x01(\fR\x05query\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xa7\x02\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
 	"\aoffsets\x18\x03 \x03(\x04R\aoffsets\x12/\n" +
 	"\arecords\x18\x04 \x03(\v2\x15.tallylog.GroupRecordR\arecords\x12*\n" +
-	"\x04next\x18\x05 \x01(\v2\x16.tallylog.RecordsPlaceR\x04nextB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\x04next\x18\x05 \x01(\v2\x16.tallylog.RecordsPlaceR\x04next\x12*\n" +
+	"\x05event\x18\x06 \x01(\v2\x14.tallylog.EventFactsR\x05event\x12.\n" +
+	"\bevidence\x18\a \x01(\v2\x12.tallylog.EvidenceR\bevidence\"\x92\x02\n" +
+	"\n" +
+	"EventFacts\x12\x14\n" +
+	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12\x18\n" +
+	"\asession\x18\x06 \x01(\x04R\asession\x12\x1a\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05acked\x18\b \x01(\x04R\x05acked\x12\x16\n" +
+	"\x06cursor\x18\t \x01(\fR\x06cursor\x12\x16\n" +
+	"\x06leaves\x18\n" +
+	" \x01(\fR\x06leaves\x12\x1c\n" +
+	"\tsignature\x18\v \x01(\fR\tsignatureB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -582,34 +967,45 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_query_proto_goTypes = []any{
-	(*Query)(nil),         // 0: tallylog.Query
-	(*OffsetsQuery)(nil),  // 1: tallylog.OffsetsQuery
-	(*LaneRange)(nil),     // 2: tallylog.LaneRange
-	(*RecordsQuery)(nil),  // 3: tallylog.RecordsQuery
-	(*RecordsPlace)(nil),  // 4: tallylog.RecordsPlace
-	(*QueryReply)(nil),    // 5: tallylog.QueryReply
-	(*QueryAnswer)(nil),   // 6: tallylog.QueryAnswer
-	(GroupRecord_Kind)(0), // 7: tallylog.GroupRecord.Kind
-	(*Refusal)(nil),       // 8: tallylog.Refusal
-	(*GroupRecord)(nil),   // 9: tallylog.GroupRecord
+	(*QueryCall)(nil),     // 0: tallylog.QueryCall
+	(*Query)(nil),         // 1: tallylog.Query
+	(*EventQuery)(nil),    // 2: tallylog.EventQuery
+	(*OffsetsQuery)(nil),  // 3: tallylog.OffsetsQuery
+	(*LaneRange)(nil),     // 4: tallylog.LaneRange
+	(*RecordsQuery)(nil),  // 5: tallylog.RecordsQuery
+	(*RecordsPlace)(nil),  // 6: tallylog.RecordsPlace
+	(*QueryReply)(nil),    // 7: tallylog.QueryReply
+	(*Attestation)(nil),   // 8: tallylog.Attestation
+	(*QueryAnswer)(nil),   // 9: tallylog.QueryAnswer
+	(*EventFacts)(nil),    // 10: tallylog.EventFacts
+	(GroupRecord_Kind)(0), // 11: tallylog.GroupRecord.Kind
+	(*Signed)(nil),        // 12: tallylog.Signed
+	(*Refusal)(nil),       // 13: tallylog.Refusal
+	(*GroupRecord)(nil),   // 14: tallylog.GroupRecord
+	(*Evidence)(nil),      // 15: tallylog.Evidence
 }
 var file_query_proto_depIdxs = []int32{
-	1, // 0: tallylog.Query.offsets:type_name -> tallylog.OffsetsQuery
-	3, // 1: tallylog.Query.records:type_name -> tallylog.RecordsQuery
-	2, // 2: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
-	7, // 3: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
-	4, // 4: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
-	6, // 5: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
-	8, // 6: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
-	9, // 7: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
-	4, // 8: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: tallylog.QueryCall.query:type_name -> tallylog.Query
+	3,  // 1: tallylog.Query.offsets:type_name -> tallylog.OffsetsQuery
+	5,  // 2: tallylog.Query.records:type_name -> tallylog.RecordsQuery
+	2,  // 3: tallylog.Query.event:type_name -> tallylog.EventQuery
+	4,  // 4: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
+	11, // 5: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
+	6,  // 6: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
+	9,  // 7: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
+	12, // 8: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
+	13, // 9: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
+	14, // 10: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
+	6,  // 11: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
+	10, // 12: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
+	15, // 13: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -617,20 +1013,24 @@ func file_query_proto_init() {
 	if File_query_proto != nil {
 		return
 	}
+	file_evidence_proto_init()
 	file_group_proto_init()
 	file_request_proto_init()
-	file_query_proto_msgTypes[0].OneofWrappers = []any{
+	file_signed_proto_init()
+	file_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Query_Offsets)(nil),
 		(*Query_Records)(nil),
+		(*Query_Event)(nil),
+		(*Query_EvidenceAgainst)(nil),
 	}
-	file_query_proto_msgTypes[3].OneofWrappers = []any{}
+	file_query_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,4 +1,4 @@
-package query
+package answer
 
 import (
 	"google.golang.org/protobuf/proto"
@@ -51,10 +51,36 @@ func (s *Server) offsets(peer identity.Peer, q *wire.OffsetsQuery) (*wire.QueryA
 	return answer, nil
 }
 
-func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery) (*wire.QueryAnswer, error) {
-	topic := wire.TopicID(s.cfg.Trust.Cluster().Group(q.Group).GetTopic())
-	if denial := s.deny(peer, topic, historyRoles); denial != nil {
+func (s *Server) event(peer identity.Peer, q *wire.EventQuery) (*wire.QueryAnswer, error) {
+	id := lane.ID{Topic: wire.TopicID(q.Topic), Number: q.Lane}
+	if denial := s.deny(peer, id.Topic, identity.Reader); denial != nil {
 		return denial, nil
+	}
+	source, err := s.cfg.History.SourceOf(id, q.Offset)
+	if err != nil {
+		return nil, err
+	}
+	run, err := s.cfg.History.ReadLane(id, q.Offset, 1)
+	if err != nil {
+		return nil, err
+	}
+	b, entry := source.Batch, run.Entries[0]
+	facts := &wire.EventFacts{
+		Event: entry.Event, Member: uint32(entry.Origin.Member), Height: source.Height, Time: entry.Origin.Time,
+		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(),
+	}
+	for i := range b.Events {
+		facts.Leaves = append(facts.Leaves, b.Events[i].Leaf[:]...)
+	}
+	return &wire.QueryAnswer{Event: facts}, nil
+}
+
+func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery) (*wire.QueryAnswer, error) {
+	if denial := s.deny(peer, wire.TopicID(q.Topic), historyRoles); denial != nil {
+		return denial, nil
+	}
+	if s.cfg.Trust.Cluster().Group(q.Group).GetTopic() != q.Topic {
+		return refuse(wire.Refusal_NOT_FOUND, "the topic has no such group"), nil
 	}
 	above := max(q.From.GetHeight(), 1) - 1
 	if q.Since > 0 {

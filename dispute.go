@@ -1,0 +1,199 @@
+package tallylog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/dispute"
+	"github.com/tallyway/tallylog/internal/evidence"
+	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Finding is what a proof shows. Exactly one field is set.
+type Finding struct {
+	Event *ProvenEvent
+	Lie   *ProvenLie
+}
+
+// ProvenEvent is an event, its place, and what groups had done with it when the proof was made.
+type ProvenEvent struct {
+	// Topic is a name, or a number if the cluster file is older than the topic.
+	Topic string
+	Record
+	// Height is that of the block that appended the event.
+	Height uint64
+	// ProducerKey signed the event, in the producer session Session of Record.Member.
+	ProducerKey []byte
+	Session     uint64
+	Commits     []LedgerEntry
+	Rejections  []RejectedEvent
+}
+
+// ProvenLie is something false that a broker signed.
+type ProvenLie struct {
+	Broker int    `json:"broker"`
+	Member string `json:"member"`
+	Lie    string `json:"lie"`
+}
+
+// Prove returns a small file that shows anyone with the cluster file who signed one
+// event, its lane, offset and time, and who has committed or rejected it. It holds
+// that event's key and value, and no other's.
+func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, offset uint64) ([]byte, error) {
+	// The groups must be the present ones, or a commit could be left out.
+	if _, err := c.describe(ctx); err != nil {
+		return nil, err
+	}
+	topic, err := c.topic(ctx, topicName)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkLane(topic, laneNumber); err != nil {
+		return nil, err
+	}
+	now, err := c.describeLanes(ctx, topic)
+	if err != nil {
+		return nil, err
+	}
+	if end := now.GetTopic().Ends[laneNumber]; offset >= end {
+		return nil, fmt.Errorf("%w: offset %d %w: lane %d ends at %d", ErrRefused, offset, ErrNotFound, laneNumber, end)
+	}
+	asked := &wire.EventQuery{Topic: topic.Id, Lane: uint32(laneNumber), Offset: offset}
+	p := &wire.EventProof{}
+	if p.Event, err = c.ask(ctx, &wire.Query{Height: now.Height, Attest: true, Question: &wire.Query_Event{Event: asked}}); err != nil {
+		return nil, err
+	}
+	for _, group := range c.core.Trust.Cluster().Config.Groups {
+		if group.Topic == topic.Id {
+			if err := c.proveRecords(ctx, p, group.Name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return dispute.EncodeEvent(p), nil
+}
+
+// proveRecords adds the group's commit of the event, and its rejection, if there are any.
+func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group string) error {
+	event := p.Event.Query.GetEvent()
+	from, to := p.Event.Answer.Event.Height, p.Event.Query.Height
+	for _, kind := range []wire.GroupRecord_Kind{wire.GroupRecord_COMMIT, wire.GroupRecord_REJECTION} {
+		question := &wire.RecordsQuery{
+			Group: group, Topic: event.Topic, Kind: kind, From: &wire.RecordsPlace{Height: from}, Lane: &event.Lane, Offset: &event.Offset,
+		}
+		var found *wire.Attested
+		err := c.scanPages(ctx, &wire.Query{Height: to, Attest: true, Question: &wire.Query_Records{Records: question}}, func(page *wire.Attested) bool {
+			if len(page.Answer.Records) > 0 {
+				found = page
+			}
+			return found == nil
+		})
+		if found == nil {
+			return err
+		}
+		p.Records = append(p.Records, found)
+		// A rejection is ordered with its commit.
+		from = found.Answer.Records[0].Height
+		to = from
+	}
+	return nil
+}
+
+// ProveLie returns a file that shows anyone with the cluster file that a broker lied.
+// It fails with ErrNotFound unless Status names the broker as a liar.
+func (c *Client) ProveLie(ctx context.Context, broker int) ([]byte, error) {
+	statuses, err := c.brokerStatuses(ctx)
+	if err != nil {
+		return nil, err
+	}
+	e := c.evidenceAgainst(ctx, broker, accusers(broker, statuses))
+	if e == nil {
+		return nil, fmt.Errorf("%w: evidence against broker %d %w", ErrRefused, broker, ErrNotFound)
+	}
+	return dispute.EncodeEvidence(e), nil
+}
+
+// evidenceTimeout bounds the wait for a broker that says it has evidence, and may be lying.
+const evidenceTimeout = time.Second
+
+// accusers lists the brokers that say they have evidence against one.
+func accusers(accused int, statuses []*wire.BrokerStatus) (brokers []int) {
+	for id, status := range statuses {
+		if slices.ContainsFunc(status.Liars, func(liar uint32) bool { return int(liar) == accused }) {
+			brokers = append(brokers, id)
+		}
+	}
+	return brokers
+}
+
+// provenLiar takes the word of f+1 brokers, and has fewer show their evidence.
+func (c *Client) provenLiar(ctx context.Context, accused int, statuses []*wire.BrokerStatus) bool {
+	by := accusers(accused, statuses)
+	return len(by) >= c.core.Trust.Cluster().Witnesses() || c.evidenceAgainst(ctx, accused, by) != nil
+}
+
+// evidenceAgainst returns nil unless one of the holders shows sound evidence in time.
+func (c *Client) evidenceAgainst(ctx context.Context, accused int, holders []int) *wire.Evidence {
+	if len(holders) == 0 {
+		return nil
+	}
+	e, _ := await(ctx, c, func(done func(*wire.Evidence, error)) func() {
+		return c.queries.Evidence(wire.MemberID(accused), holders, min(timeLeft(ctx), evidenceTimeout), func(e *wire.Evidence) { done(e, nil) })
+	})
+	return e
+}
+
+// Verify checks a file from Prove or ProveLie against the cluster file at the given
+// path. It uses no network and no secret. An unreadable cluster file is ErrInvalid.
+func Verify(clusterFile string, proof []byte) (Finding, error) {
+	known, err := config.LoadCluster(clusterFile)
+	if err != nil {
+		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
+	}
+	finding, err := verify(known.Cluster, proof)
+	if err != nil {
+		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
+	}
+	return finding, nil
+}
+
+func verify(cluster *identity.Cluster, file []byte) (Finding, error) {
+	p, e, err := dispute.Decode(file)
+	if err != nil {
+		return Finding{}, err
+	}
+	if e != nil {
+		lie, err := evidence.Verify(cluster, e)
+		return Finding{Lie: &ProvenLie{int(e.Broker), cluster.Member(wire.MemberID(e.Broker)).GetName(), lie}}, err
+	}
+	event, err := dispute.VerifyEvent(cluster, p)
+	if err != nil {
+		return Finding{}, err
+	}
+	return Finding{Event: newProvenEvent(cluster, event)}, nil
+}
+
+func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
+	origin := lane.Origin{Member: wire.MemberID(e.Facts.Member), Time: e.Facts.Time}
+	p := &ProvenEvent{
+		Topic:  cmp.Or(cluster.Topic(e.Lane.Topic).GetName(), fmt.Sprint(e.Lane.Topic)),
+		Record: newRecords(cluster, e.Lane.Number, e.Offset, []fetch.Event{{Event: e.Event, Origin: origin}})[0],
+		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session,
+	}
+	for _, r := range e.Records {
+		switch r.Kind {
+		case wire.GroupRecord_COMMIT:
+			p.Commits = append(p.Commits, newLedgerEntry(cluster, r))
+		case wire.GroupRecord_REJECTION:
+			p.Rejections = append(p.Rejections, newRejectedEvent(cluster, r))
+		}
+	}
+	return p
+}

@@ -1,0 +1,116 @@
+// Package answer is a broker's end of the query channel. An answer depends only on
+// the query and on replicated history, so that honest brokers' answers match.
+package answer
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/evidence"
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/query"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	maxRunning = 2
+	// Every query counts as at least queryCharge bytes, of maxWaiting for each member.
+	queryCharge = 16 << 10
+	maxWaiting  = 8 << 20
+)
+
+// Config is what a Server needs.
+type Config struct {
+	Loop     loop.Loop
+	Network  transport.Network
+	Trust    *identity.Trust
+	Notary   *identity.Notary
+	History  *store.History
+	Evidence *evidence.Keeper
+}
+
+// Server answers queries. Members take turns at it.
+type Server struct {
+	cfg      Config
+	executed atomic.Uint64
+	queue    *fair.Queue[job]
+	running  int
+}
+
+type job struct {
+	conn transport.Conn
+	call *wire.QueryCall
+}
+
+// New answers the query channel.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, queue: fair.NewQueue[job](cfg.Trust.Cluster().Size())}
+	cfg.Network.Serve(cfg.Loop, query.Channel, s.accept)
+	return s
+}
+
+// Executed takes each block's height, once History has the block. It is safe from any loop.
+func (s *Server) Executed(height uint64) { s.executed.Store(height) }
+
+func (s *Server) accept(conn transport.Conn) transport.Handler {
+	return transport.Handler{Receive: func(f transport.Frame) (func(), error) {
+		call, charge := &wire.QueryCall{}, max(len(f.Head), queryCharge)
+		return func() { s.enqueue(job{conn, call}, charge) }, wire.Decode(f.Head, call)
+	}}
+}
+
+func (s *Server) enqueue(j job, charge int) {
+	member := j.conn.Peer().Member
+	if s.executed.Load() < j.call.Query.GetHeight() || s.queue.Bytes(member) >= maxWaiting {
+		transport.Send(j.conn, &wire.QueryReply{Id: j.call.Id})
+		return
+	}
+	s.queue.Push(member, j, charge)
+	s.start()
+}
+
+func (s *Server) start() {
+	for s.running < maxRunning && s.queue.Len() > 0 {
+		j := s.queue.Take(1, 0)[0]
+		s.running++
+		s.cfg.Loop.Go(func() { transport.Send(j.conn, s.reply(j)) }, func() {
+			s.running--
+			s.start()
+		})
+	}
+}
+
+// reply runs off the loop.
+func (s *Server) reply(j job) *wire.QueryReply {
+	q := j.call.Query
+	answer, err := s.answer(j.conn.Peer(), q)
+	switch {
+	case errors.Is(err, store.ErrTrimmed):
+		answer = &wire.QueryAnswer{Trimmed: true}
+	case err != nil:
+		return &wire.QueryReply{Id: j.call.Id}
+	}
+	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer}
+	if q.GetAttest() {
+		reply.Attestation = s.cfg.Notary.Sign(query.DomainAttestation, query.Attestation(q, answer))
+	}
+	return reply
+}
+
+func (s *Server) answer(peer identity.Peer, query *wire.Query) (*wire.QueryAnswer, error) {
+	switch q := query.GetQuestion().(type) {
+	case *wire.Query_Offsets:
+		return s.offsets(peer, q.Offsets)
+	case *wire.Query_Records:
+		return s.records(peer, query.Height, q.Records)
+	case *wire.Query_Event:
+		return s.event(peer, q.Event)
+	case *wire.Query_EvidenceAgainst:
+		return &wire.QueryAnswer{Evidence: s.cfg.Evidence.Against(wire.MemberID(q.EvidenceAgainst))}, nil
+	}
+	return refuse(wire.Refusal_INVALID, "the broker does not know this question"), nil
+}

@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+func (a *app) prove() *cobra.Command {
+	var lane int
+	var offset uint64
+	event := &cobra.Command{
+		Use:     "event TOPIC --lane N --offset N",
+		Short:   "Prove who signed one event, its lane, offset and time, and who committed it",
+		Example: "  tallylog prove event payments --lane 7 --offset 1041 > payment.proof",
+		Args:    arguments(1),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			return a.printProof(c.Prove(ctx, args[0], lane, offset))
+		}),
+	}
+	event.Flags().IntVar(&lane, "lane", 0, "the event's lane (required)")
+	event.Flags().Uint64Var(&offset, "offset", 0, "the event's offset (required)")
+	cobra.CheckErr(errors.Join(event.MarkFlagRequired("lane"), event.MarkFlagRequired("offset")))
+
+	var broker int
+	lie := &cobra.Command{
+		Use:     "lie --broker N",
+		Short:   "Prove that a broker, which status names as a liar, signed something false",
+		Example: "  tallylog prove lie --broker 5 > broker-5.proof",
+		Args:    arguments(0),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			return a.printProof(c.ProveLie(ctx, broker))
+		}),
+	}
+	lie.Flags().IntVar(&broker, "broker", 0, "the broker's id (required)")
+	cobra.CheckErr(lie.MarkFlagRequired("broker"))
+	return parent("prove", "Write a small file that anyone can check with verify", event, lie)
+}
+
+func (a *app) printProof(proof []byte, err error) error {
+	if err != nil {
+		return err
+	}
+	if a.json {
+		return newEncoder(os.Stdout).Encode(map[string]string{"proof": string(proof)})
+	}
+	_, err = os.Stdout.Write(proof)
+	return err
+}
+
+func (a *app) verify() *cobra.Command {
+	var clusterFile string
+	cmd := &cobra.Command{
+		Use:     "verify FILE --cluster FILE",
+		Short:   "Check a proof offline, and show what it proves; exits 1 if it does not hold",
+		Example: "  tallylog verify payment.proof --cluster cluster.toml",
+		Args:    arguments(1),
+		RunE: a.run(func(_ context.Context, args []string) error {
+			proof, err := os.ReadFile(args[0])
+			if err != nil {
+				return badInput(err)
+			}
+			finding, err := tallylog.Verify(clusterFile, proof)
+			switch {
+			case err != nil:
+				return err
+			case finding.Lie != nil:
+				return a.print(finding.Lie, func(t *table) {
+					t.row(fmt.Sprintf("Broker %d of member %s %s.", finding.Lie.Broker, finding.Lie.Member, finding.Lie.Lie))
+				})
+			}
+			return a.print(newProvenView(finding.Event), func(t *table) { printProven(t, finding.Event) })
+		}),
+	}
+	requiredFlag(cmd, &clusterFile, "cluster", "the cluster `FILE`")
+	return cmd
+}
+
+type provenView struct {
+	Topic string `json:"topic"`
+	*recordLine
+	Height      uint64                   `json:"height"`
+	ProducerKey string                   `json:"producer_key"`
+	Session     uint64                   `json:"session"`
+	Commits     []tallylog.LedgerEntry   `json:"commits"`
+	Rejections  []tallylog.RejectedEvent `json:"rejections"`
+}
+
+func newProvenView(e *tallylog.ProvenEvent) provenView {
+	return provenView{
+		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height,
+		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session,
+		Commits: append([]tallylog.LedgerEntry{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),
+	}
+}
+
+func printProven(t *table, e *tallylog.ProvenEvent) {
+	t.row("Place", fmt.Sprintf("topic %s, lane %d, offset %d", e.Topic, e.Lane, e.Offset))
+	t.row("Appended", fmt.Sprintf("%s, in block %d", e.Appended.UTC().Format(time.RFC3339Nano), e.Height))
+	t.row("Signed by", fmt.Sprintf("member %s, with key %s", e.Member, hex.EncodeToString(e.ProducerKey)))
+	t.row("Key", fmt.Sprintf("%q", e.Key))
+	t.row("Value", fmt.Sprintf("%q", e.Value))
+	for _, h := range e.Headers {
+		t.row("Header", fmt.Sprintf("%q: %q", h.Name, h.Value))
+	}
+	for _, c := range e.Commits {
+		t.row("Committed", fmt.Sprintf("in group %s by worker %d of member %s, at %s", c.Group, c.Worker, c.Member, cellText(c.Time)))
+	}
+	for _, r := range e.Rejections {
+		t.row("Rejected", fmt.Sprintf("in group %s: %s", r.Group, r.Reason))
+	}
+	if len(e.Commits) == 0 {
+		t.row("Committed", "the proof shows no commit")
+	}
+}

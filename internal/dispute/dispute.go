@@ -1,0 +1,104 @@
+// Package dispute reads and writes the files that settle an argument between
+// members: the proof of one event, and evidence of a lie. Checking one takes only the
+// cluster file.
+package dispute
+
+import (
+	"bytes"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/query"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// A file is PEM, so that it survives mail and editors. The type carries the version.
+const (
+	eventType    = "TALLYLOG EVENT PROOF V1"
+	evidenceType = "TALLYLOG EVIDENCE V1"
+)
+
+// EncodeEvent returns the file for the proof of an event.
+func EncodeEvent(p *wire.EventProof) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: eventType, Bytes: wire.Encode(p)})
+}
+
+// EncodeEvidence returns the file for evidence of a lie.
+func EncodeEvidence(e *wire.Evidence) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: evidenceType, Bytes: wire.Encode(e)})
+}
+
+// Decode parses a file of either kind, and checks nothing.
+func Decode(file []byte) (*wire.EventProof, *wire.Evidence, error) {
+	block, rest := pem.Decode(bytes.TrimPrefix(file, []byte("\ufeff")))
+	if another, _ := pem.Decode(rest); another != nil {
+		return nil, nil, errors.New("the file holds more than one proof")
+	}
+	switch {
+	case block == nil:
+		return nil, nil, errors.New("the file holds no whole proof")
+	case block.Type == eventType:
+		p := &wire.EventProof{}
+		return p, nil, wire.Decode(block.Bytes, p)
+	case block.Type == evidenceType:
+		e := &wire.Evidence{}
+		return nil, e, wire.Decode(block.Bytes, e)
+	}
+	return nil, nil, fmt.Errorf("this version cannot read a %.60q", block.Type)
+}
+
+// Event is what the proof of an event shows.
+type Event struct {
+	Lane   lane.ID
+	Offset uint64
+	Event  lane.Event
+	Facts  *wire.EventFacts
+	// Records are the commits and rejections that cover the event.
+	Records []*wire.GroupRecord
+}
+
+// VerifyEvent checks an untrusted proof.
+func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
+	if err := query.VerifyAttested(c, p.GetEvent()); err != nil {
+		return nil, err
+	}
+	asked, facts := p.Event.Query.GetEvent(), p.Event.Answer.GetEvent()
+	event, _, err := lane.CutEvent(facts.GetEvent())
+	if asked == nil || err != nil {
+		return nil, errors.New("it is not about an event")
+	}
+	e := &Event{Lane: event.Lane(), Offset: asked.Offset, Event: event, Facts: facts}
+	if !producerSigned(c, event, facts) {
+		return nil, errors.New("the producer's signature does not cover the event")
+	}
+	for _, page := range p.Records {
+		if err := query.VerifyAttested(c, page); err != nil {
+			return nil, fmt.Errorf("a group's record: %w", err)
+		}
+		q := page.Query.GetRecords()
+		if q == nil || q.Lane == nil || q.Offset == nil || wire.TopicID(q.Topic) != e.Lane.Topic || *q.Lane != e.Lane.Number || *q.Offset != e.Offset {
+			return nil, errors.New("a group's record is of another event")
+		}
+		e.Records = append(e.Records, page.Answer.GetRecords()...)
+	}
+	return e, nil
+}
+
+// producerSigned needs no broker's word: not even all of them could forge it.
+func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFacts) bool {
+	terms := batch.Terms{Session: wire.SessionID(facts.Session), Sequence: facts.Sequence, Acked: facts.Acked, Cursor: facts.Cursor}
+	copy(terms.Key[:], facts.Key)
+	if len(facts.Leaves)%proof.Size != 0 || len(facts.Cursor) > batch.MaxCursor {
+		return false
+	}
+	leaf := lane.Leaf(new(event.Digest()))
+	leaves := slices.Collect(slices.Chunk(facts.Leaves, proof.Size))
+	return slices.ContainsFunc(leaves, func(b []byte) bool { return proof.Hash(b) == leaf }) &&
+		terms.Signed(c, terms.Sum(facts.Leaves), facts.Signature)
+}
