@@ -99,7 +99,9 @@ func (o *Order) othersSuffice() bool {
 func (o *Order) startVoting(why string) {
 	o.cfg.Log.Info("voting", "height", o.height(), "because", why)
 	o.voting = true
-	o.core.StartVoting()
+	for _, core := range o.cores {
+		core.StartVoting()
+	}
 	o.ping()
 	o.cfg.Voting(true)
 }
