@@ -15,8 +15,6 @@ type Config struct {
 	// Valid says whether a block may follow those decided. Every honest broker
 	// must get the same answer.
 	Valid func(*Block) bool
-	// Others is how many other cores take a height between two of this one's.
-	Others uint64
 }
 
 // Output is what the caller must do. The package comment gives the order.
@@ -176,7 +174,7 @@ func (c *Core) decide(accepted *Certificate, block *Block) {
 	decision := &Message{Certificate: accepted, Block: block}
 	c.out.Records = append(c.out.Records, decision)
 	c.out.Decision = decision
-	c.Jump(c.height+c.cfg.Others, block.Term)
+	c.Jump(c.height, block.Term)
 }
 
 // mayCast is the rule that keeps a broker from voting twice or in a round that it left.

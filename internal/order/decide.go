@@ -42,10 +42,7 @@ func agreeBlock(b *control.Block) *agree.Block {
 func controlBlock(b *agree.Block) *control.Block { return b.Content.(*control.Block) }
 
 func (o *Order) valid(b *agree.Block) bool {
-	err := o.ahead().Check(controlBlock(b))
-	if err == nil {
-		o.ahead().Apply(controlBlock(b))
-	}
+	err := o.state.Check(controlBlock(b))
 	if err != nil {
 		o.cfg.Log.Debug("refused a proposal", "height", b.Height, "term", b.Term, "err", err)
 	}
@@ -56,7 +53,7 @@ func (o *Order) height() uint64 { return o.state.Height() + 1 }
 
 // takeAgreement steps a peer's message, or holds it until its height.
 func (o *Order) takeAgreement(p *peer, m opened) {
-	if m.message.Claim().Height < o.height()+depth {
+	if m.message.Claim().Height <= o.height() {
 		o.step(m)
 		return
 	}
@@ -72,7 +69,7 @@ func (o *Order) takeAgreement(p *peer, m opened) {
 // stepEarly steps one held message whose height has come, if there is one.
 func (o *Order) stepEarly() bool {
 	for _, p := range o.peers {
-		if len(p.early) > 0 && p.early[0].message.Claim().Height < o.height()+depth {
+		if len(p.early) > 0 && p.early[0].message.Claim().Height <= o.height() {
 			m := p.early[0]
 			p.early = slices.Delete(p.early, 0, 1)
 			o.step(m)
@@ -90,9 +87,7 @@ func (o *Order) step(m opened) {
 			return
 		}
 	}
-	for _, core := range o.coresFor(m.message) {
-		core.Step(m.message)
-	}
+	o.core.Step(m.message)
 	o.drain()
 }
 
@@ -108,21 +103,7 @@ func (o *Order) settle() {
 
 // drain carries out the core's output. It must follow each call that can decide.
 func (o *Order) drain() {
-	for _, core := range o.cores {
-		o.carryOut(core.Take())
-	}
-	if decision := o.ready[o.height()]; decision != nil {
-		delete(o.ready, o.height())
-		o.core = o.coreFor(o.height() + 1)
-		o.catchUp.keep(decision)
-		o.noteVotes(decision.Certificate.Votes)
-		o.apply(controlBlock(decision.Block))
-		o.enterHeight()
-		o.drain()
-	}
-}
-
-func (o *Order) carryOut(out agree.Output) {
+	out := o.core.Take()
 	for _, record := range out.Records {
 		o.log.add(record, o.height())
 	}
@@ -131,7 +112,11 @@ func (o *Order) carryOut(out agree.Output) {
 		o.exposed(lie)
 	}
 	if out.Decision != nil {
-		o.ready[out.Decision.Block.Height] = out.Decision
+		o.catchUp.keep(out.Decision)
+		o.noteVotes(out.Decision.Certificate.Votes)
+		o.apply(controlBlock(out.Decision.Block))
+		o.enterHeight()
+		o.drain()
 	}
 }
 
@@ -159,7 +144,7 @@ func (o *Order) stepOwn(m *agree.Message) {
 		return
 	}
 	if _, err := agree.OpenVote(o.state.Cluster(), m.Vote.Signed); err == nil {
-		o.coreFor(m.Vote.Height).Step(m)
+		o.core.Step(m)
 		o.drain()
 	}
 }
@@ -169,7 +154,12 @@ func (o *Order) lead() bool {
 	switch {
 	case o.core.Leader() == o.self && !o.core.Complained() && (o.resigned || !o.voting && o.othersSuffice()):
 		o.core.Complain()
-	case o.proposeAhead():
+	case o.core.MayPropose():
+		block := o.pool.Build(o.state, o.core.Stage().Term)
+		if block == nil {
+			return false
+		}
+		o.core.Propose(agreeBlock(block))
 	default:
 		return false
 	}

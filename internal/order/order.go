@@ -61,17 +61,13 @@ type Order struct {
 	cache control.Cache
 	view  atomic.Pointer[view]
 
-	state      *control.State
-	pool       *control.Pool
-	core       *agree.Core // of the first undecided height
-	cores      [depth]*agree.Core
-	ready      map[uint64]*agree.Message // decided out of turn
-	speculated *control.State
-	pacing     bool
-	log        *voteLog
-	peers      []*peer // every broker, this one too, which is never connected
-	clock      awakeClock
-	stirred    time.Duration // when the round last changed, or its messages were sent again
+	state   *control.State
+	pool    *control.Pool
+	core    *agree.Core
+	log     *voteLog
+	peers   []*peer // every broker, this one too, which is never connected
+	clock   awakeClock
+	stirred time.Duration // when the round last changed, or its messages were sent again
 
 	reporter reporter
 	watch    watch
@@ -98,16 +94,11 @@ func New(cfg Config) (*Order, error) {
 	o := &Order{cfg: cfg, self: cfg.Notary.Broker, state: cfg.State, pool: control.NewPool(cluster.Size())}
 	o.clock = awakeClock{loop: cfg.Loop, ticked: cfg.Loop.Now()}
 	o.log = &voteLog{loop: cfg.Loop, votes: cfg.Votes, fatal: cfg.Fatal, synced: o.settle}
-	o.ready = map[uint64]*agree.Message{}
-	for i := range o.cores {
-		o.cores[i] = agree.New(agree.Config{
-			Notary:  cfg.Notary,
-			Cluster: func() *identity.Cluster { return o.state.Cluster() },
-			Valid:   o.valid,
-			Others:  depth - 1,
-		}, 0, 0)
-	}
-	o.jump()
+	o.core = agree.New(agree.Config{
+		Notary:  cfg.Notary,
+		Cluster: func() *identity.Cluster { return o.state.Cluster() },
+		Valid:   o.valid,
+	}, o.state.Height(), o.state.Term())
 	for id := range wire.MemberID(cluster.Size()) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
 	}
@@ -173,7 +164,7 @@ func (o *Order) Install(state *control.State) {
 			return
 		}
 		o.state = state
-		o.jump()
+		o.core.Jump(state.Height(), state.Term())
 		o.catchUp.forget()
 		o.enterHeight()
 		o.settle()

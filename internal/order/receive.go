@@ -127,7 +127,7 @@ func (l *link) checkAgreement(w *wire.Agreement, v *view, a *arrival) error {
 		if m.message != nil {
 			o.takeAgreement(p, m)
 		}
-		o.noteHeight(p, max(claim.Height, depth)-depth+1)
+		o.noteHeight(p, claim.Height)
 	}
 	return nil
 }

@@ -99,9 +99,7 @@ func (o *Order) othersSuffice() bool {
 func (o *Order) startVoting(why string) {
 	o.cfg.Log.Info("voting", "height", o.height(), "because", why)
 	o.voting = true
-	for _, core := range o.cores {
-		core.StartVoting()
-	}
+	o.core.StartVoting()
 	o.ping()
 	o.cfg.Voting(true)
 }

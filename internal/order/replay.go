@@ -89,7 +89,7 @@ func (o *Order) replay(done func()) {
 			}
 		}
 		o.rejoin.past = before
-		o.jump()
+		o.core.Jump(o.state.Height(), o.state.Term())
 		o.enterHeight()
 		done()
 		o.settle()
