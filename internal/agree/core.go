@@ -66,6 +66,15 @@ func New(cfg Config, decided, term uint64) *Core {
 
 // Jump moves on to the height after a block that is known to be decided.
 func (c *Core) Jump(decided, term uint64) {
+	c.enter(decided, term)
+	c.advance()
+}
+
+// Applied says that the caller has applied the last Decision, so that the core may
+// vote under the configuration that it brings.
+func (c *Core) Applied() { c.advance() }
+
+func (c *Core) enter(decided, term uint64) {
 	c.height, c.base, c.term = decided+1, term, term
 	if c.skip != nil && c.skip.Term < term {
 		c.skip = nil
@@ -76,7 +85,6 @@ func (c *Core) Jump(decided, term uint64) {
 	cluster := c.cfg.Cluster()
 	c.changes, c.writes, c.accepts = newTally(cluster), newTally(cluster), newTally(cluster)
 	c.proposal, c.lock, c.cast = nil, nil, nil
-	c.advance()
 }
 
 // Restore takes back, oldest first, a record of the height being decided.
@@ -102,6 +110,10 @@ func (c *Core) StartVoting() {
 	c.out.Sends = append(c.out.Sends, c.Standing()...)
 	c.advance()
 }
+
+// Voting reports whether the core casts votes. It casts none at a height where its key
+// has been replaced, or is not yet in force.
+func (c *Core) Voting() bool { return c.voting && c.cfg.Notary.InForce(c.cfg.Cluster()) }
 
 // Take returns and clears what has to be done.
 func (c *Core) Take() Output {
@@ -174,13 +186,13 @@ func (c *Core) decide(accepted *Certificate, block *Block) {
 	decision := &Message{Certificate: accepted, Block: block}
 	c.out.Records = append(c.out.Records, decision)
 	c.out.Decision = decision
-	c.Jump(c.height, block.Term)
+	c.enter(c.height, block.Term)
 }
 
 // mayCast is the rule that keeps a broker from voting twice or in a round that it left.
 func (c *Core) mayCast(kind wire.Vote_Kind) bool {
 	next := Claim{Kind: kind, Height: c.height, Term: c.term}
-	return c.voting && (len(c.cast) == 0 || next.Compare(c.cast[len(c.cast)-1].Vote.Claim) > 0)
+	return c.Voting() && (len(c.cast) == 0 || next.Compare(c.cast[len(c.cast)-1].Vote.Claim) > 0)
 }
 
 // vote signs a claim in the current round, and has it stored with its grounds and sent.

@@ -12,7 +12,7 @@
 //     before it sends anything in Sends. A decision alone needs no prompt sync.
 //   - Deliver a message addressed to its own broker through Step, after that same
 //     sync, so that a vote which a crash could still undo counts nowhere.
-//   - Apply a Decision before the next call, since it changes what is valid.
+//   - Apply a Decision, since it changes what is valid, and call Applied next.
 //
 // The caller also holds back messages for later heights until the core reaches
 // them, sends Standing when messages may have been lost, gets decisions from other

@@ -191,3 +191,15 @@ func FuzzMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestBrokerWhoseKeyWasReplacedCastsNoVote(t *testing.T) {
+	w := four(t)
+	w.keys.Cluster = identitytest.Changed(w.keys.Cluster, func(c *wire.Cluster) {
+		c.Members[3].BrokerKey = w.keys.Key("another")[32:]
+	})
+	w.propose(w.nodes[0], "A")
+	w.flow(func(packet) bool { return true })
+	if disk := w.nodes[3].disk; len(disk) != 1 || disk[0].Vote != nil {
+		t.Errorf("it stored %d records, want only the decision", len(disk))
+	}
+}

@@ -113,6 +113,10 @@ func (w *world) collect(n *node) {
 	case d.Block.Hash != w.decided[d.Block.Height-1].Block.Hash:
 		w.t.Fatalf("fork: broker %d decided %q, another %q", n.id, d.Block.Bytes, w.decided[d.Block.Height-1].Block.Bytes)
 	}
+	if out.Decision != nil {
+		n.core.Applied()
+		w.collect(n)
+	}
 }
 
 // sync makes a node's records durable, and only then lets its messages go.

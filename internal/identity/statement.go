@@ -25,11 +25,13 @@ type Notary struct {
 
 	cluster *Cluster
 	signer  crypto.Signer
+	key     PublicKey
 }
 
 // NewNotary signs for a broker in every version of c.
 func NewNotary(c *Cluster, broker wire.MemberID, signer crypto.Signer) *Notary {
-	return &Notary{broker, c, signer}
+	key, _ := KeyOf(signer) // a key of another kind is never in force
+	return &Notary{broker, c, signer, key}
 }
 
 // Sign makes a statement. If the signer fails, the statement has no signature and
@@ -41,6 +43,12 @@ func (n *Notary) Sign(d Domain, m proto.Message) *wire.Signed {
 		slog.Error("the broker's key cannot sign", "domain", d, "error", err)
 	}
 	return &wire.Signed{Broker: uint32(n.Broker), Body: body, Signature: signature}
+}
+
+// InForce reports whether c names the notary's key as its broker's.
+func (n *Notary) InForce(c *Cluster) bool {
+	named, _ := c.BrokerKey(n.Broker)
+	return n.key == named
 }
 
 // BrokerKey returns the key of a broker's statements, or false for an unknown broker.

@@ -116,6 +116,7 @@ func (o *Order) drain() {
 		o.noteVotes(out.Decision.Certificate.Votes)
 		o.apply(controlBlock(out.Decision.Block))
 		o.enterHeight()
+		o.core.Applied()
 		o.drain()
 	}
 }
@@ -137,8 +138,8 @@ func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
 	}
 }
 
-// stepOwn checks the broker's own vote like any other. If its signer failed, or its key
-// was replaced, that vote would spoil the certificates that it shows to others.
+// stepOwn checks the broker's own vote like any other. If its signer failed, that vote
+// would spoil the certificates that it shows to others.
 func (o *Order) stepOwn(m *agree.Message) {
 	if m.Vote == nil || !o.core.Stage().Needs(m.Vote.Claim) {
 		return
@@ -186,7 +187,7 @@ func (o *Order) enterHeight() {
 
 // publish shows other goroutines where the loop is.
 func (o *Order) publish() {
-	now := view{Stage: o.core.Stage(), cluster: o.state.Cluster(), leader: o.core.Leader(), voting: o.voting}
+	now := view{Stage: o.core.Stage(), cluster: o.state.Cluster(), leader: o.core.Leader(), voting: o.core.Voting()}
 	before := o.view.Load()
 	if before != nil && *before == now {
 		return

@@ -78,7 +78,7 @@ func (o *Order) quorumDelay(measure func(*delays, time.Duration) time.Duration) 
 }
 
 func (o *Order) pingFrame() *wire.OrderFrame {
-	ping := &wire.OrderPing{Nonce: uint64(o.clock.now()), Height: o.height(), Voting: o.voting}
+	ping := &wire.OrderPing{Nonce: uint64(o.clock.now()), Height: o.height(), Voting: o.core.Voting()}
 	return &wire.OrderFrame{Content: &wire.OrderFrame_Ping{Ping: ping}}
 }
 

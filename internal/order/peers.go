@@ -134,7 +134,7 @@ func (o *Order) isLive(p *peer) bool {
 
 func (o *Order) isVoting(p *peer) bool {
 	if p.id == o.self {
-		return o.voting
+		return o.core.Voting()
 	}
 	return o.isLive(p) && p.voting
 }
