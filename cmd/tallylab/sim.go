@@ -57,8 +57,9 @@ type simSummary struct {
 	out                     io.Writer
 	began                   time.Time
 	seeds, failures, events int
-	fired                   map[string]int // seeds in which each fault or lie did
-	slowest                 sim.Result     // to recover, of those that passed
+	fired                   map[string]int  // seeds in which each fault or lie did
+	recoveries              []time.Duration // of those that passed
+	slowest                 sim.Result
 }
 
 func (s *simSummary) play(ctx context.Context, progress io.Writer, from, count uint64, failFast bool) {
@@ -83,7 +84,9 @@ func (s *simSummary) add(r sim.Result) {
 	if len(r.Violations) > 0 {
 		s.failures++
 		fmt.Fprintln(s.out, r)
-	} else if r.Recovery > s.slowest.Recovery {
+		return
+	}
+	if s.recoveries = append(s.recoveries, r.Recovery.Round(time.Millisecond)); r.Recovery > s.slowest.Recovery {
 		s.slowest = r
 	}
 }
@@ -94,8 +97,12 @@ func (s *simSummary) finish() error {
 	for _, name := range slices.Sorted(maps.Keys(s.fired)) {
 		fmt.Fprintf(table, "%s\t%d\n", name, s.fired[name])
 	}
-	fmt.Fprintf(table, "%d seeds and %d acknowledged events in %v; the slowest to recover was seed %d, in %v\n",
-		s.seeds, s.events, time.Since(s.began).Round(time.Second), s.slowest.Seed, s.slowest.Recovery.Round(time.Millisecond))
+	fmt.Fprintf(table, "%d seeds and %d acknowledged events in %v\n", s.seeds, s.events, time.Since(s.began).Round(time.Second))
+	if slices.Sort(s.recoveries); len(s.recoveries) > 0 {
+		percentile := func(p int) time.Duration { return s.recoveries[(len(s.recoveries)-1)*p/100] }
+		fmt.Fprintf(table, "from the last fault until all was appended: p50 %v, p99 %v, worst %v (seed %d)\n",
+			percentile(50), percentile(99), percentile(100), s.slowest.Seed)
+	}
 	if err := table.Flush(); err != nil || s.failures == 0 {
 		return err
 	}

@@ -95,6 +95,14 @@ func (b *brokerNode) stopped(p *simhost.Process, err error) {
 	}
 }
 
+// resign is an orderly restart.
+func (b *brokerNode) resign(lasts time.Duration) {
+	if b.alive() {
+		b.broker.Resign()
+		b.run.undoAfter(lasts, b.process.Kill)
+	}
+}
+
 func (b *brokerNode) failSync() {
 	b.syncMayFail = true
 	b.Disk.FailSyncAt(1 + b.run.rand.IntN(6))

@@ -35,6 +35,7 @@ var faults = []fault{
 
 	{"power-loss-mid-write", onBroker(func(b *brokerNode, _ time.Duration) { b.Disk.PowerLossAt(1 + b.run.rand.IntN(12)) })},
 	{"power-loss-after-vote", onBroker(func(b *brokerNode, _ time.Duration) { b.dieAfterVote = true })},
+	{"resign", onBroker((*brokerNode).resign)},
 	{"failed-sync", onBroker(func(b *brokerNode, _ time.Duration) { b.failSync() })},
 	{"slow-disk", onBroker(func(b *brokerNode, lasts time.Duration) { swell(b.run, &b.SyncTime, lasts) })},
 	{"full-disk", onBroker((*brokerNode).fillDisk)},
@@ -56,7 +57,7 @@ func (r *run) storm() {
 		if r.calm || len(r.plan.faults) == 0 {
 			return
 		}
-		f, lasts := pick(r.rand, r.plan.faults), between(r.rand, 30*time.Millisecond, 5*time.Second)
+		f, lasts := pick(r.rand, r.plan.faults), between(r.rand, 30*time.Millisecond, r.plan.longest)
 		if where := f.strike(r, lasts); where != "" {
 			r.result.Fired[f.name]++
 			r.log.Warn("fault", "kind", f.name, "where", where, "lasts", lasts.Round(time.Millisecond))

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -55,6 +54,7 @@ func (o *observer) look() {
 		}
 		o.finished = o.waitingFor == nil
 		if r.calm {
+			r.log.Debug("waiting", "for", o.waitingFor)
 			o.client.Loop.After(observeCalmEvery, o.look)
 		} else {
 			o.client.Loop.After(min(observeEvery, r.plan.storm-r.Elapsed()+observeCalmEvery), o.look)
@@ -66,10 +66,8 @@ func (o *observer) rowsLeft() error {
 	if !o.run.calm {
 		return errors.New("the storm is not over")
 	}
-	for _, box := range o.run.outboxes {
-		if box.stored < len(box.rows) {
-			return fmt.Errorf("%s has stored %d of %d rows", box.name(), box.stored, len(box.rows))
-		}
+	if box := o.run.unsentOutbox(); box != nil {
+		return fmt.Errorf("%s has stored %d of %d rows", box.name(), box.stored, len(box.rows))
 	}
 	return nil
 }
@@ -127,8 +125,7 @@ func (b *brokerNode) historyMissing() error {
 				}
 			}
 		}
-		// The scrub that finds rot takes longer than any run.
-		if err != nil && (b.character == sound || !errors.Is(err, store.ErrDamaged)) {
+		if err != nil {
 			return fmt.Errorf("lane %d from %d: %w", number, from, err)
 		}
 	}

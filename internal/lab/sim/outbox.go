@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -79,11 +80,11 @@ func (o *outbox) name() string { return fmt.Sprint("outbox-", o.index) }
 
 func (o *outbox) grow() {
 	r := o.run
-	for range 1 + r.rand.IntN(6) {
+	for range 1 + r.rand.IntN(r.plan.rowsAtOnce) {
 		o.rows = append(o.rows, lane.Fields{
 			Lane:  lane.ID{Topic: identitytest.TopicID, Number: r.rand.Uint32N(r.plan.lanes)},
 			Key:   rowID{o.index, len(o.rows)}.key(),
-			Value: fmt.Appendf(nil, "%*d", r.rand.IntN(1<<r.rand.IntN(12)), r.rand.Uint32()),
+			Value: bytes.Repeat([]byte{byte(r.rand.Uint32())}, r.rand.IntN(1<<r.rand.IntN(r.plan.sizeBits))),
 		})
 	}
 }
@@ -154,6 +155,16 @@ func (s *session) resolved(b *producer.Batch) {
 			s.notes.Unknown(sent.content)
 		}
 	}
+}
+
+// unsentOutbox returns one that has rows left to append, or nil.
+func (r *run) unsentOutbox() *outbox {
+	for _, o := range r.outboxes {
+		if o.stored < len(o.rows) {
+			return o
+		}
+	}
+	return nil
 }
 
 // abandon notes the sends whose process never learnt their outcome.

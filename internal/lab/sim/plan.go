@@ -39,6 +39,7 @@ type plan struct {
 	faults     []fault
 	storm      time.Duration
 	faultGap   time.Duration
+	longest    time.Duration // of one fault
 
 	latency, scheduling, work simhost.Delay
 	syncTime                  time.Duration
@@ -49,16 +50,18 @@ type plan struct {
 	cacheBytes                 int64
 	relays, producers, workers int
 	rowGap                     time.Duration
+	rowsAtOnce, sizeBits       int // the most
 }
 
 func drawPlan(r *rand.Rand) plan {
 	latency := between(r, 200*time.Microsecond, 20*time.Millisecond)
-	return plan{
+	p := plan{
 		characters: drawCharacters(r, pick(r, []int{4, 4, 4, 7})),
 		lies:       drawLies(r),
 		honestFor:  between(r, 10*time.Millisecond, 3*time.Second),
 		faults:     some(r, faults, pick(r, []float64{0.15, 0.3, 0.6})),
 		storm:      between(r, 2*time.Second, 10*time.Second),
+		longest:    5 * time.Second,
 		faultGap:   between(r, 150*time.Millisecond, time.Second),
 
 		latency:    simhost.Delay{Min: latency / 2, Max: latency, Rare: pick(r, []float64{0, 0.001, 0.01}), Spike: 200 * time.Millisecond},
@@ -75,7 +78,19 @@ func drawPlan(r *rand.Rand) plan {
 		producers:       1 + r.IntN(2),
 		workers:         1 + r.IntN(3),
 		rowGap:          between(r, 100*time.Millisecond, 600*time.Millisecond),
+		rowsAtOnce:      6,
+		sizeBits:        12,
 	}
+	// A few seeds cost much more, to reach the limits that the rest cannot.
+	switch r.IntN(50) {
+	case 0: // requests, streams and results expire
+		p.storm, p.longest, p.faultGap, p.rowGap = 8*p.storm, time.Minute, 6*p.faultGap, 6*p.rowGap
+	case 1: // segments fill, and credit runs out
+		p.sizeBits, p.rowsAtOnce = 20, 12
+	case 2: // windows fill
+		p.storm, p.rowsAtOnce = p.storm/2, 400
+	}
+	return p
 }
 
 func drawCharacters(r *rand.Rand, n int) []character {

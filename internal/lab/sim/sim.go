@@ -59,7 +59,7 @@ type Result struct {
 	Trace        uint64
 	Acknowledged int            // events
 	Fired        map[string]int // faults and lies, by name
-	Recovery     time.Duration  // from the end of the storm until all was finished
+	Recovery     time.Duration  // from the end of the storm until every row was appended
 }
 
 func (r Result) String() string {
@@ -159,10 +159,12 @@ func (r *run) settle() {
 		o.grow()
 	}
 	start := r.Elapsed()
-	if !r.runUntil(calmLimit, func() bool { return r.observer.finished }) {
+	r.runUntil(calmLimit, func() bool { return r.unsentOutbox() == nil })
+	r.result.Recovery = r.Elapsed() - start
+	r.log.Info("every row is appended, or time is up")
+	if !r.runUntil(calmLimit-r.result.Recovery, func() bool { return r.observer.finished }) {
 		r.violate(Progress, "%v", r.observer.waitingFor)
 	}
-	r.result.Recovery = r.Elapsed() - start
 }
 
 func (r *run) judge() {

@@ -1,0 +1,71 @@
+package sim_test
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tallyway/tallylog/internal/lab/sim"
+)
+
+var planted = flag.Int("planted", 0, "build each planted bug, and require one of so many seeds to catch it")
+
+type bug struct{ Name, File, Sound, Broken string }
+
+// plant writes the overlay that swaps the bug into a build.
+func (b bug) plant(t *testing.T) (overlay string) {
+	path, err := filepath.Abs(filepath.Join("../..", b.File))
+	source, readErr := os.ReadFile(path)
+	if err := errors.Join(err, readErr); err != nil {
+		t.Fatal(err)
+	}
+	if n := strings.Count(string(source), b.Sound); n != 1 {
+		t.Fatalf("%s has %q %d times: bring testdata/planted.toml up to date", b.File, b.Sound, n)
+	}
+	broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {path: broken}})
+	if err := errors.Join(err,
+		os.WriteFile(broken, []byte(strings.Replace(string(source), b.Sound, b.Broken, 1)), 0o600),
+		os.WriteFile(overlay, replacements, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return overlay
+}
+
+// Without -planted, this checks only that each bug still fits the code.
+func TestPlantedBugs(t *testing.T) {
+	var list struct{ Bug []bug }
+	text, err := os.ReadFile("testdata/planted.toml")
+	if err := errors.Join(err, toml.Unmarshal(text, &list)); err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range list.Bug {
+		t.Run(b.Name, func(t *testing.T) {
+			if overlay := b.plant(t); *planted > 0 {
+				requireCaught(t, overlay)
+			}
+		})
+	}
+}
+
+func requireCaught(t *testing.T, overlay string) {
+	out, _ := exec.CommandContext(t.Context(), "go", "run", "-overlay", overlay, "../../../cmd/tallylab",
+		"sim", "--fail-fast", "--seeds", fmt.Sprint(*planted)).CombinedOutput() // it fails when all is well
+	_, report, _ := strings.Cut("\n"+string(out), "\nseed ")
+	var seed uint64
+	if _, err := fmt.Sscanf(report, "%d:", &seed); err != nil {
+		t.Fatalf("the bug was not caught:\n%s", out)
+	}
+	if result := sim.Run(seed, nil); len(result.Violations) > 0 {
+		t.Fatalf("the seed fails without the bug too: %v", result)
+	}
+	t.Logf("seed %d:%.150s", seed, strings.Split(report, "\n")[1])
+}
