@@ -1,0 +1,73 @@
+// Settlement moves payments from an outbox, through Tallylog, into books, and applies
+// each exactly once however its processes are killed or frozen. README.md explains how.
+package main
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+const (
+	topic = "payments"
+	group = "settlement"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := command().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func command() *cobra.Command {
+	root := &cobra.Command{Use: "settlement", Short: "Settle payments exactly once", SilenceUsage: true}
+	profile := root.PersistentFlags().String("profile", os.Getenv("TALLYLOG_PROFILE"), "the client's profile")
+
+	// add makes a command whose first argument is a database.
+	add := func(use, short string, args int, run func(context.Context, *sql.DB, []string) error) {
+		root.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args), RunE: func(cmd *cobra.Command, args []string) error {
+			db, err := open(cmd.Context(), args[0])
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			defer func() { _ = db.Close() }()
+			return run(cmd.Context(), db, args[1:])
+		}})
+	}
+	// connect is add for a command that uses the cluster.
+	connect := func(use, short string, args int, run func(context.Context, *tallylog.Client, *sql.DB, []string) error) {
+		add(use, short, args, func(ctx context.Context, db *sql.DB, args []string) error {
+			client, err := tallylog.Dial(ctx, *profile)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = client.Close() }()
+			return run(ctx, client, db, args)
+		})
+	}
+
+	add("pay DB PAYER PAYEE CENTS", "Put a payment in an outbox", 4, pay)
+	add("balances DB", "Print what the books say", 1, func(ctx context.Context, db *sql.DB, _ []string) error {
+		return printBalances(ctx, db, os.Stdout)
+	})
+	connect("produce DB NAME", "Send an outbox's payments, as they come", 2, func(ctx context.Context, c *tallylog.Client, db *sql.DB, args []string) error {
+		return produce(ctx, c, db, args[0])
+	})
+	connect("work-shared DB", "Settle into the one database that all workers share", 1, func(ctx context.Context, c *tallylog.Client, db *sql.DB, _ []string) error {
+		return workShared(ctx, c, db)
+	})
+	connect("work-separate DB", "Settle into a bank's own database, by the commit ledger", 1, func(ctx context.Context, c *tallylog.Client, db *sql.DB, _ []string) error {
+		return workSeparate(ctx, c, db)
+	})
+	return root
+}

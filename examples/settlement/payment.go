@@ -1,0 +1,42 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/tallyway/tallylog"
+)
+
+const (
+	maxAccount = 64
+	maxCents   = 1_000_000_000_000 // keeps sums far from overflow
+)
+
+type payment struct {
+	ID    string `json:"id"`
+	Payer string `json:"payer"`
+	Payee string `json:"payee"`
+	Cents int64  `json:"cents"`
+}
+
+func (p payment) check() error {
+	if min(len(p.Payer), len(p.Payee)) == 0 || max(len(p.Payer), len(p.Payee)) > maxAccount || p.Cents < 1 || p.Cents > maxCents {
+		return fmt.Errorf("a payment needs a payer and a payee of up to %d bytes, and from 1 to %d cents", maxAccount, int64(maxCents))
+	}
+	return nil
+}
+
+// decode returns a batch's payments, or rejects its first event that is not one. Any
+// other error would be retried, and so hold up the lane for ever.
+func decode(batch tallylog.Batch) ([]payment, error) {
+	payments := make([]payment, len(batch.Events))
+	for i, event := range batch.Events {
+		if json.Unmarshal(event.Value, &payments[i]) != nil {
+			return nil, tallylog.Reject(event.Offset, "not a payment in JSON")
+		}
+		if err := payments[i].check(); err != nil {
+			return nil, tallylog.Reject(event.Offset, err.Error())
+		}
+	}
+	return payments, nil
+}
