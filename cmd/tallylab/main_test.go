@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -27,7 +28,7 @@ var everyScenario = flag.Bool("scenarios", false, "run a small version of every 
 // small keeps a scenario's timetable, at a load for two cores.
 var small = []string{
 	"--rate=300", "--set=load.producers=7", "--set=load.shares=[]", "--set=load.hot_share=0.2",
-	"--set=cluster.lanes=32", "--set=cluster.cache_bytes=16MiB", "--set=settings.retention_bytes=64MiB", "--set=groups.0.workers=14",
+	"--set=cluster.lanes=32", "--set=cluster.cache_bytes=16MiB", "--set=settings.retention_bytes=8MiB", "--set=groups.0.workers=14",
 }
 
 func TestMain(m *testing.M) {
@@ -56,7 +57,15 @@ func succeed(t *testing.T, args ...string) string {
 	return stdout
 }
 
+func playsInRealTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays a timetable of about 20 s")
+	}
+	t.Parallel()
+}
+
 func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *testing.T) {
+	playsInRealTime(t)
 	dir := t.TempDir()
 	plan, records := filepath.Join(dir, "plan"), filepath.Join(dir, "records")
 	local, ports, err := run.Local()
@@ -93,6 +102,17 @@ func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *te
 		if n, _ := report[field].(float64); n <= 0 {
 			t.Errorf("%s is %v", field, report[field])
 		}
+	}
+}
+
+func TestTheRunFailsWhenMoreBrokersForgeThanTheClusterCanBear(t *testing.T) {
+	playsInRealTime(t)
+	stdout, stderr, code := tallylab(t, append([]string{
+		"demo", "--duration=3s", "--set=cluster.brokers=4",
+		`--set=liars=[{broker=0, lies=["forge"]}, {broker=1, lies=["forge"]}, {broker=2, lies=["forge"]}, {broker=3, lies=["forge"]}]`,
+	}, small...)...)
+	if code != exitFailed || !regexp.MustCompile(`true-content +BROKEN`).MatchString(stdout) {
+		t.Errorf("exit code %d\n%s%s", code, stderr, stdout)
 	}
 }
 
