@@ -18,13 +18,8 @@ func (gs *Groups) configure(env Env) {
 	previous := gs.groups
 	gs.groups, gs.state.Groups = nil, nil
 	for _, g := range previous {
-		kept := g.config(env).GetTopic() == g.Topic
-		for _, s := range g.sessions() {
-			if !kept || !s.allowed(env) {
-				g.end(env, s, wire.Cause_CAUSE_DENIED)
-			}
-		}
-		if kept {
+		g.endOutdatedSessions(env)
+		if g.exists(env) {
 			gs.groups, gs.state.Groups = append(gs.groups, g), append(gs.state.Groups, g.GroupState)
 		}
 	}
@@ -35,8 +30,25 @@ func (gs *Groups) configure(env Env) {
 	}
 }
 
+// endOutdatedSessions ends those that are no longer allowed. Workers learn the kind of
+// copies and the session timeout only by joining, so a change of either ends all.
+func (g *group) endOutdatedSessions(env Env) {
+	config := g.config(env)
+	rejoin := config.GetCopies() != g.Copies || config.GetSessionTimeout() != g.SessionTimeout
+	g.Copies, g.SessionTimeout = config.GetCopies(), config.GetSessionTimeout()
+	for _, s := range g.sessions() {
+		if !g.exists(env) || !s.allowed(env) {
+			g.end(env, s, wire.Cause_CAUSE_DENIED)
+		} else if rejoin {
+			g.end(env, s, wire.Cause_CAUSE_RECONFIGURED)
+		}
+	}
+}
+
 func (gs *Groups) create(env Env, config *wire.Group) {
-	g := gs.index(&wire.GroupState{Name: config.Name, Topic: config.Topic, ReviewedAt: env.Elapsed})
+	g := gs.index(&wire.GroupState{
+		Name: config.Name, Topic: config.Topic, Copies: config.Copies, SessionTimeout: config.SessionTimeout, ReviewedAt: env.Elapsed,
+	})
 	gs.state.Groups = append(gs.state.Groups, g.GroupState)
 	for range env.Cluster.Size() {
 		g.Standings = append(g.Standings, &wire.GroupStanding{})
@@ -52,6 +64,9 @@ func (gs *Groups) create(env Env, config *wire.Group) {
 }
 
 func (g *group) config(env Env) *wire.Group { return env.Cluster.Group(g.Name) }
+
+// exists compares topics too, since one block may delete a group and reuse its name.
+func (g *group) exists(env Env) bool { return g.config(env).GetTopic() == g.Topic }
 
 func (s *session) allowed(env Env) bool {
 	peer := s.peer()

@@ -125,7 +125,9 @@ func (g *group) end(env Env, s *session, cause wire.Cause) {
 			g.vacate(env, number, cause)
 		}
 	}
-	g.noteEnd(env, s)
+	if cause == wire.Cause_CAUSE_LEAVE || cause == wire.Cause_CAUSE_SILENCE {
+		g.noteDeparture(env, s)
+	}
 	g.Workers = slices.DeleteFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w == s.GroupWorkerState })
 	g.unsettled = true
 

@@ -73,6 +73,28 @@ func TestSessionsEndWhenTheConfigurationNoLongerAllowsThem(t *testing.T) {
 	}
 }
 
+func TestWorkersJoinAgainOnlyForSettingsThatTheyTookOnJoining(t *testing.T) {
+	for _, test := range []struct {
+		edit func(*wire.Group)
+		want wire.Cause
+	}{
+		{func(g *wire.Group) { g.Copies = wire.Copies_COPIES_DIGEST }, wire.Cause_CAUSE_RECONFIGURED},
+		{func(g *wire.Group) { g.SessionTimeout /= 2 }, wire.Cause_CAUSE_RECONFIGURED},
+		{func(g *wire.Group) { g.StallAge, g.HandoffDeadline = 2*g.StallAge, 2*g.HandoffDeadline }, wire.Cause_CAUSE_NONE},
+	} {
+		f := newFixture(t, 4)
+		for range 2 * flapsPerMinute {
+			f.join(0)
+		}
+		f.block()
+		f.env.Cluster = identitytest.Changed(f.env.Cluster, func(c *wire.Cluster) { test.edit(c.Groups[0]) })
+		f.block()
+		if got, penalties := f.view.Ended(1).GetEnded(), f.describe().Penalties; got != test.want || len(penalties) > 0 {
+			t.Errorf("under %v a session ended by %v, with penalties %v", f.config(), got, penalties)
+		}
+	}
+}
+
 func TestGroupsStartWhereToldAndHoldBackRetentionUntilDeleted(t *testing.T) {
 	f := newFixture(t, 2)
 	c := f.join(0)

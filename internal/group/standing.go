@@ -79,11 +79,10 @@ func (g *group) noteAdvance(env Env, l *wire.GroupLaneState) {
 
 func (s *session) short(env Env) bool { return env.Elapsed-s.JoinedAt < shortSession }
 
-// noteEnd counts a session that was short, or left a late lane, against its member.
-func (g *group) noteEnd(env Env, s *session) {
+// noteDeparture counts a session that was short, or left a late lane, against its member.
+func (g *group) noteDeparture(env Env, s *session) {
 	paidAt := &g.Standings[s.Peer.Member].FlapsPaidAt
 	switch {
-	case g.config(env) == nil:
 	case s.LeftLate && !spend(paidAt, env.Elapsed, lateLeavesPerMinute):
 		g.strike(env, s.Peer.Member, "its workers keep leaving late lanes behind")
 	case !s.LeftLate && s.short(env) && !spend(paidAt, env.Elapsed, flapsPerMinute):

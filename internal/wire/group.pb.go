@@ -25,43 +25,46 @@ const (
 type Cause int32
 
 const (
-	Cause_CAUSE_NONE     Cause = 0
-	Cause_CAUSE_BALANCE  Cause = 1 // another worker had too few lanes
-	Cause_CAUSE_LEAVE    Cause = 2 // the owner left in good order
-	Cause_CAUSE_RELEASE  Cause = 3 // the owner gave the lane up unasked
-	Cause_CAUSE_STALL    Cause = 4 // the owner let the lane fall behind
-	Cause_CAUSE_DEADLINE Cause = 5 // the owner did not give the lane up in time
-	Cause_CAUSE_SILENCE  Cause = 6 // 2f+1 brokers stopped hearing the owner
-	Cause_CAUSE_DENIED   Cause = 7 // the owner may no longer work in the group
-	Cause_CAUSE_VACANT   Cause = 8 // the lane had no owner
-	Cause_CAUSE_ENDED    Cause = 9 // the session ended too long ago to say why
+	Cause_CAUSE_NONE         Cause = 0
+	Cause_CAUSE_BALANCE      Cause = 1  // another worker had too few lanes
+	Cause_CAUSE_LEAVE        Cause = 2  // the owner left in good order
+	Cause_CAUSE_RELEASE      Cause = 3  // the owner gave the lane up unasked
+	Cause_CAUSE_STALL        Cause = 4  // the owner let the lane fall behind
+	Cause_CAUSE_DEADLINE     Cause = 5  // the owner did not give the lane up in time
+	Cause_CAUSE_SILENCE      Cause = 6  // 2f+1 brokers stopped hearing the owner
+	Cause_CAUSE_DENIED       Cause = 7  // the owner may no longer work in the group
+	Cause_CAUSE_VACANT       Cause = 8  // the lane had no owner
+	Cause_CAUSE_ENDED        Cause = 9  // the session ended too long ago to say why
+	Cause_CAUSE_RECONFIGURED Cause = 10 // the group changed a setting that workers take when they join
 )
 
 // Enum value maps for Cause.
 var (
 	Cause_name = map[int32]string{
-		0: "CAUSE_NONE",
-		1: "CAUSE_BALANCE",
-		2: "CAUSE_LEAVE",
-		3: "CAUSE_RELEASE",
-		4: "CAUSE_STALL",
-		5: "CAUSE_DEADLINE",
-		6: "CAUSE_SILENCE",
-		7: "CAUSE_DENIED",
-		8: "CAUSE_VACANT",
-		9: "CAUSE_ENDED",
+		0:  "CAUSE_NONE",
+		1:  "CAUSE_BALANCE",
+		2:  "CAUSE_LEAVE",
+		3:  "CAUSE_RELEASE",
+		4:  "CAUSE_STALL",
+		5:  "CAUSE_DEADLINE",
+		6:  "CAUSE_SILENCE",
+		7:  "CAUSE_DENIED",
+		8:  "CAUSE_VACANT",
+		9:  "CAUSE_ENDED",
+		10: "CAUSE_RECONFIGURED",
 	}
 	Cause_value = map[string]int32{
-		"CAUSE_NONE":     0,
-		"CAUSE_BALANCE":  1,
-		"CAUSE_LEAVE":    2,
-		"CAUSE_RELEASE":  3,
-		"CAUSE_STALL":    4,
-		"CAUSE_DEADLINE": 5,
-		"CAUSE_SILENCE":  6,
-		"CAUSE_DENIED":   7,
-		"CAUSE_VACANT":   8,
-		"CAUSE_ENDED":    9,
+		"CAUSE_NONE":         0,
+		"CAUSE_BALANCE":      1,
+		"CAUSE_LEAVE":        2,
+		"CAUSE_RELEASE":      3,
+		"CAUSE_STALL":        4,
+		"CAUSE_DEADLINE":     5,
+		"CAUSE_SILENCE":      6,
+		"CAUSE_DENIED":       7,
+		"CAUSE_VACANT":       8,
+		"CAUSE_ENDED":        9,
+		"CAUSE_RECONFIGURED": 10,
 	}
 )
 
@@ -1484,17 +1487,19 @@ func (x *GroupsSnapshot) GetClusterRevocations() uint64 {
 }
 
 type GroupState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Lanes         []*GroupLaneState      `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	Workers       []*GroupWorkerState    `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`     // by rising id
-	Standings     []*GroupStanding       `protobuf:"bytes,6,rep,name=standings,proto3" json:"standings,omitempty"` // for each member
-	ReviewedAt    int64                  `protobuf:"varint,7,opt,name=reviewed_at,json=reviewedAt,proto3" json:"reviewed_at,omitempty"`
-	Healthy       bool                   `protobuf:"varint,8,opt,name=healthy,proto3" json:"healthy,omitempty"` // whether lateness was the exception then
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Topic          uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
+	Version        uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Lanes          []*GroupLaneState      `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Workers        []*GroupWorkerState    `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`     // by rising id
+	Standings      []*GroupStanding       `protobuf:"bytes,6,rep,name=standings,proto3" json:"standings,omitempty"` // for each member
+	ReviewedAt     int64                  `protobuf:"varint,7,opt,name=reviewed_at,json=reviewedAt,proto3" json:"reviewed_at,omitempty"`
+	Healthy        bool                   `protobuf:"varint,8,opt,name=healthy,proto3" json:"healthy,omitempty"`                    // whether lateness was the exception then
+	Copies         Copies                 `protobuf:"varint,9,opt,name=copies,proto3,enum=tallylog.Copies" json:"copies,omitempty"` // what its sessions joined under
+	SessionTimeout int64                  `protobuf:"varint,10,opt,name=session_timeout,json=sessionTimeout,proto3" json:"session_timeout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -1581,6 +1586,20 @@ func (x *GroupState) GetHealthy() bool {
 		return x.Healthy
 	}
 	return false
+}
+
+func (x *GroupState) GetCopies() Copies {
+	if x != nil {
+		return x.Copies
+	}
+	return Copies_COPIES_FULL
+}
+
+func (x *GroupState) GetSessionTimeout() int64 {
+	if x != nil {
+		return x.SessionTimeout
+	}
+	return 0
 }
 
 type GroupLaneState struct {
@@ -2189,7 +2208,7 @@ const file_group_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x14.tallylog.GroupStateR\x06groups\x12*\n" +
 	"\x05ended\x18\x04 \x03(\v2\x14.tallylog.AssignmentR\x05ended\x12\"\n" +
 	"\rjoins_paid_at\x18\x05 \x03(\x03R\vjoinsPaidAt\x12/\n" +
-	"\x13cluster_revocations\x18\x06 \x01(\x04R\x12clusterRevocations\"\xa8\x02\n" +
+	"\x13cluster_revocations\x18\x06 \x01(\x04R\x12clusterRevocations\"\xfb\x02\n" +
 	"\n" +
 	"GroupState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -2200,7 +2219,10 @@ const file_group_proto_rawDesc = "" +
 	"\tstandings\x18\x06 \x03(\v2\x17.tallylog.GroupStandingR\tstandings\x12\x1f\n" +
 	"\vreviewed_at\x18\a \x01(\x03R\n" +
 	"reviewedAt\x12\x18\n" +
-	"\ahealthy\x18\b \x01(\bR\ahealthy\"\xfb\x04\n" +
+	"\ahealthy\x18\b \x01(\bR\ahealthy\x12(\n" +
+	"\x06copies\x18\t \x01(\x0e2\x10.tallylog.CopiesR\x06copies\x12'\n" +
+	"\x0fsession_timeout\x18\n" +
+	" \x01(\x03R\x0esessionTimeout\"\xfb\x04\n" +
 	"\x0eGroupLaneState\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -2246,7 +2268,7 @@ const file_group_proto_rawDesc = "" +
 	"nextLaneAt\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\"\n" +
 	"\rflaps_paid_at\x18\x05 \x01(\x03R\vflapsPaidAt\x12\x1c\n" +
-	"\tsuspected\x18\x06 \x01(\bR\tsuspected*\xbb\x01\n" +
+	"\tsuspected\x18\x06 \x01(\bR\tsuspected*\xd3\x01\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\n" +
 	"CAUSE_NONE\x10\x00\x12\x11\n" +
@@ -2258,7 +2280,9 @@ const file_group_proto_rawDesc = "" +
 	"\rCAUSE_SILENCE\x10\x06\x12\x10\n" +
 	"\fCAUSE_DENIED\x10\a\x12\x10\n" +
 	"\fCAUSE_VACANT\x10\b\x12\x0f\n" +
-	"\vCAUSE_ENDED\x10\tB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\vCAUSE_ENDED\x10\t\x12\x16\n" +
+	"\x12CAUSE_RECONFIGURED\x10\n" +
+	"B,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_group_proto_rawDescOnce sync.Once
@@ -2303,7 +2327,8 @@ var file_group_proto_goTypes = []any{
 	(*GroupStanding)(nil),    // 25: tallylog.GroupStanding
 	(*Group)(nil),            // 26: tallylog.Group
 	(*Signed)(nil),           // 27: tallylog.Signed
-	(*CertifiedPeer)(nil),    // 28: tallylog.CertifiedPeer
+	(Copies)(0),              // 28: tallylog.Copies
+	(*CertifiedPeer)(nil),    // 29: tallylog.CertifiedPeer
 }
 var file_group_proto_depIdxs = []int32{
 	5,  // 0: tallylog.GroupRequest.join:type_name -> tallylog.Join
@@ -2331,15 +2356,16 @@ var file_group_proto_depIdxs = []int32{
 	21, // 22: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
 	24, // 23: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
 	25, // 24: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
-	0,  // 25: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
-	22, // 26: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
-	23, // 27: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
-	28, // 28: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	28, // 25: tallylog.GroupState.copies:type_name -> tallylog.Copies
+	0,  // 26: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
+	22, // 27: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
+	23, // 28: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
+	29, // 29: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_group_proto_init() }
