@@ -63,15 +63,19 @@ func checkLabel(folder disk.FS, want Label) (readable, exact bool, err error) {
 		return false, false, err
 	}
 	got, readable := parseLabel(data)
-	switch {
-	case !readable:
-	case got.Format != want.Format:
-		err = fmt.Errorf("%w: it has format %d, and this version of tallylog reads format %d", ErrForeign, got.Format, want.Format)
-		return true, false, err
-	case got.Cluster != want.Cluster:
-		return true, false, fmt.Errorf("%w: it belongs to another cluster, %s, not to %s", ErrForeign, got.Cluster, want.Cluster)
-	case got.Member != want.Member:
-		return true, false, fmt.Errorf("%w: it belongs to broker %d, not to broker %d", ErrForeign, got.Member, want.Member)
+	if readable && got != want {
+		return true, false, got.refuse(want)
 	}
 	return readable, bytes.Equal(data, want.file()), nil
+}
+
+// refuse says why a folder with this label is not the one wanted.
+func (l Label) refuse(want Label) error {
+	switch {
+	case l.Format != want.Format:
+		return fmt.Errorf("%w: it has format %d, and this version of tallylog reads format %d", ErrForeign, l.Format, want.Format)
+	case l.Cluster != want.Cluster:
+		return fmt.Errorf("%w: it belongs to another cluster, %s, not to %s", ErrForeign, l.Cluster, want.Cluster)
+	}
+	return fmt.Errorf("%w: it belongs to broker %d, not to broker %d", ErrForeign, l.Member, want.Member)
 }

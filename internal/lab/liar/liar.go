@@ -33,6 +33,8 @@ var lies = map[string]func(l *liar, told func()){
 	"replay-batches":    replayBatches,
 	"deny-bundles":      denyBundles,
 	"forge-bundles":     forgeBundles,
+	"forge-repairs":     forgeRepairs,
+	"stall-repairs":     stallRepairs,
 	"flood-pulls":       floodPulls,
 	"stale-ranges":      staleRanges,
 	"deny-data":         denyData,

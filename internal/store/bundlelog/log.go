@@ -56,6 +56,7 @@ type Log struct {
 	heat    heat
 	buffers sync.Pool
 	scanned []stretch // by Open
+	holes   int
 
 	placing sync.Mutex // held while room is claimed, which may mean making a segment
 	active  segment.Segment

@@ -80,10 +80,15 @@ func (l *Log) restore(m *wire.BundleManifest) {
 
 func (l *Log) scan(seg segment.Segment, from int64) error {
 	return disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
+		end := from
 		for frame, err := range seg.Scan(f, from, seg.Size) {
 			if err != nil {
 				return err
 			}
+			if frame.Offset != end && frame.Offset != disk.RoundUp(end) {
+				l.holes++
+			}
+			end = frame.End()
 			l.tail = Place{Segment: seg.Number, Offset: uint32(disk.RoundUp(frame.End()))}
 			if len(frame.Body) > labelSize && frame.Body[0] == arrivedLoose {
 				l.hold(chapter.RefAt(frame.Body[1:]), Place{seg.Number, uint32(frame.Offset), uint32(len(frame.Body) - labelSize)})
@@ -95,6 +100,9 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 		return nil
 	})
 }
+
+// Holes returns the number of places at which Open passed over something to reach a later frame.
+func (l *Log) Holes() int { return l.holes }
 
 // stretch is part of a segment.
 type stretch struct {

@@ -99,6 +99,14 @@ func (s *Summary) extend(length int64) Span {
 // Bundles returns the number of bundles in the table.
 func (s *Summary) Bundles() int { return int(s.Table.Length / bundleSize) }
 
+// Events returns the number of events in all lanes.
+func (s *Summary) Events() (events int64) {
+	for _, l := range s.lanes {
+		events += int64(l.end.End - l.start.End)
+	}
+	return events
+}
+
 // Lane returns a lane's extent, and where its rows start in the body.
 func (s *Summary) Lane(id lane.ID) (extent Extent, rowsAt int64) {
 	i, ok := slices.BinarySearchFunc(s.lanes, id, func(l laneSummary, id lane.ID) int { return l.id.Compare(id) })

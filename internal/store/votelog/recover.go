@@ -41,9 +41,21 @@ func Open(folder disk.FS, names []string) (*Log, error) {
 	return l, l.Append(nil)
 }
 
-// Check reports whether Open would find a sign of loss. It changes nothing.
-func Check(folder disk.FS, names []string) (lost bool, err error) {
-	return newLog(folder, names).load()
+// Condition is what Open would find.
+type Condition struct {
+	Marked, Lost bool
+	Height       uint64 // of the highest record
+}
+
+// Check reads the log among a folder's names, and changes nothing.
+func Check(folder disk.FS, names []string) (c Condition, err error) {
+	l := newLog(folder, names)
+	c.Marked = l.MustRejoin()
+	c.Lost, err = l.load()
+	for _, f := range l.files {
+		c.Height = max(c.Height, f.topHeight)
+	}
+	return c, err
 }
 
 func (l *Log) load() (lost bool, err error) {

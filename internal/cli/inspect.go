@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/store"
+)
+
+func (a *app) inspect() *cobra.Command {
+	return &cobra.Command{
+		Use:   "inspect FOLDER",
+		Short: "Check a stopped broker's data folder",
+		Long: `Check every checksum in a stopped broker's data folder, and list what is damaged or
+missing. It changes nothing, needs no keys, and exits with 1 if it finds a problem.
+
+A broker repairs such problems from its peers once it is started.`,
+		Example: "  tallylog inspect bank-a/data",
+		Args:    arguments(1),
+		RunE: a.run(func(ctx context.Context, args []string) error {
+			found, err := inspectFolder(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			report := newFolderReport(found)
+			if err := a.print(report, report.table); err != nil || len(report.Problems) == 0 {
+				return err
+			}
+			return fmt.Errorf("%s has problems, which the broker repairs from its peers once it is started", args[0])
+		}),
+	}
+}
+
+func inspectFolder(ctx context.Context, path string) (found *store.Inspection, err error) {
+	if _, err := os.Stat(path + "/."); err != nil {
+		return nil, badInputf("%s: %w", path, errors.Unwrap(err))
+	}
+	folder, err := disk.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, folder.Close()) }()
+	const percent = 100
+	bar := newProgress("checking", percent, false)
+	defer bar.finish()
+	shown := 0
+	return store.Inspect(folder, func(done, total int) error {
+		bar.add(percent*done/total - shown)
+		shown = percent * done / total
+		return ctx.Err()
+	})
+}
+
+type folderReport struct {
+	Format         int      `json:"format"`
+	Cluster        string   `json:"cluster"`
+	Broker         int      `json:"broker"`
+	MustRejoin     bool     `json:"must_rejoin"`
+	LastVote       uint64   `json:"last_vote_height"`
+	Checkpoint     uint64   `json:"checkpoint"`
+	CheckpointHash string   `json:"checkpoint_hash"`
+	Floor          uint64   `json:"floor"`
+	Chapters       int64    `json:"chapters"`
+	Events         int64    `json:"events"`
+	Bundles        int64    `json:"bundles"`
+	LooseBundles   int      `json:"loose_bundles"`
+	Problems       []string `json:"problems"`
+}
+
+func newFolderReport(in *store.Inspection) folderReport {
+	return folderReport{
+		Format: in.Format, Cluster: in.Cluster.String(), Broker: int(in.Member),
+		MustRejoin: in.Votes.Marked || in.Votes.Lost, LastVote: in.Votes.Height,
+		Checkpoint: in.Checkpoint.Height, CheckpointHash: when(in.Checkpoint.Height > 0, in.Checkpoint.Hash.String()), Floor: in.Floor,
+		Chapters: in.Chapters, Events: in.Events, Bundles: in.Bundles, LooseBundles: in.Loose,
+		Problems: append([]string{}, in.Problems...),
+	}
+}
+
+func (r folderReport) table(t *table) {
+	t.row("broker", r.Broker)
+	t.row("cluster", r.Cluster)
+	t.row("format", r.Format)
+	t.row("vote log", fmt.Sprintf("to height %d%s", r.LastVote, when(r.MustRejoin, "; must rejoin")))
+	if r.Checkpoint > 0 {
+		t.row("checkpoint", fmt.Sprintf("height %d, hash %s", r.Checkpoint, r.CheckpointHash))
+		t.row("history", fmt.Sprintf("%d events in %d bundles and %d chapters, above height %d", r.Events, r.Bundles, r.Chapters, r.Floor))
+	}
+	t.row("newer bundles", r.LooseBundles)
+	for _, problem := range r.Problems {
+		t.row("problem", problem)
+	}
+	if len(r.Problems) == 0 {
+		t.row("problems", "none")
+	}
+}
