@@ -2,7 +2,7 @@
 //
 //	relays ─bundles→ intake ─holdings→ order ─decided→ intake ─ready→ execute
 //	execute ─executed→ feed (consumers), front (requests), presence (workers), intake (relays)
-//	order, intake ─behind→ repair ─checkpoint→ execute, intake, order
+//	order, intake, execute ─behind→ repair ─checkpoint→ execute, intake, order
 package broker
 
 import (
@@ -140,6 +140,7 @@ func (b *Broker) startExecutor(l loop.Loop, machine *state.Machine) {
 		Executed: b.publish,
 		Flush:    b.intake.Flush,
 		Skipped:  b.intake.Skipped,
+		Behind:   b.behind,
 		Stable:   b.order.Trim,
 	})
 }

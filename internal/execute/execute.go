@@ -30,6 +30,8 @@ type Config struct {
 	Skipped func([]*batch.Bundle)
 	// Flush calls back, on any loop, once all bundles executed so far are written.
 	Flush func(done func())
+	// Behind says, again and again, that a checkpoint at or past height is the quickest way on.
+	Behind func(height uint64)
 	// Stable gets a height that no broker needs earlier blocks to start from.
 	Stable func(height uint64)
 }
@@ -39,6 +41,7 @@ type Executor struct {
 	cfg         Config
 	roots       *comparison
 	checkpoints *checkpoints
+	lag         *lag
 	// Blocks wait while a checkpoint is installed, or while the disk is far behind.
 	waiting    []readyBlock
 	installing bool
@@ -54,6 +57,8 @@ func New(cfg Config) *Executor {
 	e := &Executor{cfg: cfg}
 	e.roots = newComparison("root", cfg.Trust.Cluster(), cfg.Notary.Broker)
 	e.checkpoints = startCheckpoints(&e.cfg, e.run)
+	e.lag = newLag(&e.cfg)
+	loop.Every(cfg.Loop, lagPeriod, e.lag.check)
 	return e
 }
 
@@ -111,6 +116,7 @@ func (e *Executor) Install(snapshot *store.Snapshot, machine *state.Machine, don
 // Reported takes a peer's report, which says what it has executed and checkpointed.
 func (e *Executor) Reported(r *control.Report) {
 	e.cfg.Loop.Post(func() {
+		e.lag.note(r)
 		err := e.roots.peer(r.Broker(), r.Body.GetExecuted(), r.Body.GetRoot())
 		if err == nil {
 			err = e.checkpoints.hashes.peer(r.Broker(), r.Body.GetCheckpoint(), r.Body.GetCheckpointHash())

@@ -1,0 +1,41 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/control"
+)
+
+const (
+	lagPeriod = 250 * time.Millisecond
+	// patience is how long execution may take to reach a checkpoint that peers have written.
+	patience = 2 * time.Second
+)
+
+// lag notices when to take a checkpoint is quicker than to execute up to it.
+type lag struct {
+	cfg    *Config
+	theirs []uint64 // each peer's latest checkpoint
+	target uint64
+	due    time.Time
+}
+
+func newLag(cfg *Config) *lag {
+	return &lag{cfg: cfg, theirs: make([]uint64, cfg.Trust.Cluster().Size())}
+}
+
+func (l *lag) note(r *control.Report) { l.theirs[r.Broker()] = r.Body.GetCheckpoint() }
+
+func (l *lag) check() {
+	executed, now := l.cfg.Machine.Height(), l.cfg.Loop.Now()
+	if executed >= l.target {
+		// An honest peer has reached this height.
+		l.target = slices.Sorted(slices.Values(l.theirs))[len(l.theirs)-l.cfg.Trust.Cluster().Witnesses()]
+		l.due = now.Add(patience)
+	}
+	wiped := l.cfg.Store.Latest().Height == 0 && l.cfg.Store.Votes.MustRejoin()
+	if executed < l.target && (wiped || now.After(l.due)) {
+		l.cfg.Behind(executed + 1)
+	}
+}
