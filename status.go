@@ -52,6 +52,17 @@ type BrokerStatus struct {
 	Checkpoint uint64 `json:"checkpoint"`
 	DiskFree   int64  `json:"disk_free_bytes"`
 	DiskTotal  int64  `json:"disk_total_bytes"`
+	// Stored is the bytes that its payloads take, and DiskRoom how many more it can take
+	// before it refuses them. DiskLow is set when that is near.
+	Stored   int64 `json:"stored_bytes"`
+	DiskRoom int64 `json:"disk_room_bytes"`
+	DiskLow  bool  `json:"disk_low"`
+	// MissingBlocks is the part of kept history that it has yet to get from its peers.
+	MissingBlocks uint64 `json:"missing_blocks"`
+	// Scrubbed is the height up to which it has checked its disk in this pass, and
+	// ScrubPasses counts the passes that it has finished since it started.
+	Scrubbed    uint64 `json:"scrubbed"`
+	ScrubPasses uint64 `json:"scrub_passes"`
 }
 
 // Status asks every broker about itself. It needs no quorum.
@@ -93,7 +104,8 @@ func newStatus(cluster *identity.Cluster, answers []*wire.BrokerStatus) Status {
 		status.Brokers = append(status.Brokers, BrokerStatus{
 			ID: id, Member: member.Name, Address: member.Address, State: state, Problem: printable(a.Problem),
 			Term: a.Term, Height: a.Height, Executed: a.Executed, Checkpoint: a.Checkpoint,
-			DiskFree: a.DiskFree, DiskTotal: a.DiskTotal,
+			DiskFree: a.DiskFree, DiskTotal: a.DiskTotal, Stored: a.StoredBytes, DiskRoom: a.DiskRoom, DiskLow: a.DiskLow,
+			MissingBlocks: a.MissingBlocks, Scrubbed: a.Scrubbed, ScrubPasses: a.ScrubPasses,
 		})
 	}
 	return status

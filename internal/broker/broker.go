@@ -196,10 +196,13 @@ func (b *Broker) voting(voting bool) {
 // Status is the broker's own account of itself.
 func (b *Broker) Status() *wire.BrokerStatus {
 	height, term, leader, voting := b.order.Status()
+	usage := b.store.Usage()
 	status := &wire.BrokerStatus{
 		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
 		Height: height, Term: term, Leader: uint32(leader),
-		Executed: b.executed.Load(), Checkpoint: b.store.Latest().Height, Liars: b.evidence.Liars(),
+		Executed: b.executed.Load(), Checkpoint: b.store.Latest().Height,
+		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, DiskLow: usage.Low,
+		MissingBlocks: usage.MissingBlocks, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
 	}
 	if voting && b.serving.Load() {
 		status.State = wire.BrokerStatus_VOTING

@@ -8,9 +8,7 @@ type Usage struct {
 	Room, Bundles int64
 	// Low is set once there is too little room to fill in history. Bundles are refused soon after.
 	Low bool
-	// Floor is the height at and below which history may be gone.
-	Floor uint64
-	// MissingBlocks counts the blocks above Floor whose chapters lack anything.
+	// MissingBlocks counts the blocks of kept history whose chapters lack anything.
 	MissingBlocks uint64
 	// Scrubbed is the height that the scrub has reached, and ScrubPasses counts the
 	// times that it has checked everything since the start.
@@ -23,8 +21,8 @@ func (s *Store) Usage() Usage {
 	used, released := s.Bundles.Bytes()
 	return Usage{
 		Free: space.free, Total: space.total, Room: max(space.room()+released, 0), Bundles: used, Low: space.low(released),
-		Floor: s.History.Floor(), MissingBlocks: s.missingBlocks(),
-		Scrubbed: s.scrub.done.Load(), ScrubPasses: s.scrub.passes.Load(),
+		MissingBlocks: s.missingBlocks(),
+		Scrubbed:      s.scrub.done.Load(), ScrubPasses: s.scrub.passes.Load(),
 	}
 }
 

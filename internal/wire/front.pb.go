@@ -283,8 +283,14 @@ type BrokerStatus struct {
 	Checkpoint    uint64                 `protobuf:"varint,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	DiskFree      int64                  `protobuf:"varint,8,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
 	DiskTotal     int64                  `protobuf:"varint,9,opt,name=disk_total,json=diskTotal,proto3" json:"disk_total,omitempty"`
-	Liars         []uint32               `protobuf:"varint,20,rep,packed,name=liars,proto3" json:"liars,omitempty"` // the brokers that it holds evidence against
-	Problem       string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`     // why it is unreachable, or what it is recovering from
+	DiskRoom      int64                  `protobuf:"varint,30,opt,name=disk_room,json=diskRoom,proto3" json:"disk_room,omitempty"`          // bytes that payloads can still take
+	StoredBytes   int64                  `protobuf:"varint,31,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // that payloads have
+	DiskLow       bool                   `protobuf:"varint,32,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	MissingBlocks uint64                 `protobuf:"varint,33,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // of kept history, still to be filled in
+	Scrubbed      uint64                 `protobuf:"varint,34,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`                                // height that the scrub has reached
+	ScrubPasses   uint64                 `protobuf:"varint,35,opt,name=scrub_passes,json=scrubPasses,proto3" json:"scrub_passes,omitempty"`       // finished since the start
+	Liars         []uint32               `protobuf:"varint,20,rep,packed,name=liars,proto3" json:"liars,omitempty"`                               // the brokers that it holds evidence against
+	Problem       string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`                                   // why it is unreachable, or what it is recovering from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +388,48 @@ func (x *BrokerStatus) GetDiskTotal() int64 {
 	return 0
 }
 
+func (x *BrokerStatus) GetDiskRoom() int64 {
+	if x != nil {
+		return x.DiskRoom
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetDiskLow() bool {
+	if x != nil {
+		return x.DiskLow
+	}
+	return false
+}
+
+func (x *BrokerStatus) GetMissingBlocks() uint64 {
+	if x != nil {
+		return x.MissingBlocks
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetScrubbed() uint64 {
+	if x != nil {
+		return x.Scrubbed
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetScrubPasses() uint64 {
+	if x != nil {
+		return x.ScrubPasses
+	}
+	return 0
+}
+
 func (x *BrokerStatus) GetLiars() []uint32 {
 	if x != nil {
 		return x.Liars
@@ -414,7 +462,7 @@ const file_front_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x04R\x05asked\x12.\n" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
-	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\"\xfc\x02\n" +
+	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\"\xbd\x04\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -427,7 +475,13 @@ const file_front_proto_rawDesc = "" +
 	"checkpoint\x12\x1b\n" +
 	"\tdisk_free\x18\b \x01(\x03R\bdiskFree\x12\x1d\n" +
 	"\n" +
-	"disk_total\x18\t \x01(\x03R\tdiskTotal\x12\x14\n" +
+	"disk_total\x18\t \x01(\x03R\tdiskTotal\x12\x1b\n" +
+	"\tdisk_room\x18\x1e \x01(\x03R\bdiskRoom\x12!\n" +
+	"\fstored_bytes\x18\x1f \x01(\x03R\vstoredBytes\x12\x19\n" +
+	"\bdisk_low\x18  \x01(\bR\adiskLow\x12%\n" +
+	"\x0emissing_blocks\x18! \x01(\x04R\rmissingBlocks\x12\x1a\n" +
+	"\bscrubbed\x18\" \x01(\x04R\bscrubbed\x12!\n" +
+	"\fscrub_passes\x18# \x01(\x04R\vscrubPasses\x12\x14\n" +
 	"\x05liars\x18\x14 \x03(\rR\x05liars\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\"4\n" +
