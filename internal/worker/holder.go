@@ -65,7 +65,7 @@ type Holder struct {
 // Hold joins a group.
 func Hold(config Config, user User) *Holder {
 	h := &Holder{Config: config, user: user}
-	h.links = newLinks(config.Client)
+	h.links = newLinks(config.Client, h.Stop)
 	h.join()
 	return h
 }

@@ -4,11 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/presence"
 	"github.com/tallyway/tallylog/internal/proof"
-	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -17,56 +14,6 @@ const (
 	leaseBeats   = 4
 	sessionBeats = 6
 )
-
-// links are the presence connections to all brokers. They outlast sessions, so that
-// a new one has no dialling to wait for.
-type links struct {
-	client *client.Client
-	links  []*transport.Link
-	pulse  *pulse // of the session, if there is one
-}
-
-func newLinks(c *client.Client) *links {
-	ls := &links{client: c}
-	for broker := range c.Trust.Cluster().Size() {
-		target := func() transport.Target { return c.Target(wire.MemberID(broker)) }
-		open := func(conn transport.Conn) transport.Handler { return ls.open(broker, conn) }
-		ls.links = append(ls.links, transport.Keep(c.Loop, c.Network, presence.Channel, target, open))
-	}
-	return ls
-}
-
-func (ls *links) open(broker int, conn transport.Conn) transport.Handler {
-	if ls.pulse != nil {
-		transport.Send(conn, ls.pulse.heartbeat())
-	}
-	return transport.Handler{
-		Receive: transport.Decoding(func(update *wire.PresenceUpdate, _ []byte) (func(), error) {
-			var hash proof.Hash
-			if update.Assignment != nil {
-				hash = proof.Sum(proof.KindAssignment, wire.Encode(update.Assignment))
-			}
-			return func() {
-				if ls.pulse != nil {
-					ls.pulse.receive(broker, update, hash)
-				}
-			}, nil
-		}),
-		Closed: func(error) {
-			// A broker that saw the connection close no longer waits out the session.
-			if ls.pulse != nil {
-				ls.pulse.brokers[broker].answered, ls.pulse.brokers[broker].promised = time.Time{}, time.Time{}
-				ls.pulse.renew()
-			}
-		},
-	}
-}
-
-func (ls *links) close() {
-	for _, link := range ls.links {
-		link.Close()
-	}
-}
 
 // pulse sends one session's heartbeats, and learns its assignments and its lease.
 type pulse struct {
@@ -141,6 +88,12 @@ func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash
 	if p.links.pulse == p {
 		p.renew()
 	}
+}
+
+// hungUp forgets a broker's promise, since it no longer waits out the session timeout.
+func (p *pulse) hungUp(broker int) {
+	p.brokers[broker].answered, p.brokers[broker].promised = time.Time{}, time.Time{}
+	p.renew()
 }
 
 func (p *pulse) witnessed(hash proof.Hash) bool {

@@ -76,6 +76,19 @@ func TestARefusedWorkerStopsWithTheReason(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatTheBrokersTurnAwayStopsWithTheReason(t *testing.T) {
+	c := start(t, 4, time.Second)
+	m := c.settle(1)[0]
+	for _, node := range c.Nodes {
+		node.Machine.Skew = time.Duration(m.Client.Credential.Peer.NotAfter-c.Now().UnixNano()) + time.Hour
+	}
+	m.process.Machine.Reset(1)
+	c.Await("it stops", 15*time.Second, func() bool { return m.stopped })
+	if !errors.Is(m.err, client.ErrDenied) || !strings.Contains(m.err.Error(), "expired") || len(m.held) > 0 {
+		t.Errorf("it stopped with %v, holding %d lanes", m.err, len(m.held))
+	}
+}
+
 func TestASlowCallKeepsItsSessionAndHoldsUpOnlyItsLane(t *testing.T) {
 	c := start(t, 4, 200*time.Millisecond)
 	members := c.settle(2)
