@@ -126,8 +126,23 @@ func (c *conn) reset() { c.abort(syscall.ECONNRESET) }
 func (c *conn) vanish() {
 	if other := c.other; c.finish(syscall.ECONNRESET) {
 		other.loseTail()
-		c.network.world.After(transport.DeadAfter, func() { other.finish(syscall.ETIMEDOUT) })
+		other.probe(transport.DeadAfter)
 	}
+}
+
+// probe is the kernel asking after a vanished peer. Its machine, once back, says that it knows of no connection.
+func (c *conn) probe(patience time.Duration) {
+	const every = 500 * time.Millisecond
+	c.network.world.After(every, func() {
+		switch {
+		case !c.other.machine().off && !c.isCut():
+			c.finish(syscall.ECONNRESET)
+		case patience <= every:
+			c.finish(syscall.ETIMEDOUT)
+		default:
+			c.probe(patience - every)
+		}
+	})
 }
 
 // finish closes this end, and reports whether it was open.
