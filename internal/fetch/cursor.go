@@ -96,9 +96,24 @@ func (c *cursor) tell(callback func()) {
 	})
 }
 
+// checkTrimmed acts on a start of the lane that f+1 sources bear out.
 func (c *cursor) checkTrimmed() {
-	if count(c.tracks, func(t *track) bool { return t.trimmedTo > c.verified.End }) >= c.fetcher.witnesses() {
+	var start uint64
+	for _, t := range c.tracks {
+		if count(c.tracks, func(other *track) bool { return other.trimmedTo >= t.trimmedTo }) >= c.fetcher.witnesses() {
+			start = max(start, t.trimmedTo)
+		}
+	}
+	if start > c.verified.End {
 		c.fail(fmt.Errorf("lane %d, offset %d: %w", c.number, c.verified.End, client.ErrTrimmed))
+		return
+	}
+	// Retention never passes a group, so a commit went through whose result was lost.
+	c.committed = max(c.committed, start)
+	for _, t := range slices.Clone(c.tracks) {
+		if t.from < t.trimmedTo && t.trimmedTo <= c.committed {
+			c.restart(t)
+		}
 	}
 }
 

@@ -190,6 +190,27 @@ func TestVouchingForADroppedLaneEnds(t *testing.T) {
 	}
 }
 
+func TestVouchingGoesOnWhenRetentionPassesACommitWhoseResultWasLost(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	c.vouching[0] = true
+	r.append(10, 10, 0)
+	r.idle(200 * ms)
+	for _, b := range r.brokers {
+		b.start = 5
+	}
+	r.append(1, 10, 0)
+	r.idle(200 * ms)
+	for _, id := range c.sourceIDs() {
+		r.brokers[id].process.Machine.Reset(1)
+	}
+	r.idle(200 * ms)
+	var got []*wire.Signed
+	c.Vouch([]Span{{0, 0, 11}}, func(vouchers []*wire.Signed, _ error) { got = vouchers })
+	r.idle(2 * time.Second)
+	c.checkVouchers(Span{0, 5, 11}, got)
+}
+
 func TestAReaderEndsWithItsSpans(t *testing.T) {
 	r := newRig(t, setup{})
 	r.append(10, 10, 0, 1, 2)
