@@ -29,6 +29,9 @@ const patience = 30 * time.Second
 
 const scriptPorts = 10
 
+// raceOptions make a race fail its command, and save the second that each would sleep at exit.
+const raceOptions = "atexit_sleep_ms=0 halt_on_error=1"
+
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter})
 }
@@ -73,7 +76,7 @@ func setUp(env *testscript.Env) error {
 	for i := range scriptPorts {
 		env.Setenv(fmt.Sprint("PORT", i), strconv.Itoa(first+i))
 	}
-	env.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1")
+	env.Setenv("GORACE", raceOptions)
 	env.Values[processesKey{}] = processes{}
 	return err
 }

@@ -161,6 +161,8 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 		return err
 	}
 	defer func() { _ = c.Close() }()
+	slow := time.AfterFunc(a.timeout, func() { note("not ready after %v: see %s/broker-*/log", a.timeout, dir) })
+	defer slow.Stop()
 	err = poll(ctx, func() (bool, error) {
 		status, err := c.Status(ctx)
 		if err != nil || slices.ContainsFunc(status.Brokers, notVoting) {

@@ -39,7 +39,7 @@ func (a *app) groupCreate() *cobra.Command {
 	groupFlags(cmd, &group)
 	require(cmd, "members")
 	startFlags(cmd, &start.offset, &start.since)
-	cmd.Flags().StringToInt64Var(&start.lanes, "lane-offsets", nil, "start some lanes elsewhere, as in `3=120,7=98`")
+	cmd.Flags().StringToInt64Var(&start.lanes, "lane-offsets", nil, "start some lanes elsewhere: `LANE=OFFSET`,...")
 	return a.proposing(cmd, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
 		group.Name = args[0]
 		offsets, err := start.resolve(ctx, c, group.Topic)

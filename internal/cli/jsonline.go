@@ -139,8 +139,18 @@ func parseEventLine(text []byte, e *tallylog.Event) error {
 		return errors.New("JSON must be UTF-8: save the input so, or use key_base64 and value_base64")
 	}
 	var line eventLine
-	if err := decodeStrictly(text, &line); err != nil || text[0] != '{' {
-		return fmt.Errorf(`each line must be one JSON object such as {"key":"k","value":"v"}: %w`, cmp.Or(err, errors.New("it is null")))
+	if text[0] != '{' {
+		return errors.New(`each line must be one JSON object, such as {"key":"k","value":"v"}`)
+	}
+	err := decodeStrictly(text, &line)
+	if badTime, ok := errors.AsType[*time.ParseError](err); ok {
+		return fmt.Errorf("write the timestamp %.40q as in 2027-01-04T09:00:00Z or 2027-01-04T10:00:00+01:00", badTime.Value)
+	}
+	if badType, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return fmt.Errorf("%q cannot be a JSON %s", cmp.Or(badType.Field, "headers"), badType.Value)
+	}
+	if err != nil {
+		return err
 	}
 	var keyErr, valueErr error
 	e.Key, keyErr = line.Key.or(line.KeyBase64, "key")

@@ -76,7 +76,8 @@ func (f CredentialFile) credential(path string, c *identity.Cluster, role identi
 	if !credential.Peer.Roles.Has(role) {
 		return nil, fmt.Errorf("%s: certificate %s is for %s, not %s", path, credential.Peer.Name, credential.Peer.Roles, role)
 	}
-	return credential, in(path, c.Admits(credential.Peer, time.Now().UnixNano()))
+	// A ban in the cluster file may have been lifted since, so only brokers judge that.
+	return credential, in(path, credential.Peer.ValidAt(time.Now().UnixNano()))
 }
 
 // Expires returns when the current certificate does.
@@ -116,7 +117,7 @@ func (id Identity) renew() (bool, error) {
 	}
 	peer, err := id.Cluster.Authenticate(id.Credential.Member, certificate)
 	if err == nil {
-		err = id.Cluster.Admits(peer, time.Now().UnixNano())
+		err = peer.ValidAt(time.Now().UnixNano())
 	}
 	if err == nil {
 		err = id.Credential.Renew(id.Cluster, certificate)

@@ -118,10 +118,17 @@ func (c *Cluster) Admits(p Peer, now int64) error {
 		return fmt.Errorf("certificate %s of member %s is revoked", p.Name, m.Name)
 	case m.Banned && !p.Roles.Has(Broker):
 		return fmt.Errorf("the clients and relays of member %s are banned", m.Name)
+	}
+	return p.ValidAt(now)
+}
+
+// ValidAt checks only the certificate's dates.
+func (p Peer) ValidAt(now int64) error {
+	switch {
 	case now < p.NotBefore:
-		return fmt.Errorf("certificate %s of member %s is not valid before %s", p.Name, m.Name, date(p.NotBefore))
+		return fmt.Errorf("certificate %s is not valid before %s: check the clocks", p.Name, date(p.NotBefore))
 	case now > p.NotAfter:
-		return fmt.Errorf("certificate %s of member %s expired at %s", p.Name, m.Name, date(p.NotAfter))
+		return fmt.Errorf("certificate %s expired at %s: run tallylog cert renew", p.Name, date(p.NotAfter))
 	}
 	return nil
 }

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/devnet"
+)
+
+// fence matches the blocks of a page that are run, and those that show what the one
+// before prints. In those, "..." stands for any text on a line.
+var fence = regexp.MustCompile("(?ms)^```(sh|output)\n(.*?)^```$")
+
+const blockEnd = "--- end of block ---"
+
+// TestDocs runs each page as one shell session, on free ports and in a scratch folder.
+func TestDocs(t *testing.T) {
+	for page, needsCluster := range map[string]bool{"getting-started.md": false, "setup.md": false, "commands.md": true} {
+		t.Run(page, func(t *testing.T) {
+			t.Parallel()
+			commands, outputs := blocksOf(t, page)
+			if needsCluster {
+				first, _ := blocksOf(t, "getting-started.md")
+				commands, outputs = append(first[:1], commands...), append([]string{""}, outputs...)
+			}
+			printed := strings.Split(runSession(t, commands), blockEnd+"\n")
+			for i, want := range outputs {
+				pattern := strings.ReplaceAll(regexp.QuoteMeta(want), `\.\.\.`, ".*")
+				if want != "" && !regexp.MustCompile(`\A`+pattern+`\z`).MatchString(printed[i]) {
+					t.Errorf("%s\nprinted\n%s\nbut the page shows\n%s", commands[i], printed[i], want)
+				}
+			}
+		})
+	}
+}
+
+func blocksOf(t *testing.T, page string) (commands, outputs []string) {
+	text, err := os.ReadFile(filepath.Join("..", "..", "docs", page))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, block := range fence.FindAllStringSubmatch(string(text), -1) {
+		if block[1] == "sh" {
+			commands, outputs = append(commands, block[2]), append(outputs, "")
+		} else {
+			outputs[len(outputs)-1] = block[2]
+		}
+	}
+	if len(commands) == 0 {
+		t.Fatalf("%s has no commands", page)
+	}
+	return commands, outputs
+}
+
+func runSession(t *testing.T, commands []string) string {
+	port, err := devnet.FreePorts(scriptPorts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	script := "trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n"
+	for _, command := range commands {
+		script += fmt.Sprintf("%secho '%s'\n", command, blockEnd)
+	}
+	script = strings.NewReplacer("7400", strconv.Itoa(port), "/tmp/", "./").Replace(script)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, "bash", "-e", "-c", script)
+	cmd.Dir, cmd.Stderr, cmd.Env = t.TempDir(), &stderr, append(os.Environ(), "GORACE="+raceOptions)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	stdout, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%v after printing\n%s\n%s", err, stdout, &stderr)
+	}
+	return string(stdout)
+}

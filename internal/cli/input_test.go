@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/tallyway/tallylog"
+)
+
+func TestLinesAsPeopleSaveThem(t *testing.T) {
+	for _, test := range []struct {
+		input   string
+		want    []string
+		problem string
+	}{
+		{"", nil, ""},
+		{"\ufeff", nil, ""},
+		{"\ufeffa\r\n\r\n\ufeffb", []string{"a", "", "\ufeffb"}, ""},
+		{"a\rb \n\xff\xfe\n", []string{"a\rb ", "\xff\xfe"}, ""},
+		{"\xff\xfe\xfd\n", []string{"\xff\xfe\xfd"}, ""},
+		{"\xff\xfea\x00\n\x00", nil, "UTF-16"},
+		{"a\rb\r", nil, "CR alone"},
+		{"a\n" + strings.Repeat("b", maxLine), []string{"a"}, "1 MiB"},
+	} {
+		in := newLines(iotest.HalfReader(strings.NewReader(test.input)))
+		var got []string
+		line, err := in.next()
+		for ; err == nil; line, err = in.next() {
+			got = append(got, string(line))
+		}
+		if !slices.Equal(got, test.want) || errors.Is(err, io.EOF) != (test.problem == "") || !strings.Contains(err.Error(), test.problem) {
+			t.Errorf("%.20q: got %q and %v", test.input, got, err)
+		}
+	}
+}
+
+func TestBadJSONLinesAreExplained(t *testing.T) {
+	for line, want := range map[string]string{
+		`[1]`:                              "one JSON object",
+		`null`:                             "one JSON object",
+		`{"value":1} {}`:                   "more follows",
+		`{"lane":"1"}`:                     `"lane" cannot be a JSON string`,
+		`{"headers":7}`:                    `"headers" cannot be a JSON number`,
+		`{"timestamp":"2027-01-04 09:00"}`: "as in 2027-01-04T09:00:00Z",
+		`{"key":"a","key_base64":"YQ=="}`:  "not both",
+		"{\"value\":\"Zo\xeb\"}":           "must be UTF-8",
+	} {
+		if err := parseEventLine([]byte(line), &tallylog.Event{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", line, err, want)
+		}
+	}
+}
+
+func FuzzProduceReadsWhatConsumePrints(f *testing.F) {
+	f.Add([]byte("key"), []byte{}, []byte{0xff})
+	f.Add([]byte("\xc3"), []byte("<\u2028\n\"\x00"), []byte("null"))
+	f.Fuzz(func(t *testing.T, key, value, header []byte) {
+		record := tallylog.Record{Key: key, Value: value, Headers: []tallylog.Header{{Name: "h", Value: header}, {Name: "none"}}}
+		var text strings.Builder
+		var got tallylog.Event
+		err := newEncoder(&text).Encode(newRecordLine(&record, nil))
+		if err == nil {
+			err = parseEventLine([]byte(strings.TrimSpace(text.String())), &got)
+		}
+		if err != nil || !reflect.DeepEqual(tallylog.Record{Key: got.Key, Value: got.Value, Headers: got.Headers}, record) {
+			t.Errorf("%s became %+v, error %v", &text, got, err)
+		}
+	})
+}
