@@ -1,0 +1,35 @@
+# Founding a cluster, and changing who is trusted
+
+These were settled by argument and then checked by scripts on real processes. None was chosen by measurement.
+
+## What a request's signature covers
+
+The plan named a request by the hash of its certificate and body, and the obvious signature covers the body. But a CA can certify any public key without holding its secret, and a renewal does the same honestly. So a hostile leader could wrap an old body and signature in a second certificate, get a new id, and run the request twice. The author therefore signs the id, which covers member, certificate and body. A test replays a request under another member's CA.
+
+## A ban that spares brokers
+
+A ban must not cost a vote, so it lets broker certificates through. A banned member runs its own CA, and could have issued `broker,producer`. No certificate may hold the broker role with a client role, and access lists refuse banned members as well.
+
+## Where the founders' signatures live
+
+Options: keep them beside the cluster file and check them once at set-up, or put them in it and check them at every load. I chose the second. It costs n signature checks a start, and in return an edited file fails at once with a message that says so, in place of a cluster in which every signature fails for no visible reason. The file spells out all defaults. That paid off within minutes: three defaults changed while others were already building on it, and with implicit defaults each such change would alter the fingerprint of existing clusters.
+
+Signatures alone do not stop someone who swaps another member's card before the draft is made, because that member's signature can then be made too. Only comparing the fingerprint by another channel does, and the docs say so.
+
+## Proposals: files or replicated state
+
+A proposal could be a file that is mailed around, signed offline and submitted with 2f+1 approvals. That needs no state, but every member must trust its copy to be current and someone must collect the signatures. We keep proposals in control state. What an approver reads is a difference that its own client computes from the configuration that would take effect, by way of JSON, so that a setting added later cannot be missing from it. Ids are not abbreviated: a proposer can grind two proposals that share a short prefix, show one, withdraw it and offer the other.
+
+Known weakness: approvals are also the proof of key changes for clients that have no blocks. A change that gathered 2f+1 signatures at different times, with a withdrawal in between, was never applied and yet convinces them.
+
+## A member with new keys could not start
+
+My first loader checked a process's certificate against the cluster file. After a replacement, the new certificate is from a CA that the file has never heard of. Options: skip the check and hope (then a wrong folder fails later and obscurely, and the process does not know its own address), or let the file carry the proofs of changes. The file carries them, outside the fingerprint, and `cluster export` writes it.
+
+That made a second mistake: the loader applied the whole admission rule, and an exported file can hold a ban that has since been lifted, which would have locked that member's clients out for as long as they kept the file. The loader now checks dates only.
+
+A client with only the first file still finds its way. With two of four members changed and a third dead, each such command took 2.1 to 2.3 s, over two runs. So following works, and handing out the exported file is still worth it.
+
+## Renewal
+
+A signal to reload needs a process id and does not reach a client library inside someone's service. Every process polls its certificate file every two seconds instead. The key stays the same, so sessions, which are bound to the key, go on.

@@ -1,0 +1,24 @@
+# produce and consume through pipes
+
+The target was 100,000 lines a second each way, without making a person who types one line wait.
+
+`produce` sends the lines that have already arrived as one send, up to 512 lines or 128 KiB, and never waits for more. One goroutine reads and sends while another waits for acknowledgements in order. `consume` formats a lane's batch outside any lock and hands whole lines to a shared buffer that is flushed within 5 ms; in a group it is flushed before the handler returns, since returning commits. I built only this, because the first measurement was far above the target:
+
+| 1,000,000 lines of about 100 bytes, `dev` cluster, shared 32-core machine, one run | Seconds | Lines a second |
+|---|---|---|
+| `produce --key-sep : --json` | 1.61 | 620,000 |
+| `consume --until-end` | 1.53 | 650,000 |
+| `consume --until-end --json` | 3.28 | 305,000 |
+| `consume --group settlement --until-end --json` | 1.98 | 505,000 |
+
+JSON goes through `encoding/json`. A hand-written encoder might close the gap in the third row, and is not worth its code at three times the target.
+
+## Exit codes
+
+A wait that times out is always "outcome unknown" to the library, even for lines that never left the process. `produce` closes the producer and asks again, which turns those into "refused". Reads first exited 1 or 3 with no quorum, depending on whether the request had been sent. They write nothing either way, so now both are 3.
+
+Exit code 4 left the user with no next step, so I added `--resume`. A cursor of the line number alone would silently skip the first lines of a different file under a reused name. It holds a hash of the topic and the lines too.
+
+## Input
+
+I ran 86 generated variants of a text file, a JSON Lines file and a terms file through the commands. One was misread in a way that matters: a file with CR alone for line ends became one event. It is now refused. Blank lines and trailing spaces in text input also "differ", on purpose: they are the user's bytes. Decoding UTF-16 by its byte-order mark, as the settings files do, would corrupt a binary first value that starts with those two bytes, so `produce` only refuses input whose mark is followed by an ASCII character in UTF-16.
