@@ -155,10 +155,17 @@ func (a Admin) approve(ctx context.Context, p *Proposal) error {
 		return err
 	}
 	result, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: id}}})
-	if err == nil {
-		p.count(a.client.core.Trust.Cluster(), result.GetProposal())
+	if err != nil {
+		return err
 	}
-	return err
+	trust := a.client.core.Trust
+	p.count(trust.Cluster(), result.GetProposal())
+	// New keys or addresses take force a moment after the last approval. Nothing can stop
+	// them now, so a failure to see that is no failure of this call.
+	for p.Applied && err == nil && trust.Cluster().Version() < p.Version {
+		_, err = a.client.describe(ctx)
+	}
+	return nil
 }
 
 // Withdraw takes back the member's approval or, if it is the proposer, the proposal.

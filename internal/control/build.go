@@ -9,7 +9,7 @@ import (
 
 // Build returns a next block for that term, or nil if none is called for.
 func (p *Pool) Build(s *State, term uint64) *Block {
-	reports, bundles := p.choose(s)
+	reports, worth := p.choose(s)
 	now, ok := s.timeAfter(reports)
 	if !ok {
 		return nil
@@ -21,7 +21,7 @@ func (p *Pool) Build(s *State, term uint64) *Block {
 	for _, q := range inTurn(p.queues, s.height) {
 		d.addRequests(q.requests, shareRequests)
 	}
-	if bundles == 0 && len(d.requests) == 0 && now-s.time < int64(IdleStep) {
+	if worth.bundles == 0 && !worth.enacts && len(d.requests) == 0 && now-s.time < int64(IdleStep) {
 		return nil
 	}
 	return NewBlock(s.cluster, s.height+1, term, reports, d.requests)
@@ -40,8 +40,8 @@ func usable(s *State, reports []*Report) []*Report {
 	return slices.DeleteFunc(slices.Clone(reports), func(r *Report) bool { return r == nil || !r.current(s.cluster) })
 }
 
-// choose returns the reports for a block, and how many bundles they order.
-func (p *Pool) choose(s *State) ([]*Report, int) {
+// choose returns the reports for a block, and what they achieve.
+func (p *Pool) choose(s *State) ([]*Report, worth) {
 	reports := p.latest(s)
 	best := s.worth(reports)
 	for _, e := range inTurn(p.evidence, s.height) {
@@ -63,11 +63,11 @@ func (p *Pool) choose(s *State) ([]*Report, int) {
 		}
 		i := slices.Index(reports, r)
 		fewer := slices.Concat(reports[:i], reports[i+1:])
-		if worth := s.worth(fewer); worth.quorum && worth.bundles == best.bundles && best.time-worth.time < int64(IdleStep)/8 {
+		if worth := s.worth(fewer); worth.nearly(best) {
 			reports = fewer
 		}
 	}
-	return reports, best.bundles
+	return reports, best
 }
 
 // smallReport is a size at which a report costs less to send than to try leaving out.
@@ -82,11 +82,17 @@ type worth struct {
 	quorum  bool
 	time    int64
 	bundles int
+	enacts  bool
+}
+
+// nearly reports whether w falls short of best by a little time at most.
+func (w worth) nearly(best worth) bool {
+	return w.quorum && w.bundles == best.bundles && w.enacts == best.enacts && best.time-w.time < int64(IdleStep)/8
 }
 
 func (s *State) worth(reports []*Report) worth {
 	now, ok := s.timeAfter(reports)
-	return worth{ok, now, len(s.bundlesIn(reports))}
+	return worth{ok, now, len(s.bundlesIn(reports)), s.confirmedBy(reports) != nil}
 }
 
 // framing is more than the bytes around a report or request in a block.

@@ -22,7 +22,8 @@ type Due struct {
 	// Time is what the block's time would be, if at least IdleStep later; otherwise 0.
 	Time int64
 
-	height uint64 // of the state that it was taken from
+	height  uint64 // of the state that it was taken from
+	version uint64 // that the reports put in force, or 0
 }
 
 // Due returns what the leader owes this broker now, or nil if nothing.
@@ -40,6 +41,9 @@ func (p *Pool) Due(s *State) *Due {
 	if now-s.time >= int64(IdleStep) {
 		due.Time = now
 	}
+	if s.confirmedBy(reports) != nil {
+		due.version = s.cluster.Version() + 1
+	}
 	if due.Met(s) {
 		return nil
 	}
@@ -52,6 +56,9 @@ func (p *Pool) Due(s *State) *Due {
 func (d *Due) Met(s *State) bool {
 	if slices.ContainsFunc(d.Reports, func(r *Report) bool { return !r.current(s.cluster) }) {
 		return true
+	}
+	if s.cluster.Version() < d.version {
+		return false
 	}
 	unordered := func(ref batch.Ref) bool {
 		stream, open := s.streams.Get(ref.Stream)

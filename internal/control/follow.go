@@ -11,9 +11,9 @@ import (
 )
 
 // Follow moves c past untrusted proofs that members' keys or addresses changed, oldest
-// first, and skips those that c already knows. Each needs admins of 2f+1 members under
-// the CAs that c knows by then. It needs no block or clock, so an empty disk, or a client
-// with only the cluster file, can learn whose signatures to believe.
+// first, and skips those that c already knows. Each needs the admins of 2f+1 members and
+// f+1 brokers, under the keys that c knows by then. It needs no block or clock, so an empty
+// disk, or a client with only the cluster file, can learn whose signatures to believe.
 func Follow(c *identity.Cluster, changes ...*wire.MembersChange) (*identity.Cluster, error) {
 	for _, change := range changes {
 		if change.GetVersion() <= c.Version() {
@@ -42,13 +42,19 @@ func follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster,
 	if len(members) < c.Quorum() {
 		return nil, fmt.Errorf("approved by %d members, not %d", len(members), c.Quorum())
 	}
+	confirmations := slices.DeleteFunc(p.confirming(change.GetConfirmations()), func(s *wire.Signed) bool {
+		return c.Open(DomainConfirmation, s, new(wire.Approve)) != nil
+	})
+	if len(confirmations) < c.Witnesses() {
+		return nil, fmt.Errorf("confirmed by %d brokers, not %d", len(confirmations), c.Witnesses())
+	}
 	return succeed(c, p.Body.GetPropose().GetNext())
 }
 
 // openProposal undoes proposal.signed, and checks every signature.
 func openProposal(c *identity.Cluster, signed *wire.MembersChange) (*proposal, error) {
-	if len(signed.GetApprovals()) >= c.Size() {
-		return nil, errors.New("more approvals than members")
+	if max(len(signed.GetApprovals()), len(signed.GetConfirmations())) > c.Size() {
+		return nil, errors.New("more approvals or confirmations than members")
 	}
 	request, err := c.OpenRequest(signed.GetProposal())
 	if err != nil {

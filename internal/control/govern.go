@@ -25,6 +25,7 @@ const (
 // governance is the state of changes to the configuration.
 type governance struct {
 	proposals []*proposal           // oldest first; all follow the version in force
+	locked    *proposal             // carried, and waiting for brokers to confirm it
 	changes   []*wire.MembersChange // only ever appended to
 	paidAt    []int64               // elapsed time at which each member's changes stop counting
 }
@@ -59,7 +60,7 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 	}
 	info := p.info()
 	if info.Applied = len(info.Approvers) >= s.cluster.Quorum(); info.Applied {
-		s.enact(p)
+		s.carry(p)
 	}
 	return &wire.Result{Value: &wire.Result_Proposal{Proposal: info}}
 }
@@ -93,6 +94,8 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	switch next := s.cluster.Version() + 1; {
 	case op.GetNext().GetVersion() != next:
 		return nil, Refuse(wire.Refusal_CONFLICT, "the proposal is for version %d, and the next version is %d", op.GetNext().GetVersion(), next)
+	case s.locked != nil:
+		return nil, Refuse(wire.Refusal_CONFLICT, "version %d has been approved, and is about to take force", next)
 	case len(op.GetNote()) > MaxNote:
 		return nil, Refuse(wire.Refusal_LIMIT, "a note may have %d bytes", MaxNote)
 	case open >= MaxProposals:
@@ -146,20 +149,31 @@ func (p *proposal) dropApproval(member wire.MemberID) (dropped bool) {
 	return len(p.approvals) < before
 }
 
-// enact puts a proposal in force. All others were for the same version, so they are void.
-func (s *State) enact(p *proposal) {
+// carry puts a proposal in force, or locks it if it changes keys or addresses. All others
+// were for the same version, so they are void.
+func (s *State) carry(p *proposal) {
+	s.proposals = nil
+	if next := s.after(p); sameMembers(s.cluster, next) {
+		s.cluster = next
+	} else {
+		s.locked = p
+	}
+}
+
+// after returns the cluster that a proposal for the next version makes.
+func (s *State) after(p *proposal) *identity.Cluster {
 	next, err := succeed(s.cluster, p.Body.GetPropose().GetNext())
 	if err != nil {
 		panic("control: a proposal that was valid for this version no longer is: " + err.Error())
 	}
-	if !slices.EqualFunc(s.cluster.Config.GetMembers(), next.Config.GetMembers(), sameKeysAndAddress) {
-		s.changes = append(s.changes, p.signed())
-	}
-	s.cluster, s.proposals = next, nil
+	return next
 }
 
-func sameKeysAndAddress(a, b *wire.Member) bool {
-	return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) && a.GetAddress() == b.GetAddress()
+// sameMembers reports whether two configurations have the same keys and addresses.
+func sameMembers(c, d *identity.Cluster) bool {
+	return slices.EqualFunc(c.Config.GetMembers(), d.Config.GetMembers(), func(a, b *wire.Member) bool {
+		return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) && a.GetAddress() == b.GetAddress()
+	})
 }
 
 // succeed returns the cluster that a proposed configuration makes of c. Revocations

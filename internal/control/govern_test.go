@@ -30,11 +30,11 @@ func ban(members ...int) func(*wire.Cluster) {
 	}
 }
 
-// rekey gives a member the keys that it has in another cluster.
-func rekey(m int, from *identitytest.Keys) func(*wire.Cluster) {
+// rekey gives member 6 the keys that it has in another cluster.
+func rekey(from *identitytest.Keys) func(*wire.Cluster) {
 	return func(c *wire.Cluster) {
-		fresh := from.Cluster.Config.Members[m]
-		c.Members[m].Ca, c.Members[m].BrokerKey = fresh.Ca, fresh.BrokerKey
+		fresh := from.Cluster.Config.Members[6]
+		c.Members[6].Ca, c.Members[6].BrokerKey = fresh.Ca, fresh.BrokerKey
 	}
 }
 
@@ -183,7 +183,8 @@ func TestReplacedKeysCountNowhereFromTheNextHeight(t *testing.T) {
 	if err := pool.AddRequest(c.State, ping); err != nil {
 		t.Fatal(err)
 	}
-	c.Decide(nil, c.Change(rekey(6, identitytest.New(7, 2)))...)
+	c.Decide(nil, c.Change(rekey(identitytest.New(7, 2)))...)
+	c.Decide(nil)
 
 	for name, block := range map[string]*control.Block{"report": c.Block(reports), "request": c.Block(c.Reports(), ping)} {
 		if _, err := control.OpenBlock(c.State.Cluster(), block.Bytes, cache); err == nil {
@@ -208,9 +209,11 @@ func TestTheClusterFileAloneFollowsChangesOfKeys(t *testing.T) {
 	c, fresh := newChain(), identitytest.New(7, 2)
 	do(c, c.Revoke(c.Keys.Credential(1, identity.Reader)))
 	c.Decide(nil, c.Change(addTopic)...)
-	c.Decide(nil, c.Change(rekey(6, fresh))...)
+	c.Decide(nil, c.Change(rekey(fresh))...)
 	do(c, c.Revoke(c.Keys.Credential(2, identity.Reader)))
 	c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Members[5].Address = "moved:1" })...)
+	restart(t, c)
+	c.Decide(nil)
 	restart(t, c)
 	changes := c.State.MembersChanges()
 
@@ -239,12 +242,61 @@ func TestTheClusterFileAloneFollowsChangesOfKeys(t *testing.T) {
 		"another proposal": func(m *wire.MembersChange) { m.Approvals[3] = c.Approve(admin(c, 4), other).Signed },
 		"bad signature":    func(m *wire.MembersChange) { m.Approvals[3].Signature[0]++ },
 		"later version":    func(m *wire.MembersChange) { m.Version += 100 },
-		"no proposal":      func(m *wire.MembersChange) { m.Proposal = nil },
+		"two brokers":      func(m *wire.MembersChange) { m.Confirmations = m.Confirmations[:2] },
+		"one broker twice": func(m *wire.MembersChange) { m.Confirmations = append(m.Confirmations[:2], m.Confirmations[0]) },
+		"forged confirmation": func(m *wire.MembersChange) {
+			m.Confirmations = m.Confirmations[:3]
+			m.Confirmations[2].Broker = 6
+		},
+		"no proposal": func(m *wire.MembersChange) { m.Proposal = nil },
 	} {
 		forged := proto.CloneOf(changes[0])
 		forge(forged)
 		if _, err := control.Follow(c.Keys.Cluster, forged); err == nil {
 			t.Errorf("followed a change with %s", name)
 		}
+	}
+}
+
+func TestSecretApprovalsOfAWithdrawnProposalProveNothing(t *testing.T) {
+	c := newChain()
+	change := c.Change(rekey(identitytest.New(7, 2)))
+	c.Decide(nil, change[:3]...)
+	withdraw(c, 0, change[0])
+
+	forged := &wire.MembersChange{Version: 2, Proposal: change[0].Signed}
+	for _, approval := range change[1:] {
+		forged.Approvals = append(forged.Approvals, approval.Signed)
+	}
+	for _, liar := range []wire.MemberID{3, 4} {
+		confirmation := c.Keys.Notary(liar).Sign(control.DomainConfirmation, &wire.Approve{Proposal: change[0].ID[:]})
+		forged.Confirmations = append(forged.Confirmations, confirmation)
+	}
+	if _, err := control.Follow(c.Keys.Cluster, forged); err == nil {
+		t.Error("followed a change that never took force")
+	}
+}
+
+func TestALockedChangeIsFinalAndALeaderOwesIt(t *testing.T) {
+	c := newChain()
+	stale, change := c.Reports(), c.Change(rekey(identitytest.New(7, 2)))
+	c.Decide(nil, change...)
+
+	// A leader that shows only two confirmations holds the change back, but cannot undo it.
+	follower := poolOf(c.Reports()...)
+	due := follower.Due(c.State)
+	reports := slices.Concat(c.Reports()[:2], stale[2:])
+	withdrawal := c.Sign(admin(c, 0), &wire.Request{Op: &wire.Request_Withdraw{Withdraw: &wire.Withdraw{Proposal: change[0].ID[:]}}})
+	decided := c.State.Apply(c.Block(reports, withdrawal, c.Propose(admin(c, 6), addTopic)))
+	wantRefusal(t, decided.Results[0], wire.Refusal_NOT_FOUND)
+	wantRefusal(t, decided.Results[1], wire.Refusal_CONFLICT)
+	if due == nil || due.Met(c.State) {
+		t.Fatal("the follower is owed nothing")
+	}
+
+	leader := poolOf(reports...)
+	leader.AddEvidence(1, due.Reports, due.Requests)
+	if decided := lead(t, c, leader); decided.Cluster.Version() != 2 || len(decided.MembersChanges) != 1 || !due.Met(c.State) {
+		t.Errorf("the evidence left the cluster at version %d", decided.Cluster.Version())
 	}
 }

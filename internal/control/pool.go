@@ -95,8 +95,9 @@ func (p *Pool) Prune(s *State) {
 	}
 }
 
-// advancedBy reports whether a block with these reports would order a bundle or move time.
+// advancedBy reports whether a block with these reports would order a bundle, move time
+// or put a locked proposal in force.
 func (s *State) advancedBy(reports []*Report) bool {
-	now, _ := s.timeAfter(reports)
-	return now > s.time || len(s.bundlesIn(reports)) > 0
+	worth := s.worth(reports)
+	return worth.time > s.time || worth.bundles > 0 || worth.enacts
 }

@@ -22,7 +22,7 @@ const (
 	// MaxHoldings bounds its runs.
 	MaxHoldings = 512
 	// MaxReportBytes bounds a report's encoded body.
-	MaxReportBytes = MaxReportHashes*proof.Size + MaxHoldings*32 + 128
+	MaxReportBytes = MaxReportHashes*proof.Size + MaxHoldings*32 + 512
 )
 
 // Report is a broker's report with a checked signature. It is immutable.
@@ -42,6 +42,9 @@ func OpenReport(c *identity.Cluster, signed *wire.Signed) (*Report, error) {
 		return nil, fmt.Errorf("report: %w", err)
 	}
 	if err := checkHoldings(body.GetHoldings()); err != nil {
+		return nil, err
+	}
+	if err := checkConfirmation(c, signed.GetBroker(), body.GetConfirmation()); err != nil {
 		return nil, err
 	}
 	return newReport(c, signed, body), nil

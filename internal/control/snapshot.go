@@ -16,6 +16,9 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(),
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt),
 	}
+	if s.locked != nil {
+		snapshot.Locked = s.locked.signed()
+	}
 	for _, p := range s.proposals {
 		snapshot.Proposals = append(snapshot.Proposals, p.signed())
 	}
@@ -51,17 +54,27 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 			Embedded: stream.GetEmbedded(), Next: stream.GetNext(), holder: holder, active: stream.GetActive(),
 		})
 	}
-	s.changes = slices.Clip(snapshot.GetMembersChanges())
-	copy(s.paidAt, snapshot.GetChangesPaidAt())
-	for _, signed := range snapshot.GetProposals() {
-		p, err := openProposal(cluster, signed)
-		if err != nil {
-			return nil, fmt.Errorf("snapshot's proposal: %w", err)
-		}
-		s.proposals = append(s.proposals, p)
+	if err := s.restoreGovernance(snapshot); err != nil {
+		return nil, fmt.Errorf("snapshot's proposal: %w", err)
 	}
 	if err := s.used.restore(snapshot.GetUsed()); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
+	s.changes = slices.Clip(snapshot.GetMembersChanges())
+	copy(s.paidAt, snapshot.GetChangesPaidAt())
+	for _, signed := range snapshot.GetProposals() {
+		p, err := openProposal(s.cluster, signed)
+		if err != nil {
+			return err
+		}
+		s.proposals = append(s.proposals, p)
+	}
+	if locked := snapshot.GetLocked(); locked != nil {
+		s.locked, err = openProposal(s.cluster, locked)
+	}
+	return err
 }

@@ -147,6 +147,7 @@ func (s *State) Apply(b *Block) *Decided {
 			d.Results[i].Request = r.ID[:]
 		}
 	}
+	s.enactConfirmed(b.Reports)
 	s.closeStreams()
 	d.Cluster, d.Streams, d.MembersChanges = s.cluster, s.streams, s.MembersChanges()
 	return d

@@ -230,7 +230,8 @@ func TestClientFollowsChangesOfMostKeysAndAddressesByTheirApprovals(t *testing.T
 	}
 }
 
-// approved returns a proposal of the first admin's, with approvals by the rest.
+// approved returns a proposal of the first admin's, with approvals by the rest and
+// confirmations by brokers 0 to 2.
 func (r *rig) approved(t *testing.T, next *identity.Cluster, admins ...*identity.Credential) *wire.MembersChange {
 	change := &wire.MembersChange{Version: next.Version()}
 	body := &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next.Config}}}
@@ -244,6 +245,9 @@ func (r *rig) approved(t *testing.T, next *identity.Cluster, admins ...*identity
 			continue
 		}
 		change.Proposal, body = request.Signed, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: request.ID[:]}}}
+	}
+	for broker := range wire.MemberID(3) {
+		change.Confirmations = append(change.Confirmations, r.keys.Notary(broker).Sign(control.DomainConfirmation, body.GetApprove()))
 	}
 	return change
 }

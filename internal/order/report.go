@@ -61,7 +61,8 @@ func (o *Order) report() {
 	r.sent = o.clock.now()
 	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
 		Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root,
-		Checkpoint: r.checkpoint.Height, CheckpointHash: slices.Clone(r.checkpoint.Hash[:]),
+		Confirmation: o.state.Confirmation(o.cfg.Notary),
+		Checkpoint:   r.checkpoint.Height, CheckpointHash: slices.Clone(r.checkpoint.Hash[:]),
 	})
 	o.cache.AddReport(r.latest)
 	o.send(agree.Everyone, reportFrame(r.latest))

@@ -46,14 +46,16 @@ func TestOpenSessionsObeyLaterChanges(t *testing.T) {
 			return l.Change(func(c *wire.Cluster) { c.Topics[0].Writers = []uint32{0} })
 		},
 		"CA replaced": func(l *statetest.Log, _ *statetest.Producer) []*identity.Request {
-			return l.Change(func(c *wire.Cluster) { c.Members[6].Ca = identitytest.New(7, 2).Authority(6).Certificate })
+			l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Members[6].Ca = identitytest.New(7, 2).Authority(6).Certificate })...)
+			return nil // the next block's reports confirm it
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLog()
 			p := l.OpenProducer(6, "")
 			last := p.Next(event(0, "in the same block"))
-			wantStatuses(t, l.Execute(l.Bundles([]*batch.Batch{last}), change(l, p)...), appended)
+			bundles := l.Bundles([]*batch.Batch{last})
+			wantStatuses(t, l.Execute(bundles, change(l, p)...), appended)
 			restart(t, l)
 			wantStatuses(t, l.Send(p.Next(event(0, "after it")), last), refused, appended)
 		})

@@ -25,6 +25,7 @@ func history() (*statetest.Log, *statetest.Producer) {
 	}
 	l.Execute(nil, l.Change(addTopic)...)
 	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Members[6].Address = "moved:1" })...)
+	l.Execute(nil)
 	l.Execute(nil, l.Change(addTopic)[:2]...)
 	l.Execute(nil, join(l, l.Keys.Credential(2, identity.Worker)), l.Revoke(l.Keys.Credential(3, identity.Reader)))
 	return l, p
@@ -33,7 +34,7 @@ func history() (*statetest.Log, *statetest.Producer) {
 // Brokers that disagree on this root would stop each other. Once a format is released,
 // a change here needs a new RulesVersion.
 func TestAFixedHistoryHasAFixedRoot(t *testing.T) {
-	const want = "36663cbb93c537ea4ea9339f21c60aca2e63ddc66c6664571bbadd587210166c"
+	const want = "5a448a4eca03859298fed7c47c5d1162f1bee53a3dde68d1b28969e1186a15fa"
 	for _, restarted := range []bool{false, true} {
 		l, p := history()
 		if restarted {

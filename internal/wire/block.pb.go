@@ -31,6 +31,7 @@ type Report struct {
 	Root           []byte                 `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`              // of that height
 	Checkpoint     uint64                 `protobuf:"varint,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // height of the latest one written
 	CheckpointHash []byte                 `protobuf:"bytes,6,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
+	Confirmation   *Signed                `protobuf:"bytes,7,opt,name=confirmation,proto3" json:"confirmation,omitempty"` // of the locked proposal, while there is one
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -103,6 +104,13 @@ func (x *Report) GetCheckpoint() uint64 {
 func (x *Report) GetCheckpointHash() []byte {
 	if x != nil {
 		return x.CheckpointHash
+	}
+	return nil
+}
+
+func (x *Report) GetConfirmation() *Signed {
+	if x != nil {
+		return x.Confirmation
 	}
 	return nil
 }
@@ -249,7 +257,7 @@ var File_block_proto protoreflect.FileDescriptor
 
 const file_block_proto_rawDesc = "" +
 	"\n" +
-	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xc6\x01\n" +
+	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xfc\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12-\n" +
 	"\bholdings\x18\x02 \x03(\v2\x11.tallylog.HoldingR\bholdings\x12\x1a\n" +
@@ -258,7 +266,8 @@ const file_block_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\x04R\n" +
 	"checkpoint\x12'\n" +
-	"\x0fcheckpoint_hash\x18\x06 \x01(\fR\x0echeckpointHash\"O\n" +
+	"\x0fcheckpoint_hash\x18\x06 \x01(\fR\x0echeckpointHash\x124\n" +
+	"\fconfirmation\x18\a \x01(\v2\x10.tallylog.SignedR\fconfirmation\"O\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +
@@ -292,13 +301,14 @@ var file_block_proto_goTypes = []any{
 }
 var file_block_proto_depIdxs = []int32{
 	1, // 0: tallylog.Report.holdings:type_name -> tallylog.Holding
-	3, // 1: tallylog.Block.reports:type_name -> tallylog.Signed
-	4, // 2: tallylog.Block.requests:type_name -> tallylog.SignedRequest
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: tallylog.Report.confirmation:type_name -> tallylog.Signed
+	3, // 2: tallylog.Block.reports:type_name -> tallylog.Signed
+	4, // 3: tallylog.Block.requests:type_name -> tallylog.SignedRequest
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_block_proto_init() }

@@ -1008,13 +1008,15 @@ func (x *Revoke) GetSerials() [][]byte {
 	return nil
 }
 
-// MembersChange is a proposal with its approvals. With those of 2f+1 members, it
-// proves a change of keys or addresses to anyone who knew the keys before.
+// MembersChange is a proposal with its approvals. With those of 2f+1 members, and f+1
+// brokers' confirmations that it was carried, it proves a change of keys or addresses to
+// anyone who knew the keys before.
 type MembersChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Proposal      *SignedRequest         `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	Approvals     []*SignedRequest       `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	Confirmations []*Signed              `protobuf:"bytes,4,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1068,13 @@ func (x *MembersChange) GetProposal() *SignedRequest {
 func (x *MembersChange) GetApprovals() []*SignedRequest {
 	if x != nil {
 		return x.Approvals
+	}
+	return nil
+}
+
+func (x *MembersChange) GetConfirmations() []*Signed {
+	if x != nil {
+		return x.Confirmations
 	}
 	return nil
 }
@@ -1623,8 +1632,8 @@ type ProposalInfo struct {
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Proposer      uint32                 `protobuf:"varint,2,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	Approvers     []uint32               `protobuf:"varint,3,rep,packed,name=approvers,proto3" json:"approvers,omitempty"` // the proposer too
-	Applied       bool                   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	Next          *Cluster               `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"` // only in ClusterInfo, as is the note
+	Applied       bool                   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`            // for good; a change of keys or addresses takes force a block or two later
+	Next          *Cluster               `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                   // only in ClusterInfo, as is the note
 	Note          string                 `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1972,7 +1981,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"{\n" +
+	"\rrequest.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\x1a\fsigned.proto\"{\n" +
 	"\rSignedRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
@@ -2024,11 +2033,12 @@ const file_request_proto_rawDesc = "" +
 	"\bWithdraw\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
-	"\aserials\x18\x01 \x03(\fR\aserials\"\x95\x01\n" +
+	"\aserials\x18\x01 \x03(\fR\aserials\"\xcd\x01\n" +
 	"\rMembersChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\bproposal\x18\x02 \x01(\v2\x17.tallylog.SignedRequestR\bproposal\x125\n" +
-	"\tapprovals\x18\x03 \x03(\v2\x17.tallylog.SignedRequestR\tapprovals\"X\n" +
+	"\tapprovals\x18\x03 \x03(\v2\x17.tallylog.SignedRequestR\tapprovals\x126\n" +
+	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\"X\n" +
 	"\x0fDescribeCluster\x12\x1c\n" +
 	"\tproposals\x18\x01 \x01(\bR\tproposals\x12'\n" +
 	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\"%\n" +
@@ -2152,7 +2162,8 @@ var file_request_proto_goTypes = []any{
 	(*BatchResult)(nil),     // 27: tallylog.BatchResult
 	(*GroupRequest)(nil),    // 28: tallylog.GroupRequest
 	(*Cluster)(nil),         // 29: tallylog.Cluster
-	(*GroupResult)(nil),     // 30: tallylog.GroupResult
+	(*Signed)(nil),          // 30: tallylog.Signed
+	(*GroupResult)(nil),     // 31: tallylog.GroupResult
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
@@ -2172,28 +2183,29 @@ var file_request_proto_depIdxs = []int32{
 	29, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
 	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
 	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
-	19, // 17: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	20, // 18: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	21, // 19: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	30, // 20: tallylog.Result.group:type_name -> tallylog.GroupResult
-	22, // 21: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	26, // 22: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	23, // 23: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
-	24, // 24: tallylog.Result.producers:type_name -> tallylog.ProducerList
-	0,  // 25: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	29, // 26: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	20, // 27: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	23, // 28: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
-	15, // 29: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
-	29, // 30: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	25, // 31: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	1,  // 32: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	19, // 33: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	30, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
+	19, // 18: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	20, // 19: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	21, // 20: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	31, // 21: tallylog.Result.group:type_name -> tallylog.GroupResult
+	22, // 22: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	26, // 23: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	23, // 24: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
+	24, // 25: tallylog.Result.producers:type_name -> tallylog.ProducerList
+	0,  // 26: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
+	29, // 27: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	20, // 28: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	23, // 29: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
+	15, // 30: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
+	29, // 31: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	25, // 32: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	1,  // 33: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	19, // 34: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2203,6 +2215,7 @@ func file_request_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_group_proto_init()
+	file_signed_proto_init()
 	file_request_proto_msgTypes[1].OneofWrappers = []any{
 		(*Request_OpenStream)(nil),
 		(*Request_Rejoin)(nil),

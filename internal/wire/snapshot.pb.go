@@ -128,6 +128,7 @@ type ControlSnapshot struct {
 	Proposals      []*MembersChange       `protobuf:"bytes,9,rep,name=proposals,proto3" json:"proposals,omitempty"` // open ones, with their approvals so far
 	MembersChanges []*MembersChange       `protobuf:"bytes,10,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
 	ChangesPaidAt  []int64                `protobuf:"varint,11,rep,packed,name=changes_paid_at,json=changesPaidAt,proto3" json:"changes_paid_at,omitempty"` // for each member
+	Locked         *MembersChange         `protobuf:"bytes,12,opt,name=locked,proto3" json:"locked,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -235,6 +236,13 @@ func (x *ControlSnapshot) GetMembersChanges() []*MembersChange {
 func (x *ControlSnapshot) GetChangesPaidAt() []int64 {
 	if x != nil {
 		return x.ChangesPaidAt
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetLocked() *MembersChange {
+	if x != nil {
+		return x.Locked
 	}
 	return nil
 }
@@ -889,7 +897,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xba\x03\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xeb\x03\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -903,7 +911,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\tproposals\x18\t \x03(\v2\x17.tallylog.MembersChangeR\tproposals\x12@\n" +
 	"\x0fmembers_changes\x18\n" +
 	" \x03(\v2\x17.tallylog.MembersChangeR\x0emembersChanges\x12&\n" +
-	"\x0fchanges_paid_at\x18\v \x03(\x03R\rchangesPaidAt\"\xc5\x01\n" +
+	"\x0fchanges_paid_at\x18\v \x03(\x03R\rchangesPaidAt\x12/\n" +
+	"\x06locked\x18\f \x01(\v2\x17.tallylog.MembersChangeR\x06locked\"\xc5\x01\n" +
 	"\x0eStreamSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06holder\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x06holder\x12\x10\n" +
@@ -995,20 +1004,21 @@ var file_snapshot_proto_depIdxs = []int32{
 	3,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
 	13, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
 	13, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
-	14, // 10: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	6,  // 11: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	7,  // 12: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	14, // 13: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	15, // 14: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	9,  // 15: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	9,  // 16: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	9,  // 17: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	10, // 18: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
+	14, // 11: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	6,  // 12: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	7,  // 13: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	14, // 14: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	15, // 15: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	9,  // 16: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	9,  // 17: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	9,  // 18: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	10, // 19: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

@@ -53,6 +53,7 @@ func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.
 // Report returns a broker's report that it holds those bundles now.
 func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report {
 	body := &wire.Report{Clock: c.Now, Holdings: control.Holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
+	body.Confirmation = c.State.Confirmation(c.Keys.Notary(broker))
 	return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
 }
 
@@ -107,6 +108,7 @@ func (c *Chain) Approve(admin *identity.Credential, proposal *identity.Request) 
 }
 
 // Change returns the requests by which the first 2f+1 members make that next version.
+// If it changes keys or addresses, it takes force with the block after theirs.
 func (c *Chain) Change(edit func(*wire.Cluster)) []*identity.Request {
 	requests := []*identity.Request{c.Propose(c.Keys.Credential(0, identity.Admin), edit)}
 	for member := 1; member < c.Keys.Cluster.Quorum(); member++ {
