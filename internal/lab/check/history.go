@@ -133,6 +133,8 @@ type Stay struct {
 	Worker   string
 	From, To time.Duration
 	Ending   Ending
+	// Sessions are the times at which it was let in: again, if it had expired.
+	Sessions []time.Duration
 }
 
 // Join notes that a worker began to join. Set To and Ending when it begins to depart.

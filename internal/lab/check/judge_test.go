@@ -88,6 +88,18 @@ func TestAnEventOfUnknownOutcomeMayBeDelivered(t *testing.T) {
 	})
 }
 
+func TestAWorkerThatExpiredAndCameBackExplainsItsMoves(t *testing.T) {
+	s := newStory(16)
+	s.give("b", 1, 0, 60, 1)
+	s.Tenures[0].Taken = true
+	s.give("c", 2, 45, 80, 50)
+	s.Stays[1].Sessions = []time.Duration{0, 59 * time.Second}
+	s.give("b", 3, 80, 100, 60)
+	if v := s.judge(); len(v.Violations) > 0 {
+		t.Fatal(v.Violations)
+	}
+}
+
 func TestEachCheckFailsWhenItsRuleIsBroken(t *testing.T) {
 	cases := []struct {
 		name string
@@ -112,7 +124,7 @@ func TestEachCheckFailsWhenItsRuleIsBroken(t *testing.T) {
 		{"a new owner starts before the commit", SafeCommits, func(s *story) { s.all(); s.Committed(Commit{group, 0, 1, 50}) }},
 		{"a commit moves back", SafeCommits, func(s *story) { s.all(); s.Committed(Commit{group, 0, 3, 90}); s.Committed(Commit{group, 0, 3, 85}) }},
 		{"a commit passes what was delivered", SafeCommits, func(s *story) { s.all(); s.Committed(Commit{group, 0, 3, 101}) }},
-		{"a lane moves for no reason", FewestMoves, func(s *story) { s.first(); s.second(); s.give("c", 3, 80, 100, 60) }},
+		{"a lane moves for no reason", FewestMoves, func(s *story) { s.first(); s.give("b", 2, 45, 80, 59); s.give("c", 3, 80, 100, 60) }},
 		{"an orderly handoff repeats events", FewestMoves, func(s *story) { s.first(); s.second(); s.give("c", 3, 75, 100, 20) }},
 		{"a refused event is delivered", RefusedIsFinal, func(s *story) { s.log = append(s.log, 7); s.producer.Refused(7); s.all() }},
 	}

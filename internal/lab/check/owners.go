@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/lab/grow"
 )
@@ -53,8 +54,15 @@ func (j *judge) judgeMove(old, next *Tenure) Move {
 // judgeNeed requires a cause for a move, and no repeats if the old owner was in good health.
 func (j *judge) judgeNeed(m Move) {
 	old, next := m.Old, m.New
-	joined := j.stays[next.Worker]
-	toNewcomer := joined != nil && next.FirstCall-joined.From <= j.rules.MoveWindow
+	if old.Taken {
+		return
+	}
+	// On a quiet lane the move may have come at any time between the two calls.
+	recent := func(join time.Duration) bool {
+		return join <= next.FirstCall && old.LastCall-join <= j.rules.MoveWindow
+	}
+	stay := j.stays[next.Worker]
+	toNewcomer := stay != nil && (recent(stay.From) || slices.ContainsFunc(stay.Sessions, recent))
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
 	if m.Departed == nil && !toNewcomer && !unseenOwner {

@@ -32,6 +32,8 @@ type Tenure struct {
 	// an earlier owner may have had too, and at the ends of the last calls.
 	Marks, Recent []Mark
 	Broken        []Violation
+	// Taken is for the caller to set if the owner was told that it had been too slow or silent.
+	Taken bool
 	// Repeats are stretches that this owner was given again.
 	Repeats []*Tenure
 

@@ -52,7 +52,8 @@ func (p *process) work(ctx context.Context, spec scenario.Worker) error {
 		return err
 	}
 	defer func() { _ = client.Close() }()
-	member, err := client.NewWorker(tallylog.WorkerConfig{Group: spec.Group.Name, Name: spec.Worker, OnLoss: w.lost}, w.handle)
+	joined := func(uint64) { stay.Sessions = append(stay.Sessions, p.Clock.Now()) }
+	member, err := client.NewWorker(tallylog.WorkerConfig{Group: spec.Group.Name, Name: spec.Worker, OnJoin: joined, OnLoss: w.lost}, w.handle)
 	if err != nil {
 		return err
 	}
@@ -93,6 +94,9 @@ func (w *worker) lost(loss tallylog.Loss) {
 	defer w.mu.Unlock()
 	if !w.plug.dead.Load() && loss.Cause != tallylog.CauseBalance && loss.Cause != tallylog.CauseLeave {
 		w.record.LanesLost++
+		if h := w.holds[loss.Lane]; h != nil && h.tenure.Epoch == loss.Epoch {
+			h.tenure.Taken = true
+		}
 	}
 }
 

@@ -119,6 +119,9 @@ func New(s *scenario.Scenario, loads []string, run *record.Run) (*Report, error)
 		Problems:         []string{},
 	}
 	b.addLoads()
+	if b.LanesLost > 0 && rules(s).MoveWindow > 0 && !s.Starved {
+		b.problem("healthy workers lost %d lanes", b.LanesLost)
+	}
 	b.addAcks()
 	b.Group = b.group(s.Groups[0])
 	for _, g := range s.Groups[1:] {

@@ -30,6 +30,8 @@ type Scenario struct {
 	OutsideFaults bool `toml:"outside_faults"`
 	// Overload says that the rate is more than the cluster can take, so that events may go unsent.
 	Overload bool `toml:"overload"`
+	// Starved says that the machine may be too busy to keep healthy workers from expiring.
+	Starved bool `toml:"starved"`
 
 	Cluster Cluster `toml:"cluster"`
 	// Settings left at zero keep the product's defaults.
