@@ -17,12 +17,13 @@ const (
 type lag struct {
 	cfg    *Config
 	theirs []uint64 // each peer's latest checkpoint
+	wiped  bool     // at the start
 	target uint64
 	due    time.Time
 }
 
 func newLag(cfg *Config) *lag {
-	return &lag{cfg: cfg, theirs: make([]uint64, cfg.Trust.Cluster().Size())}
+	return &lag{cfg: cfg, theirs: make([]uint64, cfg.Trust.Cluster().Size()), wiped: cfg.Store.Votes.MustRejoin()}
 }
 
 func (l *lag) note(r *control.Report) { l.theirs[r.Broker()] = r.Body.GetCheckpoint() }
@@ -34,8 +35,8 @@ func (l *lag) check() {
 		l.target = slices.Sorted(slices.Values(l.theirs))[len(l.theirs)-l.cfg.Trust.Cluster().Witnesses()]
 		l.due = now.Add(patience)
 	}
-	wiped := l.cfg.Store.Latest().Height == 0 && l.cfg.Store.Votes.MustRejoin()
-	if executed < l.target && (wiped || now.After(l.due)) {
+	empty := l.wiped && l.cfg.Store.Latest().Height == 0
+	if executed < l.target && (empty || now.After(l.due)) {
 		l.cfg.Behind(executed + 1)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/control/controltest"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lab/liar"
@@ -26,12 +27,14 @@ type cluster struct {
 	script   *storetest.Script
 	machines []*simhost.Machine
 	lies     liar.Tally
+	changes  []*wire.MembersChange // known to brokers started from now on
 }
 
 type node struct {
 	*simhost.Process
 	store  *store.Store
 	repair *repair.Repair
+	trust  *identity.Trust
 }
 
 func must(t *testing.T, err error) {
@@ -64,14 +67,15 @@ func (c *cluster) open(id wire.MemberID) *store.Store {
 func (c *cluster) start(id wire.MemberID, lies ...string) *node {
 	keys := c.script.Keys
 	trust, credential := identity.NewTrust(keys.Cluster), keys.Credential(id, identity.Broker)
-	n := &node{Process: c.machines[id].Start(trust, credential), store: c.open(id)}
+	n := &node{Process: c.machines[id].Start(trust, credential), store: c.open(id), trust: trust}
+	changes := c.changes
 	network, _ := liar.Wrap(liar.Config{
 		Loop: n.Loop, Network: n.Network, Trust: trust, Notary: keys.Notary(id), Lies: lies, Tally: &c.lies, Active: func() bool { return true },
 	})
 	n.repair = repair.New(repair.Config{
 		Loop: n.Loop, Network: network, Trust: trust, Notary: keys.Notary(id), Store: n.store, Log: n.Log,
 		Fatal:          func(err error) { c.t.Errorf("broker %d: %v", id, err) },
-		MembersChanges: func() []*wire.MembersChange { return nil },
+		MembersChanges: func() []*wire.MembersChange { return changes },
 		Fetched: func(snapshot *store.Snapshot, done func()) {
 			must(c.t, n.store.Install(snapshot))
 			done()
@@ -164,6 +168,22 @@ func TestACheckpointNeedsAQuorumHeardAndMoreThanFHolders(t *testing.T) {
 		if n := c.start(0); c.recover(n, 3*time.Second) || n.store.Latest().Height > 0 {
 			t.Errorf("with %s, a checkpoint was installed", name)
 		}
+	}
+}
+
+func TestReplacedKeysCannotProveACheckpoint(t *testing.T) {
+	c := newCluster(t, 100)
+	c.startAll(4, 5, 6) // with stolen keys, they answer first and tell of no change
+	chain, fresh := controltest.New(c.script.Keys), identitytest.New(7, 2).Cluster
+	for id := range 3 {
+		chain.Decide(nil, chain.Change(func(next *wire.Cluster) { next.Members[4+id].BrokerKey = fresh.Config.Members[4+id].BrokerKey })...)
+	}
+	c.changes = chain.State.MembersChanges()
+	c.machines[1].Latency = 100 * time.Millisecond
+	c.start(1)
+	n := c.start(0)
+	if c.recover(n, 3*time.Second); n.store.Latest().Height > 0 || n.trust.Cluster().Version() != 4 {
+		t.Errorf("at checkpoint %d, and version %d of 4", n.store.Latest().Height, n.trust.Cluster().Version())
 	}
 }
 
