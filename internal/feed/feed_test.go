@@ -1,0 +1,256 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func TestAnIdleConsumerGetsAllItsLanesAtOnceUnderTheBlocksOwnRoot(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.reader(1)
+	p.subscribe(plenty, 0, 1, 2)
+	r.feed.pace.tick = 20 * ms
+	r.append(10, 0, 1, 2, 3)
+	r.RunFor(ms)
+	if len(p.deliveries) != 1 || len(p.deliveries[0].Parts) != 3 || p.deliveries[0].OnDemand || r.reads != 0 {
+		t.Fatalf("got %v, with %d reads of the disk", p.deliveries, r.reads)
+	}
+}
+
+func TestTurnsSpreadEvenlyOverTheTick(t *testing.T) {
+	const consumers = 130
+	p := pace{tick: tickFor(consumers)}
+	if p.tick < 5*ms || p.tick > 10*ms {
+		t.Fatalf("the tick at full load is %v", p.tick)
+	}
+	perMillisecond := make([]int, p.tick/ms)
+	for worker := range uint64(consumers) {
+		perMillisecond[(p.untilTurn(worker+1, time.Unix(1, 0))-1)/ms]++
+	}
+	if slices.Max(perMillisecond)-slices.Min(perMillisecond) > 3 {
+		t.Fatalf("turns in each millisecond: %v", perMillisecond)
+	}
+}
+
+func TestCreditStopsALaneAndSaysWhatItNeeds(t *testing.T) {
+	r := newRig(t, Config{})
+	r.append(1000, 0, 0, 0)
+	cost := delivery.Cost(r.truth[0][0].Event)
+	p := r.reader(1)
+	p.subscribe(3*cost-1, 0)
+	if down := p.deliveries[0]; p.lastPart().End != 2 || !down.OnDemand || down.Notices[0].GetNeeds() != cost {
+		t.Fatalf("got %v", p.deliveries)
+	}
+	r.append(1000, 0)
+	if r.RunFor(10 * ms); len(p.deliveries) != 1 {
+		t.Fatalf("got %d frames with no credit", len(p.deliveries)-1)
+	}
+	if p.subscribe(3*cost, 0); p.lastPart().End != 3 {
+		t.Fatalf("got %v", p.lastPart())
+	}
+}
+
+func TestTheCacheIsBoundedInBytesAndAge(t *testing.T) {
+	r := newRig(t, Config{CacheBytes: 100_000})
+	for range 50 {
+		r.append(10_000, 0)
+	}
+	r.RunFor(ms)
+	id := lane.ID{Topic: identitytest.TopicID}
+	if c := &r.feed.cache; c.bytes > 100_000 || c.from(id, 40) != nil || c.from(id, 45) == nil {
+		t.Fatalf("it holds %d bytes in %d blocks", c.bytes, len(c.blocks))
+	}
+	r.RunFor(cacheAge + time.Second)
+	if c := &r.feed.cache; c.bytes != 0 || len(c.lanes[id]) != 0 {
+		t.Fatalf("it still holds %d bytes", c.bytes)
+	}
+}
+
+func TestNothingIsAddedToADeepQueue(t *testing.T) {
+	r := newRig(t, Config{CacheBytes: 1})
+	p := r.reader(1)
+	p.subscribe(plenty, 0)
+	p.conn.Hold(true)
+	for range 30 {
+		r.append(500_000, 0)
+		r.RunFor(10 * ms)
+	}
+	if queued := r.feed.consumers[0].conn.Queued(); queued > deepQueue+delivery.Channel.Down.Body {
+		t.Fatalf("%d bytes are queued", queued)
+	}
+	p.conn.Hold(false)
+	if r.RunFor(time.Second); p.lastPart().End != 30 {
+		t.Fatalf("it got to %d", p.lastPart().End)
+	}
+}
+
+func TestOnlyARightReceiptIsVouchedFor(t *testing.T) {
+	edits := map[string]func(*rig, *wire.FeedReceipt){
+		"right":             nil,
+		"past what it got":  func(_ *rig, m *wire.FeedReceipt) { m.To++ },
+		"before what it got": func(_ *rig, m *wire.FeedReceipt) { m.From-- },
+		"another epoch":     func(_ *rig, m *wire.FeedReceipt) { m.Epoch++ },
+		"another lane":      func(_ *rig, m *wire.FeedReceipt) { m.Lane++ },
+		"no seal":           func(_ *rig, m *wire.FeedReceipt) { m.Seal = nil },
+		"a public hash":     func(r *rig, m *wire.FeedReceipt) { m.Hash = r.truth[0][2].Chain[:] },
+	}
+	for name, edit := range edits {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{})
+			r.append(10, 0, 0, 0)
+			p := r.worker(1)
+			p.send(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 1, Epoch: 1, From: 1, Credit: plenty}}})
+			receipt := delivery.NewReceipt(p.hello, 0, 1, 1)
+			receipt.Add(&r.truth[0][1].Digest)
+			receipt.Add(&r.truth[0][2].Digest)
+			hash := receipt.Sum()
+			m := &wire.FeedReceipt{Epoch: 1, From: 1, To: 3, Hash: hash[:], Seal: p.lastPart().Seal}
+			if edit != nil {
+				edit(r, m)
+			}
+			up := &wire.FeedUp{Receipts: &wire.FeedReceipts{Lanes: []*wire.FeedReceipt{m}}}
+			p.send(up)
+			if edit != nil {
+				if len(p.vouchers) != 0 || !p.closed {
+					t.Fatalf("got %d vouchers; closed: %v", len(p.vouchers), p.closed)
+				}
+				return
+			}
+			var v wire.Voucher
+			if err := r.keys.Cluster.Open(group.DomainVoucher, p.vouchers[0], &v); err != nil || v.Ranges[0].To != 3 || v.Worker != p.hello.Worker {
+				t.Fatalf("got %v, %v", &v, err)
+			}
+			thief := r.dial(r.keys.Credential(2, identity.Worker), p.hello)
+			if thief.send(up); len(thief.vouchers) != 0 {
+				t.Fatal("a receipt worked on another connection")
+			}
+		})
+	}
+}
+
+func TestAWorkerCannotSkipTheBytesWhereCopiesAreFull(t *testing.T) {
+	r := newRig(t, Config{})
+	r.append(10, 0)
+	p := r.worker(1)
+	p.send(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 1, Credit: plenty, HeadsOnly: true}}})
+	if len(p.deliveries) != 0 || !p.closed {
+		t.Fatalf("got %v", p.deliveries)
+	}
+}
+
+func TestRolesAndAccessListsDenyByDefault(t *testing.T) {
+	r := newRig(t, Config{}, func(c *wire.Cluster) {
+		c.Topics[0].Readers, c.Groups[0].Members = []uint32{0, 1}, []uint32{0}
+		c.Topics = append(c.Topics, &wire.Topic{Id: 2, Name: "other", Lanes: 1, Readers: []uint32{0}})
+	})
+	r.append(10, 0)
+	for _, test := range []struct {
+		member  wire.MemberID
+		role    identity.Role
+		topic   uint32
+		group   string
+		allowed bool
+	}{
+		{1, identity.Reader, 1, "", true},
+		{0, identity.Worker, 1, identitytest.Group, true},
+		{2, identity.Reader, 1, "", false},
+		{0, identity.Worker, 1, "", false},
+		{0, identity.Reader, 1, identitytest.Group, false},
+		{1, identity.Worker, 1, identitytest.Group, false},
+		{0, identity.Worker, 2, identitytest.Group, false},
+		{0, identity.Worker, 1, "unknown", false},
+		{0, identity.Reader, 9, "", false},
+	} {
+		p := r.dial(r.keys.Credential(test.member, test.role), &wire.FeedHello{Topic: test.topic, Group: test.group})
+		if p.subscribe(plenty, 0); (p.bytes > 0) != test.allowed || (p.status.Refusal == "") != test.allowed {
+			t.Errorf("%+v got %d bytes, and the refusal %q", test, p.bytes, p.status.Refusal)
+		}
+	}
+}
+
+func TestARecoveringBrokerSaysNothing(t *testing.T) {
+	r := newRig(t, Config{})
+	r.append(10, 0)
+	r.feed.SetServing(false)
+	patient, hasty := r.reader(1), r.reader(1)
+	hasty.subscribe(plenty, 0)
+	if r.RunFor(time.Second); patient.status != nil || hasty.bytes > 0 {
+		t.Fatalf("got the status %v, and %d bytes", patient.status, hasty.bytes)
+	}
+	r.feed.SetServing(true)
+	if r.RunFor(5 * ms); patient.status == nil {
+		t.Fatal("no status once it has recovered")
+	}
+}
+
+func TestAFloodOfOldReadsGetsOneShareAndDelaysNoOwner(t *testing.T) {
+	r := newRig(t, Config{SendBytes: minSpare})
+	for range 20 {
+		r.append(200_000, 0, 0)
+	}
+	owner, modest := r.worker(1), r.reader(2)
+	owner.subscribe(plenty, 1)
+	var flood []*peer
+	for range 10 {
+		flood = append(flood, r.reader(1))
+	}
+	// Each reader starts again from the beginning, as fast as it is served.
+	replay := func(d time.Duration) {
+		for range d / (10 * ms) {
+			for _, p := range append(flood, modest) {
+				if part := p.lastPart(); len(p.deliveries) == 0 && p.bytes == 0 || part.GetEnd() == 40 {
+					p.deliveries = nil
+					up := &wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: part.GetSubscription() + 1, Credit: plenty}}}
+					p.conn.Send(wire.Encode(up))
+				}
+			}
+			r.append(10, 1)
+			r.RunFor(5 * ms)
+			if owner.lastPart().GetEnd() != uint64(len(r.truth[1])) {
+				t.Fatal("the lane's owner had to wait")
+			}
+			r.RunFor(5 * ms)
+		}
+	}
+	flooded := func() (bytes int) {
+		for _, p := range flood {
+			bytes += p.bytes
+		}
+		return bytes
+	}
+	replay(500 * ms)
+	many, one := flooded(), modest.bytes
+	replay(time.Second)
+	many, one = flooded()-many, modest.bytes-one
+	if one < minSpare*4/10 || many < minSpare*4/10 || one+many > minSpare*11/10 {
+		t.Fatalf("in a second, ten connections got %d MiB and one got %d MiB", many>>20, one>>20)
+	}
+}
+
+func FuzzCalls(f *testing.F) {
+	f.Add(wire.Encode(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 1, Credit: 200}, {Lane: 1, Id: 1, From: 1, Credit: plenty}}}),
+		wire.Encode(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 2, From: 1 << 63, Credit: plenty}, {Lane: 1}}}))
+	f.Add(wire.Encode(&wire.FeedUp{Receipts: &wire.FeedReceipts{Lanes: []*wire.FeedReceipt{{To: 1}}}}), []byte{})
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		r := newRig(t, Config{CacheBytes: 1000})
+		p := r.worker(1)
+		for _, head := range [][]byte{first, second} {
+			r.append(10, 0, 0, 1, 1)
+			p.conn.Send(head)
+			r.RunFor(2 * ms)
+		}
+		p.conn.Close()
+		r.RunFor(2 * readRetry)
+		if a := r.feed.accounts[1]; len(p.vouchers) > 0 || a.subscriptions != 0 || a.reads != 0 || len(r.feed.workers) != 0 {
+			t.Fatalf("%d vouchers; %d subscriptions and %d reads are left", len(p.vouchers), a.subscriptions, a.reads)
+		}
+	})
+}

@@ -1,0 +1,185 @@
+package tallylog_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/dispute"
+	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// appendPayments appends one batch, with the values "lane/index" for indexes in [from, to).
+func appendPayments(t *testing.T, c *tallylog.Client, lanes, from, to int) {
+	t.Helper()
+	var events []tallylog.Event
+	for lane := range lanes {
+		for i := from; i < to; i++ {
+			events = append(events, tallylog.Event{Topic: tallytest.Topic, Lane: &lane, Value: fmt.Appendf(nil, "%d/%d", lane, i)})
+		}
+	}
+	p, err := c.OpenProducer(t.Context(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pending, err := p.Send(t.Context(), nil, events...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := pending.Wait(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func collect[T any](all iter.Seq2[T, error]) (items []T, err error) {
+	for item, err := range all {
+		if err != nil {
+			return items, err
+		}
+		items = append(items, item)
+	}
+	return items, nil
+}
+
+func TestReadYieldsExactlyItsSpan(t *testing.T) {
+	c := tallytest.New(t, tallytest.Config{Members: 4, Lanes: 2}).Client(0)
+	appendPayments(t, c, 2, 0, 2)
+	first, err := collect(c.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}))
+	if err != nil || len(first) != 4 || first[0].Member != "bank-0" {
+		t.Fatalf("got %+v, %v", first, err)
+	}
+	appendPayments(t, c, 2, 2, 4)
+
+	for want, span := range map[string]tallylog.Span{
+		"1/0 1/1 1/2 1/3":     {Lanes: []int{1, 1}, UntilEnd: true},
+		"0/3 1/0":             {From: map[int]uint64{0: 3}, To: map[int]uint64{0: 4, 1: 1}},
+		"0/2 0/3 1/1 1/2 1/3": {Since: first[0].Appended.Add(1), From: map[int]uint64{1: 1}, UntilEnd: true},
+		"":                    {Since: time.Now().Add(time.Hour), UntilEnd: true},
+	} {
+		span.Topic = tallytest.Topic
+		records, err := collect(c.Read(t.Context(), span))
+		slices.SortStableFunc(records, func(a, b tallylog.Record) int { return a.Lane - b.Lane })
+		var values []string
+		for _, r := range records {
+			values = append(values, string(r.Value))
+		}
+		if got := strings.Join(values, " "); got != want || err != nil {
+			t.Errorf("got %q, %v; want %q", got, err, want)
+		}
+	}
+	for _, span := range []tallylog.Span{{Topic: "unknown"}, {Topic: tallytest.Topic, Lanes: []int{2}}} {
+		if _, err := collect(c.Read(t.Context(), span)); !errors.Is(err, tallylog.ErrNotFound) {
+			t.Errorf("%+v: %v", span, err)
+		}
+	}
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for record, err := range c.Read(ctx, tallylog.Span{Topic: tallytest.Topic, Lanes: []int{0}, From: map[int]uint64{0: 3}}) {
+		switch {
+		case err != nil && !errors.Is(err, context.Canceled):
+			t.Fatal(err)
+		case record.Offset == 3:
+			appendPayments(t, c, 1, 4, 5)
+		case record.Offset == 4:
+			cancel()
+		}
+	}
+	if ctx.Err() == nil {
+		t.Fatal("an endless read ended")
+	}
+}
+
+// settle works through the events of both lanes, and rejects the one at offset 1 of lane 0.
+func settle(t *testing.T, c *tallylog.Client, end uint64) {
+	t.Helper()
+	config := tallylog.WorkerConfig{Group: tallytest.Group, MaxBatch: 1, Until: []uint64{end, end}}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	left := 2 * end
+	config.OnCommit = func(commit tallylog.Commit) {
+		if left -= commit.To - commit.From; left == 0 {
+			cancel()
+		}
+	}
+	w, err := c.NewWorker(config, func(_ context.Context, b tallylog.Batch) error {
+		if b.Fence.Lane == 0 && b.Fence.Offset == 1 {
+			return tallylog.Reject(1, "no such account")
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := w.Run(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTheLedgerAndAProofSayWhoSettledAnEvent(t *testing.T) {
+	cluster := tallytest.New(t, tallytest.Config{Members: 4, Lanes: 2})
+	c := cluster.Client(0)
+	appendPayments(t, c, 2, 0, 3)
+	settle(t, cluster.Client(2), 3)
+
+	commits, err := collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, Lane: new(1), Member: "bank-2"}))
+	var next uint64
+	for _, e := range commits {
+		if e.From == next && e.Lane == 1 {
+			next = e.To
+		}
+	}
+	if err != nil || next != 3 {
+		t.Fatalf("got %+v, %v", commits, err)
+	}
+	if others, err := collect(c.Ledger(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group, Member: "bank-0"})); err != nil || len(others) > 0 {
+		t.Fatalf("got %+v, %v", others, err)
+	}
+
+	file, err := c.Prove(t.Context(), tallytest.Topic, 0, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	clusterFile := filepath.Join(filepath.Dir(cluster.AdminProfile()), "cluster.toml")
+	mailed := slices.Concat([]byte("\ufeff"), bytes.TrimSpace(bytes.ReplaceAll(file, []byte("\n"), []byte("\r\n"))))
+	finding, err := tallylog.Verify(clusterFile, mailed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if e := finding.Event; string(e.Value) != "0/1" || e.Member != "bank-0" || e.Commits[0].Member != "bank-2" || e.Rejections[0].Reason != "no such account" {
+		t.Fatalf("got %+v", e)
+	}
+	t.Logf("the proof has %d bytes", len(file))
+
+	other, err := c.Prove(t.Context(), tallytest.Topic, 1, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	otherProof, _, _ := dispute.Decode(other)
+	for name, forge := range map[string]func(*wire.EventProof){
+		"another value":  func(p *wire.EventProof) { p.Event.Answer.Event.Event = otherProof.Event.Answer.Event.Event },
+		"another offset": func(p *wire.EventProof) { p.Event.Query.GetEvent().Offset++ },
+		"another member": func(p *wire.EventProof) { p.Event.Answer.Event.Member++ },
+		"another worker": func(p *wire.EventProof) { p.Records[0].Answer.Records[0].Member++ },
+		"another commit": func(p *wire.EventProof) { p.Records = otherProof.Records },
+		"one broker":     func(p *wire.EventProof) { p.Event.Attestations[1] = p.Event.Attestations[0] },
+	} {
+		p, _, _ := dispute.Decode(file)
+		if raw := wire.Encode(p); bytes.Contains(raw, []byte("0/2")) || bytes.Contains(raw, []byte("1/1")) {
+			t.Fatal("the proof shows another payment")
+		}
+		forge(p)
+		if _, err := tallylog.Verify(clusterFile, dispute.EncodeEvent(p)); err == nil {
+			t.Errorf("a proof with %s held", name)
+		}
+	}
+}
