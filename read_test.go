@@ -158,7 +158,6 @@ func TestTheLedgerAndAProofSayWhoSettledAnEvent(t *testing.T) {
 	if e := finding.Event; string(e.Value) != "0/1" || e.Member != "bank-0" || e.Commits[0].Member != "bank-2" || e.Rejections[0].Reason != "no such account" {
 		t.Fatalf("got %+v", e)
 	}
-	t.Logf("the proof has %d bytes", len(file))
 
 	other, err := c.Prove(t.Context(), tallytest.Topic, 1, 1)
 	if err != nil {

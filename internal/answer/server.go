@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/evidence"
 	"github.com/tallyway/tallylog/internal/fair"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/query"
 	"github.com/tallyway/tallylog/internal/store"
@@ -23,13 +24,23 @@ const (
 	maxWaiting  = 8 << 20
 )
 
+// History is the part of a store.History that queries read. Its calls block.
+type History interface {
+	Floor() uint64
+	HeightBefore(time int64) (uint64, error)
+	Records(above uint64) (records []*wire.GroupRecord, through uint64, err error)
+	OffsetAt(id lane.ID, time int64) (uint64, error)
+	ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error)
+	SourceOf(id lane.ID, offset uint64) (store.Source, error)
+}
+
 // Config is what a Server needs.
 type Config struct {
 	Loop     loop.Loop
 	Network  transport.Network
 	Trust    *identity.Trust
 	Notary   *identity.Notary
-	History  *store.History
+	History  History
 	Evidence *evidence.Keeper
 }
 

@@ -51,14 +51,14 @@ func TestOnlyAFalseHeadConvicts(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, edit := range map[string]func(*wire.FalseHead){
-		"an honest head":        func(h *wire.FalseHead) { h.Accused = claim(liar, "abcd", 2) },
-		"another's lie":         func(h *wire.FalseHead) { h.Accused = claim(5, "aXc", 2) },
-		"two witnesses":         func(h *wire.FalseHead) { h.Witnesses = h.Witnesses[:2] },
-		"one witness twice":     func(h *wire.FalseHead) { h.Witnesses[2] = claim(1, "abcd", 2) },
-		"witnesses at odds":     func(h *wire.FalseHead) { h.Witnesses[2] = claim(2, "aY", 2) },
-		"another lane":          func(h *wire.FalseHead) { h.Lane++ },
-		"no accused":            func(h *wire.FalseHead) { h.Accused = nil },
-		"an unsigned witness":   func(h *wire.FalseHead) { h.Witnesses[0].Root.Signature[0] ^= 1 },
+		"an honest head":         func(h *wire.FalseHead) { h.Accused = claim(liar, "abcd", 2) },
+		"another's lie":          func(h *wire.FalseHead) { h.Accused = claim(5, "aXc", 2) },
+		"two witnesses":          func(h *wire.FalseHead) { h.Witnesses = h.Witnesses[:2] },
+		"one witness twice":      func(h *wire.FalseHead) { h.Witnesses[2] = claim(1, "abcd", 2) },
+		"witnesses at odds":      func(h *wire.FalseHead) { h.Witnesses[2] = claim(2, "aY", 2) },
+		"another lane":           func(h *wire.FalseHead) { h.Lane++ },
+		"no accused":             func(h *wire.FalseHead) { h.Accused = nil },
+		"an unsigned witness":    func(h *wire.FalseHead) { h.Witnesses[0].Root.Signature[0] ^= 1 },
 		"heads of other offsets": func(h *wire.FalseHead) { h.Accused = claim(liar, "abc", 3) },
 		"false links to an honest head": func(h *wire.FalseHead) {
 			honest := claim(liar, "abc", 2)
@@ -91,8 +91,8 @@ func TestOnlyARootThatContradictsWitnessesOfItsBlockConvicts(t *testing.T) {
 	}
 }
 
-func vote(broker wire.MemberID, round uint64, block byte) *wire.Signed {
-	return keys.Notary(broker).Sign(agree.DomainVote, VOTE)
+func vote(broker wire.MemberID, term uint64, block byte) *wire.Signed {
+	return keys.Notary(broker).Sign(agree.DomainVote, &wire.Vote{Kind: wire.Vote_WRITE, Height: 9, Term: term, Block: bytes.Repeat([]byte{block}, proof.Size)})
 }
 
 func TestOnlyTwoVotesOfOneRoundConvict(t *testing.T) {

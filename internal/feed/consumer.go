@@ -32,6 +32,8 @@ type consumer struct {
 	parked        []*subscription // wait for their member's share
 	reading       int             // reads queued or running
 	stored        int             // reads done and not yet sent
+	refused       bool            // the last status said so
+	limitedUntil  time.Time
 	lastSent      time.Time
 	owner         bool       // it had lanes of its own then
 	turn          loop.Timer // nil unless a flush is coming
@@ -85,55 +87,21 @@ func (c *consumer) greet(hello *wire.FeedHello) {
 	c.sendStatus()
 }
 
-// checkAccess says why a peer may not have what its hello asks for, if it may not.
-func checkAccess(cluster *identity.Cluster, peer identity.Peer, hello *wire.FeedHello) error {
-	topic := wire.TopicID(hello.Topic)
-	switch {
-	case !cluster.MayRead(peer.Member, topic):
-		return fmt.Errorf("member %s may not read topic %d", cluster.Member(peer.Member).GetName(), topic)
-	case hello.Group == "" && !peer.Roles.Has(identity.Reader):
-		return errors.New("reading outside a group takes the reader role")
-	case hello.Group == "":
-		return nil
-	case !peer.Roles.Has(identity.Worker):
-		return errors.New("working in a group takes the worker role")
-	case !cluster.MayWork(peer.Member, hello.Group) || cluster.Group(hello.Group).GetTopic() != hello.Topic:
-		return fmt.Errorf("member %s may not work in group %.64q", cluster.Member(peer.Member).GetName(), hello.Group)
-	}
-	return nil
-}
-
-// admitted reports whether the consumer may be sent events now.
-func (c *consumer) admitted() bool {
-	return c.feed.serving && checkAccess(c.feed.cfg.Trust.Cluster(), c.conn.Peer(), c.hello) == nil
-}
-
-func (c *consumer) sendStatus() {
-	f := c.feed
-	if !f.serving || c.hello == nil || c.congested() {
-		return
-	}
-	cluster := f.cfg.Trust.Cluster()
-	status := &wire.FeedStatus{Load: f.pace.load, Tick: int64(f.pace.tick), Version: cluster.Version()}
-	if err := checkAccess(cluster, c.conn.Peer(), c.hello); err != nil {
-		status.Refusal = err.Error()
-		c.dropAll()
-	}
-	transport.Send(c.conn, &wire.FeedDown{Height: f.block.Height, Status: status})
-}
-
 func (c *consumer) serve(subscriptions []*wire.FeedSubscription, voucher *wire.FeedVoucher) {
-	if !c.admitted() {
-		// It will start again from a status that admits it.
-		c.conn.Close()
+	if !c.admit() {
 		return
 	}
 	if voucher != nil {
 		transport.Send(c.conn, &wire.FeedDown{Height: c.feed.block.Height, Voucher: voucher})
 	}
 	for _, m := range subscriptions {
-		if err := c.subscribe(m); err != nil {
-			c.feed.cfg.Log.Warn("closing a consumer's connection", "member", c.member, "error", err)
+		switch err := c.subscribe(m); {
+		case errors.Is(err, errTooManyLanes):
+			c.limitedUntil = c.feed.cfg.Loop.Now().Add(limitedFor)
+			c.sendStatus()
+			return
+		case err != nil:
+			c.feed.cfg.Log.Debug("closing a consumer's connection", "member", c.member, "error", err)
 			c.conn.Close()
 			return
 		}
@@ -176,7 +144,7 @@ func (c *consumer) open(m *wire.FeedSubscription) (*subscription, error) {
 		return nil, fmt.Errorf("topic %d has no lane %d", id.Topic, m.Lane)
 	}
 	if c.account.subscriptions >= maxSubscriptions {
-		return nil, fmt.Errorf("a member may have %d lanes open at one broker", maxSubscriptions)
+		return nil, errTooManyLanes
 	}
 	s := &subscription{consumer: c, lane: id, id: m.Id, epoch: m.Epoch, from: m.From, next: m.From}
 	if f.block.Lanes != nil {

@@ -94,13 +94,13 @@ func TestNothingIsAddedToADeepQueue(t *testing.T) {
 
 func TestOnlyARightReceiptIsVouchedFor(t *testing.T) {
 	edits := map[string]func(*rig, *wire.FeedReceipt){
-		"right":             nil,
-		"past what it got":  func(_ *rig, m *wire.FeedReceipt) { m.To++ },
+		"right":              nil,
+		"past what it got":   func(_ *rig, m *wire.FeedReceipt) { m.To++ },
 		"before what it got": func(_ *rig, m *wire.FeedReceipt) { m.From-- },
-		"another epoch":     func(_ *rig, m *wire.FeedReceipt) { m.Epoch++ },
-		"another lane":      func(_ *rig, m *wire.FeedReceipt) { m.Lane++ },
-		"no seal":           func(_ *rig, m *wire.FeedReceipt) { m.Seal = nil },
-		"a public hash":     func(r *rig, m *wire.FeedReceipt) { m.Hash = r.truth[0][2].Chain[:] },
+		"another epoch":      func(_ *rig, m *wire.FeedReceipt) { m.Epoch++ },
+		"another lane":       func(_ *rig, m *wire.FeedReceipt) { m.Lane++ },
+		"no seal":            func(_ *rig, m *wire.FeedReceipt) { m.Seal = nil },
+		"a public hash":      func(r *rig, m *wire.FeedReceipt) { m.Hash = r.truth[0][2].Chain[:] },
 	}
 	for name, edit := range edits {
 		t.Run(name, func(t *testing.T) {
@@ -170,9 +170,31 @@ func TestRolesAndAccessListsDenyByDefault(t *testing.T) {
 		{0, identity.Reader, 9, "", false},
 	} {
 		p := r.dial(r.keys.Credential(test.member, test.role), &wire.FeedHello{Topic: test.topic, Group: test.group})
-		if p.subscribe(plenty, 0); (p.bytes > 0) != test.allowed || (p.status.Refusal == "") != test.allowed {
-			t.Errorf("%+v got %d bytes, and the refusal %q", test, p.bytes, p.status.Refusal)
+		if p.subscribe(plenty, 0); (p.bytes > 0) != test.allowed || (p.status.Refusal == nil) != test.allowed {
+			t.Errorf("%+v got %d bytes, and the refusal %v", test, p.bytes, p.status.Refusal)
 		}
+	}
+}
+
+func TestAMemberWithTooManyLanesOpenIsToldSoAndOthersAreNot(t *testing.T) {
+	const lanes = 4096
+	r := newRig(t, Config{}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	var all []uint32
+	for n := range uint32(lanes) {
+		all = append(all, n)
+	}
+	open := func(member wire.MemberID) *wire.Refusal {
+		p := r.reader(member)
+		p.subscribe(plenty, all...)
+		return p.status.Refusal
+	}
+	for range maxSubscriptions / lanes {
+		if refusal := open(1); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	if over, other := open(1), open(2); over.GetCode() != wire.Refusal_LIMIT || other != nil {
+		t.Fatalf("got %v and %v", over, other)
 	}
 }
 

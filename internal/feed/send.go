@@ -67,8 +67,7 @@ func (c *consumer) cancelTurn() {
 
 func (c *consumer) flush() {
 	c.cancelTurn()
-	if !c.admitted() {
-		c.conn.Close()
+	if !c.admit() {
 		return
 	}
 	for i := 0; i < framesPerFlush && len(c.due) > 0 && !c.congested(); i++ {

@@ -177,29 +177,29 @@ func TestTheNearestSourcesAreFoundAndKept(t *testing.T) {
 	}
 }
 
-func TestWorkersSpreadEvenlyAlsoAfterABrokerDies(t *testing.T) {
-	r := newRig(t, setup{})
-	var consumers []*consumer
+func TestWorkersSpreadEvenlyAsABrokerGoesAndComesBack(t *testing.T) {
+	r := newRig(t, setup{loadEach: 6 << 20})
 	for id := range wire.WorkerID(70) {
-		consumers = append(consumers, r.consume(id+1, uint32(id%16)))
+		r.consume(id+1, uint32(id%16))
 	}
-	loads := func() []int {
-		counts := make([]int, brokers)
-		for _, c := range consumers {
-			for _, id := range c.sourceIDs() {
-				counts[id]++
-			}
-		}
-		return counts
+	r.idle(2 * time.Second)
+	if counts := r.loads(); slices.Min(counts) != 30 || slices.Max(counts) != 30 {
+		t.Fatalf("at first, brokers have %v workers", counts)
 	}
-	r.flow(100*ms, lanesUpTo(16)...)
-	if counts := loads(); slices.Min(counts) != 30 || slices.Max(counts) != 30 {
-		t.Fatalf("brokers have %v workers", counts)
+	r.brokers[0].feed.SetServing(false)
+	r.idle(200 * ms)
+	if counts := r.loads(); counts[0] != 0 || slices.Max(counts) > 42 {
+		t.Fatalf("without one, brokers have %v workers", counts)
 	}
-	r.brokers[0].process.Kill()
-	r.flow(100*ms, lanesUpTo(16)...)
-	if counts := loads(); counts[0] != 0 || slices.Max(counts) > 42 {
-		t.Fatalf("brokers have %v workers", counts)
+	r.idle(firstShun)
+	r.brokers[0].feed.SetServing(true)
+	r.idle(15 * time.Second)
+	settled := r.loads()
+	if slices.Min(settled) < 25 || slices.Max(settled) > 35 {
+		t.Fatalf("with all back, brokers have %v workers", settled)
+	}
+	if r.idle(5 * time.Second); !slices.Equal(r.loads(), settled) {
+		t.Fatalf("workers are still moving: %v, then %v", settled, r.loads())
 	}
 }
 

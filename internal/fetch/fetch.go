@@ -29,8 +29,8 @@ type Config struct {
 	Worker wire.WorkerID
 	// Ready says that Take, which had nothing for the lane, now has something.
 	Ready func(lane uint32)
-	// Failed says that no more will come on the lane: it matches client.ErrTrimmed
-	// or client.ErrDenied. What was ready can still be taken.
+	// Failed says that no more will come on the lane: it matches client.ErrTrimmed,
+	// ErrDenied or ErrLimit. What was ready can still be taken.
 	Failed func(lane uint32, err error)
 }
 

@@ -19,8 +19,10 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/state/statetest"
+	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -35,22 +37,25 @@ type setup struct {
 	lanes      uint32
 	copies     wire.Copies
 	cacheBytes int64
-	lies       map[wire.MemberID]string
+	// loadEach, if set, is the load that brokers report for each of their consumers.
+	loadEach uint64
+	lies     map[wire.MemberID]string
 }
 
 // rig is real feeds on a simulated network, all given the blocks of one state machine.
 type rig struct {
 	setup
-	t        testing.TB
-	world    *simhost.World
-	keys     *identitytest.Keys
-	log      *statetest.Log
-	brokers  []*broker
-	truth    map[uint32][]lane.Entry
-	appended map[uint32][]time.Time
-	lying    bool
-	tally    liar.Tally
-	accused  map[wire.MemberID]int // evidence handed in
+	t         testing.TB
+	world     *simhost.World
+	keys      *identitytest.Keys
+	log       *statetest.Log
+	brokers   []*broker
+	consumers []*consumer
+	truth     map[uint32][]lane.Entry
+	appended  map[uint32][]time.Time
+	lying     bool
+	tally     liar.Tally
+	accused   map[wire.MemberID]int // evidence handed in
 }
 
 type broker struct {
@@ -90,6 +95,9 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 			Lies: []string{lie}, Active: func() bool { return r.lying }, Tally: &r.tally,
 		})
 	}
+	if r.loadEach > 0 {
+		network = loaded{network, func() uint64 { return r.loadEach * uint64(r.loads()[id]) }}
+	}
 	b.process = p
 	b.feed = feed.New(feed.Config{
 		Loop: p.Loop, Network: network, Trust: b.trust, Notary: r.keys.Notary(id), History: b, CacheBytes: r.cacheBytes, Log: p.Log,
@@ -121,6 +129,40 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 			b.feed.Publish(block)
 		}
 	}
+}
+
+// loads counts each broker's consumers.
+func (r *rig) loads() []int {
+	counts := make([]int, brokers)
+	for _, c := range r.consumers {
+		for _, id := range c.sourceIDs() {
+			counts[id]++
+		}
+	}
+	return counts
+}
+
+// loaded is a network that overrides the load in a feed's statuses, which spares a test the real bytes.
+type loaded struct {
+	transport.Network
+	load func() uint64
+}
+
+type loadedConn struct {
+	transport.Conn
+	load func() uint64
+}
+
+func (n loaded) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&loadedConn{c, n.load}) })
+}
+
+func (c *loadedConn) Send(head []byte, body ...[]byte) {
+	var down wire.FeedDown
+	if wire.Decode(head, &down) == nil && down.Status != nil {
+		down.Status.Load = c.load()
+	}
+	transport.Send(c.Conn, &down, body...)
 }
 
 type trimmed struct {
@@ -203,6 +245,7 @@ func (r *rig) consume(worker wire.WorkerID, lanes ...uint32) *consumer {
 		cfg.Group = identitytest.Group
 	}
 	c.Fetcher = New(cfg)
+	r.consumers = append(r.consumers, c)
 	for _, n := range lanes {
 		c.open(n, 0)
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -51,7 +53,7 @@ func (s *source) opened(conn transport.Conn) transport.Handler {
 }
 
 // serving reports whether the broker is connected, has recovered and admits this consumer.
-func (s *source) serving() bool { return s.status != nil && s.status.Refusal == "" }
+func (s *source) serving() bool { return s.status != nil && s.status.Refusal == nil }
 
 // usable is false for a proven liar too: there are at most f, so none is ever needed.
 func (s *source) usable() bool { return s.serving() && !s.fetcher.cfg.Client.Caught(s.id) }
@@ -166,14 +168,13 @@ func (f *Fetcher) heardStatus(s *source) {
 		return
 	}
 	f.dismiss(s)
-	// A broker with an older configuration may not know of the permission yet.
-	refusals := count(f.sources, func(s *source) bool {
-		return s.status.GetRefusal() != "" && s.status.Version >= f.cluster().Version()
+	// A broker with an older configuration may not know of a permission yet.
+	refusals := count(f.sources, func(other *source) bool {
+		return proto.Equal(other.status.GetRefusal(), s.status.Refusal) && other.status.Version >= f.cluster().Version()
 	})
 	if refusals >= f.witnesses() {
-		err := client.RefusalError(&wire.Refusal{Code: wire.Refusal_DENIED, Reason: "the brokers do not let this certificate read the topic"})
 		for _, c := range f.cursors {
-			c.fail(err)
+			c.fail(client.RefusalError(s.status.Refusal))
 		}
 	}
 }

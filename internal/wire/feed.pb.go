@@ -463,7 +463,7 @@ type FeedStatus struct {
 	Load          uint64                 `protobuf:"varint,1,opt,name=load,proto3" json:"load,omitempty"` // bytes sent a second, to all consumers
 	Tick          int64                  `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // of the configuration
-	Refusal       string                 `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`  // why this consumer gets nothing
+	Refusal       *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`  // why this consumer gets nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,11 +519,11 @@ func (x *FeedStatus) GetVersion() uint64 {
 	return 0
 }
 
-func (x *FeedStatus) GetRefusal() string {
+func (x *FeedStatus) GetRefusal() *Refusal {
 	if x != nil {
 		return x.Refusal
 	}
-	return ""
+	return nil
 }
 
 // FeedPart is a lane's next events, from the end of the last part up to a signed head.
@@ -807,7 +807,7 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\btallylog\x1a\fsigned.proto\"\xa9\x01\n" +
+	"feed.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xa9\x01\n" +
 	"\x06FeedUp\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.tallylog.FeedHelloR\x05hello\x12@\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1a.tallylog.FeedSubscriptionR\rsubscriptions\x122\n" +
@@ -841,13 +841,13 @@ const file_feed_proto_rawDesc = "" +
 	"\ton_demand\x18\x04 \x01(\bR\bonDemand\x12(\n" +
 	"\x05parts\x18\x05 \x03(\v2\x12.tallylog.FeedPartR\x05parts\x12.\n" +
 	"\anotices\x18\x06 \x03(\v2\x14.tallylog.FeedNoticeR\anotices\x12/\n" +
-	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"h\n" +
+	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"{\n" +
 	"\n" +
 	"FeedStatus\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x04R\x04load\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x03R\x04tick\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"\xe8\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12+\n" +
+	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\"\xe8\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\x12\x16\n" +
@@ -895,7 +895,8 @@ var file_feed_proto_goTypes = []any{
 	(*FeedNotice)(nil),       // 8: tallylog.FeedNotice
 	(*FeedVoucher)(nil),      // 9: tallylog.FeedVoucher
 	(*Signed)(nil),           // 10: tallylog.Signed
-	(*Path)(nil),             // 11: tallylog.Path
+	(*Refusal)(nil),          // 11: tallylog.Refusal
+	(*Path)(nil),             // 12: tallylog.Path
 }
 var file_feed_proto_depIdxs = []int32{
 	1,  // 0: tallylog.FeedUp.hello:type_name -> tallylog.FeedHello
@@ -907,13 +908,14 @@ var file_feed_proto_depIdxs = []int32{
 	7,  // 6: tallylog.FeedDown.parts:type_name -> tallylog.FeedPart
 	8,  // 7: tallylog.FeedDown.notices:type_name -> tallylog.FeedNotice
 	9,  // 8: tallylog.FeedDown.voucher:type_name -> tallylog.FeedVoucher
-	11, // 9: tallylog.FeedPart.path:type_name -> tallylog.Path
-	10, // 10: tallylog.FeedVoucher.voucher:type_name -> tallylog.Signed
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 9: tallylog.FeedStatus.refusal:type_name -> tallylog.Refusal
+	12, // 10: tallylog.FeedPart.path:type_name -> tallylog.Path
+	10, // 11: tallylog.FeedVoucher.voucher:type_name -> tallylog.Signed
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -921,6 +923,7 @@ func file_feed_proto_init() {
 	if File_feed_proto != nil {
 		return
 	}
+	file_request_proto_init()
 	file_signed_proto_init()
 	file_feed_proto_msgTypes[8].OneofWrappers = []any{
 		(*FeedNotice_Needs)(nil),

@@ -1,0 +1,63 @@
+package dispute
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/query"
+	"github.com/tallyway/tallylog/internal/state/statetest"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+var keys = identitytest.New(4, 1).Cheap()
+
+// proved has every broker attest that the first event of a real batch was this one.
+func proved(value string) *wire.EventProof {
+	b := statetest.New(keys).OpenProducer(1, "").Next(statetest.Event(0, "pay 10"), statetest.Event(0, "pay 20"))
+	event := statetest.Event(0, value)
+	a := &wire.Attested{
+		Query: &wire.Query{Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: uint32(identitytest.TopicID)}}},
+		Answer: &wire.QueryAnswer{Event: &wire.EventFacts{
+			Event: event.Append(nil), Member: 1, Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked,
+			Cursor: b.Cursor, Leaves: slices.Concat(b.Events[0].Leaf[:], b.Events[1].Leaf[:]), Signature: b.Signature(),
+		}},
+	}
+	for broker := range wire.MemberID(keys.Cluster.Size()) {
+		a.Attestations = append(a.Attestations, keys.Notary(broker).Sign(query.DomainAttestation, query.Attestation(a.Query, a.Answer)))
+	}
+	return &wire.EventProof{Event: a}
+}
+
+func TestNotEvenAllBrokersCanProveWhatTheKeyDidNotSign(t *testing.T) {
+	if _, err := VerifyEvent(keys.Cluster, proved("pay 10")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := VerifyEvent(keys.Cluster, proved("pay 99")); err == nil {
+		t.Fatal("an invented event was proved")
+	}
+}
+
+func TestAFileHoldsExactlyOneWholeProof(t *testing.T) {
+	file := EncodeEvent(proved("pay 10"))
+	for _, bad := range [][]byte{nil, file[:len(file)/2], slices.Concat(file, file)} {
+		if _, _, err := Decode(bad); err == nil {
+			t.Errorf("%q was read", bad)
+		}
+	}
+}
+
+func FuzzVerifyEvent(f *testing.F) {
+	f.Add(wire.Encode(proved("pay 10")))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p := &wire.EventProof{}
+		if wire.Decode(data, p) != nil {
+			return
+		}
+		if e, err := VerifyEvent(keys.Cluster, p); err == nil {
+			if _, value := e.Event.KeyValue(); string(value) != "pay 10" || e.Offset != 0 || e.Facts.Member != 1 {
+				t.Fatalf("proved %+v", e)
+			}
+		}
+	})
+}

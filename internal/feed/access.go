@@ -1,0 +1,62 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// limitedFor is how long a consumer is refused after it passed its member's limit.
+const limitedFor = 5 * time.Second
+
+var errTooManyLanes = errors.New("too many lanes are open")
+
+// allowed reports whether a peer may have what its hello asks for.
+func allowed(cluster *identity.Cluster, peer identity.Peer, hello *wire.FeedHello) bool {
+	if hello.Group == "" {
+		return peer.Roles.Has(identity.Reader) && cluster.MayRead(peer.Member, wire.TopicID(hello.Topic))
+	}
+	return peer.Roles.Has(identity.Worker) && cluster.MayWork(peer.Member, hello.Group) && cluster.Group(hello.Group).GetTopic() == hello.Topic
+}
+
+// refusal is nil if the consumer may be sent events.
+func (c *consumer) refusal() *wire.Refusal {
+	switch {
+	case !allowed(c.feed.cfg.Trust.Cluster(), c.conn.Peer(), c.hello):
+		return &wire.Refusal{Code: wire.Refusal_DENIED, Reason: "the certificate's roles, or an access list, forbid reading that"}
+	case c.feed.cfg.Loop.Now().Before(c.limitedUntil):
+		return &wire.Refusal{Code: wire.Refusal_LIMIT, Reason: fmt.Sprintf("a member may have %d lanes open at one broker", maxSubscriptions)}
+	}
+	return nil
+}
+
+// admit reports whether the consumer may be served now, and otherwise lets it know.
+func (c *consumer) admit() bool {
+	switch {
+	case !c.feed.serving:
+		c.conn.Close()
+	case c.refused:
+	case c.refusal() != nil:
+		c.sendStatus()
+	default:
+		return true
+	}
+	return false
+}
+
+// sendStatus also ends a refused consumer's subscriptions. It starts again from a status that admits it.
+func (c *consumer) sendStatus() {
+	f := c.feed
+	if !f.serving || c.hello == nil {
+		return
+	}
+	status := &wire.FeedStatus{Load: f.pace.load, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version(), Refusal: c.refusal()}
+	if c.refused = status.Refusal != nil; c.refused {
+		c.dropAll()
+	}
+	transport.Send(c.conn, &wire.FeedDown{Height: f.block.Height, Status: status})
+}
