@@ -39,7 +39,7 @@ A 20 s run at 50,000 events/s left about 195 KB for each of four load processes,
 
 I got one thing wrong. The first version kept the content hash of each event of unknown outcome, on
 the guess that there would be few. An overloaded run on separate machines left 1.8 MB on a producers'
-host after 20 s. The suspicion fell on the block size, but block sums for that run come to some 10 KB.
-Those hashes cannot be used unless the block size is 1, so now only their number is kept.
+host after 20 s. The suspicion fell on the block size, but that record held 1,925 block sums and 185,129
+such hashes. Those hashes cannot be used unless the block size is 1, so now only their number is kept.
 
 Fingerprints are 32 bits and not cryptographic: the lab's liars do not aim at the checker.

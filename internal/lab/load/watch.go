@@ -49,8 +49,7 @@ func (p *process) noteStatus(ctx context.Context, client *tallylog.Client) {
 		state.Leader = *status.Leader
 	}
 	for _, b := range status.Brokers {
-		state.Brokers = append(state.Brokers, string(b.State))
-		state.Executed = append(state.Executed, b.Executed)
+		state.Brokers = append(state.Brokers, record.Broker{Voting: b.State == tallylog.Voting, Executed: b.Executed, Whole: b.State != tallylog.Unreachable && b.MissingBlocks == 0})
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -66,9 +66,15 @@ type Replay struct {
 type State struct {
 	At      time.Duration
 	Leader  int // -1 if none is known
-	Brokers []string
-	// Executed is each broker's height, or 0 if it did not answer.
-	Executed []uint64
+	Brokers []Broker
+}
+
+// Broker is what one broker said of itself. It is zero if there was no answer.
+type Broker struct {
+	Voting   bool
+	Executed uint64
+	// Whole is set if it has no gap in its history.
+	Whole bool
 }
 
 // Lag is how many appended events a group had not yet committed.

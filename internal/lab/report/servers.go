@@ -9,9 +9,6 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
 
-// voting is the state of a broker that is in full service.
-const voting = "voting"
-
 // Server is one broker's or relay's use of its machine.
 type Server struct {
 	Name    string  `json:"name"`
@@ -36,9 +33,10 @@ type Fault struct {
 	Fired        bool            `json:"fired"`
 	AckGap       Millis          `json:"ack_gap_max_ms"`
 	ProducerWait Millis          `json:"producer_wait_max_ms"`
-	// NextAck and VotingAgain count from the restart or waking, if there was one.
+	// The rest count from the restart or waking, if there was one.
 	NextAck     Millis `json:"next_ack_ms,omitempty"`
 	VotingAgain Millis `json:"voting_again_ms,omitempty"`
+	Refilled    Millis `json:"refilled_ms,omitempty"`
 }
 
 // usages yields each of a server's notes of usage, with the one before it from the same process.
@@ -95,13 +93,13 @@ func (b *builder) addServers() {
 
 func (b *builder) blockRate(broker int) float64 {
 	seen := slices.DeleteFunc(slices.Clone(b.states), func(s record.State) bool {
-		return s.At < b.scenario.WarmUp.Duration || s.At > b.scenario.Length.Duration || s.Executed[broker] == 0
+		return s.At < b.scenario.WarmUp.Duration || s.At > b.scenario.Length.Duration || s.Brokers[broker].Executed == 0
 	})
 	if len(seen) < 2 {
 		return 0
 	}
 	first, last := seen[0], seen[len(seen)-1]
-	return round((float64(last.Executed[broker]) - float64(first.Executed[broker])) / (last.At - first.At).Seconds())
+	return round((float64(last.Brokers[broker].Executed) - float64(first.Brokers[broker].Executed)) / (last.At - first.At).Seconds())
 }
 
 func (b *builder) addLiars() {
@@ -151,7 +149,8 @@ func (b *builder) addFaults() {
 				f.Struck = append(f.Struck, n.Server)
 			}
 			if n.Undone != nil && *n.Undone == i {
-				f.NextAck, f.VotingAgain = b.nextAck(n.At), max(f.VotingAgain, b.votingAgain(n))
+				f.NextAck = b.nextAck(n.At)
+				b.addReturn(&f, n)
 			}
 		}
 		if f.Fired = len(f.Struck) == len(spec.Targets); !f.Fired {
@@ -176,17 +175,26 @@ func (b *builder) nextAck(after time.Duration) Millis {
 	return Millis(record.Never)
 }
 
-// votingAgain is the time from a broker's restart until its status showed it voting. It is zero for a relay.
-func (b *builder) votingAgain(undone record.Note) Millis {
+// addReturn measures how soon a broker that was restarted or woken was in full service.
+func (b *builder) addReturn(f *Fault, undone record.Note) {
 	broker := slices.Index(b.scenario.Servers(), undone.Server)
 	if broker >= b.scenario.Cluster.Brokers {
-		return 0
+		return
 	}
-	for _, s := range b.states {
-		if s.At > undone.At && s.Brokers[broker] == voting {
-			return Millis(s.At - undone.At)
+	until := func(reached func(record.Broker) bool) Millis {
+		for _, s := range b.states {
+			if s.At > undone.At && reached(s.Brokers[broker]) {
+				return Millis(s.At - undone.At)
+			}
 		}
+		return Millis(record.Never)
 	}
-	b.problem("%s was not voting again by the end", undone.Server)
-	return Millis(record.Never)
+	voting := until(func(s record.Broker) bool { return s.Voting })
+	if voting == Millis(record.Never) {
+		b.problem("%s was not voting again by the end", undone.Server)
+	}
+	f.VotingAgain = max(f.VotingAgain, voting)
+	if f.Do == scenario.Wipe {
+		f.Refilled = max(f.Refilled, until(func(s record.Broker) bool { return s.Voting && s.Whole }))
+	}
 }

@@ -112,5 +112,8 @@ func (f Fault) String() string {
 	if f.VotingAgain > 0 {
 		text += fmt.Sprintf(", voting in %v", f.VotingAgain)
 	}
+	if f.Refilled > 0 {
+		text += fmt.Sprintf(", refilled in %v", f.Refilled)
+	}
 	return text
 }
