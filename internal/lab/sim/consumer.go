@@ -60,9 +60,13 @@ func (r *run) addWorker(index int) {
 	})
 }
 
+func ownerOf(lane uint32, epoch uint64, id wire.WorkerID) check.Owner {
+	return check.Owner{Group: identitytest.Group, Lane: lane, Epoch: epoch, Worker: fmt.Sprint("worker ", id)}
+}
+
 func (w *groupWorker) handle(call worker.Call, done func(error)) func(wire.Cause) {
 	r := w.run
-	owner := check.Owner{Group: identitytest.Group, Lane: call.Lane, Epoch: call.Epoch, Worker: fmt.Sprint("worker ", call.Worker)}
+	owner := ownerOf(call.Lane, call.Epoch, call.Worker)
 	if w.tenures[owner] == nil {
 		w.tenures[owner] = r.history.Tenure(owner)
 	}

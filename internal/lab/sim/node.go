@@ -65,9 +65,15 @@ func (r *run) addClient(name string, roles identity.Roles, program func(*node, *
 func (r *run) addClientAs(name string, credential *identity.Credential, program func(*node, *client.Client)) {
 	var n *node
 	n = r.newNode(name, credential, func(p *simhost.Process, trust *identity.Trust) {
-		program(n, client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential}))
+		program(n, client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential, Lied: r.accuse}))
 	})
 	r.clients = append(r.clients, n)
+}
+
+func (r *run) accuse(broker wire.MemberID) {
+	if r.plan.characters[broker].honest() {
+		r.violate(Blameless, "broker %d is taken for a liar", broker)
+	}
 }
 
 func (r *run) addRelay(i int) {

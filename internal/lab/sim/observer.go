@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/query"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -25,6 +26,7 @@ const (
 type observer struct {
 	run        *run
 	client     *client.Client
+	queries    *query.Client
 	finished   bool
 	waitingFor error
 	// catchUpTo is a height that was decided after all rows were committed.
@@ -33,6 +35,7 @@ type observer struct {
 
 func (r *run) addObserver() {
 	r.observer = &observer{run: r, client: r.steadyClient("observer", r.keys.Credential(0, identity.Clients))}
+	r.observer.queries = query.NewClient(r.observer.client)
 	r.observer.client.Loop.After(observeEvery, r.observer.look)
 }
 
@@ -52,14 +55,22 @@ func (o *observer) look() {
 		if o.waitingFor = errors.Join(err, rowsLeft, uncommitted(lanes)); o.waitingFor == nil {
 			o.waitingFor = o.brokersBehind(result.Height)
 		}
-		o.finished = o.waitingFor == nil
-		if r.calm {
-			r.log.Debug("waiting", "for", o.waitingFor)
-			o.client.Loop.After(observeCalmEvery, o.look)
-		} else {
-			o.client.Loop.After(min(observeEvery, r.plan.storm-r.Elapsed()+observeCalmEvery), o.look)
+		if o.waitingFor != nil {
+			o.lookAgain()
+			return
 		}
+		o.waitingFor = errors.New("the ledger is being read")
+		o.readLedger(result, func(err error) {
+			o.waitingFor, o.finished = err, err == nil
+			o.lookAgain()
+		})
 	})
+}
+
+func (o *observer) lookAgain() {
+	r := o.run
+	r.log.Debug("waiting", "for", o.waitingFor)
+	o.client.Loop.After(min(observeEvery, max(r.plan.storm-r.Elapsed(), 0)+observeCalmEvery), o.look)
 }
 
 func (o *observer) rowsLeft() error {
@@ -93,7 +104,11 @@ func (o *observer) brokersBehind(height uint64) error {
 		if !b.alive() {
 			return fmt.Errorf("%s is down", b.Address)
 		}
-		if s := b.broker.Status(); s.State != wire.BrokerStatus_VOTING || s.Executed < o.catchUpTo {
+		s := b.broker.Status()
+		for _, liar := range s.Liars {
+			o.run.accuse(wire.MemberID(liar))
+		}
+		if s.State != wire.BrokerStatus_VOTING || s.Executed < o.catchUpTo {
 			return fmt.Errorf("%s is %v, and has decided %d and executed %d of %d", b.Address, s.State, s.Height, s.Executed, o.catchUpTo)
 		}
 		honest = append(honest, b)

@@ -39,6 +39,10 @@ const (
 	StoredByAll check.Promise = "stored-by-all"
 	// ExactlyOnce: producers that resume from their cursors store each row once, in order.
 	ExactlyOnce check.Promise = "exactly-once"
+	// CreditedOnce: the commit ledger credits each offset once, to a worker that handled it.
+	CreditedOnce check.Promise = "credited-once"
+	// Blameless: no client or broker takes an honest broker for a liar.
+	Blameless check.Promise = "blameless"
 	// Linearizable: control requests take effect once each, between call and return.
 	Linearizable check.Promise = "linearizable"
 )

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// ledger is the reading of the group's commit ledger that ends a run.
+type ledger struct {
+	*observer
+	at   *wire.Result // a description of the group
+	next map[uint32]uint64
+}
+
+// readLedger reads all that is kept, as of a description of the group.
+func (o *observer) readLedger(at *wire.Result, done func(error)) {
+	l := &ledger{observer: o, at: at, next: map[uint32]uint64{}}
+	l.read(&wire.RecordsPlace{Height: at.Floor + 1}, done)
+}
+
+func (l *ledger) read(from *wire.RecordsPlace, done func(error)) {
+	records := &wire.RecordsQuery{Group: identitytest.Group, Topic: uint32(identitytest.TopicID), Kind: wire.GroupRecord_COMMIT, From: from}
+	l.queries.Ask(&wire.Query{Height: l.at.Height, Question: &wire.Query_Records{Records: records}}, requestDeadline, func(a *wire.Attested, err error) {
+		page := a.GetAnswer()
+		if err != nil || page.Trimmed || page.Refusal != nil {
+			done(fmt.Errorf("reading the ledger gave %v: %w", page, err))
+			return
+		}
+		for _, record := range page.Records {
+			l.credit(record)
+		}
+		if page.Next != nil {
+			l.read(page.Next, done)
+			return
+		}
+		l.judgeEnds()
+		done(nil)
+	})
+}
+
+func (l *ledger) credit(c *wire.GroupRecord) {
+	r := l.run
+	if next, begun := l.next[c.Lane]; (begun || l.at.Floor == 0) && c.From != next {
+		r.violate(CreditedOnce, "lane %d: the commit from %d follows one up to %d", c.Lane, c.From, next)
+	}
+	l.next[c.Lane] = c.To
+	owner := ownerOf(c.Lane, c.Epoch, wire.WorkerID(c.Worker))
+	if !slices.ContainsFunc(r.history.Tenures, func(t *check.Tenure) bool { return t.Owner == owner && t.From <= c.From && c.To <= t.To }) {
+		r.violate(CreditedOnce, "%+v is credited with %d to %d, which its handler never got", owner, c.From, c.To)
+	}
+}
+
+func (l *ledger) judgeEnds() {
+	for number, info := range l.at.GetGroup().GetInfo().GetLanes() {
+		if next, begun := l.next[uint32(number)]; (begun || l.at.Floor == 0) && next != info.Committed {
+			l.run.violate(CreditedOnce, "lane %d: the ledger ends at %d, and %d is committed", number, next, info.Committed)
+		}
+	}
+}
