@@ -7,6 +7,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
@@ -23,6 +24,8 @@ var Channel = transport.Channel{
 	Up:      transport.Limits{Head: control.MaxRequestBytes + 1<<10, Queue: 16 << 20},
 	Down:    transport.Limits{Head: 4 << 20, Queue: 8 << 20},
 }
+
+const tickEvery = 500 * time.Millisecond
 
 // Config is what a Client, and all that is built on it, runs with.
 type Config struct {
@@ -43,6 +46,7 @@ type Client struct {
 	sent     map[identity.RequestID]*call
 	polls    []*poll
 	lastPoll uint64
+	ticker   loop.Timer
 	follower follower
 	closed   bool
 }
@@ -69,7 +73,9 @@ func (c *Client) Target(member wire.MemberID) transport.Target {
 // Close fails all that is pending with ErrClosed, and ends the connections.
 func (c *Client) Close() {
 	c.closed = true
-	c.follower.stop()
+	if c.ticker != nil {
+		c.ticker.Stop()
+	}
 	for _, b := range c.brokers {
 		b.link.Close()
 	}
@@ -89,7 +95,10 @@ func (c *Client) Connect() {
 			func() transport.Target { return c.Target(id) },
 			func(conn transport.Conn) transport.Handler { return c.opened(id, conn) })})
 	}
-	c.follower.ticker = loop.Every(c.Loop, followEvery, c.follow)
+	c.ticker = loop.Every(c.Loop, tickEvery, func() {
+		c.failIfUnwelcome()
+		c.follow()
+	})
 }
 
 func (c *Client) opened(id wire.MemberID, conn transport.Conn) transport.Handler {

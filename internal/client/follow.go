@@ -6,13 +6,11 @@ import (
 
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const (
-	followEvery      = 500 * time.Millisecond
 	describeDeadline = 5 * time.Second
 	// askingPatience is how long one broker gets to show its changes of members.
 	askingPatience = 2 * time.Second
@@ -26,16 +24,9 @@ var MembersChannel = transport.Channel{Name: "tallylog/members/1", Callers: iden
 // read does that. Past that point no result can be proved, so it asks one broker
 // after another for the approvals of each change, and needs just one to be in reach.
 type follower struct {
-	ticker     loop.Timer
 	describing bool
 	asking     bool
 	asked      int
-}
-
-func (f *follower) stop() {
-	if f.ticker != nil {
-		f.ticker.Stop()
-	}
 }
 
 // isStale reports whether f+1 brokers say that the configuration has changed.

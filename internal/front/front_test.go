@@ -151,6 +151,18 @@ func TestFailureSaysWhetherTheRequestWasSent(t *testing.T) {
 	}
 }
 
+func TestBannedClientIsToldSoWithoutWaitingForItsDeadline(t *testing.T) {
+	r := newRig()
+	for _, b := range r.brokers[2:] {
+		b.trust.Set(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Members[0].Banned = true }))
+	}
+	c, _ := r.client()
+	o := r.submit(c)
+	if r.RunFor(time.Second); !errors.Is(o.err, client.ErrRefused) || !errors.Is(o.err, client.ErrDenied) || !strings.Contains(o.err.Error(), "banned") {
+		t.Errorf("got %+v", o)
+	}
+}
+
 func TestCloseFailsPendingAndLaterCallsOnce(t *testing.T) {
 	r := newRig()
 	c, _ := r.client()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -98,11 +100,14 @@ func (t *TLS) judge(c *tlsConn) (*service, error) {
 }
 
 func (c *tlsConn) writeVerdict(refusal error) error {
-	var reason []byte
+	var reason, blame []byte
 	if refusal != nil {
-		reason = []byte(refusal.Error())
+		reason = []byte(strings.TrimPrefix(refusal.Error(), ErrDenied.Error()+": "))
 		reason = reason[:min(len(reason), verdictLimits.Head)]
 	}
-	_, err := c.tls.Write(append(appendSizes(nil, len(reason), 0), reason...))
+	if errors.Is(refusal, ErrDenied) {
+		blame = []byte{1}
+	}
+	_, err := c.tls.Write(slices.Concat(appendSizes(nil, len(reason), len(blame)), reason, blame))
 	return err
 }

@@ -28,6 +28,8 @@ var (
 	ErrTooLarge  = errors.New("frame is over the channel's limit")
 	ErrQueueFull = errors.New("peer reads too slowly")
 	ErrDenied    = errors.New("not admitted")
+	// ErrUnwelcome is the ErrDenied of a caller whose own certificate was refused.
+	ErrUnwelcome = fmt.Errorf("%w with this certificate", ErrDenied)
 )
 
 // CheckFrame returns ErrTooLarge for a frame past the limits.
@@ -38,10 +40,10 @@ func (l Limits) CheckFrame(head, body int) error {
 	return nil
 }
 
-// CheckConns returns ErrDenied if a member with so many connections may have no more.
+// CheckConns returns an error if a member with so many connections may have no more.
 func (ch Channel) CheckConns(open int) error {
 	if limit := cmp.Or(ch.Conns, DefaultConns); open >= limit {
-		return fmt.Errorf("%w: a member may have %d connections to %s", ErrDenied, limit, ch.Name)
+		return fmt.Errorf("a member may have %d connections to %s", limit, ch.Name)
 	}
 	return nil
 }

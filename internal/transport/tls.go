@@ -22,12 +22,13 @@ import (
 // On the wire, a connection is mutual TLS 1.3 whose ALPN name is the channel's.
 // Each end shows its certificate and then its member's CA. A frame is the lengths
 // of its head and body, as little-endian uint32s, and then both. The server's first
-// frame is its verdict on the caller: an empty head, or the reason for a refusal.
+// frame is its verdict on the caller: an empty head, or the reason for a refusal,
+// with a body of one byte if the caller's certificate is to blame.
 
 // reviewEvery is how often open connections are checked for revocation, expiry and bans.
 const reviewEvery = 500 * time.Millisecond
 
-var verdictLimits = Limits{Head: 1024}
+var verdictLimits = Limits{Head: 1024, Body: 1}
 
 // DialFunc opens a socket, like net.Dialer.DialContext.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -178,15 +179,19 @@ func (t *TLS) handshake(c *tlsConn, verdict func() error) error {
 }
 
 func (c *tlsConn) readVerdict() error {
-	head, _, err := c.readSizes(verdictLimits)
+	head, body, err := c.readSizes(verdictLimits)
 	if err != nil || head == 0 {
 		return err
 	}
-	reason, err := c.readFrame(head, 0)
+	reason, err := c.readFrame(head, body)
 	if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: the server says %q", ErrDenied, reason.Head)
+	kind := ErrDenied
+	if body > 0 {
+		kind = ErrUnwelcome
+	}
+	return fmt.Errorf("%w: the server says %q", kind, reason.Head)
 }
 
 func (t *TLS) admit(member wire.MemberID, state tls.ConnectionState, roles identity.Roles) (identity.Peer, error) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -157,6 +158,7 @@ func TestRefusalNamesItsCause(t *testing.T) {
 	withForeigner := identitytest.Changed(s.keys.Cluster, func(c *wire.Cluster) { c.Members[1].Ca = foreign.Authority(1).Certificate })
 	newer, toRelay := channel, channel
 	newer.Name, toRelay.Server = "test/2", identity.Admin
+	ourFault := []string{"needs one of worker", "expired", "CA of any member", "not from the current CA"}
 	for want, test := range map[string]struct {
 		cluster *identity.Cluster
 		as      *identity.Credential
@@ -173,6 +175,8 @@ func TestRefusalNamesItsCause(t *testing.T) {
 	} {
 		if _, err := s.dial(test.cluster, test.as, test.channel); !errors.Is(err, transport.ErrDenied) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want a refusal with %q", err, want)
+		} else if ours := slices.Contains(ourFault, want); errors.Is(err, transport.ErrUnwelcome) != ours {
+			t.Errorf("%v: the wrong certificate is blamed", err)
 		}
 	}
 	s.connect(s.keys.Credential(1, identity.Worker)) // another member has its own limit

@@ -153,10 +153,10 @@ func (n *network) connect(caller service, server *network, to transport.Target) 
 		return err
 	}
 	if err := far.authenticate(n.credential.Member); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", transport.ErrUnwelcome, err)
 	}
 	if err := served.channel.CheckConns(server.callers(far.peer.Member, served.channel.Name)); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", transport.ErrDenied, err)
 	}
 	near.start(caller.open)
 	far.start(served.open)
