@@ -20,7 +20,7 @@ Signatures alone do not stop someone who swaps another member's card before the 
 
 A proposal could be a file that is mailed around, signed offline and submitted with 2f+1 approvals. That needs no state, but every member must trust its copy to be current and someone must collect the signatures. We keep proposals in control state. What an approver reads is a difference that its own client computes from the configuration that would take effect, by way of JSON, so that a setting added later cannot be missing from it. Ids are not abbreviated: a proposer can grind two proposals that share a short prefix, show one, withdraw it and offer the other.
 
-Known weakness: approvals are also the proof of key changes for clients that have no blocks. A change that gathered 2f+1 signatures at different times, with a withdrawal in between, was never applied and yet convinces them.
+Known weakness: approvals are also the proof of key changes for clients that have no blocks. A change that gathered 2f+1 signatures at different times, with a withdrawal in between, was never applied and yet convinces them. (Since closed: see [proving-a-change-of-keys.md](proving-a-change-of-keys.md).)
 
 ## A member with new keys could not start
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxUsed bounds a member's executed requests that have not yet expired.
-	maxUsed = 1 << 16
+	maxUsed = 1 << 17
 	// Half of an id is enough here: only a second preimage would block another's request.
 	shortIDSize = 16
 )

@@ -1,0 +1,54 @@
+# What execution costs, and what keeps a snapshot cheap
+
+## The problem
+
+Execution is the one serial stage. At 400,000 events a second it gets a block of 2,000 events every 5 ms. The aim was well under 0.4 µs an event, and a
+snapshot that stalls it for a millisecond or two.
+
+## What was built
+
+Appending to each lane's list as events come would grow 512 slices a block. So the appender counts each lane's events while it judges batches, makes one
+allocation for the block, fills it, and then hashes lane by lane. Sessions are looked up once a batch, and topics and lanes are slice indexes. A test checks
+that allocations do not grow with events.
+
+`go test ./internal/state -bench . -cpu 4`, one run on an AMD EPYC while it was otherwise nearly idle. Each block also has ten requests.
+
+| Lanes | Batches × events | A block | An event |
+|---|---|---|---|
+| 512 | 200 × 10 | 0.79 ms | 0.40 µs |
+| 512 | 20 × 100 | 0.75 ms | 0.38 µs |
+| 4,096 | 200 × 10 | 1.71 ms | 0.85 µs |
+| 4,096 | 1 × 1 | 0.10 ms | |
+
+So the aim was met only just, at 512 lanes: 16% of a core. At 4,096 lanes it was missed by a factor of two, which is still a third of a core. The benchmark
+reuses its events, so they are warmer in the cache than a broker's would be.
+
+I had guessed that results' encoding and the session map would matter. In the profile of the first row they are 3% and 2% of execution. SHA-256 is about 60%: the
+lanes' chains 38%, and the tree of lane heads 26% with its copying. At 4,096 lanes nearly every event has a lane to itself, and so pays for a leaf and about two nodes.
+
+## Options not taken (on paper)
+
+- **Pages of 64 lanes, copied on write.** It saves the 0.10 ms of a nearly empty block, and nothing under load, where every page is dirty.
+- **Hashing lanes on several cores.** The core would need goroutines, which the simulator cannot replay. Worth another look only if execution becomes the limit.
+- **One chain step for a run of events.** A consumer could then verify only at the ends of runs, and a delivery could not stop short.
+
+## Snapshots
+
+The plan had `Snapshot` build the protobuf message. For 5,000 sessions that is thousands of allocations on the serial stage, so it only copies flat values, and
+`Encode` sorts and builds off the loop. That is safe because nothing a session points to is overwritten: windows are appended to and re-sliced, never edited.
+
+Used request ids were the other worry: 20,000 at a time, in a map, and a snapshot must list them in one order. An id covers its request's expiry, so ids are filed by
+(second of expiry, member). Each bucket has a small map and an append-only list in execution order. A snapshot shares the lists, and expiry drops whole buckets.
+
+| Lanes, producers | Taking it | Encoding it | Size |
+|---|---|---|---|
+| 512, 210 | 0.30 ms | 0.6 ms | 0.48 MB |
+| 4,096, 5,000 | 5.7 ms | 10.8 ms | 3.7 MB |
+
+In the second row, 93% of the taking was the groups' deep copy of 4,096 lagging lanes, not the sessions that I had planned for.
+
+## A refusal must be true
+
+The first sketch dropped a session when it ended, and refused batches of unknown sessions. But the retry of an appended batch would then be told "refused", and its
+sender might pay again. Unknown old sessions now get "forgotten", which the client reports as an unknown outcome. Ended sessions stay as bounded tombstones, so that a
+fenced producer still gets a clear refusal. The property test sends any batch ever signed in any order, and fails if one is ever both appended and refused.
