@@ -14,12 +14,10 @@ import (
 
 const dripPause = 500 * time.Millisecond
 
-// rogue is a hostile worker. What it handles counts for the checker, but not toward latency.
+// rogue is a hostile worker.
 type rogue struct {
-	*process
+	*worker
 	scenario.Rogues
-	name, group string
-	tenures     map[check.Owner]*check.Tenure // under process.mu
 }
 
 // startRogues starts this process's part of every group's rogues.
@@ -29,9 +27,10 @@ func (p *process) startRogues(ctx context.Context, start func(name string, at ti
 		for _, spec := range g.Rogues {
 			for i := range spec.Workers {
 				if n++; p.Workers.has(n) {
-					r := &rogue{p, spec, fmt.Sprint("rogue-", n), g.Name, map[check.Owner]*check.Tenure{}}
+					name := fmt.Sprint("rogue-", n)
+					r := &rogue{p.newWorker(scenario.Worker{Stay: check.Stay{Worker: name}, Group: &g}), spec}
 					stagger := spec.Stay.Duration * time.Duration(i) / time.Duration(spec.Workers)
-					start(r.name, spec.At.Duration+stagger, func() error { return r.play(ctx) })
+					start(name, spec.At.Duration+stagger, func() error { return r.play(ctx) })
 				}
 			}
 		}
@@ -61,7 +60,7 @@ func (r *rogue) stay(ctx context.Context, until time.Duration) error {
 	ctx, cancel := r.Clock.Deadline(ctx, until)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = client.Close() })
-	w, err := client.NewWorker(tallylog.WorkerConfig{Group: r.group, Name: r.name, MaxBatch: 1, OnGrant: r.granted}, r.handle)
+	w, err := client.NewWorker(tallylog.WorkerConfig{Group: r.spec.Group.Name, Name: r.spec.Worker, MaxBatch: 1, OnGrant: r.granted}, r.handle)
 	if err != nil {
 		return err
 	}
@@ -75,7 +74,7 @@ func (r *rogue) stay(ctx context.Context, until time.Duration) error {
 func (r *rogue) granted(fence tallylog.Fence) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	*grow.At(&r.record.Groups[r.group].RogueGrants, fence.Lane)++
+	*grow.At(&r.totals.RogueGrants, fence.Lane)++
 }
 
 func (r *rogue) handle(ctx context.Context, b tallylog.Batch) error {
@@ -85,12 +84,6 @@ func (r *rogue) handle(ctx context.Context, b tallylog.Batch) error {
 	if ctx.Err() != nil || !r.Clock.Until(ctx, r.Clock.Now()+dripPause) {
 		return ctx.Err()
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	owner := check.Owner{Group: r.group, Lane: uint32(b.Lane), Epoch: b.Epoch, Worker: r.name}
-	if r.tenures[owner] == nil {
-		r.tenures[owner] = r.record.History.Tenure(owner)
-	}
-	r.tenures[owner].Deliver(r.Clock.Now(), r.appendSeen(nil, b.Events))
+	r.note(r.Clock.Now(), b, r.appendSeen(nil, b.Events))
 	return nil
 }

@@ -36,10 +36,14 @@ type hold struct {
 // scratch has room for one handler call's events.
 var scratch = sync.Pool{New: func() any { return new([]check.Event) }}
 
+func (p *process) newWorker(spec scenario.Worker) *worker {
+	return &worker{process: p, spec: spec, totals: p.record.Groups[spec.Group.Name], holds: map[int]*hold{}}
+}
+
 // work plays one worker from its join to its departure. One that stays is
 // unplugged at the end, so that the end of the run moves no lanes.
 func (p *process) work(ctx context.Context, spec scenario.Worker) error {
-	w := &worker{process: p, spec: spec, totals: p.record.Groups[spec.Group.Name], holds: map[int]*hold{}}
+	w := p.newWorker(spec)
 	p.mu.Lock()
 	stay := p.record.History.Join(spec.Worker, p.Clock.Now())
 	p.mu.Unlock()
