@@ -27,6 +27,12 @@ The figures are the last moment, in a 90 s run, at which under 95% were.
 
 The last row's first figure was taken after the deadline below had been shortened.
 
+On real processes, `tallylab run scenarios/hostile/rogue-workers.toml` sets 80 idle, dripping and flapping workers against
+50 honest ones on 512 lanes, at 5,000 events/s, while two brokers call every worker silent. In three runs, lanes on time
+fell to 39, 43 and 43%, and were back at 95% for the rest of the minute after 10.9, 12.4 and 12.2 s. The first run was
+before departures were counted. No honest worker lost a lane. The machine was overloaded by other work, so these runs say
+nothing of latency.
+
 ## What failed
 
 - **Stalling in turn.** Lanes taken from one hostile member went to the other, which had served its own lanes well.
