@@ -3,8 +3,6 @@ package control
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -59,12 +57,9 @@ func OpenBlock(c *identity.Cluster, encoded []byte, cache *Cache) (*Block, error
 	if len(encoded) > MaxBlockBytes {
 		return nil, fmt.Errorf("block of %d bytes is over the limit of %d", len(encoded), MaxBlockBytes)
 	}
-	// Counting first keeps a block of millions of empty entries from being decoded.
-	if limit := (reportsPerBroker+shareRequests)*c.Size() + 3; countFields(encoded) > limit {
-		return nil, fmt.Errorf("block has more than %d fields", limit)
-	}
 	body := new(wire.Block)
-	if err := wire.Decode(encoded, body); err != nil {
+	const fieldsEach = 5 // of a report or request, with the one that holds it
+	if err := wire.DecodeAtMost(fieldsEach*(reportsPerBroker+shareRequests)*c.Size()+3, encoded, body); err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
 	if len(body.GetReports()) > reportsPerBroker*c.Size() || len(body.GetRequests()) > shareRequests*c.Size() {
@@ -90,15 +85,4 @@ func OpenBlock(c *identity.Cluster, encoded []byte, cache *Cache) (*Block, error
 	}
 	b.opened = true
 	return b, nil
-}
-
-func countFields(encoded []byte) (fields int) {
-	for ; len(encoded) > 0; fields++ {
-		_, _, size := protowire.ConsumeField(encoded)
-		if size < 0 {
-			break
-		}
-		encoded = encoded[size:]
-	}
-	return fields
 }

@@ -48,6 +48,7 @@ type broker struct {
 	votes   *store.Votes
 	lies    []string
 	height  uint64
+	reports int
 	behind  bool
 	failure error
 }
@@ -108,7 +109,7 @@ func (c *cluster) start(brokers ...*broker) {
 			Votes: folder.Votes, State: control.New(c.keys.Cluster), Log: b.process.Log,
 			Fatal:    func(err error) { b.failure = err },
 			Decided:  func(d *control.Decided) { c.decided(b, d) },
-			Reported: func(*control.Report) {},
+			Reported: func(*control.Report) { b.reports++ },
 			Behind:   func(uint64) { b.behind = true },
 			Voting:   func(bool) {},
 			Lied:     c.lied,

@@ -99,6 +99,9 @@ func (o *Order) settle() {
 	}
 	o.publish()
 	o.log.flush()
+	for _, p := range o.peers {
+		p.valve.SetFull(o.log.bytes > maxUnsynced)
+	}
 }
 
 // drain carries out the core's output. It must follow each call that can decide.

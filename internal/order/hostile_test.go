@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/order"
 	"github.com/tallyway/tallylog/internal/proof"
@@ -115,6 +116,22 @@ func TestVotesForLaterHeightsCannotFillMemory(t *testing.T) {
 		t.Errorf("%d messages are held", held)
 	}
 	c.atMost("stall", c.stall(), 50*time.Millisecond)
+}
+
+func TestFloodOfFramesIsReadAtALimitedRate(t *testing.T) {
+	t.Parallel()
+	c := running(t, 4, 1)
+	report := control.SignReport(c.keys.Cluster, c.keys.Notary(3), &wire.Report{})
+	c.impersonate(func(conn transport.Conn) {
+		for range 20_000 {
+			transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Report{Report: report.Signed}})
+		}
+	})
+	c.RunFor(500 * time.Millisecond)
+	if got := c.brokers[1].reports; got < 5000 || got > 15_000 {
+		t.Errorf("%d reports were read", got)
+	}
+	c.atMost("stall", c.stall(), 100*time.Millisecond)
 }
 
 func TestPeerThatClaimsToBeAheadDoesNotHoldUpCatchingUp(t *testing.T) {

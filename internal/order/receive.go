@@ -42,7 +42,7 @@ type arrival struct {
 // because a broker that is behind may not know that peer's new key yet.
 func (l *link) receive(f transport.Frame) (func(), error) {
 	frame := new(wire.OrderFrame)
-	if err := wire.Decode(f.Head, frame); err != nil {
+	if err := wire.DecodeAtMost(maxFields, f.Head, frame); err != nil {
 		return nil, err
 	}
 	o, p := l.order, l.peer

@@ -12,8 +12,12 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// lazyBytes is how much may wait for a sync that nothing needs yet.
-const lazyBytes = 1 << 20
+const (
+	// lazyBytes is how much may wait for a sync that nothing needs yet.
+	lazyBytes = 1 << 20
+	// maxUnsynced is how much may wait for a slow disk before no more is read from peers.
+	maxUnsynced = 16 << 20
+)
 
 // voteLog gathers records into one sync for all that is waiting.
 //

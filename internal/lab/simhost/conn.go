@@ -39,6 +39,7 @@ type conn struct {
 	next     *event // the pending call of deliver
 	watchdog *event // pending while the peer gets nothing through
 
+	steps        int // waiting for the loop
 	opened, held bool
 	closed       bool
 	dropSteps    bool // Close was called
@@ -181,7 +182,12 @@ func (c *conn) push(p packet) {
 
 func (c *conn) isCut() bool { return c.network.world.isCut(c.other.machine(), c.machine()) }
 
-func (c *conn) reading() bool { return c.opened && !c.held && !c.network.process.frozen }
+// maxSteps waiting for the loop pause reading, as they do on a real connection.
+const maxSteps = 256
+
+func (c *conn) reading() bool {
+	return c.opened && !c.held && c.steps < maxSteps && !c.network.process.frozen
+}
 
 // wake arranges for whatever this end should do next.
 func (c *conn) wake() {
@@ -233,9 +239,13 @@ func (c *conn) receive(f transport.Frame) error {
 	}
 	step, err := c.handler.Receive(f)
 	if err == nil && step != nil && !c.closed {
+		c.steps++
 		c.loop.Post(func() {
 			if !c.dropSteps {
 				step()
+			}
+			if c.steps--; c.steps == maxSteps-1 {
+				c.wake()
 			}
 		})
 	}
