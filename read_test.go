@@ -112,7 +112,7 @@ func settle(t *testing.T, c *tallylog.Client, end uint64) {
 		}
 	}
 	w, err := c.NewWorker(config, func(_ context.Context, b tallylog.Batch) error {
-		if b.Fence.Lane == 0 && b.Fence.Offset == 1 {
+		if b.Lane == 0 && b.Offset == 1 {
 			return tallylog.Reject(1, "no such account")
 		}
 		return nil

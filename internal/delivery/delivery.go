@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A frame is full at FrameParts parts and notices, or once its events cost FrameCost.
+	// FrameParts bounds the parts and notices of one frame.
 	FrameParts = 256
-	// FrameCost may be passed by one event.
+	// FrameCost is what the events of a full frame cost. The last may pass it.
 	FrameCost = 512 << 10
 
 	// bookkeeping is what a consumer spends on holding an event, beyond its bytes.

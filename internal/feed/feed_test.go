@@ -106,7 +106,7 @@ func TestOnlyARightReceiptIsVouchedFor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, Config{})
 			r.append(10, 0, 0, 0)
-			p := r.worker(1)
+			p := r.worker()
 			p.send(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 1, Epoch: 1, From: 1, Credit: plenty}}})
 			receipt := delivery.NewReceipt(p.hello, 0, 1, 1)
 			receipt.Add(&r.truth[0][1].Digest)
@@ -139,7 +139,7 @@ func TestOnlyARightReceiptIsVouchedFor(t *testing.T) {
 func TestAWorkerCannotSkipTheBytesWhereCopiesAreFull(t *testing.T) {
 	r := newRig(t, Config{})
 	r.append(10, 0)
-	p := r.worker(1)
+	p := r.worker()
 	p.send(&wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: 1, Credit: plenty, HeadsOnly: true}}})
 	if len(p.deliveries) != 0 || !p.closed {
 		t.Fatalf("got %v", p.deliveries)
@@ -218,7 +218,7 @@ func TestAFloodOfOldReadsGetsOneShareAndDelaysNoOwner(t *testing.T) {
 	for range 20 {
 		r.append(200_000, 0, 0)
 	}
-	owner, modest := r.worker(1), r.reader(2)
+	owner, modest := r.worker(), r.reader(2)
 	owner.subscribe(plenty, 1)
 	var flood []*peer
 	for range 10 {
@@ -263,7 +263,7 @@ func FuzzCalls(f *testing.F) {
 	f.Add(wire.Encode(&wire.FeedUp{Receipts: &wire.FeedReceipts{Lanes: []*wire.FeedReceipt{{To: 1}}}}), []byte{})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := newRig(t, Config{CacheBytes: 1000})
-		p := r.worker(1)
+		p := r.worker()
 		for _, head := range [][]byte{first, second} {
 			r.append(10, 0, 0, 1, 1)
 			p.conn.Send(head)

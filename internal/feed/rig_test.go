@@ -115,9 +115,9 @@ func (r *rig) reader(member wire.MemberID) *peer {
 	return r.dial(r.keys.Credential(member, identity.Reader), &wire.FeedHello{Topic: uint32(identitytest.TopicID)})
 }
 
-// worker joins the group, and so owns some lanes.
-func (r *rig) worker(member wire.MemberID) *peer {
-	credential := r.keys.Credential(member, identity.Worker)
+// worker joins the group for member 1, and so owns some lanes.
+func (r *rig) worker() *peer {
+	credential := r.keys.Credential(1, identity.Worker)
 	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group, Name: "w"}}}
 	id := r.log.Do(credential, &wire.Request{Op: &wire.Request_Group{Group: join}}).GetGroup().GetWorker()
 	return r.dial(credential, &wire.FeedHello{Topic: uint32(identitytest.TopicID), Group: identitytest.Group, Worker: id})
