@@ -45,7 +45,9 @@ type Config struct {
 	Notary     *identity.Notary
 	// CacheBytes bounds the recent events kept in memory. Zero means the default.
 	CacheBytes int64
-	Log        *slog.Logger
+	// SendBytes is about what the machine can send in a second. Zero means the default.
+	SendBytes int64
+	Log       *slog.Logger
 	// Fatal gets the error that stopped the broker. It may be called from any goroutine.
 	Fatal func(error)
 }
@@ -149,7 +151,7 @@ func (b *Broker) startServing(l loop.Loop) {
 	cfg := b.cfg
 	b.feed = feed.New(feed.Config{
 		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary,
-		History: b.store.History, CacheBytes: cfg.CacheBytes, Log: cfg.Log,
+		History: b.store.History, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Log: cfg.Log,
 	})
 	b.answers = answer.New(answer.Config{
 		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: b.store.History, Evidence: b.evidence,

@@ -52,6 +52,7 @@ type BrokerFile struct {
 	Data       string `toml:"data"`
 	Listen     string `toml:"listen,omitempty"`
 	CacheBytes Size   `toml:"cache_bytes,omitempty"`
+	SendBytes  Size   `toml:"send_bytes,omitempty"`
 }
 
 // Broker is a loaded BrokerFile, with its defaults.
@@ -60,6 +61,7 @@ type Broker struct {
 	Data              string
 	Listen, Advertise string
 	CacheBytes        int
+	SendBytes         int64 // 0 for the default
 }
 
 // LoadBroker reads a broker's settings and all that they name, but for its data.
@@ -81,7 +83,7 @@ func LoadBroker(path string) (*Broker, error) {
 		return nil, fmt.Errorf("%s: cache_bytes must be at least %s", path, Size(minCache))
 	}
 	return &Broker{
-		Identity: id, Data: beside(path, file.Data), CacheBytes: int(cache),
+		Identity: id, Data: beside(path, file.Data), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
 		Listen: cmp.Or(file.Listen, member.Address), Advertise: member.Address,
 	}, in(path, required("data", file.Data))
 }

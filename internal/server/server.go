@@ -55,7 +55,7 @@ func RunBroker(ctx context.Context, cfg *config.Broker, log *slog.Logger, option
 			_, err := broker.Start(broker.Config{
 				Loop: host.Loop, Network: host.Network, Disk: host.Disk, Trust: host.Trust,
 				Credential: host.Credential, Notary: host.Notary, Log: log,
-				Genesis: cfg.Genesis, CacheBytes: int64(cfg.CacheBytes), Fatal: fatal,
+				Genesis: cfg.Genesis, CacheBytes: int64(cfg.CacheBytes), SendBytes: cfg.SendBytes, Fatal: fatal,
 			})
 			return err
 		})

@@ -1,0 +1,50 @@
+# A spare on trial, in place of blame
+
+## The problem
+
+With exactly f+1 sources, every one of them can stall a lane. The consumer must get rid of a bad one within about
+100 ms, yet 130 workers must not all leave a broker that paused once, and nobody may move when the whole cluster stalls.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+1. **Time each source out.** An idle lane and a stalled cluster look like three dead sources.
+2. **Drop whoever lags the others.** A liar signs for an event that does not exist, and the honest sources lag. With two
+   liars and one honest source, a vote drops the honest one.
+3. **Always keep f+2.** It hides one liar completely, but adds a third to the traffic that already limits the cluster.
+4. **Add a spare when a lane is held up, and judge afterwards.** Lag is counted only for events that were then verified,
+   and only from the first source that told the truth. If nobody did badly, the newcomer goes.
+
+Dialling a spare when it is needed would put a TLS handshake into the delay, so a consumer stays connected to all
+brokers. That also solved a case that I first missed: two silent liars and one honest source that is cut off look
+exactly like an idle lane. Only the other brokers' heights give it away.
+
+## Figures
+
+Simulated time, LAN delays, seven brokers, a 1 ms tick, and one or two of a worker's three sources turning bad together.
+The longest that any event or commit waited, in the tests of `internal/fetch`:
+
+| Fault | Wait |
+|---|---|
+| Killed | 3.7 ms |
+| Frozen, unplugged, or cut off from the others | 24 ms |
+| Withholding events | 23 to 51 ms |
+| Withholding vouchers | 73 ms for a commit, and nothing for events |
+
+At full load the tick is 8 ms, which adds 14 ms to the first wait.
+
+With 70 workers, each broker starts with exactly 30. When one goes, the others have 33 to 38. Once it is back it has 7,
+11, 19 and 24 after each of the first four seconds, and nobody moves after it has 27 against the others' 30 or 31.
+Replacements are drawn by lot, not by load: loads are up to a second old, and everyone would pick the same broker.
+
+600 seeds of random faults, with two liars each, passed. The whole-cluster simulator then found what they had not: a
+worker whose commit result was lost subscribed at a new source below the lane's start, after retention had moved on, and
+could never get a voucher again. A start that f+1 sources bear out now counts as committed.
+
+## Credit
+
+One window for a whole connection can deadlock: three sources fill it with different lanes, and nothing matches. A window
+for each lane with "always at least one event" lets 4,096 lanes hold 4 GiB. So lanes get even shares of a budget, a source
+says what its next event needs, and the consumer lends room for 32 large events at a time. The price is that 32 stuck
+lanes can hold all the loans.
