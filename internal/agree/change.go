@@ -43,6 +43,7 @@ func (c *Core) skipTerms(complaints *Certificate) bool {
 	}
 	c.skip, c.term = complaints, max(c.term, complaints.Term+1)
 	c.broadcast(&Message{Certificate: complaints})
+	c.complain(complaints.Term) // which still counts if a change of keys spoils the certificate
 	return true
 }
 

@@ -234,7 +234,7 @@ func (c *Core) Standing() []Send {
 	if c.skip != nil {
 		sends = append(sends, Send{To: Everyone, Message: &Message{Certificate: c.skip}})
 	}
-	if c.Complained() {
+	if c.complaints.reaches(c.cfg.Notary.Broker, c.base) {
 		sends = append(sends, Send{To: Everyone, Message: c.complaints[c.cfg.Notary.Broker]})
 	}
 	if c.voting {

@@ -45,7 +45,7 @@ func TestSimulation(t *testing.T) {
 		})
 	}
 	t.Logf("%d heights decided under faults, %d of them from a lock", heights, again)
-	if *seeds >= 100 && again == 0 {
+	if heights >= 100 && again == 0 {
 		t.Error("no run carried a locked block into a later round")
 	}
 }
@@ -150,13 +150,18 @@ func (s *sim) forgeProposal(leader wire.MemberID, stage Stage) *Message {
 		if r.certifies(Write, stage.Height) && s.rand.IntN(4) == 0 {
 			m.Block, m.Certificate = r.Block, r.Certificate
 		}
-		if r.Vote != nil && r.Vote.Kind == Change && s.rand.IntN(4) > 0 &&
+		if r.Vote != nil && r.Vote.Kind == Change && s.rand.IntN(4) > 0 && s.overheard(r.Vote) &&
 			!slices.ContainsFunc(m.Changes, func(v *Vote) bool { return v.Voter() == r.Vote.Voter() }) {
 			m.Changes = append(m.Changes, r.Vote)
 		}
 	}
 	m.Vote = s.sign(leader, Claim{Kind: Write, Height: stage.Height, Term: stage.Term, Block: m.Block.Hash})
 	return m
+}
+
+// overheard is false for an honest vote that is not yet synced: nobody else can have it.
+func (s *sim) overheard(v *Vote) bool {
+	return slices.Contains(s.liars, v.Voter()) || slices.Contains(s.audit.sent[v.Voter()], v.Claim)
 }
 
 // heal silences the liars and stops the faults. The rest must then decide new blocks,

@@ -140,7 +140,7 @@ func (b *Broker) startExecutor(l loop.Loop, machine *state.Machine) {
 	b.executor = execute.New(execute.Config{
 		Loop: l, Trust: cfg.Trust, Notary: cfg.Notary, Store: b.store, Machine: machine, Log: cfg.Log, Fatal: b.fatal,
 		Executed: b.publish,
-		Flush:    b.intake.Flush,
+		Flush:    func(done func()) { b.order.Flush(func() { b.intake.Flush(done) }) },
 		Skipped:  b.intake.Skipped,
 		Behind:   b.behind,
 		Stable:   b.order.Trim,

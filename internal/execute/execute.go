@@ -28,7 +28,7 @@ type Config struct {
 	Executed func(*state.Executed)
 	// Skipped gets the bundles of a block that an installed checkpoint covers.
 	Skipped func([]*batch.Bundle)
-	// Flush calls back, on any loop, once all bundles executed so far are written.
+	// Flush calls back, on any loop, once all blocks and bundles executed so far are written.
 	Flush func(done func())
 	// Behind says, again and again, that a checkpoint at or past height is the quickest way on.
 	Behind func(height uint64)

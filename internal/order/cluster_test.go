@@ -42,15 +42,16 @@ type cluster struct {
 
 type broker struct {
 	*simhost.Machine
-	id      wire.MemberID
-	process *simhost.Process
-	order   *order.Order
-	votes   *store.Votes
-	lies    []string
-	height  uint64
-	reports int
-	behind  bool
-	failure error
+	id         wire.MemberID
+	process    *simhost.Process
+	order      *order.Order
+	votes      *store.Votes
+	lies       []string
+	height     uint64
+	checkpoint uint64 // the height that it starts from
+	reports    int
+	behind     bool
+	failure    error
 }
 
 func newCluster(t testing.TB, n int, seed uint64) *cluster {
@@ -103,10 +104,10 @@ func (c *cluster) start(brokers ...*broker) {
 			Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential, Notary: c.keys.Notary(b.id),
 			Lies: b.lies, Gang: c.gang, Active: func() bool { return c.lying }, Tally: &c.told,
 		})
-		b.votes, b.height, b.behind, b.failure = folder.Votes, 0, false, nil
+		b.votes, b.height, b.behind, b.failure = folder.Votes, b.checkpoint, false, nil
 		b.order, err = order.New(order.Config{
 			Loop: b.process.Loop, Network: network, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
-			Votes: folder.Votes, State: control.New(c.keys.Cluster), Log: b.process.Log,
+			Votes: folder.Votes, State: c.stateAt(b.checkpoint), Log: b.process.Log,
 			Fatal:    func(err error) { b.failure = err },
 			Decided:  func(d *control.Decided) { c.decided(b, d) },
 			Reported: func(*control.Report) { b.reports++ },

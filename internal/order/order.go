@@ -2,8 +2,9 @@
 // the other brokers and a vote log, fills blocks from a pool of reports and requests,
 // watches the leader, and catches up and rejoins after a start.
 //
-// The caller owns checkpoints: it starts Order from the latest, calls Trim when one
-// is stable, and answers Behind with Install. Callbacks run on Order's loop.
+// The caller owns checkpoints: it starts Order from the latest, calls Flush before it
+// writes one and Trim when one is stable, and answers Behind with Install. Callbacks run
+// on Order's loop.
 package order
 
 import (
@@ -167,6 +168,15 @@ func (o *Order) Install(state *control.State) {
 		o.core.Jump(state.Height(), state.Term())
 		o.catchUp.forget()
 		o.enterHeight()
+		o.settle()
+	})
+}
+
+// Flush calls done once every block decided so far is synced. A checkpoint must wait for
+// it: a broker that restarts above a block can no longer vote for it, so must be able to prove it.
+func (o *Order) Flush(done func()) {
+	o.cfg.Loop.Post(func() {
+		o.log.afterSync(done)
 		o.settle()
 	})
 }

@@ -1,10 +1,15 @@
 package order_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 func TestNewClusterStartsWithAQuorumOnly(t *testing.T) {
@@ -92,6 +97,41 @@ func TestAllLosePowerTogether(t *testing.T) {
 			c.awaitProgress(2*time.Second, c.brokers...)
 		}
 	}
+}
+
+func TestOnlyBrokerWithACheckpointOfABlockCanProveIt(t *testing.T) {
+	t.Parallel()
+	c := running(t, 4, 1)
+	c.brokers[3].PowerLoss()
+	c.RunFor(100 * time.Millisecond)
+	next := uint64(len(c.chain)) + 1
+	c.await(time.Second, "a block", func() bool { return len(c.chain) == int(next) })
+	first := c.brokers[slices.IndexFunc(c.brokers, func(b *broker) bool { return b.height == next })]
+	for _, b := range c.brokers {
+		if b != first {
+			b.PowerLoss()
+		}
+	}
+	first.order.Flush(func() { first.checkpoint = next })
+	c.await(time.Second, "the flush", func() bool { return first.checkpoint == next })
+	first.PowerLoss()
+	c.start(c.brokers[:3]...)
+	c.awaitProgress(3*time.Second, c.brokers[:3]...)
+}
+
+func TestComplaintsUnderAReplacedKeyAreNoSignOfDamage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	b, old := c.brokers[2], identitytest.New(4, 2).Cheap()
+	skip := &wire.Agreement{}
+	for id := range wire.MemberID(3) {
+		skip.Certificate = append(skip.Certificate, agree.Sign(old.Notary(id), agree.Claim{Kind: agree.Complaint}).Signed)
+	}
+	folder, err := store.Open(b.Disk.Mount(), c.keys.Cluster.ID, b.id)
+	c.must(err)
+	c.must(folder.Votes.Append([]store.VoteRecord{{Height: 1, Data: wire.Encode(skip)}}))
+	c.start(c.brokers[:3]...)
+	c.awaitProgress(3*time.Second, c.brokers[:3]...)
 }
 
 func TestIntactLogIsTrustedWhenTheOthersCannotDecideAlone(t *testing.T) {

@@ -103,10 +103,10 @@ func (o *Order) restoreVotes() {
 		return
 	}
 	for _, record := range before.records {
-		if record.Vote != nil && len(record.Vote.Signature) == 0 {
-			continue // the signer failed, so it counted nowhere
-		}
 		m, err := o.open(o.state.Cluster(), record)
+		if err != nil && len(record.GetVote().GetSignature()) == 0 {
+			continue // complaints under keys since replaced, or a vote that the signer failed
+		}
 		if err != nil || m.message.Block == nil && m.message.Claim().NamesBlock() {
 			o.distrustLog("a record of its last votes cannot be read")
 			return
