@@ -51,10 +51,23 @@ func (r *run) addBroker(id wire.MemberID) {
 	r.brokers = append(r.brokers, b)
 	b.backUp()
 	b.operate()
+	if b.character == doomed {
+		r.After(time.Duration(r.rand.Int64N(int64(r.plan.storm))), b.perish)
+	}
+}
+
+func (b *brokerNode) perish() {
+	r := b.run
+	r.log.Warn("fault", "kind", "death", "where", b.Address)
+	r.result.Fired["death"]++
+	b.gone = true
+	if b.alive() {
+		pick(r.rand, []func(){b.kill, b.PowerLoss, b.process.Freeze})()
+	}
 }
 
 func (b *brokerNode) backUp() {
-	if b.character != sound && !b.run.calm {
+	if b.character != sound && b.character != doomed && !b.run.calm {
 		b.backups = append(b.backups, b.Disk.Snapshot())
 		b.run.After(between(b.run.rand, 200*time.Millisecond, 2*time.Second), b.backUp)
 	}

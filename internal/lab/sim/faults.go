@@ -124,7 +124,7 @@ func onAnyNode(strike func(*node, time.Duration)) func(*run, time.Duration) stri
 }
 
 func freeze(n *node, lasts time.Duration) {
-	if n.alive() {
+	if n.alive() && !n.gone {
 		n.process.Freeze()
 		n.run.undoAfter(lasts, n.process.Thaw)
 	}

@@ -22,6 +22,7 @@ type node struct {
 	cluster    *identity.Cluster // as its cluster file has it
 	trust      *identity.Trust
 	process    *simhost.Process
+	gone       bool // for good
 	downUntil  time.Duration
 	// leave, if the program sets it, ends it in good order.
 	leave func()
@@ -34,7 +35,7 @@ func (r *run) newNode(address string, credential *identity.Credential, program f
 }
 
 func (n *node) supervise() {
-	if !n.alive() && (n.run.calm || n.run.Elapsed() >= n.downUntil) {
+	if !n.alive() && !n.gone && (n.run.calm || n.run.Elapsed() >= n.downUntil) {
 		n.start()
 	}
 	n.run.After(superviseEvery, n.supervise)

@@ -98,7 +98,7 @@ func (o *observer) brokersBehind(height uint64) error {
 	}
 	var honest []*brokerNode
 	for _, b := range o.run.brokers {
-		if !b.character.honest() {
+		if !b.character.honest() || b.gone {
 			continue
 		}
 		if !b.alive() {

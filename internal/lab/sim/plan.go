@@ -23,12 +23,14 @@ const (
 	forgetful character = "forgetful"
 	// A rolledBack one may get an old disk that nobody marked, and so may vote twice.
 	rolledBack character = "rolled-back"
+	// A doomed one dies or freezes for good.
+	doomed character = "doomed"
 	// A twinned one runs twice under one key.
 	twinned character = "twinned"
 	lying   character = "lying"
 )
 
-func (c character) honest() bool { return c == sound || c == forgetful }
+func (c character) honest() bool { return c == sound || c == forgetful || c == doomed }
 
 // plan is what a seed picks before the run begins. Each seed has only some kinds
 // of fault, since one that is always present would mask the others.
@@ -98,7 +100,7 @@ func drawCharacters(r *rand.Rand, n int) []character {
 	for i := range characters {
 		characters[i] = sound
 		if faulty := (n - 1) / 3; i < faulty {
-			characters[i] = pick(r, []character{sound, forgetful, forgetful, rolledBack, twinned, twinned, lying, lying, lying})
+			characters[i] = pick(r, []character{sound, doomed, doomed, forgetful, forgetful, rolledBack, twinned, twinned, lying, lying, lying})
 		}
 	}
 	r.Shuffle(n, func(i, j int) { characters[i], characters[j] = characters[j], characters[i] })
