@@ -1,0 +1,45 @@
+package sim_test
+
+import (
+	"io"
+	"runtime"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/lab/sim"
+)
+
+// testSeeds is few, since CI runs hundreds more with tallylab sim.
+func testSeeds() uint64 {
+	if testing.Short() {
+		return 5
+	}
+	return 25
+}
+
+func TestEveryPromiseHolds(t *testing.T) {
+	acknowledged := 0
+	for result := range sim.Seeds(t.Context(), 1, testSeeds(), runtime.GOMAXPROCS(0)) {
+		if acknowledged += result.Acknowledged; len(result.Violations) > 0 {
+			t.Error(result)
+		}
+	}
+	if uint64(acknowledged) < testSeeds() {
+		t.Errorf("only %d events were acknowledged", acknowledged)
+	}
+}
+
+func TestSeedReplaysExactlyWithOrWithoutItsLog(t *testing.T) {
+	traces := map[uint64]bool{}
+	for first := range sim.Seeds(t.Context(), 1, testSeeds()/5, runtime.GOMAXPROCS(0)) {
+		if again := sim.Run(first.Seed, io.Discard); again.Trace != first.Trace || traces[first.Trace] {
+			t.Errorf("seed %d gave the traces %x and %x", first.Seed, first.Trace, again.Trace)
+		}
+		traces[first.Trace] = true
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		sim.Run(seed, nil)
+	}
+}
