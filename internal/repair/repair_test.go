@@ -176,7 +176,8 @@ func TestReplacedKeysCannotProveACheckpoint(t *testing.T) {
 	c.startAll(4, 5, 6) // with stolen keys, they answer first and tell of no change
 	chain, fresh := controltest.New(c.script.Keys), identitytest.New(7, 2).Cluster
 	for id := range 3 {
-		chain.Decide(nil, chain.Change(func(next *wire.Cluster) { next.Members[4+id].BrokerKey = fresh.Config.Members[4+id].BrokerKey })...)
+		chain.Decide(nil, chain.Change(func(next *wire.Cluster) { next.Members[6-id].BrokerKey = fresh.Config.Members[6-id].BrokerKey })...)
+		chain.Decide(nil)
 	}
 	c.changes = chain.State.MembersChanges()
 	c.machines[1].Latency = 100 * time.Millisecond

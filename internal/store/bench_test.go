@@ -53,11 +53,11 @@ func (tr *traffic) next() *state.Outcome {
 	return o
 }
 
-func realStore(b *testing.B) *store.Store {
+func realFolder(b *testing.B) disk.FS {
 	folder, err := disk.OpenDir(b.TempDir())
 	must(b, err)
 	b.Cleanup(func() { must(b, folder.Close()) })
-	return create(b, folder)
+	return folder
 }
 
 type timings []time.Duration
@@ -80,7 +80,7 @@ func (ts timings) report(b *testing.B, name string) {
 // BenchmarkFullLoad times syncs at 400,000 events a second, beside checkpoints and
 // retention. One operation is a block. Give it some seconds: -benchtime 5000x.
 func BenchmarkFullLoad(b *testing.B) {
-	st, stop := realStore(b), make(chan struct{})
+	st, stop := create(b, realFolder(b)), make(chan struct{})
 	cuts := make(chan *store.Chapter, 8)
 	var bundles, votes, adds, tends, checkpoints timings
 	var helpers sync.WaitGroup
@@ -139,7 +139,7 @@ func BenchmarkReplay(b *testing.B) {
 			var events uint64
 			for b.Loop() {
 				b.StopTimer()
-				st, heads := filledStore(b)
+				st, heads := filledStore(b, realFolder(b), 2*chapterBlocks)
 				b.StartTimer()
 				events += replay(b, st, heads[:lanes])
 			}
@@ -148,9 +148,20 @@ func BenchmarkReplay(b *testing.B) {
 	}
 }
 
-func filledStore(b *testing.B) (*store.Store, []lane.Head) {
-	st, tr := realStore(b), &traffic{}
-	for range 2 * chapterBlocks {
+// BenchmarkRestart opens a folder just before its third checkpoint, the worst moment.
+func BenchmarkRestart(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		folder := realFolder(b)
+		filledStore(b, folder, 3*chapterBlocks-1)
+		b.StartTimer()
+		open(b, folder)
+	}
+}
+
+func filledStore(b *testing.B, folder disk.FS, blocks int) (*store.Store, []lane.Head) {
+	st, tr := create(b, folder), &traffic{}
+	for range blocks {
 		o := tr.next()
 		must(b, st.Bundles.Append(o.Bundles))
 		st.History.Add(o)

@@ -31,7 +31,7 @@ func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if index := v.table.Index(ref); index >= 0 {
+		if index, ok := v.index().Find(ref); ok {
 			return v.readBundle(b.Log, index)
 		}
 	}

@@ -220,8 +220,8 @@ func (s *Store) Install(snapshot *Snapshot) error {
 }
 
 // Trim removes history at or below floor, but none above the stable checkpoint, and
-// removes old checkpoints. While a checkpoint is being written it does nothing, so
-// that its caller can go on to Tend: call it again and again.
+// removes old checkpoints. It does a little at a time, and nothing while a checkpoint
+// is being written, so that its caller can go on to Tend: call it again and again.
 func (s *Store) Trim(floor, stable uint64) error {
 	if !s.checkpointing.TryLock() {
 		return nil

@@ -263,7 +263,8 @@ func TestWhatRecoveryFindsAfterAFailedSyncIsDurable(t *testing.T) {
 	for _, when := range []string{"a restart", "a power loss"} {
 		st = open(t, d.Mount())
 		votes := 0
-		for range st.Votes.Scan(1) {
+		for _, err := range st.Votes.Scan(1) {
+			must(t, err)
 			votes++
 		}
 		if loose := len(st.Bundles.Loose()); loose != 1 || votes != 1 || st.Votes.MustRejoin() {

@@ -42,6 +42,15 @@ func TestInspectFindsDamageToEachKindOfFile(t *testing.T) {
 	}
 }
 
+func TestInspectFindsDamageToTheLastBundle(t *testing.T) {
+	d := simhost.NewDisk(1)
+	must(t, create(t, d.Mount()).Bundles.Append(newScript(3, 10).Blocks[2].Bundles))
+	d.FlipBit(named(t, d.Mount(), "bundles")[0], 200)
+	if got := inspect(t, d); len(got.Problems) != 1 {
+		t.Errorf("got %q", got.Problems)
+	}
+}
+
 func TestANewerFormatIsRefusedUnchanged(t *testing.T) {
 	d := simhost.NewDisk(1)
 	text := fmt.Sprintf("tallylog format 2 cluster %s member 0", cluster)

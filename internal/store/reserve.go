@@ -15,7 +15,7 @@ const (
 	maxReserve = 1 << 30
 
 	ballastName = "ballast"
-	minBallast  = 1 << 20
+	minBallast  = 2 << 20
 )
 
 // reserve keeps room for votes, chapters and checkpoints, and is the FS through which
@@ -55,8 +55,8 @@ func (r *reserve) spares(size int64) bool {
 	return err == nil && size <= s.room()
 }
 
-// tend grows the ballast with the data, or has shed free some space if the reserve is short.
-func (r *reserve) tend(used int64, shed func() (bool, error)) error {
+// tend grows the ballast toward a size, or has shed free some space if the reserve is short.
+func (r *reserve) tend(wanted int64, shed func() (bool, error)) error {
 	s, err := r.measure()
 	if err != nil {
 		return err
@@ -67,7 +67,7 @@ func (r *reserve) tend(used int64, shed func() (bool, error)) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	size := min(max(used/16, minBallast), s.reserved()/2)
+	size := min(max(wanted, minBallast), s.reserved()/2)
 	if size <= 2*r.ballast || size > s.room() {
 		return nil
 	}

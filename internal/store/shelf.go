@@ -30,6 +30,8 @@ const (
 	cachedVolumes   = 24
 	// maxLost bounds the notes of damaged bundles. The scrub finds the rest later.
 	maxLost = 1 << 16
+	// trimStep bounds the chapters removed at once, since the floor can pass thousands.
+	trimStep = 4
 )
 
 // key names the chapter of the blocks above after, up to height.
@@ -218,11 +220,14 @@ func (s *shelf) putPlaces(k key, places []bundlelog.Place) error {
 	return nil
 }
 
-// trim removes the chapters at or below a height.
+// trim removes the oldest few of the chapters at or below a height.
 func (s *shelf) trim(floor uint64) error {
 	var old keys
 	s.locked(func() {
-		old = s.known[:s.known.above(floor)]
+		if old = s.known[:min(s.known.above(floor), trimStep)]; len(old) == 0 {
+			return
+		}
+		floor = old[len(old)-1].height
 		for _, ks := range []*keys{&s.known, &s.sound, &s.incomplete} {
 			*ks = (*ks)[ks.above(floor):]
 		}

@@ -64,7 +64,9 @@ type Store struct {
 // reserve of space. A broker must stop if it fails.
 func (s *Store) Tend() error {
 	used, _ := s.Bundles.Bytes()
-	return errors.Join(s.Votes.Tend(), s.Bundles.Tend(), s.reserve.tend(used, s.Bundles.Shed))
+	// The ballast must last until the next checkpoint: its chapter, and the votes up to it.
+	ballast := used/16 + 2*s.Votes.Bytes()
+	return errors.Join(s.Votes.Tend(), s.Bundles.Tend(), s.reserve.tend(ballast, s.Bundles.Shed))
 }
 
 // Create lays out the folder of a broker in a new cluster. It is the only way to get

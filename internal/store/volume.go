@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/store/bundlelog"
@@ -79,8 +80,9 @@ func (f *filed) readChecked(span chapter.Span) (b []byte, err error) {
 // volume is a chapter's bundles and their places. It is immutable.
 type volume struct {
 	table  chapter.Table
-	places []bundlelog.Place // nil for a chapter in memory, whose bundles are loose
-	filed  *filed            // nil likewise
+	places []bundlelog.Place    // nil for a chapter in memory, whose bundles are loose
+	filed  *filed               // nil likewise
+	index  func() chapter.Index // nil likewise
 }
 
 func (s *shelf) open(k key) (*volume, error) {
@@ -116,7 +118,7 @@ func (s *shelf) readVolume(k key) (*volume, error) {
 		places = make([]bundlelog.Place, f.Bundles())
 		s.noteLost(k, bundlelog.Place{})
 	}
-	return &volume{table, places, f}, nil
+	return &volume{table, places, f, sync.OnceValue(chapter.Table(table).Index)}, nil
 }
 
 func encodePlaces(places []bundlelog.Place) []byte {

@@ -94,6 +94,9 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 				l.hold(chapter.RefAt(frame.Body[1:]), Place{seg.Number, uint32(frame.Offset), uint32(len(frame.Body) - labelSize)})
 			}
 		}
+		if seg.Begun(f, end) || seg.Begun(f, disk.RoundUp(end)) {
+			l.holes++
+		}
 		if l.tail.Segment == seg.Number {
 			l.scanned = append(l.scanned, stretch{seg, from, int64(l.tail.Offset)})
 		}
@@ -101,7 +104,7 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 	})
 }
 
-// Holes returns the number of places at which Open passed over something to reach a later frame.
+// Holes returns the number of places at which Open passed over a damaged or torn frame.
 func (l *Log) Holes() int { return l.holes }
 
 // stretch is part of a segment.

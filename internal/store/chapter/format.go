@@ -5,6 +5,7 @@ package chapter
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/proof"
@@ -70,14 +71,31 @@ func (t Table) At(i int) Bundle {
 	return Bundle{RefAt(b), le.Uint64(b[RefSize:]), int64(le.Uint64(b[RefSize+8:])), le.Uint32(b[RefSize+16:])}
 }
 
-// Index returns a bundle's position, or -1.
-func (t Table) Index(ref batch.Ref) int {
-	for i := range t.Len() {
-		if b := t[i*bundleSize:]; le.Uint64(b[8:]) == ref.Number && RefAt(b) == ref {
-			return i
-		}
+// Index finds a table's bundles by ref.
+type Index struct {
+	table  Table
+	sorted []int32
+}
+
+// Index sorts the table's refs.
+func (t Table) Index() Index {
+	sorted := make([]int32, t.Len())
+	for i := range sorted {
+		sorted[i] = int32(i)
 	}
-	return -1
+	slices.SortFunc(sorted, func(a, b int32) int { return t.ref(a).Compare(t.ref(b)) })
+	return Index{t, sorted}
+}
+
+func (t Table) ref(i int32) batch.Ref { return RefAt(t[int(i)*bundleSize:]) }
+
+// Find returns a bundle's position in the table.
+func (x Index) Find(ref batch.Ref) (int, bool) {
+	i, ok := slices.BinarySearchFunc(x.sorted, ref, func(i int32, ref batch.Ref) int { return x.table.ref(i).Compare(ref) })
+	if !ok {
+		return 0, false
+	}
+	return int(x.sorted[i]), true
 }
 
 // Row finds and checks one event.

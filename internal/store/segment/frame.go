@@ -61,6 +61,12 @@ func checksum(frame []byte) uint32 {
 	return disk.Checksum(disk.Checksum(0, frame[tagSize:tagSize+4]), frame[Overhead:])
 }
 
+// Begun reports whether a frame, sound or not, starts at an offset of a cached file.
+func (s Segment) Begun(f io.ReaderAt, offset int64) bool {
+	tag, err := disk.ReadRange(f, offset, tagSize)
+	return err == nil && le.Uint64(tag) == s.tag
+}
+
 // Frame is a sound frame's place and body.
 type Frame struct {
 	Offset int64

@@ -14,20 +14,27 @@ import (
 // A file should last between this many calls of Tend.
 const (
 	fewestTends = 8
-	mostTends   = 1024
+	mostTends   = 600
 )
 
 // pace notes that a file has filled, and sizes later ones by how long it lasted.
 func (s *Series) pace() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case s.tends < fewestTends:
+	if s.tends < fewestTends {
 		s.paced = min(2*s.paced, s.cfg.MaxSize)
-	case s.tends > mostTends:
-		s.paced = max(s.paced/2, s.cfg.MinSize)
 	}
 	s.tends = 0
+}
+
+// age notes a call of Tend, and reports whether released files are piling up unused.
+func (s *Series) age() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tends++; s.tends%mostTends == 0 {
+		s.paced = max(s.paced/2, s.cfg.MinSize)
+	}
+	return s.tends >= mostTends && len(s.released) > 1
 }
 
 // wantedSize also grows with what is kept, so that the number of files stays low.
@@ -40,15 +47,13 @@ func (s *Series) wantedSize() int64 {
 // Tend makes the next file ready, and removes one released file if it is not
 // likely to be used again. Removing is rare, because it can stall others' syncs.
 func (s *Series) Tend() error {
-	s.mu.Lock()
-	s.tends++
-	s.mu.Unlock()
+	idle := s.age()
 	if _, err := s.prepare(0); err != nil && !disk.IsFull(err) {
 		return err
 	}
 	used, released := s.Bytes()
 	wanted := s.wantedSize()
-	_, err := s.shed(func(seg Segment) bool { return seg.Size < wanted/4 || released > used+4*wanted })
+	_, err := s.shed(func(seg Segment) bool { return idle || seg.Size < wanted/4 || released > used+4*wanted })
 	return err
 }
 

@@ -204,6 +204,12 @@ func (l *Log) Trim(below uint64) {
 // Tend makes the next file ready, so that Append need not.
 func (l *Log) Tend() error { return l.series.Tend() }
 
+// Bytes returns the size of the log's files. It does not block.
+func (l *Log) Bytes() int64 {
+	used, released := l.series.Bytes()
+	return used + released
+}
+
 // MustRejoin reports whether the log may lack votes that were sent. It does not block.
 func (l *Log) MustRejoin() bool { return l.marked.Load() }
 
