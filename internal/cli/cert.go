@@ -47,7 +47,7 @@ func validityFlag(cmd *cobra.Command, validity *time.Duration) {
 }
 
 func (a *app) certIssue() *cobra.Command {
-	var dir, advertise string
+	var advertise string
 	var roleNames []string
 	var validity time.Duration
 	cmd := &cobra.Command{
@@ -58,29 +58,26 @@ those three files and cluster.toml, and must not be given ca.key.`,
 		Example: `  tallylog cert issue outbox --dir bank-a --roles producer
   tallylog cert issue relay-1 --dir bank-a --roles relay --advertise r1.a.example:7400`,
 		Args: arguments(1),
-		RunE: a.local(func(args []string) error {
-			roles, rolesErr := identity.ParseRoles(roleNames)
-			f, err := member.Open(dir)
-			if err := cmp.Or(rolesErr, err); err != nil {
-				return err
-			}
-			settings, err := holderSettings(f.Identity(args[0]), roles, advertise)
-			if err != nil {
-				return err
-			}
-			peer, err := f.Issue(args[0], roles, validity, settings)
-			if err != nil {
-				return err
-			}
-			note("wrote %s", f.Path(args[0]+".toml"))
-			return a.printCertificates(peer)
-		}),
 	}
-	folderFlag(cmd, &dir)
 	validityFlag(cmd, &validity)
 	cmd.Flags().StringSliceVar(&roleNames, "roles", nil, "relay, or any of "+identity.Clients.String())
 	cmd.Flags().StringVar(&advertise, "advertise", "", "the `HOST:PORT` at which producers reach a relay")
-	return cmd
+	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+		roles, err := identity.ParseRoles(roleNames)
+		if err != nil {
+			return err
+		}
+		settings, err := holderSettings(f.Identity(args[0]), roles, advertise)
+		if err != nil {
+			return err
+		}
+		peer, err := f.Issue(args[0], roles, validity, settings)
+		if err != nil {
+			return err
+		}
+		note("wrote %s", f.Path(args[0]+".toml"))
+		return a.printCertificates(peer)
+	})
 }
 
 func holderSettings(id config.IdentityFile, roles identity.Roles, advertise string) (any, error) {
@@ -96,30 +93,22 @@ func holderSettings(id config.IdentityFile, roles identity.Roles, advertise stri
 }
 
 func (a *app) certList() *cobra.Command {
-	var dir string
 	cmd := &cobra.Command{
 		Use:     "list --dir FOLDER",
 		Short:   "List the certificates in a member's folder, and when they expire",
 		Example: "  tallylog cert list --dir bank-a",
 		Args:    arguments(0),
-		RunE: a.local(func([]string) error {
-			f, err := member.Open(dir)
-			if err != nil {
-				return err
-			}
-			peers, err := f.Certificates()
-			if err != nil {
-				return err
-			}
-			return a.printCertificates(peers...)
-		}),
 	}
-	folderFlag(cmd, &dir)
-	return cmd
+	return a.inFolder(cmd, func(f *member.Folder, _ []string) error {
+		peers, err := f.Certificates()
+		if err != nil {
+			return err
+		}
+		return a.printCertificates(peers...)
+	})
 }
 
 func (a *app) certRenew() *cobra.Command {
-	var dir string
 	var validity time.Duration
 	cmd := &cobra.Command{
 		Use:   "renew CERTIFICATE --dir FOLDER",
@@ -130,21 +119,15 @@ A running broker, relay or client takes it up within seconds of its arrival at t
 path that its settings name. It needs no restart and no vote.`,
 		Example: "  tallylog cert renew bank-a/broker.crt --dir bank-a",
 		Args:    arguments(1),
-		RunE: a.local(func(args []string) error {
-			f, err := member.Open(dir)
-			if err != nil {
-				return err
-			}
-			peer, err := f.Renew(args[0], validity)
-			if err != nil {
-				return err
-			}
-			return a.printCertificates(peer)
-		}),
 	}
-	folderFlag(cmd, &dir)
 	validityFlag(cmd, &validity)
-	return cmd
+	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+		peer, err := f.Renew(args[0], validity)
+		if err != nil {
+			return err
+		}
+		return a.printCertificates(peer)
+	})
 }
 
 func (a *app) certRevoke() *cobra.Command {

@@ -74,7 +74,7 @@ type consumption struct {
 
 func (r *consumption) run(ctx context.Context, topic string) error {
 	if err := r.open(ctx, topic); err != nil {
-		return err
+		return r.ended(ctx, err)
 	}
 	if r.group != "" {
 		return r.work(ctx)

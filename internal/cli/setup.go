@@ -31,6 +31,20 @@ func folderFlag(cmd *cobra.Command, dir *string) {
 	requiredFlag(cmd, dir, "dir", "the member's own `FOLDER`, which holds its secrets")
 }
 
+// inFolder completes a command that acts with a member's CA.
+func (a *app) inFolder(cmd *cobra.Command, do func(*member.Folder, []string) error) *cobra.Command {
+	var dir string
+	folderFlag(cmd, &dir)
+	cmd.RunE = a.local(func(args []string) error {
+		f, err := member.Open(dir)
+		if err != nil {
+			return err
+		}
+		return do(f, args)
+	})
+	return cmd
+}
+
 func (a *app) setupInit() *cobra.Command {
 	var dir, name, address string
 	cmd := &cobra.Command{
@@ -81,41 +95,33 @@ func (a *app) setupAssemble() *cobra.Command {
 }
 
 func (a *app) setupSign() *cobra.Command {
-	var dir string
 	cmd := &cobra.Command{
 		Use:     "sign DRAFT --dir FOLDER",
 		Short:   "Sign a draft's fingerprint, once you have read the draft",
 		Example: "  tallylog setup sign draft.toml --dir bank-a",
 		Args:    arguments(1),
-		RunE: a.local(func(args []string) error {
-			f, err := member.Open(dir)
-			if err != nil {
-				return err
-			}
-			var file config.ClusterFile
-			if err := config.Read(args[0], &file); err != nil {
-				return err
-			}
-			cluster, err := file.Draft()
-			if err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
-			}
-			signature, err := f.Sign(cluster)
-			if err != nil {
-				return err
-			}
-			if err := config.Replace(f.Path(signatureFile), config.Encode(signature), config.Public); err != nil {
-				return err
-			}
-			return a.printStep(cluster, "signature", f.Path(signatureFile))
-		}),
 	}
-	folderFlag(cmd, &dir)
-	return cmd
+	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+		var file config.ClusterFile
+		if err := config.Read(args[0], &file); err != nil {
+			return err
+		}
+		cluster, err := file.Draft()
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		signature, err := f.Sign(cluster)
+		if err != nil {
+			return err
+		}
+		if err := config.Replace(f.Path(signatureFile), config.Encode(signature), config.Public); err != nil {
+			return err
+		}
+		return a.printStep(cluster, "signature", f.Path(signatureFile))
+	})
 }
 
 func (a *app) setupFinish() *cobra.Command {
-	var dir string
 	cmd := &cobra.Command{
 		Use:   "finish DRAFT SIGNATURE... --dir FOLDER",
 		Short: "Check all signatures, and make the cluster file and the broker's data folder",
@@ -125,27 +131,23 @@ It runs once in a member's folder. After a lost disk, just start the broker on a
 empty data folder: it rejoins by itself.`,
 		Example: "  tallylog setup finish draft.toml signatures/*.toml --dir bank-a",
 		Args:    cobra.MinimumNArgs(2),
-		RunE: a.local(func(args []string) error {
-			f, err := member.Open(dir)
-			if err != nil {
-				return err
-			}
-			var file config.ClusterFile
-			if err := config.Read(args[0], &file); err != nil {
-				return err
-			}
-			if file.Signatures, err = readAll[config.Signature](args[1:]); err != nil {
-				return err
-			}
-			cluster, err := found(f, &file)
-			if err != nil {
-				return err
-			}
-			return a.printStep(cluster, "cluster", f.Path(member.ClusterFile))
-		}),
 	}
-	folderFlag(cmd, &dir)
-	return cmd
+	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+		var file config.ClusterFile
+		if err := config.Read(args[0], &file); err != nil {
+			return err
+		}
+		signatures, err := readAll[config.Signature](args[1:])
+		if err != nil {
+			return err
+		}
+		file.Signatures = signatures
+		cluster, err := found(f, &file)
+		if err != nil {
+			return err
+		}
+		return a.printStep(cluster, "cluster", f.Path(member.ClusterFile))
+	})
 }
 
 // found installs a signed cluster file. That the file is new is what shows that the

@@ -99,7 +99,14 @@ func write(path string, content []byte, mode fs.FileMode, publish func(from, to 
 	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
 		return in(path, err)
 	}
-	return publish(f.Name(), path)
+	if err := publish(f.Name(), path); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // beside resolves a path that the file holds.

@@ -30,7 +30,7 @@ func MarkRestored(cfg *config.Broker) error {
 
 // withData holds the data folder's lock while use runs.
 func withData(cfg *config.Broker, use func(*disk.Dir) error) error {
-	dir, err := disk.OpenDir(cfg.Data)
+	dir, err := onceFree(disk.ErrLocked, func() (*disk.Dir, error) { return disk.OpenDir(cfg.Data) })
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/client"
@@ -113,8 +115,18 @@ func run(ctx context.Context, id config.Identity, listener net.Listener, log *sl
 	return err
 }
 
+// onceFree tries again for a moment while take fails with busy. A killed process holds
+// its port and lock until the system has cleared it away, and supervisors do not wait.
+func onceFree[T any](busy error, take func() (T, error)) (T, error) {
+	for deadline := time.Now().Add(time.Second); ; time.Sleep(20 * time.Millisecond) {
+		if taken, err := take(); !errors.Is(err, busy) || time.Now().After(deadline) {
+			return taken, err
+		}
+	}
+}
+
 func listen(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := onceFree(syscall.EADDRINUSE, func() (net.Listener, error) { return net.Listen("tcp", address) })
 	if err != nil {
 		return nil, fmt.Errorf("%w on %s: %w", ErrListen, address, cmp.Or(errors.Unwrap(err), err))
 	}
