@@ -85,6 +85,33 @@ func TestAllBrokersLosingPowerLosesNothing(t *testing.T) {
 	s.expectAllOnceInOrder()
 }
 
+func TestAfterALongOutageNoDeadRelayKeepsAProducerWaiting(t *testing.T) {
+	for dead := range wire.MemberID(7) {
+		c := start(t)
+		c.RunFor(time.Second) // until every relay has a stream
+		var senders []*sender
+		for range 7 { // each takes another turn among the relays
+			senders = append(senders, open(t, c, 0, ""))
+		}
+		for _, n := range c.Nodes {
+			n.Kill()
+		}
+		load(c, 10*time.Millisecond, senders...)
+		c.RunFor(40 * time.Second)
+		for id := range wire.MemberID(7) {
+			if id != dead {
+				c.Restart(id)
+			}
+		}
+		c.RunFor(2 * time.Second)
+		for i, s := range senders {
+			if !final(s.tickets[0]) {
+				t.Errorf("with broker %d dead, producer %d still waits", dead, i)
+			}
+		}
+	}
+}
+
 func TestBrokersThatARelayCannotReachPullItsBundles(t *testing.T) {
 	c := start(t)
 	relay := c.Relay(1)

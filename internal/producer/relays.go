@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/wire"
@@ -78,6 +79,11 @@ func (rs *relays) rank(s *wire.StreamInfo) rank {
 	return otherEmbedded
 }
 
+func (rs *relays) blamedAt(s *wire.StreamInfo) time.Time {
+	b := rs.blames[blameKey{s.Member, s.Embedded}]
+	return b.until.Add(-b.span)
+}
+
 func (rs *relays) hasStandalone(member uint32) bool {
 	for _, s := range rs.streams {
 		if s.Member == member && !s.Embedded {
@@ -100,6 +106,10 @@ func (rs *relays) choose() *wire.StreamInfo {
 	}
 	if len(best) == 0 {
 		return nil
+	}
+	if bestRank == blamed {
+		// After an outage all are blamed, so each gets its turn, or a dead one would get every turn.
+		return slices.MinFunc(best, func(a, b *wire.StreamInfo) int { return rs.blamedAt(a).Compare(rs.blamedAt(b)) })
 	}
 	return best[rs.turn%len(best)]
 }
