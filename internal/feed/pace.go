@@ -8,6 +8,9 @@ import (
 
 const (
 	minTick = time.Millisecond
+	// idleAfter is well above the time between blocks. Were it less, every consumer would be
+	// idle at every block, and votes on the next would wait behind one burst of deliveries.
+	idleAfter = 100 * time.Millisecond
 	// frameSpacing is the mean time between a loaded broker's frames. Each costs a
 	// packet and a signature check, so a broker sends about 16,000 a second at most.
 	frameSpacing = 60 * time.Microsecond
@@ -45,8 +48,8 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 	p.sent, p.sentFree = 0, 0
 }
 
-// idle reports whether a consumer's last turn passed unused, so that it need not wait for its next.
-func (p *pace) idle(sinceSent time.Duration) bool { return sinceSent >= 2*p.tick }
+// idle reports whether a consumer has had nothing for so long that it need not wait for its next.
+func (p *pace) idle(sinceSent time.Duration) bool { return sinceSent >= idleAfter }
 
 // untilTurn returns the wait for a consumer's next turn. Multiples of the golden ratio
 // spread consecutive numbers evenly over the tick. Turns go by the calendar, so a

@@ -11,8 +11,12 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// reportGap bounds the signatures that reports cost every broker.
-const reportGap = time.Millisecond
+// Each report costs its receiver a packet and a signature check. Only the leader needs
+// the latest; the others watch the leader with theirs, and look for bundles to pull.
+const (
+	reportGap   = time.Millisecond
+	followerGap = 15 * time.Millisecond
+)
 
 // reporter holds what goes in this broker's next report.
 type reporter struct {
@@ -24,6 +28,8 @@ type reporter struct {
 	latest  *control.Report // nil until the log is replayed
 	sent    time.Duration
 	planned bool
+	shared  time.Duration // when a report last went to all
+	sharing bool          // a timer will send the latest to all
 }
 
 // Hold reports, as soon as it may, all the unordered bundles that are synced here.
@@ -65,8 +71,25 @@ func (o *Order) report() {
 		Checkpoint:   r.checkpoint.Height, CheckpointHash: slices.Clone(r.checkpoint.Hash[:]),
 	})
 	o.cache.AddReport(r.latest)
-	o.send(agree.Everyone, reportFrame(r.latest))
 	o.pool.AddReport(r.latest)
+	wait := r.shared + followerGap - r.sent
+	if wait <= 0 && !r.sharing {
+		o.shareReport()
+		return
+	}
+	if leader := o.core.Leader(); leader != o.self {
+		o.send(leader, reportFrame(r.latest))
+	}
+	if !r.sharing {
+		r.sharing = true
+		o.cfg.Loop.After(wait, o.shareReport)
+	}
+}
+
+func (o *Order) shareReport() {
+	r := &o.reporter
+	r.shared, r.sharing = o.clock.now(), false
+	o.send(agree.Everyone, reportFrame(r.latest))
 }
 
 func reportFrame(r *control.Report) *wire.OrderFrame {
