@@ -135,6 +135,7 @@ func (f *Feed) Publish(b Block) { f.cfg.Loop.Post(func() { f.publish(b) }) }
 func (f *Feed) publish(b Block) {
 	skipped := b.Height != f.block.Height+1
 	f.block = b
+	f.pace.blocks++
 	if skipped {
 		// A checkpoint was installed, so any lane may have grown unseen.
 		f.cache = newCache(f.cfg.CacheBytes)

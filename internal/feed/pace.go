@@ -11,22 +11,26 @@ const (
 	// idleAfter is well above the time between blocks. Were it less, every consumer would be
 	// idle at every block, and votes on the next would wait behind one burst of deliveries.
 	idleAfter = 100 * time.Millisecond
-	// frameSpacing is the mean time between a loaded broker's frames. Each costs a
-	// packet and a signature check, so a broker sends about 16,000 a second at most.
-	frameSpacing = 60 * time.Microsecond
+	// These bound the mean time between a broker's frames, of which each costs a packet
+	// and a signature check.
+	minSpacing, maxSpacing = 60 * time.Microsecond, 150 * time.Microsecond
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
 	maxOthers = 32
 )
 
 // tickFor is the pacing rule: the time between two frames to one consumer, when so
-// many are receiving. Whole milliseconds let brokers under like load pick the same tick.
-func tickFor(busy int) time.Duration {
-	return min(max((time.Duration(busy)*frameSpacing).Round(time.Millisecond), minTick), delivery.MaxTick)
+// many are receiving. It follows the time between blocks, so that the link is evenly
+// used and a cluster that slows down sends fewer frames. Whole milliseconds let brokers
+// under like load pick the same tick.
+func tickFor(busy int, blockGap time.Duration) time.Duration {
+	tick := min(max(blockGap, time.Duration(busy)*minSpacing), time.Duration(busy)*maxSpacing)
+	return min(max(tick.Round(time.Millisecond), minTick), delivery.MaxTick)
 }
 
 // pace spreads deliveries in time.
 type pace struct {
 	tick           time.Duration
+	blocks         int    // since the last measure
 	sent, sentFree uint64 // bytes since the last measure
 	load, freeLoad uint64 // bytes a second
 }
@@ -42,7 +46,8 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 			others++
 		}
 	}
-	p.tick = tickFor(owners + min(others, maxOthers))
+	p.tick = tickFor(owners+min(others, maxOthers), statusPeriod/time.Duration(max(p.blocks, 1)))
+	p.blocks = 0
 	average := func(load, sent uint64) uint64 { return (load + sent*uint64(time.Second/statusPeriod)) / 2 }
 	p.load, p.freeLoad = average(p.load, p.sent), average(p.freeLoad, p.sentFree)
 	p.sent, p.sentFree = 0, 0

@@ -19,7 +19,10 @@ const (
 	// relayGrace is how long a connected relay has to bring an ordered bundle. The two
 	// slowest brokers often have it in transit, and a pull would add to their load.
 	relayGrace = 10 * time.Millisecond
-	stuckAfter = 2 * time.Second
+	// While more than f members' bundles are late, this broker's own link is the likely
+	// cause, and pulls would fill it further. Then a relay must be silent for crowdedGrace.
+	crowdedGrace = 250 * time.Millisecond
+	stuckAfter   = 2 * time.Second
 )
 
 // waitingBlock is a decided block whose bundles are being gathered.
@@ -35,7 +38,8 @@ type want struct {
 	block   *waitingBlock
 	index   int
 	onDisk  bool
-	after   time.Time // of no use to fetch sooner
+	relay   *relayConn // that may be bringing it
+	since   time.Time
 	started bool
 }
 
@@ -43,22 +47,24 @@ type want struct {
 type backlog struct {
 	cfg      *Config
 	puller   *puller
+	writer   *writer
 	blocks   []*waitingBlock
 	wanted   map[batch.Ref]*want
 	queue    []*want // not yet started, oldest first
+	late     []int   // expected wants, by member
 	fetching int
 	ahead    int
 	armed    bool      // a timer will call fetch
 	progress time.Time // when a wanted bundle last came, or none was wanted
 }
 
-func newBacklog(cfg *Config, p *puller) *backlog {
-	return &backlog{cfg: cfg, puller: p, wanted: map[batch.Ref]*want{}, progress: cfg.Loop.Now()}
+func newBacklog(cfg *Config, p *puller, w *writer) *backlog {
+	return &backlog{cfg: cfg, puller: p, writer: w, late: make([]int, cfg.Trust.Cluster().Size()), wanted: map[batch.Ref]*want{}, progress: cfg.Loop.Now()}
 }
 
-// add queues a block. have holds what the broker has of its bundles, and expected
-// says whether a relay may still bring one.
-func (bl *backlog) add(d *control.Decided, have []*held, expected func(batch.Ref) bool) {
+// add queues a block. have holds what the broker has of its bundles, and bringing
+// returns the relay, if any, that may still bring one.
+func (bl *backlog) add(d *control.Decided, have []*held, bringing func(batch.Ref) *relayConn) {
 	wb := &waitingBlock{block: d.Block, bundles: make([]*batch.Bundle, len(have))}
 	for i, h := range have {
 		if h != nil && h.bundle != nil && (!h.synced || bl.ahead < maxAhead) {
@@ -67,8 +73,9 @@ func (bl *backlog) add(d *control.Decided, have []*held, expected func(batch.Ref
 			continue
 		}
 		w := &want{ref: d.Bundles[i], block: wb, index: i, onDisk: h != nil}
-		if h == nil && expected(w.ref) {
-			w.after = bl.cfg.Loop.Now().Add(relayGrace)
+		if relay := bringing(w.ref); relay != nil && h == nil {
+			w.relay, w.since = relay, bl.cfg.Loop.Now()
+			bl.late[relay.member]++
 		}
 		wb.missing++
 		bl.wanted[w.ref] = w
@@ -81,7 +88,19 @@ func (bl *backlog) add(d *control.Decided, have []*held, expected func(batch.Ref
 // wants reports whether a waiting block lacks a bundle that is not on disk either.
 func (bl *backlog) wants(ref batch.Ref) bool {
 	w := bl.wanted[ref]
-	return w != nil && !w.onDisk && (w.started || bl.ahead < maxAhead)
+	return w != nil && !w.onDisk
+}
+
+// arrived takes a wanted bundle that is being written. If too much is in memory
+// already, it is read back when its turn comes.
+func (bl *backlog) arrived(b *batch.Bundle) {
+	if w := bl.wanted[b.Ref]; w.started || bl.ahead < maxAhead {
+		bl.fill(b)
+	} else {
+		w.onDisk = true
+		bl.stopExpecting(w)
+		bl.fetch()
+	}
 }
 
 func (bl *backlog) fill(b *batch.Bundle) {
@@ -96,9 +115,17 @@ func (bl *backlog) fill(b *batch.Bundle) {
 
 func (bl *backlog) forget(w *want) {
 	delete(bl.wanted, w.ref)
+	bl.stopExpecting(w)
 	if w.started {
 		bl.fetching--
 		bl.puller.cancel(w.ref)
+	}
+}
+
+func (bl *backlog) stopExpecting(w *want) {
+	if w.relay != nil {
+		bl.late[w.relay.member]--
+		w.relay = nil
 	}
 }
 
@@ -140,8 +167,8 @@ func (bl *backlog) fetch() {
 		if bl.fetching >= maxFetches || bl.ahead >= maxAhead && w.block != bl.blocks[0] {
 			return
 		}
-		if wait := w.after.Sub(bl.cfg.Loop.Now()); wait > 0 {
-			bl.fetchAfter(wait)
+		if wait := bl.grace(w); wait > 0 {
+			bl.fetchAfter(min(wait, relayGrace))
 			return
 		}
 		w.started = true
@@ -152,6 +179,21 @@ func (bl *backlog) fetch() {
 			bl.puller.need(w.ref)
 		}
 	}
+}
+
+// grace returns how much longer to wait for a relay to bring a bundle.
+func (bl *backlog) grace(w *want) time.Duration {
+	if w.relay == nil || !w.relay.mayBring(w.ref) {
+		return 0
+	}
+	members := 0
+	for _, late := range bl.late {
+		members += min(late, 1)
+	}
+	if members > bl.cfg.Trust.Cluster().Faulty() {
+		return crowdedGrace - bl.cfg.Loop.Now().Sub(w.relay.heard)
+	}
+	return relayGrace - bl.cfg.Loop.Now().Sub(w.since)
 }
 
 func (bl *backlog) fetchAfter(wait time.Duration) {
@@ -165,9 +207,12 @@ func (bl *backlog) fetchAfter(wait time.Duration) {
 }
 
 func (bl *backlog) read(w *want) {
-	var b *batch.Bundle
+	b := bl.writer.pending(w.ref)
 	var err error
 	bl.cfg.Loop.Go(func() {
+		if b != nil {
+			return
+		}
 		var bytes []byte
 		if bytes, err = bl.cfg.Bundles.Read(w.ref); err == nil {
 			b, err = batch.ParseBundle(bytes)

@@ -66,7 +66,7 @@ func New(cfg Config) *Intake {
 	in.writer = newWriter(&in.cfg, members, in.written)
 	in.streams = newStreams(&in.cfg, members, in.writer)
 	in.puller = newPuller(&in.cfg, in.arrived)
-	in.backlog = newBacklog(&in.cfg, in.puller)
+	in.backlog = newBacklog(&in.cfg, in.puller, in.writer)
 	in.relays = newRelays(&in.cfg, in.streams, in.writer, in.arrived)
 	servePulls(&in.cfg, in.writer)
 	loop.Every(cfg.Loop, tickEvery, func() {
@@ -91,7 +91,7 @@ func (in *Intake) Decided(d *control.Decided) {
 		}
 		in.streams.follow(d.Streams)
 		in.relays.admitWaiting()
-		in.backlog.add(d, have, in.relays.expects)
+		in.backlog.add(d, have, in.relays.bringing)
 	})
 }
 
@@ -135,7 +135,7 @@ func (in *Intake) arrived(b *batch.Bundle) bool {
 	in.puller.cancel(b.Ref)
 	if in.backlog.wants(b.Ref) {
 		in.writer.add(&held{ref: b.Ref, bundle: b, member: in.streams.owner(b.Stream)})
-		in.backlog.fill(b)
+		in.backlog.arrived(b)
 		return true
 	}
 	return in.streams.admit(b)

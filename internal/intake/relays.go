@@ -2,6 +2,7 @@ package intake
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/relay"
@@ -21,6 +22,11 @@ type relayConn struct {
 	started bool          // the stream is known here, and the relay was told where to start
 	next    uint64        // one past the last number that it sent
 	dropped bool          // something that it sent since the last status was not kept
+	heard   time.Time     // when it last sent a bundle
+}
+
+func (r *relayConn) mayBring(ref batch.Ref) bool {
+	return r.started && r.stream == ref.Stream && r.next <= ref.Number
 }
 
 // relays is the broker's end of its relays' connections.
@@ -58,6 +64,7 @@ func (rs *relays) open(c transport.Conn) transport.Handler {
 			return func() { rs.receive(r, b) }, nil
 		}),
 		Closed: func(error) {
+			r.started = false
 			share.valve.Remove(c)
 			rs.conns = slices.DeleteFunc(rs.conns, func(other *relayConn) bool { return other == r })
 		},
@@ -108,6 +115,7 @@ func (rs *relays) receive(r *relayConn, b *batch.Bundle) {
 		return
 	}
 	share.spend(b)
+	r.heard = rs.cfg.Loop.Now()
 	repeat := b.Number < r.next
 	r.dropped = r.dropped || b.Number > r.next
 	r.next = max(r.next, b.Number+1)
@@ -122,11 +130,14 @@ func (rs *relays) receive(r *relayConn, b *batch.Bundle) {
 	}
 }
 
-// expects reports whether a bundle may be on its way from its relay.
-func (rs *relays) expects(ref batch.Ref) bool {
-	return slices.ContainsFunc(rs.conns, func(r *relayConn) bool {
-		return r.started && r.stream == ref.Stream && r.next <= ref.Number
-	})
+// bringing returns the relay from which a bundle may be on its way, or nil.
+func (rs *relays) bringing(ref batch.Ref) *relayConn {
+	for _, r := range rs.conns {
+		if r.mayBring(ref) {
+			return r
+		}
+	}
+	return nil
 }
 
 func (rs *relays) throttle() {

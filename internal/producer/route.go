@@ -40,6 +40,7 @@ type route struct {
 	better     *wire.StreamInfo
 	review     loop.Timer
 	describing bool
+	asked      time.Duration // what the last request took, which no relay had a part in
 }
 
 func newRoute(p *Producer, relays *relays) *route {
@@ -128,9 +129,10 @@ func (r *route) describe() {
 		return
 	}
 	r.describing = true
+	started := r.p.loop.Now()
 	r.p.cfg.Client.Describe(describeDeadline, func(info *wire.ClusterInfo, err error) {
 		if r.describing = false; err == nil {
-			r.relays.streams = info.GetStreams()
+			r.relays.streams, r.asked = info.GetStreams(), r.p.loop.Now().Sub(started)
 		}
 	})
 }
@@ -153,12 +155,17 @@ func (r *route) answered(b *Batch) {
 // draining reports whether new batches must wait for a move to a better relay.
 func (r *route) draining() bool { return r.better != nil }
 
-// reconsider goes back to a relay of the producer's own member when one may work again.
+// reconsider moves to a better relay, once nothing is in flight, so that nothing is sent twice.
 func (r *route) reconsider() {
 	if r.current == nil || r.relays.rank(r.current) == ownStandalone {
 		return
 	}
 	r.describe()
+	// Another member's relay may be answering just often enough to keep its guests.
+	guest := wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
+	if guest && r.asked > 0 && r.watch.typical > 4*r.asked+minGrace {
+		r.relays.blame(r.current)
+	}
 	if best := r.relays.choose(); best != nil && r.relays.rank(best) < r.relays.rank(r.current) {
 		if r.better = best; len(r.p.inFlight) == 0 {
 			r.dial(best)

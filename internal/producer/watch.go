@@ -13,39 +13,44 @@ const (
 	maxPatience  = 5 * time.Second
 	minGrace     = 50 * time.Millisecond
 	pingDeadline = 5 * time.Second
-	// calmAfter is how long timely answers take to halve a raised patience.
-	calmAfter = 5 * time.Second
 )
 
-// watch tells a bad relay from a stalled cluster. When a batch is late it sends a
-// request straight to the brokers. Only if that is executed, and the relay still makes
-// no headway, is the relay left: so a leader change causes no resending. Each move
-// doubles the patience, so a full cluster causes little.
+// watch tells a bad relay from a stalled or full cluster. When a relay has been silent
+// for longer than its batches usually take, the watch sends a request straight to the
+// brokers. Only if that is executed, and the relay is silent still, is the relay left.
+// So a leader change causes no resending, and neither does a cluster that is merely slow.
 type watch struct {
-	p        *Producer
-	leave    func()
-	patience time.Duration
-	changed  time.Time // when patience last did
-	since    time.Time // when this relay was dialled
-	stop     func()    // ends the wait or ping in progress
-	armed    bool
+	p       *Producer
+	leave   func()
+	typical time.Duration // from sending a batch to its result
+	heard   time.Time     // when the relay last answered, or was dialled
+	stop    func()        // ends the wait or ping in progress
+	armed   bool
 }
 
-func newWatch(p *Producer, leave func()) *watch {
-	return &watch{p: p, leave: leave, patience: minPatience, stop: func() {}}
-}
+func newWatch(p *Producer, leave func()) *watch { return &watch{p: p, leave: leave, stop: func() {}} }
 
 // restart gives a new relay its full time.
 func (w *watch) restart() {
 	w.stop()
-	w.since, w.armed = w.p.loop.Now(), false
+	w.heard, w.armed = w.p.loop.Now(), false
 	w.arm()
 }
 
-// age is how long the oldest batch has waited on this relay.
-func (w *watch) age(b *Batch) time.Duration {
+func (w *watch) answered(b *Batch) {
+	w.heard = w.p.loop.Now()
+	w.typical += (w.heard.Sub(b.sentAt) - w.typical) / 8
+}
+
+func (w *watch) patience() time.Duration { return min(max(2*w.typical, minPatience), maxPatience) }
+
+// silence is how long the relay has owed an answer and given none.
+func (w *watch) silence() time.Duration {
+	if len(w.p.inFlight) == 0 {
+		return 0
+	}
 	now := w.p.loop.Now()
-	return min(now.Sub(b.sentAt), now.Sub(w.since))
+	return min(now.Sub(w.p.inFlight[0].sentAt), now.Sub(w.heard))
 }
 
 func (w *watch) after(d time.Duration, f func()) { w.stop = w.p.loop.After(d, f).Stop }
@@ -55,7 +60,7 @@ func (w *watch) arm() {
 		return
 	}
 	w.armed = true
-	if wait := w.patience - w.age(w.p.inFlight[0]); wait > 0 {
+	if wait := w.patience() - w.silence(); wait > 0 {
 		w.after(wait, w.rearm)
 	} else {
 		w.ping()
@@ -77,25 +82,16 @@ func (w *watch) ping() {
 		}
 		// A batch takes about one more trip than a request, and more behind a backlog.
 		took := w.p.loop.Now().Sub(started)
-		w.after(min(max(minGrace, 2*took, w.patience/2), maxPatience), func() { w.judge(started) })
+		w.after(min(max(minGrace, 2*took), maxPatience), func() { w.judge(started) })
 	})
 }
 
-// judge leaves the relay if a batch that was late before the ping is unanswered still.
 func (w *watch) judge(pinged time.Time) {
-	if len(w.p.inFlight) == 0 || w.p.inFlight[0].sentAt.After(pinged.Add(-w.patience/2)) {
+	if w.silence() < w.p.loop.Now().Sub(pinged) {
 		w.rearm()
 		return
 	}
-	w.patience, w.changed = min(2*w.patience, maxPatience), w.p.loop.Now()
+	// If no relay can answer, as when disks are full, each is given longer than the last.
+	w.typical = w.patience()
 	w.leave()
-}
-
-func (w *watch) answered(b *Batch) {
-	now := w.p.loop.Now()
-	if w.age(b) > w.patience/2 {
-		w.changed = now
-	} else if now.Sub(w.changed) > calmAfter {
-		w.patience, w.changed = max(w.patience/2, minPatience), now
-	}
 }

@@ -133,7 +133,7 @@ func (r *Relay) followBrokers() {
 	}
 	slices.Sort(executed)
 	slices.Sort(paces)
-	r.pace = time.Duration(paces[len(paces)-cluster.Witnesses()])
+	r.pace = max(time.Duration(paces[len(paces)-cluster.Witnesses()]), r.stream.spacing(batchesPerTrip))
 	// With 2f+1, f+1 honest brokers have sent their results, if they ever will.
 	r.stream.settle(executed[len(executed)-cluster.Quorum()])
 	r.stream.pack()

@@ -19,9 +19,13 @@ const (
 	windowBytes   = 32 << 20
 	bundleBytes   = 256 << 10
 
-	// Bundles go out at once when traffic is light. Otherwise they are minGap apart,
-	// and further as more are outstanding, so that distance does not swell reports.
-	minGap         = 2 * time.Millisecond
+	// Each bundle and batch costs every broker a signature check. So they are spaced by a
+	// part of the time that the cluster takes to answer: a quick cluster loses little time
+	// by it, and one that is short of processors or packets gets fewer and larger ones.
+	bundlesPerTrip = 8
+	batchesPerTrip = 4
+	maxSpacing     = 20 * time.Millisecond
+	// gapOutstanding makes the window last through a stall.
 	gapOutstanding = 250 * time.Microsecond
 
 	keepAliveAfter = control.StreamIdle / 6
@@ -52,7 +56,7 @@ type stream struct {
 	lastSent time.Time
 	timer    loop.Timer    // for the next bundle, if one is waiting its turn
 	best     time.Duration // from sending to result, slowly forgotten
-	latest   time.Duration
+	typical  time.Duration
 }
 
 func newStream(r *Relay, id wire.StreamID, open *wire.OpenStream) *stream {
@@ -68,7 +72,7 @@ func newStream(r *Relay, id wire.StreamID, open *wire.OpenStream) *stream {
 func (s *stream) pack() {
 	r := s.relay
 	for r.stream == s && r.waiting.Len() > 0 && len(s.outstanding) < windowBundles && s.bytes < windowBytes {
-		gap := max(minGap, time.Duration(len(s.outstanding))*gapOutstanding)
+		gap := max(s.spacing(bundlesPerTrip), time.Duration(len(s.outstanding))*gapOutstanding)
 		if wait := gap - r.loop.Now().Sub(s.lastSent); wait > 0 && !s.filled() {
 			if s.timer == nil {
 				s.timer = r.loop.After(wait, func() {
@@ -142,13 +146,19 @@ func (s *stream) settle(next uint64) {
 		for _, unanswered := range b.batches {
 			unanswered.from.drop()
 		}
-		s.latest = s.relay.loop.Now().Sub(b.sentAt)
-		s.best = min(s.latest, s.best+s.best/4096)
+		trip := s.relay.loop.Now().Sub(b.sentAt)
+		s.best = min(trip, s.best+s.best/4096)
+		// One stall must not slow the pace for long after it.
+		s.typical += (min(trip, 2*s.typical+queueingDelay) - s.typical) / 16
 	}
 }
 
+func (s *stream) spacing(perTrip time.Duration) time.Duration {
+	return min(s.typical/perTrip, maxSpacing)
+}
+
 func (s *stream) congested() bool {
-	return len(s.outstanding) > 0 && s.latest > 2*s.best+queueingDelay
+	return len(s.outstanding) > 0 && s.typical > 2*s.best+queueingDelay
 }
 
 func (s *stream) close() {

@@ -34,7 +34,7 @@ func history() (*statetest.Log, *statetest.Producer) {
 // Brokers that disagree on this root would stop each other. Once a format is released,
 // a change here needs a new RulesVersion.
 func TestAFixedHistoryHasAFixedRoot(t *testing.T) {
-	const want = "5a448a4eca03859298fed7c47c5d1162f1bee53a3dde68d1b28969e1186a15fa"
+	const want = "2c1fd81b4346c5c5824d39ec0fb68c4b9002e7d25c7eb44477187af9011af940"
 	for _, restarted := range []bool{false, true} {
 		l, p := history()
 		if restarted {
