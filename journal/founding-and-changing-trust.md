@@ -33,3 +33,7 @@ A client with only the first file still finds its way. With two of four members 
 ## Renewal
 
 A signal to reload needs a process id and does not reach a client library inside someone's service. Every process polls its certificate file every two seconds instead. The key stays the same, so sessions, which are bound to the key, go on.
+
+## A bug that the docs found
+
+The test that runs the set-up page hung once under the race detector, waiting for `status` to show a replaced broker as voting. The broker's log said that it voted 0.4 s after it started. `status` with the older cluster file had called it unreachable in 19 of 20 tries of a rerun, because its dial failed on the new CA before the client had fetched the new configuration. The page had passed before only by winning that race. A failed dial now counts only if the client is current and that member has not changed since the call began.

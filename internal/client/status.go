@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -16,6 +17,7 @@ const pollEvery = 20 * time.Millisecond
 type poll struct {
 	number   uint64
 	deadline time.Time
+	cluster  *identity.Cluster    // as known when it began
 	statuses []*wire.BrokerStatus // by broker
 	ticker   loop.Timer
 	done     func([]*wire.BrokerStatus)
@@ -27,7 +29,7 @@ func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus))
 	c.Connect()
 	c.lastPoll++
 	p := &poll{
-		number: c.lastPoll, deadline: c.Loop.Now().Add(deadline), done: done,
+		number: c.lastPoll, deadline: c.Loop.Now().Add(deadline), done: done, cluster: c.Trust.Cluster(),
 		statuses: make([]*wire.BrokerStatus, c.Trust.Cluster().Size()),
 		ticker:   loop.Every(c.Loop, pollEvery, c.settlePolls),
 	}
@@ -63,7 +65,7 @@ func (c *Client) settlePolls() {
 
 // outcome returns nil while some broker may yet answer.
 func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
-	statuses := slices.Clone(p.statuses)
+	statuses, late := slices.Clone(p.statuses), !c.Loop.Now().Before(p.deadline)
 	for id := range statuses {
 		var problem string
 		switch {
@@ -71,9 +73,9 @@ func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
 			continue
 		case c.closed:
 			problem = "the client is closed"
-		case c.brokers[id].link.Err() != nil:
+		case c.brokers[id].link.Err() != nil && (late || c.knewMember(p, wire.MemberID(id))):
 			problem = c.brokers[id].link.Err().Error()
-		case !c.Loop.Now().Before(p.deadline):
+		case late:
 			problem = "it did not answer in time"
 		default:
 			return nil
@@ -81,4 +83,11 @@ func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
 		statuses[id] = &wire.BrokerStatus{Broker: uint32(id), Problem: problem}
 	}
 	return statuses
+}
+
+// knewMember reports whether the poll began with a member's current CA and address.
+// If not, a failed dial says nothing about its broker.
+func (c *Client) knewMember(p *poll, id wire.MemberID) bool {
+	now := c.Trust.Cluster()
+	return !c.isStale() && now.Issuer(id) == p.cluster.Issuer(id) && now.Member(id).GetAddress() == p.cluster.Member(id).GetAddress()
 }
