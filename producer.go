@@ -62,6 +62,20 @@ func (c *Client) OpenProducer(ctx context.Context, name string) (*Producer, erro
 	return p, nil
 }
 
+// ForgetProducer fences the member's producer of that name, and drops the name and its
+// cursor. Whoever opens it next starts with no cursor.
+func (c *Client) ForgetProducer(ctx context.Context, name string) error {
+	if name == "" {
+		return invalid(errors.New("only a named producer can be forgotten"))
+	}
+	opened, err := c.submit(ctx, &wire.Request{Op: &wire.Request_OpenProducer{OpenProducer: &wire.OpenProducer{Name: name}}})
+	if err == nil {
+		forget := &wire.CloseProducer{Session: opened.GetProducer().GetSession(), ForgetName: true}
+		_, err = c.submit(ctx, &wire.Request{Op: &wire.Request_CloseProducer{CloseProducer: forget}})
+	}
+	return err
+}
+
 // Cursor returns the cursor of the last send that an earlier session of this name
 // appended, or nil if there was none.
 func (p *Producer) Cursor() []byte { return p.core.Cursor() }

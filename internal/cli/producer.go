@@ -39,9 +39,23 @@ func (a *app) producer() *cobra.Command {
 			return a.printProducers(producers)
 		}),
 	}
-	cmd := parent("producer", "List and describe producers", list, describe)
-	cmd.PersistentFlags().StringVar(&member, "member", "", "only this `MEMBER`'s")
-	return cmd
+	for _, cmd := range []*cobra.Command{list, describe} {
+		cmd.Flags().StringVar(&member, "member", "", "only this `MEMBER`'s")
+	}
+	return parent("producer", "List, describe and forget producers", list, describe, a.forgetProducer())
+}
+
+func (a *app) forgetProducer() *cobra.Command {
+	return &cobra.Command{
+		Use: "forget NAME", Short: "Fence one of your member's producers, and drop its name and cursor",
+		Example: "  tallylog producer forget monday", Args: arguments(1),
+		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			if err := c.ForgetProducer(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.print(map[string]any{"forgotten": args[0]}, func(t *table) { t.row("forgotten", args[0]) })
+		}),
+	}
 }
 
 // listProducers lists those of all members if member is empty.

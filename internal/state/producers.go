@@ -101,7 +101,7 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 			return nil, control.Refuse(wire.Refusal_INVALID, "%v", err)
 		}
 		if limit := namesPerProducer * maxProducers(env); use.names >= limit {
-			return nil, control.Refuse(wire.Refusal_LIMIT, "the member already has %d producer names; forget some, or raise max_producers", limit)
+			return nil, control.Refuse(wire.Refusal_LIMIT, "the member already has %d producer names; run tallylog producer forget, or raise max_producers", limit)
 		}
 	}
 	if old := p.openSession(last.session); old != nil {
@@ -155,10 +155,14 @@ func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProdu
 	if s.ended == nil {
 		p.end(env, s, control.Refuse(wire.Refusal_FENCED, "the producer was closed"))
 	}
-	if op.GetForgetName() && p.names[s.nameKey()].session == s.id {
-		delete(p.names, s.nameKey())
-		p.members[peer.Member].names--
+	if !op.GetForgetName() {
+		return nil
 	}
+	if p.names[s.nameKey()].session != s.id {
+		return control.Refuse(wire.Refusal_FENCED, "producer session %d no longer has a name to forget", s.id)
+	}
+	delete(p.names, s.nameKey())
+	p.members[peer.Member].names--
 	return nil
 }
 

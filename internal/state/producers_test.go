@@ -142,7 +142,7 @@ func TestFencedSessionCannotForgetItsSuccessorsName(t *testing.T) {
 	p := l.OpenProducer(0, "outbox")
 	p.Cursor = []byte("row 1")
 	l.Send(p.Next(event(0, "a")))
-	closeProducer(l, old, true)
+	wantRefusal(t, closeProducer(l, old, true), wire.Refusal_FENCED)
 	if cursor := l.OpenProducer(0, "outbox").Cursor; string(cursor) != "row 1" {
 		t.Errorf("cursor is %q", cursor)
 	}
