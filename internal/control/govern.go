@@ -76,11 +76,9 @@ func (s *State) lapse() {
 
 // pace counts one costly change against a member.
 func (s *State) pace(member wire.MemberID) *wire.Refusal {
-	paidAt := max(s.paidAt[member], s.elapsed) + int64(changePeriod)
-	if paidAt-s.elapsed > int64(changeBurst*changePeriod) {
-		return Refuse(wire.Refusal_LIMIT, "a member may propose or revoke once in %v, after a burst of %d", changePeriod, changeBurst)
+	if !Spend(&s.paidAt[member], s.elapsed, changePeriod, changeBurst*changePeriod) {
+		return wire.Refuse(wire.Refusal_LIMIT, "a member may propose or revoke once in %v, after a burst of %d", changePeriod, changeBurst)
 	}
-	s.paidAt[member] = paidAt
 	return nil
 }
 
@@ -93,19 +91,19 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	}
 	switch next := s.cluster.Version() + 1; {
 	case op.GetNext().GetVersion() != next:
-		return nil, Refuse(wire.Refusal_CONFLICT, "the proposal is for version %d, and the next version is %d", op.GetNext().GetVersion(), next)
+		return nil, wire.Refuse(wire.Refusal_CONFLICT, "the proposal is for version %d, and the next version is %d", op.GetNext().GetVersion(), next)
 	case s.locked != nil:
-		return nil, Refuse(wire.Refusal_CONFLICT, "version %d has been approved, and is about to take force", next)
+		return nil, wire.Refuse(wire.Refusal_CONFLICT, "version %d has been approved, and is about to take force", next)
 	case len(op.GetNote()) > MaxNote:
-		return nil, Refuse(wire.Refusal_LIMIT, "a note may have %d bytes", MaxNote)
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "a note may have %d bytes", MaxNote)
 	case open >= MaxProposals:
-		return nil, Refuse(wire.Refusal_LIMIT, "the member already has %d open proposals; withdraw one", MaxProposals)
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has %d open proposals; withdraw one", MaxProposals)
 	}
 	if refusal := s.pace(r.Peer.Member); refusal != nil {
 		return nil, refusal
 	}
 	if _, err := succeed(s.cluster, op.GetNext()); err != nil {
-		return nil, Refuse(wire.Refusal_INVALID, "%v", err)
+		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}
 	p := &proposal{Request: r}
 	s.proposals = append(s.proposals, p)
@@ -115,7 +113,7 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 func (s *State) proposal(id []byte) (*proposal, *wire.Refusal) {
 	i := slices.IndexFunc(s.proposals, func(p *proposal) bool { return bytes.Equal(p.ID[:], id) })
 	if i < 0 {
-		return nil, Refuse(wire.Refusal_NOT_FOUND, "there is no such open proposal: it was applied, withdrawn, or overtaken by another")
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no such open proposal: it was applied, withdrawn, or overtaken by another")
 	}
 	return s.proposals[i], nil
 }
@@ -138,7 +136,7 @@ func (s *State) withdraw(member wire.MemberID, id []byte) *wire.Refusal {
 	case p.Peer.Member == member:
 		s.proposals = slices.DeleteFunc(s.proposals, func(other *proposal) bool { return other == p })
 	case !p.dropApproval(member):
-		return Refuse(wire.Refusal_DENIED, "the member has neither made nor approved this proposal")
+		return wire.Refuse(wire.Refusal_DENIED, "the member has neither made nor approved this proposal")
 	}
 	return nil
 }
@@ -209,7 +207,7 @@ func succeed(c *identity.Cluster, proposed *wire.Cluster) (*identity.Cluster, er
 // revoke needs no vote and keeps the version, so it cannot void others' proposals.
 func (s *State) revoke(member wire.MemberID, serials [][]byte) *wire.Refusal {
 	if len(serials) == 0 || len(serials) > identity.MaxRevoked {
-		return Refuse(wire.Refusal_INVALID, "name 1 to %d serial numbers", identity.MaxRevoked)
+		return wire.Refuse(wire.Refusal_INVALID, "name 1 to %d serial numbers", identity.MaxRevoked)
 	}
 	if refusal := s.pace(member); refusal != nil {
 		return refusal
@@ -221,7 +219,7 @@ func (s *State) revoke(member wire.MemberID, serials [][]byte) *wire.Refusal {
 		return serials
 	})
 	if err != nil {
-		return Refuse(wire.Refusal_INVALID, "%v", err)
+		return wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}
 	s.cluster = next
 	return nil

@@ -34,11 +34,6 @@ var (
 	ErrBusy    = errors.New("member has used its share of requests")
 )
 
-// Refuse returns a refusal with a formatted reason.
-func Refuse(code wire.Refusal_Code, format string, args ...any) *wire.Refusal {
-	return &wire.Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}
-}
-
 // rolesFor returns the roles of which a request's author needs one. An operation that
 // is not listed is open to nobody.
 func rolesFor(request *wire.Request) identity.Roles {
@@ -61,14 +56,14 @@ func rolesFor(request *wire.Request) identity.Roles {
 // authorise judges a request's author by the configuration and time of its block.
 func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusal {
 	if err := c.Admits(r.Peer, now); err != nil {
-		return Refuse(wire.Refusal_DENIED, "%v", err)
+		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
 	}
 	roles := rolesFor(r.Body)
 	if roles == 0 {
-		return Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
+		return wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
 	}
 	if !r.Peer.Roles.Has(roles) {
-		return Refuse(wire.Refusal_DENIED, "this operation needs a certificate with the role %v", roles)
+		return wire.Refuse(wire.Refusal_DENIED, "this operation needs a certificate with the role %v", roles)
 	}
 	return nil
 }

@@ -86,13 +86,13 @@ func (v Streams) without(closes func(Stream) bool) Streams {
 func (s *State) openStream(peer identity.Peer, op *wire.OpenStream) (*wire.StreamInfo, *wire.Refusal) {
 	key, ok := identity.ToPublicKey(op.GetKey())
 	if !ok {
-		return nil, Refuse(wire.Refusal_INVALID, "a stream needs an Ed25519 key")
+		return nil, wire.Refuse(wire.Refusal_INVALID, "a stream needs an Ed25519 key")
 	}
 	if err := identity.CheckAddress(op.GetAddress()); err != nil {
-		return nil, Refuse(wire.Refusal_INVALID, "%v", err)
+		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}
 	if s.cluster.Member(peer.Member).GetBanned() {
-		return nil, Refuse(wire.Refusal_DENIED, "the member's relays are banned")
+		return nil, wire.Refuse(wire.Refusal_DENIED, "the member's relays are banned")
 	}
 	rest := s.streams.without(func(old Stream) bool {
 		return old.Member == peer.Member && old.Address == op.GetAddress()
@@ -104,7 +104,7 @@ func (s *State) openStream(peer identity.Peer, op *wire.OpenStream) (*wire.Strea
 		}
 	}
 	if limit := s.cluster.Config.GetSettings().GetMaxStreams(); open >= limit {
-		return nil, Refuse(wire.Refusal_LIMIT, "the member already has its %d open streams (max_streams)", limit)
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has its %d open streams (max_streams)", limit)
 	}
 	stream := Stream{
 		ID: rest.last + 1, Member: peer.Member, Key: key,

@@ -33,10 +33,10 @@ func (g *group) commitInterval(env Env) int64 {
 func (gs *Groups) commit(env Env, request *identity.Request, commit *wire.Commit) (*wire.GroupResult, *wire.Refusal) {
 	s := gs.sessions[wire.WorkerID(commit.GetWorker())]
 	if s == nil {
-		return nil, refuse(wire.Refusal_FENCED, "worker %d has no session", commit.GetWorker())
+		return nil, wire.Refuse(wire.Refusal_FENCED, "worker %d has no session", commit.GetWorker())
 	}
 	if peer := request.Peer; !peer.Roles.Has(identity.Worker) || uint32(peer.Member) != s.Peer.Member || !bytes.Equal(peer.Key[:], s.Peer.Key) {
-		return nil, refuse(wire.Refusal_DENIED, "worker %d joined under another certificate", s.Id)
+		return nil, wire.Refuse(wire.Refusal_DENIED, "worker %d joined under another certificate", s.Id)
 	}
 	if refusal := checkLimits(env, commit); refusal != nil {
 		return nil, refusal
@@ -60,27 +60,27 @@ func (gs *Groups) commit(env Env, request *identity.Request, commit *wire.Commit
 
 func checkLimits(env Env, commit *wire.Commit) *wire.Refusal {
 	if len(commit.Lanes) > MaxCommitLanes {
-		return refuse(wire.Refusal_LIMIT, "a commit may name at most %d lanes", MaxCommitLanes)
+		return wire.Refuse(wire.Refusal_LIMIT, "a commit may name at most %d lanes", MaxCommitLanes)
 	}
 	if most := vouchersPerBroker * env.Cluster.Size(); len(commit.Vouchers) > most {
-		return refuse(wire.Refusal_LIMIT, "a commit may carry at most %d vouchers", most)
+		return wire.Refuse(wire.Refusal_LIMIT, "a commit may carry at most %d vouchers", most)
 	}
 	rejections, longest := 0, 0
 	for i, c := range commit.Lanes {
 		if i > 0 && c.Lane <= commit.Lanes[i-1].Lane {
-			return refuse(wire.Refusal_INVALID, "a commit's lanes must be in rising order")
+			return wire.Refuse(wire.Refusal_INVALID, "a commit's lanes must be in rising order")
 		}
 		rejections += len(c.Rejections)
 		longest = max(longest, len(c.Trouble))
 		for j, r := range c.Rejections {
 			if j > 0 && r.Offset <= c.Rejections[j-1].Offset || r.Offset >= c.Offset {
-				return refuse(wire.Refusal_INVALID, "rejections must be in rising order, and below their commit")
+				return wire.Refuse(wire.Refusal_INVALID, "rejections must be in rising order, and below their commit")
 			}
 			longest = max(longest, len(r.Reason))
 		}
 	}
 	if rejections > MaxRejections || longest > MaxReasonBytes {
-		return refuse(wire.Refusal_LIMIT, "a commit may carry at most %d rejections, and reasons of %d bytes", MaxRejections, MaxReasonBytes)
+		return wire.Refuse(wire.Refusal_LIMIT, "a commit may carry at most %d rejections, and reasons of %d bytes", MaxRejections, MaxReasonBytes)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 		return nil, unknownGroup(request.GetGroup())
 	}
 	if !env.Cluster.MayRead(peer.Member, wire.TopicID(g.Topic)) || !peer.Roles.Has(identity.Worker|identity.Reader|identity.Admin) {
-		return nil, refuse(wire.Refusal_DENIED, "only a worker, reader or admin who may read its topic may see group %q", g.Name)
+		return nil, wire.Refuse(wire.Refusal_DENIED, "only a worker, reader or admin who may read its topic may see group %q", g.Name)
 	}
 	info := &wire.GroupInfo{Version: g.Version}
 	for number, l := range g.Lanes {

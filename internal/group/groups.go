@@ -9,7 +9,6 @@ package group
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -112,7 +111,7 @@ func (gs *Groups) Execute(env Env, request *identity.Request) (*wire.GroupResult
 	case *wire.GroupRequest_Describe:
 		return gs.describe(env, request.Peer, op.Describe)
 	default:
-		return nil, refuse(wire.Refusal_INVALID, "unknown group request")
+		return nil, wire.Refuse(wire.Refusal_INVALID, "unknown group request")
 	}
 }
 
@@ -163,8 +162,4 @@ func (g *group) record(env Env, r *wire.GroupRecord) *wire.GroupRecord {
 	r.Group, r.Height, r.Time = g.Name, env.Height, env.Time
 	g.all.records = append(g.all.records, r)
 	return r
-}
-
-func refuse(code wire.Refusal_Code, format string, args ...any) *wire.Refusal {
-	return &wire.Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}
 }

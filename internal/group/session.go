@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -55,15 +56,15 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	case g == nil:
 		return nil, unknownGroup(join.GetGroup())
 	case !peer.Roles.Has(identity.Worker):
-		return nil, refuse(wire.Refusal_DENIED, "the certificate lacks the worker role")
+		return nil, wire.Refuse(wire.Refusal_DENIED, "the certificate lacks the worker role")
 	case !env.Cluster.MayWork(peer.Member, g.Name):
-		return nil, refuse(wire.Refusal_DENIED, "member %d may not work in group %q", peer.Member, g.Name)
+		return nil, wire.Refuse(wire.Refusal_DENIED, "member %d may not work in group %q", peer.Member, g.Name)
 	case len(join.Name) > MaxNameBytes:
-		return nil, refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
+		return nil, wire.Refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
 	case gs.perMember[peer.Member] >= int(settings.MaxWorkers):
-		return nil, refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, settings.MaxWorkers)
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, settings.MaxWorkers)
 	case !spend(&gs.state.JoinsPaidAt[peer.Member], env.Elapsed, int64(settings.MaxJoinsPerMinute)):
-		return nil, refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", peer.Member, settings.MaxJoinsPerMinute)
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", peer.Member, settings.MaxJoinsPerMinute)
 	}
 	gs.state.LastWorker++
 	s := gs.addSession(g, &wire.GroupWorkerState{
@@ -75,32 +76,23 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 }
 
 func unknownGroup(name string) *wire.Refusal {
-	return refuse(wire.Refusal_NOT_FOUND, "there is no group %.128q", name)
+	return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no group %.128q", name)
 }
 
 // spend takes one token from a bucket that holds perMinute and refills in a minute.
-// The bucket's whole state is the instant at which it will be full again.
 func spend(paidAt *int64, now, perMinute int64) bool {
-	if perMinute == 0 {
-		return false
-	}
-	next := max(*paidAt, now) + int64(time.Minute)/perMinute
-	if next > now+int64(time.Minute) {
-		return false
-	}
-	*paidAt = next
-	return true
+	return perMinute > 0 && control.Spend(paidAt, now, time.Minute/time.Duration(perMinute), time.Minute)
 }
 
 // silence notes one broker's statement, and ends each session that 2f+1 brokers
 // have recently called silent.
 func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) (*wire.GroupResult, *wire.Refusal) {
 	if !peer.Roles.Has(identity.Broker) {
-		return nil, refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
+		return nil, wire.Refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
 	}
 	until := statement.GetTime() + int64(SilenceLifetime)
 	if statement.GetTime() > env.Time || until <= env.Time {
-		return nil, refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
+		return nil, wire.Refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
 	}
 	for _, id := range statement.GetWorkers() {
 		s := gs.sessions[wire.WorkerID(id)]

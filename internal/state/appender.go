@@ -2,7 +2,6 @@ package state
 
 import (
 	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -36,14 +35,14 @@ func checkLanes(c *identity.Cluster, member wire.MemberID, b *batch.Batch) *wire
 		id := b.Events[i].Event.Lane()
 		if topic == nil || wire.TopicID(topic.Id) != id.Topic {
 			if topic = c.Topic(id.Topic); topic == nil {
-				return control.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id.Topic)
+				return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id.Topic)
 			}
 			if !c.MayWrite(member, id.Topic) {
-				return control.Refuse(wire.Refusal_DENIED, "member %s may not write to topic %s", c.Member(member).GetName(), topic.Name)
+				return wire.Refuse(wire.Refusal_DENIED, "member %s may not write to topic %s", c.Member(member).GetName(), topic.Name)
 			}
 		}
 		if id.Number >= topic.Lanes {
-			return control.Refuse(wire.Refusal_NOT_FOUND, "topic %s has no lane %d", topic.Name, id.Number)
+			return wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has no lane %d", topic.Name, id.Number)
 		}
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -34,7 +33,7 @@ func (m *Machine) executeBatch(env group.Env, b *batch.Batch, bundle uint32) []b
 	case s == nil:
 		return resultOf(b, wire.BatchResult_FORGOTTEN)
 	case b.Key != s.holder.Key:
-		return refusalOf(b, control.Refuse(wire.Refusal_DENIED, "the batch is not signed by the key that opened its session"))
+		return refusalOf(b, wire.Refuse(wire.Refusal_DENIED, "the batch is not signed by the key that opened its session"))
 	case b.Sequence < s.next:
 		return repeat(s, b)
 	case s.ended != nil:
@@ -56,7 +55,7 @@ func (m *Machine) executeBatch(env group.Env, b *batch.Batch, bundle uint32) []b
 
 func authorise(env group.Env, s *session, b *batch.Batch) *wire.Refusal {
 	if err := env.Cluster.Admits(*s.holder, env.Time); err != nil {
-		return control.Refuse(wire.Refusal_DENIED, "%v", err)
+		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
 	}
 	return checkLanes(env.Cluster, s.holder.Member, b)
 }
@@ -69,7 +68,7 @@ func repeat(s *session, b *batch.Batch) []byte {
 	// A result's encoding starts with its batch's hash.
 	first := s.results[b.Sequence-s.oldest()]
 	if !bytes.HasPrefix(first, wire.Encode(&wire.BatchResult{Batch: b.Hash[:]})) {
-		return refusalOf(b, control.Refuse(wire.Refusal_CONFLICT, "another batch was appended as sequence %d", b.Sequence))
+		return refusalOf(b, wire.Refuse(wire.Refusal_CONFLICT, "another batch was appended as sequence %d", b.Sequence))
 	}
 	return first
 }

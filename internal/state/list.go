@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -17,7 +16,7 @@ const listPage = 1000
 func (p *producers) list(env group.Env, asker wire.MemberID, op *wire.ListProducers) (*wire.ProducerList, *wire.Refusal) {
 	member, after := wire.MemberID(op.GetMember()), wire.SessionID(op.GetAfter())
 	if env.Cluster.Member(member) == nil {
-		return nil, control.Refuse(wire.Refusal_NOT_FOUND, "there is no member %d", member)
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no member %d", member)
 	}
 	var found []*wire.ProducerInfo
 	for id, s := range p.sessions {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -98,16 +97,16 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 	last, known := p.names[key]
 	if key.name != "" && !known {
 		if err := identity.CheckName("producer", key.name); err != nil {
-			return nil, control.Refuse(wire.Refusal_INVALID, "%v", err)
+			return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 		}
 		if limit := namesPerProducer * maxProducers(env); use.names >= limit {
-			return nil, control.Refuse(wire.Refusal_LIMIT, "the member already has %d producer names; run tallylog producer forget, or raise max_producers", limit)
+			return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has %d producer names; run tallylog producer forget, or raise max_producers", limit)
 		}
 	}
 	if old := p.openSession(last.session); old != nil {
-		p.end(env, old, control.Refuse(wire.Refusal_FENCED, "producer %s was opened again", key.name))
+		p.end(env, old, wire.Refuse(wire.Refusal_FENCED, "producer %s was opened again", key.name))
 	} else if use.open >= maxProducers(env) {
-		return nil, control.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (max_producers)", maxProducers(env))
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (max_producers)", maxProducers(env))
 	}
 	p.last++
 	use.open++
@@ -126,10 +125,10 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 func (p *producers) held(id uint64, peer identity.Peer) (*session, *wire.Refusal) {
 	s := p.sessions[wire.SessionID(id)]
 	if s == nil {
-		return nil, control.Refuse(wire.Refusal_NOT_FOUND, "there is no producer session %d", id)
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no producer session %d", id)
 	}
 	if s.holder.Member != peer.Member || s.holder.Key != peer.Key {
-		return nil, control.Refuse(wire.Refusal_DENIED, "producer session %d was opened with another key", id)
+		return nil, wire.Refuse(wire.Refusal_DENIED, "producer session %d was opened with another key", id)
 	}
 	return s, nil
 }
@@ -153,13 +152,13 @@ func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProdu
 		return refusal
 	}
 	if s.ended == nil {
-		p.end(env, s, control.Refuse(wire.Refusal_FENCED, "the producer was closed"))
+		p.end(env, s, wire.Refuse(wire.Refusal_FENCED, "the producer was closed"))
 	}
 	if !op.GetForgetName() {
 		return nil
 	}
 	if p.names[s.nameKey()].session != s.id {
-		return control.Refuse(wire.Refusal_FENCED, "producer session %d no longer has a name to forget", s.id)
+		return wire.Refuse(wire.Refusal_FENCED, "producer session %d no longer has a name to forget", s.id)
 	}
 	delete(p.names, s.nameKey())
 	p.members[peer.Member].names--
@@ -216,7 +215,7 @@ func (p *producers) sweep(env group.Env) {
 		quiet := time.Duration(env.Elapsed - s.active)
 		switch {
 		case s.ended == nil && quiet >= SessionIdle:
-			p.end(env, s, control.Refuse(wire.Refusal_NOT_FOUND, "the producer's session ended after %v without an append", SessionIdle))
+			p.end(env, s, wire.Refuse(wire.Refusal_NOT_FOUND, "the producer's session ended after %v without an append", SessionIdle))
 		case s.ended != nil && quiet >= endedWindowLife:
 			p.forgetResults(s)
 		}

@@ -45,16 +45,16 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 		info, refusal := m.describeTopic(env, r.Peer.Member, wire.TopicID(op.DescribeTopic.GetTopic()))
 		return &wire.Result{Value: &wire.Result_Topic{Topic: info}, Refusal: refusal}
 	}
-	return &wire.Result{Refusal: control.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")}
+	return &wire.Result{Refusal: wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")}
 }
 
 func (m *Machine) describeTopic(env group.Env, member wire.MemberID, id wire.TopicID) (*wire.TopicInfo, *wire.Refusal) {
 	c := env.Cluster
 	if c.Topic(id) == nil {
-		return nil, control.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
 	}
 	if !c.MayRead(member, id) && !c.MayWrite(member, id) {
-		return nil, control.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
+		return nil, wire.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
 	}
 	topic := &m.lanes.topics[id-1]
 	return &wire.TopicInfo{Starts: topic.starts, Ends: topic.ends()}, nil
