@@ -45,7 +45,8 @@ Used request ids were the other worry: 20,000 at a time, in a map, and a snapsho
 | 512, 210 | 0.30 ms | 0.6 ms | 0.48 MB |
 | 4,096, 5,000 | 5.7 ms | 10.8 ms | 3.7 MB |
 
-In the second row, 93% of the taking was the groups' deep copy of 4,096 lagging lanes, not the sessions that I had planned for.
+In the second row, 93% of the taking was the groups' deep copy of 4,096 lagging lanes, not the sessions that I had planned for. Most of that was the lanes'
+lag marks, which never change, so the copy now shares them. Back to back on two cores of a busier machine, taking it fell from 10.7 to 2.2 ms, and from 0.49 to 0.21 ms in the first row.
 
 ## A refusal must be true
 

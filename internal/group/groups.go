@@ -70,8 +70,24 @@ func New() *Groups {
 	}
 }
 
-// Snapshot returns a copy of the state. Call it between blocks.
-func (gs *Groups) Snapshot() *wire.GroupsSnapshot { return proto.CloneOf(gs.state) }
+// Snapshot returns a copy of the state. Call it between blocks. Marks never change, and
+// are most of a group that lags, so they are set aside and shared, not cloned.
+func (gs *Groups) Snapshot() *wire.GroupsSnapshot {
+	var marks [][]*wire.GroupLaneMark
+	for _, g := range gs.state.Groups {
+		for _, l := range g.Lanes {
+			marks, l.Marks = append(marks, l.Marks), nil
+		}
+	}
+	snapshot := proto.CloneOf(gs.state)
+	for i, g := range gs.state.Groups {
+		for j, l := range g.Lanes {
+			l.Marks, snapshot.Groups[i].Lanes[j].Marks = marks[0], slices.Clone(marks[0])
+			marks = marks[1:]
+		}
+	}
+	return snapshot
+}
 
 // Restore returns the state that a snapshot was taken of.
 func Restore(snapshot *wire.GroupsSnapshot) (*Groups, error) {
