@@ -82,6 +82,20 @@ func replayBatches(l *liar, told func()) {
 	})
 }
 
+// skipBatches has its relay lose every third batch, and submit those that follow it.
+func skipBatches(l *liar, told func()) {
+	l.tap(producer.Channel, func(link) tap {
+		count := 0
+		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
+			if count++; count%3 == 0 {
+				told()
+				return nil, nil
+			}
+			return receive(f)
+		}}
+	})
+}
+
 // answerPulls changes each bundle that another broker pulls.
 func (l *liar) answerPulls(told func(), change func(bundle []byte) []byte) {
 	l.tap(intake.PullChannel, func(c link) tap {

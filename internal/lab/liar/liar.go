@@ -30,6 +30,7 @@ var lies = map[string]func(l *liar, told func()){
 	"mislead-workers":   misleadWorkers,
 	"send-to-few":       sendToFew,
 	"send-gaps":         sendGaps,
+	"skip-batches":      skipBatches,
 	"replay-batches":    replayBatches,
 	"deny-bundles":      denyBundles,
 	"forge-bundles":     forgeBundles,

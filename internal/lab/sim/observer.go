@@ -31,10 +31,12 @@ type observer struct {
 	waitingFor error
 	// catchUpTo is a height that was decided after all rows were committed.
 	catchUpTo uint64
+	starts    []uint64 // of what each lane keeps
 }
 
 func (r *run) addObserver() {
 	r.observer = &observer{run: r, client: r.steadyClient("observer", r.keys.Credential(0, identity.Clients))}
+	r.observer.starts = make([]uint64, r.plan.lanes)
 	r.observer.queries = query.NewClient(r.observer.client)
 	r.observer.client.Loop.After(observeEvery, r.observer.look)
 }
@@ -45,6 +47,10 @@ func (o *observer) look() {
 		for _, stream := range info.GetStreams() {
 			r.witness.ordered(stream)
 		}
+	})
+	topic := &wire.DescribeTopic{Topic: uint32(identitytest.TopicID)}
+	o.client.Submit(&wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: topic}}, requestDeadline, func(result *wire.Result, _ error) {
+		copy(o.starts, result.GetTopic().GetStarts())
 	})
 	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}}
 	o.client.Submit(&wire.Request{Op: &wire.Request_Group{Group: describe}}, requestDeadline, func(result *wire.Result, err error) {
@@ -114,7 +120,7 @@ func (o *observer) brokersBehind(height uint64) error {
 		honest = append(honest, b)
 	}
 	for _, b := range honest {
-		if err := b.historyMissing(); err != nil {
+		if err := b.historyMissing(o.starts); err != nil {
 			return fmt.Errorf("%s: %w", b.Address, err)
 		}
 	}
@@ -122,14 +128,14 @@ func (o *observer) brokersBehind(height uint64) error {
 }
 
 // historyMissing compares a broker's checkpointed history with what consumers got.
-func (b *brokerNode) historyMissing() error {
+func (b *brokerNode) historyMissing(starts []uint64) error {
 	s, err := b.openCopy(b.Disk.Snapshot())
 	if err != nil {
 		return err
 	}
 	for number, delivered := range b.run.delivered {
 		id := lane.ID{Topic: identitytest.TopicID, Number: uint32(number)}
-		from, err := s.History.OffsetAt(id, 0)
+		from := starts[number]
 		for run := (lane.Run{}); err == nil; from = run.After().End {
 			if run, err = s.History.ReadLane(id, from, math.MaxInt32); len(run.Entries) == 0 {
 				break

@@ -7,8 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -20,14 +19,16 @@ const auditOneIn = 100
 
 // witness reads all that brokers send each other, and checks it across brokers and restarts.
 type witness struct {
-	run     *run
-	votes   map[ballot]agree.Claim
-	accepts map[agree.Claim]brokerSet
-	decided map[uint64]proof.Hash // blocks, by height
-	roots   map[uint64]proof.Hash
-	holders map[slot]brokerSet
-	hostile brokerSet // may have said anything
-	term    uint64    // the highest that an honest broker has voted in
+	run      *run
+	votes    map[ballot]agree.Claim
+	accepts  map[agree.Claim]brokerSet
+	decided  map[uint64]proof.Hash                // blocks, by height
+	requests map[proof.Hash][]*wire.SignedRequest // by block
+	executed map[identity.RequestID]uint64        // at a height
+	roots    map[uint64]proof.Hash
+	holders  map[slot]brokerSet
+	hostile  brokerSet // may have said anything
+	term     uint64    // the highest that an honest broker has voted in
 	// The last frame, since each goes to several brokers in a row, and whether to lose it.
 	last     []byte
 	lastLost bool
@@ -56,6 +57,7 @@ func newWitness(r *run) *witness {
 	w := &witness{
 		run: r, votes: map[ballot]agree.Claim{}, accepts: map[agree.Claim]brokerSet{},
 		decided: map[uint64]proof.Hash{}, roots: map[uint64]proof.Hash{}, holders: map[slot]brokerSet{},
+		requests: map[proof.Hash][]*wire.SignedRequest{}, executed: map[identity.RequestID]uint64{},
 	}
 	for _, id := range r.plan.gang() {
 		w.hostile |= 1 << id
@@ -77,12 +79,19 @@ func (w *witness) sent(b *brokerNode, head []byte) {
 		return
 	}
 	w.last, w.lastLost = head, false
+	var block wire.Block
+	if encoded := frame.GetAgreement().GetBlock(); len(encoded) > 0 && wire.Decode(encoded, &block) == nil {
+		w.requests[proof.Sum(proof.KindBlock, encoded)] = block.Requests
+	}
 	if vote := frame.GetAgreement().GetVote(); vote != nil && vote.Broker == uint32(b.id) {
 		w.voted(b, vote)
 	}
-	var report wire.Report
-	if signed := frame.GetReport(); signed != nil && b.character != lying && wire.Decode(signed.Body, &report) == nil {
-		w.reported(b, &report)
+	// A leader's report may travel only in its block.
+	for _, signed := range append(block.Reports, frame.GetReport()) {
+		var report wire.Report
+		if signed != nil && b.character != lying && signed.Broker == uint32(b.id) && wire.Decode(signed.Body, &report) == nil {
+			w.reported(b, &report)
+		}
 	}
 }
 
@@ -94,7 +103,7 @@ func (w *witness) voted(b *brokerNode, vote *wire.Signed) {
 	}
 	if claim.Kind == agree.Accept {
 		if w.accepts[claim] |= 1 << b.id; (w.accepts[claim] | w.hostile).size() >= w.quorum() {
-			w.agreeOn(w.decided, "block", claim.Height, claim.Block)
+			w.decide(claim)
 		}
 	}
 	if !b.character.honest() {
@@ -120,6 +129,19 @@ func (w *witness) voted(b *brokerNode, vote *wire.Signed) {
 		b.dieAfterVote = false
 		r.After(r.plan.latency.Max, b.PowerLoss)
 	}
+}
+
+func (w *witness) decide(accepted agree.Claim) {
+	if _, known := w.decided[accepted.Height]; !known {
+		for _, request := range w.requests[accepted.Block] {
+			id := identity.IDOf(request)
+			if earlier, again := w.executed[id]; again {
+				w.run.violate(Linearizable, "one request is in the blocks of heights %d and %d", earlier, accepted.Height)
+			}
+			w.executed[id] = accepted.Height
+		}
+	}
+	w.agreeOn(w.decided, "block", accepted.Height, accepted.Block)
 }
 
 // quorum is worked out here too, so that a wrong one in the product shows.
@@ -167,36 +189,5 @@ func (w *witness) ordered(stream *wire.StreamInfo) {
 		if n := (w.holders[slot{wire.StreamID(stream.Id), number}] | w.hostile).size(); n < w.quorum() {
 			w.run.violate(SyncedFirst, "bundle %d of stream %d was ordered with %d holders", number, stream.Id, n)
 		}
-	}
-}
-
-type watchedNetwork struct {
-	transport.Network
-	passes func(to wire.MemberID, head []byte) bool
-}
-
-func (n watchedNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.Network.Serve(l, ch, n.wrap(ch, open))
-}
-
-func (n watchedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
-	n.Network.Dial(l, ch, to, n.wrap(ch, open), failed)
-}
-
-func (n watchedNetwork) wrap(ch transport.Channel, open transport.Opener) transport.Opener {
-	if ch.Name != order.Channel.Name {
-		return open
-	}
-	return func(c transport.Conn) transport.Handler { return open(&watchedConn{c, n.passes}) }
-}
-
-type watchedConn struct {
-	transport.Conn
-	passes func(to wire.MemberID, head []byte) bool
-}
-
-func (c *watchedConn) Send(head []byte, body ...[]byte) {
-	if c.passes(c.Peer().Member, head) {
-		c.Conn.Send(head, body...)
 	}
 }

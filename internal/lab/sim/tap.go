@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// watchedNetwork sends on the order channel only the frames that pass.
+type watchedNetwork struct {
+	transport.Network
+	passes func(to wire.MemberID, head []byte) bool
+}
+
+func (n watchedNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, n.wrap(ch, open))
+}
+
+func (n watchedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	n.Network.Dial(l, ch, to, n.wrap(ch, open), failed)
+}
+
+func (n watchedNetwork) wrap(ch transport.Channel, open transport.Opener) transport.Opener {
+	if ch.Name != order.Channel.Name {
+		return open
+	}
+	return func(c transport.Conn) transport.Handler { return open(&watchedConn{c, n.passes}) }
+}
+
+type watchedConn struct {
+	transport.Conn
+	passes func(to wire.MemberID, head []byte) bool
+}
+
+func (c *watchedConn) Send(head []byte, body ...[]byte) {
+	if c.passes(c.Peer().Member, head) {
+		c.Conn.Send(head, body...)
+	}
+}
