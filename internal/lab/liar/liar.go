@@ -22,6 +22,7 @@ import (
 
 // lies has every lie by name. Each function is given the way to count it.
 var lies = map[string]func(l *liar, told func()){
+	"garble":            garble,
 	"forge":             forge,
 	"reorder":           reorder,
 	"withhold":          withhold,

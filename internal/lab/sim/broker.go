@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -165,5 +166,8 @@ func (b *brokerNode) openCopy(snapshot simhost.Snapshot) (*store.Store, error) {
 func drawLies(r *rand.Rand) []string {
 	names := liar.Names()
 	r.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	return names[:1+r.IntN(4)]
+	if names = names[:1+r.IntN(4)]; r.IntN(4) == 0 && !slices.Contains(names, "garble") {
+		names[0] = "garble" // it has the most ways to go
+	}
+	return names
 }

@@ -21,8 +21,7 @@ func reconfigure(r *run, _ time.Duration) string {
 			r.admins = append(r.admins, r.steadyClient(fmt.Sprint("admin-", member), r.keys.Credential(member, identity.Admin)))
 		}
 	}
-	next := proto.CloneOf(r.latestCluster().Config)
-	next.Version++
+	next := r.nextConfig()
 	anchor := slices.Index(r.plan.characters, sound)
 	var changed []wire.MemberID
 	for _, b := range some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8})) {
@@ -38,6 +37,16 @@ func reconfigure(r *run, _ time.Duration) string {
 	}
 	r.admins[0].Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, r.approve)
 	return fmt.Sprint("brokers ", changed)
+}
+
+// nextConfig returns a proposal that changes nothing yet.
+func (r *run) nextConfig() *wire.Cluster {
+	next := proto.CloneOf(r.latestCluster().Config)
+	next.Version++
+	for _, m := range next.Members {
+		m.Revoked = nil
+	}
+	return next
 }
 
 func (r *run) approve(proposed *wire.Result, err error) {

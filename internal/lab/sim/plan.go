@@ -51,6 +51,7 @@ type plan struct {
 	checkpointBytes, retention uint64
 	cacheBytes                 int64
 	relays, producers, workers int
+	vandal                     bool
 	rowGap                     time.Duration
 	rowsAtOnce, sizeBits       int // the most
 }
@@ -79,6 +80,7 @@ func drawPlan(r *rand.Rand) plan {
 		relays:          r.IntN(2),
 		producers:       1 + r.IntN(2),
 		workers:         1 + r.IntN(3),
+		vandal:          r.IntN(10) == 0,
 		rowGap:          between(r, 100*time.Millisecond, 600*time.Millisecond),
 		rowsAtOnce:      6,
 		sizeBits:        12,
@@ -124,7 +126,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}).Cheap()
+	}, addSandbox).Cheap()
 }
 
 func (p *plan) String() string {

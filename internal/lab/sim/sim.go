@@ -140,6 +140,9 @@ func (r *run) build() {
 	for i := range r.plan.workers {
 		r.addWorker(i)
 	}
+	if r.plan.vandal {
+		r.addVandal()
+	}
 	r.addReader()
 	r.addObserver()
 	r.addRegisters()
