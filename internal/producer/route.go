@@ -89,7 +89,7 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 		}
 	}
 	return func() {
-		r.p.pace = min(time.Duration(m.Pace), maxPace)
+		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
 		if result == nil {
 			return
 		}

@@ -1,11 +1,14 @@
 package simhost
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/loop"
 )
+
+const longestTimer = 365 * 24 * time.Hour
 
 // simLoop is a loop.Loop whose turns are events of the world.
 type simLoop struct {
@@ -46,6 +49,9 @@ func (l *simLoop) turn() {
 }
 
 func (l *simLoop) After(d time.Duration, f func()) loop.Timer {
+	if d > longestTimer {
+		panic(fmt.Sprint("simhost: a timer of ", d, " must come from an overflow, or from a peer's number"))
+	}
 	t := &timer{f: f}
 	t.event = l.world.schedule(l.process, d, func() { l.Post(t.fire) })
 	return t
