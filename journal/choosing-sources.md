@@ -42,6 +42,21 @@ Replacements are drawn by lot, not by load: loads are up to a second old, and ev
 worker whose commit result was lost subscribed at a new source below the lane's start, after retention had moved on, and
 could never get a voucher again. A start that f+1 sources bear out now counts as committed.
 
+## When every source looks late
+
+I had judged lag against a fixed margin, which the simulator's quiet network never tested. Counting spares on real
+processes (the clearing scenario at 10,000 events/s for 12 s, on 32 shared cores with a load average near 90) showed
+workers swapping sources for nothing. A starved machine makes every source late now and then, and a newcomer's blank
+record made it look better than the rest. Now a source is judged against the best one, and a newcomer starts with that
+one's record. Two alternating runs of each, too noisy to compare latency:
+
+| Spares tried by 300 workers | For lag or load | For a held-up lane or commit |
+|---|---|---|
+| Fixed margin | 322 and 1,652 | 624 and 1,322 |
+| Against the best source | 18 and 196 | 534 and 1,410 |
+
+The second column stays: on such a machine brokers really do pause for longer than the wait.
+
 ## Credit
 
 One window for a whole connection can deadlock: three sources fill it with different lanes, and nothing matches. A window

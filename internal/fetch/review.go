@@ -41,8 +41,21 @@ func (f *Fetcher) patience() time.Duration {
 
 func (f *Fetcher) voucherPatience() time.Duration { return 2 * f.patience() }
 
+// best is the least lag and fewest lapses among the active sources. Where a busy
+// machine or network makes every source look late, none is to blame.
+func (f *Fetcher) best() (best record) {
+	for i, s := range f.active {
+		if i == 0 {
+			best = s.record
+		}
+		best = record{min(best.lag, s.lag), min(best.lapses, s.lapses)}
+	}
+	return best
+}
+
 func (f *Fetcher) habituallyLate(s *source) bool {
-	return s.lag > f.choice.tick+lagMargin || s.lapses >= maxLapses
+	best := f.best()
+	return s.lag > 2*best.lag+f.choice.tick+lagMargin || s.lapses >= 2*best.lapses+maxLapses
 }
 
 func (f *Fetcher) reviewSoon(urgent bool) {
@@ -201,13 +214,11 @@ func (v verdict) rank() time.Duration {
 }
 
 func (f *Fetcher) fault(s *source, now time.Time) (fault time.Duration) {
-	switch {
-	case s.stale:
+	if s.stale {
 		return time.Hour
-	case s.lapses >= maxLapses:
-		fault = f.patience()
-	case f.habituallyLate(s):
-		fault = s.lag
+	}
+	if f.habituallyLate(s) {
+		fault = s.lag + time.Duration(s.lapses)*time.Millisecond
 	}
 	if len(s.asked) > 0 && now.Sub(s.asked[0].at) > f.voucherPatience() {
 		fault = max(fault, now.Sub(s.asked[0].at))

@@ -132,7 +132,7 @@ func (s *source) send(up *wire.FeedUp) {
 
 func (f *Fetcher) activate(s *source) {
 	s.active, s.headsOnly = true, false
-	s.begin(f.loop.Now())
+	s.begin(f.loop.Now(), f.best())
 	f.active = append(f.active, s)
 	for _, c := range f.cursors {
 		c.addTrack(s)

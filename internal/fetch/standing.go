@@ -12,12 +12,17 @@ const (
 	lapseForgets = 5 * time.Second
 )
 
+// record is how promptly a source has been delivering.
+type record struct {
+	// lag is a moving average of how long after the first source it delivers an event.
+	lag    time.Duration
+	lapses int
+}
+
 // standing is what a fetcher remembers of a source.
 type standing struct {
 	beganAt, endedAt time.Time
-	// lag is a moving average of how long after the first source it delivers an event.
-	lag      time.Duration
-	lapses   int
+	record
 	lapsedAt time.Time
 
 	shunFor      time.Duration
@@ -26,8 +31,9 @@ type standing struct {
 	leaving      bool // it is to make way for a broker with less load
 }
 
-func (s *standing) begin(now time.Time) {
-	s.beganAt, s.lag, s.lapses, s.leaving = now, 0, 0, false
+// begin takes the best record of the other sources, since a blank one would make them all look bad.
+func (s *standing) begin(now time.Time, best record) {
+	s.beganAt, s.lapsedAt, s.record, s.leaving = now, now, best, false
 }
 
 func (s *standing) sample(lag time.Duration, now time.Time, patience time.Duration) {
