@@ -22,6 +22,9 @@ const (
 	// Every query counts as at least queryCharge bytes, of maxWaiting for each member.
 	queryCharge = 16 << 10
 	maxWaiting  = 8 << 20
+	// decodedBytes is about the most memory that a byte of a query decodes into.
+	decodedBytes = 32
+	maxFields    = 5 * identity.MaxLanes
 )
 
 // History is the part of a store.History that queries read. Its calls block.
@@ -69,8 +72,8 @@ func (s *Server) Executed(height uint64) { s.executed.Store(height) }
 
 func (s *Server) accept(conn transport.Conn) transport.Handler {
 	return transport.Handler{Receive: func(f transport.Frame) (func(), error) {
-		call, charge := &wire.QueryCall{}, max(len(f.Head), queryCharge)
-		return func() { s.enqueue(job{conn, call}, charge) }, wire.Decode(f.Head, call)
+		call, charge := &wire.QueryCall{}, max(decodedBytes*len(f.Head), queryCharge)
+		return func() { s.enqueue(job{conn, call}, charge) }, wire.DecodeAtMost(maxFields, f.Head, call)
 	}}
 }
 

@@ -19,6 +19,11 @@ const (
 	// FrameCost is what the events of a full frame cost. The last may pass it.
 	FrameCost = 512 << 10
 
+	// UpFields bounds what the head of a consumer's frame may decode into.
+	UpFields = 8 * identity.MaxLanes
+	// DownFields does the same for a source's.
+	DownFields = 16 * FrameParts
+
 	// bookkeeping is what a consumer spends on holding an event, beyond its bytes.
 	bookkeeping = 128
 	// MaxCost is that of the largest event.

@@ -53,7 +53,7 @@ func (f *Feed) accept(conn transport.Conn) transport.Handler {
 	var hello *wire.FeedHello // the receiving side's own copy, as it runs off the loop
 	receive := func(frame transport.Frame) (func(), error) {
 		up, size := &wire.FeedUp{}, len(frame.Head)
-		if err := wire.Decode(frame.Head, up); err != nil {
+		if err := wire.DecodeAtMost(delivery.UpFields, frame.Head, up); err != nil {
 			return nil, err
 		}
 		if (hello == nil) == (up.Hello == nil) {

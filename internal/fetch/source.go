@@ -40,11 +40,15 @@ func newSource(f *Fetcher, id wire.MemberID) *source {
 func (s *source) opened(conn transport.Conn) transport.Handler {
 	f := s.fetcher
 	transport.Send(conn, &wire.FeedUp{Hello: f.hello})
-	receive := func(down *wire.FeedDown, body []byte) (func(), error) {
-		fr, err := openFrame(f.cluster(), f.cfg.Topic, s.id, down, body)
+	receive := func(raw transport.Frame) (func(), error) {
+		down := &wire.FeedDown{}
+		if err := wire.DecodeAtMost(delivery.DownFields, raw.Head, down); err != nil {
+			return nil, err
+		}
+		fr, err := openFrame(f.cluster(), f.cfg.Topic, s.id, down, raw.Body)
 		return f.unlessClosed(func() { s.receive(fr) }), err
 	}
-	return transport.Handler{Receive: transport.Decoding(receive), Closed: func(error) {
+	return transport.Handler{Receive: receive, Closed: func(error) {
 		s.status, s.height = nil, 0
 		if s.active && !f.closed {
 			f.dismiss(s)
