@@ -67,8 +67,11 @@ func (d *summaryDownload) next() *wire.RepairAsk {
 }
 
 func (d *summaryDownload) take(a answer) verdict {
+	if chapter.Hash(a.body) != d.gap.Hash {
+		return tryAnother
+	}
 	summary, err := chapter.ParseSummary(a.body)
-	if err != nil || summary.Hash != d.gap.Hash {
+	if err != nil {
 		return tryAnother
 	}
 	d.summary, d.body = summary, make([]byte, summary.BodySize)

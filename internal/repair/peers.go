@@ -59,15 +59,16 @@ func dialPeers(cfg *Config, connected func(*peer)) []*peer {
 
 func (p *peer) open(c transport.Conn) transport.Handler {
 	return transport.Handler{
-		Receive: transport.Decoding(func(m *wire.RepairAnswer, body []byte) (func(), error) {
+		Receive: func(f transport.Frame) (func(), error) {
+			a := answer{&wire.RepairAnswer{}, f.Body}
 			return func() {
 				if len(p.waiting) == 0 {
 					c.Close()
 					return
 				}
-				p.finish(answer{m, body})
-			}, nil
-		}),
+				p.finish(a)
+			}, wire.DecodeAtMost(maxAnswerFields, f.Head, a.head)
+		},
 		Closed: func(error) {
 			for len(p.waiting) > 0 {
 				p.finish(answer{})

@@ -23,8 +23,10 @@ import (
 const (
 	// pieceSize is what an answer should hold, so that none holds up a link or disk for long.
 	pieceSize = chapter.PieceSize
-	// maxAnswer leaves room for a bundle of the largest size after a full piece.
-	maxAnswer = pieceSize + batch.MaxBundleBytes
+	// maxAnswer holds the largest bundle after a full piece, or a summary of the most lanes.
+	maxAnswer = max(pieceSize+batch.MaxBundleBytes, 128*identity.MaxTotalLanes)
+	// maxAnswerFields is far above those of the proof of a change of keys.
+	maxAnswerFields = 4096
 	// maxAsked bounds one peer's unanswered asks.
 	maxAsked = 8
 	// maxBundlesAsked bounds the disk reads for one ask.

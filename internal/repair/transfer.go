@@ -11,8 +11,8 @@ import (
 // DomainOffer is for a wire.CheckpointOffer.
 const DomainOffer identity.Domain = "tallylog/checkpoints/1"
 
-// maxOffered bounds the checkpoints that count in one offer.
-const maxOffered = 8
+// maxOfferBytes is room for several times the checkpoints that a broker keeps.
+const maxOfferBytes = 1 << 10
 
 // transfer fetches a checkpoint, one attempt at a time.
 type transfer struct {
@@ -81,11 +81,11 @@ func (t *transfer) outdated(p *poll) bool { return t.cfg.Trust.Cluster() != p.cl
 
 func (p *poll) add(from *peer, signed *wire.Signed) {
 	var offer wire.CheckpointOffer
-	if wire.MemberID(signed.GetBroker()) != from.id || p.cluster.Open(DomainOffer, signed, &offer) != nil {
+	if wire.MemberID(signed.GetBroker()) != from.id || len(signed.GetBody()) > maxOfferBytes || p.cluster.Open(DomainOffer, signed, &offer) != nil {
 		return
 	}
 	p.heard++
-	for _, m := range offer.Checkpoints[:min(len(offer.Checkpoints), maxOffered)] {
+	for _, m := range offer.Checkpoints {
 		if hash, ok := proof.ToHash(m.Hash); ok && m.Height >= p.need {
 			p.count(from, store.Offer{Checkpoint: store.Checkpoint{Height: m.Height, Hash: hash}, Size: m.Size})
 		}
@@ -141,7 +141,7 @@ func (d *checkpointDownload) take(a answer) verdict {
 		if d.content = append(d.content, a.body...); left > pieceSize {
 			return askAgain
 		}
-		if snapshot, err := store.ParseSnapshot(d.content); err == nil && snapshot.Checkpoint == d.offer.Checkpoint {
+		if snapshot, err := store.ParseSnapshot(d.content, d.offer.Hash); err == nil {
 			d.snapshot = snapshot
 			return complete
 		}

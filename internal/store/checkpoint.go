@@ -56,24 +56,34 @@ func (s *Store) setLatest(snapshot *Snapshot) {
 	s.recent.Store(new(append([]mark{m}, older[:min(len(older), newestKept-1)]...)))
 }
 
-// Offers returns the newest checkpoints. It does not block.
+// Offers returns the newest checkpoints. A broker that lacks a chapter offers only stable
+// ones: else all who could build that chapter might jump over it. Offers does not block.
 func (s *Store) Offers() (offers []Offer) {
-	for _, m := range *s.recent.Load() {
-		if m.Height > 0 {
+	recent, whole := *s.recent.Load(), true
+	s.visitGaps(func(_, _ uint64, absent bool, _ *key) bool {
+		whole = !absent
+		return whole
+	})
+	for _, m := range recent {
+		if m.Height > 0 && (whole || m.Height <= s.stable.Load()) {
 			offers = append(offers, m.Offer)
 		}
 	}
 	return offers
 }
 
-// ParseSnapshot reads what Bytes returned on another broker. Whether to believe it is
-// for the hash to say.
-func ParseSnapshot(b []byte) (*Snapshot, error) {
+// ParseSnapshot reads what Bytes returned on another broker, if it has a given hash.
+func ParseSnapshot(b []byte, hash proof.Hash) (*Snapshot, error) {
 	var content wire.CheckpointContent
-	if err := wire.Decode(b, &content); err != nil {
-		return nil, err
+	if err := wire.Decode(b, &content); err != nil || contentHash(&content) != hash {
+		return nil, errors.New("not the checkpoint that was asked for")
 	}
 	return newSnapshot(&content)
+}
+
+func contentHash(content *wire.CheckpointContent) proof.Hash {
+	summary := chapter.Hash(content.Summary)
+	return proof.Sum(proof.KindCheckpoint, summary[:], content.State)
 }
 
 func newSnapshot(content *wire.CheckpointContent) (*Snapshot, error) {
@@ -81,8 +91,7 @@ func newSnapshot(content *wire.CheckpointContent) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	hash := proof.Sum(proof.KindCheckpoint, summary.Hash[:], content.State)
-	return &Snapshot{Checkpoint{summary.Height, hash}, content.State, summary}, nil
+	return &Snapshot{Checkpoint{summary.Height, contentHash(content)}, content.State, summary}, nil
 }
 
 func (s *Snapshot) content() *wire.CheckpointContent {
@@ -223,6 +232,7 @@ func (s *Store) Install(snapshot *Snapshot) error {
 // removes old checkpoints. It does a little at a time, and nothing while a checkpoint
 // is being written, so that its caller can go on to Tend: call it again and again.
 func (s *Store) Trim(floor, stable uint64) error {
+	s.stable.Store(stable)
 	if !s.checkpointing.TryLock() {
 		return nil
 	}

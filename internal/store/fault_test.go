@@ -189,7 +189,7 @@ func TestAnInstalledCheckpointProvesAllHistory(t *testing.T) {
 	must(t, script.Play(st, 0, 7))
 	theirs, err := sound.ReadCheckpoint(25)
 	must(t, err)
-	snapshot, err := store.ParseSnapshot(theirs.Bytes())
+	snapshot, err := store.ParseSnapshot(theirs.Bytes(), theirs.Hash)
 	must(t, err)
 	must(t, st.Install(snapshot))
 	st = open(t, folder)
@@ -225,6 +225,22 @@ func TestAFullDiskRefusesBundlesAndKeepsVotesAndCheckpointsGoing(t *testing.T) {
 	must(t, st.Trim(90, 90))
 	must(t, script.Play(st, 90, 100))
 	must(t, script.Verify(st, 90, 100))
+}
+
+func TestABrokerThatLeavesOutAChapterOffersOnlyStableCheckpoints(t *testing.T) {
+	script, d := newScript(15, 100), simhost.NewDisk(1)
+	st := create(t, d.Mount())
+	must(t, script.Play(st, 0, 10))
+	free, total, err := d.Mount().Space()
+	must(t, err)
+	d.SetCapacity(total - free + 100_000)
+	for _, o := range script.Blocks[10:] {
+		must(t, script.Execute(st, o))
+	}
+	must(t, st.Trim(0, 10))
+	if offers := st.Offers(); st.Latest().Height != 15 || len(offers) != 2 || offers[0].Height != 10 {
+		t.Errorf("at checkpoint %d, it offers %v", st.Latest().Height, offers)
+	}
 }
 
 func TestTheBallastMakesRoomWhenAnotherProgramFillsTheDisk(t *testing.T) {

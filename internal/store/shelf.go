@@ -26,8 +26,9 @@ const (
 )
 
 const (
-	cachedSummaries = 64
-	cachedVolumes   = 24
+	cachedSummaries   = 64
+	summaryCacheBytes = 32 << 20
+	cachedVolumes     = 24
 	// maxLost bounds the notes of damaged bundles. The scrub finds the rest later.
 	maxLost = 1 << 16
 	// trimStep bounds the chapters removed at once, since the floor can pass thousands.

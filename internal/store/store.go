@@ -57,6 +57,7 @@ type Store struct {
 	checkpointing sync.Mutex             // held while checkpoints are written or removed
 	checkpoints   []uint64               // heights, rising
 	recent        atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
+	stable        atomic.Uint64          // as of the last Trim
 	scrub         scrubber
 }
 

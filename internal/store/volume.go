@@ -23,6 +23,10 @@ func (s *shelf) summary(k key) (*filed, error) {
 	}
 	f, err := s.readSummary(k)
 	if err == nil {
+		// A summary grows with the number of lanes, and each volume holds one.
+		fit := max(summaryCacheBytes/len(f.Bytes), 2)
+		s.summaries.Resize(min(fit, cachedSummaries))
+		s.volumes.Resize(min(fit, cachedVolumes))
 		s.summaries.Add(k, f)
 	}
 	return f, err

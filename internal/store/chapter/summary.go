@@ -57,13 +57,16 @@ type laneSummary struct {
 	rowsAt     int64
 }
 
-// ParseSummary reads untrusted bytes. Whether to believe them is for Hash to say.
+// Hash returns the hash of an encoded summary.
+func Hash(summary []byte) proof.Hash { return proof.Sum(proof.KindChapter, summary) }
+
+// ParseSummary reads a summary. Check the hash of a peer's first: parsed, it may be far larger.
 func ParseSummary(b []byte) (*Summary, error) {
 	var m wire.ChapterSummary
 	if err := wire.Decode(b, &m); err != nil || m.After >= m.Height {
 		return nil, ErrMalformed
 	}
-	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: proof.Sum(proof.KindChapter, b), pieces: m.Pieces}
+	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), pieces: m.Pieces}
 	copy(s.Previous[:], m.Previous)
 	s.Table = s.extend(int64(m.Bundles) * bundleSize)
 	for _, r := range m.Records {
