@@ -32,7 +32,7 @@ type acceptedBatch struct {
 func checkLanes(c *identity.Cluster, member wire.MemberID, b *batch.Batch) *wire.Refusal {
 	var topic *wire.Topic
 	for i := range b.Events {
-		id := b.Events[i].Event.Lane()
+		id := b.Events[i].Lane
 		if topic == nil || wire.TopicID(topic.Id) != id.Topic {
 			if topic = c.Topic(id.Topic); topic == nil {
 				return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id.Topic)
@@ -58,7 +58,7 @@ func (a *appender) begin(v *LaneView) {
 // accept takes a batch that passed checkLanes, and appends its events' offsets to a list.
 func (a *appender) accept(v *LaneView, b acceptedBatch, offsets []uint64) []uint64 {
 	for i := range b.Events {
-		id := b.Events[i].Event.Lane()
+		id := b.Events[i].Lane
 		t := &a.topics[id.Topic-1]
 		earlier := t.slots[id.Number]
 		if earlier == 0 {
@@ -80,7 +80,7 @@ func (a *appender) finish(v *LaneView, now int64) []lane.Run {
 		origin := lane.Origin{Member: b.member, Producer: b.Session, Time: now}
 		for i := range b.Events {
 			item := &b.Events[i]
-			id := item.Event.Lane()
+			id := item.Lane
 			slot := &a.topics[id.Topic-1].slots[id.Number]
 			// Chain holds the event's leaf until the lane's turn comes below.
 			entries[*slot] = lane.Entry{Event: item.Event, Origin: origin, Digest: item.Digest, Chain: item.Leaf, Bundle: b.bundle, At: item.At}
