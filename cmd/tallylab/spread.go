@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyway/tallylog/internal/heap"
 	"github.com/tallyway/tallylog/internal/lab/run"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
@@ -104,6 +105,7 @@ func (r role) play(ctx context.Context) error {
 		},
 	}
 	if r.process != "" {
+		heap.Floor()
 		return failed(host.RunProcess(ctx, r.process))
 	}
 	return failed(host.Play(ctx))

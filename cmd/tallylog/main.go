@@ -5,6 +5,10 @@ import (
 	"os"
 
 	"github.com/tallyway/tallylog/internal/cli"
+	"github.com/tallyway/tallylog/internal/heap"
 )
 
-func main() { os.Exit(cli.Main()) }
+func main() {
+	heap.Floor()
+	os.Exit(cli.Main())
+}

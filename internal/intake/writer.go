@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	maxWrites     = 2 // in progress at once
-	maxGroupBytes = 2 << 20
+	maxGroupBytes = 4 << 20
 	maxGroup      = 1024
 )
 
@@ -21,7 +20,7 @@ type writer struct {
 	cfg       *Config
 	queue     *fair.Queue[*held]
 	unwritten map[batch.Ref]*held
-	writing   int
+	writing   bool
 	tickets   uint64
 	flushes   []*flush
 	full      bool
@@ -73,17 +72,20 @@ func (w *writer) flush(done func()) {
 	w.flushes = append(w.flushes, &flush{last: w.tickets, left: len(w.unwritten), done: done})
 }
 
+// start begins a write unless one is in progress. Overlapping them made groups
+// smaller, and so syncs and reports more.
 func (w *writer) start() {
-	for w.writing < maxWrites && w.queue.Len() > 0 {
-		group := w.queue.Take(maxGroup, maxGroupBytes)
-		bundles := make([]*batch.Bundle, len(group))
-		for i, h := range group {
-			bundles[i] = h.bundle
-		}
-		w.writing++
-		var err error
-		w.cfg.Loop.Go(func() { err = w.cfg.Bundles.Append(bundles) }, func() { w.finish(group, err) })
+	if w.writing || w.queue.Len() == 0 {
+		return
 	}
+	group := w.queue.Take(maxGroup, maxGroupBytes)
+	bundles := make([]*batch.Bundle, len(group))
+	for i, h := range group {
+		bundles[i] = h.bundle
+	}
+	w.writing = true
+	var err error
+	w.cfg.Loop.Go(func() { err = w.cfg.Bundles.Append(bundles) }, func() { w.finish(group, err) })
 }
 
 func (w *writer) finish(group []*held, err error) {
@@ -97,7 +99,7 @@ func (w *writer) finish(group []*held, err error) {
 		w.cfg.Log.Error("the disk is full, so this broker reports no new bundles")
 	}
 	w.full = full
-	w.writing--
+	w.writing = false
 	w.start()
 	for _, h := range group {
 		delete(w.unwritten, h.ref)

@@ -14,7 +14,7 @@ import (
 // Each report costs its receiver a packet and a signature check. Only the leader needs
 // the latest; the others watch the leader with theirs, and look for bundles to pull.
 const (
-	reportGap   = time.Millisecond
+	reportGap   = 2 * time.Millisecond
 	followerGap = 15 * time.Millisecond
 )
 

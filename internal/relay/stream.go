@@ -22,8 +22,8 @@ const (
 	// Each bundle and batch costs every broker a signature check. So they are spaced by a
 	// part of the time that the cluster takes to answer: a quick cluster loses little time
 	// by it, and one that is short of processors or packets gets fewer and larger ones.
-	bundlesPerTrip = 8
-	batchesPerTrip = 4
+	bundlesPerTrip = 4
+	batchesPerTrip = 3
 	maxSpacing     = 20 * time.Millisecond
 	// gapOutstanding makes the window last through a stall.
 	gapOutstanding = 250 * time.Microsecond

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -144,8 +145,13 @@ func (h *Host) prepare(ctx context.Context) (processes []Process, err error) {
 func (h *Host) logPath(p Process) string  { return filepath.Join(h.Out, p.Name()+".log") }
 func (h *Host) dataPath(p Process) string { return filepath.Join(h.Data, p.Name()) }
 
+// cores is the size of the machine that each kind of process stands for. Dozens that
+// each took all of one large machine for their own would spend it on idle threads.
+var cores = map[Kind]int{Broker: 8, Relay: 2, Load: coresPerLoad, Flood: 8}
+
 func (h *Host) start(p Process) (*devnet.Process, error) {
 	cmd := h.Command(p.Name())
+	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", min(cores[p.Kind], runtime.GOMAXPROCS(0))))
 	cmd.ExtraFiles = []*os.File{os.Stderr} // becomes progressFD
 	return devnet.Start(cmd, h.logPath(p))
 }
