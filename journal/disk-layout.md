@@ -62,3 +62,8 @@ torn tail, a broker forgets a vote. Options, on paper:
 After a failed sync the broker stopped, restarted, read its last frames back from the page cache, synced, and reported them. Linux marks the pages
 of a failed sync clean, so that second sync wrote nothing, and a later power loss took the frames. I had thought only of a kill. Recovery now writes
 the tail again before it syncs.
+
+## Restart
+
+Opening a folder reads the bundles since the last checkpoint. With 512 MB of them that took 1.9 and 1.2 s, one 256 KiB read at a time, and 0.96 and
+0.95 s once the scan hinted 8 MiB ahead (runs taken in turn).

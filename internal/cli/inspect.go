@@ -56,10 +56,14 @@ func inspectFolder(ctx context.Context, path string) (found *store.Inspection, e
 	})
 }
 
+type folderLabel struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Broker  int    `json:"broker"`
+}
+
 type folderReport struct {
-	Format         int      `json:"format"`
-	Cluster        string   `json:"cluster"`
-	Broker         int      `json:"broker"`
+	*folderLabel            // nil if the label is unreadable
 	MustRejoin     bool     `json:"must_rejoin"`
 	LastVote       uint64   `json:"last_vote_height"`
 	Checkpoint     uint64   `json:"checkpoint"`
@@ -73,9 +77,13 @@ type folderReport struct {
 }
 
 func newFolderReport(in *store.Inspection) folderReport {
+	var label *folderLabel
+	if l := in.Label; l != nil {
+		label = &folderLabel{l.Format, l.Cluster.String(), int(l.Member)}
+	}
 	return folderReport{
-		Format: in.Format, Cluster: in.Cluster.String(), Broker: int(in.Member),
-		MustRejoin: in.Votes.Marked || in.Votes.Lost, LastVote: in.Votes.Height,
+		folderLabel: label,
+		MustRejoin:  in.Votes.Marked || in.Votes.Lost, LastVote: in.Votes.Height,
 		Checkpoint: in.Checkpoint.Height, CheckpointHash: when(in.Checkpoint.Height > 0, in.Checkpoint.Hash.String()), Floor: in.Floor,
 		Chapters: in.Chapters, Events: in.Events, Bundles: in.Bundles, LooseBundles: in.Loose,
 		Problems: append([]string{}, in.Problems...),
@@ -83,9 +91,11 @@ func newFolderReport(in *store.Inspection) folderReport {
 }
 
 func (r folderReport) table(t *table) {
-	t.row("broker", r.Broker)
-	t.row("cluster", r.Cluster)
-	t.row("format", r.Format)
+	if r.folderLabel != nil {
+		t.row("broker", r.Broker)
+		t.row("cluster", r.Cluster)
+		t.row("format", r.Format)
+	}
 	t.row("vote log", fmt.Sprintf("to height %d%s", r.LastVote, when(r.MustRejoin, "; must rejoin")))
 	if r.Checkpoint > 0 {
 		t.row("checkpoint", fmt.Sprintf("height %d, hash %s", r.Checkpoint, r.CheckpointHash))

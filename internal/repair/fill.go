@@ -29,6 +29,7 @@ func (k *keeper) fillChapter(gap store.Gap, done func(bool)) {
 	d := &summaryDownload{gap: gap}
 	fetch(k.cfg.Loop, d, k.peers, func(ok bool) {
 		if ok {
+			k.cfg.Log.Info("fetching a missing or damaged chapter from peers", "height", gap.Height, "bytes", d.summary.BodySize)
 			k.fillPieces(d.summary, d.body, 0, done)
 		} else {
 			done(false)

@@ -14,7 +14,7 @@ import (
 
 // Inspection is what a data folder holds, and what is wrong with it.
 type Inspection struct {
-	Label
+	Label      *Label // nil if neither copy can be read
 	Votes      votelog.Condition
 	Checkpoint Checkpoint // the newest sound one
 	Floor      uint64
@@ -75,7 +75,10 @@ func (in *Inspection) readLabel(folder disk.FS) error {
 	if readable && label.Format != Format {
 		return label.refuse(Label{Format: Format})
 	}
-	if in.Label = label; !bytes.Equal(data, label.file()) {
+	if readable {
+		in.Label = &label
+	}
+	if !bytes.Equal(data, label.file()) {
 		in.problem("%s is damaged", labelName)
 	}
 	return nil

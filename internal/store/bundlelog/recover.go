@@ -16,6 +16,7 @@ const (
 	maxSegment = 1 << 30
 	// maxBlindScan bounds what is read when every checkpoint has been lost.
 	maxBlindScan = 4 << 30
+	scanAhead    = 8 << 20
 	// maxUnsynced is well above all the writes that can be under way at once.
 	maxUnsynced = 8 * maxWrite
 )
@@ -81,7 +82,7 @@ func (l *Log) restore(m *wire.BundleManifest) {
 func (l *Log) scan(seg segment.Segment, from int64) error {
 	return disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
 		end := from
-		for frame, err := range seg.Scan(f, from, seg.Size) {
+		for frame, err := range seg.Scan(&readAhead{File: f}, from, seg.Size) {
 			if err != nil {
 				return err
 			}
@@ -102,6 +103,19 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 		}
 		return nil
 	})
+}
+
+// readAhead keeps the disk busy ahead of one who reads a file in order.
+type readAhead struct {
+	disk.File
+	hinted int64
+}
+
+func (r *readAhead) ReadAt(b []byte, offset int64) (int, error) {
+	for r.hinted = max(r.hinted, offset); r.hinted < offset+scanAhead; r.hinted += zoneSize {
+		r.Prefetch(r.hinted, zoneSize)
+	}
+	return r.File.ReadAt(b, offset)
 }
 
 // Holes returns the number of places at which Open passed over a damaged or torn frame.
