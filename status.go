@@ -3,6 +3,7 @@ package tallylog
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,13 +26,24 @@ const (
 	Unreachable BrokerState = "unreachable"
 )
 
-// Status is the health of a cluster.
+// Status is the health of a cluster. Up to f brokers that lie in their answers can
+// neither hide an honest broker's trouble nor make one look troubled.
 type Status struct {
 	// Leader is the broker that f+1 brokers name as their leader, or nil if there is none.
 	Leader *int `json:"leader"`
 	// Quorum is how many brokers must be voting for anything to be written.
-	Quorum  int            `json:"quorum"`
-	Brokers []BrokerStatus `json:"brokers"`
+	Quorum int `json:"quorum"`
+	// Spare is how many more brokers may fail before writes stop: the sound ones, less
+	// the quorum. A hostile broker that has not shown itself counts as sound.
+	Spare int `json:"spare_faults"`
+	// HeldBy lists the groups whose uncommitted events keep retention from freeing the
+	// disks, by the word of f+1 brokers.
+	HeldBy []string `json:"held_by"`
+	// Problems is empty for a healthy cluster.
+	Problems []Problem      `json:"problems"`
+	Brokers  []BrokerStatus `json:"brokers"`
+
+	witnesses int
 }
 
 // BrokerStatus is what one broker says of itself. A hostile broker may lie in it.
@@ -43,8 +55,12 @@ type BrokerStatus struct {
 	// Problem is why it is unreachable, or what it is recovering from.
 	Problem string `json:"problem,omitempty"`
 	// Lied is not the broker's own word: there is signed evidence, which ProveLie fetches.
-	Lied bool   `json:"lied"`
-	Term uint64 `json:"term"`
+	Lied bool `json:"lied"`
+	// Sound says that it votes, keeps up, has room and has not lied, as far as can be told.
+	Sound bool `json:"sound"`
+	// Behind is the age of the last block that it executed, by the brokers' middle clock.
+	Behind Duration `json:"behind"`
+	Term   uint64   `json:"term"`
 	// Height, Executed and Checkpoint are the latest blocks that it has decided,
 	// executed and written a checkpoint of.
 	Height     uint64 `json:"height"`
@@ -57,12 +73,30 @@ type BrokerStatus struct {
 	Stored   int64 `json:"stored_bytes"`
 	DiskRoom int64 `json:"disk_room_bytes"`
 	DiskLow  bool  `json:"disk_low"`
+	// DiskFullIn is when DiskRoom will be gone at the recent rate, or 0 if it will not.
+	DiskFullIn Duration `json:"disk_full_in"`
 	// MissingBlocks is the part of kept history that it has yet to get from its peers.
 	MissingBlocks uint64 `json:"missing_blocks"`
 	// Scrubbed is the height up to which it has checked its disk in this pass, and
 	// ScrubPasses counts the passes that it has finished since it started.
 	Scrubbed    uint64 `json:"scrubbed"`
 	ScrubPasses uint64 `json:"scrub_passes"`
+	// SyncTime is what a sync of its vote log typically takes.
+	SyncTime           Duration  `json:"sync_time"`
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+	// Links has the other brokers that it has heard from in the last second.
+	Links []BrokerLink `json:"links"`
+	// RoundTrip and ClockAhead were measured by this client, the second against its own
+	// clock and to within half of the first.
+	RoundTrip  Duration `json:"round_trip"`
+	ClockAhead Duration `json:"clock_ahead"`
+}
+
+// BrokerLink is one broker's account of another.
+type BrokerLink struct {
+	Broker    int      `json:"broker"`
+	Voting    bool     `json:"voting"`
+	RoundTrip Duration `json:"round_trip"`
 }
 
 // Status asks every broker about itself. It needs no quorum.
@@ -77,6 +111,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		checks.Go(func() { status.Brokers[id].Lied = c.provenLiar(ctx, id, answers) })
 	}
 	checks.Wait()
+	status.judge(c.core.Trust.Cluster(), answers, time.Now())
 	return status, nil
 }
 
@@ -88,28 +123,45 @@ func (c *Client) brokerStatuses(ctx context.Context) ([]*wire.BrokerStatus, erro
 }
 
 func newStatus(cluster *identity.Cluster, answers []*wire.BrokerStatus) Status {
-	status := Status{Quorum: cluster.Quorum()}
+	status := Status{Quorum: cluster.Quorum(), witnesses: cluster.Witnesses()}
 	followers := map[uint32]int{}
 	for id, a := range answers {
-		member, state := cluster.Member(wire.MemberID(id)), Unreachable
-		switch a.State {
-		case wire.BrokerStatus_RECOVERING:
-			state = Recovering
-		case wire.BrokerStatus_VOTING:
-			state = Voting
+		status.Brokers = append(status.Brokers, newBrokerStatus(cluster, id, a))
+		if a.State == wire.BrokerStatus_VOTING {
 			if followers[a.Leader]++; followers[a.Leader] == cluster.Witnesses() {
 				status.Leader = new(int(a.Leader))
 			}
 		}
-		status.Brokers = append(status.Brokers, BrokerStatus{
-			ID: id, Member: member.Name, Address: member.Address, State: state, Problem: printable(a.Problem),
-			Term: a.Term, Height: a.Height, Executed: a.Executed, Checkpoint: a.Checkpoint,
-			DiskFree: a.DiskFree, DiskTotal: a.DiskTotal, Stored: a.StoredBytes, DiskRoom: a.DiskRoom, DiskLow: a.DiskLow,
-			MissingBlocks: a.MissingBlocks, Scrubbed: a.Scrubbed, ScrubPasses: a.ScrubPasses,
-		})
 	}
 	return status
 }
+
+func newBrokerStatus(cluster *identity.Cluster, id int, a *wire.BrokerStatus) BrokerStatus {
+	member := cluster.Member(wire.MemberID(id))
+	b := BrokerStatus{ID: id, Member: member.Name, Address: member.Address, State: Unreachable, Problem: printable(a.Problem), Links: []BrokerLink{}}
+	switch a.State {
+	case wire.BrokerStatus_RECOVERING:
+		b.State = Recovering
+	case wire.BrokerStatus_VOTING:
+		b.State = Voting
+	default:
+		return b
+	}
+	b.Term, b.Height, b.Executed, b.Checkpoint = a.Term, a.Height, a.Executed, a.Checkpoint
+	b.DiskFree, b.DiskTotal, b.Stored, b.DiskRoom = a.DiskFree, a.DiskTotal, a.StoredBytes, a.DiskRoom
+	b.DiskLow, b.DiskFullIn = a.DiskLow, nanoseconds(a.DiskFullIn)
+	b.MissingBlocks, b.Scrubbed, b.ScrubPasses = a.MissingBlocks, a.Scrubbed, a.ScrubPasses
+	b.SyncTime, b.CertificateExpires = nanoseconds(a.SyncTime), time.Unix(0, a.CertificateExpires).UTC()
+	b.RoundTrip, b.ClockAhead = nanoseconds(a.RoundTrip), nanoseconds(a.ClockAhead)
+	for peer := range cluster.Size() {
+		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == peer }); i >= 0 && peer != id {
+			b.Links = append(b.Links, BrokerLink{peer, a.Links[i].Voting, nanoseconds(a.Links[i].RoundTrip)})
+		}
+	}
+	return b
+}
+
+func nanoseconds(n int64) Duration { return Duration{Duration: time.Duration(n)} }
 
 // printable makes a broker's words safe to show on one line of a terminal.
 func printable(s string) string {

@@ -27,7 +27,8 @@ import (
 // patience bounds waits for what must happen. It is no measure of speed.
 const patience = 30 * time.Second
 
-const scriptPorts = 10
+// scriptPorts covers ten servers and their metrics.
+const scriptPorts = config.MetricsOffset + 10
 
 // raceOptions make a race fail its command, and save the second that each would sleep at exit.
 const raceOptions = "atexit_sleep_ms=0 halt_on_error=1"
@@ -56,7 +57,7 @@ func rejecter() {
 }
 
 // TestScripts runs the real command against real broker processes. Each script has
-// free ports in $PORT0 to $PORT9, and the commands below.
+// free ports in $PORT0 to $PORT59, and the commands below.
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,

@@ -67,8 +67,11 @@ type Broker struct {
 	presence *presence.Presence
 	relay    *relay.Relay
 
-	executed atomic.Uint64
-	changes  atomic.Pointer[[]*wire.MembersChange]
+	executed     atomic.Uint64
+	executedTime atomic.Int64
+	outlook      atomic.Pointer[outlook]
+	resigned     atomic.Bool
+	changes      atomic.Pointer[[]*wire.MembersChange]
 	// caughtUpAt is the height to execute before answering consumers, once it votes.
 	caughtUpAt atomic.Pointer[uint64]
 	serving    atomic.Bool
@@ -177,6 +180,10 @@ func (b *Broker) publish(ex *state.Executed) {
 	b.answers.Executed(ex.Height)
 	b.front.Executed(ex)
 	b.executed.Store(ex.Height)
+	b.executedTime.Store(ex.Time)
+	if ex.Figures != nil {
+		b.outlook.Store(b.outlook.Load().with(ex.Figures))
+	}
 	b.changes.Store(&ex.MembersChanges)
 	b.order.Progress(ex.Height, proof.Hash(ex.Root.GetTree()), b.store.Latest())
 	if at := b.caughtUpAt.Load(); at != nil && ex.Height >= *at && !b.serving.Swap(true) {
@@ -194,23 +201,3 @@ func (b *Broker) voting(voting bool) {
 		b.caughtUpAt.Store(&height)
 	}
 }
-
-// Status is the broker's own account of itself.
-func (b *Broker) Status() *wire.BrokerStatus {
-	height, term, leader, voting := b.order.Status()
-	usage := b.store.Usage()
-	status := &wire.BrokerStatus{
-		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
-		Height: height, Term: term, Leader: uint32(leader),
-		Executed: b.executed.Load(), Checkpoint: b.store.Latest().Height,
-		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, DiskLow: usage.Low,
-		MissingBlocks: usage.MissingBlocks, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
-	}
-	if voting && b.serving.Load() {
-		status.State = wire.BrokerStatus_VOTING
-	}
-	return status
-}
-
-// Resign hands leadership to another broker, if this one leads.
-func (b *Broker) Resign() { b.order.Resign() }

@@ -17,8 +17,12 @@ const tiedFlag = "until-stdin-closes"
 func (a *app) broker() *cobra.Command {
 	var tied bool
 	cmd := a.brokerCommand(&cobra.Command{
-		Use:     "broker --config FILE",
-		Short:   "Run one broker, with its embedded relay, in the foreground",
+		Use:   "broker --config FILE",
+		Short: "Run one broker, with its embedded relay, in the foreground",
+		Long: `Run one broker, with its embedded relay, in the foreground.
+
+On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metrics,
+/alive and /ready on loopback, 50 ports above its own, unless its settings say otherwise.`,
 		Example: "  tallylog broker --config bank-a/broker.toml",
 	}, func(ctx context.Context, cfg *config.Broker) error {
 		ctx, cancel := context.WithCancel(ctx)
@@ -33,7 +37,7 @@ func (a *app) broker() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&tied, tiedFlag, false, "")
 	cmd.Flags().Lookup(tiedFlag).Hidden = true
-	cmd.AddCommand(a.brokerMarkRestored())
+	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored())
 	return cmd
 }
 

@@ -38,7 +38,7 @@ func (a *app) dev() *cobra.Command {
 The first run makes keys, the topic "payments" with 512 lanes, the group "settlement",
 and FOLDER/client.toml, a profile that may do everything. Later runs reuse them.
 A broker that dies stays dead. The folder holds every member's secrets, so it is for
-development only.`,
+development only. Each broker serves metrics 50 ports above its own.`,
 		Example: "  tallylog dev --dir /tmp/tally\n  tallylog status --profile /tmp/tally/client.toml",
 		Args:    arguments(0),
 	}
@@ -85,7 +85,7 @@ func prepareDev(dir devnet.Dir, brokers []devnet.Server, portsGiven bool) (*disk
 }
 
 func layDev(dir devnet.Dir, brokers []devnet.Server) error {
-	if err := dir.Lay(devnet.Spec{Terms: devnet.DefaultTerms(devLanes), Brokers: brokers, CacheBytes: devCache}); err != nil {
+	if err := dir.Lay(devnet.Spec{Terms: devnet.DefaultTerms(devLanes), Brokers: brokers, CacheBytes: devCache, Metrics: true}); err != nil {
 		return err
 	}
 	for m := range brokers {

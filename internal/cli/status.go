@@ -1,38 +1,100 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
 )
 
 func (a *app) status() *cobra.Command {
-	return &cobra.Command{
-		Use:     "status",
-		Short:   "Show what each broker says of itself; it needs no quorum",
-		Example: "  tallylog status\n  tallylog status --json",
+	var check bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the brokers, how many more faults the cluster can take, and its problems",
+		Long: `Show the brokers, how many more faults the cluster can take, and its problems.
+
+It needs no quorum. Each row is that broker's own word, but for LIED, which rests on
+signed evidence. A broker's word never counts against another by itself.`,
+		Example: "  tallylog status\n  tallylog status --check --json",
 		Args:    arguments(0),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
 			status, err := c.Status(ctx)
 			if err != nil {
 				return err
 			}
-			return a.print(status, func(t *table) { printBrokers(t, status) })
+			err = a.print(status, func(t *table) {
+				printBrokers(t, status)
+				printHealth(t, status)
+			})
+			if check {
+				return cmp.Or(err, failIfAny(len(status.Problems)))
+			}
+			return err
 		}),
 	}
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem")
+	return cmd
+}
+
+// failIfAny is the error of a check that found so many problems.
+func failIfAny(problems int) error {
+	if problems == 0 {
+		return nil
+	}
+	return fmt.Errorf("found %s", english.Plural(problems, "problem", ""))
 }
 
 func printBrokers(t *table, status tallylog.Status) {
-	t.row("ID", "MEMBER", "ADDRESS", "STATE", "HEIGHT", "DISK FREE")
+	t.row("ID", "MEMBER", "ADDRESS", "STATE", "HEIGHT", "BEHIND", "DISK FREE", "FULL IN", "CERTIFICATE")
 	for _, b := range status.Brokers {
+		leads := status.Leader != nil && *status.Leader == b.ID
+		remark := strings.TrimSpace(when(b.Lied, "LIED ") + when(leads, "leader ") + b.Problem)
 		if b.State == tallylog.Unreachable {
-			t.row(b.ID, b.Member, b.Address, b.State, "-", "-", when(b.Lied, "LIED ")+b.Problem)
+			t.row(b.ID, b.Member, b.Address, b.State, "-", "-", "-", "-", "-", remark)
 			continue
 		}
-		leads := status.Leader != nil && *status.Leader == b.ID
-		t.row(b.ID, b.Member, b.Address, b.State, b.Height, humanize.IBytes(uint64(b.DiskFree)), when(b.Lied, "LIED ")+when(leads, "leader")+b.Problem)
+		t.row(b.ID, b.Member, b.Address, b.State, b.Height, fmt.Sprintf("%.1fs", b.Behind.Seconds()),
+			humanize.IBytes(uint64(b.DiskFree)), fullIn(b), b.CertificateExpires.Format(time.DateOnly), remark)
 	}
+}
+
+func fullIn(b tallylog.BrokerStatus) string {
+	switch now := time.Now(); {
+	case b.DiskLow:
+		return "now"
+	case b.DiskFullIn.Duration > 0:
+		return humanize.RelTime(now, now.Add(b.DiskFullIn.Duration), "", "")
+	}
+	return "-"
+}
+
+func printHealth(t *table, status tallylog.Status) {
+	if status.Spare >= 0 {
+		t.section(fmt.Sprintf("The cluster can take %s.", moreFaults(status.Spare)))
+	}
+	printProblems(t, status.Problems)
+}
+
+func printProblems(t *table, problems []tallylog.Problem) {
+	if len(problems) > 0 {
+		t.section("PROBLEM", "OF")
+	}
+	for _, p := range problems {
+		t.row(p.Kind, cmp.Or(p.Member, "the cluster"), p.Text)
+	}
+}
+
+func moreFaults(n int) string {
+	if n == 0 {
+		return "no more faults"
+	}
+	return english.Plural(n, "more fault", "")
 }

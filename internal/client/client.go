@@ -106,7 +106,7 @@ func (c *Client) opened(id wire.MemberID, conn transport.Conn) transport.Handler
 		call.sendTo(id, conn)
 	}
 	for _, p := range c.polls {
-		p.ask(conn)
+		c.ask(p, id, conn)
 	}
 	c.handInEvidence(conn)
 	return transport.Handler{Receive: transport.Decoding(func(reply *wire.FrontReply, _ []byte) (func(), error) {

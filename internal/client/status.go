@@ -19,6 +19,7 @@ type poll struct {
 	deadline time.Time
 	cluster  *identity.Cluster    // as known when it began
 	statuses []*wire.BrokerStatus // by broker
+	asked    []time.Time          // by broker
 	ticker   loop.Timer
 	done     func([]*wire.BrokerStatus)
 }
@@ -31,23 +32,27 @@ func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus))
 	p := &poll{
 		number: c.lastPoll, deadline: c.Loop.Now().Add(deadline), done: done, cluster: c.Trust.Cluster(),
 		statuses: make([]*wire.BrokerStatus, c.Trust.Cluster().Size()),
+		asked:    make([]time.Time, c.Trust.Cluster().Size()),
 		ticker:   loop.Every(c.Loop, pollEvery, c.settlePolls),
 	}
 	c.polls = append(c.polls, p)
-	for _, b := range c.brokers {
+	for id, b := range c.brokers {
 		if conn := b.link.Conn(); conn != nil {
-			p.ask(conn)
+			c.ask(p, wire.MemberID(id), conn)
 		}
 	}
 }
 
-func (p *poll) ask(conn transport.Conn) {
+func (c *Client) ask(p *poll, id wire.MemberID, conn transport.Conn) {
+	p.asked[id] = c.Loop.Now()
 	transport.Send(conn, &wire.FrontCall{Call: &wire.FrontCall_Status{Status: p.number}})
 }
 
 func (c *Client) polled(id wire.MemberID, number uint64, status *wire.BrokerStatus) {
 	if i := slices.IndexFunc(c.polls, func(p *poll) bool { return p.number == number }); i >= 0 {
-		status.Broker = uint32(id)
+		trip := c.Loop.Now().Sub(c.polls[i].asked[id])
+		ahead := time.Unix(0, status.Clock).Sub(c.Loop.Wall().Add(-trip / 2))
+		status.Broker, status.RoundTrip, status.ClockAhead = uint32(id), int64(trip), int64(ahead)
 		c.polls[i].statuses[id] = status
 		c.settlePolls()
 	}

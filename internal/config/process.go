@@ -53,6 +53,7 @@ type BrokerFile struct {
 	Listen     string `toml:"listen,omitempty"`
 	CacheBytes Size   `toml:"cache_bytes,omitempty"`
 	SendBytes  Size   `toml:"send_bytes,omitempty"`
+	Metrics    string `toml:"metrics,omitempty"`
 }
 
 // Broker is a loaded BrokerFile, with its defaults.
@@ -62,6 +63,7 @@ type Broker struct {
 	Listen, Advertise string
 	CacheBytes        int
 	SendBytes         int64 // 0 for the default
+	Metrics           Metrics
 }
 
 // LoadBroker reads a broker's settings and all that they name, but for its data.
@@ -82,10 +84,12 @@ func LoadBroker(path string) (*Broker, error) {
 	if int64(cache) < minCache {
 		return nil, fmt.Errorf("%s: cache_bytes must be at least %s", path, Size(minCache))
 	}
+	listen := cmp.Or(file.Listen, member.Address)
+	metrics, err := metricsAt(file.Metrics, listen)
 	return &Broker{
 		Identity: id, Data: beside(path, file.Data), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
-		Listen: cmp.Or(file.Listen, member.Address), Advertise: member.Address,
-	}, in(path, required("data", file.Data))
+		Listen: listen, Advertise: member.Address, Metrics: metrics,
+	}, in(path, cmp.Or(required("data", file.Data), err))
 }
 
 // RelayFile is a standalone relay's settings.
@@ -93,12 +97,14 @@ type RelayFile struct {
 	IdentityFile
 	Advertise string `toml:"advertise"`
 	Listen    string `toml:"listen,omitempty"`
+	Metrics   string `toml:"metrics,omitempty"`
 }
 
 // Relay is a loaded RelayFile, with its defaults.
 type Relay struct {
 	Identity
 	Listen, Advertise string
+	Metrics           Metrics
 }
 
 // LoadRelay reads a relay's settings and all that they name.
@@ -114,5 +120,7 @@ func LoadRelay(path string) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Relay{id, cmp.Or(file.Listen, file.Advertise), file.Advertise}, nil
+	listen := cmp.Or(file.Listen, file.Advertise)
+	metrics, err := metricsAt(file.Metrics, listen)
+	return &Relay{id, listen, file.Advertise, metrics}, in(path, err)
 }

@@ -38,6 +38,15 @@ type Spec struct {
 	RelayOwners []int
 	// CacheBytes is each broker's; zero means the default.
 	CacheBytes config.Size
+	// Metrics leaves each server's metrics on, at a port that must be free too.
+	Metrics bool
+}
+
+func (s Spec) metrics() string {
+	if s.Metrics {
+		return ""
+	}
+	return config.MetricsOff
 }
 
 // DefaultTerms open one topic and one group to all, with a retention that suits a laptop.
@@ -96,7 +105,7 @@ func (d Dir) Lay(spec Spec) error {
 	folders := make([]*member.Folder, len(spec.Brokers))
 	for m, broker := range spec.Brokers {
 		var err error
-		if folders[m], err = d.layMember(m, broker, spec.CacheBytes); err != nil {
+		if folders[m], err = d.layMember(m, broker, spec); err != nil {
 			return err
 		}
 	}
@@ -108,7 +117,7 @@ func (d Dir) Lay(spec Spec) error {
 		if spec.RelayOwners != nil {
 			owner = spec.RelayOwners[i]
 		}
-		if err := d.layRelay(i, folders[owner], relay); err != nil {
+		if err := d.layRelay(i, folders[owner], relay, spec); err != nil {
 			return err
 		}
 	}
@@ -119,7 +128,7 @@ func (d Dir) Lay(spec Spec) error {
 	return config.Create(d.Profile(), config.Encode(profile), config.Public)
 }
 
-func (d Dir) layMember(m int, broker Server, cache config.Size) (*member.Folder, error) {
+func (d Dir) layMember(m int, broker Server, spec Spec) (*member.Folder, error) {
 	f, err := member.Create(d.Member(m), MemberName(m), broker.Address)
 	if err != nil {
 		return nil, err
@@ -128,7 +137,7 @@ func (d Dir) layMember(m int, broker Server, cache config.Size) (*member.Folder,
 	if err := config.Read(d.Broker(m), &file); err != nil {
 		return nil, err
 	}
-	file.Listen, file.CacheBytes = broker.Listen, cache
+	file.Listen, file.CacheBytes, file.Metrics = broker.Listen, spec.CacheBytes, spec.metrics()
 	_, err = f.Issue(clientName, identity.Clients, member.DefaultValidity, f.Identity(clientName))
 	return f, cmp.Or(err, config.Replace(d.Broker(m), config.Encode(file), config.Public))
 }
@@ -159,8 +168,8 @@ func (d Dir) layCluster(terms config.Terms, folders []*member.Folder) error {
 	return nil
 }
 
-func (d Dir) layRelay(i int, f *member.Folder, relay Server) error {
-	file := config.RelayFile{IdentityFile: f.Identity(relayName(i)), Advertise: relay.Address, Listen: relay.Listen}
+func (d Dir) layRelay(i int, f *member.Folder, relay Server, spec Spec) error {
+	file := config.RelayFile{IdentityFile: f.Identity(relayName(i)), Advertise: relay.Address, Listen: relay.Listen, Metrics: spec.metrics()}
 	if _, err := f.Issue(relayName(i), identity.Relay, member.DefaultValidity, file); err != nil {
 		return err
 	}

@@ -57,10 +57,11 @@ type Config struct {
 
 // Order is one broker's agreement loop. Its methods are safe from any goroutine.
 type Order struct {
-	cfg   Config
-	self  wire.MemberID
-	cache control.Cache
-	view  atomic.Pointer[view]
+	cfg    Config
+	self   wire.MemberID
+	cache  control.Cache
+	view   atomic.Pointer[view]
+	health atomic.Pointer[Health]
 
 	state   *control.State
 	pool    *control.Pool
@@ -129,6 +130,7 @@ func (o *Order) beat() {
 	now, timeout := o.clock.now(), o.timeout()
 	o.ping()
 	o.closeSilent()
+	o.publishHealth()
 	if now-o.reporter.sent >= beatPeriod/2 {
 		o.report()
 	}

@@ -36,12 +36,14 @@ func explained(roundTrip, sync time.Duration) time.Duration {
 // delays is what the last second's pings of one link explain. Pings wait in the same
 // queues and loops as votes, so they feel a starved machine as well as distance.
 type delays struct {
-	samples  []time.Duration
-	answered time.Duration // when the last answered ping was sent
+	samples   []time.Duration
+	answered  time.Duration // when the last answered ping was sent
+	roundTrip time.Duration // of that ping
 }
 
 func (d *delays) add(now, sent, sync time.Duration) {
 	d.answered = min(max(d.answered, sent), now)
+	d.roundTrip = now - d.answered
 	d.samples = append(d.samples, explained(now-sent, sync))
 	if len(d.samples) > int(time.Second/beatPeriod) {
 		d.samples = slices.Delete(d.samples, 0, 1)

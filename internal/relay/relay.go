@@ -45,6 +45,8 @@ type Relay struct {
 	stream  *stream // nil until one is open
 	pace    time.Duration
 	ready   atomic.Bool
+	totals  Figures
+	figures atomic.Pointer[Figures]
 }
 
 // sent is a batch, and the producer that waits for its result.
@@ -64,6 +66,7 @@ func Start(cfg Config) *Relay {
 	cfg.Client.Network.Serve(r.loop, producer.Channel, r.openProducer)
 	loop.Every(r.loop, tickEvery, r.tick)
 	r.openStream()
+	r.publishFigures()
 	return r
 }
 
@@ -98,6 +101,7 @@ func (r *Relay) replaceStream(why string) {
 }
 
 func (r *Relay) tick() {
+	r.publishFigures()
 	if r.stream == nil {
 		return
 	}

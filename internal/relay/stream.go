@@ -110,6 +110,7 @@ func (s *stream) send(batches []sent) {
 		b.size += len(plain[i].Bytes)
 	}
 	s.next, s.bytes, s.lastSent = s.next+1, s.bytes+b.size, b.sentAt
+	r.totals.count(b)
 	var err error
 	if b.parts, err = s.packer.Pack(b.number, plain); err != nil {
 		r.replaceStream("signing a bundle: " + err.Error())

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,7 +41,8 @@ type Host struct {
 // Option sees the host before the server starts, and may wrap its Network and Disk.
 type Option func(*Host)
 
-// RunBroker runs a broker until ctx ends or the broker cannot safely go on.
+// RunBroker runs a broker until ctx ends or the broker cannot safely go on. If it leads
+// when ctx ends, it first hands that over.
 func RunBroker(ctx context.Context, cfg *config.Broker, log *slog.Logger, options ...Option) error {
 	log = log.With("broker", cfg.Credential.Member)
 	// The port is taken first, so that a refusal leaves the data folder untouched. A second
@@ -50,15 +52,27 @@ func RunBroker(ctx context.Context, cfg *config.Broker, log *slog.Logger, option
 		return cmp.Or(lockedData(cfg), err)
 	}
 	defer func() { _ = listener.Close() }()
+	watcher, stopWatching, err := watch(cfg.Metrics, cfg.Identity, log)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	return withData(cfg, func(dir *disk.Dir) error {
-		return run(ctx, cfg.Identity, listener, log, func(host *Host, fatal func(error)) error {
+		var started atomic.Pointer[broker.Broker]
+		running, release := afterHandOver(ctx, started.Load, log)
+		defer release()
+		return run(running, cfg.Identity, listener, log, func(host *Host, fatal func(error)) error {
 			host.Disk, host.Notary = dir, identity.NewNotary(cfg.Cluster, cfg.Credential.Member, cfg.Credential.Signer)
 			host.apply(options)
-			_, err := broker.Start(broker.Config{
+			b, err := broker.Start(broker.Config{
 				Loop: host.Loop, Network: host.Network, Disk: host.Disk, Trust: host.Trust,
 				Credential: host.Credential, Notary: host.Notary, Log: log,
 				Genesis: cfg.Genesis, CacheBytes: int64(cfg.CacheBytes), SendBytes: cfg.SendBytes, Fatal: fatal,
 			})
+			if err == nil {
+				started.Store(b)
+				watcher.WatchBroker(b)
+			}
 			return err
 		})
 	})
@@ -71,10 +85,16 @@ func RunRelay(ctx context.Context, cfg *config.Relay, log *slog.Logger, options 
 	if err != nil {
 		return err
 	}
+	defer func() { _ = listener.Close() }()
+	watcher, stopWatching, err := watch(cfg.Metrics, cfg.Identity, log)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	return run(ctx, cfg.Identity, listener, log, func(host *Host, _ func(error)) error {
 		host.apply(options)
 		c := client.New(client.Config{Loop: host.Loop, Network: host.Network, Trust: host.Trust, Credential: host.Credential})
-		relay.Start(relay.Config{Client: c, Advertise: cfg.Advertise, Log: log})
+		watcher.WatchRelay(relay.Start(relay.Config{Client: c, Advertise: cfg.Advertise, Log: log}))
 		return nil
 	})
 }

@@ -67,6 +67,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 	out.Workers, out.Records = changes.Workers, changes.Records
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {
 		m.producers.sweep(env)
+		out.Figures = m.figures(env)
 	}
 	m.retain(env, d.Block, out)
 	m.seal(d.Block, out)

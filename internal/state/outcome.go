@@ -32,6 +32,8 @@ type Outcome struct {
 	Checkpoint bool
 	// Floor is the height of a checkpoint. History at or below it may be dropped.
 	Floor uint64
+	// Figures is set about once a second.
+	Figures *Figures
 }
 
 // Executed is an outcome with this broker's signature on its root.

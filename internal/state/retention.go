@@ -93,17 +93,23 @@ func (r *retention) thin() {
 // raise moves the floor to the last mark that is past the age or the size, and that
 // every group has committed past. It returns that mark, or nil if the floor stays.
 func (r *retention) raise(env group.Env, groups *group.Groups) *wire.RetentionMark {
-	settings := env.Cluster.Config.GetSettings()
 	var reached *wire.RetentionMark
-	for len(r.marks) > 0 {
-		mark := r.marks[0]
-		past := env.Time-mark.GetTime() >= settings.GetRetentionAge() || r.bytes-mark.GetBytes() >= settings.GetRetentionBytes()
-		if !past || !committedPast(groups, mark) {
-			break
-		}
+	for mark := r.oldestExpired(env); mark != nil && committedPast(groups, mark); mark = r.oldestExpired(env) {
 		reached, r.floor, r.marks = mark, withoutEnds(mark), slices.Delete(r.marks, 0, 1)
 	}
 	return reached
+}
+
+// oldestExpired returns the first mark if it is past the age or the size, and else nil.
+func (r *retention) oldestExpired(env group.Env) *wire.RetentionMark {
+	if len(r.marks) == 0 {
+		return nil
+	}
+	mark, settings := r.marks[0], env.Cluster.Config.GetSettings()
+	if env.Time-mark.GetTime() >= settings.GetRetentionAge() || r.bytes-mark.GetBytes() >= settings.GetRetentionBytes() {
+		return mark
+	}
+	return nil
 }
 
 func committedPast(groups *group.Groups, mark *wire.RetentionMark) bool {

@@ -80,6 +80,25 @@ func TestHistoryGoesOnlyOncePastTheAge(t *testing.T) {
 	}
 }
 
+func TestFiguresNameAGroupOnlyOnceItHoldsExpiredEvents(t *testing.T) {
+	l := newLog(retain(time.Minute, 1<<20, 1000))
+	l.Append(event(0, kilobyte))
+	after := func(d time.Duration) *state.Figures {
+		idle(l, d)
+		for {
+			if f := idle(l, time.Second).Figures; f != nil {
+				return f
+			}
+		}
+	}
+	if g := after(10 * time.Second).Groups[0]; g.Holding || g.Lag != 1 || g.Oldest < 9*time.Second || g.Workers != 0 {
+		t.Errorf("before the event expires: %+v", g)
+	}
+	if f := after(time.Minute); !f.Groups[0].Holding || f.Bytes < 1000 {
+		t.Errorf("after it has: %+v", f)
+	}
+}
+
 func TestNothingUncommittedIsRemoved(t *testing.T) {
 	l := newLog(retain(4*time.Second, 1000, 1000))
 	l.Append(event(0, kilobyte))

@@ -273,24 +273,35 @@ func (x *FrontReply) GetMembersChange() *MembersChange {
 
 // BrokerStatus is what one broker says of itself. Nothing proves it.
 type BrokerStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Broker        uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
-	State         BrokerStatus_State     `protobuf:"varint,2,opt,name=state,proto3,enum=tallylog.BrokerStatus_State" json:"state,omitempty"`
-	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"` // decided
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Leader        uint32                 `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
-	Executed      uint64                 `protobuf:"varint,6,opt,name=executed,proto3" json:"executed,omitempty"`
-	Checkpoint    uint64                 `protobuf:"varint,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	DiskFree      int64                  `protobuf:"varint,8,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
-	DiskTotal     int64                  `protobuf:"varint,9,opt,name=disk_total,json=diskTotal,proto3" json:"disk_total,omitempty"`
-	DiskRoom      int64                  `protobuf:"varint,30,opt,name=disk_room,json=diskRoom,proto3" json:"disk_room,omitempty"`          // bytes that payloads can still take
-	StoredBytes   int64                  `protobuf:"varint,31,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // that payloads have
-	DiskLow       bool                   `protobuf:"varint,32,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
-	MissingBlocks uint64                 `protobuf:"varint,33,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // of kept history, still to be filled in
-	Scrubbed      uint64                 `protobuf:"varint,34,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`                                // height that the scrub has reached
-	ScrubPasses   uint64                 `protobuf:"varint,35,opt,name=scrub_passes,json=scrubPasses,proto3" json:"scrub_passes,omitempty"`       // finished since the start
-	Liars         []uint32               `protobuf:"varint,20,rep,packed,name=liars,proto3" json:"liars,omitempty"`                               // the brokers that it holds evidence against
-	Problem       string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`                                   // why it is unreachable, or what it is recovering from
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Broker             uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
+	State              BrokerStatus_State     `protobuf:"varint,2,opt,name=state,proto3,enum=tallylog.BrokerStatus_State" json:"state,omitempty"`
+	Height             uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"` // decided
+	Term               uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Leader             uint32                 `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
+	Executed           uint64                 `protobuf:"varint,6,opt,name=executed,proto3" json:"executed,omitempty"`
+	Checkpoint         uint64                 `protobuf:"varint,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	DiskFree           int64                  `protobuf:"varint,8,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
+	DiskTotal          int64                  `protobuf:"varint,9,opt,name=disk_total,json=diskTotal,proto3" json:"disk_total,omitempty"`
+	DiskRoom           int64                  `protobuf:"varint,30,opt,name=disk_room,json=diskRoom,proto3" json:"disk_room,omitempty"`          // bytes that payloads can still take
+	StoredBytes        int64                  `protobuf:"varint,31,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // that payloads have
+	DiskLow            bool                   `protobuf:"varint,32,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	MissingBlocks      uint64                 `protobuf:"varint,33,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // of kept history, still to be filled in
+	Scrubbed           uint64                 `protobuf:"varint,34,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`                                // height that the scrub has reached
+	ScrubPasses        uint64                 `protobuf:"varint,35,opt,name=scrub_passes,json=scrubPasses,proto3" json:"scrub_passes,omitempty"`       // finished since the start
+	Liars              []uint32               `protobuf:"varint,20,rep,packed,name=liars,proto3" json:"liars,omitempty"`                               // the brokers that it holds evidence against
+	Problem            string                 `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`                                   // why it is unreachable, or what it is recovering from
+	ExecutedTime       int64                  `protobuf:"varint,11,opt,name=executed_time,json=executedTime,proto3" json:"executed_time,omitempty"`
+	Target             uint64                 `protobuf:"varint,12,opt,name=target,proto3" json:"target,omitempty"` // the height that it is catching up to
+	Clock              int64                  `protobuf:"varint,13,opt,name=clock,proto3" json:"clock,omitempty"`
+	SyncTime           int64                  `protobuf:"varint,14,opt,name=sync_time,json=syncTime,proto3" json:"sync_time,omitempty"`
+	CertificateExpires int64                  `protobuf:"varint,15,opt,name=certificate_expires,json=certificateExpires,proto3" json:"certificate_expires,omitempty"`
+	Links              []*BrokerLink          `protobuf:"bytes,16,rep,name=links,proto3" json:"links,omitempty"`                                // to the peers that it has heard from lately
+	DiskFullIn         int64                  `protobuf:"varint,36,opt,name=disk_full_in,json=diskFullIn,proto3" json:"disk_full_in,omitempty"` // 0 if it is not filling
+	HeldBy             []string               `protobuf:"bytes,37,rep,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`                // the groups that keep retention from removing history
+	// The client that asked sets these.
+	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +455,136 @@ func (x *BrokerStatus) GetProblem() string {
 	return ""
 }
 
+func (x *BrokerStatus) GetExecutedTime() int64 {
+	if x != nil {
+		return x.ExecutedTime
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetSyncTime() int64 {
+	if x != nil {
+		return x.SyncTime
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetCertificateExpires() int64 {
+	if x != nil {
+		return x.CertificateExpires
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetLinks() []*BrokerLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *BrokerStatus) GetDiskFullIn() int64 {
+	if x != nil {
+		return x.DiskFullIn
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetHeldBy() []string {
+	if x != nil {
+		return x.HeldBy
+	}
+	return nil
+}
+
+func (x *BrokerStatus) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetClockAhead() int64 {
+	if x != nil {
+		return x.ClockAhead
+	}
+	return 0
+}
+
+type BrokerLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Broker        uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
+	Voting        bool                   `protobuf:"varint,2,opt,name=voting,proto3" json:"voting,omitempty"`
+	RoundTrip     int64                  `protobuf:"varint,3,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BrokerLink) Reset() {
+	*x = BrokerLink{}
+	mi := &file_front_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BrokerLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BrokerLink) ProtoMessage() {}
+
+func (x *BrokerLink) ProtoReflect() protoreflect.Message {
+	mi := &file_front_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BrokerLink.ProtoReflect.Descriptor instead.
+func (*BrokerLink) Descriptor() ([]byte, []int) {
+	return file_front_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BrokerLink) GetBroker() uint32 {
+	if x != nil {
+		return x.Broker
+	}
+	return 0
+}
+
+func (x *BrokerLink) GetVoting() bool {
+	if x != nil {
+		return x.Voting
+	}
+	return false
+}
+
+func (x *BrokerLink) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
 var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
@@ -462,7 +603,7 @@ const file_front_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x04R\x05asked\x12.\n" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
-	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\"\xbd\x04\n" +
+	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\"\x85\a\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -484,13 +625,32 @@ const file_front_proto_rawDesc = "" +
 	"\fscrub_passes\x18# \x01(\x04R\vscrubPasses\x12\x14\n" +
 	"\x05liars\x18\x14 \x03(\rR\x05liars\x12\x18\n" +
 	"\aproblem\x18\n" +
-	" \x01(\tR\aproblem\"4\n" +
+	" \x01(\tR\aproblem\x12#\n" +
+	"\rexecuted_time\x18\v \x01(\x03R\fexecutedTime\x12\x16\n" +
+	"\x06target\x18\f \x01(\x04R\x06target\x12\x14\n" +
+	"\x05clock\x18\r \x01(\x03R\x05clock\x12\x1b\n" +
+	"\tsync_time\x18\x0e \x01(\x03R\bsyncTime\x12/\n" +
+	"\x13certificate_expires\x18\x0f \x01(\x03R\x12certificateExpires\x12*\n" +
+	"\x05links\x18\x10 \x03(\v2\x14.tallylog.BrokerLinkR\x05links\x12 \n" +
+	"\fdisk_full_in\x18$ \x01(\x03R\n" +
+	"diskFullIn\x12\x17\n" +
+	"\aheld_by\x18% \x03(\tR\x06heldBy\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
+	"\vclock_ahead\x18) \x01(\x03R\n" +
+	"clockAhead\"4\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02B,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\x06VOTING\x10\x02\"[\n" +
+	"\n" +
+	"BrokerLink\x12\x16\n" +
+	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
+	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18\x03 \x01(\x03R\troundTripB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_front_proto_rawDescOnce sync.Once
@@ -505,29 +665,31 @@ func file_front_proto_rawDescGZIP() []byte {
 }
 
 var file_front_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_front_proto_goTypes = []any{
 	(BrokerStatus_State)(0), // 0: tallylog.BrokerStatus.State
 	(*FrontCall)(nil),       // 1: tallylog.FrontCall
 	(*FrontReply)(nil),      // 2: tallylog.FrontReply
 	(*BrokerStatus)(nil),    // 3: tallylog.BrokerStatus
-	(*SignedRequest)(nil),   // 4: tallylog.SignedRequest
-	(*Evidence)(nil),        // 5: tallylog.Evidence
-	(*Proven)(nil),          // 6: tallylog.Proven
-	(*MembersChange)(nil),   // 7: tallylog.MembersChange
+	(*BrokerLink)(nil),      // 4: tallylog.BrokerLink
+	(*SignedRequest)(nil),   // 5: tallylog.SignedRequest
+	(*Evidence)(nil),        // 6: tallylog.Evidence
+	(*Proven)(nil),          // 7: tallylog.Proven
+	(*MembersChange)(nil),   // 8: tallylog.MembersChange
 }
 var file_front_proto_depIdxs = []int32{
-	4, // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
-	5, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
-	6, // 2: tallylog.FrontReply.result:type_name -> tallylog.Proven
+	5, // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
+	6, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
+	7, // 2: tallylog.FrontReply.result:type_name -> tallylog.Proven
 	3, // 3: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
-	7, // 4: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
+	8, // 4: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
 	0, // 5: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 6: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -550,7 +712,7 @@ func file_front_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_front_proto_rawDesc), len(file_front_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

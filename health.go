@@ -1,0 +1,182 @@
+package tallylog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Up to f statuses may be lies. So a broker's word counts against itself alone, and
+// anything about another or about the cluster needs an honest broker behind it.
+
+const (
+	// maxBehind is well above statusTimeout, by which two brokers' answers may differ in age.
+	maxBehind = 5 * time.Second
+	// fillWarning is how long before a disk fills that is a problem.
+	fillWarning = 24 * time.Hour
+)
+
+// ProblemKind is a stable name for scripts.
+type ProblemKind string
+
+// The first three are the cluster's, and the rest one broker's.
+const (
+	ProblemQuorum      ProblemKind = "quorum"
+	ProblemLeader      ProblemKind = "leader"
+	ProblemRetention   ProblemKind = "retention"
+	ProblemLied        ProblemKind = "lied"
+	ProblemDown        ProblemKind = "down"
+	ProblemUnready     ProblemKind = "unready"
+	ProblemUnheard     ProblemKind = "unheard"
+	ProblemBehind      ProblemKind = "behind"
+	ProblemDisk        ProblemKind = "disk"
+	ProblemHistory     ProblemKind = "history"
+	ProblemCertificate ProblemKind = "certificate"
+)
+
+// Problem is something that an operator should act on.
+type Problem struct {
+	Kind ProblemKind `json:"kind"`
+	// Member is the broker's, or empty for a problem of the whole cluster.
+	Member string `json:"member,omitempty"`
+	Text   string `json:"text"`
+}
+
+// ClockAhead is how far the brokers' middle clock is ahead of this machine's. With a
+// quorum of answers it lies between two honest clocks; with fewer it is taken to be 0.
+func (s Status) ClockAhead() time.Duration {
+	var all []time.Duration
+	for _, b := range s.Brokers {
+		if b.State != Unreachable {
+			all = append(all, b.ClockAhead.Duration)
+		}
+	}
+	if len(all) < s.Quorum {
+		return 0
+	}
+	slices.Sort(all)
+	return all[len(all)/2]
+}
+
+// SafeToStop returns nil if the cluster can do without one broker and then still take
+// spare more faults, and otherwise says why not.
+func (s Status) SafeToStop(broker, spare int) error {
+	var sound, whole int
+	for _, b := range s.Brokers {
+		if b.Sound && b.ID != broker {
+			sound++
+			if b.MissingBlocks == 0 {
+				whole++
+			}
+		}
+	}
+	switch {
+	case sound-s.Quorum < spare:
+		return fmt.Errorf("%d other brokers are sound, and it takes %d", sound, s.Quorum+spare)
+	case whole < s.witnesses:
+		return fmt.Errorf("%d other brokers hold all kept history, and reading it takes %d", whole, s.witnesses)
+	}
+	return nil
+}
+
+// judge fills in all that no single broker says. Lied must be set already.
+func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, now time.Time) {
+	s.Spare, s.Problems, s.HeldBy = -s.Quorum, []Problem{}, heldBy(cluster, answers)
+	middle := s.ClockAhead()
+	for id, a := range answers {
+		b := &s.Brokers[id]
+		if b.State != Unreachable && a.ExecutedTime != 0 {
+			// From its answer's own moment: a liar that answers late ages nobody else's.
+			answered := time.Unix(0, a.Clock).Add(-b.ClockAhead.Duration).Add(middle)
+			b.Behind.Duration = max(answered.Sub(time.Unix(0, a.ExecutedTime)), 0).Round(time.Millisecond)
+		}
+		if kind, text := s.fault(b); kind != "" {
+			s.complain(kind, b.Member, "%s", text)
+		} else {
+			b.Sound = true
+			s.Spare++
+		}
+		s.warn(b, now)
+	}
+	switch {
+	case s.Spare < 0:
+		s.complain(ProblemQuorum, "", "only %d brokers are sound, and writes need %d", s.Spare+s.Quorum, s.Quorum)
+	case s.Leader == nil:
+		s.complain(ProblemLeader, "", "the brokers do not agree on a leader")
+	}
+	for _, group := range s.HeldBy {
+		s.complain(ProblemRetention, "", "group %s keeps expired events on the disks: run its workers, or delete it", group)
+	}
+}
+
+func (s *Status) complain(kind ProblemKind, member, format string, args ...any) {
+	s.Problems = append(s.Problems, Problem{kind, member, fmt.Sprintf(format, args...)})
+}
+
+// fault returns the first reason not to count on a broker, if there is one.
+func (s *Status) fault(b *BrokerStatus) (ProblemKind, string) {
+	switch {
+	case b.Lied:
+		return ProblemLied, "it signed a lie: tallylog prove lie writes the evidence"
+	case b.State == Unreachable:
+		return ProblemDown, "it does not answer"
+	case b.State == Recovering:
+		return ProblemUnready, "it is not ready"
+	case s.deafTo(b.ID) >= s.Quorum:
+		return ProblemUnheard, "the other brokers do not hear it: try tallylog doctor"
+	case b.Behind.Duration > maxBehind:
+		return ProblemBehind, fmt.Sprintf("its last executed block is %v old", b.Behind.Round(time.Second))
+	case b.DiskLow:
+		return ProblemDisk, "its disk is full, or nearly"
+	}
+	return "", ""
+}
+
+// deafTo counts the voting brokers that have no link to one. It takes 2f+1 to fault
+// that one: with f+1, the liars and one broker that is itself cut off could fault all.
+func (s *Status) deafTo(id int) (n int) {
+	for _, other := range s.Brokers {
+		if other.ID != id && other.State == Voting && !other.Hears(id) {
+			n++
+		}
+	}
+	return n
+}
+
+// Hears reports whether the broker says that it has a link to another.
+func (b BrokerStatus) Hears(id int) bool {
+	return slices.ContainsFunc(b.Links, func(l BrokerLink) bool { return l.Broker == id })
+}
+
+// warn adds the problems that leave a broker sound for now.
+func (s *Status) warn(b *BrokerStatus, now time.Time) {
+	if b.State == Unreachable {
+		return
+	}
+	if left := b.DiskFullIn.Duration; !b.DiskLow && left > 0 && left < fillWarning {
+		s.complain(ProblemDisk, b.Member, "its disk fills in %v at the recent rate", left)
+	}
+	if b.MissingBlocks > 0 {
+		s.complain(ProblemHistory, b.Member, "it has yet to fetch %d blocks of history", b.MissingBlocks)
+	}
+	if b.CertificateExpires.Sub(now) < config.ExpiryWarning {
+		s.complain(ProblemCertificate, b.Member, "its certificate expires at %s: run tallylog cert renew", b.CertificateExpires.Format(time.RFC3339))
+	}
+}
+
+func heldBy(cluster *identity.Cluster, answers []*wire.BrokerStatus) []string {
+	groups, named := []string{}, map[string]int{}
+	for _, a := range answers {
+		for _, group := range slices.Compact(slices.Sorted(slices.Values(a.HeldBy))) {
+			if named[group]++; named[group] == cluster.Witnesses() {
+				groups = append(groups, group)
+			}
+		}
+	}
+	slices.Sort(groups)
+	return groups
+}

@@ -1,0 +1,154 @@
+package tallylog
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+var (
+	seven = identitytest.New(7, 1).Cluster
+	noon  = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+)
+
+type answers []*wire.BrokerStatus
+
+func healthyAnswers() answers {
+	all := make(answers, seven.Size())
+	for id := range all {
+		all[id] = &wire.BrokerStatus{
+			State: wire.BrokerStatus_VOTING, Clock: noon.UnixNano(), ExecutedTime: noon.Add(-time.Second).UnixNano(),
+			CertificateExpires: noon.AddDate(1, 0, 0).UnixNano(),
+		}
+		for peer := range seven.Size() {
+			all[id].Links = append(all[id].Links, &wire.BrokerLink{Broker: uint32(peer), Voting: true})
+		}
+	}
+	return all
+}
+
+func (all answers) judged() Status {
+	status := newStatus(seven, all)
+	status.judge(seven, all, noon)
+	return status
+}
+
+// problemsOf lists the kinds of the cluster's problems, and of those of the first brokers.
+func problemsOf(s Status, brokers int) (kinds []string) {
+	for _, p := range s.Problems {
+		id := slices.IndexFunc(s.Brokers, func(b BrokerStatus) bool { return b.Member == p.Member })
+		if id < 0 {
+			kinds = append(kinds, string(p.Kind))
+		} else if id < brokers {
+			kinds = append(kinds, fmt.Sprint(p.Kind, " ", id))
+		}
+	}
+	return kinds
+}
+
+// troubles are what honest brokers, 0 to 4, say when something is wrong.
+var troubles = []struct {
+	name    string
+	cause   func(answers)
+	want    []string
+	unsound int
+}{
+	{"nothing", func(answers) {}, nil, 0},
+	{"down", func(a answers) { a[1] = &wire.BrokerStatus{} }, []string{"down 1"}, 1},
+	{"recovering", func(a answers) { a[1].State = wire.BrokerStatus_RECOVERING }, []string{"unready 1"}, 1},
+	{"behind", func(a answers) { a[1].ExecutedTime -= int64(time.Minute) }, []string{"behind 1"}, 1},
+	{"a wrong clock alone", func(a answers) { a[1].Clock, a[1].ClockAhead = a[1].Clock+int64(time.Hour), int64(time.Hour) }, nil, 0},
+	{"cut off", func(a answers) { a[1].Links, a[1].ExecutedTime = nil, 1 }, []string{"behind 1"}, 1},
+	{"full", func(a answers) { a[1].DiskLow = true }, []string{"disk 1"}, 1},
+	{"filling", func(a answers) { a[1].DiskFullIn = int64(time.Hour) }, []string{"disk 1"}, 0},
+	{"a gap", func(a answers) { a[1].MissingBlocks = 9 }, []string{"history 1"}, 0},
+	{"expiring", func(a answers) { a[1].CertificateExpires = noon.AddDate(0, 0, 29).UnixNano() }, []string{"certificate 1"}, 0},
+	{"a stopped group", func(a answers) {
+		for _, status := range a[:3] {
+			status.HeldBy = []string{"settlement"}
+		}
+	}, []string{"retention"}, 0},
+}
+
+func TestStatusNamesEachTroubleAndCountsSpareFaults(t *testing.T) {
+	for _, trouble := range troubles {
+		all := healthyAnswers()
+		trouble.cause(all)
+		if s := all.judged(); !slices.Equal(problemsOf(s, 7), trouble.want) || s.Spare != 2-trouble.unsound {
+			t.Errorf("%s: %d spare, and %v", trouble.name, s.Spare, s.Problems)
+		}
+	}
+}
+
+func TestLiarsNeitherHideNorInventTroubleOfHonestBrokers(t *testing.T) {
+	number := rapid.OneOf(rapid.Int64(), rapid.SampledFrom([]int64{0, math.MinInt64, math.MaxInt64, noon.UnixNano()}))
+	link := rapid.Custom(func(t *rapid.T) *wire.BrokerLink { return &wire.BrokerLink{Broker: rapid.Uint32Max(9).Draw(t, "peer")} })
+	rapid.Check(t, func(t *rapid.T) {
+		trouble, all := troubles[rapid.IntRange(0, len(troubles)-1).Draw(t, "trouble")], healthyAnswers()
+		trouble.cause(all)
+		for _, liar := range []int{5, 6} {
+			all[liar] = &wire.BrokerStatus{
+				State: wire.BrokerStatus_State(rapid.Int32Range(0, 3).Draw(t, "state")), Leader: rapid.Uint32().Draw(t, "leader"),
+				Clock: number.Draw(t, "clock"), ClockAhead: number.Draw(t, "ahead"), ExecutedTime: number.Draw(t, "executed"),
+				CertificateExpires: number.Draw(t, "expires"), Links: rapid.SliceOf(link).Draw(t, "links"),
+				HeldBy: rapid.SliceOf(rapid.SampledFrom([]string{"settlement", "audit"})).Draw(t, "held by"),
+			}
+		}
+		s := all.judged()
+		// Liars that say they are down do cost a quorum, if an honest broker is down too.
+		got := slices.DeleteFunc(problemsOf(s, 5), func(kind string) bool { return kind == "quorum" && trouble.unsound > 0 })
+		if _, err := json.Marshal(s); err != nil || !slices.Equal(got, trouble.want) {
+			t.Fatalf("%s: got %v, %v", trouble.name, s.Problems, err)
+		}
+	})
+}
+
+func TestABrokerThatAnswersClientsButNoPeerIsNotCountedOn(t *testing.T) {
+	all := healthyAnswers()
+	for _, honest := range all[:5] {
+		honest.Links = honest.Links[:6]
+	}
+	if s := all.judged(); !slices.Equal(problemsOf(s, 7), []string{"unheard 6"}) || s.Spare != 1 {
+		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
+	}
+}
+
+func TestAProvenLiarIsOneOfTheFaults(t *testing.T) {
+	all := healthyAnswers()
+	s := newStatus(seven, all)
+	s.Brokers[2].Lied = true
+	if s.judge(seven, all, noon); !slices.Equal(problemsOf(s, 7), []string{"lied 2"}) || s.Spare != 1 {
+		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
+	}
+}
+
+func TestSafeToStopNeedsAQuorumAndWholeHistoryFromTheOthers(t *testing.T) {
+	all := healthyAnswers()
+	want := func(safe bool, broker, spare int) {
+		t.Helper()
+		if err := all.judged().SafeToStop(broker, spare); (err == nil) != safe {
+			t.Errorf("stopping %d with %d spare: %v", broker, spare, err)
+		}
+	}
+	want(true, 0, 1)
+	want(false, 0, 2)
+	all[6].DiskLow = true
+	want(true, 0, 0)
+	want(false, 0, 1)
+	for _, filling := range all[1:4] {
+		filling.MissingBlocks = 1
+	}
+	want(false, 0, 0)
+	want(true, 1, 0)
+	all[1] = &wire.BrokerStatus{}
+	want(false, 2, 0)
+	want(true, 1, 0)
+}

@@ -1,0 +1,57 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// The rate of growth is taken over one to two windows of block time, and is unknown
+	// for the first minSpan.
+	growthWindow = 5 * time.Minute
+	minSpan      = 10 * time.Second
+	// A disk that would last longer than horizon is not said to be filling.
+	horizon = 365 * 24 * time.Hour
+	// overshoot allows for the index, and for history being dropped in steps.
+	overshoot = 1.25
+)
+
+// outlook is the latest figures, with two older ones to measure growth by. It is immutable.
+type outlook struct{ oldest, older, latest *state.Figures }
+
+// with returns the outlook after newer figures. It may be called on nil.
+func (o *outlook) with(f *state.Figures) *outlook {
+	switch {
+	case o == nil:
+		return &outlook{f, f, f}
+	case time.Duration(f.Time-o.older.Time) >= growthWindow:
+		return &outlook{o.older, f, f}
+	}
+	return &outlook{o.oldest, o.older, f}
+}
+
+// fullIn returns when the disk will refuse bundles at the recent rate, or 0 if it will
+// not. It goes by what is ordered and by the settings: free space alone falls for
+// hours between two steps of retention, on a disk that will never fill.
+func (o *outlook) fullIn(usage store.Usage, settings *wire.Settings) time.Duration {
+	span := time.Duration(o.latest.Time - o.oldest.Time)
+	if span < minSpan || o.latest.Bytes == o.oldest.Bytes {
+		return 0
+	}
+	rate := float64(o.latest.Bytes-o.oldest.Bytes) / span.Seconds()
+	kept := min(float64(settings.GetRetentionBytes()), rate*time.Duration(settings.GetRetentionAge()).Seconds())
+	fits := kept*overshoot <= float64(usage.Bundles+usage.Room)
+	seconds := float64(usage.Room) / rate
+	if fits && !slices.ContainsFunc(o.latest.Groups, stopsRetention) || seconds > horizon.Seconds() {
+		return 0
+	}
+	return time.Duration(max(seconds, 1)) * time.Second
+}
+
+// stopsRetention counts a group with no workers too, since it will once its events are old.
+func stopsRetention(g group.Figures) bool { return g.Holding || g.Workers == 0 && g.Lag > 0 }

@@ -1,0 +1,48 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const megabyte = 1 << 20
+
+// grown returns an outlook after more time at so many bytes a second.
+func grown(o *outlook, lasting time.Duration, rate uint64, g group.Figures) *outlook {
+	for range lasting / time.Second {
+		o = o.with(&state.Figures{Time: o.latest.Time + int64(time.Second), Bytes: o.latest.Bytes + rate, Groups: []group.Figures{g}})
+	}
+	return o
+}
+
+func TestADiskIsSaidToFillOnlyIfRetentionWillNotSaveIt(t *testing.T) {
+	start := (*outlook)(nil).with(&state.Figures{})
+	usage := store.Usage{Bundles: 400 * megabyte, Room: 600 * megabyte}
+	keep := func(bytes uint64, age time.Duration) *wire.Settings {
+		return &wire.Settings{RetentionBytes: bytes, RetentionAge: int64(age)}
+	}
+	busy, small, large := group.Figures{Workers: 1, Lag: 5}, keep(500*megabyte, time.Hour), keep(1<<40, time.Hour)
+	for name, c := range map[string]struct {
+		outlook  *outlook
+		settings *wire.Settings
+		want     time.Duration
+	}{
+		"retention is above the disk": {grown(start, time.Minute, megabyte, busy), large, 10 * time.Minute},
+		"the size fits":               {grown(start, time.Minute, megabyte, busy), small, 0},
+		"the age fits":                {grown(start, time.Minute, megabyte, busy), keep(1<<40, time.Minute), 0},
+		"a group holds the data":      {grown(start, time.Minute, megabyte, group.Figures{Workers: 1, Holding: true}), small, 10 * time.Minute},
+		"a group has no workers":      {grown(start, time.Minute, megabyte, group.Figures{Lag: 1}), small, 10 * time.Minute},
+		"a trickle":                   {grown(start, time.Minute, 1, group.Figures{Lag: 1}), small, 0},
+		"too soon to say":             {grown(start, 2*time.Second, megabyte, busy), large, 0},
+		"an old burst is forgotten":   {grown(grown(start, time.Hour, 99*megabyte, busy), 2*growthWindow, megabyte, busy), large, 10 * time.Minute},
+	} {
+		if got := c.outlook.fullIn(usage, c.settings); got != c.want {
+			t.Errorf("%s: full in %v, want %v", name, got, c.want)
+		}
+	}
+}

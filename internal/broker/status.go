@@ -1,0 +1,89 @@
+package broker
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Status is the broker's own account of itself.
+func (b *Broker) Status() *wire.BrokerStatus {
+	height, term, leader, voting := b.order.Status()
+	usage, health := b.store.Usage(), b.order.Health()
+	status := &wire.BrokerStatus{
+		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
+		Height: height, Term: term, Leader: uint32(leader),
+		Executed: b.executed.Load(), ExecutedTime: b.executedTime.Load(), Checkpoint: b.store.Latest().Height,
+		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, DiskLow: usage.Low,
+		MissingBlocks: usage.MissingBlocks, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
+		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
+	}
+	known := cmp.Or(health, &order.Health{})
+	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)
+	if o := b.outlook.Load(); o != nil {
+		status.DiskFullIn = int64(o.fullIn(usage, b.cfg.Trust.Cluster().Config.GetSettings()))
+		for _, g := range o.latest.Groups {
+			if g.Holding {
+				status.HeldBy = append(status.HeldBy, g.Name)
+			}
+		}
+	}
+	if status.Problem = b.unready(status, health, voting); status.Problem == "" {
+		status.State = wire.BrokerStatus_VOTING
+	}
+	return status
+}
+
+// unready says what keeps the broker from voting and serving, if anything does.
+func (b *Broker) unready(status *wire.BrokerStatus, health *order.Health, voting bool) string {
+	cluster := b.cfg.Trust.Cluster()
+	switch {
+	case b.resigned.Load():
+		return "stopping"
+	case voting && b.serving.Load():
+		return ""
+	case health == nil:
+		return fmt.Sprintf("replaying its vote log, at height %d", status.Height)
+	case !b.HearsQuorum():
+		return fmt.Sprintf("waiting for peers: it hears %d, and needs %d", len(health.Links), cluster.Quorum()-1)
+	case voting || status.Executed < status.Target:
+		return fmt.Sprintf("catching up, at height %d of %d", status.Executed, status.Target)
+	case health.MustRejoin:
+		return fmt.Sprintf("its disk is new or restored, so %d other brokers must order its return", cluster.Quorum())
+	}
+	return "rejoining"
+}
+
+// Figures sums up replicated state as of the last second or so. It is nil just after a start.
+func (b *Broker) Figures() *state.Figures {
+	if o := b.outlook.Load(); o != nil {
+		return o.latest
+	}
+	return nil
+}
+
+// Relay returns the embedded relay.
+func (b *Broker) Relay() *relay.Relay { return b.relay }
+
+// Resign is for a broker that is about to stop. It gives up leading, now and whenever
+// its turn comes again. It goes on voting and serving, but no longer says so.
+func (b *Broker) Resign() {
+	b.resigned.Store(true)
+	b.order.Resign()
+}
+
+// HearsQuorum reports whether the broker and the peers that it hears are 2f+1.
+func (b *Broker) HearsQuorum() bool {
+	health := b.order.Health()
+	return health != nil && len(health.Links)+1 >= b.cfg.Trust.Cluster().Quorum()
+}
+
+// Leads reports whether the broker takes itself for the leader.
+func (b *Broker) Leads() bool {
+	_, _, leader, voting := b.order.Status()
+	return voting && leader == b.cfg.Notary.Broker
+}

@@ -1,0 +1,44 @@
+package group
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/lane"
+)
+
+// Figures sums up one group for operators.
+type Figures struct {
+	Name    string
+	Workers int
+	// Lag is the events not yet committed, and Oldest the longest that one has waited.
+	Lag    uint64
+	Oldest time.Duration
+	// Unowned and Troubled count lanes with no owner, and with a handler that fails.
+	Unowned, Troubled int
+	// Holding is set while it has yet to commit events that retention would remove.
+	Holding bool
+}
+
+// Figures takes the offset in each lane below which retention would remove events.
+func (gs *Groups) Figures(env Env, expired func(lane.ID) uint64) []Figures {
+	all := make([]Figures, len(gs.groups))
+	for i, g := range gs.groups {
+		f := Figures{Name: g.Name, Workers: len(g.Workers)}
+		for number, l := range g.Lanes {
+			id := g.laneID(number)
+			f.Lag += env.Lanes.End(id) - l.Committed
+			f.Holding = f.Holding || l.Committed < expired(id)
+			if len(l.Marks) > 0 {
+				f.Oldest = max(f.Oldest, time.Duration(env.Time-l.Marks[0].Time))
+			}
+			if l.Owner == 0 {
+				f.Unowned++
+			}
+			if l.Trouble != "" {
+				f.Troubled++
+			}
+		}
+		all[i] = f
+	}
+	return all
+}

@@ -1,0 +1,36 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Health is what agreement knows of its disk and its peers. It is immutable.
+type Health struct {
+	// SyncTime is what a sync of the vote log typically takes.
+	SyncTime time.Duration
+	// Links has the peers that were heard from lately.
+	Links []*wire.BrokerLink
+	// Target is a height that an honest broker has decided, or 0 if none is known.
+	Target uint64
+	// MustRejoin says that it cannot vote until 2f+1 others order its return.
+	MustRejoin bool
+}
+
+// Health is at most a beat old. It is nil until the vote log has been replayed.
+func (o *Order) Health() *Health { return o.health.Load() }
+
+func (o *Order) publishHealth() {
+	h := &Health{SyncTime: o.log.syncTime(), MustRejoin: o.rejoin.lost}
+	deciding := make([]uint64, len(o.peers))
+	for i, p := range o.peers {
+		if deciding[i] = p.height; p.id != o.self && o.isLive(p) {
+			h.Links = append(h.Links, &wire.BrokerLink{Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip)})
+		}
+	}
+	slices.Sort(deciding)
+	h.Target = max(deciding[len(deciding)-o.state.Cluster().Witnesses()], 1) - 1
+	o.health.Store(h)
+}

@@ -1,0 +1,43 @@
+package server
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/monitor"
+)
+
+const scrapeTimeout = 10 * time.Second
+
+// watch serves a monitor until stop is called. It starts before the server that it will
+// watch, so that a long recovery is seen to be alive.
+func watch(at config.Metrics, id config.Identity, log *slog.Logger) (m *monitor.Monitor, stop func(), err error) {
+	m = monitor.New(id)
+	if at.Address == "" {
+		return m, func() {}, nil
+	}
+	listener, err := listen(at.Address)
+	switch {
+	case err != nil && at.Chosen:
+		return nil, nil, fmt.Errorf("metrics: %w", err)
+	case err != nil:
+		// A port that nobody asked for is no reason to cost the cluster a broker.
+		log.Warn("serving no metrics: name another port in the setting metrics", "error", err)
+		return m, func() {}, nil
+	}
+	log.Info("serving metrics", "address", at.Address)
+	web := &http.Server{
+		Handler: m, ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout, IdleTimeout: 5 * time.Minute,
+		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = web.Serve(listener) })
+	return m, func() {
+		_ = web.Close()
+		serving.Wait()
+	}, nil
+}
