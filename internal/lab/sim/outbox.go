@@ -19,6 +19,7 @@ import (
 const (
 	requestDeadline = 5 * time.Second
 	retryPause      = 100 * time.Millisecond
+	keySize         = 5
 	pollEvery       = 20 * time.Millisecond
 )
 
@@ -57,7 +58,7 @@ func (id rowID) key() []byte {
 }
 
 func parseRowID(key []byte) rowID {
-	var b [5]byte
+	var b [keySize]byte
 	copy(b[:], key)
 	return rowID{int(b[0]), int(binary.BigEndian.Uint32(b[1:]))}
 }
@@ -84,7 +85,7 @@ func (o *outbox) grow() {
 		o.rows = append(o.rows, lane.Fields{
 			Lane:  lane.ID{Topic: identitytest.TopicID, Number: r.rand.Uint32N(r.plan.lanes)},
 			Key:   rowID{o.index, len(o.rows)}.key(),
-			Value: bytes.Repeat([]byte{byte(r.rand.Uint32())}, r.rand.IntN(1<<r.rand.IntN(r.plan.sizeBits))),
+			Value: bytes.Repeat([]byte{byte(r.rand.Uint32())}, min(r.rand.IntN(1<<r.rand.IntN(r.plan.sizeBits)), lane.MaxEventSize-keySize)),
 		})
 	}
 }

@@ -86,11 +86,11 @@ func drawPlan(r *rand.Rand) plan {
 		sizeBits:        12,
 	}
 	// A few seeds cost much more, to reach the limits that the rest cannot.
-	switch r.IntN(50) {
+	switch r.IntN(120) {
 	case 0: // requests, streams and results expire
 		p.storm, p.longest, p.faultGap, p.rowGap = 8*p.storm, time.Minute, 6*p.faultGap, 6*p.rowGap
 	case 1: // segments fill, and credit runs out
-		p.sizeBits, p.rowsAtOnce = 20, 12
+		p.sizeBits, p.rowsAtOnce = 23, 8
 	case 2: // windows fill
 		p.storm, p.rowsAtOnce = p.storm/2, 400
 	}

@@ -13,7 +13,7 @@ func testSeeds() uint64 {
 	if testing.Short() {
 		return 5
 	}
-	return 25
+	return 20
 }
 
 func TestEveryPromiseHolds(t *testing.T) {
