@@ -41,7 +41,7 @@ func reconfigure(r *run, _ time.Duration) string {
 
 // nextConfig returns a proposal that changes nothing yet.
 func (r *run) nextConfig() *wire.Cluster {
-	next := proto.CloneOf(r.latestCluster().Config)
+	next := proto.CloneOf(r.exported.Cluster().Config)
 	next.Version++
 	for _, m := range next.Members {
 		m.Revoked = nil
@@ -70,20 +70,37 @@ func (r *run) brokerKey(id wire.MemberID, version uint64) ed25519.PrivateKey {
 	return r.keys.Key(fmt.Sprint("broker-", id, "-", version))
 }
 
-// latestCluster returns the newest configuration that any sound broker has known.
-func (r *run) latestCluster() *identity.Cluster {
+// export plays the member who hands out new cluster files. A real one gets them by an
+// ordered read, and so only of a change that is durable. Here that read could never end,
+// since most keys may change at once, so it waits until every sound broker has known
+// the change for some time.
+func (r *run) export(before *identity.Cluster) {
+	const patience = 300 * time.Millisecond
+	known := r.knownToAll()
+	if known != nil && before != nil && before.Version() <= known.Version() {
+		r.exported.Set(before)
+	}
+	r.After(patience, func() { r.export(known) })
+}
+
+// knownToAll returns the oldest configuration among the sound brokers, or nil if one is down.
+func (r *run) knownToAll() (oldest *identity.Cluster) {
 	for _, b := range r.brokers {
-		if b.character == sound && b.trust != nil {
-			r.latest.Set(b.trust.Cluster())
+		switch {
+		case b.character != sound:
+		case !b.alive():
+			return nil
+		case oldest == nil || b.trust.Cluster().Version() < oldest.Version():
+			oldest = b.trust.Cluster()
 		}
 	}
-	return r.latest.Cluster()
+	return oldest
 }
 
 // operate plays the broker's operator, who restarts it with its new key and address.
 func (b *brokerNode) operate() {
 	r := b.run
-	cluster := r.latestCluster()
+	cluster := r.exported.Cluster()
 	if member := cluster.Member(b.id); !slices.Equal(member.BrokerKey, b.cluster.Member(b.id).BrokerKey) {
 		for version := range cluster.Version() + 1 {
 			if key := r.brokerKey(b.id, version); key.Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(member.BrokerKey)) {

@@ -87,7 +87,7 @@ type run struct {
 	brokers   []*brokerNode // by member, and then the twins
 	clients   []*node       // relays too
 	admins    []*client.Client
-	latest    *identity.Trust
+	exported  *identity.Trust
 	outboxes  []*outbox
 	witness   *witness
 	observer  *observer
@@ -127,10 +127,11 @@ func Run(seed uint64, log io.Writer) (result Result) {
 func (r *run) build() {
 	r.keys = r.plan.keys()
 	r.Latency, r.Scheduling, r.Work = r.plan.latency, r.plan.scheduling, r.plan.work
-	r.latest = identity.NewTrust(r.keys.Cluster)
+	r.exported = identity.NewTrust(r.keys.Cluster)
 	r.witness = newWitness(r)
 	r.delivered = make(deliveries, r.plan.lanes)
 	r.addBrokers()
+	r.export(nil)
 	for i := range r.plan.relays {
 		r.addRelay(i)
 	}
