@@ -27,7 +27,11 @@ average above 230. The mean wait over the explained wait was 0.59 at the median,
 pass 2, and a complaint needs a lead of four. That run had no leader change, and nor had the demo on two cores at a load average of 450.
 
 The price is that timeouts stretch with load: in that run from 160 ms (p10) to 393 (median) and 776 (p99). In another at a load average of 45, a frozen leader
-cost 448 ms without acknowledgements and a killed one 278. On an overloaded machine the 500 ms is therefore not assured. A leader that held each block for 60 ms
+cost 448 ms without acknowledgements and a killed one 278. At a load average of 71 a freeze cost 551 ms, over the target.
+Silence had been given the whole timeout, though a live leader pings whatever else it waits for. With a third of the adaptive part it cost 234 ms at a load average of
+about 115 (one run, 5,000 events/s), and fell from 521 to 348 ms across simulated sites. On an overloaded machine the 500 ms is still not assured.
+
+A leader that held each block for 60 ms
 took about 4 s to replace at a load average of 68, against 1.6 s in simulation.
 
 ## What went wrong first

@@ -1,14 +1,17 @@
 package order
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
+
+// replayWidth is how many blocks of the log are opened at once.
+const replayWidth = 64
 
 // past is what the vote log says of the broker's earlier runs.
 type past struct {
@@ -46,8 +49,7 @@ func (p *past) add(e entry) {
 
 // readLog returns the decided blocks that follow on from a height, and the rest of
 // what the log knows. It blocks.
-func readLog(votes *store.Votes, cluster *identity.Cluster, from uint64) ([]*control.Block, *past, error) {
-	var blocks []*control.Block
+func readLog(votes *store.Votes, from uint64) (blocks [][]byte, _ *past, _ error) {
 	p := &past{reached: from}
 	for e, err := range scan(votes, from) {
 		if err != nil {
@@ -55,11 +57,7 @@ func readLog(votes *store.Votes, cluster *identity.Cluster, from uint64) ([]*con
 		}
 		p.add(e)
 		if e.isDecision() && e.height == from+uint64(len(blocks)) && len(e.record.Block) > 0 {
-			block, err := control.OpenBlock(cluster, e.record.Block, nil)
-			if err != nil {
-				return nil, nil, err
-			}
-			blocks = append(blocks, block)
+			blocks = append(blocks, e.record.Block)
 		}
 	}
 	return blocks, p, nil
@@ -68,32 +66,61 @@ func readLog(votes *store.Votes, cluster *identity.Cluster, from uint64) ([]*con
 // replay applies the blocks in the vote log, and then calls done.
 func (o *Order) replay(done func()) {
 	var (
-		blocks []*control.Block
+		blocks [][]byte
 		before *past
 		err    error
 	)
-	cluster, from := o.state.Cluster(), o.height()
-	o.cfg.Loop.Go(func() { blocks, before, err = readLog(o.cfg.Votes, cluster, from) }, func() {
+	from := o.height()
+	o.cfg.Loop.Go(func() { blocks, before, err = readLog(o.cfg.Votes, from) }, func() {
 		if err != nil {
-			o.cfg.Fatal(fmt.Errorf("replaying the vote log: %w", err))
+			o.cfg.Fatal(fmt.Errorf("reading the vote log: %w", err))
 			return
 		}
-		for _, block := range blocks {
-			if block.Height == o.height() {
-				o.apply(block)
-			}
-		}
-		for _, signed := range before.shown {
-			if claim, err := agree.ReadClaim(signed); err == nil {
-				o.noteVotes([]*agree.Vote{{Claim: claim, Signed: signed}})
-			}
-		}
-		o.rejoin.past = before
-		o.core.Jump(o.state.Height(), o.state.Term())
-		o.enterHeight()
-		done()
-		o.settle()
+		o.applyAll(blocks, func() {
+			o.resume(before)
+			done()
+			o.settle()
+		})
 	})
+}
+
+// applyAll checks the signatures of many blocks side by side, which is most of a
+// restart's time, and applies each as soon as it can, so that execution starts too.
+func (o *Order) applyAll(encoded [][]byte, done func()) {
+	if len(encoded) == 0 {
+		done()
+		return
+	}
+	n, cluster := min(len(encoded), replayWidth), o.state.Cluster()
+	blocks, errs, left := make([]*control.Block, n), make([]error, n), n
+	for i := range n {
+		o.cfg.Loop.Go(func() { blocks[i], errs[i] = control.OpenBlock(cluster, encoded[i], &o.cache) }, func() {
+			if left--; left > 0 {
+				return
+			}
+			if err := errors.Join(errs...); err != nil {
+				o.cfg.Fatal(fmt.Errorf("replaying the vote log: %w", err))
+				return
+			}
+			for _, block := range blocks {
+				if block.Height == o.height() { // unless a checkpoint was installed meanwhile
+					o.apply(block)
+				}
+			}
+			o.applyAll(encoded[n:], done)
+		})
+	}
+}
+
+func (o *Order) resume(before *past) {
+	for _, signed := range before.shown {
+		if claim, err := agree.ReadClaim(signed); err == nil {
+			o.noteVotes([]*agree.Vote{{Claim: claim, Signed: signed}})
+		}
+	}
+	o.rejoin.past = before
+	o.core.Jump(o.state.Height(), o.state.Term())
+	o.enterHeight()
 }
 
 // restoreVotes gives the core its votes back when it reaches their height.

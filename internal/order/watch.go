@@ -138,8 +138,9 @@ func (o *Order) judgeWait(wait time.Duration) {
 		w.shared = true
 		o.sendDue(agree.Everyone)
 	}
+	// A live leader pings whatever else it waits for, so silence gets less time than lateness.
 	leader := o.peers[o.core.Leader()]
-	absent := leader.dropped || o.clock.now()-leader.heard >= timeout
+	absent := leader.dropped || o.clock.now()-leader.heard >= w.stretch(baseTimeout+o.quorumDelay((*delays).worst)/2)
 	switch {
 	case o.isBehind(): // the block may be on its way
 	case absent && wait > o.quorumDelay((*delays).typical):
