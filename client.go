@@ -96,6 +96,11 @@ func newClient(ctx context.Context, loaded *config.Profile, options ...Option) *
 	return c
 }
 
+// Member returns the name of the member whose certificate the client has.
+func (c *Client) Member() string {
+	return c.core.Trust.Cluster().Member(c.core.Credential.Member).GetName()
+}
+
 // Close breaks the client's connections at once, and fails what is pending with
 // ErrClosed. To end in good order, first close its producers and stop its workers.
 // It may be called again, and always returns nil.

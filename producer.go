@@ -16,6 +16,9 @@ import (
 // MaxEventSize is the most bytes that one event's key, value and headers may have together.
 const MaxEventSize = lane.MaxEventSize
 
+// LaneOfKey returns the lane of a key, in a topic with so many lanes.
+func LaneOfKey(key []byte, lanes int) int { return int(lane.OfKey(key, uint32(lanes))) }
+
 // Event is what a producer sends.
 type Event struct {
 	Topic string

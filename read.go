@@ -59,11 +59,7 @@ func (c *Client) ReadBatches(ctx context.Context, span Span) iter.Seq2[[]Record,
 }
 
 func (c *Client) read(ctx context.Context, span Span, yield func([]Record, error) bool) error {
-	// Brokers would only hang up, which looks like an outage.
-	if !c.core.Credential.Peer.Roles.Has(identity.Reader | identity.Worker) {
-		return fmt.Errorf("%w: reading is %w without the role reader or worker", ErrRefused, ErrDenied)
-	}
-	topic, err := c.topic(ctx, span.Topic)
+	topic, err := c.topicToRead(ctx, span.Topic)
 	if err != nil {
 		return err
 	}
@@ -98,6 +94,14 @@ func (c *Client) read(ctx context.Context, span Span, yield func([]Record, error
 			}
 		}
 	}
+}
+
+func (c *Client) topicToRead(ctx context.Context, name string) (*wire.Topic, error) {
+	// Brokers would only hang up, which looks like an outage.
+	if !c.core.Credential.Peer.Roles.Has(identity.Reader | identity.Worker) {
+		return nil, fmt.Errorf("%w: reading is %w without the role reader or worker", ErrRefused, ErrDenied)
+	}
+	return c.topic(ctx, name)
 }
 
 // resolve turns a span into offsets.

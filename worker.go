@@ -16,6 +16,9 @@ import (
 
 const defaultMaxBatch = 1024
 
+// MaxWorkerName is the most bytes in a worker's name.
+const MaxWorkerName = group.MaxNameBytes
+
 // WorkerConfig says which group to work in. Only Group is required.
 type WorkerConfig struct {
 	Group string
@@ -53,12 +56,13 @@ type Worker struct {
 
 // NewWorker returns a worker that joins its group when it is run.
 func (c *Client) NewWorker(config WorkerConfig, handler Handler) (*Worker, error) {
+	if err := checkWorkerName(config.Name); err != nil {
+		return nil, err
+	}
 	var problem string
 	switch {
 	case config.Group == "" || handler == nil:
 		problem = "a worker needs a group and a handler"
-	case len(config.Name) > group.MaxNameBytes || !utf8.ValidString(config.Name):
-		problem = fmt.Sprintf("a worker's name must be UTF-8 of at most %d bytes", group.MaxNameBytes)
 	case config.MaxBatch < 0 || config.LeaveTimeout < 0:
 		problem = "MaxBatch and LeaveTimeout must not be negative"
 	default:
@@ -66,6 +70,13 @@ func (c *Client) NewWorker(config WorkerConfig, handler Handler) (*Worker, error
 		return &Worker{client: c, config: config, handler: handler}, nil
 	}
 	return nil, fmt.Errorf("%w: %s", ErrInvalid, problem)
+}
+
+func checkWorkerName(name string) error {
+	if len(name) > MaxWorkerName || !utf8.ValidString(name) {
+		return fmt.Errorf("%w: a worker's name must be UTF-8 of at most %d bytes", ErrInvalid, MaxWorkerName)
+	}
+	return nil
 }
 
 // Run works until ctx ends. It then lets the calls in hand finish, hands its lanes over

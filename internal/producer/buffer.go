@@ -117,7 +117,10 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 		b.lanes = append(b.lanes, events[i].Lane.Number)
 	}
 	if cursor != nil {
-		b.cursor = append(b.room[:0], cursor...)
+		if b.cursor == nil {
+			b.cursor = b.room[:0]
+		}
+		b.cursor = append(b.cursor[:0], cursor...)
 	}
 	b.size += size
 	bf.bytes += size

@@ -19,14 +19,19 @@ type commit struct {
 	routine    bool // sent by the timer, and not for a release
 }
 
-// tick commits every lane that has news, unless the last such commit is still out.
-// It also tries again any release that failed.
+// tick makes the routine commit, and tries again any release that failed.
 func (s *session) tick() {
 	s.timer = s.holder.Client.Loop.After(s.holder.jitter(s.interval), s.tick)
 	s.flush()
+	s.commitNews()
+}
+
+// commitNews commits every lane that has news, unless the last such commit is still out.
+func (s *session) commitNews() {
 	if s.routine > 0 {
 		return
 	}
+	s.hurried = false
 	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool {
 		return l.released || l.done == l.committed && l.trouble == l.troubleKnown
 	})
@@ -63,6 +68,9 @@ func (s *session) flush() {
 	s.announced = s.holder.leaving
 	for _, c := range commits {
 		s.vouch(c)
+	}
+	if s.hurried {
+		s.commitNews()
 	}
 }
 
@@ -121,6 +129,9 @@ func (s *session) submit(c *commit, vouchers []*wire.Signed) {
 func (s *session) conclude(c *commit, result *wire.GroupResult, err error) {
 	if c.routine {
 		s.routine--
+	}
+	if s.hurried && err == nil {
+		s.flushSoon()
 	}
 	for i, l := range c.lanes {
 		entry := c.entries[i]

@@ -16,6 +16,8 @@ type Lane struct {
 	Number uint32
 	Epoch  uint64
 	From   uint64 // the first offset of the epoch
+	// OnAccepted, if the user sets it, is called whenever Committed may have risen.
+	OnAccepted func()
 
 	session *session
 	wanted  wire.Cause
@@ -48,7 +50,8 @@ func (l *Lane) Take() (first uint64, events []fetch.Event) {
 func (l *Lane) Leased() bool { return !l.lost && l.session.pulse.leased() }
 
 // LeaseEnd is when Leased turns false, by the loop's Now, unless the lease is renewed.
-func (l *Lane) LeaseEnd() time.Time { return l.session.pulse.leaseEnd }
+// Any goroutine may call it.
+func (l *Lane) LeaseEnd() time.Time { return l.session.pulse.leasedUntil() }
 
 // Wanted reports whether the user should finish the work in hand and call Release.
 func (l *Lane) Wanted() bool { return l.wanted != wire.Cause_CAUSE_NONE }
@@ -65,6 +68,12 @@ func (l *Lane) Finish(offset uint64) {
 	if offset = min(offset, l.taken); offset > l.done && !l.released {
 		l.done, l.trouble = offset, ""
 	}
+}
+
+// Hurry has what is finished committed without waiting for the next period.
+func (l *Lane) Hurry() {
+	l.session.hurried = true
+	l.session.flushSoon()
 }
 
 // Reject finishes the event at Next, and has it listed as rejected.
@@ -106,6 +115,9 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	l.rejections = slices.DeleteFunc(l.rejections, func(r *wire.Rejection) bool { return r.Offset < c.Offset })
 	if !l.lost {
 		l.session.fetcher.Committed(l.Number, c.Offset)
+	}
+	if l.OnAccepted != nil {
+		l.OnAccepted()
 	}
 }
 

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/loop"
@@ -28,7 +29,8 @@ type pulse struct {
 
 	brokers  []brokerWord
 	version  uint64 // of the assignment in force
-	leaseEnd time.Time
+	// leaseEnd counts from began. It is atomic for users that work off the loop.
+	leaseEnd atomic.Int64
 }
 
 // brokerWord is what one broker last said.
@@ -53,12 +55,15 @@ func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigne
 
 func (p *pulse) stop() {
 	p.timer.Stop()
-	p.links.pulse, p.leaseEnd = nil, time.Time{}
+	p.links.pulse = nil
+	p.leaseEnd.Store(0)
 }
 
 func (p *pulse) now() time.Time { return p.links.client.Loop.Now() }
 
-func (p *pulse) leased() bool { return p.now().Before(p.leaseEnd) }
+func (p *pulse) leasedUntil() time.Time { return p.began.Add(time.Duration(p.leaseEnd.Load())) }
+
+func (p *pulse) leased() bool { return p.now().Before(p.leasedUntil()) }
 
 func (p *pulse) heartbeat() *wire.Heartbeat {
 	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(p.now().Sub(p.began))}
@@ -119,7 +124,8 @@ func (p *pulse) renew() {
 	}
 	slices.SortFunc(promises, time.Time.Compare)
 	lapsed := !p.leased()
-	p.leaseEnd = promises[len(promises)-p.links.client.Trust.Cluster().Quorum()].Add(leaseBeats * p.period)
+	end := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()].Add(leaseBeats * p.period)
+	p.leaseEnd.Store(int64(max(end.Sub(p.began), 0)))
 	if lapsed && p.leased() {
 		p.resumed()
 	}

@@ -1,0 +1,195 @@
+package tallylog
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/worker"
+)
+
+// HolderConfig says which group to join. All but Name is required. The functions hold
+// up the whole client, so they must not block.
+type HolderConfig struct {
+	Group string
+	// Name is shown to all who describe the group.
+	Name string
+	// OnChange says that a lane was granted, wanted back, committed or lost, or that the holder stopped.
+	OnChange func()
+	// OnEvents says that some lane may have more to give.
+	OnEvents func()
+}
+
+// Holder is a worker with no handler, for bridges to other systems: its caller pulls
+// events, commits offsets and gives lanes back. Most programs want a [Worker].
+// It is safe for concurrent use.
+type Holder struct {
+	client  *Client
+	config  HolderConfig
+	lanes   atomic.Pointer[map[int]*HeldLane]
+	stopped chan struct{}
+	err     error // set before stopped closes
+
+	// These belong to the client's loop.
+	core       *worker.Holder
+	held       map[int]*HeldLane
+	publishing bool
+	closing    bool
+}
+
+// Hold joins a group. Like a worker, the holder waits out outages, and joins again if its session ends.
+func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error) {
+	if config.OnChange == nil || config.OnEvents == nil {
+		return nil, fmt.Errorf("%w: a holder needs OnChange and OnEvents", ErrInvalid)
+	}
+	if err := checkWorkerName(config.Name); err != nil {
+		return nil, err
+	}
+	if _, err := c.group(ctx, config.Group); err != nil {
+		return nil, err
+	}
+	h := &Holder{client: c, config: config, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
+	h.lanes.Store(new(map[int]*HeldLane))
+	return await(ctx, c, h.join)
+}
+
+func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
+	var answer sync.Once
+	h.core = worker.Hold(worker.Config{Client: h.client.core, Group: h.config.Group, Name: h.config.Name, Observer: worker.Observer{
+		Joined: func(wire.WorkerID) { answer.Do(func() { done(h, nil) }) },
+		Stopped: func(err error) {
+			h.err = err
+			close(h.stopped)
+			answer.Do(func() { done(nil, err) })
+			h.publishSoon()
+		},
+	}}, (*holderUser)(h))
+	return func() { h.core.Stop(ErrClosed) }
+}
+
+// Lanes returns the lanes now held, by number. The map must not be changed.
+func (h *Holder) Lanes() map[int]*HeldLane { return *h.lanes.Load() }
+
+// Err returns nil while the holder is in its group, and then the reason that it is not.
+func (h *Holder) Err() error {
+	select {
+	case <-h.stopped:
+		if h.err != nil {
+			return h.err
+		}
+	case <-h.client.done:
+	default:
+		return nil
+	}
+	return ErrClosed
+}
+
+// Close releases every lane and leaves the group. If ctx ends first, it stops as a kill
+// would, and the error matches ErrUnknown.
+func (h *Holder) Close(ctx context.Context) error {
+	h.client.loop.Post(func() {
+		h.closing = true
+		h.core.Leave()
+	})
+	select {
+	case <-h.stopped:
+		return h.err
+	case <-h.client.done:
+		return ErrClosed
+	case <-ctx.Done():
+		h.client.loop.Post(func() { h.core.Stop(ErrClosed) })
+		return fmt.Errorf("%w: lanes were not handed over: %w", ErrUnknown, ctx.Err())
+	}
+}
+
+// publishSoon shows all the changes of one assignment at once.
+func (h *Holder) publishSoon() {
+	if h.publishing {
+		return
+	}
+	h.publishing = true
+	h.client.loop.Post(func() {
+		h.publishing = false
+		h.lanes.Store(new(maps.Clone(h.held)))
+		h.config.OnChange()
+	})
+}
+
+// holderUser is the side of a Holder that package worker calls.
+type holderUser Holder
+
+func (u *holderUser) Wake(core *worker.Lane) {
+	h := (*Holder)(u)
+	l := h.held[int(core.Number)]
+	if l == nil {
+		l = newHeldLane(h, core)
+		h.held[l.Lane] = l
+		h.publishSoon()
+	}
+	if h.closing {
+		core.Release()
+	} else if core.Wanted() && !l.wanted.Swap(true) {
+		h.publishSoon()
+	}
+	l.fill()
+}
+
+func (u *holderUser) Drop(core *worker.Lane, cause wire.Cause) {
+	h := (*Holder)(u)
+	l := h.held[int(core.Number)]
+	delete(h.held, l.Lane)
+	l.lost.Store(true)
+	l.fail(Loss{Fence{l.Lane, l.Epoch, core.Next()}, causeOf(cause)})
+	h.publishSoon()
+}
+
+// HeldLane is one epoch of a lane. Its Offset is where the epoch began, and its Stream
+// ends with a [Loss].
+type HeldLane struct {
+	Fence
+	*Stream
+
+	core         *worker.Lane
+	wanted, lost atomic.Bool
+	committed    atomic.Uint64
+}
+
+func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
+	l := &HeldLane{Fence: Fence{int(core.Number), core.Epoch, core.From}, core: core}
+	l.Stream = &Stream{client: h.client, lane: core.Number, start: core.From, take: core.Take, notify: h.config.OnEvents}
+	l.committed.Store(core.From)
+	core.OnAccepted = func() {
+		l.committed.Store(core.Committed())
+		h.publishSoon()
+	}
+	return l
+}
+
+// Leased reports whether work on the lane's events may start now. Check it before each
+// piece of work. When a lapsed lease is renewed, OnEvents is called.
+func (l *HeldLane) Leased() bool { return !l.Lost() && l.client.loop.Now().Before(l.core.LeaseEnd()) }
+
+// Lost reports whether the epoch has ended.
+func (l *HeldLane) Lost() bool { return l.lost.Load() }
+
+// Wanted reports whether the caller should commit its work in hand and call Release.
+// After the group's handoff deadline the lane is taken.
+func (l *HeldLane) Wanted() bool { return l.wanted.Load() }
+
+// Commit starts to commit every event below an offset, but none that the stream has yet
+// to receive. Committed shows when that is done.
+func (l *HeldLane) Commit(offset uint64) {
+	l.client.loop.Post(func() {
+		l.core.Finish(offset)
+		l.core.Hurry()
+	})
+}
+
+// Committed returns the offset that the group is known to have accepted.
+func (l *HeldLane) Committed() uint64 { return l.committed.Load() }
+
+// Release hands the lane back, along with any commit that has started.
+func (l *HeldLane) Release() { l.client.loop.Post(l.core.Release) }

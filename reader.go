@@ -1,0 +1,84 @@
+package tallylog
+
+import (
+	"context"
+
+	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Reader streams a changing set of one topic's lanes, outside any group. For a fixed
+// set, [Client.Read] is simpler. It is safe for concurrent use.
+type Reader struct {
+	client   *Client
+	topic    *wire.Topic
+	onEvents func()
+
+	// These belong to the client's loop.
+	fetcher *fetch.Fetcher // nil once closed
+	streams map[uint32]*Stream
+}
+
+// OpenReader returns a reader with no lane open. It calls onEvents whenever a stream may
+// have more to give. That holds up the whole client, so it must not block.
+func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func()) (*Reader, error) {
+	topic, err := c.topicToRead(ctx, topicName)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{client: c, topic: topic, onEvents: onEvents, streams: map[uint32]*Stream{}}
+	c.loop.Post(func() {
+		r.fetcher = fetch.New(fetch.Config{Client: c.core, Topic: wire.TopicID(topic.Id), Ready: r.ready, Failed: r.end})
+	})
+	return r, nil
+}
+
+// Open starts a lane at an offset, and ends any earlier stream of that lane. The stream
+// fails with ErrTrimmed if its next event is no longer kept.
+func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
+	if err := checkLane(r.topic, lane); err != nil {
+		return nil, err
+	}
+	s := &Stream{client: r.client, lane: uint32(lane), start: from, notify: r.onEvents}
+	s.take = func() (uint64, []fetch.Event) { return r.fetcher.Take(s.lane) }
+	r.client.loop.Post(func() {
+		if r.fetcher == nil {
+			s.fail(ErrClosed)
+			return
+		}
+		r.end(s.lane, ErrClosed)
+		r.streams[s.lane] = s
+		r.fetcher.Open(s.lane, 0, from)
+	})
+	return s, nil
+}
+
+// Drop ends a lane's stream with ErrClosed.
+func (r *Reader) Drop(lane int) { r.client.loop.Post(func() { r.end(uint32(lane), ErrClosed) }) }
+
+// Close ends every stream, and the reader's connections.
+func (r *Reader) Close() {
+	r.client.loop.Post(func() {
+		for lane := range r.streams {
+			r.end(lane, ErrClosed)
+		}
+		if r.fetcher != nil {
+			r.fetcher.Close()
+			r.fetcher = nil
+		}
+	})
+}
+
+func (r *Reader) ready(lane uint32) {
+	if s := r.streams[lane]; s != nil {
+		s.fill()
+	}
+}
+
+func (r *Reader) end(lane uint32, err error) {
+	if s := r.streams[lane]; s != nil {
+		delete(r.streams, lane)
+		r.fetcher.Drop(lane)
+		s.fail(err)
+	}
+}

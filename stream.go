@@ -1,0 +1,91 @@
+package tallylog
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/fetch"
+	"github.com/tallyway/tallylog/internal/lane"
+)
+
+// streamBytes is how much a stream may have at hand before it stops taking more.
+const streamBytes = 64 << 10
+
+// Stream is one lane's verified events, for a caller that pulls them at its own pace.
+// A lane that nobody pulls holds up no other. It is safe for concurrent use.
+type Stream struct {
+	client *Client
+	lane   uint32
+	// These two run on the client's loop.
+	take   func() (first uint64, events []fetch.Event)
+	notify func()
+
+	mu      sync.Mutex
+	start   uint64   // nothing below it is kept
+	records []Record // from start on
+	bytes   int      // of records
+	full    bool     // more may be waiting for room
+	err     error
+}
+
+// Peek returns the events at hand from an offset on, without waiting, and forgets those
+// below it. The offset must not be below Start. An error means that no more will come.
+func (s *Stream) Peek(offset uint64) ([]Record, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if offset < s.start {
+		return nil, fmt.Errorf("%w: the stream of lane %d has passed offset %d", ErrInvalid, s.lane, offset)
+	}
+	passed := min(offset-s.start, uint64(len(s.records)))
+	s.bytes -= sizeOf(s.records[:passed])
+	s.start, s.records = offset, s.records[passed:]
+	if s.full && s.bytes < streamBytes {
+		s.full = false
+		s.client.loop.Post(s.fill)
+	}
+	if len(s.records) == 0 {
+		s.records = nil // so that an idle lane holds on to no payloads
+		return nil, s.err
+	}
+	return s.records[:len(s.records):len(s.records)], nil
+}
+
+// Start returns the lowest offset that Peek accepts.
+func (s *Stream) Start() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.start
+}
+
+// fill takes what the lane has ready, if there is room.
+func (s *Stream) fill() {
+	defer s.notify()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.full = s.bytes >= streamBytes; s.full || s.err != nil {
+		return
+	}
+	first, events := s.take()
+	passed := min(max(s.start, first)-first, uint64(len(events)))
+	records := newRecords(s.client.core.Trust.Cluster(), s.lane, first+passed, events[passed:])
+	if s.bytes += sizeOf(records); s.records == nil {
+		s.records = records
+	} else {
+		s.records = append(s.records, records...)
+	}
+}
+
+func (s *Stream) fail(err error) {
+	defer s.notify()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = err
+}
+
+func sizeOf(records []Record) (size int) {
+	for i := range records {
+		r := &records[i]
+		size += lane.EventOverhead + (&lane.Fields{Key: r.Key, Value: r.Value, Headers: r.Headers}).Size()
+	}
+	return size
+}
