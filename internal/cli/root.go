@@ -61,7 +61,7 @@ written), 4 outcome unknown.`
 	section(root, "Events", a.produce(), a.consume())
 	section(root, "Inspecting and changing the cluster", a.status(), a.doctor(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal())
 	section(root, "Disputes", a.prove(), a.verify())
-	section(root, "Servers", a.dev(), a.broker(), a.relay(), a.inspect())
+	section(root, "Servers", a.dev(), a.broker(), a.relay(), a.kafka(), a.inspect())
 	section(root, "Keys", a.setup(), a.cert())
 	root.AddCommand(a.version())
 	return root

@@ -1,0 +1,164 @@
+package kafka
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog"
+)
+
+// cached is an answer of the cluster's that many clients share.
+type cached[T any] struct {
+	ask     func(context.Context) (T, error)
+	timeout time.Duration
+
+	mu     sync.Mutex
+	value  T
+	asOf   time.Time // when it was asked for; zero if there is no value yet
+	err    error     // of the last try
+	asking chan struct{}
+}
+
+// since returns a value that was asked for no earlier than a time.
+func (c *cached[T]) since(ctx context.Context, oldest time.Time) (T, error) {
+	for {
+		value, asking := c.latest(oldest)
+		if asking == nil {
+			return value, nil
+		}
+		select {
+		case <-asking:
+		case <-ctx.Done():
+			return value, ctx.Err()
+		}
+		c.mu.Lock()
+		err := c.err
+		c.mu.Unlock()
+		if err != nil {
+			return value, err
+		}
+	}
+}
+
+// latest returns the value at hand. If that is too old it asks again, and asking closes when that ends.
+func (c *cached[T]) latest(oldest time.Time) (value T, asking <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.asOf.After(oldest) {
+		return c.value, nil
+	}
+	if c.asking == nil {
+		c.asking = make(chan struct{})
+		go c.refresh()
+	}
+	return c.value, c.asking
+}
+
+func (c *cached[T]) refresh() {
+	ctx, cancel := context.WithTimeout(context.Background(), c.timeout)
+	defer cancel()
+	began := time.Now()
+	value, err := c.ask(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err = err; err == nil {
+		c.value, c.asOf = value, began
+	}
+	close(c.asking)
+	c.asking = nil
+}
+
+// topic is what never changes of a topic, and its lanes' ranges.
+type topic struct {
+	name   string
+	id     [16]byte
+	lanes  int
+	ranges cached[[]tallylog.LaneRange]
+}
+
+// catalog is the cluster's configuration.
+type catalog struct {
+	client *tallylog.Client
+	info   cached[*tallylog.ClusterInfo]
+	topics sync.Map // of *topic, by name; a topic is never removed
+}
+
+func newCatalog(client *tallylog.Client, timeout time.Duration) *catalog {
+	c := &catalog{client: client}
+	c.info.ask, c.info.timeout = c.describe, timeout
+	return c
+}
+
+func (c *catalog) describe(ctx context.Context) (*tallylog.ClusterInfo, error) {
+	info, err := c.client.DescribeCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, config := range info.Topics {
+		id := sha256.Sum256([]byte(info.Fingerprint + config.Name))
+		t := &topic{name: config.Name, id: [16]byte(id[:]), lanes: int(config.Lanes)}
+		t.ranges.timeout = c.info.timeout
+		t.ranges.ask = func(ctx context.Context) ([]tallylog.LaneRange, error) { return c.client.DescribeTopic(ctx, t.name) }
+		c.topics.LoadOrStore(t.name, t)
+	}
+	return info, nil
+}
+
+// cluster returns the configuration in force or, during an outage, the last one known.
+func (c *catalog) cluster(ctx context.Context) (*tallylog.ClusterInfo, error) {
+	const patience = time.Second
+	now := time.Now()
+	if known, _ := c.info.latest(now); known == nil {
+		return c.info.since(ctx, now)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	info, _ := c.info.since(ctx, now)
+	return info, nil
+}
+
+// known returns a topic that the catalog has heard of, or nil.
+func (c *catalog) known(name string) *topic {
+	found, _ := c.topics.Load(name)
+	t, _ := found.(*topic)
+	return t
+}
+
+// lane returns the topic of a lane, if there is such a lane.
+func (c *catalog) lane(ctx context.Context, name string, number int32) (*topic, error) {
+	// Clients learn of topics from Metadata, which asks the cluster every time.
+	const maxAge = time.Second
+	if c.known(name) == nil {
+		if _, err := c.info.since(ctx, time.Now().Add(-maxAge)); err != nil {
+			return nil, err
+		}
+	}
+	t := c.known(name)
+	if t == nil || number < 0 || int(number) >= t.lanes {
+		return nil, fmt.Errorf("there is no lane %d of a topic %.64q: %w", number, name, kerr.UnknownTopicOrPartition)
+	}
+	return t, nil
+}
+
+// topicOf returns a group's topic.
+func (c *catalog) topicOf(ctx context.Context, group string) (*topic, error) {
+	info, err := c.cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.topicIn(info, group)
+}
+
+func (c *catalog) topicIn(info *tallylog.ClusterInfo, group string) (*topic, error) {
+	i := slices.IndexFunc(info.Groups, func(g tallylog.GroupConfig) bool { return g.Name == group })
+	if i < 0 {
+		return nil, fmt.Errorf("group %.64q %w: groups are made with 'tallylog group create'", group, tallylog.ErrNotFound)
+	}
+	return c.known(info.Groups[i].Topic), nil
+}

@@ -1,0 +1,175 @@
+//go:build kafkaclients
+
+// These tests need kcat and node on PATH, and KafkaJS on NODE_PATH.
+
+package kafka_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/records"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func (r *rig) kcat(args ...string) *exec.Cmd {
+	return exec.CommandContext(r.Context(), "kcat", append([]string{"-b", r.address}, args...)...)
+}
+
+func (r *rig) kafkaJS(args ...string) *exec.Cmd {
+	return exec.CommandContext(r.Context(), "node", append([]string{"testdata/kafkajs.js", r.address, topic}, args...)...)
+}
+
+// process is a client that prints JSON lines.
+type process struct {
+	*exec.Cmd
+	input io.WriteCloser
+	wait  func() error
+}
+
+func launch[T any](t testing.TB, cmd *exec.Cmd, each func(T)) process {
+	input, output := must(cmd.StdinPipe())(t), must(cmd.StdoutPipe())(t)
+	cmd.Stderr = t.Output()
+	must(0, cmd.Start())(t)
+	wait := sync.OnceValue(func() error {
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			// A kill may cut the last line short. Any other loss is the checker's to find.
+			if line := new(T); json.Unmarshal(lines.Bytes(), line) == nil {
+				each(*line)
+			}
+		}
+		return cmd.Wait()
+	})
+	go func() { _ = wait() }()
+	t.Cleanup(func() { _ = wait() })
+	return process{cmd, input, wait}
+}
+
+func (p process) finish(t testing.TB) {
+	_ = p.input.Close()
+	if err := p.wait(); err != nil {
+		t.Errorf("%s: %v", p.Args[0], err)
+	}
+}
+
+func (p process) endings(t testing.TB) (leave, kill func()) {
+	return func() {
+		must(0, p.Process.Signal(syscall.SIGTERM))(t)
+		p.finish(t)
+	}, func() { must(0, p.Process.Kill())(t) }
+}
+
+func kcatProduce(j *journal, payments <-chan payment) {
+	p := launch(j, j.kcat("-E", "-P", "-t", topic, "-K", ":", "-X", "enable.idempotence=true", "-X", "partitioner=murmur2_random"), func(any) {})
+	for payment := range payments {
+		fmt.Fprintf(p.input, "%s:%s\n", payment.Key, payment.Value)
+		j.acknowledged(payment, 0, -1)
+	}
+	p.finish(j)
+}
+
+type kcatLine struct {
+	Partition    uint32
+	Offset       uint64
+	Key, Payload string
+	Headers      []string // names and values in turn
+}
+
+func (l kcatLine) header(name string) string {
+	if i := slices.Index(l.Headers, name); i >= 0 {
+		return l.Headers[i+1]
+	}
+	return ""
+}
+
+func kcatFamily(assignor string) family {
+	return family{kcatProduce, func(j *journal, name string) (leave, kill func()) {
+		cmd := j.kcat("-E", "-q", "-u", "-J", "-X", "client.id="+name, "-X", "partition.assignment.strategy="+assignor,
+			"-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group, topic)
+		return launch(j, cmd, func(l kcatLine) {
+			j.delivered(name, delivery{payment{l.Key, l.Payload}, l.Partition, l.Offset, l.header(epochHeader), l.header(records.MemberHeader)})
+		}).endings(j)
+	}}
+}
+
+func TestKcatEagerKeepsEveryPromise(t *testing.T) { churn(t, kcatFamily("range")) }
+
+func TestKcatCooperativeKeepsEveryPromise(t *testing.T) { churn(t, kcatFamily("cooperative-sticky")) }
+
+func kafkaJSProduce(j *journal, payments <-chan payment) {
+	type sent struct {
+		payment
+		Lane   int32
+		Offset int64
+	}
+	acknowledged := make(chan struct{}, 1)
+	p := launch(j, j.kafkaJS("produce"), func(s sent) {
+		j.acknowledged(s.payment, s.Lane, s.Offset)
+		acknowledged <- struct{}{}
+	})
+	for payment := range payments {
+		_ = json.NewEncoder(p.input).Encode(payment) // finish reports a client that died
+		select {
+		case <-acknowledged:
+		case <-j.Context().Done():
+		}
+	}
+	p.finish(j)
+}
+
+func TestKafkaJSKeepsEveryPromise(t *testing.T) {
+	churn(t, family{kafkaJSProduce, func(j *journal, name string) (leave, kill func()) {
+		return launch(j, j.kafkaJS("consume", group, name), func(d delivery) { j.delivered(name, d) }).endings(j)
+	}})
+}
+
+func TestKafkaJSListsTopicsGroupsAndLag(t *testing.T) {
+	r := newRig(t, tallytest.Config{})
+	r.fill(3, make([]tallylog.Event, 5)...)
+	got, want := must(r.kafkaJS("lag", group).Output())(t), `{"Topics":["payments"],"Groups":["settlement"],"Lag":5}`+"\n"
+	if string(got) != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestKcatReadsBackWhatItWroteUnderEveryCompression(t *testing.T) {
+	r := newRig(t, tallytest.Config{})
+	var want []string
+	for _, codec := range []string{"none", "gzip", "snappy", "lz4", "zstd"} {
+		cmd := r.kcat("-P", "-t", topic, "-K", ":", "-z", codec, "-H", "codec="+codec, "-X", "partitioner=murmur2_random")
+		var input strings.Builder
+		for i := range 5000 {
+			fmt.Fprintf(&input, "%s:payment %d\n", codec, i)
+			want = append(want, fmt.Sprintf("%s payment %d codec=%[1]s,tallylog-member=bank-0", codec, i))
+		}
+		cmd.Stdin, cmd.Stderr = strings.NewReader(input.String()), t.Output()
+		must(0, cmd.Run())(t)
+	}
+	got := strings.Split(strings.TrimSpace(string(must(r.kcat("-C", "-t", topic, "-e", "-f", "%k %s %h\n").Output())(t))), "\n")
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		t.Errorf("wrote %d lines, and read %d, the first being %q", len(want), len(got), got[0])
+	}
+}
+
+func TestKcatIsRefusedWithItsDefaultPartitioner(t *testing.T) {
+	r := newRig(t, tallytest.Config{})
+	cmd := r.kcat("-P", "-t", topic, "-K", ":")
+	cmd.Stdin = strings.NewReader("alice:1\nbob:2\ncarol:3\n")
+	if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "failed to validate record") {
+		t.Errorf("kcat ended with %v: %s", err, out)
+	}
+	for _, e := range r.stored() {
+		if e.Lane != tallylog.LaneOfKey(e.Key, 8) {
+			t.Errorf("%s is stored in lane %d", e.Key, e.Lane)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+)
+
+// offsetCommit answers once the group has accepted the offsets. It ignores the
+// generation, since each lane's grant says whether the client may commit it.
+func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *kmsg.OffsetCommitResponse) error {
+	member, err := c.consumers.Find(q.Group, q.MemberID)
+	if err != nil {
+		return err
+	}
+	waits := map[*kmsg.OffsetCommitResponseTopicPartition]func(context.Context) error{}
+	for _, asked := range q.Topics {
+		answers := make([]kmsg.OffsetCommitResponseTopicPartition, len(asked.Partitions))
+		r.Topics = append(r.Topics, kmsg.OffsetCommitResponseTopic{Topic: asked.Topic, Partitions: answers})
+		for i, p := range asked.Partitions {
+			a := &answers[i]
+			a.Partition = p.Partition
+			if asked.Topic != member.Topic {
+				a.ErrorCode = kerr.UnknownTopicOrPartition.Code
+			} else if wait, err := member.Commit(int(p.Partition), p.Offset); err != nil {
+				a.ErrorCode = c.code(ofGroups, err)
+			} else {
+				waits[a] = wait
+			}
+		}
+	}
+	// The client's heartbeats queue behind this request, so the wait must not expire it.
+	ctx, cancel := context.WithTimeout(ctx, member.Timeout/2)
+	defer cancel()
+	member.Heard(c.link)
+	defer member.Heard(c.link)
+	for a, wait := range waits {
+		a.ErrorCode = c.code(ofGroups, wait(ctx))
+	}
+	return nil
+}
+
+func (c call) offsetFetch(ctx context.Context, q *kmsg.OffsetFetchRequest, r *kmsg.OffsetFetchResponse) error {
+	const firstWithManyGroups = 8
+	info, err := c.catalog.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	if q.Version < firstWithManyGroups {
+		return c.offsetFetchOfOne(ctx, info, q, r)
+	}
+	seen := map[string]bool{}
+	for _, asked := range q.Groups {
+		if !seen[asked.Group] {
+			seen[asked.Group] = true
+			topics, err := c.committed(ctx, info, asked)
+			r.Groups = append(r.Groups, kmsg.OffsetFetchResponseGroup{Group: asked.Group, Topics: topics, ErrorCode: c.code(ofGroups, err)})
+		}
+	}
+	return nil
+}
+
+// offsetFetchOfOne converts to and from the newer form.
+func (c call) offsetFetchOfOne(ctx context.Context, info *tallylog.ClusterInfo, q *kmsg.OffsetFetchRequest, r *kmsg.OffsetFetchResponse) error {
+	asked := kmsg.OffsetFetchRequestGroup{Group: q.Group}
+	for _, t := range q.Topics {
+		asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: t.Topic, Partitions: t.Partitions})
+	}
+	topics, err := c.committed(ctx, info, asked)
+	for _, t := range topics {
+		answers := kmsg.OffsetFetchResponseTopic{Topic: t.Topic}
+		for _, p := range t.Partitions {
+			answers.Partitions = append(answers.Partitions, kmsg.OffsetFetchResponseTopicPartition(p))
+		}
+		r.Topics = append(r.Topics, answers)
+	}
+	return err
+}
+
+// committed gives every lane an offset or an error, since "no offset" makes a client reset.
+func (c call) committed(ctx context.Context, info *tallylog.ClusterInfo, asked kmsg.OffsetFetchRequestGroup) (topics []kmsg.OffsetFetchResponseGroupTopic, err error) {
+	own, group, err := c.describeGroup(ctx, info, asked.Group)
+	if err != nil {
+		return nil, err
+	}
+	if asked.Topics == nil {
+		asked.Topics = []kmsg.OffsetFetchRequestGroupTopic{{Topic: own.name}}
+		for lane := range int32(own.lanes) {
+			asked.Topics[0].Partitions = append(asked.Topics[0].Partitions, lane)
+		}
+	}
+	for _, t := range asked.Topics {
+		answers := kmsg.OffsetFetchResponseGroupTopic{Topic: t.Topic}
+		for _, lane := range t.Partitions {
+			a := kmsg.OffsetFetchResponseGroupTopicPartition{Partition: lane, Offset: -1, LeaderEpoch: -1, Metadata: new("")}
+			if t.Topic == own.name && lane >= 0 && int(lane) < len(group.Lanes) {
+				a.Offset = int64(group.Lanes[lane].Committed)
+			} else {
+				a.ErrorCode = kerr.UnknownTopicOrPartition.Code
+			}
+			answers.Partitions = append(answers.Partitions, a)
+		}
+		topics = append(topics, answers)
+	}
+	return topics, nil
+}
+
+func (c call) describeGroup(ctx context.Context, info *tallylog.ClusterInfo, name string) (*topic, *tallylog.GroupInfo, error) {
+	t, err := c.catalog.topicIn(info, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	group, err := c.Client.DescribeGroup(ctx, name)
+	return t, group, err
+}

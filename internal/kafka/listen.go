@@ -1,0 +1,67 @@
+package kafka
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+)
+
+// TLSFiles are PEM files. Clients need a certificate from ClientCA. The zero value is no TLS.
+type TLSFiles struct{ Certificate, Key, ClientCA string }
+
+// Listen opens a gateway's port. Without mutual TLS it refuses any address but loopback.
+func Listen(address string, files TLSFiles) (net.Listener, error) {
+	if files != (TLSFiles{}) {
+		config, err := files.load()
+		if err != nil {
+			return nil, err
+		}
+		return tls.Listen("tcp", address, config)
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("%s is not a loopback address, and the gateway holds the member's key: "+
+			"listen on 127.0.0.1, or pass --tls-cert, --tls-key and --tls-client-ca", address)
+	}
+	return net.Listen("tcp", resolved.String())
+}
+
+func (f TLSFiles) load() (*tls.Config, error) {
+	own, err := tls.LoadX509KeyPair(f.Certificate, f.Key)
+	if err != nil {
+		return nil, fmt.Errorf("the gateway's certificate: %w", err)
+	}
+	authority, err := os.ReadFile(f.ClientCA)
+	if err != nil {
+		return nil, fmt.Errorf("the clients' CA: %w", err)
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("%s has no PEM certificate", f.ClientCA)
+	}
+	return &tls.Config{
+		Certificates: []tls.Certificate{own}, ClientCAs: pool,
+		ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS13,
+	}, nil
+}
+
+// address is as Kafka's answers give it.
+type address struct {
+	host string
+	port int32
+}
+
+func parseAddress(text string) (address, error) {
+	host, digits, err := net.SplitHostPort(text)
+	port, _ := strconv.ParseUint(digits, 10, 32)
+	if err != nil || host == "" || port == 0 || port > 65535 {
+		return address{}, fmt.Errorf("%q is not HOST:PORT", text)
+	}
+	return address{host, int32(port)}, nil
+}

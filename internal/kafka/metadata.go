@@ -1,0 +1,81 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+)
+
+// nodeID is the gateway's, as the only broker.
+const nodeID = 0
+
+var errTransactions = fmt.Errorf("this Tallylog gateway has no transactions, so leave transactional.id unset: %w", kerr.TransactionalIDAuthorizationFailed)
+
+func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.MetadataResponse) error {
+	r.Brokers = []kmsg.MetadataResponseBroker{{NodeID: nodeID, Host: c.self.host, Port: c.self.port}}
+	r.ControllerID = nodeID
+	info, err := c.catalog.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	r.ClusterID = &info.Name
+	if q.Topics == nil || q.Version == 0 && len(q.Topics) == 0 {
+		for _, t := range info.Topics {
+			r.Topics = append(r.Topics, c.catalog.known(t.Name).metadata())
+		}
+	}
+	listed := map[*topic]bool{}
+	for _, asked := range q.Topics {
+		switch t := c.findTopic(info, asked); {
+		case t == nil:
+			r.Topics = append(r.Topics, unknownTopic(asked))
+		case !listed[t]:
+			listed[t] = true
+			r.Topics = append(r.Topics, t.metadata())
+		}
+	}
+	return nil
+}
+
+func (c call) findTopic(info *tallylog.ClusterInfo, asked kmsg.MetadataRequestTopic) *topic {
+	if asked.Topic != nil && *asked.Topic != "" {
+		return c.catalog.known(*asked.Topic)
+	}
+	if i := slices.IndexFunc(info.Topics, func(t tallylog.TopicConfig) bool { return c.catalog.known(t.Name).id == asked.TopicID }); i >= 0 {
+		return c.catalog.known(info.Topics[i].Name)
+	}
+	return nil
+}
+
+func unknownTopic(asked kmsg.MetadataRequestTopic) kmsg.MetadataResponseTopic {
+	m := kmsg.NewMetadataResponseTopic()
+	m.Topic, m.TopicID, m.ErrorCode = asked.Topic, asked.TopicID, kerr.UnknownTopicOrPartition.Code
+	if asked.Topic == nil {
+		m.ErrorCode = kerr.UnknownTopicID.Code
+	}
+	return m
+}
+
+func (t *topic) metadata() kmsg.MetadataResponseTopic {
+	m := kmsg.NewMetadataResponseTopic()
+	m.Topic, m.TopicID = &t.name, t.id
+	replicas := []int32{nodeID}
+	for lane := range int32(t.lanes) {
+		// With no leader epoch, clients never look for a truncated log.
+		m.Partitions = append(m.Partitions, kmsg.MetadataResponseTopicPartition{Partition: lane, Leader: nodeID, LeaderEpoch: -1, Replicas: replicas, ISR: replicas})
+	}
+	return m
+}
+
+func (c call) findCoordinator(_ context.Context, q *kmsg.FindCoordinatorRequest, r *kmsg.FindCoordinatorResponse) error {
+	if q.CoordinatorType != 0 {
+		return errTransactions
+	}
+	r.NodeID, r.Host, r.Port = nodeID, c.self.host, c.self.port
+	return nil
+}

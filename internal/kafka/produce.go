@@ -1,0 +1,181 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/appender"
+	"github.com/tallyway/tallylog/internal/kafka/records"
+)
+
+const (
+	// maxDecompressed bounds all the batches of one request together.
+	maxDecompressed = 256 << 20
+	// maxProduceParts bounds the topics and lanes of one request together.
+	maxProduceParts = 16384
+	// minProduceWait stands in for a timeout that no append could meet.
+	minProduceWait = time.Second
+)
+
+func (call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
+	if q.TransactionalID != nil {
+		return errTransactions
+	}
+	r.ProducerID, r.ProducerEpoch = rand.Int64(), 0
+	return nil
+}
+
+// appending is one batch of a request.
+type appending struct {
+	answer  *kmsg.ProduceResponseTopicPartition
+	receipt appender.Receipt
+	err     error
+}
+
+// produce starts a request's appends, and returns the function that waits for them.
+func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) (func(context.Context) kmsg.Response, error) {
+	if err := readProduce(q, body); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(min(max(time.Duration(q.TimeoutMillis)*time.Millisecond, minProduceWait), c.Timeout))
+	r, acks := q.ResponseKind().(*kmsg.ProduceResponse), q.Acks
+	batches := c.startAppends(ctx, deadline, q, r)
+	return func(ctx context.Context) kmsg.Response {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		for _, b := range batches {
+			if err := c.conclude(ctx, b); err != nil && acks == 0 && c.link.Err() == nil {
+				c.drop(err)
+			}
+		}
+		if acks == 0 {
+			return nil
+		}
+		return r
+	}, nil
+}
+
+func (c call) startAppends(ctx context.Context, deadline time.Time, q *kmsg.ProduceRequest, r *kmsg.ProduceResponse) (batches []appending) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	refusal := checkProduce(q)
+	if refusal == nil {
+		if refusal = c.producing.Acquire(ctx, 1); refusal == nil {
+			defer c.producing.Release(1)
+		}
+	}
+	decoder := records.Decoder{Budget: maxDecompressed}
+	for _, t := range q.Topics {
+		answers := make([]kmsg.ProduceResponseTopicPartition, len(t.Partitions))
+		r.Topics = append(r.Topics, kmsg.ProduceResponseTopic{Topic: t.Topic, TopicID: t.TopicID, Partitions: answers})
+		for i, p := range t.Partitions {
+			answers[i].Default()
+			answers[i].Partition = p.Partition
+			b := appending{answer: &answers[i], err: refusal}
+			if refusal == nil {
+				b.receipt, b.err = c.startAppend(ctx, &decoder, t.Topic, p)
+			}
+			batches = append(batches, b)
+		}
+	}
+	return batches
+}
+
+func checkProduce(q *kmsg.ProduceRequest) error {
+	switch {
+	case q.TransactionID != nil:
+		return errTransactions
+	case q.Acks < -1 || q.Acks > 1:
+		return kerr.InvalidRequiredAcks
+	}
+	return checkOffered(q)
+}
+
+func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name string, p kmsg.ProduceRequestTopicPartition) (appender.Receipt, error) {
+	t, err := c.catalog.lane(ctx, name, p.Partition)
+	if err != nil {
+		return appender.Receipt{}, err
+	}
+	batch, err := decoder.Decode(p.Records, name, int(p.Partition))
+	if err == nil && !c.AnyLane {
+		err = checkKeys(batch.Events, t.lanes)
+	}
+	if err != nil {
+		return appender.Receipt{}, err
+	}
+	return c.appender.Append(ctx, batch)
+}
+
+func checkKeys(events []tallylog.Event, lanes int) error {
+	for i := range events {
+		if e := &events[i]; e.Key != nil && tallylog.LaneOfKey(e.Key, lanes) != *e.Lane {
+			return fmt.Errorf("a key of partition %d was sent to partition %d, which would break its order: "+
+				"set partitioner=murmur2_random (librdkafka, kcat), or use the Java client's default partitioner: %w",
+				tallylog.LaneOfKey(e.Key, lanes), *e.Lane, kerr.InvalidRecord)
+		}
+	}
+	return nil
+}
+
+// conclude waits for a batch's outcome, and puts it in the answer.
+func (c call) conclude(ctx context.Context, b appending) error {
+	// Java retries an unknown producer id for ever unless it is given some start offset.
+	b.answer.BaseOffset, b.answer.LogStartOffset = -1, 0
+	if b.err == nil {
+		b.answer.BaseOffset, b.err = b.receipt.Wait(ctx)
+	}
+	if b.err != nil {
+		b.answer.ErrorCode, b.answer.ErrorMessage = c.code(ofAppends, b.err), new(b.err.Error())
+	}
+	return b.err
+}
+
+// readProduce stands in for kmsg, which would size slices by counts that only the size
+// of the request bounds. Of all requests, only this one may be large.
+func readProduce(q *kmsg.ProduceRequest, body []byte) error {
+	b := &kbin.Reader{Src: body}
+	length, text, optionalText, data, skipTags := b.ArrayLen, b.String, b.NullableString, b.NullableBytes, func() {}
+	if q.IsFlexible() {
+		length, text, optionalText, data = b.CompactArrayLen, b.CompactString, b.CompactNullableString, b.CompactNullableBytes
+		skipTags = func() { kmsg.SkipTags(b) }
+	}
+	parts := 0
+	count := func() int {
+		n := int(max(length(), 0))
+		if parts += n; parts > maxProduceParts {
+			return 0
+		}
+		return n
+	}
+	const firstWithTransactions, firstWithTopicIDs = 3, 13
+	if q.Version >= firstWithTransactions {
+		q.TransactionID = optionalText()
+	}
+	q.Acks, q.TimeoutMillis = b.Int16(), b.Int32()
+	q.Topics = make([]kmsg.ProduceRequestTopic, count())
+	for i := range q.Topics {
+		t := &q.Topics[i]
+		if q.Version >= firstWithTopicIDs {
+			t.TopicID = b.Uuid()
+		} else {
+			t.Topic = text()
+		}
+		t.Partitions = make([]kmsg.ProduceRequestTopicPartition, count())
+		for j := range t.Partitions {
+			t.Partitions[j].Partition, t.Partitions[j].Records = b.Int32(), data()
+			skipTags()
+		}
+		skipTags()
+	}
+	if !b.Ok() || parts > maxProduceParts {
+		return fmt.Errorf("%w: Produce is malformed, or names over %d topics and lanes", errProtocol, maxProduceParts)
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+// Package records converts between Kafka's record batches (format 2) and Tallylog's
+// events. Every error wraps the *kerr.Error to answer with.
+package records
+
+import (
+	"fmt"
+	"hash/crc32"
+	"math"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lane"
+)
+
+const (
+	// MaxBytes bounds one batch's records, once decompressed.
+	MaxBytes = 16 << 20
+	// maxItems bounds a batch's records and headers together, since each takes far
+	// more room in memory than on the wire.
+	maxItems = 250_000
+	// MaxMillis is the last time that fits an event's timestamp.
+	MaxMillis = math.MaxInt64 / int64(time.Millisecond)
+
+	// Places in a batch's head.
+	lengthEnd = 12
+	magicAt   = 16
+	crcEnd    = 21
+	headBytes = 61
+
+	magic           = 2
+	codecMask       = 0x07
+	transactionMask = 0x30 // part of a transaction, or its marker
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Batch is what a producer sent to one lane. Its events alias the bytes that were decoded.
+type Batch struct {
+	// ProducerID is negative unless the producer is idempotent.
+	ProducerID    int64
+	ProducerEpoch int16
+	Sequence      int32
+	Events        []tallylog.Event
+}
+
+// Decoder decodes the batches of one request.
+type Decoder struct {
+	// Budget is how many more bytes it may decompress.
+	Budget int
+	events []tallylog.Event
+}
+
+// Decode reads exactly one batch. Its Events are good until the next call.
+func (d *Decoder) Decode(raw []byte, topic string, number int) (Batch, error) {
+	head, err := decodeHead(raw)
+	if err != nil {
+		return Batch{}, err
+	}
+	body := head.Records
+	if codec := head.Attributes & codecMask; codec != 0 {
+		if body, err = decompress(codec, body, min(d.Budget, MaxBytes)); err != nil {
+			d.Budget -= min(d.Budget, MaxBytes) // the most that the attempt can have cost
+			return Batch{}, err
+		}
+		d.Budget -= len(body)
+	}
+	r := reader{Reader: kbin.Reader{Src: body}, base: head.FirstTimestamp, items: maxItems - int(head.NumRecords)}
+	if len(body) > MaxBytes || r.items < 0 {
+		return Batch{}, errTooLarge
+	}
+	d.events = d.events[:0]
+	for i := range head.NumRecords {
+		d.events = append(d.events, tallylog.Event{Topic: topic, Lane: &number})
+		if err := r.record(&d.events[i]); err != nil {
+			return Batch{}, fmt.Errorf("record %d: %w", i, err)
+		}
+	}
+	if len(r.Src) > 0 {
+		return Batch{}, errMalformed
+	}
+	return Batch{head.ProducerID, head.ProducerEpoch, head.FirstSequence, d.events}, nil
+}
+
+var (
+	errMalformed = fmt.Errorf("the batch is malformed: %w", kerr.InvalidRecord)
+	errTooLarge  = fmt.Errorf("a batch may have %d records and headers, and %d bytes once decompressed: %w", maxItems, MaxBytes, kerr.MessageTooLarge)
+)
+
+func decodeHead(raw []byte) (head kmsg.RecordBatch, err error) {
+	switch {
+	case len(raw) > magicAt && raw[magicAt] != magic:
+		err = fmt.Errorf("only the record format of Kafka 0.11 and later is accepted: %w", kerr.UnsupportedForMessageFormat)
+	case head.ReadFrom(raw) != nil || int(head.Length) != len(raw)-lengthEnd || head.NumRecords <= 0 || head.ProducerID >= 0 && head.FirstSequence < 0:
+		err = errMalformed
+	case uint32(head.CRC) != crc32.Checksum(raw[crcEnd:], castagnoli):
+		err = fmt.Errorf("the batch's checksum is wrong: %w", kerr.CorruptMessage)
+	case head.Attributes&transactionMask != 0:
+		err = fmt.Errorf("transactions are not supported: %w", kerr.InvalidTxnState)
+	}
+	return head, err
+}
+
+// reader reads records itself because kmsg would size a slice by an unchecked count of headers.
+type reader struct {
+	kbin.Reader
+	base  int64 // what timestamps count from
+	items int   // how many more headers are allowed
+}
+
+func (r *reader) record(e *tallylog.Event) error {
+	b := kbin.Reader{Src: r.VarintBytes()}
+	b.Int8() // attributes
+	millis := r.base + b.Varlong()
+	b.Varint() // the offset within the batch
+	e.Key, e.Value = b.VarintBytes(), b.VarintBytes()
+	headers := int(b.VarintArrayLen())
+	if r.items -= max(headers, 0); r.items < 0 {
+		return errTooLarge
+	}
+	for range headers {
+		e.Headers = append(e.Headers, tallylog.Header{Name: b.VarintString(), Value: b.VarintBytes()})
+	}
+	switch {
+	case !b.Ok() || len(b.Src) > 0:
+		return errMalformed
+	case Size(e) > tallylog.MaxEventSize:
+		return fmt.Errorf("it has %d bytes, and the most is %d: %w", Size(e), tallylog.MaxEventSize, kerr.MessageTooLarge)
+	case millis < -MaxMillis || millis > MaxMillis:
+		return fmt.Errorf("its timestamp is not between the years 1678 and 2262: %w", kerr.InvalidTimestamp)
+	case millis != -1: // which stands for none
+		e.Timestamp = time.UnixMilli(millis)
+	}
+	return nil
+}
+
+// Size is what counts against tallylog.MaxEventSize.
+func Size(e *tallylog.Event) int {
+	return (&lane.Fields{Key: e.Key, Value: e.Value, Headers: e.Headers}).Size()
+}

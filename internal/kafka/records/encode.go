@@ -1,0 +1,81 @@
+package records
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"strconv"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+)
+
+const (
+	// Headers with this prefix are the gateway's word, so a producer's are left out.
+	reserved = "tallylog-"
+	// MemberHeader names the member whose producer signed the event.
+	MemberHeader = reserved + "member"
+	// EpochHeader, followed by a group's name, has the lane's epoch in that group, in decimal.
+	EpochHeader = reserved + "epoch."
+)
+
+// Stamp returns the header that tells a group's consumer its lane's epoch.
+func Stamp(group string, epoch uint64) tallylog.Header {
+	return tallylog.Header{Name: EpochHeader + group, Value: strconv.AppendUint(nil, epoch, 10)}
+}
+
+// Append encodes a batch of the first events, each with the stamps as further headers.
+// It takes as many as fit in limit bytes, but at least one, and returns their number.
+func Append(b []byte, events []tallylog.Record, stamps []tallylog.Header, limit int) (_ []byte, count int) {
+	start := len(b)
+	b = append(b, make([]byte, headBytes)...)
+	first := events[0].Timestamp.UnixMilli()
+	latest := first
+	for ; count < len(events); count++ {
+		e, before := &events[count], len(b)
+		millis := e.Timestamp.UnixMilli()
+		if b = appendRecord(b, e, int32(count), millis-first, stamps); count > 0 && len(b)-start > limit {
+			b = b[:before]
+			break
+		}
+		latest = max(latest, millis)
+	}
+	head := kmsg.RecordBatch{
+		FirstOffset: int64(events[0].Offset), Length: int32(len(b) - start - lengthEnd), PartitionLeaderEpoch: -1, Magic: magic,
+		LastOffsetDelta: int32(count - 1), FirstTimestamp: first, MaxTimestamp: latest,
+		ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1, NumRecords: int32(count),
+	}
+	head.AppendTo(b[:start])
+	binary.BigEndian.PutUint32(b[start+crcEnd-4:], crc32.Checksum(b[start+crcEnd:], castagnoli))
+	return b, count
+}
+
+func appendRecord(b []byte, e *tallylog.Record, index int32, millis int64, stamps []tallylog.Header) []byte {
+	var room [8]tallylog.Header
+	headers := room[:0]
+	for _, h := range e.Headers {
+		if !strings.HasPrefix(h.Name, reserved) {
+			headers = append(headers, h)
+		}
+	}
+	headers = append(headers, stamps...)
+	count := int32(len(headers) + 1)
+
+	size := 1 + kbin.VarlongLen(millis) + kbin.VarintLen(index) + fieldSize(e.Key) + fieldSize(e.Value) +
+		kbin.VarintLen(count) + fieldSize(MemberHeader) + fieldSize(e.Member)
+	for _, h := range headers {
+		size += fieldSize(h.Name) + fieldSize(h.Value)
+	}
+	b = append(kbin.AppendVarint(b, int32(size)), 0)
+	b = kbin.AppendVarint(kbin.AppendVarlong(b, millis), index)
+	b = kbin.AppendVarintBytes(kbin.AppendVarintBytes(b, e.Key), e.Value)
+	b = kbin.AppendVarint(b, count)
+	for _, h := range headers {
+		b = kbin.AppendVarintBytes(kbin.AppendVarintString(b, h.Name), h.Value)
+	}
+	return kbin.AppendVarintString(kbin.AppendVarintString(b, MemberHeader), e.Member)
+}
+
+func fieldSize[T string | []byte](field T) int { return kbin.VarintLen(int32(len(field))) + len(field) }

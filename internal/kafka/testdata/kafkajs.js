@@ -1,0 +1,47 @@
+// A KafkaJS client for the tests, with JSON lines in and out.
+// Usage: node kafkajs.js ADDRESS TOPIC (produce | consume GROUP NAME | lag GROUP)
+const readline = require('node:readline')
+const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
+
+const [address, topic, mode, groupId, clientId] = process.argv.slice(2)
+const kafka = new Kafka({ brokers: [address], clientId, logLevel: logLevel.NOTHING, retry: { retries: 30, maxRetryTime: 1000 } })
+const print = value => require('node:fs').writeSync(1, JSON.stringify(value) + '\n')
+
+async function produce() {
+  const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
+  await producer.connect()
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const { Key, Value } = JSON.parse(line)
+    const [sent] = await producer.send({ topic, compression: CompressionTypes.GZIP, messages: [{ key: Key, value: Value }] })
+    print({ Key, Value, Lane: sent.partition, Offset: Number(sent.baseOffset) })
+  }
+  await producer.disconnect()
+}
+
+async function consume() {
+  const consumer = kafka.consumer({ groupId, heartbeatInterval: 200, maxWaitTimeInMs: 200 })
+  process.on('SIGTERM', () => consumer.disconnect().then(() => process.exit(0)))
+  await consumer.connect()
+  await consumer.subscribe({ topic })
+  await consumer.run({
+    eachMessage: async ({ partition, message }) => print({
+      Key: String(message.key), Value: String(message.value), Lane: partition, Offset: Number(message.offset),
+      Epoch: String(message.headers['tallylog-epoch.' + groupId] ?? ''), Member: String(message.headers['tallylog-member']),
+    }),
+  })
+}
+
+async function lag() {
+  const admin = kafka.admin()
+  await admin.connect()
+  const sum = partitions => partitions.reduce((total, p) => total + Number(p.offset), 0)
+  const [committed] = await admin.fetchOffsets({ groupId, topics: [topic] })
+  print({
+    Topics: await admin.listTopics(),
+    Groups: (await admin.listGroups()).groups.map(g => g.groupId),
+    Lag: sum(await admin.fetchTopicOffsets(topic)) - sum(committed.partitions),
+  })
+  await admin.disconnect()
+}
+
+({ produce, consume, lag })[mode]()
