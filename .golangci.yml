@@ -23,4 +23,6 @@ formatters:
   enable:
     - gofmt
 run:
+  build-tags:
+    - kafkaclients
   allow-parallel-runners: true

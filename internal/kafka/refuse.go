@@ -90,7 +90,9 @@ func (r refusal) mirror(answer, question reflect.Value) {
 		case identifiers[field.Name] && asked.IsValid() && asked.Type() == field.Type:
 			value.Set(asked)
 		case value.Kind() == reflect.Slice && field.Type.Elem().Kind() == reflect.Struct && question.Kind() == reflect.Struct:
-			if asked.Kind() != reflect.Slice && !answer.FieldByName("ErrorCode").IsValid() {
+			// A list of outcomes may have another name than the list that it answers.
+			_, outcomes := field.Type.Elem().FieldByName("ErrorCode")
+			if (asked.Kind() != reflect.Slice || asked.Len() == 0) && (outcomes || !answer.FieldByName("ErrorCode").IsValid()) {
 				asked = firstList(question)
 			}
 			r.mirrorList(value, asked)
@@ -108,9 +110,10 @@ func (r refusal) mirrorList(answers, questions reflect.Value) {
 	}
 }
 
+// firstList returns the first that is not empty and not bytes.
 func firstList(question reflect.Value) reflect.Value {
 	for _, value := range question.Fields() {
-		if value.Kind() == reflect.Slice {
+		if value.Kind() == reflect.Slice && value.Len() > 0 && value.Type().Elem().Kind() != reflect.Uint8 {
 			return value
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -168,11 +169,14 @@ func ask[R kmsg.Response](w *wire, request kmsg.Request) R {
 	return response.(R)
 }
 
-// produceRequest has one batch, of records with no key. A negative id makes it not idempotent.
+// produceRequest has one batch, of records written as VALUE or KEY:VALUE. A negative id is not idempotent.
 func produceRequest(id int64, lane, sequence int32, values ...string) *kmsg.ProduceRequest {
 	batch := kmsg.RecordBatch{Magic: 2, ProducerID: id, FirstSequence: sequence, NumRecords: int32(len(values))}
 	for _, value := range values {
 		record := kmsg.Record{Value: []byte(value)}
+		if key, value, keyed := strings.Cut(value, ":"); keyed {
+			record.Key, record.Value = []byte(key), []byte(value)
+		}
 		record.Length = int32(len(record.AppendTo(nil)) - 1)
 		batch.Records = record.AppendTo(batch.Records)
 	}

@@ -27,8 +27,8 @@ type pulse struct {
 	assigned func(*wire.Assignment)
 	resumed  func()
 
-	brokers  []brokerWord
-	version  uint64 // of the assignment in force
+	brokers []brokerWord
+	version uint64 // of the assignment in force
 	// leaseEnd counts from began. It is atomic for users that work off the loop.
 	leaseEnd atomic.Int64
 }

@@ -17,7 +17,7 @@ const (
 	reserved = "tallylog-"
 	// MemberHeader names the member whose producer signed the event.
 	MemberHeader = reserved + "member"
-	// EpochHeader, followed by a group's name, has the lane's epoch in that group, in decimal.
+	// EpochHeader is followed by a group's name, and has the lane's epoch in that group, in decimal.
 	EpochHeader = reserved + "epoch."
 )
 

@@ -1,0 +1,214 @@
+package kafka_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// classic is a cooperative consumer that does only what a test says.
+type classic struct {
+	*wire
+	group, id string
+	lanes     []int32
+}
+
+func joinRequest(group, id, topic string, owned []int32) *kmsg.JoinGroupRequest {
+	subscription := kmsg.ConsumerMemberMetadata{
+		Version: 1, Topics: []string{topic}, OwnedPartitions: []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: topic, Partitions: owned}},
+	}
+	return &kmsg.JoinGroupRequest{
+		Version: 5, Group: group, MemberID: id, SessionTimeoutMillis: 300_000, ProtocolType: "consumer",
+		Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "cooperative-sticky", Metadata: subscription.AppendTo(nil)}},
+	}
+}
+
+// rejoin reports the lanes of the last assignment as owned, and takes the next.
+func (c *classic) rejoin() {
+	joined := ask[*kmsg.JoinGroupResponse](c.wire, joinRequest(c.group, c.id, topic, c.lanes))
+	wantCode(c, joined.ErrorCode, nil)
+	synced := ask[*kmsg.SyncGroupResponse](c.wire, &kmsg.SyncGroupRequest{Version: 3, Group: c.group, MemberID: joined.MemberID})
+	var assignment kmsg.ConsumerMemberAssignment
+	must(0, assignment.ReadFrom(synced.MemberAssignment))(c)
+	c.id, c.lanes = joined.MemberID, nil
+	for _, t := range assignment.Topics {
+		c.lanes = t.Partitions
+	}
+}
+
+func (r *rig) join(clientID, group string) *classic {
+	c := &classic{wire: r.dial(clientID), group: group}
+	c.awaitLanes()
+	return c
+}
+
+func (c *classic) awaitLanes() {
+	eventually(c, "it has a lane", func() bool {
+		c.rejoin()
+		return len(c.lanes) > 0
+	})
+}
+
+func (c *classic) heartbeat() int16 {
+	return ask[*kmsg.HeartbeatResponse](c.wire, &kmsg.HeartbeatRequest{Version: 3, Group: c.group, MemberID: c.id}).ErrorCode
+}
+
+func (c *classic) commit(offset int64) int16 {
+	request := &kmsg.OffsetCommitRequest{Version: 9, Group: c.group, MemberID: c.id, Topics: []kmsg.OffsetCommitRequestTopic{
+		{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset}}},
+	}}
+	return ask[*kmsg.OffsetCommitResponse](c.wire, request).Topics[0].Partitions[0].ErrorCode
+}
+
+// one fetches a single event of lane 0.
+func (w *wire) one(offset int64) *kgo.Record {
+	w.Helper()
+	records, code := w.fetch(offset, 1, patience)
+	if wantCode(w, code, nil); len(records) != 1 || records[0].Offset != offset {
+		w.Fatalf("asked for the event at %d, and got %v", offset, records)
+	}
+	return records[0]
+}
+
+func wantEpoch(t testing.TB, r *kgo.Record, want ...string) {
+	if t.Helper(); !slices.Equal(header(r, epochHeader), want) {
+		t.Errorf("offset %d has epoch %q, want %q", r.Offset, header(r, epochHeader), want)
+	}
+}
+
+func (r *rig) wantCommitted(want uint64) {
+	if r.Helper(); r.group().Lanes[0].Committed != want {
+		r.Errorf("%d is committed, want %d", r.group().Lanes[0].Committed, want)
+	}
+}
+
+func TestCommitNeverPassesWhatWasServed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 10)...)
+	c := r.join("c", group)
+	wantCode(t, c.commit(1), kerr.PolicyViolation)
+	wantEpoch(t, c.one(0), "1")
+	wantEpoch(t, c.one(1), "1")
+
+	wantEpoch(t, r.dial("someone else").one(2))
+	wantEpoch(t, c.one(5))
+	for _, offset := range []int64{3, 6, 10, 1 << 40, -1} {
+		wantCode(t, c.commit(offset), kerr.PolicyViolation)
+	}
+	r.wantCommitted(0)
+
+	wantCode(t, c.commit(2), nil)
+	r.wantCommitted(2)
+	wantEpoch(t, c.one(0), "1")
+	wantCode(t, c.commit(1), nil)
+	r.wantCommitted(2)
+	outsider := classic{wire: c.wire, group: group}
+	wantCode(t, outsider.commit(2), kerr.UnknownMemberID)
+}
+
+func TestProducerCannotForgeTheGatewaysHeaders(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, tallylog.Event{Headers: []tallylog.Header{{Name: epochHeader, Value: []byte("99")}, {Name: "tallylog-member", Value: []byte("bank-3")}}})
+	got := r.join("c", group).one(0)
+	if wantEpoch(t, got, "1"); !slices.Equal(header(got, "tallylog-member"), []string{"bank-1"}) {
+		t.Errorf("the headers are %q", got.Headers)
+	}
+}
+
+func TestLostLaneServesNothingUntilTheConsumerLetsGo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 3)...)
+	c := r.join("c", group)
+	c.one(0)
+	must(r.cluster.TakeLane(t.Context(), group, 0))(t)
+	eventually(t, "it is asked to rejoin", func() bool { return c.heartbeat() == kerr.RebalanceInProgress.Code })
+	if records, code := c.fetch(1, 1<<20, 100*time.Millisecond); len(records) > 0 || code != 0 {
+		t.Errorf("got %d events and error %d from a lost lane", len(records), code)
+	}
+	wantCode(t, c.commit(1), kerr.RebalanceInProgress)
+	if c.rejoin(); len(c.lanes) > 0 {
+		t.Fatal("it kept the lane, and so its position, into a new epoch")
+	}
+	c.awaitLanes()
+	wantEpoch(t, c.one(0), fmt.Sprint(r.group().Lanes[0].Epoch))
+	r.wantCommitted(0)
+}
+
+func TestLaneMovesOnlyOnceItsOwnerHasLetGo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 2, Readers: []string{"*"}}}, Groups: []tallylog.GroupConfig{
+		{Name: group, Topic: topic, Members: []string{"*"}, HandoffDeadline: tallylog.Duration{Duration: time.Hour}},
+	}})
+	old := r.join("old", group)
+	wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("new"), joinRequest(group, "", topic, nil)).ErrorCode, nil)
+	eventually(t, "it is asked to rejoin", func() bool { return old.heartbeat() == kerr.RebalanceInProgress.Code })
+	old.rejoin()
+	if lanes := r.group().Lanes; len(old.lanes) != 1 || lanes[0].Owner != lanes[1].Owner {
+		t.Fatalf("it was told %v, and the lanes are %+v", old.lanes, lanes)
+	}
+	old.rejoin()
+	eventually(t, "the lane moves", func() bool { return r.group().Lanes[1-old.lanes[0]].Epoch == 2 })
+	wantCode(t, old.heartbeat(), nil)
+	if kept := r.group().Lanes[old.lanes[0]]; kept.Epoch != 1 {
+		t.Errorf("the other lane is %+v", kept)
+	}
+}
+
+func TestTwoGroupsMayShareAClientID(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1, Groups: []tallylog.GroupConfig{{Name: "audit", Topic: topic, Members: []string{"*"}}}})
+	const events = 40
+	r.fill(0, slices.Repeat([]tallylog.Event{{Value: make([]byte, 100<<10)}}, events)...)
+	for _, c := range []*classic{r.join("same", "audit"), r.join("same", group)} {
+		for offset := range int64(events) {
+			if got := header(c.one(offset), "tallylog-epoch."+c.group); len(got) != 1 {
+				t.Fatalf("%s got offset %d with epoch %q", c.group, offset, got)
+			}
+		}
+		r.wantCommitted(0)
+		wantCode(t, c.commit(events), nil)
+	}
+	r.wantCommitted(events)
+}
+
+func TestJoinThatCannotWorkIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Groups: []tallylog.GroupConfig{{Name: "theirs", Topic: topic, Members: []string{"bank-1"}}}})
+	for request, want := range map[*kmsg.JoinGroupRequest]error{
+		joinRequest("none", "", topic, nil):     kerr.InvalidGroupID,
+		joinRequest("theirs", "", topic, nil):   kerr.GroupAuthorizationFailed,
+		joinRequest(group, "", "other", nil):    kerr.InconsistentGroupProtocol,
+		joinRequest(group, "gone", topic, nil):  kerr.UnknownMemberID,
+		{Group: group, SessionTimeoutMillis: 1}: kerr.InvalidSessionTimeout,
+	} {
+		wantCode(t, ask[*kmsg.JoinGroupResponse](r.dial("c"), request).ErrorCode, want)
+	}
+	if workers := r.group().Workers; len(workers) > 0 {
+		t.Errorf("the group has %v", workers)
+	}
+}
+
+func TestStoppedGatewayHandsItsLanesOver(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.join("c", group)
+	r.stop()
+	var last tallylog.LaneMove
+	for move, err := range r.config.Client.Moves(t.Context(), tallylog.HistoryFilter{Group: group}) {
+		last = must(move, err)(t)
+	}
+	if last.Cause != tallylog.CauseLeave {
+		t.Errorf("the last move is %+v", last)
+	}
+}
