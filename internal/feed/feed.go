@@ -23,6 +23,12 @@ import (
 // statusPeriod is how often consumers hear from a source that has nothing to deliver.
 const statusPeriod = 250 * time.Millisecond
 
+const (
+	statusesPerSurvey = 512
+	// maxStatusTurns keeps a status within the second after which a consumer thinks a broker stale.
+	maxStatusTurns = 3
+)
+
 // History is the broker's disk. Its calls block.
 type History interface {
 	// ReadLane returns at least one event, and about maxBytes at most.
@@ -76,6 +82,7 @@ type Feed struct {
 	subscribers map[lane.ID][]*subscription
 	workers     map[wire.WorkerID]*consumer // each one's newest connection
 	accepted    uint64
+	surveys     uint64
 	accounts    []*account // by member
 	woken       []*consumer
 }
@@ -162,7 +169,12 @@ func (f *Feed) survey() {
 	f.cache.trim(f.cfg.Loop.Now())
 	f.pace.measure(f.consumers, f.cfg.Loop.Now())
 	f.shareSpare()
+	// Thousands of consumers take turns, or their statuses would crowd out deliveries.
+	f.surveys++
+	turns := uint64(min(1+len(f.consumers)/statusesPerSurvey, maxStatusTurns))
 	for _, c := range f.consumers {
-		c.sendStatus()
+		if (c.serial+f.surveys)%turns == 0 {
+			c.sendStatus()
+		}
 	}
 }

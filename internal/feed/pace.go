@@ -8,12 +8,13 @@ import (
 
 const (
 	minTick = time.Millisecond
-	// idleAfter is well above the time between blocks. Were it less, every consumer would be
+	// idleTicks is well above the time between blocks. Were it less, every consumer would be
 	// idle at every block, and votes on the next would wait behind one burst of deliveries.
-	idleAfter = 100 * time.Millisecond
+	idleTicks = 10
 	// These bound the mean time between a broker's frames, of which each costs a packet
 	// and a signature check.
 	minSpacing, maxSpacing = 60 * time.Microsecond, 150 * time.Microsecond
+	maxFollowed            = 20 * time.Millisecond
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
 	maxOthers = 32
 )
@@ -23,7 +24,8 @@ const (
 // used and a cluster that slows down sends fewer frames. Whole milliseconds let brokers
 // under like load pick the same tick.
 func tickFor(busy int, blockGap time.Duration) time.Duration {
-	tick := min(max(blockGap, time.Duration(busy)*minSpacing), time.Duration(busy)*maxSpacing)
+	followed := min(blockGap, time.Duration(busy)*maxSpacing, maxFollowed)
+	tick := max(followed, time.Duration(busy)*minSpacing)
 	return min(max(tick.Round(time.Millisecond), minTick), delivery.MaxTick)
 }
 
@@ -54,7 +56,7 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 }
 
 // idle reports whether a consumer has had nothing for so long that it need not wait for its next.
-func (p *pace) idle(sinceSent time.Duration) bool { return sinceSent >= idleAfter }
+func (p *pace) idle(sinceSent time.Duration) bool { return sinceSent >= idleTicks*p.tick }
 
 // untilTurn returns the wait for a consumer's next turn. Multiples of the golden ratio
 // spread consecutive numbers evenly over the tick. Turns go by the calendar, so a
