@@ -19,6 +19,7 @@ import (
 // Channel carries wire.FrontCall up and wire.FrontReply down.
 var Channel = transport.Channel{
 	Name:    "tallylog/request/1",
+	Idles:   true,
 	Callers: identity.Anyone,
 	Server:  identity.Broker,
 	Up:      transport.Limits{Head: control.MaxRequestBytes + 1<<10, Queue: 16 << 20},

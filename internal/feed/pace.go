@@ -13,7 +13,7 @@ const (
 	idleTicks = 10
 	// These bound the mean time between a broker's frames, of which each costs a packet
 	// and a signature check.
-	minSpacing, maxSpacing = 60 * time.Microsecond, 150 * time.Microsecond
+	minSpacing, maxSpacing = 75 * time.Microsecond, 150 * time.Microsecond
 	maxFollowed            = 20 * time.Millisecond
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
 	maxOthers = 32

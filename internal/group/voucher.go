@@ -30,7 +30,7 @@ func (v *vouchers) open() {
 	v.ranges = map[voucherKey][]*wire.VouchedRange{}
 	for _, signed := range v.signed {
 		var voucher wire.Voucher
-		if v.cluster.Open(DomainVoucher, signed, &voucher) != nil ||
+		if v.cluster.OpenPrechecked(DomainVoucher, signed, &voucher) != nil ||
 			voucher.Group != v.worker.group.Name || voucher.Worker != v.worker.Id || !bytes.Equal(voucher.WorkerKey, v.worker.Peer.Key) {
 			continue
 		}
@@ -65,4 +65,13 @@ func (v *vouchers) cover(lane uint32, epoch, from, to uint64) bool {
 		from = next
 	}
 	return true
+}
+
+// Precheck verifies the vouchers that an honest commit carries, off any loop. They are
+// otherwise a quarter of the time that executing a block takes.
+func Precheck(c *identity.Cluster, request *identity.Request) {
+	signed := request.Body.GetGroup().GetCommit().GetVouchers()
+	for _, voucher := range signed[:min(len(signed), c.Witnesses())] {
+		c.Precheck(DomainVoucher, voucher)
+	}
 }

@@ -28,6 +28,7 @@ type Cluster struct {
 	members      []member
 	scheme       Scheme
 	certificates *lru.Cache[certificateKey, Peer]
+	prechecked   *lru.Cache[proof.Hash, struct{}]
 }
 
 // member is the parsed form of a wire.Member.
@@ -45,7 +46,11 @@ func NewCluster(genesis *wire.Cluster) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := Cluster{scheme: newEd25519(), certificates: certificates}.with(genesis)
+	prechecked, err := lru.New[proof.Hash, struct{}](maxPrechecked)
+	if err != nil {
+		return nil, err
+	}
+	c, err := Cluster{scheme: newEd25519(), certificates: certificates, prechecked: prechecked}.with(genesis)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ func withDefaults(config *wire.Cluster) *wire.Cluster {
 	config.Settings = cmp.Or(config.Settings, &wire.Settings{})
 
 	s := config.Settings
-	s.CheckpointBytes = cmp.Or(s.CheckpointBytes, min(1<<30, s.RetentionBytes/8))
+	s.CheckpointBytes = cmp.Or(s.CheckpointBytes, min(256<<20, s.RetentionBytes/8))
 	s.BatchesPerSecond = cmp.Or(s.BatchesPerSecond, 40_000)
 	s.MaxWorkers = cmp.Or(s.MaxWorkers, 4096)
 	s.MaxJoinsPerMinute = cmp.Or(s.MaxJoinsPerMinute, 6000)

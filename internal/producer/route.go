@@ -20,6 +20,7 @@ const (
 // Channel carries batches to a relay, and their results back.
 var Channel = transport.Channel{
 	Name:    "tallylog/produce/1",
+	Idles:   true,
 	Callers: identity.Producer,
 	Server:  identity.Relay,
 	Up:      transport.Limits{Body: batch.MaxBytes, Queue: 2 * maxBuffered},

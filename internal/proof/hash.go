@@ -36,6 +36,7 @@ const (
 	KindBundleResults
 	KindState
 	KindChapterPiece
+	KindClaim
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

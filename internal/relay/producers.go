@@ -20,7 +20,7 @@ const maxWaiting = 2 << 20
 // own member, so guests get only what that member can spare.
 const (
 	guestBatches = 2000 // small ones a second, for each member
-	minGuestRate = 1 << 20
+	minGuestRate = 4 << 20
 	maxGuestRate = 256 << 20 // bytes a second
 	guestBurst   = 8 << 20
 )

@@ -31,7 +31,7 @@ const (
 	keepAliveAfter = control.StreamIdle / 6
 	// queueingDelay is how much longer than twice its best a bundle may take before
 	// the cluster counts as congested.
-	queueingDelay = 30 * time.Millisecond
+	queueingDelay = 80 * time.Millisecond
 )
 
 // bundle is one that was sent and has no result yet.
@@ -150,7 +150,7 @@ func (s *stream) settle(next uint64) {
 		trip := s.relay.loop.Now().Sub(b.sentAt)
 		s.best = min(trip, s.best+s.best/4096)
 		// One stall must not slow the pace for long after it.
-		s.typical += (min(trip, 2*s.typical+queueingDelay) - s.typical) / 16
+		s.typical += (min(trip, 2*s.typical+maxSpacing) - s.typical) / 16
 	}
 }
 

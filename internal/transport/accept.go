@@ -69,7 +69,7 @@ func (t *TLS) answer(s *socket) error {
 		return t.settings(hello.SupportedProtos...), nil
 	}})
 	var served *service
-	err := t.handshake(c, func() (refusal error) {
+	err := t.handshake(c, probeRarely, func() (refusal error) {
 		served, refusal = t.judge(c)
 		return errors.Join(refusal, c.writeVerdict(refusal))
 	})

@@ -95,9 +95,13 @@ func (w patientWriter) Write(p []byte) (written int, err error) {
 	}
 }
 
+// How long a connection is silent before the kernel probes it. Only a caller that waits
+// to be told things needs that soon: thousands of idle ones would flood a broker.
+const probeSoon, probeRarely = time.Second, 30 * time.Second
+
 // detectDeadPeer has the kernel give up on a machine that is out of reach for
 // DeadAfter. Left alone it retries ever more slowly, and is slow to see a partition end.
-func detectDeadPeer(conn net.Conn) error {
+func detectDeadPeer(conn net.Conn, probeAfter time.Duration) error {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return nil
@@ -108,6 +112,6 @@ func detectDeadPeer(conn net.Conn) error {
 	}
 	var refused error
 	err = raw.Control(func(fd uintptr) { refused = limitRetransmission(int(fd)) })
-	probes := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(DeadAfter/time.Second) - 1}
+	probes := net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: time.Second, Count: int(DeadAfter/time.Second) - 1}
 	return errors.Join(err, refused, tcp.SetKeepAliveConfig(probes))
 }

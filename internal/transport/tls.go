@@ -135,7 +135,11 @@ func (t *TLS) dial(ch Channel, to Target) (*tlsConn, error) {
 		}
 	}
 	c.tls = tls.Client(c.socket, config)
-	if err := t.handshake(c, c.readVerdict); err != nil {
+	probeAfter := probeSoon
+	if ch.Idles {
+		probeAfter = probeRarely
+	}
+	if err := t.handshake(c, probeAfter, c.readVerdict); err != nil {
 		return nil, fmt.Errorf("%s: %w", to.Address, err)
 	}
 	return c, nil
@@ -158,11 +162,11 @@ func (t *TLS) settings(protocols ...string) *tls.Config {
 }
 
 // handshake runs TLS's and then the verdict, within the time allowed. On failure it closes the socket.
-func (t *TLS) handshake(c *tlsConn, verdict func() error) error {
+func (t *TLS) handshake(c *tlsConn, probeAfter time.Duration, verdict func() error) error {
 	ctx, cancel := context.WithTimeout(t.ctx, HandshakeTimeout)
 	defer cancel()
 	inTime := context.AfterFunc(ctx, c.socket.close)
-	err := detectDeadPeer(c.socket.Conn)
+	err := detectDeadPeer(c.socket.Conn, probeAfter)
 	if err == nil {
 		err = c.tls.Handshake()
 	}

@@ -22,6 +22,8 @@ type Channel struct {
 	Up, Down Limits
 	// Conns is how many connections one member's callers may have. Zero means DefaultConns.
 	Conns int
+	// Idles says that callers hear only answers, so they find a dead server by calling it.
+	Idles bool
 }
 
 // Limits are byte counts for one direction. Passing one closes the connection.

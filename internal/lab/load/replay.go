@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/devnet"
@@ -18,6 +19,9 @@ func (p *process) replay(ctx context.Context, name string, spec scenario.Replay)
 	}
 	defer func() { _ = client.Close() }()
 	span, tenures := tallylog.Span{Topic: devnet.Topic, UntilEnd: true}, make([]*check.Tenure, spec.Lanes)
+	if spec.Back.Duration > 0 {
+		span.Since = time.Now().Add(-spec.Back.Duration)
+	}
 	p.mu.Lock()
 	for lane := range tenures {
 		span.Lanes = append(span.Lanes, lane)

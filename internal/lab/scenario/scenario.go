@@ -101,7 +101,9 @@ type Group struct {
 
 // Replay reads the first Lanes lanes from their oldest kept events to their ends.
 type Replay struct {
-	At    Duration `toml:"at"`
+	At Duration `toml:"at"`
+	// Back is how old the first events are. Zero means the oldest kept, which retention may overtake.
+	Back  Duration `toml:"back"`
 	Lanes int      `toml:"lanes"`
 }
 
