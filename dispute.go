@@ -164,6 +164,9 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 	return finding, nil
 }
 
+// Verify is like the function Verify, but checks against the keys that the client trusts.
+func (c *Client) Verify(proof []byte) (Finding, error) { return verify(c.core.Trust.Cluster(), proof) }
+
 func verify(cluster *identity.Cluster, file []byte) (Finding, error) {
 	p, e, err := dispute.Decode(file)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	ossignal "os/signal"
@@ -21,6 +22,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/lab/liar/liartest"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -34,7 +36,7 @@ const scriptPorts = config.MetricsOffset + 10
 const raceOptions = "atexit_sleep_ms=0 halt_on_error=1"
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter})
+	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter, "forger": forger})
 }
 
 // rejecter works in the settlement group until SIGTERM, and rejects each event that has
@@ -54,6 +56,13 @@ func rejecter() {
 	})
 	cobra.CheckErr(err)
 	cobra.CheckErr(worker.Run(ctx))
+}
+
+// forger runs the broker whose settings it is given until SIGTERM, and forges what it delivers.
+func forger() {
+	ctx, stop := ossignal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	cobra.CheckErr(liartest.Run(ctx, os.Args[1], slog.Default(), "forge"))
 }
 
 // TestScripts runs the real command against real broker processes. Each script has

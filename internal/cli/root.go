@@ -59,7 +59,7 @@ written), 4 outcome unknown.`
 	a.addClientFlags(root)
 
 	section(root, "Events", a.produce(), a.consume())
-	section(root, "Inspecting and changing the cluster", a.status(), a.doctor(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal())
+	section(root, "Inspecting and changing the cluster", a.status(), a.doctor(), a.console(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal())
 	section(root, "Disputes", a.prove(), a.verify())
 	section(root, "Servers", a.dev(), a.broker(), a.relay(), a.kafka(), a.inspect())
 	section(root, "Keys", a.setup(), a.cert())

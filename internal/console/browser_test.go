@@ -1,0 +1,119 @@
+//go:build browser
+
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
+
+// tab is a page in a real Chromium, which must be on PATH.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func newTab(t *testing.T) tab {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WindowSize(1440, 1100), chromedp.WSURLReadTimeout(mustHappen),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, closeBrowser := chromedp.NewExecAllocator(t.Context(), options...)
+	t.Cleanup(closeBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	return tab{t, ctx}
+}
+
+func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	check(b.t, chromedp.Do(b.ctx, steps...))
+}
+
+func (b tab) evaluate(script string) string {
+	b.t.Helper()
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](script, chromedp.EvalAwaitPromise))
+	check(b.t, err)
+	return result
+}
+
+func (b tab) shows(selector, text string) {
+	b.t.Helper()
+	eventually(b.t, fmt.Sprintf("%q in %s", text, selector), func() bool {
+		return strings.Contains(b.evaluate(fmt.Sprintf(`document.querySelector(%q)?.innerText ?? ""`, selector)), text)
+	})
+}
+
+func TestThePageInABrowser(t *testing.T) {
+	cluster := troubledCluster(t)
+	server := httptest.NewServer(watch(t, cluster).Handler())
+	defer server.Close()
+	b := newTab(t)
+	messages := chromedp.Console(b.ctx)
+	b.do(chromedp.Navigate(server.URL))
+
+	b.shows("#verdict", "Cannot take another fault")
+	b.shows("#brokers", "leader")
+	b.shows("#brokers article:last-child", "lied")
+	b.shows(fmt.Sprintf(`#problems a[href="evidence/%d"]`, forger), "Download the proof")
+	b.shows("#lag .latest", "1uncommitted")
+	b.shows("#rate .latest", "0appended")
+	b.shows("#moves", "vacant")
+
+	b.shows("#rejected", markupReason)
+	b.shows("#behind", markupName)
+	b.shows("#behind", markupTrouble)
+	b.do(chromedp.Click(chromedp.CSS(`#by-lag [data-lane="1"]`)))
+	b.shows("#lane", "Lane 1, epoch")
+	b.shows("#lane", markupName)
+	if owned := b.evaluate(`String(window.owned ?? document.querySelector("main img, main script"))`); owned != "null" {
+		t.Errorf("a member's text became %s", owned)
+	}
+
+	// Up to this mark, the browser must have had nothing to complain of.
+	b.evaluate(`console.log("mark"), ""`)
+	for message, err := range messages {
+		if check(t, err); message.Text == "mark" {
+			break
+		}
+		t.Errorf("the browser says: %v", message)
+	}
+	if got := b.evaluate(`try { document.createElement("p").innerHTML = "<b>" } catch (e) { e.name }`); got != "TypeError" {
+		t.Errorf("the policy lets a string become markup: %s", got)
+	}
+
+	check(t, cluster.StopBroker(1))
+	check(t, cluster.StopBroker(2))
+	b.shows("#verdict", "No quorum")
+	b.shows("#problems", "Last known at")
+	cluster.StartBroker(1)
+	cluster.StartBroker(2)
+	b.shows("#verdict", "Cannot take another fault")
+
+	server.Close()
+	b.shows("#verdict", "The console is not answering")
+}
+
+func TestAnotherSiteGetsNothingInABrowser(t *testing.T) {
+	server := httptest.NewServer(New(nil).Handler())
+	defer server.Close()
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `<!doctype html><a href=%q>console</a>`, server.URL)
+	}))
+	defer other.Close()
+	b := newTab(t)
+	b.do(chromedp.Navigate(other.URL))
+	for _, mode := range []string{"cors", "no-cors"} {
+		if got := b.evaluate(fmt.Sprintf(`fetch("%s/view", {mode: %q}).then(() => "answered", () => "refused")`, server.URL, mode)); got != "refused" {
+			t.Errorf("another site's fetch in mode %s was %s", mode, got)
+		}
+	}
+	_, err := chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS("a")))
+	check(t, err)
+	b.shows("#clock", "UTC")
+}

@@ -1,0 +1,212 @@
+// Package console is a read-only web page about one cluster. It learns everything
+// through the public client, and a visitor can make it send no request sooner.
+//
+// The caller runs Watch, and serves Handler. The page has no login, so the caller must
+// listen only where every visitor may see what the client's profile can.
+package console
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tallyway/tallylog"
+)
+
+const (
+	period        = time.Second
+	historyPeriod = 2 * time.Second
+	// patience bounds one round of questions, after which the page says that they failed.
+	patience = 5 * time.Second
+	// maxWatched bounds the console's load on the cluster: each look at a group is an
+	// ordered request.
+	maxWatched = 8
+)
+
+// Console holds the latest answers of a cluster. It is safe for concurrent use.
+type Console struct {
+	client *tallylog.Client
+
+	// Slices and pointers under mu are replaced, never changed, so a view may share them.
+	mu      sync.Mutex
+	status  answer[tallylog.Status]
+	cluster answer[tallylog.ClusterInfo]
+	lies    []lie
+	watched *simplelru.LRU[string, *group]
+}
+
+// answer is the last good answer to a question, and why it is not newer.
+type answer[T any] struct {
+	Value   *T        `json:"value"`
+	At      time.Time `json:"at,omitzero"`
+	Problem string    `json:"problem,omitempty"`
+}
+
+func (a *answer[T]) set(value *T, err error) {
+	if err != nil {
+		a.Problem = err.Error()
+		return
+	}
+	*a = answer[T]{Value: value, At: time.Now()}
+}
+
+// lie is evidence that this console has checked.
+type lie struct {
+	tallylog.ProvenLie
+	proof []byte
+}
+
+// New returns a console that knows nothing until Watch runs.
+func New(client *tallylog.Client) *Console {
+	watched, _ := simplelru.NewLRU[string, *group](maxWatched, nil) // fails only for a size under 1
+	return &Console{client: client, watched: watched}
+}
+
+// Watch asks the cluster until ctx ends. Each kind of question has its own round, so
+// that brokers are still shown when there is no quorum to describe a group.
+func (c *Console) Watch(ctx context.Context) {
+	var rounds sync.WaitGroup
+	rounds.Go(func() { every(ctx, period, c.askBrokers) })
+	rounds.Go(func() { every(ctx, historyPeriod, c.askEvidence) })
+	rounds.Go(func() { every(ctx, period, c.askCluster) })
+	rounds.Go(func() { every(ctx, period, c.forEachGroup(c.askLanes)) })
+	rounds.Go(func() { every(ctx, historyPeriod, c.forEachGroup(c.askHistory)) })
+	rounds.Wait()
+}
+
+func every(ctx context.Context, period time.Duration, ask func(context.Context)) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		round, cancel := context.WithTimeout(ctx, patience)
+		ask(round)
+		cancel()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (c *Console) askBrokers(ctx context.Context) {
+	status, err := c.client.Status(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.status.set(&status, err)
+}
+
+// askEvidence keeps one checked lie for each broker that the status names as a liar.
+func (c *Console) askEvidence(ctx context.Context) {
+	c.mu.Lock()
+	status, known := c.status.Value, c.lies
+	c.mu.Unlock()
+	if status == nil {
+		return
+	}
+	var lies []lie
+	for _, broker := range status.Brokers {
+		if !broker.Lied {
+			continue
+		}
+		if l, ok := lieOf(broker.ID, known); ok {
+			lies = append(lies, l)
+		} else if l, err := c.prove(ctx, broker.ID); err == nil {
+			lies = append(lies, l)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lies = lies
+}
+
+func lieOf(broker int, lies []lie) (lie, bool) {
+	if i := slices.IndexFunc(lies, func(l lie) bool { return l.Broker == broker }); i >= 0 {
+		return lies[i], true
+	}
+	return lie{}, false
+}
+
+func (c *Console) prove(ctx context.Context, broker int) (lie, error) {
+	proof, err := c.client.ProveLie(ctx, broker)
+	if err != nil {
+		return lie{}, err
+	}
+	finding, err := c.client.Verify(proof)
+	if err != nil {
+		return lie{}, err
+	}
+	return lie{*finding.Lie, proof}, nil
+}
+
+// askCluster also forgets deleted groups, and watches others while there is room.
+func (c *Console) askCluster(ctx context.Context) {
+	info, err := c.client.DescribeCluster(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cluster.set(info, err); err != nil {
+		return
+	}
+	for _, name := range c.watched.Keys() {
+		if !c.hasGroup(name) {
+			c.watched.Remove(name)
+		}
+	}
+	for _, g := range info.Groups {
+		if c.watched.Len() < maxWatched && !c.watched.Contains(g.Name) {
+			c.watched.Add(g.Name, &group{Name: g.Name})
+		}
+	}
+}
+
+func (c *Console) hasGroup(name string) bool {
+	return slices.ContainsFunc(c.cluster.Value.Groups, func(g tallylog.GroupConfig) bool { return g.Name == name })
+}
+
+func (c *Console) forEachGroup(ask func(context.Context, *group)) func(context.Context) {
+	return func(ctx context.Context) {
+		c.mu.Lock()
+		groups := c.watched.Values()
+		c.mu.Unlock()
+		var asking sync.WaitGroup
+		for _, g := range groups {
+			asking.Go(func() { ask(ctx, g) })
+		}
+		asking.Wait()
+	}
+}
+
+// view is all that the page shows.
+type view struct {
+	Now     time.Time                    `json:"now"`
+	Status  answer[tallylog.Status]      `json:"status"`
+	Cluster answer[tallylog.ClusterInfo] `json:"cluster"`
+	Lies    []lie                        `json:"lies"`
+	// Group is nil if the cluster has none of the name asked for.
+	Group *group `json:"group"`
+}
+
+// view shows the named group, or else the first. If that one was not watched, it takes
+// the place of the group that was shown longest ago.
+func (c *Console) view(name string) view {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	v := view{Now: time.Now(), Status: c.status, Cluster: c.cluster, Lies: c.lies}
+	if c.cluster.Value == nil || len(c.cluster.Value.Groups) == 0 {
+		return v
+	}
+	if name = cmp.Or(name, c.cluster.Value.Groups[0].Name); !c.hasGroup(name) {
+		return v
+	}
+	g, ok := c.watched.Get(name)
+	if !ok {
+		g = &group{Name: name}
+		c.watched.Add(name, g)
+	}
+	v.Group = new(*g)
+	return v
+}

@@ -1,0 +1,152 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/liar/liartest"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// mustHappen bounds waits for what must happen. It is no measure of speed.
+const mustHappen = time.Minute
+
+const forger = 3
+
+// The texts that a hostile member chooses.
+const (
+	markupName    = `<img src=x onerror="window.owned=1">`
+	markupReason  = `"><script>window.owned=1</script><b id=owned>`
+	markupTrouble = `</td><svg onload="window.owned=1" id=owned>`
+)
+
+func background(t *testing.T, run func(context.Context) error) {
+	ended := make(chan error)
+	go func() { ended <- run(t.Context()) }()
+	t.Cleanup(func() {
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func watch(t *testing.T, cluster *tallytest.Cluster) *Console {
+	c := New(cluster.Client(0))
+	background(t, func(ctx context.Context) error { c.Watch(ctx); return nil })
+	return c
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(mustHappen); !holds(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never saw %s", what)
+		}
+	}
+}
+
+// troubledCluster has a broker that was caught forging, and a worker of bank-1 that has
+// rejected the event of lane 0 and is stuck at that of lane 1.
+func troubledCluster(t *testing.T) *tallytest.Cluster {
+	cluster := tallytest.New(t, tallytest.Config{SessionTimeout: mustHappen})
+	check(t, cluster.StopBroker(forger))
+	background(t, func(ctx context.Context) error {
+		return liartest.Run(ctx, filepath.Join(filepath.Dir(cluster.Profile(forger)), "broker.toml"), slog.New(slog.DiscardHandler), "forge")
+	})
+
+	producer, err := cluster.Client(0).OpenProducer(t.Context(), "")
+	check(t, err)
+	for lane := range 2 {
+		_, err = producer.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic, Lane: &lane, Value: []byte("a secret payment")})
+		check(t, err)
+	}
+	check(t, producer.Close(t.Context()))
+	worker, err := cluster.Client(1).NewWorker(tallylog.WorkerConfig{Group: tallytest.Group, Name: markupName}, func(_ context.Context, b tallylog.Batch) error {
+		if b.Lane == 0 {
+			return tallylog.Reject(b.Offset, markupReason)
+		}
+		return errors.New(markupTrouble)
+	})
+	check(t, err)
+	background(t, worker.Run)
+
+	reader := cluster.Client(forger)
+	eventually(t, "the forger caught", func() bool {
+		for _, err := range reader.Read(t.Context(), tallylog.Span{Topic: tallytest.Topic, UntilEnd: true}) {
+			check(t, err)
+		}
+		status, err := reader.Status(t.Context())
+		return err == nil && status.Brokers[forger].Lied
+	})
+	return cluster
+}
+
+func get(c *Console, path string) string {
+	response := httptest.NewRecorder()
+	c.Handler().ServeHTTP(response, httptest.NewRequest("GET", "http://localhost"+path, nil))
+	return response.Body.String()
+}
+
+func TestItShowsLanesHistoryAndEvidenceButNoPayload(t *testing.T) {
+	t.Parallel()
+	cluster := troubledCluster(t)
+	c := watch(t, cluster)
+	var g *group
+	eventually(t, "a rejection, a stuck lane and evidence", func() bool {
+		v := c.view("")
+		g = v.Group
+		return g != nil && len(v.Lies) == 1 && len(g.Rejected.Entries) == 1 && len(g.Moves.Entries) > 0 &&
+			g.Lanes.Value != nil && g.Lanes.Value.Lanes[0].Lag == 0 && strings.Contains(g.Lanes.Value.Lanes[1].Trouble, markupTrouble)
+	})
+	if last := g.Samples[len(g.Samples)-1]; last.End != 2 || last.Committed != 1 {
+		t.Errorf("the last sample is %+v, want one of two events committed", last)
+	}
+	if move := g.Moves.Entries[0]; move.Member != "bank-1" || move.Cause != tallylog.CauseVacant {
+		t.Errorf("the first move is %+v, want a vacant lane going to bank-1", move)
+	}
+	if body := get(c, "/view"); !strings.Contains(body, "bank-1") || strings.Contains(body, "secret") {
+		t.Errorf("the view should name members, and show no payload: %s", body)
+	}
+	finding, err := tallylog.Verify(filepath.Join(filepath.Dir(cluster.AdminProfile()), "cluster.toml"), []byte(get(c, fmt.Sprint("/evidence/", forger))))
+	if err != nil || finding.Lie.Broker != forger {
+		t.Errorf("the downloaded evidence shows %+v, %v", finding.Lie, err)
+	}
+}
+
+func TestItWatchesFewGroupsAndTakesUpAnyThatIsAskedFor(t *testing.T) {
+	t.Parallel()
+	var groups []tallylog.GroupConfig
+	for i := range maxWatched + 1 {
+		groups = append(groups, tallylog.GroupConfig{Name: fmt.Sprint("g", i), Topic: tallytest.Topic, Members: []string{"*"}})
+	}
+	c := watch(t, tallytest.New(t, tallytest.Config{Groups: groups}))
+	last := groups[maxWatched].Name
+	eventually(t, "the last group's lanes", func() bool {
+		g := c.view(last).Group
+		return g != nil && g.Lanes.Value != nil
+	})
+	if g := c.view("no-such-group").Group; g != nil {
+		t.Errorf("it shows %+v for a group that does not exist", g)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if names := c.watched.Keys(); len(names) != maxWatched || !slices.Contains(names, last) {
+		t.Errorf("it watches %v", names)
+	}
+}

@@ -1,0 +1,30 @@
+// Package liartest runs one lying broker of a real cluster, for tests of what its
+// victims are shown.
+package liartest
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Run runs the broker whose settings are at path until ctx ends, lying all the while.
+func Run(ctx context.Context, path string, log *slog.Logger, lies ...string) error {
+	if err := liar.Check(lies); err != nil {
+		return err
+	}
+	cfg, err := config.LoadBroker(path)
+	if err != nil {
+		return err
+	}
+	return server.RunBroker(ctx, cfg, log, func(host *server.Host) {
+		host.Network, host.Disk = liar.Wrap(liar.Config{
+			Loop: host.Loop, Network: host.Network, Disk: host.Disk, Trust: host.Trust, Credential: host.Credential, Notary: host.Notary,
+			Lies: lies, Gang: []wire.MemberID{host.Credential.Member}, Active: func() bool { return true }, Tally: &liar.Tally{},
+		})
+	})
+}
