@@ -150,3 +150,22 @@ func FuzzLoadCluster(f *testing.F) {
 		}
 	})
 }
+
+func TestMetricsAreOnLoopbackUnlessAHostIsNamed(t *testing.T) {
+	path := lay(t).Relay(0)
+	const refused = "refused"
+	for setting, want := range map[string]string{
+		"": "127.0.0.1:7550", ":9400": "127.0.0.1:9400", "0.0.0.0:9400": "0.0.0.0:9400", "off": "",
+		"9400": refused, ":0": refused, "localhost:http": refused,
+	} {
+		rewrite(t, path, func(text string) string {
+			text, _, _ = strings.Cut(text, "metrics =")
+			return text + "metrics = '" + setting + "'\nlisten = '0.0.0.0:7500'\n"
+		})
+		relay, err := config.LoadRelay(path)
+		if want == refused && (err == nil || !strings.Contains(err.Error(), "metrics must be")) ||
+			want != refused && (err != nil || relay.Metrics.Address != want) {
+			t.Errorf("%q gave %+v, %v", setting, relay, err)
+		}
+	}
+}
