@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -54,6 +55,7 @@ type server struct {
 	keys       *identitytest.Keys
 	trust      *identity.Trust
 	credential atomic.Pointer[identity.Credential]
+	network    *transport.TLS
 	target     transport.Target
 	accepted   chan *end
 }
@@ -72,9 +74,9 @@ func serve(t testing.TB, ch transport.Channel) *server {
 	s := &server{TB: t, keys: identitytest.New(4, 1), accepted: make(chan *end, 1024)}
 	s.trust, s.target.Address = identity.NewTrust(s.keys.Cluster), listener.Addr().String()
 	s.credential.Store(s.keys.Credential(0, identity.Broker))
-	network := transport.NewTLS(transport.TLSConfig{Trust: s.trust, Credential: s.credential.Load, Listener: listener})
-	t.Cleanup(network.Close)
-	network.Serve(startLoop(t), ch, opener(s.accepted))
+	s.network = transport.NewTLS(transport.TLSConfig{Trust: s.trust, Credential: s.credential.Load, Listener: listener})
+	t.Cleanup(s.network.Close)
+	s.network.Serve(startLoop(t), ch, opener(s.accepted))
 	return s
 }
 
@@ -292,3 +294,29 @@ func benchmarkFrames(b *testing.B, parts, size int) {
 func BenchmarkBundles(b *testing.B)    { benchmarkFrames(b, 1, 256<<10) }
 func BenchmarkDeliveries(b *testing.B) { benchmarkFrames(b, 32, 1<<10) }
 func BenchmarkVotes(b *testing.B)      { benchmarkFrames(b, 0, 0) }
+
+func BenchmarkIdleConnections(b *testing.B) {
+	s := serve(b, channel)
+	worker := s.worker()
+	network := transport.NewTLS(transport.TLSConfig{Trust: s.trust, Credential: worker.Current})
+	defer network.Close()
+	l, opened := startLoop(b), make(chan bool)
+	open := func(transport.Conn) transport.Handler {
+		opened <- true
+		return transport.Handler{}
+	}
+	s.network.Serve(startLoop(b), channel, open)
+	inUse := func() float64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return float64(m.HeapAlloc + m.StackInuse)
+	}
+	before := inUse()
+	for b.Loop() {
+		network.Dial(l, channel, s.target, open, func(err error) { panic(err) })
+		<-opened
+		<-opened
+	}
+	b.ReportMetric((inUse()-before)/float64(2*b.N), "B/end")
+}

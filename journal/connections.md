@@ -1,0 +1,53 @@
+# Connections: buffers under TLS, dead peers, and bounds by member
+
+## The problem
+
+A broker takes in 410 MB/s, sends thousands of deliveries a second that are each made of many small slices, and holds
+thousands of connections, most of them idle. Go's TLS makes one system call for each 16 KB record, and one record for
+each `Write`.
+
+## Buffers
+
+`Send` only queues slices. A writer goroutine exists while there is something to write. It packs small slices into full
+records, and gathers up to 256 KB of records into one system call. Reading borrows a 256 KB buffer only after a read
+has filled TLS's own. All three buffers come from pools.
+
+A fixed pair of buffers for each connection was rejected on paper: 512 KB times 5,000. An idle end now measures 16 KB,
+heap and stack together (`BenchmarkIdleConnections`, 1,000 connections).
+
+Gathering costs one more copy each way, so it was measured against a build with the two socket buffers switched off.
+The figures are CPU seconds for both ends, over loopback, three runs each, on an EPYC at a load average of 80.
+
+| Frames | With the buffers | Without |
+|---|---|---|
+| 8,000 of 256 KB | 6.0, 6.4, 6.4 | 6.3, 6.4, 6.8 |
+| 50,000 of 32 slices of 1 KB | 6.0, 6.0, 6.5 | 6.5, 7.0, 7.2 |
+
+I expected far more. For bundles the gain is inside the noise, since the copy eats what the system calls save. For
+deliveries it is about a tenth. They stay because packets cost more between VMs than on loopback, but that was not
+measured here.
+
+## Dead peers
+
+Left alone, TCP retries ever more slowly, so after a long partition a connection can stay dead for as long again. Pings
+on every connection were rejected on paper for their cost. The kernel is told instead to give up after 3 s, and to probe
+idle connections each second. Agreement and heartbeats have faster checks of their own, which also see a frozen process.
+
+The price: Linux applies that limit to a peer whose window stays shut, so a connection that is held back for 3 s with
+full buffers is closed. Rather than fight it, this became the stated rule, and the simulated network follows it.
+
+## Bounds
+
+A bound for each connection bounds nothing when a member may open 8,192. So frames being read, steps waiting for a loop
+and unwritten bytes are counted by member and channel. One weighted semaphore covers the first two: each frame costs its
+size plus 1/256 of the budget.
+
+Before a handshake ends there is no member to charge, so those limits go by address. When too many are under way the
+oldest of the busiest host is dropped. Refusing the newest would let callers that never finish keep everyone out.
+
+## Refusals
+
+In TLS 1.3 a client's handshake ends before the server has judged its certificate, and an alert carries no words. So the
+server's first frame is a verdict. It costs half a round trip, and "certificate outbox of member bank-1 is revoked" reaches
+the user. At first a revoked client still waited out its whole deadline before saying so. It now fails once 2f+1 brokers
+refuse it. f+1 would not do: two liars and one broker that has not yet seen a new CA could stop an honest worker.

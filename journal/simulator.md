@@ -1,0 +1,55 @@
+# The whole-system simulator
+
+## Choices
+
+**It runs the real broker, with no hooks.** The checks across brokers read frames on their way out, and open copies of
+disks with the real store. Callbacks in the product would have been simpler, and would have trusted the code under test.
+
+**Check the cause, not only the disaster.** A vote sent before its sync forks the log only if the power then fails at one
+instant, with a liar's help. So one vote or report in 100 is looked up at once in a copy of the disk's synced bytes. The
+three planted sync bugs each fall within three seeds. Likewise two blocks that *could* both be decided count as a fork,
+whether or not any broker saw both quorums.
+
+**Each seed has only some kinds of fault**, and draws its delays on a logarithmic scale.
+
+**Votes may be lost on an open connection.** Real ones never do that. But a round in which 2f+1 ACCEPTs were sent and
+nobody decided takes very unlucky resets, and that is the round that locks exist for.
+
+## Cost
+
+The aim was 0.2 s a seed. It is about 0.3 s: 700 seeds took 204 CPU seconds, and 600 took 196. The profile is flat, and a
+third of it is allocation. Signatures are already a hash. With `GOGC=800`, 500 seeds took 184 s of user and 84 s of system
+time, which I put down to the heap shrinking and growing. With a fixed heap, 400 took 163 s and 11 s. Seeds with long
+faults, huge events or full windows cost about 4 s each, so they went from 1 in 17 to 1 in 40.
+
+## What it found
+
+| Bug | Effect |
+|---|---|
+| After a failed sync a broker restarted, read the lost bytes back from the cache, and took them for durable | It reported bundles and kept votes that the next power loss dropped. Two such brokers stopped the cluster for good |
+| A broker went on voting with its replaced key, and at restart took those records for damage. Stored complaints did the same | Sound brokers marked themselves as needing a rejoin, which then had no quorum |
+| A checkpoint was written before its block's decision was synced | After a blackout one broker could neither serve nor vote on that height, and the rest waited for ever |
+| A commit's result was lost, retention then removed the events, and the worker reconnected | It asked for vouchers from an offset that was gone, and never committed again |
+| With every relay blamed, a producer always chose the same one | After a long outage it could wait minutes on a dead relay. No seed failed: it showed as the slowest recovery |
+| A relay asked for a hugely negative pace | The wait overflowed to 292 years |
+
+Only the first lost data. The others stopped progress, and most needed two or three faults in a row. The last came within
+600 seeds of adding a liar that changes one field of a frame and signs the result.
+
+## Where the simulator was wrong
+
+Planted bugs showed two blind spots. With leader changes switched off, the run hung and said nothing, but thinking it over
+showed that no seed needed one: every dead broker came back in the calm. Brokers may now die for good. And a broker that
+appended batches after a gap passed 300 seeds, because no liar ever left a gap. A relay now does.
+
+The first batch of 18,700 seeds gave 238 failures, and the checks were at fault. In 235, a leader's fresh report had begun
+to travel only inside its block, where the witness did not look. The other three had one message; in the one that I could
+replay, the check read a copy of the disk below a retention floor that the running broker knew and its disk did not yet.
+
+One stall came from the simulated operator, who took a new key from one broker's memory before the change was durable
+anywhere. A blackout undid the change, and the old keys were gone. A real operator learns of it by an ordered read, so the
+simulated one now waits. The lesson for real ones stands: keep the old key until the exported cluster file shows the new.
+
+The simulated network at first let a peer of a rebooted machine wait the full 3 s, where a real kernel gets a reset. That
+was my guess for the slowest recoveries, but mending it moved their p99 only from 3.0 s to 2.5 s. Of the five over 2 s in
+300 seeds, all had keys being replaced, so that brokers were still restarting in the calm.
