@@ -147,7 +147,7 @@ func (h *Host) dataPath(p Process) string { return filepath.Join(h.Data, p.Name(
 
 // cores is the size of the machine that each kind of process stands for. Dozens that
 // each took all of one large machine for their own would spend it on idle threads.
-var cores = map[Kind]int{Broker: 8, Relay: 2, Load: coresPerLoad, Flood: 8}
+var cores = map[Kind]int{Broker: 8, Relay: 2, Gateway: 8, Load: coresPerLoad, Flood: 8}
 
 func (h *Host) start(p Process) (*devnet.Process, error) {
 	cmd := h.Command(p.Name())

@@ -34,10 +34,11 @@ type Kind string
 
 // The kinds of process.
 const (
-	Broker Kind = "broker"
-	Relay  Kind = "relay"
-	Load   Kind = "load"
-	Flood  Kind = "flood"
+	Broker  Kind = "broker"
+	Relay   Kind = "relay"
+	Gateway Kind = "gateway"
+	Load    Kind = "load"
+	Flood   Kind = "flood"
 )
 
 // Process is one process's place in a plan.
@@ -51,15 +52,17 @@ type Process struct {
 // Name is as in "broker-3".
 func (p Process) Name() string { return fmt.Sprint(p.Kind, "-", p.Index) }
 
-func (p Process) server() bool { return p.Kind == Broker || p.Kind == Relay }
+func (p Process) server() bool { return p.Kind == Broker || p.Kind == Relay || p.Kind == Gateway }
 
 // Plan is a scenario laid out over machines.
 type Plan struct {
 	// Timekeeper is the host whose clock all follow, at TimePort. It is empty on one machine.
-	Timekeeper string             `toml:"timekeeper"`
-	TimePort   int                `toml:"time_port"`
-	Processes  []Process          `toml:"process"`
-	Scenario   *scenario.Scenario `toml:"scenario"`
+	Timekeeper string `toml:"timekeeper"`
+	TimePort   int    `toml:"time_port"`
+	// Gateway is the address of the Kafka gateway, if there is one.
+	Gateway   string             `toml:"gateway,omitempty"`
+	Processes []Process          `toml:"process"`
+	Scenario  *scenario.Scenario `toml:"scenario"`
 
 	dir devnet.Dir
 }
@@ -108,6 +111,8 @@ func Lay(dir string, s *scenario.Scenario, place Placement) (*Plan, error) {
 			spec.Brokers = append(spec.Brokers, server)
 		case Relay:
 			spec.Relays = append(spec.Relays, server)
+		case Gateway:
+			p.Gateway = net.JoinHostPort(loopback, port)
 		}
 	}
 	spec.RelayOwners = p.Scenario.RelayOwners()
@@ -149,6 +154,12 @@ func (p *Plan) place(place Placement) error {
 	}
 	for i := range c.Relays {
 		p.Processes = append(p.Processes, Process{Kind: Relay, Index: i, Host: relays[i%len(relays)]})
+	}
+	if c.Gateway {
+		if len(clients) > 1 {
+			return errors.New("a gateway listens on loopback, so its clients need one host")
+		}
+		p.Processes = append(p.Processes, Process{Kind: Gateway, Host: clients[0]})
 	}
 	loads, producing := len(clients)*place.Processes, place.ProducerHosts*place.Processes
 	for i := range loads {

@@ -50,12 +50,14 @@ func (h *Host) RunProcess(ctx context.Context, name string) error {
 		return h.runBroker(ctx, p)
 	case Relay:
 		return h.runRelay(ctx, p)
+	case Gateway:
+		return h.runGateway(ctx, p)
 	case Flood:
 		return h.runFlood(ctx, p)
 	default:
 		return h.save(ctx, p, load.Run(ctx, load.Config{
 			Share: p.Share, Scenario: h.Scenario, Dir: h.dir, Clock: h.clock,
-			Origin: h.origin(), Progress: os.NewFile(progressFD, "progress"),
+			Origin: h.origin(), Progress: os.NewFile(progressFD, "progress"), Peer: h.peer(),
 		}))
 	}
 }

@@ -160,6 +160,7 @@ func (s *Scenario) validate() error {
 	}
 	if len(r) == 0 {
 		s.validateFaults(&r)
+		s.validateGateway(&r)
 	}
 	return errors.Join(r...)
 }
@@ -172,6 +173,17 @@ func (l Load) validate(r *rules, members int) {
 	r.need(l.HotShare >= 0 && l.HotShare <= 1, "load.hot_share must be from 0 to 1")
 	for _, b := range l.Bursts {
 		r.need(b.Factor > 0 && b.For.Duration > 0, "a burst needs a factor and a length above zero")
+	}
+}
+
+func (s *Scenario) validateGateway(r *rules) {
+	if !s.Cluster.Gateway {
+		return
+	}
+	r.need(len(s.Load.Shares) > 0 && slices.Max(s.Load.Shares[1:]) == 0, "with a gateway, load.shares must give all to the first member")
+	r.need(!s.Load.Signed, "with a gateway, events cannot be signed")
+	for _, g := range s.Groups {
+		r.need(g.DeparturesPerMinute == 0, "with a gateway, group %s can have no departures", g.Name)
 	}
 }
 

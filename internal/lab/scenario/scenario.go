@@ -51,6 +51,8 @@ type Cluster struct {
 	Relays     int         `toml:"relays"`
 	Lanes      int         `toml:"lanes"`
 	CacheBytes config.Size `toml:"cache_bytes"`
+	// Gateway has the load use Kafka clients, through one gateway of the first member.
+	Gateway bool `toml:"gateway"`
 	// Delay holds back every frame that a broker receives.
 	Delay Duration `toml:"delay"`
 }

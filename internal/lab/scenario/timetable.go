@@ -34,6 +34,9 @@ func (s *Scenario) Servers() (names []string) {
 	for i := range s.Cluster.Relays {
 		names = append(names, fmt.Sprint("relay-", i))
 	}
+	if s.Cluster.Gateway {
+		names = append(names, "gateway-0")
+	}
 	return names
 }
 

@@ -1,0 +1,41 @@
+package run
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/lab/kafkapeer"
+	"github.com/tallyway/tallylog/internal/lab/load"
+	"github.com/tallyway/tallylog/internal/lab/record"
+)
+
+// runGateway runs the first member's Kafka gateway.
+func (h *Host) runGateway(ctx context.Context, p Process) error {
+	client, err := tallylog.Dial(ctx, h.dir.MemberProfile(0))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	gateway, err := kafka.New(kafka.Config{Client: client, Name: p.Name(), Timeout: 30 * time.Second, Log: slog.Default()})
+	if err != nil {
+		return err
+	}
+	listener, err := kafka.Listen(h.Gateway, kafka.TLSFiles{})
+	if err != nil {
+		return err
+	}
+	go record.NoteUsage(ctx, h.clock, h.Out, p.Name(), record.OwnUsage)
+	gateway.Serve(ctx, listener)
+	return nil
+}
+
+// peer returns what the load uses in place of the Go client, if anything.
+func (p *Plan) peer() load.Peer {
+	if p.Gateway == "" {
+		return nil
+	}
+	return kafkapeer.Peer(p.Gateway)
+}
