@@ -27,7 +27,7 @@ const (
 	transferTimeout = 30 * time.Second
 	idleTimeout     = 10 * time.Minute
 	// keptBuffer is the most that a connection keeps of a buffer between uses.
-	keptBuffer = 4 << 20
+	keptBuffer = 8 << 20
 )
 
 var errProtocol = errors.New("not a request that can be answered")

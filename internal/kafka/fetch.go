@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxFetchBytes = 16 << 20
+	// maxFetchBytes keeps an answer within the buffers that a connection reuses.
+	maxFetchBytes = keptBuffer / 2
 	// rangesMaxAge is how stale the lanes' ends in a fetch's answer may get.
 	rangesMaxAge = 500 * time.Millisecond
 	// firstFetchOfBatches is the first version whose clients read record batches.
