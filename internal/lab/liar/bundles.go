@@ -77,7 +77,13 @@ func replayBatches(l *liar, told func()) {
 			seen = append(seen[max(0, len(seen)-replayDepth):], f)
 			again, err := receive(seen[0])
 			told()
-			return func() { fresh(); again() }, err
+			return func() {
+				for _, step := range []func(){fresh, again} {
+					if step != nil {
+						step()
+					}
+				}
+			}, err
 		}}
 	})
 }

@@ -91,7 +91,12 @@ type liar struct {
 // Wrap returns the network and disk to start the broker with.
 func Wrap(cfg Config) (transport.Network, disk.FS) {
 	l := &liar{Config: cfg}
-	for _, name := range cfg.Lies {
+	names := slices.Clone(cfg.Lies)
+	// The first lie is the last to see a frame go out, and the others expect sound frames.
+	if i := slices.Index(names, "garble"); i > 0 {
+		names[0], names[i] = names[i], names[0]
+	}
+	for _, name := range names {
 		lies[name](l, func() { cfg.Tally.Add(name) })
 	}
 	return l.Network, l.Disk
