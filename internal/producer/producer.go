@@ -127,10 +127,11 @@ func (p *Producer) Add(cursor []byte, events []lane.Fields) (Ticket, <-chan stru
 	return p.buffer.add(cursor, events)
 }
 
-// flow seals and sends as many batches as the window and the pace allow.
+// flow seals and sends as many batches as the window and the pace allow. Batches go
+// further apart while answers are overdue, since a relay can only say so with an answer.
 func (p *Producer) flow() {
 	for p.failure == nil && !p.route.draining() && len(p.inFlight) < maxInFlight && p.events < maxInFlightEvents {
-		wait := p.pace - p.loop.Now().Sub(p.lastSealed)
+		wait := max(p.pace, p.route.watch.overdue()/2) - p.loop.Now().Sub(p.lastSealed)
 		b, more := p.buffer.take(wait <= 0)
 		if b == nil {
 			if more && p.paceTimer == nil {

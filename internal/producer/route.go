@@ -156,7 +156,8 @@ func (r *route) answered(b *Batch) {
 // draining reports whether new batches must wait for a move to a better relay.
 func (r *route) draining() bool { return r.better != nil }
 
-// reconsider moves to a better relay, once nothing is in flight, so that nothing is sent twice.
+// reconsider moves to a better relay. Unless this one is slow, it waits until nothing is
+// in flight, so that nothing is sent twice.
 func (r *route) reconsider() {
 	if r.current == nil || r.relays.rank(r.current) == ownStandalone {
 		return
@@ -164,11 +165,12 @@ func (r *route) reconsider() {
 	r.describe()
 	// Another member's relay may be answering just often enough to keep its guests.
 	guest := wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
-	if guest && r.asked > 0 && r.watch.typical > 4*r.asked+minGrace {
+	slow := guest && r.asked > 0 && r.watch.typical > 4*r.asked+minGrace
+	if slow {
 		r.relays.blame(r.current)
 	}
 	if best := r.relays.choose(); best != nil && r.relays.rank(best) < r.relays.rank(r.current) {
-		if r.better = best; len(r.p.inFlight) == 0 {
+		if r.better = best; slow || len(r.p.inFlight) == 0 {
 			r.dial(best)
 		}
 	}

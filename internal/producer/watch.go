@@ -44,6 +44,14 @@ func (w *watch) answered(b *Batch) {
 
 func (w *watch) patience() time.Duration { return min(max(2*w.typical, minPatience), maxPatience) }
 
+// overdue is how much longer than usual the oldest batch has waited.
+func (w *watch) overdue() time.Duration {
+	if len(w.p.inFlight) == 0 {
+		return 0
+	}
+	return w.p.loop.Now().Sub(w.p.inFlight[0].sentAt) - w.typical
+}
+
 // silence is how long the relay has owed an answer and given none.
 func (w *watch) silence() time.Duration {
 	if len(w.p.inFlight) == 0 {
