@@ -36,7 +36,7 @@ func main() {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(demoCommand(), runCommand(), planCommand(), roleCommand(), judgeCommand(), simCommand())
+	root.AddCommand(demoCommand(), runCommand(), planCommand(), roleCommand(), judgeCommand(), simCommand(), auditCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err == nil {

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/lab/audit"
+)
+
+func auditCommand() *cobra.Command {
+	var (
+		cfg          audit.Config
+		seeds        uint64
+		part, record string
+	)
+	cmd := &cobra.Command{
+		Use: "audit", Short: "Record every client's calls under random faults and lies, and check the record", Args: cobra.NoArgs,
+		Example: "  tallylab audit --from 1 --seeds 10",
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			switch {
+			case part != "":
+				return failed(audit.Play(cmd.Context(), part))
+			case record != "":
+				return failed(judgeAudit(record))
+			case cfg.Rate < 1 || seeds < 1:
+				return errors.New("--rate and --seeds must be at least 1")
+			}
+			for end := cfg.Seed + seeds; cfg.Seed < end && cmd.Context().Err() == nil; cfg.Seed++ {
+				err = errors.Join(err, runAudit(cmd.Context(), cfg))
+			}
+			return failed(err)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&cfg.Seed, "from", 1, "the first seed")
+	flags.Uint64Var(&seeds, "seeds", 1, "how many seeds to run, one after another")
+	flags.DurationVar(&cfg.Duration, "duration", 45*time.Second, "how long faults go on starting, for each seed")
+	flags.IntVar(&cfg.Rate, "rate", 2000, "events a second")
+	flags.StringVar(&record, "judge", "", "run nothing, and judge the record in the `FOLDER` that a failed seed left")
+	flags.StringVar(&part, "part", "", "be one of the audit's processes")
+	cobra.CheckErr(flags.MarkHidden("part"))
+	return cmd
+}
+
+// runAudit keeps the folder of a seed that fails.
+func runAudit(ctx context.Context, cfg audit.Config) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	cfg.Command = func(part string) *exec.Cmd { return exec.Command(self, "audit", "--part", part) }
+	if cfg.Dir, err = os.MkdirTemp("", fmt.Sprint("tallylab-audit-", cfg.Seed, "-")); err != nil {
+		return err
+	}
+	fmt.Printf("seed %d\n", cfg.Seed)
+	if err := audit.Run(ctx, cfg); err != nil {
+		return errors.Join(err, os.RemoveAll(cfg.Dir))
+	}
+	if err := judgeAudit(cfg.Dir); err != nil {
+		return fmt.Errorf("seed %d: %w", cfg.Seed, err)
+	}
+	return os.RemoveAll(cfg.Dir)
+}
+
+func judgeAudit(dir string) error {
+	record, err := audit.Load(dir)
+	if err != nil {
+		return err
+	}
+	counts := map[audit.Kind]int{}
+	for _, e := range record {
+		counts[e.Kind]++
+	}
+	fmt.Printf("  %d faults, %d outages, %d lost disks, %d producer sessions, %d sends, %d joins, %d handler calls\n", counts[audit.Fault],
+		counts[audit.Outage], counts[audit.Returned], counts[audit.Opened], counts[audit.Sent], counts[audit.Joined], counts[audit.Handled])
+	for _, verdict := range audit.Judge(record) {
+		fmt.Printf("  %-24s%9d judged\n", verdict.Check, verdict.Judged)
+		for _, violation := range verdict.Violations {
+			fmt.Println("    VIOLATION:", violation)
+			err = fmt.Errorf("a promise was broken; the record and logs are in %s", dir)
+		}
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+)
+
+// A process is cut off, in one direction each, while a file of its name has one of these suffixes.
+const (
+	deaf = ".deaf"
+	mute = ".mute"
+)
+
+var errCut = errors.New("the connection lost bytes while its cable was cut")
+
+// cable carries all of one process's sockets. While cut, it swallows bytes in silence.
+type cable struct{ deaf, mute atomic.Bool }
+
+func plugIn(ctx context.Context, dir, name string) *cable {
+	exists := func(suffix string) bool {
+		_, err := os.Stat(filepath.Join(dir, name+suffix))
+		return err == nil
+	}
+	c := &cable{}
+	go func() {
+		for pause(ctx, 25*time.Millisecond) {
+			c.deaf.Store(exists(deaf))
+			c.mute.Store(exists(mute))
+		}
+	}()
+	return c
+}
+
+func (c *cable) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return c.carry(new(net.Dialer).DialContext(ctx, network, address))
+}
+
+func (c *cable) carry(conn net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &cabledConn{Conn: conn, cable: c}, nil
+}
+
+type cabledListener struct {
+	net.Listener
+	cable *cable
+}
+
+func (l cabledListener) Accept() (net.Conn, error) { return l.cable.carry(l.Listener.Accept()) }
+
+// cabledConn fails once the cable is whole again, if it has lost bytes.
+type cabledConn struct {
+	net.Conn
+	cable           *cable
+	lostIn, lostOut atomic.Bool
+}
+
+func (c *cabledConn) Read(b []byte) (int, error) {
+	for {
+		n, err := c.Conn.Read(b)
+		switch {
+		case err == nil && c.cable.deaf.Load():
+			c.lostIn.Store(true)
+		case c.lostIn.Load():
+			return 0, errCut
+		default:
+			return n, err
+		}
+	}
+}
+
+func (c *cabledConn) Write(b []byte) (int, error) {
+	switch {
+	case c.cable.mute.Load():
+		c.lostOut.Store(true)
+		return len(b), nil
+	case c.lostOut.Load():
+		return 0, errCut
+	}
+	return c.Conn.Write(b)
+}
+
+// pause reports whether d passed before ctx ended.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,125 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/devnet"
+)
+
+// tooFewWait is how long a reader with only f sources is given to release an event, which it must not.
+const tooFewWait = 2 * time.Second
+
+// finish demands progress with the liars still at work. It then kills every broker,
+// brings back only the honest ones, and notes what they hold.
+func (r *run) finish(ctx context.Context) error {
+	steps := []func(context.Context) error{
+		r.awaitFlow,
+		func(context.Context) error { return each(r.nodes[producer], (*node).stop) },
+		r.fenceProducers,
+		r.awaitDrained,
+		func(context.Context) error { return each(r.nodes[worker], (*node).stop) },
+		func(context.Context) error { return each(r.nodes[broker], (*node).kill) },
+		func(context.Context) error { return each(r.honest, (*node).start) },
+		r.awaitWhole,
+		func(ctx context.Context) error { return r.readFrom(ctx, r.honest[:faulty+1], patience) },
+		func(ctx context.Context) error { return r.readFrom(ctx, r.honest[faulty:], patience) },
+		func(ctx context.Context) error { return r.readFrom(ctx, r.honest[:faulty], tooFewWait) },
+		r.readHistory,
+	}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fenceProducers settles every send whose outcome is still unknown.
+func (r *run) fenceProducers(ctx context.Context) error {
+	return each(r.nodes[producer], func(n *node) error {
+		client, err := tallylog.Dial(ctx, clusterDir(r.Dir).MemberProfile(n.Member))
+		if err != nil {
+			return err
+		}
+		u := user{part: n.part, diary: r.diary, client: client}
+		return errors.Join(await(ctx, n.name()+" to reopen", func(ctx context.Context) bool {
+			_, _, err := u.open(ctx)
+			return err == nil
+		}), client.Close())
+	})
+}
+
+func (r *run) awaitDrained(ctx context.Context) error {
+	return await(ctx, "the group to commit every event", func(ctx context.Context) bool {
+		group := r.describe(ctx)
+		return group != nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End })
+	})
+}
+
+// readFrom reads the whole topic with a client that can get events from only some brokers.
+func (r *run) readFrom(ctx context.Context, sources []*node, limit time.Duration) error {
+	stored, allowed := Entry{Kind: Stored}, map[string]bool{}
+	for _, n := range sources {
+		stored.Brokers, allowed[r.addresses[n.Index].Address] = append(stored.Brokers, n.Index), true
+	}
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil || allowed[address] {
+			return conn, err
+		}
+		return noFeed{conn}, nil
+	}
+	client, err := tallylog.Dial(ctx, clusterDir(r.Dir).Profile(), tallylog.WithDialer(dial))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	records, err := collect(client.Read(ctx, tallylog.Span{Topic: devnet.Topic, UntilEnd: true}))
+	stored.Events = received(records)
+	r.note(stored)
+	if err != nil && len(sources) > faulty {
+		return fmt.Errorf("reading from brokers %v: %w", stored.Brokers, err)
+	}
+	return nil
+}
+
+// noFeed breaks a connection for deliveries, which names its channel in its TLS hello.
+type noFeed struct{ net.Conn }
+
+func (c noFeed) Write(b []byte) (int, error) {
+	if bytes.Contains(b, []byte("tallylog/feed/")) {
+		return 0, errCut
+	}
+	return c.Conn.Write(b)
+}
+
+func (r *run) readHistory(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	all := tallylog.HistoryFilter{Group: devnet.Group}
+	ledger, noLedger := collect(r.client.Ledger(ctx, all))
+	moves, noMoves := collect(r.client.Moves(ctx, all))
+	rejections, noRejections := collect(r.client.Rejected(ctx, all))
+	r.note(Entry{Kind: History, Ledger: ledger, Moves: moves, Rejections: rejections})
+	return errors.Join(noLedger, noMoves, noRejections)
+}
+
+func collect[T any](items iter.Seq2[T, error]) (list []T, _ error) {
+	for item, err := range items {
+		if err != nil {
+			return list, err
+		}
+		list = append(list, item)
+	}
+	return list, nil
+}

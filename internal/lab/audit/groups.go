@@ -1,0 +1,202 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog"
+)
+
+// tenure is one epoch of one lane.
+type tenure struct {
+	lane  int
+	epoch uint64
+}
+
+func tenureOf(f tallylog.Fence) tenure { return tenure{f.Lane, f.Epoch} }
+
+// oneOwner: each epoch is granted once, and only its owner is told of it, is called, or
+// commits in it. It commits only while the epoch lasts, and its calls for a lane never overlap.
+func (j *judge) oneOwner() {
+	epochs := map[int]uint64{}
+	for _, m := range j.history.Moves {
+		if m.Worker != 0 {
+			j.require(m.Epoch == epochs[m.Lane]+1, "lane %d went from epoch %d to %d", m.Lane, epochs[m.Lane], m.Epoch)
+			epochs[m.Lane] = m.Epoch
+		}
+	}
+	process := map[uint64]string{}
+	for _, e := range j.of[Joined] {
+		process[e.Worker] = e.Who
+	}
+	for _, e := range slices.Concat(j.of[Granted], j.of[Handled]) {
+		owner := j.grants[tenureOf(e.Fence)].Worker
+		j.require(process[owner] == e.Who, "%s had %+v, which was granted to worker %d", e.Who, e.Fence, owner)
+	}
+	for _, d := range j.of[Described] {
+		for _, l := range d.Group.Lanes {
+			j.require(l.Owner == 0 || l.Owner == j.grants[tenure{l.Lane, l.Epoch}].Worker, "%+v was described, and never granted", l)
+		}
+	}
+	for _, c := range j.history.Ledger {
+		grant := j.grants[tenure{c.Lane, c.Epoch}]
+		next, ended := j.grants[tenure{c.Lane, c.Epoch + 1}]
+		j.require(c.Worker == grant.Worker && grant.Height <= c.Height && (!ended || c.Height <= next.Height), "%+v is not its lane's owner's", c.HistoryEntry)
+	}
+	type holder struct {
+		who  string
+		lane int
+	}
+	busyUntil := map[holder]int64{}
+	for _, e := range j.of[Handled] {
+		h := holder{e.Who, e.Fence.Lane}
+		j.require(e.Began >= busyUntil[h], "%s was called for %+v while it had a call in hand", e.Who, e.Fence)
+		busyUntil[h] = e.At
+	}
+}
+
+// commitWasHandled: the ledger credits each offset once, to an epoch in which the handler
+// settled or rejected it. It lists each such rejection, and each commit that a worker was told of.
+func (j *judge) commitWasHandled() {
+	type delivery struct {
+		position
+		epoch uint64
+	}
+	outcomes := map[delivery]Outcome{}
+	for _, h := range j.of[Handled] {
+		for _, e := range h.Events {
+			if h.Outcome == Done || h.Outcome == Rejected && e.Offset == h.Number {
+				outcomes[delivery{e.position(), h.Fence.Epoch}] = h.Outcome
+			}
+		}
+	}
+	listed := map[delivery]bool{}
+	for _, r := range j.history.Rejections {
+		listed[delivery{position{r.Lane, r.Offset}, r.Epoch}] = true
+	}
+	committed, credits := map[int]uint64{}, map[tallylog.Commit]bool{}
+	for _, c := range j.history.Ledger {
+		j.require(c.From == committed[c.Lane] && c.To > c.From, "lane %d was committed from %d to %d after %d", c.Lane, c.From, c.To, committed[c.Lane])
+		committed[c.Lane] = c.To
+		credits[tallylog.Commit{Worker: c.Worker, Lane: c.Lane, Epoch: c.Epoch, From: c.From, To: c.To}] = true
+		for offset := c.From; offset < c.To; offset++ {
+			d := delivery{position{c.Lane, offset}, c.Epoch}
+			j.require(outcomes[d] != "" && (outcomes[d] == Rejected) == listed[d], "%+v is committed: handled %q, listed as rejected %t", d, outcomes[d], listed[d])
+		}
+	}
+	j.require(maps.Equal(committed, j.ends), "the ledger ends at %v, and the lanes at %v", committed, j.ends)
+	for _, e := range j.of[Committed] {
+		told := tallylog.Commit{Worker: e.Worker, Lane: e.Fence.Lane, Epoch: e.Fence.Epoch, From: e.Fence.Offset, To: e.Number}
+		j.require(credits[told], "%s was told of %+v, which the ledger lacks", e.Who, told)
+	}
+}
+
+// resumeAtCommit: an owner starts where earlier epochs' commits ended, and passes over only what it has rejected.
+func (j *judge) resumeAtCommit() {
+	next := map[tenure]uint64{}
+	for _, g := range j.of[Granted] {
+		var committed uint64
+		for _, c := range j.history.Ledger {
+			if c.Lane == g.Fence.Lane && c.Epoch < g.Fence.Epoch {
+				committed = c.To
+			}
+		}
+		j.require(g.Fence.Offset == committed, "%s was granted %+v, but %d was committed", g.Who, g.Fence, committed)
+		next[tenureOf(g.Fence)] = committed
+	}
+	rejected := map[tallylog.Fence]bool{}
+	for _, h := range j.of[Handled] {
+		want := h.Fence
+		for want.Offset = next[tenureOf(want)]; rejected[want]; {
+			want.Offset++
+		}
+		j.require(h.Fence == want, "%s was called for %+v where %d was next", h.Who, h.Fence, want.Offset)
+		switch h.Outcome {
+		case Done:
+			next[tenureOf(want)] = h.Fence.Offset + uint64(len(h.Events))
+		case Rejected:
+			want.Offset = h.Number
+			rejected[want] = true
+		}
+	}
+}
+
+// cleanHandoff: an owner that hands a lane over has committed all that it settled.
+func (j *judge) cleanHandoff() {
+	orderly := []tallylog.Cause{tallylog.CauseBalance, tallylog.CauseLeave, tallylog.CauseRelease, tallylog.CauseStall}
+	for _, h := range j.of[Handled] {
+		if next := j.grants[tenure{h.Fence.Lane, h.Fence.Epoch + 1}]; h.Outcome == Done && slices.Contains(orderly, next.Cause) {
+			j.require(h.Fence.Offset+uint64(len(h.Events)) <= next.Offset, "%s settled %+v, yet handed over at %d", h.Who, h.Fence, next.Offset)
+		}
+	}
+}
+
+// fewestMoves: a group at rest is even, and between two such states that at most one
+// worker's coming or going divides, exactly the lanes that had to move did.
+func (j *judge) fewestMoves() {
+	known := map[uint64]bool{}
+	for _, d := range j.of[Described] {
+		for _, w := range d.Group.Workers {
+			known[w.ID] = true
+		}
+	}
+	var before, previous Entry
+	var newest, newestBefore uint64 // worker ids rise by one with each join
+	for _, d := range j.of[Described] {
+		for _, w := range d.Group.Workers {
+			newest = max(newest, w.ID)
+		}
+		// Lanes are planned at the end of a block, so one description may show a join that is not yet acted on.
+		steady := previous.Group != nil && previous.At < d.Began && previous.Group.Version == d.Group.Version && slices.Equal(previous.Group.Workers, d.Group.Workers)
+		previous = d
+		counts := restingCounts(d.Group)
+		if len(counts) == 0 || !steady {
+			continue
+		}
+		spread := slices.Collect(maps.Values(counts))
+		j.require(slices.Max(spread)-slices.Min(spread) <= 1, "at rest, workers had %v lanes", counts)
+		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
+			j.judgeStep(before.Group, d.Group, int(newest-newestBefore))
+		}
+		before, newestBefore = d, newest
+	}
+}
+
+func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins int) {
+	departures := len(before.Workers) + joins - len(after.Workers)
+	if joins+departures > 1 {
+		return
+	}
+	staying := restingCounts(after)
+	moved, needed := 0, joins*len(after.Lanes)/len(after.Workers)
+	for i, l := range before.Lanes {
+		if _, stays := staying[l.Owner]; !stays {
+			needed++
+		}
+		for epoch := l.Epoch + 1; epoch <= after.Lanes[i].Epoch; epoch++ {
+			if cause := j.grants[tenure{l.Lane, epoch}].Cause; cause == tallylog.CauseStall || cause == tallylog.CauseDeadline {
+				return // the stall rule moves lanes of its own accord
+			}
+			moved++
+		}
+	}
+	j.require(moved == needed, "%d lanes moved from version %d to %d, where %d had to", moved, before.Version, after.Version, needed)
+}
+
+// restingCounts returns each worker's number of lanes, or nothing if the group is changing or holds a member back.
+func restingCounts(g *tallylog.GroupInfo) map[uint64]int {
+	counts := map[uint64]int{}
+	for _, w := range g.Workers {
+		if w.Leaving || len(g.Penalties) > 0 {
+			return nil
+		}
+		counts[w.ID] = 0
+	}
+	for _, l := range g.Lanes {
+		if l.Owner == 0 || l.Moving != "" {
+			return nil
+		}
+		counts[l.Owner]++
+	}
+	return counts
+}

@@ -1,0 +1,165 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog"
+)
+
+// maxViolations is how many each check lists.
+const maxViolations = 5
+
+// Verdict is what one check found.
+type Verdict struct {
+	Check string
+	// Judged counts the things that it compared. With none, passing means nothing.
+	Judged     int
+	Violations []string
+}
+
+var checks = []struct {
+	name string
+	run  func(*judge)
+}{
+	{"progress", (*judge).progress},
+	{"acknowledged-is-stored", (*judge).acknowledgedIsStored},
+	{"one-order", (*judge).oneOrder},
+	{"stored-once-in-order", (*judge).storedOnceInOrder},
+	{"exact-cursor", (*judge).exactCursor},
+	{"only-what-was-sent", (*judge).onlyWhatWasSent},
+	{"enough-copies", (*judge).enoughCopies},
+	{"one-owner", (*judge).oneOwner},
+	{"commit-was-handled", (*judge).commitWasHandled},
+	{"resume-at-commit", (*judge).resumeAtCommit},
+	{"fewest-moves", (*judge).fewestMoves},
+	{"clean-handoff", (*judge).cleanHandoff},
+	{"no-quorum-no-write", (*judge).noQuorumNoWrite},
+	{"refused-is-final", (*judge).refusedIsFinal},
+	{"never-stale", (*judge).neverStale},
+	{"catch-up-first", (*judge).catchUpFirst},
+}
+
+type position struct {
+	lane   int
+	offset uint64
+}
+
+type send struct {
+	session string
+	number  uint64
+}
+
+// judge is a record, indexed.
+type judge struct {
+	verdict *Verdict
+	record  []Entry
+	of      map[Kind][]Entry
+	sends   map[send]Entry
+	// log is what the honest brokers held at the end, and places where each sum is in it.
+	log     map[position]uint64
+	places  map[uint64][]position
+	ends    map[int]uint64
+	history Entry
+	grants  map[tenure]tallylog.LaneMove
+}
+
+// Judge runs every check on a record that is in order of time. If the run did not get
+// to its end, there is nothing to compare with, and only the first check runs.
+func Judge(record []Entry) []Verdict {
+	j := index(record)
+	var verdicts []Verdict
+	for _, check := range checks {
+		j.verdict = &Verdict{Check: check.name}
+		check.run(j)
+		verdicts = append(verdicts, *j.verdict)
+		if len(j.of[History]) == 0 {
+			break
+		}
+	}
+	return verdicts
+}
+
+func index(record []Entry) *judge {
+	j := &judge{
+		record: record, of: map[Kind][]Entry{}, sends: map[send]Entry{}, grants: map[tenure]tallylog.LaneMove{},
+		log: map[position]uint64{}, places: map[uint64][]position{}, ends: map[int]uint64{},
+	}
+	for _, e := range record {
+		j.of[e.Kind] = append(j.of[e.Kind], e)
+		switch {
+		case e.Kind == Sent:
+			j.sends[send{e.Session, e.Number}] = e
+		case e.Kind == History:
+			j.history = e
+		case e.Kind == Stored && len(j.of[Stored]) == 1:
+			for _, event := range e.Events {
+				at := event.position()
+				j.log[at], j.places[event.Sum], j.ends[at.lane] = event.Sum, append(j.places[event.Sum], at), at.offset+1
+			}
+		}
+	}
+	for _, m := range j.history.Moves {
+		if m.Worker != 0 {
+			j.grants[tenure{m.Lane, m.Epoch}] = m
+		}
+	}
+	return j
+}
+
+func (e Event) position() position { return position{e.Lane, e.Offset} }
+
+func (j *judge) require(holds bool, format string, args ...any) {
+	j.verdict.Judged++
+	if !holds && len(j.verdict.Violations) < maxViolations {
+		j.verdict.Violations = append(j.verdict.Violations, fmt.Sprintf(format, args...))
+	}
+}
+
+func (j *judge) deliveries() []Entry { return slices.Concat(j.of[Handled], j.of[Read], j.of[Stored]) }
+
+// progress: faults cost only time, and no process ends by itself.
+func (j *judge) progress() {
+	for _, e := range j.of[Hung] {
+		j.require(false, "%s", e.Note)
+	}
+	j.require(len(j.of[History]) > 0, "the run did not get to its end")
+}
+
+// catchUpFirst: a broker with an old or empty disk votes only once it has what was decided before it started.
+func (j *judge) catchUpFirst() {
+	for _, e := range j.of[Returned] {
+		j.require(e.Number >= e.Height, "%s voted at height %d, though others had %d before it started", e.Note, e.Number, e.Height)
+	}
+}
+
+// neverStale: a description shows every append, commit and epoch that anyone had seen before it was asked for.
+func (j *judge) neverStale() {
+	type marks struct{ end, committed, epoch uint64 }
+	seen := map[int]marks{}
+	raise := func(lane int, m marks) {
+		old := seen[lane]
+		seen[lane] = marks{max(old.end, m.end), max(old.committed, m.committed), max(old.epoch, m.epoch)}
+	}
+	earlier := j.record
+	for _, d := range slices.SortedFunc(slices.Values(j.of[Described]), byBeginning) {
+		for ; len(earlier) > 0 && earlier[0].At < d.Began; earlier = earlier[1:] {
+			switch e := earlier[0]; e.Kind {
+			case Answered, Read, Handled:
+				for _, event := range e.Events {
+					raise(event.Lane, marks{end: event.Offset + 1})
+				}
+			case Granted, Committed:
+				raise(e.Fence.Lane, marks{committed: max(e.Fence.Offset, e.Number), epoch: e.Fence.Epoch})
+			case Described:
+				for _, l := range e.Group.Lanes {
+					raise(l.Lane, marks{l.End, l.Committed, l.Epoch})
+				}
+			}
+		}
+		for _, l := range d.Group.Lanes {
+			m := seen[l.Lane]
+			j.require(l.End >= m.end && l.Committed >= m.committed && l.Epoch >= m.epoch, "%+v was described after %+v had been seen", l, m)
+		}
+	}
+}

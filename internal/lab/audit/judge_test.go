@@ -1,0 +1,209 @@
+package audit
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyway/tallylog"
+)
+
+// story is a small record in which every promise holds. Each entry has a name, for doctoring.
+type story struct {
+	names   []string
+	entries map[string]*Entry
+}
+
+func (s *story) add(name string, e Entry) {
+	e.At = int64(10 * (len(s.names) + 1))
+	e.Began = e.At - 1
+	s.names, s.entries[name] = append(s.names, name), &e
+}
+
+func (s *story) judge() []Verdict {
+	var record []Entry
+	for _, name := range s.names {
+		if e := s.entries[name]; e != nil {
+			record = append(record, *e)
+		}
+	}
+	return Judge(record)
+}
+
+func fence(lane int, epoch, offset uint64) tallylog.Fence {
+	return tallylog.Fence{Lane: lane, Epoch: epoch, Offset: offset}
+}
+
+func at(height uint64, lane int, epoch, worker uint64) tallylog.HistoryEntry {
+	return tallylog.HistoryEntry{Height: height, Lane: lane, Epoch: epoch, Worker: worker}
+}
+
+// newStory has worker a own both lanes, until b joins and is handed lane 1.
+func newStory() *story {
+	s := &story{entries: map[string]*Entry{}}
+	s.add("open", Entry{Kind: Opened, Producer: "p", Session: "s"})
+	s.add("send 1", Entry{Kind: Sent, Producer: "p", Session: "s", Number: 1, Events: []Event{{Sum: 11}, {Sum: 12}}})
+	s.add("answer 1", Entry{Kind: Answered, Session: "s", Number: 1, Outcome: Done, Events: []Event{{0, 0, 0}, {1, 0, 0}}})
+	s.add("join a", Entry{Kind: Joined, Who: "a", Worker: 1})
+	s.add("grant a0", Entry{Kind: Granted, Who: "a", Fence: fence(0, 1, 0)})
+	s.add("grant a1", Entry{Kind: Granted, Who: "a", Fence: fence(1, 1, 0)})
+	for _, name := range []string{"alone", "still alone"} {
+		s.add(name, Entry{Kind: Described, Group: &tallylog.GroupInfo{
+			Version: 1, Workers: []tallylog.GroupWorker{{ID: 1}},
+			Lanes: []tallylog.GroupLane{{Lane: 0, Owner: 1, Epoch: 1, End: 1}, {Lane: 1, Owner: 1, Epoch: 1, End: 1}},
+		}})
+	}
+	s.add("call a1", Entry{Kind: Handled, Who: "a", Fence: fence(1, 1, 0), Outcome: Done, Events: []Event{{1, 0, 12}}})
+	s.add("commit a1", Entry{Kind: Committed, Who: "a", Worker: 1, Fence: fence(1, 1, 0), Number: 1})
+	s.add("join b", Entry{Kind: Joined, Who: "b", Worker: 2})
+	s.add("grant b", Entry{Kind: Granted, Who: "b", Fence: fence(1, 2, 1)})
+	for _, name := range []string{"both", "still both"} {
+		s.add(name, Entry{Kind: Described, Group: &tallylog.GroupInfo{
+			Version: 2, Workers: []tallylog.GroupWorker{{ID: 1}, {ID: 2}},
+			Lanes: []tallylog.GroupLane{{Lane: 0, Owner: 1, Epoch: 1, End: 1}, {Lane: 1, Owner: 2, Epoch: 2, Committed: 1, End: 1}},
+		}})
+	}
+	s.add("send 2", Entry{Kind: Sent, Producer: "p", Session: "s", Number: 2, Events: []Event{{Sum: 13}}})
+	s.add("outage", Entry{Kind: Outage})
+	s.entries["outage"].Began -= 15
+	s.add("answer 2", Entry{Kind: Answered, Session: "s", Number: 2, Outcome: Done, Events: []Event{{0, 1, 0}}})
+	s.add("reopen", Entry{Kind: Opened, Producer: "p", Session: "t", Number: 2})
+	s.add("send 3", Entry{Kind: Sent, Producer: "p", Session: "s", Number: 3, Events: []Event{{Sum: 14}}})
+	s.add("answer 3", Entry{Kind: Answered, Session: "s", Number: 3, Outcome: Refused})
+	s.add("reject a0", Entry{Kind: Handled, Who: "a", Fence: fence(0, 1, 0), Outcome: Rejected, Events: []Event{{0, 0, 11}, {0, 1, 13}}})
+	s.add("call a0", Entry{Kind: Handled, Who: "a", Fence: fence(0, 1, 1), Outcome: Done, Events: []Event{{0, 1, 13}}})
+	s.add("read", Entry{Kind: Read, Who: "r", Events: []Event{{0, 0, 11}, {0, 1, 13}}})
+	s.add("return", Entry{Kind: Returned, Height: 8, Number: 9})
+	s.add("stored", Entry{Kind: Stored, Brokers: []int{0, 1, 2}, Events: []Event{{0, 0, 11}, {1, 0, 12}, {0, 1, 13}}})
+	s.add("stored too", Entry{Kind: Stored, Brokers: []int{2, 3, 4}, Events: []Event{{0, 0, 11}, {1, 0, 12}, {0, 1, 13}}})
+	s.add("too few", Entry{Kind: Stored, Brokers: []int{0, 1}})
+	s.add("history", Entry{
+		Kind:       History,
+		Ledger:     []tallylog.LedgerEntry{{HistoryEntry: at(3, 1, 1, 1), To: 1}, {HistoryEntry: at(5, 0, 1, 1), To: 2}},
+		Rejections: []tallylog.RejectedEvent{{HistoryEntry: at(5, 0, 1, 1)}},
+		Moves: []tallylog.LaneMove{
+			{HistoryEntry: at(1, 0, 1, 1)}, {HistoryEntry: at(1, 1, 1, 1)},
+			{HistoryEntry: at(3, 1, 2, 2), Previous: 1, Offset: 1, Cause: tallylog.CauseBalance},
+		},
+	})
+	return s
+}
+
+func TestASoundRecordPassesEveryCheck(t *testing.T) {
+	verdicts := newStory().judge()
+	if len(verdicts) != len(checks) {
+		t.Errorf("%d of %d checks ran", len(verdicts), len(checks))
+	}
+	for _, v := range verdicts {
+		if v.Judged == 0 || len(v.Violations) > 0 {
+			t.Errorf("%+v", v)
+		}
+	}
+}
+
+func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
+	type record = map[string]*Entry
+	doctorings := map[string]map[string]func(record){
+		"progress": {
+			"a wait in vain":    func(r record) { r["return"].Kind = Hung },
+			"a run with no end": func(r record) { delete(r, "history") },
+		},
+		"acknowledged-is-stored": {
+			"some brokers lack an event": func(r record) { r["stored too"].Events = r["stored too"].Events[:2] },
+			"a wrong position":           func(r record) { r["answer 2"].Events[0].Offset = 0 },
+		},
+		"one-order": {
+			"a reader sees another order": func(r record) { r["read"].Events = []Event{{0, 0, 13}, {0, 1, 11}} },
+			"a reader jumps":              func(r record) { r["read"].Events = r["read"].Events[1:] },
+			"a batch is not at its fence": func(r record) { r["call a0"].Fence.Offset = 0 },
+		},
+		"stored-once-in-order": {
+			"a retry is stored twice": func(r record) { r["stored"].Events = append(r["stored"].Events, Event{0, 2, 13}) },
+			"half a send is stored":   func(r record) { r["stored"].Events = slices.Delete(r["stored"].Events, 1, 2) },
+			"a row is missing":        func(r record) { r["send 2"].Number = 3 },
+			"rows change places":      func(r record) { r["stored"].Events = []Event{{0, 0, 13}, {1, 0, 12}, {0, 1, 11}} },
+		},
+		"exact-cursor": {
+			"it is behind": func(r record) { r["reopen"].Number = 1 },
+			"it is ahead":  func(r record) { r["reopen"].Number = 3 },
+		},
+		"only-what-was-sent": {"a forgery": func(r record) { r["call a0"].Events[0].Sum = 99 }},
+		"enough-copies":      {"f copies are trusted": func(r record) { r["too few"].Events = []Event{{0, 0, 11}} }},
+		"one-owner": {
+			"two workers in one epoch":  func(r record) { r["call a0"].Who = "b" },
+			"an epoch is granted twice": func(r record) { r["history"].Moves[2].Epoch = 1 },
+			"a stale commit":            func(r record) { r["history"].Ledger[0].Height = 4 },
+			"a stranger's commit":       func(r record) { r["history"].Ledger[1].Worker = 2 },
+			"calls overlap":             func(r record) { r["call a0"].Began -= 15 },
+		},
+		"commit-was-handled": {
+			"it passes a failed call":  func(r record) { r["call a0"].Outcome = Failed },
+			"a silent rejection":       func(r record) { r["history"].Rejections = nil },
+			"it is credited twice":     func(r record) { r["history"].Ledger = append(r["history"].Ledger, r["history"].Ledger[1]) },
+			"an accepted one vanishes": func(r record) { r["commit a1"].Number = 2 },
+		},
+		"resume-at-commit": {
+			"a new owner starts early": func(r record) { r["grant b"].Fence.Offset = 0 },
+			"an owner skips":           func(r record) { r["reject a0"].Outcome = Failed },
+		},
+		"fewest-moves": {
+			"a lane moves and comes back": func(r record) { r["still both"].Group.Lanes[0].Epoch = 3 },
+			"a newcomer gets nothing":     func(r record) { r["still both"].Group.Lanes[1].Owner = 1 },
+		},
+		"clean-handoff":      {"a settled event is handed on": func(r record) { r["history"].Moves[2].Offset = 0 }},
+		"no-quorum-no-write": {"an acknowledgement in an outage": func(r record) { r["outage"].At += 15 }},
+		"refused-is-final": {
+			"a refused send is stored": func(r record) { r["answer 2"].Outcome = Refused },
+			"an error of neither kind": func(r record) { r["answer 3"].Outcome = Failed },
+		},
+		"never-stale": {
+			"a commit moves back": func(r record) { r["still both"].Group.Lanes[1].Committed = 0 },
+			"an append is missed": func(r record) { r["alone"].Group.Lanes[0].End = 0 },
+		},
+		"catch-up-first": {"a vote from an old disk": func(r record) { r["return"].Number = 7 }},
+	}
+	for _, check := range checks {
+		if len(doctorings[check.name]) == 0 {
+			t.Errorf("nothing shows that %s can fail", check.name)
+		}
+		for name, doctor := range doctorings[check.name] {
+			s := newStory()
+			doctor(s.entries)
+			if !slices.ContainsFunc(s.judge(), func(v Verdict) bool { return v.Check == check.name && len(v.Violations) > 0 }) {
+				t.Errorf("%s passes although: %s", check.name, name)
+			}
+		}
+	}
+}
+
+func TestTheGuaranteesNameEveryCheckAndOnlyTestsThatExist(t *testing.T) {
+	const root = "../../.."
+	page, err := os.ReadFile(filepath.Join(root, "docs/guarantees.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, check := range checks {
+		if !strings.Contains(string(page), "`"+check.name+"`") {
+			t.Errorf("the page does not name the check %s", check.name)
+		}
+	}
+	var rows int
+	for _, row := range regexp.MustCompile("(?m)^\\| `([a-z/.]+)` \\| (.*)$").FindAllStringSubmatch(string(page), -1) {
+		rows++
+		files, _ := filepath.Glob(filepath.Join(root, row[1], "*_test.go"))
+		for _, test := range regexp.MustCompile(`Test\w+`).FindAllString(row[2], -1) {
+			if !slices.ContainsFunc(files, func(file string) bool {
+				source, _ := os.ReadFile(file)
+				return strings.Contains(string(source), "\nfunc "+test+"(")
+			}) {
+				t.Errorf("%s has no %s", row[1], test)
+			}
+		}
+	}
+	if rows == 0 {
+		t.Error("the page has no table of tests")
+	}
+}

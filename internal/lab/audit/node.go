@@ -1,0 +1,110 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+type role string
+
+const (
+	broker   role = "broker"
+	relay    role = "relay"
+	producer role = "producer"
+	worker   role = "worker"
+	reader   role = "reader"
+)
+
+// part is all that a process is told.
+type part struct {
+	Dir    string
+	Role   role
+	Index  int
+	Member int
+	Seed   uint64
+	Rate   int // a producer's events a second
+	Lies   []string
+	Gang   []wire.MemberID
+}
+
+func (p part) name() string { return fmt.Sprint(p.Role, "-", p.Index) }
+
+// Play is the whole life of one process that Run started.
+func Play(ctx context.Context, encoded string) error {
+	var p part
+	if err := json.Unmarshal([]byte(encoded), &p); err != nil {
+		return err
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // it ends when the parent does
+		os.Exit(1)
+	}()
+	cable := plugIn(context.WithoutCancel(ctx), p.Dir, p.name())
+	switch p.Role {
+	case broker:
+		cfg, err := config.LoadBroker(clusterDir(p.Dir).Broker(p.Index))
+		if err != nil {
+			return err
+		}
+		return p.serve(cable, &cfg.Listen, func(o server.Option) error { return server.RunBroker(ctx, cfg, slog.Default(), o) })
+	case relay:
+		cfg, err := config.LoadRelay(clusterDir(p.Dir).Relay(p.Index))
+		if err != nil {
+			return err
+		}
+		return p.serve(cable, &cfg.Listen, func(o server.Option) error { return server.RunRelay(ctx, cfg, slog.Default(), o) })
+	default:
+		return p.use(ctx, cable)
+	}
+}
+
+// serve runs a server with its sockets on the cable. Its own listener is moved aside, and stays idle.
+func (p part) serve(cable *cable, listen *string, run func(server.Option) error) error {
+	listener, err := net.Listen("tcp", *listen)
+	if err != nil {
+		return err
+	}
+	*listen = "127.0.0.1:0"
+	return run(func(h *server.Host) {
+		h.Network = transport.NewTLS(transport.TLSConfig{
+			Trust: h.Trust, Credential: h.Credential.Current, Listener: cabledListener{listener, cable}, Dial: cable.dial,
+		})
+		h.Network, h.Disk = liar.Wrap(liar.Config{
+			Loop: h.Loop, Network: h.Network, Disk: h.Disk, Trust: h.Trust, Credential: h.Credential, Notary: h.Notary,
+			Lies: p.Lies, Gang: p.Gang, Active: func() bool { return true }, Tally: &liar.Tally{},
+		})
+	})
+}
+
+func (p part) use(ctx context.Context, cable *cable) error {
+	d, err := openDiary(p.Dir, fmt.Sprint(p.name(), ".", os.Getpid()))
+	if err != nil {
+		return err
+	}
+	client, err := tallylog.Dial(ctx, clusterDir(p.Dir).MemberProfile(p.Member), tallylog.WithDialer(cable.dial))
+	if err != nil {
+		return err
+	}
+	u := user{p, d, client, devnet.MemberName(p.Member)}
+	attempt := map[role]func(context.Context) error{producer: u.produce, worker: u.work, reader: u.read}[p.Role]
+	for ctx.Err() == nil {
+		if err := attempt(ctx); err != nil {
+			slog.Warn("starting again", "error", err)
+			pause(ctx, retryPause)
+		}
+	}
+	return client.Close()
+}

@@ -1,0 +1,152 @@
+// Package audit tests the promises from outside, as a second opinion to the lab's
+// checker, with which it shares no code. Every broker, relay and client is a process
+// of its own. Clients use only the public API, and write down each call and answer.
+// Run injects the faults, and Judge holds the record against each promise.
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog"
+)
+
+const recordSuffix = ".jsonl"
+
+// Kind says what an entry tells of, and so which of its fields are set.
+type Kind string
+
+// The kinds of entry.
+const (
+	Opened    Kind = "opened"    // Producer, Session, and the cursor as Number
+	Sent      Kind = "sent"      // Producer, Session, Number, Events; written before the call
+	Answered  Kind = "answered"  // Session, Number, Outcome and, if Done, the positions as Events
+	Joined    Kind = "joined"    // Worker
+	Granted   Kind = "granted"   // Fence
+	Handled   Kind = "handled"   // Fence, Events, Outcome and, if Rejected, that offset as Number
+	Lost      Kind = "lost"      // Fence
+	Committed Kind = "committed" // Worker, Fence, and the end as Number
+	Described Kind = "described" // Group
+	Read      Kind = "read"      // Events, from a reader that began at offset 0
+	Stored    Kind = "stored"    // Events: all that Brokers alone served at the end
+	History   Kind = "history"   // Ledger, Moves, Rejections, at the end
+	Fault     Kind = "fault"     // Note
+	Outage    Kind = "outage"    // more than f brokers were dead from Began to At
+	Returned  Kind = "returned"  // a broker with a lost disk voted at height Number; others had Height before it started
+	Hung      Kind = "hung"      // Note says what never happened
+)
+
+// Outcome is how a send or a handler call ended.
+type Outcome string
+
+// The outcomes.
+const (
+	Done     Outcome = "done"
+	Refused  Outcome = "refused"
+	Unknown  Outcome = "unknown"
+	Failed   Outcome = "failed" // for a send, neither refused nor unknown, or both
+	Rejected Outcome = "rejected"
+)
+
+// Event is a position, a sum of all that an event carries, or both.
+type Event struct {
+	Lane   int    `json:",omitzero"`
+	Offset uint64 `json:",omitzero"`
+	Sum    uint64 `json:",omitzero"`
+}
+
+// Entry is one line of the record.
+type Entry struct {
+	Kind Kind
+	Who  string // one life of one process
+	// Began and At are when the call began and ended, in Unix nanoseconds.
+	Began, At int64
+
+	Producer   string                   `json:",omitzero"`
+	Session    string                   `json:",omitzero"`
+	Number     uint64                   `json:",omitzero"`
+	Outcome    Outcome                  `json:",omitzero"`
+	Worker     uint64                   `json:",omitzero"`
+	Fence      tallylog.Fence           `json:",omitzero"`
+	Events     []Event                  `json:",omitzero"`
+	Group      *tallylog.GroupInfo      `json:",omitzero"`
+	Brokers    []int                    `json:",omitzero"`
+	Height     uint64                   `json:",omitzero"`
+	Ledger     []tallylog.LedgerEntry   `json:",omitzero"`
+	Moves      []tallylog.LaneMove      `json:",omitzero"`
+	Rejections []tallylog.RejectedEvent `json:",omitzero"`
+	Note       string                   `json:",omitzero"`
+}
+
+func now() int64 { return time.Now().UnixNano() }
+
+func sum(member string, key, value []byte, headers []tallylog.Header, stamp time.Time) uint64 {
+	h := fnv.New64a()
+	fmt.Fprintf(h, "%q %x %x %q %d", member, key, value, headers, stamp.UnixNano())
+	return h.Sum64()
+}
+
+func received(records []tallylog.Record) []Event {
+	events := make([]Event, len(records))
+	for i, r := range records {
+		events[i] = Event{r.Lane, r.Offset, sum(r.Member, r.Key, r.Value, r.Headers, r.Timestamp)}
+	}
+	return events
+}
+
+// diary is one process's part of the record. Nothing is buffered, so a kill loses nothing.
+type diary struct {
+	who  string
+	file *os.File
+}
+
+func openDiary(dir, who string) (diary, error) {
+	file, err := os.OpenFile(filepath.Join(dir, who+recordSuffix), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	return diary{who, file}, err
+}
+
+func (d diary) note(e Entry) {
+	e.Who, e.At = d.who, now()
+	if err := json.NewEncoder(d.file).Encode(e); err != nil {
+		panic(err) // an audit with holes in its record must not pass
+	}
+}
+
+// Load returns the record that a run left in a folder, in order of time.
+func Load(dir string) ([]Entry, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var record []Entry
+	for _, file := range files {
+		if filepath.Ext(file.Name()) != recordSuffix {
+			continue
+		}
+		text, err := os.ReadFile(filepath.Join(dir, file.Name()))
+		if err != nil {
+			return nil, err
+		}
+		whole := text[:bytes.LastIndexByte(text, '\n')+1] // a kill may cut the last line short
+		for line := range bytes.Lines(whole) {
+			var e Entry
+			if err := json.Unmarshal(line, &e); err != nil {
+				return nil, fmt.Errorf("%s: %w", file.Name(), err)
+			}
+			record = append(record, e)
+		}
+	}
+	if len(record) == 0 {
+		return nil, errors.New(dir + " holds no record")
+	}
+	slices.SortStableFunc(record, func(a, b Entry) int { return cmp.Compare(a.At, b.At) })
+	return record, nil
+}

@@ -1,0 +1,173 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/devnet"
+)
+
+const (
+	retryPause = 200 * time.Millisecond
+	// sendPatience is short, so that outages end in unknown outcomes and reopened producers.
+	sendPatience = 3 * time.Second
+	maxSend      = 9 // events
+	poisonKey    = "poison"
+)
+
+// user is a program that uses the public client as the docs advise.
+type user struct {
+	part
+	diary
+	client *tallylog.Client
+	member string
+}
+
+type awaited struct {
+	number  uint64
+	pending tallylog.Pending
+}
+
+func (u user) open(ctx context.Context) (*tallylog.Producer, Entry, error) {
+	opened := Entry{Kind: Opened, Began: now(), Producer: u.name()}
+	p, err := u.client.OpenProducer(ctx, opened.Producer)
+	if err == nil {
+		opened.Session = fmt.Sprint(u.who, "@", opened.Began)
+		opened.Number, _ = strconv.ParseUint(string(p.Cursor()), 10, 64) // no cursor is row 0
+		u.note(opened)
+	}
+	return p, opened, err
+}
+
+// produce is one session of an outbox whose rows are numbered from 1. It ends at the first failure.
+func (u user) produce(ctx context.Context) error {
+	p, opened, err := u.open(ctx)
+	if err != nil {
+		return err
+	}
+	session, number := opened.Session, opened.Number
+	sending, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	queue := make(chan awaited, 4096)
+	var waiting sync.WaitGroup
+	waiting.Go(func() {
+		for a := range queue {
+			patient, cancel := context.WithTimeout(context.Background(), sendPatience)
+			positions, err := a.pending.Wait(patient)
+			cancel()
+			if u.answer(session, a.number, positions, err); err != nil {
+				stop(err)
+			}
+		}
+	})
+	random := rand.New(rand.NewPCG(u.Seed, number))
+	for due := time.Now(); pause(sending, time.Until(due)); {
+		number++
+		events, sums := u.row(random, fmt.Sprint(session, "#", number))
+		u.note(Entry{Kind: Sent, Producer: u.name(), Session: session, Number: number, Events: sums})
+		pending, err := p.Send(sending, strconv.AppendUint(nil, number, 10), events...)
+		if err != nil {
+			u.answer(session, number, nil, err)
+			break
+		}
+		queue <- awaited{number, pending}
+		due = due.Add(time.Duration(len(events)) * time.Second / time.Duration(u.Rate))
+	}
+	closing, cancel := context.WithTimeout(context.Background(), retryPause)
+	defer cancel()
+	err = p.Close(closing)
+	close(queue)
+	waiting.Wait()
+	return errors.Join(context.Cause(sending), err)
+}
+
+// row makes events that no other send has.
+func (u user) row(random *rand.Rand, id string) (events []tallylog.Event, sums []Event) {
+	for i := range 1 + random.IntN(maxSend) {
+		e := tallylog.Event{
+			Topic: devnet.Topic, Timestamp: time.Now(),
+			Key:     fmt.Append(nil, "account-", random.IntN(1000)),
+			Value:   fmt.Append(nil, id, "/", i, strings.Repeat(".", random.IntN(400))),
+			Headers: []tallylog.Header{{Name: "place", Value: []byte{byte(i)}}},
+		}
+		if random.IntN(2000) == 0 {
+			e.Key = []byte(poisonKey)
+		}
+		events = append(events, e)
+		sums = append(sums, Event{Sum: sum(u.member, e.Key, e.Value, e.Headers, e.Timestamp)})
+	}
+	return events, sums
+}
+
+func (u user) answer(session string, number uint64, positions []tallylog.Position, err error) {
+	e := Entry{Kind: Answered, Session: session, Number: number, Outcome: Done}
+	for _, p := range positions {
+		e.Events = append(e.Events, Event{Lane: p.Lane, Offset: p.Offset})
+	}
+	if err != nil {
+		e.Note = err.Error()
+		switch refused := errors.Is(err, tallylog.ErrRefused); {
+		case refused == errors.Is(err, tallylog.ErrUnknown):
+			e.Outcome = Failed
+		case refused:
+			e.Outcome = Refused
+		default:
+			e.Outcome = Unknown
+		}
+	}
+	u.note(e)
+}
+
+func (u user) work(ctx context.Context) error {
+	w, err := u.client.NewWorker(tallylog.WorkerConfig{
+		Group: devnet.Group, Name: u.who,
+		OnJoin:  func(id uint64) { u.note(Entry{Kind: Joined, Worker: id}) },
+		OnGrant: func(f tallylog.Fence) { u.note(Entry{Kind: Granted, Fence: f}) },
+		OnLoss:  func(l tallylog.Loss) { u.note(Entry{Kind: Lost, Fence: l.Fence, Note: string(l.Cause)}) },
+		OnCommit: func(c tallylog.Commit) {
+			u.note(Entry{Kind: Committed, Worker: c.Worker, Fence: tallylog.Fence{Lane: c.Lane, Epoch: c.Epoch, Offset: c.From}, Number: c.To})
+		},
+	}, u.handle)
+	if err != nil {
+		return err
+	}
+	return w.Run(ctx)
+}
+
+// handle rejects poison, and now and then is slow or fails.
+func (u user) handle(_ context.Context, b tallylog.Batch) error {
+	e := Entry{Kind: Handled, Began: now(), Fence: b.Fence, Events: received(b.Events), Outcome: Done}
+	defer func() { u.note(e) }()
+	for _, r := range b.Events {
+		if string(r.Key) == poisonKey {
+			e.Outcome, e.Number = Rejected, r.Offset
+			return tallylog.Reject(r.Offset, poisonKey)
+		}
+	}
+	switch rand.IntN(200) {
+	case 0:
+		time.Sleep(retryPause)
+	case 1:
+		e.Outcome = Failed
+		return errors.New("the database is busy")
+	}
+	return nil
+}
+
+func (u user) read(ctx context.Context) error {
+	u.who = fmt.Sprint(u.who, "@", now()) // each read starts at offset 0 again
+	for records, err := range u.client.ReadBatches(ctx, tallylog.Span{Topic: devnet.Topic}) {
+		if err != nil {
+			return err
+		}
+		u.note(Entry{Kind: Read, Events: received(records)})
+	}
+	return nil
+}
