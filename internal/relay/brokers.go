@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -18,6 +19,8 @@ const (
 	maxQueued = windowBytes + batch.MaxBundleBytes
 	// resendEvery keeps a hostile broker from having the window sent without end.
 	resendEvery = 250 * time.Millisecond
+	// maxFields has room for the results of as many bundles as one block can order.
+	maxFields = (1 + control.Window) * (batch.MaxBatches + 16)
 )
 
 // StreamChannel carries bundles to a broker, and results back.
@@ -50,14 +53,18 @@ func (r *Relay) dialBroker(id wire.MemberID) *broker {
 	b.link = transport.Keep(r.loop, r.Client.Network, StreamChannel, target, func(c transport.Conn) transport.Handler {
 		b.greet(c, r.stream)
 		return transport.Handler{
-			Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
+			Receive: func(f transport.Frame) (func(), error) {
+				m := new(wire.ToRelay)
+				if err := wire.DecodeAtMost(maxFields, f.Head, m); err != nil {
+					return nil, err
+				}
 				s := b.stream.Load()
 				if s == nil || wire.StreamID(m.Stream) != s.packer.Stream {
 					return nil, nil
 				}
 				claims, err := s.check(b.id, m)
 				return func() { r.heard(b, s, m.Status, claims) }, err
-			}),
+			},
 		}
 	})
 	return b
