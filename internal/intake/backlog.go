@@ -22,7 +22,9 @@ const (
 	// While more than f members' bundles are late, this broker's own link is the likely
 	// cause, and pulls would fill it further. Then a relay must be silent for crowdedGrace.
 	crowdedGrace = 250 * time.Millisecond
-	stuckAfter   = 2 * time.Second
+	// maxGrace ends the wait for a relay that sends anything but the bundle.
+	maxGrace   = time.Second
+	stuckAfter = 2 * time.Second
 )
 
 // waitingBlock is a decided block whose bundles are being gathered.
@@ -186,14 +188,14 @@ func (bl *backlog) grace(w *want) time.Duration {
 	if w.relay == nil || !w.relay.mayBring(w.ref) {
 		return 0
 	}
-	members := 0
+	members, now := 0, bl.cfg.Loop.Now()
 	for _, late := range bl.late {
 		members += min(late, 1)
 	}
 	if members > bl.cfg.Trust.Cluster().Faulty() {
-		return crowdedGrace - bl.cfg.Loop.Now().Sub(w.relay.heard)
+		return min(crowdedGrace-now.Sub(w.relay.heard), maxGrace-now.Sub(w.since))
 	}
-	return relayGrace - bl.cfg.Loop.Now().Sub(w.since)
+	return relayGrace - now.Sub(w.since)
 }
 
 func (bl *backlog) fetchAfter(wait time.Duration) {

@@ -29,7 +29,8 @@ func (ss *streams) pullGaps(p *puller) {
 	}
 }
 
-// reported returns the bundle that most peers report under a number, and those peers.
+// reported returns the bundle that most peers report under a number, and those peers, if
+// one of them must be honest. Liars alone could fill every pull with bundles of their own.
 func (ss *streams) reported(id wire.StreamID, number uint64) (batch.Ref, []wire.MemberID) {
 	ref := batch.Ref{Stream: id, Number: number}
 	var most []wire.MemberID
@@ -44,6 +45,9 @@ func (ss *streams) reported(id wire.StreamID, number uint64) (batch.Ref, []wire.
 				ref.Hash, most = hash, holders[hash]
 			}
 		}
+	}
+	if len(most) < ss.cfg.Trust.Cluster().Witnesses() {
+		return ref, nil
 	}
 	return ref, most
 }

@@ -64,10 +64,11 @@ func New(cfg Config) *Intake {
 	in := &Intake{cfg: cfg}
 	members := cfg.Trust.Cluster().Size()
 	in.writer = newWriter(&in.cfg, members, in.written)
-	in.streams = newStreams(&in.cfg, members, in.writer)
+	shares := newShares(&in.cfg)
+	in.streams = newStreams(&in.cfg, members, in.writer, shares)
 	in.puller = newPuller(&in.cfg, in.arrived)
 	in.backlog = newBacklog(&in.cfg, in.puller, in.writer)
-	in.relays = newRelays(&in.cfg, in.streams, in.writer, in.arrived)
+	in.relays = newRelays(&in.cfg, in.streams, in.writer, shares, in.arrived)
 	servePulls(&in.cfg, in.writer)
 	loop.Every(cfg.Loop, tickEvery, func() {
 		in.relays.tick()
@@ -99,6 +100,7 @@ func (in *Intake) Decided(d *control.Decided) {
 func (in *Intake) Install(height uint64, streams control.Streams) {
 	in.cfg.Loop.Post(func() {
 		in.backlog.skipTo(height)
+		in.relays.skipTo(streams)
 		if height > in.decided {
 			in.decided = height
 			in.streams.jump(streams)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/relay"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -40,10 +41,18 @@ type relays struct {
 	executed map[wire.StreamID]uint64 // the next number to execute, of open streams
 }
 
-func newRelays(cfg *Config, ss *streams, w *writer, arrived func(*batch.Bundle) bool) *relays {
-	rs := &relays{cfg: cfg, streams: ss, writer: w, arrived: arrived, shares: newShares(cfg), executed: map[wire.StreamID]uint64{}}
+func newRelays(cfg *Config, ss *streams, w *writer, sh *shares, arrived func(*batch.Bundle) bool) *relays {
+	rs := &relays{cfg: cfg, streams: ss, writer: w, arrived: arrived, shares: sh, executed: map[wire.StreamID]uint64{}}
+	rs.skipTo(cfg.Streams)
 	cfg.Network.Serve(cfg.Loop, relay.StreamChannel, rs.open)
 	return rs
+}
+
+// skipTo notes a checkpoint's streams. The results that it covers will never be sent.
+func (rs *relays) skipTo(view control.Streams) {
+	for s := range view.All() {
+		rs.executed[s.ID] = max(rs.executed[s.ID], s.Next)
+	}
 }
 
 func (rs *relays) open(c transport.Conn) transport.Handler {

@@ -20,15 +20,19 @@ const (
 	wasteRate  = 16 << 20
 	wasteBurst = 64 << 20
 	frameCost  = 32 << 10
+	// abandonRate is the bytes a second that a member may have stored and never ordered.
+	// Retention does not count those, yet they stay as long as their segments do.
+	abandonRate = 1 << 20
 )
 
 // share is one member's part of the signature budget, spent by its relays.
 type share struct {
-	valve   *fair.Valve
-	checks  *rate.Limiter
-	wasted  *rate.Limiter
-	batches map[wire.SessionID]int // since the last count
-	pace    time.Duration
+	valve     *fair.Valve
+	checks    *rate.Limiter
+	wasted    *rate.Limiter
+	abandoned *rate.Limiter
+	batches   map[wire.SessionID]int // since the last count
+	pace      time.Duration
 }
 
 func (s *share) spend(b *batch.Bundle) {
@@ -54,6 +58,8 @@ func (s *share) busy() float64 {
 
 func (s *share) waste(bytes int) { s.valve.Charge(s.wasted, frameCost+bytes) }
 
+func (s *share) abandon(bytes int) { s.valve.Charge(s.abandoned, bytes) }
+
 // punish charges for a frame that no honest relay sends.
 func (s *share) punish() { s.waste(batch.MaxBundleBytes) }
 
@@ -69,10 +75,11 @@ func newShares(cfg *Config) *shares {
 	ss := &shares{cfg: cfg, of: make([]*share, cfg.Trust.Cluster().Size())}
 	for i := range ss.of {
 		ss.of[i] = &share{
-			valve:   fair.NewValve(cfg.Loop),
-			checks:  rate.NewLimiter(rate.Limit(ss.budget()), int(ss.budget())),
-			wasted:  rate.NewLimiter(wasteRate, wasteBurst),
-			batches: map[wire.SessionID]int{},
+			valve:     fair.NewValve(cfg.Loop),
+			checks:    rate.NewLimiter(rate.Limit(ss.budget()), int(ss.budget())),
+			wasted:    rate.NewLimiter(wasteRate, wasteBurst),
+			abandoned: rate.NewLimiter(abandonRate, maxUnordered),
+			batches:   map[wire.SessionID]int{},
 		}
 	}
 	ss.tick()

@@ -55,6 +55,7 @@ func (s *stream) missing() uint64 {
 type streams struct {
 	cfg       *Config
 	writer    *writer
+	shares    *shares
 	view      control.Streams
 	open      map[wire.StreamID]*stream
 	ids       []wire.StreamID // of open, rising
@@ -64,9 +65,9 @@ type streams struct {
 	loose map[wire.StreamID][]batch.Ref
 }
 
-func newStreams(cfg *Config, members int, w *writer) *streams {
+func newStreams(cfg *Config, members int, w *writer, sh *shares) *streams {
 	ss := &streams{
-		cfg: cfg, writer: w,
+		cfg: cfg, writer: w, shares: sh,
 		open:      map[wire.StreamID]*stream{},
 		unordered: make([]int, members),
 		reports:   make([]*wire.Report, members),
@@ -142,10 +143,16 @@ func (ss *streams) adoptLoose() {
 func (ss *streams) dropBelow(s *stream, next uint64) {
 	for _, n := range slices.Sorted(maps.Keys(s.slots)) {
 		if n < next {
-			ss.writer.discard(ss.take(s, n))
+			ss.abandon(ss.take(s, n))
 		}
 	}
 	s.Next = next
+}
+
+// abandon frees a bundle that will never be ordered, and charges its member for the space.
+func (ss *streams) abandon(h *held) {
+	ss.shares.of[h.member].abandon(h.size())
+	ss.writer.discard(h)
 }
 
 func (ss *streams) take(s *stream, number uint64) *held {
@@ -166,7 +173,7 @@ func (ss *streams) order(ref batch.Ref) *held {
 	s.Next = ref.Number + 1
 	h := ss.take(s, ref.Number)
 	if h != nil && h.ref != ref {
-		ss.writer.discard(h)
+		ss.abandon(h)
 		return nil
 	}
 	return h

@@ -1,0 +1,35 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func TestRelaysThatChatterCannotPutOffPullsForEver(t *testing.T) {
+	world, keys := simhost.New(1), identitytest.New(7, 1).Cheap()
+	trust := identity.NewTrust(keys.Cluster)
+	process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
+	cfg := &Config{Loop: process.Loop, Network: process.Network, Trust: trust}
+	puller := newPuller(cfg, nil)
+
+	// Two hostile relays send all but the ordered bundle, and an honest one has just died.
+	decided := &control.Decided{Block: &control.Block{}, Bundles: []batch.Ref{{Stream: 1}, {Stream: 2}, {Stream: 3}}}
+	newBacklog(cfg, puller, nil).add(decided, make([]*held, 3), func(ref batch.Ref) *relayConn {
+		r := &relayConn{member: wire.MemberID(ref.Stream), stream: ref.Stream, started: true, heard: cfg.Loop.Now()}
+		if ref.Stream != 3 {
+			loop.Every(cfg.Loop, 50*time.Millisecond, func() { r.heard = cfg.Loop.Now() })
+		}
+		return r
+	})
+	if !world.RunUntil(stuckAfter, func() bool { return len(puller.pulls) == 3 }) {
+		t.Errorf("%d of 3 missing bundles are being pulled", len(puller.pulls))
+	}
+}

@@ -1,0 +1,153 @@
+package intake_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/batch/batchtest"
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func start(t *testing.T, edits ...func(*wire.Cluster)) *brokertest.Cluster {
+	return brokertest.Start(t, identitytest.New(7, 1, edits...).Cheap(), 1)
+}
+
+// rogue is a relay that sends whatever a test tells it to.
+type rogue struct {
+	*brokertest.Cluster
+	t      *testing.T
+	core   *client.Client
+	stream wire.StreamID
+	// These hold the last word of each broker about the stream.
+	statuses map[wire.MemberID]*wire.StreamStatus
+}
+
+func newRogue(t *testing.T, c *brokertest.Cluster) *rogue {
+	r := &rogue{Cluster: c, t: t}
+	r.core, _ = c.Client(3, identity.Relay)
+	r.reopen()
+	return r
+}
+
+// reopen opens a stream, which closes its last one.
+func (r *rogue) reopen() {
+	r.t.Helper()
+	r.stream, r.statuses = 0, map[wire.MemberID]*wire.StreamStatus{}
+	open := &wire.OpenStream{Address: "rogue:7400", Key: r.core.Credential.Peer.Key[:]}
+	r.core.Submit(&wire.Request{Op: &wire.Request_OpenStream{OpenStream: open}}, time.Second, func(result *wire.Result, _ error) {
+		r.stream = wire.StreamID(result.GetStream().GetId())
+	})
+	r.Await("the stream opens", time.Second, func() bool { return r.stream != 0 })
+	r.RunFor(20 * time.Millisecond) // for the slowest broker to know it
+}
+
+func (r *rogue) batch(size int) *batch.Batch {
+	return batchtest.Batch(r.Keys.Cluster, r.core.Credential, batch.Terms{}, lane.Fields{Value: make([]byte, size)})
+}
+
+func (r *rogue) bundle(number uint64, b *batch.Batch) *batch.Bundle {
+	return batchtest.Bundle(r.Keys.Cluster, r.core.Credential, r.stream, number, b)
+}
+
+// send gives bundles to some brokers, each on a new connection.
+func (r *rogue) send(to []wire.MemberID, bundles ...*batch.Bundle) {
+	for _, id := range to {
+		r.core.Network.Dial(r.core.Loop, relay.StreamChannel, r.core.Target(id), func(c transport.Conn) transport.Handler {
+			transport.Send(c, &wire.ToIntake{Stream: uint64(r.stream)})
+			for _, b := range bundles {
+				c.Send(nil, b.Bytes)
+			}
+			return transport.Handler{Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
+				return func() {
+					if m.Status != nil && wire.StreamID(m.Stream) == r.stream {
+						r.statuses[id] = m.Status
+					}
+				}, nil
+			})}
+		}, func(error) {})
+	}
+}
+
+// expectExecuted waits a while, and then asks a broker how many of the stream's bundles it has executed.
+func (r *rogue) expectExecuted(id wire.MemberID, want uint64) {
+	r.t.Helper()
+	r.send([]wire.MemberID{id})
+	r.RunFor(time.Second)
+	if status := r.statuses[id]; status == nil || status.Executed != want {
+		r.t.Fatalf("broker %d says {%v}, not that it executed %d", id, status, want)
+	}
+}
+
+var everyone = []wire.MemberID{0, 1, 2, 3, 4, 5, 6}
+
+func TestABundleUnderAnotherKeyDoesNotTakeItsNumber(t *testing.T) {
+	r := newRogue(t, start(t))
+	r.send(everyone, batchtest.Bundle(r.Keys.Cluster, r.Keys.Credential(4, identity.Relay), r.stream, 0))
+	r.expectExecuted(0, 0)
+	r.send(everyone, r.bundle(0, r.batch(1)))
+	r.expectExecuted(0, 1)
+}
+
+func TestBrokersThatWereSentAnotherBundleExecuteTheOrderedOne(t *testing.T) {
+	r := newRogue(t, start(t))
+	r.send(everyone[:5], r.bundle(0, r.batch(1)))
+	r.send(everyone[5:], r.bundle(0, r.batch(2)))
+	r.expectExecuted(5, 1)
+	r.expectExecuted(6, 1)
+}
+
+// If f reports were enough, liars could have every broker fetch and check whatever they named.
+func TestAnUnorderedBundleIsPulledOnlyOnAnHonestBrokersWord(t *testing.T) {
+	r := newRogue(t, start(t))
+	b := r.bundle(0, r.batch(1))
+	r.send(everyone[:2], b)
+	r.expectExecuted(6, 0)
+	r.send(everyone[2:3], b)
+	r.expectExecuted(6, 1)
+}
+
+// A relay whose whole window was executed unheard has nothing else to go by.
+func TestARestartedBrokerKnowsHowFarAStreamWasExecuted(t *testing.T) {
+	r := newRogue(t, start(t, func(c *wire.Cluster) { c.Settings.RetentionAge = int64(time.Second) }))
+	r.send(everyone, r.bundle(0, r.batch(1)))
+	for _, wiped := range []bool{false, true} {
+		r.RunFor(2 * time.Second) // for a checkpoint
+		if r.Nodes[0].Kill(); wiped {
+			r.Nodes[0].Machine.Disk.Wipe()
+		}
+		r.Restart(0)
+		r.Await("it votes again", 10*time.Second, r.AllVoting)
+		clear(r.statuses)
+		r.expectExecuted(0, 1)
+	}
+}
+
+// Retention counts only what was ordered, and frees only whole segments.
+func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it sends 420 MiB")
+	}
+	r := newRogue(t, start(t))
+	const rounds, each = 14, 30 // MiB
+	large := r.batch(lane.MaxEventSize)
+	for range rounds {
+		var bundles []*batch.Bundle
+		for number := range uint64(each) {
+			bundles = append(bundles, r.bundle(1+number, large))
+		}
+		r.send(everyone[:1], bundles...)
+		r.RunFor(100 * time.Millisecond)
+		r.reopen()
+	}
+	if stored := r.Nodes[0].Broker.Status().GetStoredBytes() >> 20; stored < each || stored >= rounds*each {
+		t.Errorf("%d MiB were sent, and the segments take %d", rounds*each, stored)
+	}
+}
