@@ -49,7 +49,7 @@ type Rules struct {
 	// groups must have started at offset 0.
 	Drained []string
 	// MoveWindow is how long after a worker begins to join a lane may move to it.
-	// Zero turns FewestMoves off, for runs whose faults may rightly expire workers.
+	// Zero asks for no cause, for runs whose faults may rightly expire workers.
 	MoveWindow time.Duration
 }
 

@@ -100,6 +100,15 @@ func TestAWorkerThatExpiredAndCameBackExplainsItsMoves(t *testing.T) {
 	}
 }
 
+func TestNoCauseOrRuleExcusesRepeatsAfterAnOrderlyHandoff(t *testing.T) {
+	s := newStory(16)
+	s.all()
+	s.Tenures[0].Taken, s.Tenures[0].HandedOver = true, true
+	if v := Judge(Rules{}, s.History); len(v.Violations) != 1 || v.Violations[0].Promise != FewestMoves {
+		t.Fatal(v.Violations)
+	}
+}
+
 func TestEachCheckFailsWhenItsRuleIsBroken(t *testing.T) {
 	cases := []struct {
 		name string

@@ -45,18 +45,19 @@ func (j *judge) judgeMove(old, next *Tenure) Move {
 	if next.From < old.From {
 		j.violate(SafeCommits, "%s: lane %d: epoch %d began at %d, and epoch %d at %d", old.Group, old.Lane, old.Epoch, old.From, next.Epoch, next.From)
 	}
-	if j.rules.MoveWindow > 0 {
+	judged := j.rules.MoveWindow > 0 && !old.Taken
+	if judged {
 		j.judgeNeed(move)
+	}
+	if orderly := old.HandedOver || judged && !move.Orphaned(); orderly && next.From < old.To {
+		j.violate(FewestMoves, "%s: lane %d: the handoff from %s at %v delivered %d to %d twice", old.Group, old.Lane, old.Worker, next.FirstCall, next.From, old.To)
 	}
 	return move
 }
 
-// judgeNeed requires a cause for a move, and no repeats if the old owner was in good health.
+// judgeNeed requires a cause for a move.
 func (j *judge) judgeNeed(m Move) {
 	old, next := m.Old, m.New
-	if old.Taken {
-		return
-	}
 	// On a quiet lane the move may have come at any time between the two calls.
 	recent := func(join time.Duration) bool {
 		return join <= next.FirstCall && old.LastCall-join <= j.rules.MoveWindow
@@ -67,9 +68,6 @@ func (j *judge) judgeNeed(m Move) {
 	unseenOwner := next.Epoch > old.Epoch+1
 	if m.Departed == nil && !toNewcomer && !unseenOwner {
 		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
-	}
-	if !m.Orphaned() && next.From < old.To {
-		j.violate(FewestMoves, "%s: lane %d: the handoff from %s at %v delivered %d to %d twice", old.Group, old.Lane, old.Worker, next.FirstCall, next.From, old.To)
 	}
 }
 

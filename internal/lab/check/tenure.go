@@ -34,6 +34,8 @@ type Tenure struct {
 	Broken        []Violation
 	// Taken is for the caller to set if the owner was told that it had been too slow or silent.
 	Taken bool
+	// HandedOver is for the caller to set if the owner gave the lane up in good order, for any cause.
+	HandedOver bool
 	// Repeats are stretches that this owner was given again.
 	Repeats []*Tenure
 

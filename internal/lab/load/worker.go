@@ -96,11 +96,16 @@ func (w *worker) depart(client *tallylog.Client, leave func()) {
 func (w *worker) lost(loss tallylog.Loss) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.plug.dead.Load() && loss.Cause != tallylog.CauseBalance && loss.Cause != tallylog.CauseLeave {
+	if w.plug.dead.Load() {
+		return
+	}
+	taken := loss.Cause != tallylog.CauseBalance && loss.Cause != tallylog.CauseLeave
+	if taken {
 		w.record.LanesLost++
-		if h := w.holds[loss.Lane]; h != nil && h.tenure.Epoch == loss.Epoch {
-			h.tenure.Taken = true
-		}
+	}
+	if h := w.holds[loss.Lane]; h != nil && h.tenure.Epoch == loss.Epoch {
+		h.tenure.Taken = taken
+		h.tenure.HandedOver = !taken || loss.Cause == tallylog.CauseStall || loss.Cause == tallylog.CauseRelease
 	}
 }
 

@@ -139,7 +139,7 @@ func rules(s *scenario.Scenario) check.Rules {
 	for _, g := range s.Groups {
 		r.Drained = append(r.Drained, g.Name)
 	}
-	// Rogues make lanes move, and events repeat, though no honest worker came or went.
+	// Rogues make lanes move though no honest worker came or went.
 	if !s.OutsideFaults && !slices.ContainsFunc(s.Groups, func(g scenario.Group) bool { return len(g.Rogues) > 0 }) {
 		r.MoveWindow = moveWindow
 	}
