@@ -65,15 +65,8 @@ func (s Status) ClockAhead() time.Duration {
 // SafeToStop returns nil if the cluster can do without one broker and then still take
 // spare more faults, and otherwise says why not.
 func (s Status) SafeToStop(broker, spare int) error {
-	var sound, whole int
-	for _, b := range s.Brokers {
-		if b.Sound && b.ID != broker {
-			sound++
-			if b.MissingBlocks == 0 {
-				whole++
-			}
-		}
-	}
+	sound := s.count(func(b BrokerStatus) bool { return b.Sound && b.ID != broker })
+	whole := s.count(func(b BrokerStatus) bool { return b.Sound && b.ID != broker && b.MissingBlocks == 0 })
 	switch {
 	case sound-s.Quorum < spare:
 		return fmt.Errorf("%d other brokers are sound, and it takes %d", sound, s.Quorum+spare)
@@ -85,7 +78,7 @@ func (s Status) SafeToStop(broker, spare int) error {
 
 // judge fills in all that no single broker says. Lied must be set already.
 func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, now time.Time) {
-	s.Spare, s.Problems, s.HeldBy = -s.Quorum, []Problem{}, heldBy(cluster, answers)
+	s.Spare, s.HeldBy = -s.Quorum, heldBy(cluster, answers)
 	middle := s.ClockAhead()
 	for id, a := range answers {
 		b := &s.Brokers[id]
@@ -102,15 +95,36 @@ func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, 
 		}
 		s.warn(b, now)
 	}
+	s.Problems = append(s.clusterProblems(), s.Problems...)
+}
+
+func (s *Status) clusterProblems() []Problem {
+	problems := []Problem{}
+	add := func(kind ProblemKind, format string, args ...any) {
+		problems = append(problems, Problem{Kind: kind, Text: fmt.Sprintf(format, args...)})
+	}
+	voters := s.count(func(b BrokerStatus) bool { return b.State == Voting })
 	switch {
+	case voters < s.Quorum:
+		add(ProblemQuorum, "only %d brokers say that they vote, and writes need %d", voters, s.Quorum)
 	case s.Spare < 0:
-		s.complain(ProblemQuorum, "", "only %d brokers are sound, and writes need %d", s.Spare+s.Quorum, s.Quorum)
+		add(ProblemQuorum, "only %d brokers are sound, and writes need %d", s.Spare+s.Quorum, s.Quorum)
 	case s.Leader == nil:
-		s.complain(ProblemLeader, "", "the brokers do not agree on a leader")
+		add(ProblemLeader, "the brokers do not agree on a leader")
 	}
 	for _, group := range s.HeldBy {
-		s.complain(ProblemRetention, "", "group %s keeps expired events on the disks: run its workers, or delete it", group)
+		add(ProblemRetention, "group %s keeps expired events on the disks: run its workers, or delete it", group)
 	}
+	return problems
+}
+
+func (s Status) count(test func(BrokerStatus) bool) (n int) {
+	for _, b := range s.Brokers {
+		if test(b) {
+			n++
+		}
+	}
+	return n
 }
 
 func (s *Status) complain(kind ProblemKind, member, format string, args ...any) {
@@ -138,13 +152,8 @@ func (s *Status) fault(b *BrokerStatus) (ProblemKind, string) {
 
 // deafTo counts the voting brokers that have no link to one. It takes 2f+1 to fault
 // that one: with f+1, the liars and one broker that is itself cut off could fault all.
-func (s *Status) deafTo(id int) (n int) {
-	for _, other := range s.Brokers {
-		if other.ID != id && other.State == Voting && !other.Hears(id) {
-			n++
-		}
-	}
-	return n
+func (s *Status) deafTo(id int) int {
+	return s.count(func(other BrokerStatus) bool { return other.ID != id && other.State == Voting && !other.Hears(id) })
 }
 
 // Hears reports whether the broker says that it has a link to another.

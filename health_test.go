@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,6 +119,20 @@ func TestABrokerThatAnswersClientsButNoPeerIsNotCountedOn(t *testing.T) {
 	}
 	if s := all.judged(); !slices.Equal(problemsOf(s, 7), []string{"unheard 6"}) || s.Spare != 1 {
 		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
+	}
+}
+
+func TestALostQuorumComesFirstEvenIfLiarsClaimToVote(t *testing.T) {
+	for down, want := range map[int]string{1: "only 0 brokers are sound", 3: "only 4 brokers say that they vote"} {
+		all := healthyAnswers()
+		for id := range all {
+			if all[id].ExecutedTime = 1; id < down {
+				all[id] = &wire.BrokerStatus{}
+			}
+		}
+		if first := all.judged().Problems[0]; first.Kind != ProblemQuorum || !strings.HasPrefix(first.Text, want) {
+			t.Errorf("with %d down: %v", down, first)
+		}
 	}
 }
 
