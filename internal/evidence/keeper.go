@@ -51,7 +51,7 @@ func NewKeeper(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, kept: make([]atomic.Pointer[piece], n), offers: make([]*wire.Evidence, n*n)}
 	for broker := range wire.MemberID(n) {
 		if err := k.load(cluster, broker); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			cfg.Log.Warn("ignoring evidence that is damaged, or against a replaced key", "broker", broker, "error", err)
+			cfg.Log.Warn("ignoring evidence that is damaged, or against a replaced key", "peer", broker, "error", err)
 		}
 	}
 	return k
@@ -133,7 +133,7 @@ func (k *Keeper) check(e *wire.Evidence) {
 	if err != nil {
 		return
 	}
-	k.cfg.Log.Error("a broker was caught lying", "broker", broker, "member", cluster.Member(broker).GetName(), "lie", lie)
+	k.cfg.Log.Error("a broker was caught lying", "peer", broker, "member", cluster.Member(broker).GetName(), "lie", lie)
 	if err := disk.WriteFile(k.cfg.Disk, fileName(broker), wire.Encode(e)); err != nil {
 		k.cfg.Log.Warn("the evidence is kept only until this broker stops", "error", err)
 	}

@@ -44,7 +44,7 @@ func controlBlock(b *agree.Block) *control.Block { return b.Content.(*control.Bl
 func (o *Order) valid(b *agree.Block) bool {
 	err := o.state.Check(controlBlock(b))
 	if err != nil {
-		o.cfg.Log.Debug("refused a proposal", "height", b.Height, "term", b.Term, "err", err)
+		o.cfg.Log.Debug("refused a proposal", "height", b.Height, "term", b.Term, "error", err)
 	}
 	return err == nil
 }
@@ -211,7 +211,7 @@ func (o *Order) exposed(lie agree.Lie) {
 		return
 	}
 	p.exposeFrom = term + 1
-	o.cfg.Log.Warn("a broker voted twice", "broker", p.id, "height", lie.First.Height, "term", lie.First.Term)
+	o.cfg.Log.Warn("a broker voted twice", "peer", p.id, "height", lie.First.Height, "term", lie.First.Term)
 	if o.cfg.Lied != nil {
 		o.cfg.Lied(lie.First.Signed, lie.Second.Signed)
 	}

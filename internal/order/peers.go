@@ -95,7 +95,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	return transport.Handler{Receive: l.receive, Closed: func(err error) {
 		p.valve.Remove(c)
 		if p.link == l {
-			o.cfg.Log.Debug("lost a broker", "broker", p.id, "err", err)
+			o.cfg.Log.Debug("lost a broker", "peer", p.id, "error", err)
 			p.link, p.dropped = nil, true
 		}
 	}}

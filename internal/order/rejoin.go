@@ -59,7 +59,7 @@ func (o *Order) askToRejoin() {
 		Nonce: o.rejoin.nonce, Expires: now + int64(control.Lifetime), Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
 	})
 	if err != nil {
-		o.cfg.Log.Error("cannot sign a request to rejoin", "err", err)
+		o.cfg.Log.Error("cannot sign a request to rejoin", "error", err)
 		return
 	}
 	o.submit(request)
