@@ -1,0 +1,35 @@
+# Sets a member up as docs/install.md says, in the package unpacked at $ROOT, and runs
+# the command lines of its two units. Three more members make a cluster with it.
+set -euo pipefail
+trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
+broker=$ROOT/etc/tallylog/broker relay=$ROOT/etc/tallylog/relay
+start() { exec $(sed -n "/^ExecStart=/ { s/^ExecStart=//; s#\(^\| \)/#\1$ROOT/#g; p }" "$ROOT/lib/systemd/system/$1"); }
+
+cat > terms.toml <<'END'
+name = "packaged"
+settings = { retention_age = "1h", retention_bytes = "1GiB" }
+topic = [{ name = "payments", lanes = 4, writers = ["*"], readers = ["*"] }]
+END
+for n in 0 1 2 3; do tallylog setup init --dir bank-$n --name bank-$n --address 127.0.0.1:$((PORT + n)); done
+tallylog setup assemble terms.toml bank-*/card.toml --out draft.toml
+for n in 0 1 2 3; do tallylog setup sign draft.toml --dir bank-$n; done
+for n in 1 2 3; do tallylog setup finish draft.toml bank-*/signature.toml --dir bank-$n; done
+
+mkdir -p "$broker" "$relay" "$ROOT/var/lib/tallylog"
+cp bank-0/{broker.key,broker.crt,broker.toml,card.toml} "$broker"
+sed -i "s#^data = .*#data = \"$ROOT/var/lib/tallylog/data\"#" "$broker/broker.toml"
+tallylog setup finish draft.toml bank-*/signature.toml --dir "$broker"
+cp "$broker/cluster.toml" bank-0
+tallylog cert issue relay --dir bank-0 --roles relay --advertise 127.0.0.1:$((PORT + 4))
+cp bank-0/{relay.key,relay.crt,relay.toml,cluster.toml} "$relay"
+
+# With bank-3 left down, nothing is appended unless the unit's broker votes.
+start tallylog-broker.service &
+start tallylog-relay.service &
+for n in 1 2; do tallylog broker --config bank-$n/broker.toml & done
+tallylog cert issue ops --dir bank-0 --roles producer,reader
+export TALLYLOG_PROFILE=bank-0/ops.toml
+until tallylog relay describe 127.0.0.1:$((PORT + 4)); do sleep 0.2; done
+echo 'pay 10' | tallylog produce payments
+test "$(tallylog consume payments --until-end)" = 'pay 10'
+test -n "$(ls "$ROOT/var/lib/tallylog/data")"
