@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -122,17 +123,19 @@ func (a *app) setupSign() *cobra.Command {
 }
 
 func (a *app) setupFinish() *cobra.Command {
+	var dir string
 	cmd := &cobra.Command{
 		Use:   "finish DRAFT SIGNATURE... --dir FOLDER",
 		Short: "Check all signatures, and make the cluster file and the broker's data folder",
 		Long: `Check all members' signatures, and make the cluster file and the broker's data folder.
 
-It runs once in a member's folder. After a lost disk, just start the broker on an
-empty data folder: it rejoins by itself.`,
+It runs once, on the broker's machine, and needs no CA key. After a lost disk, just
+start the broker on an empty data folder: it rejoins by itself.`,
 		Example: "  tallylog setup finish draft.toml signatures/*.toml --dir bank-a",
 		Args:    cobra.MinimumNArgs(2),
 	}
-	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+	folderFlag(cmd, &dir)
+	cmd.RunE = a.local(func(args []string) error {
 		var file config.ClusterFile
 		if err := config.Read(args[0], &file); err != nil {
 			return err
@@ -142,27 +145,28 @@ empty data folder: it rejoins by itself.`,
 			return err
 		}
 		file.Signatures = signatures
-		cluster, err := found(f, &file)
+		cluster, err := found(dir, &file)
 		if err != nil {
 			return err
 		}
-		return a.printStep(cluster, "cluster", f.Path(member.ClusterFile))
+		return a.printStep(cluster, "cluster", filepath.Join(dir, member.ClusterFile))
 	})
+	return cmd
 }
 
 // found installs a signed cluster file. That the file is new is what shows that the
 // broker has never voted, and so may have a fresh vote log.
-func found(f *member.Folder, file *config.ClusterFile) (*identity.Cluster, error) {
+func found(dir string, file *config.ClusterFile) (*identity.Cluster, error) {
 	slices.SortFunc(file.Signatures, func(a, b config.Signature) int { return cmp.Compare(a.Member, b.Member) })
 	cluster, err := file.Sealed()
 	if err != nil {
 		return nil, err
 	}
-	path := f.Path(member.ClusterFile)
+	path := filepath.Join(dir, member.ClusterFile)
 	if err := config.Create(path, config.Encode(file), config.Public); err != nil {
 		return nil, err
 	}
-	if err := createData(f.Path(member.BrokerFile)); err != nil {
+	if err := createData(filepath.Join(dir, member.BrokerFile)); err != nil {
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	return cluster, nil
