@@ -127,7 +127,7 @@ func TestRelease(t *testing.T) {
 
 func TestGoInstallFromAClone(t *testing.T) {
 	s := newShell(t)
-	s.do(`git clone -q "$CHECKOUT" clone; GOBIN=$PWD/bin go install -C clone -trimpath ./cmd/tallylog; rm -rf clone`)
+	s.do(`git clone -q "$CHECKOUT" clone; GOBIN=$PWD/bin go install -C clone -trimpath -buildvcs=true ./cmd/tallylog; rm -rf clone`)
 	s.wantVersion("bin")
 	s.job("main-job.sh", "bin")
 }

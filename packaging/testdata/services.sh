@@ -16,7 +16,7 @@ for n in 0 1 2 3; do tallylog setup sign draft.toml --dir bank-$n; done
 for n in 1 2 3; do tallylog setup finish draft.toml bank-*/signature.toml --dir bank-$n; done
 
 mkdir -p "$broker" "$relay" "$ROOT/var/lib/tallylog"
-cp bank-0/{broker.key,broker.crt,broker.toml,card.toml} "$broker"
+cp bank-0/{broker.key,broker.crt,broker.toml} "$broker"
 sed -i "s#^data = .*#data = \"$ROOT/var/lib/tallylog/data\"#" "$broker/broker.toml"
 tallylog setup finish draft.toml bank-*/signature.toml --dir "$broker"
 cp "$broker/cluster.toml" bank-0
