@@ -24,5 +24,7 @@ formatters:
     - gofmt
 run:
   build-tags:
+    - browser
     - kafkaclients
+    - shipping
   allow-parallel-runners: true
