@@ -111,7 +111,7 @@ func (c *Client) opened(id wire.MemberID, conn transport.Conn) transport.Handler
 	}
 	c.handInEvidence(conn)
 	return transport.Handler{Receive: transport.Decoding(func(reply *wire.FrontReply, _ []byte) (func(), error) {
-		var result wire.Result
+		var result wire.ResultHeading
 		if err := wire.Decode(reply.GetResult().GetLeaf(), &result); err != nil {
 			return nil, err
 		}

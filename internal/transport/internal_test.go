@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // fakeConn is a socket from some host, whose reads return at most burst bytes.
@@ -64,6 +66,15 @@ func TestMemberPastItsQueueBoundLosesOnlyItsFullestConnections(t *testing.T) {
 	a.queued.Store(maxMemberQueue + 1)
 	if !a.overdrawn(maxMemberQueue/50) || a.overdrawn(maxMemberQueue/200) {
 		t.Error("the wrong connection would be closed")
+	}
+}
+
+func TestHeadOfCountlessEmptyEntriesIsRefused(t *testing.T) {
+	receive := Decoding(func(*wire.Proven, []byte) (func(), error) { return nil, nil })
+	root := wire.Encode(&wire.Proven{Roots: []*wire.Signed{{}}})
+	_, atLimit := receive(Frame{Head: bytes.Repeat(root, maxHeadFields)})
+	if _, past := receive(Frame{Head: bytes.Repeat(root, maxHeadFields+1)}); atLimit != nil || past == nil {
+		t.Errorf("at the limit: %v; past it: %v", atLimit, past)
 	}
 }
 

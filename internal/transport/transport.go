@@ -82,6 +82,10 @@ type Network interface {
 // Send encodes m and sends it as a frame's head.
 func Send(c Conn, m proto.Message, body ...[]byte) { c.Send(wire.Encode(m), body...) }
 
+// maxHeadFields bounds what a head decodes into. The fullest honest one, a window of
+// bundles' results, has half as many.
+const maxHeadFields = 1 << 17
+
 // Decoding makes a Receive function out of one that takes decoded heads.
 func Decoding[T any, M interface {
 	*T
@@ -89,7 +93,7 @@ func Decoding[T any, M interface {
 }](receive func(m M, body []byte) (func(), error)) func(Frame) (func(), error) {
 	return func(f Frame) (func(), error) {
 		m := M(new(T))
-		if err := wire.Decode(f.Head, m); err != nil {
+		if err := wire.DecodeAtMost(maxHeadFields, f.Head, m); err != nil {
 			return nil, err
 		}
 		return receive(m, f.Body)

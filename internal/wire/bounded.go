@@ -12,7 +12,8 @@ import (
 // itself. It first counts the fields at every depth, because a megabyte of empty
 // entries would decode into fifty.
 func DecodeAtMost(fields int, b []byte, m proto.Message) error {
-	if fieldsLeft(fields, b, m.ProtoReflect().Descriptor()) < 0 {
+	// Each field takes at least two bytes, so short input needs no counting.
+	if len(b)/2 > fields && fieldsLeft(fields, b, m.ProtoReflect().Descriptor()) < 0 {
 		return fmt.Errorf("message has more than %d fields", fields)
 	}
 	return Decode(b, m)

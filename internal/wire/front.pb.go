@@ -67,7 +67,7 @@ func (x BrokerStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BrokerStatus_State.Descriptor instead.
 func (BrokerStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_front_proto_rawDescGZIP(), []int{2, 0}
+	return file_front_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // FrontCall is what a client sends on the request channel.
@@ -271,6 +271,51 @@ func (x *FrontReply) GetMembersChange() *MembersChange {
 	return nil
 }
 
+// ResultHeading is the part of a Result that a client reads before it is proved.
+type ResultHeading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultHeading) Reset() {
+	*x = ResultHeading{}
+	mi := &file_front_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultHeading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultHeading) ProtoMessage() {}
+
+func (x *ResultHeading) ProtoReflect() protoreflect.Message {
+	mi := &file_front_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultHeading.ProtoReflect.Descriptor instead.
+func (*ResultHeading) Descriptor() ([]byte, []int) {
+	return file_front_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ResultHeading) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // BrokerStatus is what one broker says of itself. Nothing proves it.
 type BrokerStatus struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +353,7 @@ type BrokerStatus struct {
 
 func (x *BrokerStatus) Reset() {
 	*x = BrokerStatus{}
-	mi := &file_front_proto_msgTypes[2]
+	mi := &file_front_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +365,7 @@ func (x *BrokerStatus) String() string {
 func (*BrokerStatus) ProtoMessage() {}
 
 func (x *BrokerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_front_proto_msgTypes[2]
+	mi := &file_front_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +378,7 @@ func (x *BrokerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerStatus.ProtoReflect.Descriptor instead.
 func (*BrokerStatus) Descriptor() ([]byte, []int) {
-	return file_front_proto_rawDescGZIP(), []int{2}
+	return file_front_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BrokerStatus) GetBroker() uint32 {
@@ -536,7 +581,7 @@ type BrokerLink struct {
 
 func (x *BrokerLink) Reset() {
 	*x = BrokerLink{}
-	mi := &file_front_proto_msgTypes[3]
+	mi := &file_front_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +593,7 @@ func (x *BrokerLink) String() string {
 func (*BrokerLink) ProtoMessage() {}
 
 func (x *BrokerLink) ProtoReflect() protoreflect.Message {
-	mi := &file_front_proto_msgTypes[3]
+	mi := &file_front_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +606,7 @@ func (x *BrokerLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerLink.ProtoReflect.Descriptor instead.
 func (*BrokerLink) Descriptor() ([]byte, []int) {
-	return file_front_proto_rawDescGZIP(), []int{3}
+	return file_front_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BrokerLink) GetBroker() uint32 {
@@ -603,7 +648,9 @@ const file_front_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x04R\x05asked\x12.\n" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
-	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\"\x85\a\n" +
+	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\")\n" +
+	"\rResultHeading\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\x85\a\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -665,26 +712,27 @@ func file_front_proto_rawDescGZIP() []byte {
 }
 
 var file_front_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_front_proto_goTypes = []any{
 	(BrokerStatus_State)(0), // 0: tallylog.BrokerStatus.State
 	(*FrontCall)(nil),       // 1: tallylog.FrontCall
 	(*FrontReply)(nil),      // 2: tallylog.FrontReply
-	(*BrokerStatus)(nil),    // 3: tallylog.BrokerStatus
-	(*BrokerLink)(nil),      // 4: tallylog.BrokerLink
-	(*SignedRequest)(nil),   // 5: tallylog.SignedRequest
-	(*Evidence)(nil),        // 6: tallylog.Evidence
-	(*Proven)(nil),          // 7: tallylog.Proven
-	(*MembersChange)(nil),   // 8: tallylog.MembersChange
+	(*ResultHeading)(nil),   // 3: tallylog.ResultHeading
+	(*BrokerStatus)(nil),    // 4: tallylog.BrokerStatus
+	(*BrokerLink)(nil),      // 5: tallylog.BrokerLink
+	(*SignedRequest)(nil),   // 6: tallylog.SignedRequest
+	(*Evidence)(nil),        // 7: tallylog.Evidence
+	(*Proven)(nil),          // 8: tallylog.Proven
+	(*MembersChange)(nil),   // 9: tallylog.MembersChange
 }
 var file_front_proto_depIdxs = []int32{
-	5, // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
-	6, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
-	7, // 2: tallylog.FrontReply.result:type_name -> tallylog.Proven
-	3, // 3: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
-	8, // 4: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
+	6, // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
+	7, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
+	8, // 2: tallylog.FrontReply.result:type_name -> tallylog.Proven
+	4, // 3: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
+	9, // 4: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
 	0, // 5: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	4, // 6: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
+	5, // 6: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name
@@ -712,7 +760,7 @@ func file_front_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_front_proto_rawDesc), len(file_front_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
