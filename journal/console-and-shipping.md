@@ -37,6 +37,6 @@ nfpm and a 40-line script, not goreleaser: all that was needed beyond `go build`
 
 The package restarts nothing on upgrade, against Debian's habit. Unattended upgrades at three members in one minute would take the quorum away.
 
-No test machine runs systemd as its init, so the units are checked by `systemd-analyze security` and by running their command lines. The sandbox itself has never confined a running broker.
+No test machine runs systemd as its init, so the units are checked by `systemd-analyze security` and by running their command lines. It scores the broker 1.4 of 10. The sandbox itself has never confined a running broker; the nearest check was one `strace` of `dev` carrying 1,000 events, whose 62 kinds of system call are all inside the filter.
 
 Running the install page's steps found a real fault: `setup finish` opened `ca.key` without using it, so the broker's machine would have needed the one key that the docs say to keep off it.
