@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -73,10 +75,13 @@ func judgeAudit(dir string) error {
 	if err != nil {
 		return err
 	}
-	counts := map[audit.Kind]int{}
+	counts, lies := map[audit.Kind]int{}, map[string]bool{}
 	for _, e := range record {
-		counts[e.Kind]++
+		if counts[e.Kind]++; e.Kind == audit.Lied {
+			lies[e.Note] = true
+		}
 	}
+	fmt.Println("  lies told:", slices.Sorted(maps.Keys(lies)))
 	fmt.Printf("  %d faults, %d outages, %d lost disks, %d producer sessions, %d sends, %d joins, %d handler calls\n", counts[audit.Fault],
 		counts[audit.Outage], counts[audit.Returned], counts[audit.Opened], counts[audit.Sent], counts[audit.Joined], counts[audit.Handled])
 	for _, verdict := range audit.Judge(record) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
@@ -52,6 +53,10 @@ func Play(ctx context.Context, encoded string) error {
 		_, _ = io.Copy(io.Discard, os.Stdin) // it ends when the parent does
 		os.Exit(1)
 	}()
+	d, err := openDiary(p.Dir, fmt.Sprint(p.name(), ".", os.Getpid()))
+	if err != nil {
+		return err
+	}
 	cable := plugIn(context.WithoutCancel(ctx), p.Dir, p.name())
 	switch p.Role {
 	case broker:
@@ -59,41 +64,52 @@ func Play(ctx context.Context, encoded string) error {
 		if err != nil {
 			return err
 		}
-		return p.serve(cable, &cfg.Listen, func(o server.Option) error { return server.RunBroker(ctx, cfg, slog.Default(), o) })
+		return p.serve(cable, d, &cfg.Listen, func(o server.Option) error { return server.RunBroker(ctx, cfg, slog.Default(), o) })
 	case relay:
 		cfg, err := config.LoadRelay(clusterDir(p.Dir).Relay(p.Index))
 		if err != nil {
 			return err
 		}
-		return p.serve(cable, &cfg.Listen, func(o server.Option) error { return server.RunRelay(ctx, cfg, slog.Default(), o) })
+		return p.serve(cable, d, &cfg.Listen, func(o server.Option) error { return server.RunRelay(ctx, cfg, slog.Default(), o) })
 	default:
-		return p.use(ctx, cable)
+		return p.use(ctx, cable, d)
 	}
 }
 
 // serve runs a server with its sockets on the cable. Its own listener is moved aside, and stays idle.
-func (p part) serve(cable *cable, listen *string, run func(server.Option) error) error {
+func (p part) serve(cable *cable, d diary, listen *string, run func(server.Option) error) error {
 	listener, err := net.Listen("tcp", *listen)
 	if err != nil {
 		return err
 	}
 	*listen = "127.0.0.1:0"
+	tally := &liar.Tally{}
+	go d.noteLies(tally)
 	return run(func(h *server.Host) {
 		h.Network = transport.NewTLS(transport.TLSConfig{
 			Trust: h.Trust, Credential: h.Credential.Current, Listener: cabledListener{listener, cable}, Dial: cable.dial,
 		})
 		h.Network, h.Disk = liar.Wrap(liar.Config{
 			Loop: h.Loop, Network: h.Network, Disk: h.Disk, Trust: h.Trust, Credential: h.Credential, Notary: h.Notary,
-			Lies: p.Lies, Gang: p.Gang, Active: func() bool { return true }, Tally: &liar.Tally{},
+			Lies: p.Lies, Gang: p.Gang, Active: func() bool { return true }, Tally: tally,
 		})
 	})
 }
 
-func (p part) use(ctx context.Context, cable *cable) error {
-	d, err := openDiary(p.Dir, fmt.Sprint(p.name(), ".", os.Getpid()))
-	if err != nil {
-		return err
+// noteLies notes each kind of lie once it has been told.
+func (d diary) noteLies(tally *liar.Tally) {
+	noted := map[string]bool{}
+	for range time.Tick(retryPause) {
+		for lie := range tally.Counts() {
+			if !noted[lie] {
+				noted[lie] = true
+				d.note(Entry{Kind: Lied, Note: lie})
+			}
+		}
 	}
+}
+
+func (p part) use(ctx context.Context, cable *cable, d diary) error {
 	client, err := tallylog.Dial(ctx, clusterDir(p.Dir).MemberProfile(p.Member), tallylog.WithDialer(cable.dial))
 	if err != nil {
 		return err

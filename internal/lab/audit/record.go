@@ -39,6 +39,7 @@ const (
 	Stored    Kind = "stored"    // Events: all that Brokers alone served at the end
 	History   Kind = "history"   // Ledger, Moves, Rejections, at the end
 	Fault     Kind = "fault"     // Note
+	Lied      Kind = "lied"      // a liar told the lie in Note
 	Outage    Kind = "outage"    // more than f brokers were dead from Began to At
 	Returned  Kind = "returned"  // a broker with a lost disk voted at height Number; others had Height before it started
 	Hung      Kind = "hung"      // Note says what never happened

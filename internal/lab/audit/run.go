@@ -51,11 +51,10 @@ type Config struct {
 type run struct {
 	Config
 	diary
-	client *tallylog.Client
-	nodes  map[role][]*node
-	// honest and liars are the brokers again.
-	honest, liars []*node
-	addresses     []devnet.Server
+	client    *tallylog.Client
+	nodes     map[role][]*node
+	honest    []*node // brokers
+	addresses []devnet.Server
 }
 
 // node is a place in the run, which one process after another fills.
@@ -125,9 +124,6 @@ func Run(ctx context.Context, cfg Config) error {
 	if r.client, err = tallylog.Dial(ctx, clusterDir(r.Dir).MemberProfile(r.honest[0].Member)); err != nil {
 		return err
 	}
-	for _, l := range r.liars {
-		r.note(Entry{Kind: Fault, Note: fmt.Sprint(l.name(), " lies: ", l.Lies)})
-	}
 	everyone := slices.Concat(r.nodes[broker], r.nodes[relay], r.nodes[producer], r.nodes[worker], r.nodes[reader])
 	if err := errors.Join(r.play(ctx, everyone), each(everyone, (*node).kill)); err != nil {
 		r.note(Entry{Kind: Hung, Note: err.Error()})
@@ -183,7 +179,7 @@ func (r *run) lay() error {
 	for i, m := range order {
 		n := r.nodes[broker][m]
 		if i < faulty {
-			n.Lies, r.liars = shuffled(random, liar.Names())[:liesEach], append(r.liars, n)
+			n.Lies = shuffled(random, liar.Names())[:liesEach]
 		} else {
 			r.honest = append(r.honest, n)
 		}
