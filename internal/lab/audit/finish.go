@@ -14,7 +14,8 @@ import (
 	"github.com/tallyway/tallylog/internal/devnet"
 )
 
-// tooFewWait is how long a reader with only f sources is given to release an event, which it must not.
+// tooFewWait is how much longer than the full reads a reader with only f sources is
+// given to release an event, which it must not.
 const tooFewWait = 2 * time.Second
 
 // finish demands progress with the liars still at work. It then kills every broker,
@@ -29,9 +30,7 @@ func (r *run) finish(ctx context.Context) error {
 		func(context.Context) error { return each(r.nodes[broker], (*node).kill) },
 		func(context.Context) error { return each(r.honest, (*node).start) },
 		r.awaitWhole,
-		func(ctx context.Context) error { return r.readFrom(ctx, r.honest[:faulty+1], patience) },
-		func(ctx context.Context) error { return r.readFrom(ctx, r.honest[faulty:], patience) },
-		func(ctx context.Context) error { return r.readFrom(ctx, r.honest[:faulty], tooFewWait) },
+		r.readStored,
 		r.readHistory,
 	}
 	for _, step := range steps {
@@ -62,6 +61,15 @@ func (r *run) awaitDrained(ctx context.Context) error {
 		group := r.describe(ctx)
 		return group != nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End })
 	})
+}
+
+// readStored has every honest broker serve the whole topic, and then asks too few of them.
+func (r *run) readStored(ctx context.Context) error {
+	began := time.Now()
+	if err := errors.Join(r.readFrom(ctx, r.honest[:faulty+1], patience), r.readFrom(ctx, r.honest[faulty:], patience)); err != nil {
+		return err
+	}
+	return r.readFrom(ctx, r.honest[:faulty], time.Since(began)+tooFewWait)
 }
 
 // readFrom reads the whole topic with a client that can get events from only some brokers.

@@ -3,9 +3,14 @@ package audit
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog"
 )
+
+// stallShadow is how long a member that stalled a lane may be held back with no penalty
+// to show: the stall age, in a clock that stops while the cluster does.
+const stallShadow = 20 * time.Second
 
 // tenure is one epoch of one lane.
 type tenure struct {
@@ -140,6 +145,7 @@ func (j *judge) fewestMoves() {
 			known[w.ID] = true
 		}
 	}
+	stalls := j.stalls()
 	var before, previous Entry
 	var newest, newestBefore uint64 // worker ids rise by one with each join
 	for _, d := range j.of[Described] {
@@ -149,6 +155,10 @@ func (j *judge) fewestMoves() {
 		// Lanes are planned at the end of a block, so one description may show a join that is not yet acted on.
 		steady := previous.Group != nil && previous.At < d.Began && previous.Group.Version == d.Group.Version && slices.Equal(previous.Group.Workers, d.Group.Workers)
 		previous = d
+		if slices.ContainsFunc(stalls, func(at int64) bool { return at <= d.At && d.Began < at+int64(stallShadow) }) {
+			before = Entry{}
+			continue
+		}
 		counts := restingCounts(d.Group)
 		if len(counts) == 0 || !steady {
 			continue
@@ -173,14 +183,24 @@ func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins int) {
 		if _, stays := staying[l.Owner]; !stays {
 			needed++
 		}
-		for epoch := l.Epoch + 1; epoch <= after.Lanes[i].Epoch; epoch++ {
-			if cause := j.grants[tenure{l.Lane, epoch}].Cause; cause == tallylog.CauseStall || cause == tallylog.CauseDeadline {
-				return // the stall rule moves lanes of its own accord
-			}
-			moved++
-		}
+		moved += int(after.Lanes[i].Epoch - l.Epoch)
 	}
 	j.require(moved == needed, "%d lanes moved from version %d to %d, where %d had to", moved, before.Version, after.Version, needed)
+}
+
+// stalls returns the times at which a lane was seen to be asked back for stalling.
+func (j *judge) stalls() (times []int64) {
+	for _, m := range j.history.Moves {
+		if m.Cause == tallylog.CauseStall {
+			times = append(times, m.Time.UnixNano())
+		}
+	}
+	for _, d := range j.of[Described] {
+		if slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool { return l.Moving == tallylog.CauseStall }) {
+			times = append(times, d.At)
+		}
+	}
+	return times
 }
 
 // restingCounts returns each worker's number of lanes, or nothing if the group is changing or holds a member back.
