@@ -95,6 +95,9 @@ func (c *Core) Restore(record *Message) {
 		return
 	}
 	c.term = max(c.term, v.Term)
+	if v.Term > c.base {
+		c.complain(v.Term - 1) // a change of keys may have spoilt the certificate that led here
+	}
 	switch v.Kind {
 	case Write:
 		c.proposal = record

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -201,5 +202,15 @@ func TestBrokerWhoseKeyWasReplacedCastsNoVote(t *testing.T) {
 	w.flow(func(packet) bool { return true })
 	if disk := w.nodes[3].disk; len(disk) != 1 || disk[0].Vote != nil {
 		t.Errorf("it stored %d records, want only the decision", len(disk))
+	}
+}
+
+func TestRestartedBrokerComplainsOfTheTermsThatItHasLeft(t *testing.T) {
+	keys := identitytest.New(4, 1).Cheap()
+	core := New(Config{Notary: keys.Notary(1), Cluster: func() *identity.Cluster { return keys.Cluster }}, 0, 0)
+	core.Restore(&Message{Vote: Sign(keys.Notary(1), Claim{Kind: Change, Height: 1, Term: 1})})
+	complains := func(s Send) bool { return s.Message.Claim() == Claim{Kind: Complaint} }
+	if !slices.ContainsFunc(core.Standing(), complains) || core.Complained() {
+		t.Error("with no certificate to show, it must call the others out of term 0, and not out of its own")
 	}
 }
