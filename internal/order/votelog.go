@@ -35,9 +35,9 @@ type voteLog struct {
 	hurried   bool
 	lastBlock proof.Hash
 
-	busy    bool
-	began   time.Time
-	typical time.Duration
+	busy         bool
+	began, ended time.Time // of the latest sync
+	typical      time.Duration
 }
 
 // add queues a record. A skip names no height, so it is filed under the current one.
@@ -81,7 +81,9 @@ func (l *voteLog) flush() {
 			l.fatal(fmt.Errorf("vote log: %w", err)) // busy stays set, so nothing more is sent
 			return
 		}
-		l.typical += (l.loop.Now().Sub(l.began) - l.typical) / 8
+		l.typical = l.faded()
+		l.ended = l.loop.Now()
+		l.typical += (l.ended.Sub(l.began) - l.typical) / 8
 		l.release(waiting)
 	})
 }
@@ -97,9 +99,20 @@ func (l *voteLog) release(waiting []func()) {
 // syncTime is what a sync takes of late, or the age of one that is taking longer.
 func (l *voteLog) syncTime() time.Duration {
 	if l.busy {
-		return max(l.typical, l.loop.Now().Sub(l.began))
+		return max(l.faded(), l.loop.Now().Sub(l.began))
 	}
-	return l.typical
+	return l.faded()
+}
+
+// faded is the typical time, halved for each fadeEvery that the log has been idle.
+// Else one long sync would keep timeouts long for just as long as nothing is decided.
+func (l *voteLog) faded() time.Duration {
+	const fadeEvery = 500 * time.Millisecond
+	idleUntil := l.loop.Now()
+	if l.busy {
+		idleUntil = l.began
+	}
+	return l.typical >> (idleUntil.Sub(l.ended) / fadeEvery)
 }
 
 // entry is a record read back, with its block put in again and no signature checked.
