@@ -23,10 +23,10 @@ type Rogues struct {
 	Stay Duration `toml:"stay"`
 }
 
-// honestMembers lists the members that have no rogues in a group.
+// honestMembers lists the members that do not flood, and have no rogues in a group.
 func (s *Scenario) honestMembers(g *Group) (members []int) {
 	for member := range s.Cluster.Brokers {
-		if !slices.ContainsFunc(g.Rogues, func(r Rogues) bool { return r.Member == member }) {
+		if !s.floods(member) && !slices.ContainsFunc(g.Rogues, func(r Rogues) bool { return r.Member == member }) {
 			members = append(members, member)
 		}
 	}
@@ -34,7 +34,7 @@ func (s *Scenario) honestMembers(g *Group) (members []int) {
 }
 
 func (s *Scenario) validateRogues(r *rules, g *Group) {
-	r.need(len(s.honestMembers(g)) > 0, "group %s: some member must have no rogues", g.Name)
+	r.need(len(s.honestMembers(g)) > 0, "group %s: some member must have no rogues and no flood", g.Name)
 	for _, rogues := range g.Rogues {
 		r.need(rogues.Member >= 0 && rogues.Member < s.Cluster.Brokers, "rogues: there is no member %d", rogues.Member)
 		r.need(rogues.Habit == Idle || rogues.Habit == Drip, "rogues: habit must be idle or drip, not %q", rogues.Habit)

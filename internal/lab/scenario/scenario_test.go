@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +67,13 @@ func TestClearingHasItsStatedChurnAndUnevenMembers(t *testing.T) {
 	}
 	if !reflect.DeepEqual(s.Workers(), clearing(t).Workers()) {
 		t.Error("one seed gave two timetables")
+	}
+}
+
+func TestAFloodingMemberCarriesNoneOfTheMeasuredLoad(t *testing.T) {
+	s := clearing(t, `floods=[{member=0, with=["requests"]}]`)
+	if s.MemberOf(0) != 1 || slices.ContainsFunc(s.Workers(), func(w Worker) bool { return w.Member == 0 }) {
+		t.Error("member 0 has a producer or a worker")
 	}
 }
 

@@ -51,15 +51,21 @@ func (l Load) RateAt(t time.Duration) float64 {
 	return rate
 }
 
-// MemberOf returns the member that runs a producer.
+func (s *Scenario) floods(member int) bool {
+	return slices.ContainsFunc(s.Floods, func(f Flood) bool { return f.Member == member })
+}
+
+// MemberOf returns the member that runs a producer. One that floods runs none, since
+// it would only be measuring what it does to itself.
 func (s *Scenario) MemberOf(producer int) int {
-	shares := s.Load.Shares
-	if len(shares) == 0 {
-		return producer % s.Cluster.Brokers
-	}
+	shares := slices.Repeat([]float64{1}, s.Cluster.Brokers)
+	copy(shares, s.Load.Shares)
 	var total float64
-	for _, share := range shares {
-		total += share
+	for member := range shares {
+		if s.floods(member) {
+			shares[member] = 0
+		}
+		total += shares[member]
 	}
 	point := total * (float64(producer) + 0.5) / float64(s.Load.Producers)
 	for member, share := range shares {
