@@ -32,9 +32,17 @@ faults, huge events or full windows cost about 4 s each, so they went from 1 in 
 | A commit's result was lost, retention then removed the events, and the worker reconnected | It asked for vouchers from an offset that was gone, and never committed again |
 | With every relay blamed, a producer always chose the same one | After a long outage it could wait minutes on a dead relay. No seed failed: it showed as the slowest recovery |
 | A relay asked for a hugely negative pace | The wait overflowed to 292 years |
+| A leader restarted in a term whose certificate a change of keys had spoilt | It waited in its term and the others in the old one, for ever |
+| A broker was paused during a sync, and its average sync time then never fell | Timeouts stayed so long that recovery took 15 s. This too was only the slowest seed of its batch |
 
-Only the first lost data. The others stopped progress, and most needed two or three faults in a row. The last came within
+Only the first lost data. The others stopped progress, and most needed two or three faults in a row. The pace came within
 600 seeds of adding a liar that changes one field of a frame and signs the result.
+
+The last two came from the first big run, on 36 machines with 144 cores. 35 of them finished, with 98,000 seeds, 16.3
+million acknowledged events and that one failure. The other slowed to a fifth of its pace and stopped reporting after 1,743
+more, none failing; the 260 seeds around the slowdown ran normally elsewhere. Each machine's p99 from the end of the storm until
+all was appended lay between 2.4 and 3.7 s, and the worst seed took 32 s. That one had two lying relays, and I did not
+find its cause.
 
 ## Where the simulator was wrong
 
