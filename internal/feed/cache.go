@@ -11,8 +11,8 @@ import (
 
 const (
 	defaultCacheBytes = 512 << 20
-	// cacheAge outlasts the takeover of a frozen worker's lanes.
-	cacheAge = 10 * time.Second
+	// cacheAge outlasts the takeover of a killed worker's lanes.
+	cacheAge = 2 * time.Second
 )
 
 // cache holds the runs of the latest blocks. It copies no event.
