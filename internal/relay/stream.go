@@ -24,7 +24,9 @@ const (
 	// by it, and one that is short of processors or packets gets fewer and larger ones.
 	bundlesPerTrip = 4
 	batchesPerTrip = 3
-	maxSpacing     = 20 * time.Millisecond
+	maxSpacing     = 80 * time.Millisecond
+	// distantSpacing bounds the part that is due to distance, which no spacing relieves.
+	distantSpacing = 10 * time.Millisecond
 	// gapOutstanding makes the window last through a stall.
 	gapOutstanding = 250 * time.Microsecond
 
@@ -150,12 +152,13 @@ func (s *stream) settle(next uint64) {
 		trip := s.relay.loop.Now().Sub(b.sentAt)
 		s.best = min(trip, s.best+s.best/4096)
 		// One stall must not slow the pace for long after it.
-		s.typical += (min(trip, 2*s.typical+maxSpacing) - s.typical) / 16
+		s.typical += (min(trip, 2*s.typical+distantSpacing) - s.typical) / 8
 	}
 }
 
 func (s *stream) spacing(perTrip time.Duration) time.Duration {
-	return min(s.typical/perTrip, maxSpacing)
+	distance := min(s.best, s.typical)
+	return min(min(distance/perTrip, distantSpacing)+(s.typical-distance)/perTrip, maxSpacing)
 }
 
 func (s *stream) congested() bool {
