@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/devnet/devnettest"
 )
 
 // jobTimeout bounds a job that must end. It is no measure of speed.
@@ -60,11 +60,7 @@ func (s *shell) do(script string) string {
 // job runs a script of testdata with the tallylog in the folder bin.
 func (s *shell) job(name, bin string) {
 	s.t.Helper()
-	port, err := devnet.FreePorts(7)
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	s.set("PORT", port)
+	s.set("PORT", devnettest.Ports(s.t))
 	ctx, cancel := context.WithTimeout(s.t.Context(), jobTimeout)
 	defer cancel()
 	s.run(ctx, fmt.Sprintf(`PATH=$PWD/%s:$PATH; cd "$(mktemp -d job-XXXX)"; bash "$CHECKOUT/packaging/testdata/%s"`, bin, name))

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
@@ -80,6 +81,7 @@ func (c Config) terms() config.Terms {
 // given a member or a client that it does not have.
 type Cluster struct {
 	dir     devnet.Dir
+	ports   io.Closer
 	log     *slog.Logger
 	brokers []*broker
 
@@ -105,25 +107,25 @@ func New(t testing.TB, config Config) *Cluster {
 // Start is New for TestMain and examples. It returns once every broker is voting and
 // appends work. The caller must Close the cluster.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	dir, err := os.MkdirTemp("", "tallytest-")
+	port, ports, err := devnet.ClaimPorts()
 	if err != nil {
 		return nil, fmt.Errorf("tallytest: %w", err)
 	}
-	c := &Cluster{dir: devnet.Dir(dir), log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), clients: map[*tallylog.Client]*line{}}
-	if err := c.start(ctx, config); err != nil {
+	dir, err := os.MkdirTemp("", "tallytest-")
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("tallytest: %w", err), ports.Close())
+	}
+	c := &Cluster{dir: devnet.Dir(dir), ports: ports, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), clients: map[*tallylog.Client]*line{}}
+	if err := c.start(ctx, config, port); err != nil {
 		return nil, errors.Join(fmt.Errorf("tallytest: %w", err), c.Close())
 	}
 	return c, nil
 }
 
-func (c *Cluster) start(ctx context.Context, spec Config) error {
+func (c *Cluster) start(ctx context.Context, spec Config, port int) error {
 	members := cmp.Or(spec.Members, defaultMembers)
 	if members < identity.MinMembers || members > identity.MaxMembers {
 		return fmt.Errorf("a cluster has from %d to %d members, not %d", identity.MinMembers, identity.MaxMembers, members)
-	}
-	port, err := devnet.FreePorts(members)
-	if err != nil {
-		return err
 	}
 	if err := c.dir.Lay(devnet.Spec{Terms: spec.terms(), Brokers: devnet.Loopback(port, members), CacheBytes: cacheBytes}); err != nil {
 		return err
@@ -182,5 +184,6 @@ func (c *Cluster) Close() error {
 	for _, b := range c.brokers {
 		errs = append(errs, b.stop())
 	}
+	_ = c.ports.Close() // it fails only if Close is called twice
 	return errors.Join(append(errs, os.RemoveAll(string(c.dir)))...)
 }

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/devnet/devnettest"
 )
 
 // fence matches the blocks of a page that are run, and those that show what the one
@@ -62,15 +62,11 @@ func blocksOf(t *testing.T, page string) (commands, outputs []string) {
 }
 
 func runSession(t *testing.T, commands []string) string {
-	port, err := devnet.FreePorts(scriptPorts)
-	if err != nil {
-		t.Fatal(err)
-	}
 	script := "trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n"
 	for _, command := range commands {
 		script += fmt.Sprintf("%secho '%s'\n", command, blockEnd)
 	}
-	script = strings.NewReplacer("7400", strconv.Itoa(port), "/tmp/", "./").Replace(script)
+	script = strings.NewReplacer("7400", strconv.Itoa(devnettest.Ports(t)), "/tmp/", "./").Replace(script)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()

@@ -29,9 +29,6 @@ import (
 // patience bounds waits for what must happen. It is no measure of speed.
 const patience = 30 * time.Second
 
-// scriptPorts covers ten servers and their metrics.
-const scriptPorts = config.MetricsOffset + 10
-
 // raceOptions make a race fail its command, and save the second that each would sleep at exit.
 const raceOptions = "atexit_sleep_ms=0 halt_on_error=1"
 
@@ -66,7 +63,7 @@ func forger() {
 }
 
 // TestScripts runs the real command against real broker processes. Each script has
-// free ports in $PORT0 to $PORT59, and the commands below.
+// free ports in $PORT0 to $PORT98, and the commands below.
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
@@ -82,13 +79,17 @@ type processesKey struct{}
 type processes map[string]*devnet.Process
 
 func setUp(env *testscript.Env) error {
-	first, err := devnet.FreePorts(scriptPorts)
-	for i := range scriptPorts {
+	first, ports, err := devnet.ClaimPorts()
+	if err != nil {
+		return err
+	}
+	env.Defer(func() { _ = ports.Close() })
+	for i := range devnet.ClaimedPorts {
 		env.Setenv(fmt.Sprint("PORT", i), strconv.Itoa(first+i))
 	}
 	env.Setenv("GORACE", raceOptions)
 	env.Values[processesKey{}] = processes{}
-	return err
+	return nil
 }
 
 // cluster

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -11,15 +12,27 @@ import (
 // so none is taken while a server is restarting.
 const lowestPort, highestPort = 10_000, 32_000
 
-// FreePorts returns the first of n consecutive loopback ports that are free now.
-func FreePorts(n int) (int, error) {
-	for range 100 {
-		first := lowestPort + rand.IntN(highestPort-lowestPort-n)
-		if !slices.ContainsFunc(Loopback(first, n), inUse) {
-			return first, nil
+// ClaimedPorts is how many ports one claim has.
+const ClaimedPorts = 99
+
+// ClaimPorts returns the first of ClaimedPorts consecutive free loopback ports. Ports are
+// unbound before their servers start and while one is down, so the claim listens on the
+// port below them, which keeps off every other caller on this machine until it is closed.
+func ClaimPorts() (first int, claim io.Closer, err error) {
+	const block = ClaimedPorts + 1
+	for _, i := range rand.Perm((highestPort - lowestPort) / block) {
+		guard := lowestPort + i*block
+		ports := Loopback(guard, block)
+		claim, err := net.Listen("tcp", ports[0].Address)
+		if err != nil {
+			continue
 		}
+		if !slices.ContainsFunc(ports[1:], inUse) {
+			return guard + 1, claim, nil
+		}
+		_ = claim.Close()
 	}
-	return 0, errors.New("found no free run of loopback ports")
+	return 0, nil, errors.New("found no free run of loopback ports")
 }
 
 func inUse(s Server) bool {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/devnet/devnettest"
 	"github.com/tallyway/tallylog/internal/kafka"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -42,7 +43,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
-	port := must(devnet.FreePorts(1))(t)
+	port := devnettest.Ports(t)
 	r := &rig{TB: t, cluster: tallytest.New(t, config), address: devnet.Loopback(port, 1)[0].Address}
 	r.config = kafka.Config{Name: "test", Timeout: patience, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	for _, option := range options {

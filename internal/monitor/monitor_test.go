@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/devnet/devnettest"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -45,8 +46,7 @@ func check(t *testing.T, err error) {
 }
 
 func lay(t *testing.T) *cluster {
-	port, err := devnet.FreePorts(config.MetricsOffset + relay + 1)
-	check(t, err)
+	port := devnettest.Ports(t)
 	c := &cluster{t, devnet.Dir(t.TempDir()), port}
 	check(t, c.dir.Lay(devnet.Spec{
 		Terms: devnet.DefaultTerms(4), Brokers: devnet.Loopback(port, brokers), Relays: devnet.Loopback(port+relay, 1), Metrics: true,

@@ -72,10 +72,11 @@ func compare(ctx context.Context, s *scenario.Scenario, sync bool) (*report.Repo
 		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	port, err := devnet.FreePorts(2 * replicas)
+	port, ports, err := devnet.ClaimPorts()
 	if err != nil {
 		return nil, err
 	}
+	defer func() { _ = ports.Close() }()
 	origin := time.Now().Add(s.Setup.Duration)
 	servers, err := startServers(serverFlags{dir: dir, port: port, origin: origin.UnixNano(), sync: sync})
 	defer devnet.Stop(servers...)

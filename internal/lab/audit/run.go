@@ -114,8 +114,12 @@ func clusterDir(dir string) devnet.Dir { return devnet.Dir(filepath.Join(dir, "c
 // is in the record, so an error means that the audit itself could not run.
 func Run(ctx context.Context, cfg Config) error {
 	r := &run{Config: cfg, nodes: map[role][]*node{}}
-	err := r.lay()
+	port, ports, err := devnet.ClaimPorts()
 	if err != nil {
+		return err
+	}
+	defer func() { _ = ports.Close() }()
+	if err := r.lay(port); err != nil {
 		return err
 	}
 	if r.diary, err = openDiary(r.Dir, "audit"); err != nil {
@@ -154,12 +158,8 @@ func (r *run) play(ctx context.Context, everyone []*node) error {
 }
 
 // lay writes the cluster's files, and casts the parts.
-func (r *run) lay() error {
+func (r *run) lay(port int) error {
 	random := rand.New(rand.NewPCG(r.Seed, 0))
-	port, err := devnet.FreePorts(members + relays)
-	if err != nil {
-		return err
-	}
 	r.addresses = devnet.Loopback(port, members)
 	spec := devnet.Spec{Terms: devnet.DefaultTerms(lanes), Brokers: r.addresses, Relays: devnet.Loopback(port+members, relays), CacheBytes: 16 << 20}
 	spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = 1<<40, 1<<20
