@@ -41,8 +41,9 @@ Only the first lost data. The others stopped progress, and most needed two or th
 The last two came from the first big run, on 36 machines with 144 cores. 35 of them finished, with 98,000 seeds, 16.3
 million acknowledged events and that one failure. The other slowed to a fifth of its pace and stopped reporting after 1,743
 more, none failing; the 260 seeds around the slowdown ran normally elsewhere. Each machine's p99 from the end of the storm until
-all was appended lay between 2.4 and 3.7 s, and the worst seed took 32 s. That one had two lying relays, and I did not
-find its cause.
+all was appended lay between 2.4 and 3.7 s, and the worst seed took 32 s. In that one, brokers had moved and
+their old streams stayed listed for 30 s, so a producer went back and forth between dead addresses and two lying relays.
+Producers now pass over an embedded relay that is not at its broker's address.
 
 ## Where the simulator was wrong
 

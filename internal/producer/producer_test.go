@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
@@ -113,6 +114,22 @@ func TestAfterALongOutageNoDeadRelayKeepsAProducerWaiting(t *testing.T) {
 				t.Errorf("with broker %d dead, producer %d still waits", dead, i)
 			}
 		}
+	}
+}
+
+func TestAnEmbeddedRelayThatIsNotAtItsBrokersAddressIsNeverDialled(t *testing.T) {
+	c := start(t)
+	old, _ := c.Client(0, identity.Broker)
+	stale := &wire.OpenStream{Address: "moved-away:7400", Key: old.Credential.Peer.Key[:], Embedded: true}
+	old.Submit(&wire.Request{Op: &wire.Request_OpenStream{OpenStream: stale}}, time.Second, func(_ *wire.Result, err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	c.RunFor(time.Second)
+	a, b := open(t, c, 0, ""), open(t, c, 0, "") // one of them would take its turn there
+	if c.RunFor(2 * time.Second); a.dials != 1 || b.dials != 1 {
+		t.Errorf("the producers dialled %d and %d relays", a.dials, b.dials)
 	}
 }
 

@@ -98,6 +98,9 @@ func (rs *relays) choose() *wire.StreamInfo {
 	var best []*wire.StreamInfo
 	bestRank := blamed
 	for _, s := range rs.streams {
+		if s.Embedded && s.Address != rs.p.cfg.Client.Target(wire.MemberID(s.Member)).Address {
+			continue // the broker has moved, and its old stream has yet to close
+		}
 		if r := rs.rank(s); r < bestRank {
 			best, bestRank = append(best[:0], s), r
 		} else if r == bestRank {
