@@ -1,0 +1,112 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/devnet/devnettest"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+const (
+	members = 4
+	// patience bounds waits for what must happen. It is no measure of speed.
+	patience = 2 * time.Minute
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// address is a broker's in the cluster file. It is signed, so it cannot hold a port
+// that is free only in one run.
+func address(m int) string { return fmt.Sprintf("%s.invalid:7400", devnet.MemberName(m)) }
+
+// routes lead from each address to the port where its broker listens in this run.
+type routes map[string]string
+
+func (r routes) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, network, r[address])
+}
+
+type routedNetwork struct {
+	transport.Network
+	routes routes
+}
+
+func (n routedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	to.Address = n.routes[to.Address]
+	n.Network.Dial(l, ch, to, open, failed)
+}
+
+// cluster is running brokers and a client of theirs.
+type cluster struct {
+	*tallylog.Client
+	t    *testing.T
+	ctx  context.Context
+	stop func()
+}
+
+func start(t *testing.T, dir devnet.Dir) *cluster {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	var running sync.WaitGroup
+	c := &cluster{t: t, ctx: ctx, stop: func() {
+		cancel()
+		running.Wait()
+	}}
+	routes := routes{}
+	for m, local := range devnet.Loopback(devnettest.Ports(t), members) {
+		routes[address(m)] = local.Address
+	}
+	t.Cleanup(c.stop)
+	log := slog.New(slog.NewTextHandler(t.Output(), nil))
+	for m := range members {
+		settings, err := config.LoadBroker(dir.Broker(m))
+		check(t, err)
+		settings.Listen = routes[address(m)]
+		running.Go(func() {
+			if err := server.RunBroker(ctx, settings, log, func(h *server.Host) { h.Network = routedNetwork{h.Network, routes} }); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	var err error
+	c.Client, err = tallylog.Dial(ctx, dir.Profile(), tallylog.WithDialer(routes.dial))
+	check(t, err)
+	t.Cleanup(func() { _ = c.Close() })
+	c.awaitBrokers(func(b tallylog.BrokerStatus) bool { return b.State == tallylog.Voting })
+	return c
+}
+
+func (c *cluster) await(done func() (bool, error)) {
+	c.t.Helper()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		ok, err := done()
+		if check(c.t, err); ok {
+			return
+		}
+		check(c.t, c.ctx.Err())
+	}
+}
+
+func (c *cluster) awaitBrokers(ready func(tallylog.BrokerStatus) bool) {
+	c.t.Helper()
+	c.await(func() (bool, error) {
+		status, err := c.Status(c.ctx)
+		return !slices.ContainsFunc(status.Brokers, func(b tallylog.BrokerStatus) bool { return !ready(b) }), err
+	})
+}

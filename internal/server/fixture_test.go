@@ -1,0 +1,227 @@
+package server_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/member"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/store"
+)
+
+// The fixture is a stopped cluster of four, with keys that guard nothing else. Beside
+// the brokers' folders, contentsFile has what a client read from it before it stopped.
+const (
+	fixture      = "testdata/format-1.zip"
+	contentsFile = "contents.txt"
+	producerName = "outbox"
+	// round is how many events are sent at a time.
+	round           = 12
+	checkpointBytes = 64 << 10
+	century         = 100 * 365 * 24 * time.Hour
+)
+
+var rewrite = flag.Bool("rewrite", false, "write "+fixture+" anew, before opening it")
+
+func TestDataFoldersOfAnEarlierBuildOpenWhole(t *testing.T) {
+	if *rewrite {
+		writeFixture(t)
+	}
+	dir, written := unpackFixture(t)
+	for m := range members {
+		wantWhole(t, filepath.Join(dir.Member(m), member.DataFolder))
+	}
+	if time.Now().Before(written) {
+		t.Skipf("the clock is before %v, when the fixture was written, so its brokers would order nothing", written)
+	}
+
+	c := start(t, dir)
+	want, err := os.ReadFile(filepath.Join(string(dir), contentsFile))
+	check(t, err)
+	if got := c.contents(); got != string(want) {
+		t.Fatalf("the cluster holds\n%s\nbut held\n%s", got, want)
+	}
+	if cursor := c.produce("new", 10); cursor != "uncommitted" {
+		t.Errorf("the producer resumed after %q", cursor)
+	}
+	if handled := c.work(); handled != 2*round {
+		t.Errorf("the group handled %d events, want the %d that were uncommitted and the %[2]d new", handled, round)
+	}
+}
+
+func wantWhole(t *testing.T, data string) {
+	folder, err := disk.OpenDir(data)
+	check(t, err)
+	found, err := store.Inspect(folder, func(int, int) error { return nil })
+	check(t, errors.Join(err, folder.Close()))
+	if len(found.Problems) > 0 || found.Events == 0 || found.Loose == 0 || found.Votes.Height <= found.Checkpoint.Height {
+		t.Fatalf("%s should be sound, with events before its checkpoint, and bundles and votes after it: %+v", data, found)
+	}
+}
+
+// unpackFixture renews the certificates, so that the fixture outlives them.
+func unpackFixture(t *testing.T) (dir devnet.Dir, written time.Time) {
+	archive, err := zip.OpenReader(fixture)
+	check(t, err)
+	contents, err := archive.Open(contentsFile)
+	check(t, err)
+	info, err := contents.Stat()
+	check(t, err)
+	dir = devnet.Dir(t.TempDir())
+	check(t, errors.Join(os.CopyFS(string(dir), archive), contents.Close(), archive.Close()))
+	for m := range members {
+		for _, key := range glob(t, dir.Member(m), "*.key") {
+			check(t, os.Chmod(key, 0o600))
+		}
+		folder, err := member.Open(dir.Member(m))
+		check(t, err)
+		for _, certificate := range glob(t, folder.Dir, "*.crt") {
+			_, err := folder.Renew(certificate, member.DefaultValidity)
+			check(t, err)
+		}
+	}
+	return dir, info.ModTime()
+}
+
+func glob(t *testing.T, dir, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(dir, pattern))
+	check(t, err)
+	return paths
+}
+
+// writeFixture leaves events and commits on both sides of a checkpoint.
+func writeFixture(t *testing.T) {
+	dir := layFixture(t)
+	c := start(t, dir)
+	c.produce("early", 10)
+	c.work()
+	c.produce("large", checkpointBytes/round+1)
+	c.awaitBrokers(func(b tallylog.BrokerStatus) bool { return b.Checkpoint > 0 })
+	c.produce("late", 10)
+	c.work()
+	c.produce("uncommitted", 10)
+	check(t, os.WriteFile(filepath.Join(string(dir), contentsFile), []byte(c.contents()), 0o600))
+	c.stop()
+
+	for _, ballast := range glob(t, string(dir), "*/data/ballast") {
+		check(t, os.Remove(ballast))
+	}
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	check(t, errors.Join(archive.AddFS(os.DirFS(string(dir))), archive.Close()))
+	check(t, os.WriteFile(fixture, packed.Bytes(), 0o644))
+}
+
+func layFixture(t *testing.T) devnet.Dir {
+	spec := devnet.Spec{Terms: devnet.DefaultTerms(4), CacheBytes: 16 << 20}
+	spec.Terms.Settings.RetentionAge.Duration, spec.Terms.Settings.CheckpointBytes = century, checkpointBytes
+	for m := range members {
+		spec.Brokers = append(spec.Brokers, devnet.Server{Address: address(m)})
+	}
+	dir := devnet.Dir(t.TempDir())
+	check(t, dir.Lay(spec))
+	for m := range members {
+		settings, err := config.LoadBroker(dir.Broker(m))
+		check(t, err)
+		check(t, server.CreateData(settings))
+	}
+	return dir
+}
+
+// produce appends a round of events under a cursor, and returns the cursor before it.
+func (c *cluster) produce(cursor string, size int) string {
+	p, err := c.OpenProducer(c.ctx, producerName)
+	check(c.t, err)
+	before := p.Cursor()
+	events := make([]tallylog.Event, round)
+	for i := range events {
+		events[i] = tallylog.Event{
+			Topic: devnet.Topic, Key: fmt.Append(nil, cursor, i), Value: bytes.Repeat([]byte{byte(i)}, size),
+			Headers: []tallylog.Header{{Name: "round", Value: []byte(cursor)}},
+		}
+	}
+	pending, err := p.Send(c.ctx, []byte(cursor), events...)
+	check(c.t, err)
+	_, err = pending.Wait(c.ctx)
+	check(c.t, errors.Join(err, p.Close(c.ctx)))
+	return string(before)
+}
+
+// work commits every lane to its end, rejects each lane's first event, and counts the rest.
+func (c *cluster) work() int {
+	var handled atomic.Int64
+	worker, err := c.NewWorker(tallylog.WorkerConfig{Group: devnet.Group}, func(_ context.Context, b tallylog.Batch) error {
+		if b.Offset == 0 {
+			return tallylog.Reject(0, "the first")
+		}
+		handled.Add(int64(len(b.Events)))
+		return nil
+	})
+	check(c.t, err)
+	ctx, leave := context.WithCancel(c.ctx)
+	defer leave()
+	left := make(chan error, 1)
+	go func() { left <- worker.Run(ctx) }()
+	c.await(func() (bool, error) {
+		group, err := c.DescribeGroup(c.ctx, devnet.Group)
+		return err == nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End }), err
+	})
+	leave()
+	check(c.t, <-left)
+	return int(handled.Load())
+}
+
+// contents describes all that a client can read, one fact a line.
+func (c *cluster) contents() string {
+	group, err := c.DescribeGroup(c.ctx, devnet.Group)
+	check(c.t, err)
+	var facts []string
+	for _, l := range group.Lanes {
+		facts = append(facts, fmt.Sprintln("lane", l.Lane, l.Epoch, l.Committed, l.End))
+	}
+	history := tallylog.HistoryFilter{Group: devnet.Group}
+	facts = slices.Concat(facts,
+		describe(c.t, c.Read(c.ctx, tallylog.Span{Topic: devnet.Topic, UntilEnd: true}), func(r tallylog.Record) string {
+			return fmt.Sprintf("event %d %d %q %x %q %s %d %d\n",
+				r.Lane, r.Offset, r.Key, sha256.Sum256(r.Value), r.Headers, r.Member, r.Timestamp.UnixNano(), r.Appended.UnixNano())
+		}),
+		describe(c.t, c.Ledger(c.ctx, history), func(e tallylog.LedgerEntry) string {
+			return fmt.Sprintln("commit", e.Height, e.Lane, e.Epoch, e.Worker, e.Member, e.From, e.To)
+		}),
+		describe(c.t, c.Rejected(c.ctx, history), func(e tallylog.RejectedEvent) string {
+			return fmt.Sprintln("rejection", e.Height, e.Lane, e.Offset, e.Reason)
+		}),
+		describe(c.t, c.Moves(c.ctx, history), func(m tallylog.LaneMove) string {
+			return fmt.Sprintln("move", m.Height, m.Lane, m.Epoch, m.Previous, m.Worker, m.Cause)
+		}))
+	slices.Sort(facts)
+	return strings.Join(facts, "")
+}
+
+func describe[T any](t *testing.T, values iter.Seq2[T, error], line func(T) string) (lines []string) {
+	for value, err := range values {
+		check(t, err)
+		lines = append(lines, line(value))
+	}
+	if len(lines) == 0 {
+		t.Fatalf("the cluster has no %T", *new(T))
+	}
+	return lines
+}
