@@ -43,7 +43,8 @@ million acknowledged events and that one failure. The other slowed to a fifth of
 more, none failing; the 260 seeds around the slowdown ran normally elsewhere. Each machine's p99 from the end of the storm until
 all was appended lay between 2.4 and 3.7 s, and the worst seed took 32 s. In that one, brokers had moved and
 their old streams stayed listed for 30 s, so a producer went back and forth between dead addresses and two lying relays.
-Producers now pass over an embedded relay that is not at its broker's address.
+Producers now pass over an embedded relay that is not at its broker's address. That seed still takes 14 s,
+probably because after an outage a producer gives each lying relay up to 5 s.
 
 ## Where the simulator was wrong
 
