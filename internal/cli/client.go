@@ -32,19 +32,24 @@ type clientAction func(ctx context.Context, c *tallylog.Client, args []string) e
 // stream is for commands that may run for ever. They bound each wait themselves.
 func (a *app) stream(do clientAction) func(*cobra.Command, []string) error {
 	return a.run(func(ctx context.Context, args []string) error {
-		if a.profilePath() == "" {
-			return badInputf("no profile: pass --profile FILE or set %s", profileVariable)
-		}
-		if a.timeout <= 0 {
-			return badInputf("--timeout must be above zero")
-		}
-		c, err := a.dial(ctx, a.profilePath())
+		c, err := a.connect(ctx)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = c.Close() }()
 		return do(ctx, c, args)
 	})
+}
+
+// connect returns a client as the flags describe it.
+func (a *app) connect(ctx context.Context) (*tallylog.Client, error) {
+	if a.profilePath() == "" {
+		return nil, badInputf("no profile: pass --profile FILE or set %s", profileVariable)
+	}
+	if a.timeout <= 0 {
+		return nil, badInputf("--timeout must be above zero")
+	}
+	return a.dial(ctx, a.profilePath())
 }
 
 func (a *app) dial(ctx context.Context, path string) (*tallylog.Client, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 )
 
 func (a *app) kafka() *cobra.Command {
@@ -28,13 +29,18 @@ and elsewhere only with mutual TLS. It prints a line that starts with "ready".`,
   echo 'acct-1:pay 10' | kcat -b 127.0.0.1:9092 -P -t payments -K : -X partitioner=murmur2_random
   kcat -b 127.0.0.1:9092 -G settlement payments`,
 		Args: arguments(0),
-		RunE: a.stream(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+		RunE: a.run(func(ctx context.Context, _ []string) error {
+			clients, err := pool.Dial(func() (*tallylog.Client, error) { return a.connect(ctx) })
+			if err != nil {
+				return err
+			}
+			defer clients.Close()
 			listener, err := kafka.Listen(address, files)
 			if err != nil {
 				return badInput(err)
 			}
 			defer func() { _ = listener.Close() }()
-			config.Client, config.Timeout, config.Log = c, a.timeout, a.logger()
+			config.Clients, config.Timeout, config.Log = clients, a.timeout, a.logger()
 			return serveKafka(ctx, config, listener)
 		}),
 	}

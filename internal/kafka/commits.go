@@ -113,6 +113,6 @@ func (c call) describeGroup(ctx context.Context, info *tallylog.ClusterInfo, nam
 	if err != nil {
 		return nil, nil, err
 	}
-	group, err := c.Client.DescribeGroup(ctx, name)
+	group, err := c.catalog.client.DescribeGroup(ctx, name)
 	return t, group, err
 }

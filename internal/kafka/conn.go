@@ -36,11 +36,12 @@ var errProtocol = errors.New("not a request that can be answered")
 // that many are under way at once. Another does all else, in the order of the requests.
 type conn struct {
 	*Gateway
-	socket net.Conn
-	link   context.Context // ends with the connection
-	origin string
-	self   address
-	turns  chan turn
+	socket  net.Conn
+	link    context.Context // ends with the connection
+	origin  string
+	self    address
+	turns   chan turn
+	spacing spacing
 
 	in      []byte   // belongs to the reading goroutine
 	fetches *fetches // belongs to the answering one
@@ -75,7 +76,7 @@ func (g *Gateway) serve(ctx context.Context, socket net.Conn) {
 			g.warn("closed a connection", "from", socket.RemoteAddr(), "error", err)
 		}
 	}()
-	c.fetches = newFetches(g.Client)
+	c.fetches = newFetches(g.Clients)
 	defer c.fetches.close()
 	c.answerRequests(hangUp)
 }

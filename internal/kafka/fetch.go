@@ -139,6 +139,7 @@ func (c call) eventsFor(ctx context.Context, w wanted) (events []tallylog.Record
 		return nil, nil, nil // the client has lost the lane, or may have, and does not know yet
 	}
 	for _, g := range under {
+		raiseEnd(w.answer, w.offset) // it was served up to there
 		if events, ok := g.Peek(w.offset); ok {
 			return events, under, nil
 		}

@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/kafka/appender"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 )
 
 const (
@@ -36,7 +36,7 @@ const (
 
 // Config is what a gateway needs.
 type Config struct {
-	Client *tallylog.Client
+	Clients *pool.Pool
 	// Name sets the gateway apart from the member's others. One that starts with the name
 	// of an earlier one knows what that one stored.
 	Name string
@@ -71,8 +71,8 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("a gateway's name has at most %d characters", maxNameBytes)
 	}
 	g := &Gateway{
-		Config: config, catalog: newCatalog(config.Client, config.Timeout),
-		appender: appender.New(config.Client, config.Name), consumers: consumer.NewRegistry(config.Client),
+		Config: config, catalog: newCatalog(config.Clients.Next(), config.Timeout),
+		appender: appender.New(config.Clients, config.Name), consumers: consumer.NewRegistry(config.Clients),
 		requestMemory: semaphore.NewWeighted(maxRequestMemory),
 		producing:     semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),

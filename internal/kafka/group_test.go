@@ -1,6 +1,7 @@
 package kafka_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -199,13 +200,44 @@ func TestJoinThatCannotWorkIsRefused(t *testing.T) {
 	}
 }
 
+func TestSilentConsumerIsExpired(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	w, request := r.dial("frozen"), joinRequest(group, "", topic, nil)
+	request.SessionTimeoutMillis = 1000
+	joined := ask[*kmsg.JoinGroupResponse](w, request)
+	wantCode(t, joined.ErrorCode, nil)
+	r.join("next", group)
+	frozen := classic{wire: w, group: group, id: joined.MemberID}
+	wantCode(t, frozen.heartbeat(), kerr.UnknownMemberID)
+	wantCode(t, frozen.commit(0), kerr.UnknownMemberID)
+}
+
+func TestOutageGivesNoOffsetAndAcceptsNoCommit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1}, func(r *rig) { r.config.Timeout = 3 * time.Second })
+	r.fill(0, make([]tallylog.Event, 2)...)
+	c := r.join("c", group)
+	c.one(0)
+	must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
+	tool, offsets := r.dial("tool"), &kmsg.OffsetFetchResponse{Version: 7}
+	tool.send(&kmsg.OffsetFetchRequest{Version: 7, Group: group, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topic, Partitions: []int32{0}}}})
+	wantCode(t, c.commit(1), kerr.CoordinatorLoadInProgress)
+	tool.receive(offsets)
+	wantCode(t, offsets.ErrorCode, kerr.CoordinatorLoadInProgress)
+	wantCode(t, offsets.Topics[0].Partitions[0].ErrorCode, kerr.CoordinatorLoadInProgress)
+	if records, _ := c.fetch(1, 1, 50*time.Millisecond); len(records) > 0 {
+		t.Error("an event was served without a lease")
+	}
+}
+
 func TestStoppedGatewayHandsItsLanesOver(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	r.join("c", group)
 	r.stop()
 	var last tallylog.LaneMove
-	for move, err := range r.config.Client.Moves(t.Context(), tallylog.HistoryFilter{Group: group}) {
+	for move, err := range r.client.Moves(t.Context(), tallylog.HistoryFilter{Group: group}) {
 		last = must(move, err)(t)
 	}
 	if last.Cause != tallylog.CauseLeave {

@@ -19,7 +19,7 @@ const (
 )
 
 func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *kmsg.ListOffsetsResponse) error {
-	search := offsetSearch{client: c.Client, began: time.Now(), found: map[topicTime]offsetsFound{}}
+	search := offsetSearch{client: c.catalog.client, began: time.Now(), found: map[topicTime]offsetsFound{}}
 	for _, asked := range q.Topics {
 		answers := kmsg.ListOffsetsResponseTopic{Topic: asked.Topic}
 		for _, p := range asked.Partitions {

@@ -67,7 +67,7 @@ func TestFetchOutsideTheLaneNeverAsksForAReset(t *testing.T) {
 	}
 	eventually(t, "retention has removed the first event", func() bool {
 		r.fill(0, tallylog.Event{Value: make([]byte, 256<<10)})
-		return must(r.config.Client.DescribeTopic(t.Context(), topic))(t)[0].Start > 0
+		return must(r.client.DescribeTopic(t.Context(), topic))(t)[0].Start > 0
 	})
 	for _, offset := range []int64{0, -1} {
 		_, code := r.dial("c").fetch(offset, 1, patience)

@@ -44,18 +44,25 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 	if err := readProduce(q, body); err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(min(max(time.Duration(q.TimeoutMillis)*time.Millisecond, minProduceWait), c.Timeout))
+	c.spacing.begin()
+	began := time.Now()
+	deadline := began.Add(min(max(time.Duration(q.TimeoutMillis)*time.Millisecond, minProduceWait), c.Timeout))
 	r, acks := q.ResponseKind().(*kmsg.ProduceResponse), q.Acks
 	batches := c.startAppends(ctx, deadline, q, r)
-	return func(ctx context.Context) kmsg.Response {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
+	// It waits apart from the connection's earlier answers, so as to time the appends alone.
+	took := make(chan time.Duration, 1)
+	go func() {
+		ctx, cancel := context.WithDeadline(c.link, deadline)
 		defer cancel()
 		for _, b := range batches {
 			if err := c.conclude(ctx, b); err != nil && acks == 0 && c.link.Err() == nil {
 				c.drop(err)
 			}
 		}
-		if acks == 0 {
+		took <- time.Since(began)
+	}()
+	return func(context.Context) kmsg.Response {
+		if c.spacing.end(<-took); acks == 0 {
 			return nil
 		}
 		return r

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 )
 
 // streamIdle is how long a lane stays open once a connection has stopped reading it.
@@ -13,7 +14,7 @@ const streamIdle = 5 * time.Second
 
 // fetches is what one connection keeps between fetches.
 type fetches struct {
-	client  *tallylog.Client
+	clients *pool.Pool
 	wake    chan struct{}
 	began   map[*topic]time.Time // of the first fetch
 	readers map[*topic]*reader
@@ -36,8 +37,8 @@ type stream struct {
 	lastUsed time.Time
 }
 
-func newFetches(client *tallylog.Client) *fetches {
-	return &fetches{client: client, wake: make(chan struct{}, 1), began: map[*topic]time.Time{}, readers: map[*topic]*reader{}}
+func newFetches(clients *pool.Pool) *fetches {
+	return &fetches{clients: clients, wake: make(chan struct{}, 1), began: map[*topic]time.Time{}, readers: map[*topic]*reader{}}
 }
 
 // ranges waits only the first time, so that a client that reads to the end gets all
@@ -54,7 +55,7 @@ func (f *fetches) ranges(ctx context.Context, t *topic) ([]tallylog.LaneRange, e
 func (f *fetches) read(ctx context.Context, w wanted) ([]tallylog.Record, error) {
 	r := f.readers[w.topic]
 	if r == nil {
-		opened, err := f.client.OpenReader(ctx, w.topic.name, func() { consumer.Wake(f.wake) })
+		opened, err := f.clients.Next().OpenReader(ctx, w.topic.name, func() { consumer.Wake(f.wake) })
 		if err != nil {
 			return nil, err
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/devnet/devnettest"
 	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -35,6 +36,7 @@ const (
 type rig struct {
 	testing.TB
 	cluster *tallytest.Cluster
+	client  *tallylog.Client // of the second member
 	address string
 	config  kafka.Config
 	tls     kafka.TLSFiles
@@ -45,6 +47,7 @@ type rig struct {
 func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 	port := devnettest.Ports(t)
 	r := &rig{TB: t, cluster: tallytest.New(t, config), address: devnet.Loopback(port, 1)[0].Address}
+	r.client = r.cluster.Client(1)
 	r.config = kafka.Config{Name: "test", Timeout: patience, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	for _, option := range options {
 		option(r)
@@ -55,7 +58,7 @@ func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 }
 
 func (r *rig) start() {
-	r.config.Client = r.cluster.Client(0)
+	r.config.Clients = must(pool.Dial(func() (*tallylog.Client, error) { return r.cluster.Client(0), nil }))(r)
 	listener, gateway := must(kafka.Listen(r.address, r.tls))(r), must(kafka.New(r.config))(r)
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
@@ -63,12 +66,13 @@ func (r *rig) start() {
 	r.stop = func() {
 		cancel()
 		serving.Wait()
+		r.config.Clients.Close()
 	}
 }
 
 // crash gives the gateway no chance to tell the cluster anything, and starts another.
 func (r *rig) crash() {
-	_ = r.config.Client.Close()
+	r.config.Clients.Close()
 	r.stop()
 	r.start()
 }
@@ -82,7 +86,7 @@ func (r *rig) franz(options ...kgo.Opt) *kgo.Client {
 
 // stored returns all that the topic holds, as the Go client reads it.
 func (r *rig) stored() (records []tallylog.Record) {
-	for record, err := range r.cluster.Client(1).Read(r.Context(), tallylog.Span{Topic: topic, UntilEnd: true}) {
+	for record, err := range r.client.Read(r.Context(), tallylog.Span{Topic: topic, UntilEnd: true}) {
 		records = append(records, must(record, err)(r))
 	}
 	return records
@@ -90,7 +94,7 @@ func (r *rig) stored() (records []tallylog.Record) {
 
 // fill appends events to a lane with the Go client.
 func (r *rig) fill(lane int, events ...tallylog.Event) {
-	p := must(r.cluster.Client(1).OpenProducer(r.Context(), ""))(r)
+	p := must(r.client.OpenProducer(r.Context(), ""))(r)
 	for _, e := range events {
 		e.Topic, e.Lane = topic, &lane
 		must(p.Send(r.Context(), nil, e))(r)
@@ -99,7 +103,7 @@ func (r *rig) fill(lane int, events ...tallylog.Event) {
 }
 
 func (r *rig) group() *tallylog.GroupInfo {
-	return must(r.config.Client.DescribeGroup(r.Context(), group))(r)
+	return must(r.client.DescribeGroup(r.Context(), group))(r)
 }
 
 func must[T any](value T, err error) func(testing.TB) T {

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/kafka/records"
 )
 
@@ -36,7 +37,7 @@ const (
 
 // Appender is safe for concurrent use.
 type Appender struct {
-	client  *tallylog.Client
+	clients *pool.Pool
 	prefix  string
 	plain   *slot // shared by all producers that are not idempotent
 	closing sync.WaitGroup
@@ -64,8 +65,8 @@ func newSlot(name string) *slot {
 }
 
 // New returns the appender of the gateway with that name. The caller must Run it.
-func New(client *tallylog.Client, gateway string) *Appender {
-	return &Appender{client: client, prefix: "kafka." + gateway + ".", plain: newSlot(""), loading: semaphore.NewWeighted(1)}
+func New(clients *pool.Pool, gateway string) *Appender {
+	return &Appender{clients: clients, prefix: "kafka." + gateway + ".", plain: newSlot(""), loading: semaphore.NewWeighted(1)}
 }
 
 // Append copies a batch to be sent. It blocks only while the buffer is full or a session opens.
@@ -98,7 +99,7 @@ func (a *Appender) open(ctx context.Context, s *slot, o owner) error {
 		return nil
 	}
 	a.close(s)
-	p, err := a.client.OpenProducer(ctx, s.name)
+	p, err := a.clients.Next().OpenProducer(ctx, s.name)
 	if err != nil {
 		return err
 	}
@@ -204,7 +205,8 @@ func (a *Appender) load(ctx context.Context) error {
 // settle lists the gateway's names, oldest first. It fences those that are still open,
 // since a batch of theirs that is on its way could yet give one a new owner.
 func (a *Appender) settle(ctx context.Context) ([]tallylog.ProducerInfo, error) {
-	names, err := a.client.Producers(ctx, a.client.Member())
+	client := a.clients.Next()
+	names, err := client.Producers(ctx, client.Member())
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +216,7 @@ func (a *Appender) settle(ctx context.Context) ([]tallylog.ProducerInfo, error) 
 	for i := range names {
 		if name := &names[i]; name.Open {
 			fencing.Go(func() error {
-				p, err := a.client.OpenProducer(ctx, name.Name)
+				p, err := client.OpenProducer(ctx, name.Name)
 				if err != nil {
 					return err
 				}

@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 )
 
 const (
@@ -42,7 +43,7 @@ type member struct{ group, id string }
 
 // Registry holds a gateway's consumers.
 type Registry struct {
-	client  *tallylog.Client
+	clients *pool.Pool
 	leaving sync.WaitGroup
 
 	mu        sync.RWMutex
@@ -52,8 +53,8 @@ type Registry struct {
 }
 
 // NewRegistry returns an empty registry.
-func NewRegistry(client *tallylog.Client) *Registry {
-	return &Registry{client: client, consumers: map[member]*Consumer{}, grants: map[place][]*Grant{}}
+func NewRegistry(clients *pool.Pool) *Registry {
+	return &Registry{clients: clients, consumers: map[member]*Consumer{}, grants: map[place][]*Grant{}}
 }
 
 // Spec describes a consumer.
@@ -76,7 +77,7 @@ func (r *Registry) Join(ctx context.Context, spec Spec) (*Consumer, error) {
 	}
 	c := &Consumer{Spec: spec, registry: r, beat: usualBeat}
 	name := strings.ToValidUTF8(spec.ClientID[:min(len(spec.ClientID), tallylog.MaxWorkerName)], "?")
-	holder, err := r.client.Hold(ctx, tallylog.HolderConfig{Group: spec.Group, Name: name, OnChange: c.changed, OnEvents: c.bell.ring})
+	holder, err := r.clients.Next().Hold(ctx, tallylog.HolderConfig{Group: spec.Group, Name: name, OnChange: c.changed, OnEvents: c.bell.ring})
 	if err == nil {
 		c.start(holder)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/kafka"
+	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/lab/kafkapeer"
 	"github.com/tallyway/tallylog/internal/lab/load"
 	"github.com/tallyway/tallylog/internal/lab/record"
@@ -14,12 +15,12 @@ import (
 
 // runGateway runs the first member's Kafka gateway.
 func (h *Host) runGateway(ctx context.Context, p Process) error {
-	client, err := tallylog.Dial(ctx, h.dir.MemberProfile(0))
+	clients, err := pool.Dial(func() (*tallylog.Client, error) { return tallylog.Dial(ctx, h.dir.MemberProfile(0)) })
 	if err != nil {
 		return err
 	}
-	defer func() { _ = client.Close() }()
-	gateway, err := kafka.New(kafka.Config{Client: client, Name: p.Name(), Timeout: 30 * time.Second, Log: slog.Default()})
+	defer clients.Close()
+	gateway, err := kafka.New(kafka.Config{Clients: clients, Name: p.Name(), Timeout: 30 * time.Second, Log: slog.Default()})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,42 @@
+// Package pool spreads a gateway's work over several clients, since each client hashes
+// and signs on one goroutine. Whoever dials a pool must close it.
+package pool
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog"
+)
+
+const maxClients = 8
+
+// Pool is clients of one profile. It is safe for concurrent use.
+type Pool struct {
+	clients []*tallylog.Client
+	turn    atomic.Uint32
+}
+
+// Dial makes a client for each processor, up to a limit.
+func Dial(dial func() (*tallylog.Client, error)) (*Pool, error) {
+	p := &Pool{}
+	for range min(runtime.GOMAXPROCS(0), maxClients) {
+		client, err := dial()
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		p.clients = append(p.clients, client)
+	}
+	return p, nil
+}
+
+// Next returns each client in turn.
+func (p *Pool) Next() *tallylog.Client { return p.clients[p.turn.Add(1)%uint32(len(p.clients))] }
+
+// Close closes every client.
+func (p *Pool) Close() {
+	for _, client := range p.clients {
+		_ = client.Close() // it never fails
+	}
+}

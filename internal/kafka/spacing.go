@@ -1,0 +1,37 @@
+package kafka
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// clientWindow is the most requests that an idempotent Kafka producer has in flight.
+	clientWindow = 5
+	maxSpacing   = 40 * time.Millisecond
+)
+
+// spacing spreads one connection's acknowledgements over the time that an append takes.
+// One block often settles a client's whole window. Answered at once, the client would
+// spend the window at once, and its next records would wait for a whole round trip.
+type spacing struct {
+	inFlight, deepest atomic.Int32
+
+	// These belong to the answering goroutine.
+	trip time.Duration // a moving average
+	last time.Time
+}
+
+// begin notes a produce request.
+func (s *spacing) begin() { s.deepest.Store(max(s.deepest.Load(), s.inFlight.Add(1))) }
+
+// end waits for the turn of a request whose appends took so long.
+func (s *spacing) end(took time.Duration) {
+	defer s.inFlight.Add(-1)
+	s.trip += (min(took, clientWindow*maxSpacing) - s.trip) / 4
+	// Any other client is either not short of requests, or not limited in them.
+	if s.deepest.Load() == clientWindow {
+		time.Sleep(s.trip/clientWindow - time.Since(s.last))
+	}
+	s.last = time.Now()
+}
