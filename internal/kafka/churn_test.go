@@ -37,6 +37,8 @@ type family struct {
 	produce func(j *journal, payments <-chan payment)
 	// consume starts a consumer that commits what it has given to the journal.
 	consume func(j *journal, name string) (leave, kill func())
+	// leavesIdle is set for a client that, as it leaves, may commit an event that it never showed.
+	leavesIdle bool
 }
 
 // payment has a value that counts up.
@@ -58,6 +60,7 @@ type delivery struct {
 type journal struct {
 	*rig
 	began time.Time
+	sent  int // belongs to pay while that runs
 
 	mu       sync.Mutex
 	history  *check.History
@@ -164,28 +167,36 @@ func (j *journal) goWorker(name string) (leave func()) {
 	}
 }
 
-// pay feeds a producer until the function that it returns is called, which says how many it sent.
-func (j *journal) pay(f family) (finish func() int) {
+// pay feeds a producer until the function that it returns is called.
+func (j *journal) pay(f family) (finish func()) {
 	ctx, cancel := context.WithCancel(j.Context())
-	payments, sent := make(chan payment), 0
+	payments := make(chan payment)
 	var running sync.WaitGroup
 	running.Go(func() { f.produce(j, payments) })
 	running.Go(func() {
 		defer close(payments)
-		for ; ; sent++ {
+		for ; ; j.sent++ {
 			select {
-			case payments <- payment{fmt.Sprint("account-", sent%101), strconv.Itoa(sent)}:
+			case payments <- payment{fmt.Sprint("account-", j.sent%101), strconv.Itoa(j.sent)}:
 				time.Sleep(4 * time.Millisecond)
 			case <-ctx.Done():
 				return
 			}
 		}
 	})
-	return func() int {
+	return func() {
 		cancel()
 		running.Wait()
-		return sent
 	}
+}
+
+func (j *journal) drain() {
+	eventually(j, "every event is delivered and committed", func() bool {
+		lanes := j.watch().Lanes
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		return !slices.ContainsFunc(lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End || j.reached[uint32(l.Lane)] < l.End })
+	})
 }
 
 // churn runs a family through joins, a leave, a kill and a crash of the gateway, beside
@@ -204,29 +215,31 @@ func churn(t *testing.T, f family) {
 	leaveC, _ := f.consume(j, "c")
 	leaveGo := j.goWorker("go")
 	j.await("a", "b", "c", "go")
-	leaveA()
+	if f.leavesIdle {
+		finish()
+		j.drain()
+		leaveA()
+		finish = j.pay(f)
+	} else {
+		leaveA()
+	}
 	j.await("b", "c", "go")
 	j.crash()
 	j.await("b", "c", "go")
 	killB()
 	j.await("c", "go")
 	leaveGo()
-	sent := finish()
-	eventually(t, "every event is delivered and committed", func() bool {
-		lanes := j.watch().Lanes
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		return !slices.ContainsFunc(lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End || j.reached[uint32(l.Lane)] < l.End })
-	})
+	finish()
+	j.drain()
 	leaveC()
-	j.judge(sent)
+	j.judge()
 	if told := lies.Counts(); told["forge"]+told["reorder"] == 0 {
 		t.Errorf("no false event was sent; the lies told were %v", told)
 	}
 }
 
-func (j *journal) judge(sent int) {
-	stored, last := j.stored(), map[string]int{}
+func (j *journal) judge() {
+	sent, stored, last := j.sent, j.stored(), map[string]int{}
 	if len(stored) != sent {
 		j.Errorf("%d payments were sent, and %d are stored", sent, len(stored))
 	}
@@ -248,7 +261,7 @@ func (j *journal) judge(sent int) {
 }
 
 func franzFamily(options ...kgo.Opt) family {
-	return family{franzProduce, func(j *journal, name string) (leave, kill func()) { return franzConsume(j, name, options) }}
+	return family{produce: franzProduce, consume: func(j *journal, name string) (leave, kill func()) { return franzConsume(j, name, options) }}
 }
 
 func franzProduce(j *journal, payments <-chan payment) {

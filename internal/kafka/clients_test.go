@@ -92,7 +92,8 @@ func (l kcatLine) header(name string) string {
 }
 
 func kcatFamily(assignor string) family {
-	return family{kcatProduce, func(j *journal, name string) (leave, kill func()) {
+	// kcat drops a message that it polls as SIGTERM arrives, after librdkafka has stored its offset.
+	return family{leavesIdle: true, produce: kcatProduce, consume: func(j *journal, name string) (leave, kill func()) {
 		cmd := j.kcat("-E", "-q", "-u", "-J", "-X", "client.id="+name, "-X", "partition.assignment.strategy="+assignor,
 			"-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group, topic)
 		return launch(j, cmd, func(l kcatLine) {
@@ -127,7 +128,7 @@ func kafkaJSProduce(j *journal, payments <-chan payment) {
 }
 
 func TestKafkaJSKeepsEveryPromise(t *testing.T) {
-	churn(t, family{kafkaJSProduce, func(j *journal, name string) (leave, kill func()) {
+	churn(t, family{produce: kafkaJSProduce, consume: func(j *journal, name string) (leave, kill func()) {
 		return launch(j, j.kafkaJS("consume", group, name), func(d delivery) { j.delivered(name, d) }).endings(j)
 	}})
 }
