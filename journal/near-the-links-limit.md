@@ -1,0 +1,30 @@
+# Near a link's limit, nothing may be sent twice
+
+## The problem
+
+Every broker must take in every byte: 436 MB/s at 400,000 events/s. The probe had measured 790 MB/s into such machines. On the days of these
+runs the same probe got 390 to 660 MB/s, and in a bad hour 250 to 420. So full load is 80 to 100% of a broker's link, and whatever the cluster
+wastes after a hiccup, it never earns back. Counters showed where the waste was:
+
+| Waste | Seen | Cause |
+|---|---|---|
+| Pulls | Up to 670 a second on a slow broker; a quarter of another's hashing | An ordered bundle was pulled after 10 ms, though it was only queued behind others on the same full link. It then arrived twice |
+| Relay changes | 13 to 33 a second from each machine of producers | A batch over 100 ms old counted against its relay, though results kept coming. Each change resent all in flight |
+| Uneven relays | One relay with twice another's load | Producers picked at random, and the lab gave every member two relays whatever its traffic |
+
+## What was done
+
+- A broker pulls after 10 ms only while at most f members' bundles are late. Then a relay or its link is the likely cause, and a hostile relay
+  must not be able to hold up execution. With more, it waits for as long as the relay keeps sending. I first tried a fixed 250 ms there: a
+  broker that fell further behind than that pulled everything again (505 pulls a second, 2.4 s behind).
+- A producer counts only *silence* against a relay, for twice as long as its batches have been taking.
+- Producers take a member's relays in turn, and the lab deals relays by traffic.
+
+Before: 293,000 to 358,000 events/s delivered of 400,000, with latency in seconds. After, on other machines whose links took 530 to 660 MB/s:
+all 400,000, at 56 / 136 ms. The two changed together with the machines, so I cannot split the gain. With 900,000/s offered, 469,000 were
+delivered, and no worker expired.
+
+## A wrong guess
+
+When a later run collapsed again I blamed my newest change, a floor under the garbage collector. The earlier binary, run straight after on the
+same machines, collapsed in the same way (p50 1,884 against 1,905 ms), and so did the probe. Since then every figure has the probe beside it.
