@@ -49,6 +49,7 @@ func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
 		r.end(s.lane, ErrClosed)
 		r.streams[s.lane] = s
 		r.fetcher.Open(s.lane, 0, from)
+		s.fill()
 	})
 	return s, nil
 }

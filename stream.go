@@ -57,22 +57,25 @@ func (s *Stream) Start() uint64 {
 	return s.start
 }
 
-// fill takes what the lane has ready, if there is room.
+// fill takes what the lane has ready, until that is nothing or there is no room.
 func (s *Stream) fill() {
 	defer s.notify()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.full = s.bytes >= streamBytes; s.full || s.err != nil {
-		return
+	for s.err == nil && s.bytes < streamBytes {
+		first, events := s.take()
+		if len(events) == 0 {
+			break
+		}
+		passed := min(max(s.start, first)-first, uint64(len(events)))
+		records := newRecords(s.client.core.Trust.Cluster(), s.lane, first+passed, events[passed:])
+		if s.bytes += sizeOf(records); s.records == nil {
+			s.records = records
+		} else {
+			s.records = append(s.records, records...)
+		}
 	}
-	first, events := s.take()
-	passed := min(max(s.start, first)-first, uint64(len(events)))
-	records := newRecords(s.client.core.Trust.Cluster(), s.lane, first+passed, events[passed:])
-	if s.bytes += sizeOf(records); s.records == nil {
-		s.records = records
-	} else {
-		s.records = append(s.records, records...)
-	}
+	s.full = s.bytes >= streamBytes
 }
 
 func (s *Stream) fail(err error) {

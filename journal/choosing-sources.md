@@ -61,5 +61,6 @@ The second column stays: on such a machine brokers really do pause for longer th
 
 One window for a whole connection can deadlock: three sources fill it with different lanes, and nothing matches. A window
 for each lane with "always at least one event" lets 4,096 lanes hold 4 GiB. So lanes get even shares of a budget, a source
-says what its next event needs, and the consumer lends room for 32 large events at a time. The price is that 32 stuck
-lanes can hold all the loans.
+says what its next event needs, and the consumer lends room for 32 large events at a time. At first 32 stuck lanes
+could keep all the loans, and so stop large events on every other lane. Writing off a loan that is overdue would bring back the
+4 GiB. So a second 32 go only to lanes whose last take found nothing: their consumer is waiting, and the loan comes straight back.

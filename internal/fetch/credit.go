@@ -6,11 +6,11 @@ import (
 )
 
 // A fetcher holds about budget bytes of events that were not yet taken, in even
-// shares for its lanes. An event too large for its lane's share takes one of a few loans.
+// shares for its lanes. An event too large for its lane's share takes a loan.
 const (
 	budget   = 64 << 20
 	maxShare = 2 << 20
-	maxLoans = 32
+	maxLoans = 32 // of each lender
 	// loanTerm is how long a source may take to send the event that it asked a loan for.
 	loanTerm = 2 * time.Second
 )
@@ -25,15 +25,10 @@ type window struct {
 	owesSince     time.Time
 }
 
-type loanState uint8
-
-const (
-	noLoan loanState = iota
-	awaitingLoan
-	hasLoan
-)
-
-type loans struct {
+// lender gives out loans in turn. A fetcher has one for lanes that read ahead of their
+// consumer, and one for lanes whose consumer is waiting. Stuck lanes can keep all the
+// loans of the first, but those of the second come straight back.
+type lender struct {
 	out     int
 	waiting []*cursor
 }
@@ -88,31 +83,40 @@ func (c *cursor) grant() {
 
 // borrow reports whether the lane has a loan, and otherwise puts it in line for one.
 func (c *cursor) borrow() bool {
-	l := &c.fetcher.loans
-	switch {
-	case c.loan == hasLoan:
-	case c.loan == noLoan && l.out < maxLoans:
-		c.loan = hasLoan
-		l.out++
-	case c.loan == noLoan:
-		c.loan = awaitingLoan
-		l.waiting = append(l.waiting, c)
+	l := &c.fetcher.ahead
+	if c.awaited {
+		l = &c.fetcher.awaited
 	}
-	return c.loan == hasLoan
+	switch {
+	case c.loan != nil:
+	case l.out < maxLoans:
+		c.leaveLine()
+		c.loan = l
+		l.out++
+	case c.inLine != l:
+		c.leaveLine()
+		c.inLine, l.waiting = l, append(l.waiting, c)
+	}
+	return c.loan != nil
+}
+
+func (c *cursor) leaveLine() {
+	if l := c.inLine; l != nil {
+		c.inLine, l.waiting = nil, slices.DeleteFunc(l.waiting, func(other *cursor) bool { return other == c })
+	}
 }
 
 // repay passes the lane's loan on once nothing is held or expected under it.
 func (c *cursor) repay() {
-	l := &c.fetcher.loans
-	if c.loan != hasLoan || c.readyCost > 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.ahead > 0 || t.owes > 0 }) {
+	l := c.loan
+	if l == nil || c.readyCost > 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.ahead > 0 || t.owes > 0 }) {
 		return
 	}
-	c.loan = noLoan
+	c.loan = nil
 	l.out--
 	for l.out < maxLoans && len(l.waiting) > 0 {
 		next := l.waiting[0]
-		l.waiting = l.waiting[1:]
-		next.loan = noLoan
+		next.inLine, l.waiting = nil, l.waiting[1:]
 		next.grant()
 	}
 }

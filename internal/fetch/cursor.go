@@ -26,7 +26,9 @@ type cursor struct {
 
 	ready     []Event
 	readyCost uint64
-	loan      loanState
+	awaited   bool      // the last Take found nothing
+	loan      *lender   // that it has a loan from, if any
+	inLine    *lender   // that it waits for, if any
 	fedAt     time.Time // when a track that had waited for credit got it
 }
 
@@ -75,6 +77,7 @@ func (c *cursor) removeTrack(s *source) {
 
 func (c *cursor) stop() {
 	c.stopped = true
+	c.leaveLine()
 	for len(c.tracks) > 0 {
 		c.removeTrack(c.tracks[0].source)
 	}

@@ -50,9 +50,9 @@ type Fetcher struct {
 	cursors []*cursor // by rising lane
 	lastID  uint64    // of subscriptions and voucher requests
 
-	loans    loans
-	vouchers []*voucherRequest
-	choice   choice
+	ahead, awaited lender
+	vouchers       []*voucherRequest
+	choice         choice
 
 	flushing bool
 	closed   bool
@@ -104,13 +104,14 @@ func (f *Fetcher) Open(number uint32, epoch, from uint64) {
 }
 
 // Take returns all of a lane's verified events that were not yet taken, and the
-// offset of the first. That gives their credit back to the sources.
+// offset of the first. That gives their credit back to the sources. After a Take that
+// finds nothing, the caller must take what comes next as soon as it is ready.
 func (f *Fetcher) Take(number uint32) (first uint64, events []Event) {
 	c := f.cursor(number)
 	if c == nil {
 		return 0, nil
 	}
-	events, c.ready, c.readyCost = c.ready, nil, 0
+	events, c.ready, c.readyCost, c.awaited = c.ready, nil, 0, len(c.ready) == 0
 	c.repay()
 	c.grant()
 	return c.verified.End - uint64(len(events)), events

@@ -95,8 +95,28 @@ func TestLargeEventsOnManyLanesStayWithinTheBudget(t *testing.T) {
 		c.take(n)
 	}
 	c.mustCatchUp(2 * time.Second)
-	if c.loans.out != 0 {
-		t.Fatalf("%d loans were never repaid", c.loans.out)
+	if out := c.ahead.out + c.awaited.out; out != 0 {
+		t.Fatalf("%d loans were never repaid", out)
+	}
+}
+
+func TestStuckLanesDoNotHoldUpLargeEventsOnOthers(t *testing.T) {
+	r := newRig(t, setup{lanes: 4096})
+	const stuck, flowing = 3 * maxLoans, 4095
+	c := r.consume(0, lanesUpTo(4096)...)
+	for n := range uint32(stuck) {
+		c.paused[n] = true
+		r.append(2, 100_000, n)
+	}
+	r.world.RunFor(time.Second)
+	r.append(5, 100_000, flowing)
+	for range 10 {
+		c.take(flowing) // as a worker does when its handler returns
+		r.world.RunFor(100 * ms)
+	}
+	c.mustCatchUp(100 * ms)
+	if c.ahead.out != maxLoans || c.awaited.out != 0 || len(c.ahead.waiting) != stuck-maxLoans {
+		t.Fatalf("%d and %d loans are out, and %d lanes wait", c.ahead.out, c.awaited.out, len(c.ahead.waiting))
 	}
 }
 
