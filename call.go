@@ -25,16 +25,21 @@ func timeLeft(ctx context.Context) time.Duration {
 	return defaultTimeout
 }
 
-// await runs start on the client's loop, and waits until it calls done, once.
-// If ctx ends first, it calls any cancel function that start returned.
+// await is awaitOutcome for a new call, which is refused if ctx or the client has ended.
 func await[T any](ctx context.Context, c *Client, start func(done func(T, error)) (cancel func())) (T, error) {
+	if err := c.usable(ctx); err != nil {
+		var none T
+		return none, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return awaitOutcome(ctx, c, start)
+}
+
+// awaitOutcome runs start on the client's loop, and waits until it calls done, once.
+// If ctx ends first, it calls any cancel function that start returned.
+func awaitOutcome[T any](ctx context.Context, c *Client, start func(done func(T, error)) (cancel func())) (T, error) {
 	type answer struct {
 		value T
 		err   error
-	}
-	var none T
-	if err := c.usable(ctx); err != nil {
-		return none, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	answers := make(chan answer, 1)
 	var cancel func()
@@ -59,6 +64,7 @@ func await[T any](ctx context.Context, c *Client, start func(done func(T, error)
 			cancel()
 		}
 	})
+	var none T
 	return none, fmt.Errorf("%w: %w", ErrUnknown, c.usable(ctx))
 }
 

@@ -161,7 +161,7 @@ func (p *Producer) checkWriter(ctx context.Context, topic wire.TopicID, name str
 // the error that kept any send from being appended. Later calls return the same.
 func (p *Producer) Close(ctx context.Context) error {
 	p.closeOnce.Do(func() {
-		_, p.closeErr = await(ctx, p.client, func(done func(struct{}, error)) func() {
+		_, p.closeErr = awaitOutcome(ctx, p.client, func(done func(struct{}, error)) func() {
 			p.core.Drain(func(err error) { done(struct{}{}, err) })
 			return nil
 		})
