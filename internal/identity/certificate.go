@@ -134,7 +134,8 @@ func parseCertificate(der []byte) (*x509.Certificate, PublicKey, error) {
 	}
 	certificate, err := x509.ParseCertificate(der)
 	if err != nil {
-		return nil, PublicKey{}, err
+		// The library's text may change, and this one reaches refusals that roots cover.
+		return nil, PublicKey{}, errors.New("not a sound X.509 certificate")
 	}
 	key, ok := certificate.PublicKey.(ed25519.PublicKey)
 	if !ok || certificate.SignatureAlgorithm != x509.PureEd25519 {
