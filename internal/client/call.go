@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	nonceSize   = 16
 	resendEvery = time.Second
 	// maxLifetime leaves room for brokers' clocks to differ.
 	maxLifetime = control.MaxLifetime / 2
@@ -87,7 +86,7 @@ func (c *Client) send(k *call) {
 
 func (c *Client) sign(k *call, blockTime int64) error {
 	lifetime := min(max(k.deadline.Sub(c.Loop.Now()), control.Lifetime), maxLifetime)
-	k.body.Nonce, k.body.Expires = loop.Random(c.Loop, nonceSize), blockTime+int64(lifetime)
+	k.body.Nonce, k.body.Expires = loop.Random(c.Loop, identity.NonceSize), blockTime+int64(lifetime)
 	request, err := c.Credential.SignRequest(c.Trust.Cluster(), k.body)
 	if err != nil {
 		return err

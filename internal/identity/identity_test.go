@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -174,6 +175,17 @@ func TestRequestCannotBeReplayedUnderAnotherCertificateForItsKey(t *testing.T) {
 	}
 	_, err = keys.Cluster.OpenRequest(replay)
 	wantError(t, err, "bad signature")
+}
+
+func TestARequestCannotDecodeIntoAGreatManyEntries(t *testing.T) {
+	keys := identitytest.New(4, 1)
+	next := &wire.Cluster{Groups: slices.Repeat([]*wire.Group{{}}, 200_000)}
+	sent, err := keys.Credential(0, identity.Reader).SignRequest(keys.Cluster, &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = keys.Cluster.OpenRequest(sent.Signed)
+	wantError(t, err, "fields")
 }
 
 func TestProofNeedsOneRootFromEnoughDistinctBrokers(t *testing.T) {

@@ -11,6 +11,14 @@ import (
 
 const domainRequest Domain = "tallylog/request/1"
 
+const (
+	// NonceSize is enough random bytes to tell a request from any other.
+	NonceSize = 16
+	// maxRequestFields bounds what a request decodes into. It is well above the fields of the
+	// fullest valid one: the most revocations, or a proposal with the most topics and groups.
+	maxRequestFields = 1 << 14
+)
+
 // RequestID is the hash of a request's member, certificate and body. The author
 // signs it, so nobody can replay a body under another certificate for the same key.
 type RequestID = proof.Hash
@@ -51,7 +59,7 @@ func (c *Cluster) OpenRequest(s *wire.SignedRequest) (*Request, error) {
 	if !c.Verify(peer.Key, domainRequest, r.ID[:], s.Signature) {
 		return nil, fmt.Errorf("request of %s: %w", peer.Name, ErrSignature)
 	}
-	if err := wire.Decode(s.Body, r.Body); err != nil {
+	if err := wire.DecodeAtMost(maxRequestFields, s.Body, r.Body); err != nil {
 		return nil, err
 	}
 	return r, nil

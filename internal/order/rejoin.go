@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -31,7 +32,7 @@ type rejoin struct {
 }
 
 func (o *Order) beginRejoin() {
-	o.rejoin.nonce = loop.Random(o.cfg.Loop, 16)
+	o.rejoin.nonce = loop.Random(o.cfg.Loop, identity.NonceSize)
 	if o.cfg.Votes.MustRejoin() {
 		o.rejoin.lost = true
 		o.cfg.Log.Info("the vote log cannot be trusted, so this broker votes only once the others have let it rejoin")

@@ -150,7 +150,7 @@ func (p *Presence) update(c *caller) {
 // state submits a statement of silence.
 func (p *Presence) state(cluster *identity.Cluster, statement *wire.Silence) {
 	request, err := p.config.Credential.SignRequest(cluster, &wire.Request{
-		Nonce:   loop.Random(p.config.Loop, 16),
+		Nonce:   loop.Random(p.config.Loop, identity.NonceSize),
 		Expires: statement.Time + int64(2*group.SilenceLifetime),
 		Op:      &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}}},
 	})
