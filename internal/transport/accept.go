@@ -48,6 +48,11 @@ func (t *TLS) accept() {
 			continue
 		}
 		s := &socket{Conn: raw}
+		if s.crowdsOutFiles() {
+			quietly.Do(func() { t.config.Log.Warn("refusing connections: raise the limit on open files") })
+			s.close()
+			continue
+		}
 		delay, leave := waiting.enter(s)
 		if leave == nil {
 			s.close()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -114,4 +115,20 @@ func detectDeadPeer(conn net.Conn, probeAfter time.Duration) error {
 	err = raw.Control(func(fd uintptr) { refused = limitRetransmission(int(fd)) })
 	probes := net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: time.Second, Count: int(DeadAfter/time.Second) - 1}
 	return errors.Join(err, refused, tcp.SetKeepAliveConfig(probes))
+}
+
+// keptDescriptors, or a quarter of all if that is fewer, are not for callers.
+const keptDescriptors = 1024
+
+// crowdsOutFiles reports whether the socket has one of the highest descriptors, which are
+// kept for files and dials: a broker that cannot open a file stops. The system hands out
+// the lowest that is free, so nothing needs counting.
+func (s *socket) crowdsOutFiles() (crowds bool) {
+	var limit syscall.Rlimit
+	tcp, ok := s.Conn.(*net.TCPConn)
+	if !ok || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return false
+	}
+	raw, err := tcp.SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) { crowds = uint64(fd) >= limit.Cur-min(limit.Cur/4, keptDescriptors) }) == nil && crowds
 }

@@ -320,3 +320,32 @@ func BenchmarkIdleConnections(b *testing.B) {
 	}
 	b.ReportMetric((inUse()-before)/float64(2*b.N), "B/end")
 }
+
+func TestCallersCannotTakeTheLastFileDescriptors(t *testing.T) {
+	s := serve(t, channel)
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		t.Fatal(err)
+	}
+	setLimit := func(files uint64) {
+		if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: limit.Max}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const files = 64
+	setLimit(files)
+	defer setLimit(limit.Cur)
+	worker, connected := s.worker(), 0
+	for ; connected < files; connected++ {
+		if _, err := s.dial(s.keys.Cluster, worker, channel); err != nil {
+			break
+		}
+	}
+	for range files / 8 {
+		f, err := os.Open(os.DevNull)
+		if err != nil || connected == 0 {
+			t.Fatalf("after %d connections: %v", connected, err)
+		}
+		t.Cleanup(func() { _ = f.Close() })
+	}
+}
