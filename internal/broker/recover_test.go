@@ -121,6 +121,20 @@ func TestAFullBrokerKeepsVotingAndFillsItsGapLater(t *testing.T) {
 	l.expectWhole(3)
 }
 
+func TestABrokerWithNoRoomEvenForVotesWaitsForSome(t *testing.T) {
+	l := startLoaded(t, 4, keepAll())
+	l.Nodes[3].Machine.Disk.SetCapacity(0)
+	l.appendMany(400, 10)
+	l.Nodes[2].Process.Kill()
+	if l.append(10, 2*time.Second) {
+		t.Fatal("the broker voted with no room for its vote")
+	}
+	l.Nodes[3].Machine.Disk.SetCapacity(1 << 30)
+	if !l.append(10, 15*time.Second) {
+		t.Errorf("there is room again, and the broker is %v", l.status(3))
+	}
+}
+
 func TestRetentionFreesAClusterWhoseDisksAreAllFull(t *testing.T) {
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(8 * time.Second), RetentionBytes: 1 << 30})
 	for _, n := range l.Nodes {

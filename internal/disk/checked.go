@@ -67,6 +67,9 @@ func AsDamage(name string, err error) error {
 	return err
 }
 
+// ErrFull is for a want of space that changed nothing, so the call may be tried again.
+var ErrFull = errors.New("disk is full")
+
 // IsFull reports whether an error is for want of space.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)

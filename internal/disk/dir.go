@@ -102,8 +102,13 @@ func (d *Dir) List() ([]string, error) {
 	return names, errors.Join(err, folder.Close())
 }
 
-// SyncDir implements FS.
-func (d *Dir) SyncDir() error { return d.folder.Sync() }
+// SyncDir implements FS. Its error never passes for a want of space, which callers wait out.
+func (d *Dir) SyncDir() error {
+	if err := d.folder.Sync(); err != nil {
+		return errors.New(err.Error())
+	}
+	return nil
+}
 
 // Space implements FS.
 func (d *Dir) Space() (free, total int64, err error) {

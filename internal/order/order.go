@@ -95,7 +95,7 @@ func New(cfg Config) (*Order, error) {
 	}
 	o := &Order{cfg: cfg, self: cfg.Notary.Broker, state: cfg.State, pool: control.NewPool(cluster.Size())}
 	o.clock = awakeClock{loop: cfg.Loop, ticked: cfg.Loop.Now()}
-	o.log = &voteLog{loop: cfg.Loop, votes: cfg.Votes, fatal: cfg.Fatal, synced: o.settle}
+	o.log = &voteLog{loop: cfg.Loop, votes: cfg.Votes, logger: cfg.Log, fatal: cfg.Fatal, synced: o.settle}
 	o.core = agree.New(agree.Config{
 		Notary:  cfg.Notary,
 		Cluster: func() *identity.Cluster { return o.state.Cluster() },

@@ -1,8 +1,10 @@
 package order
 
 import (
+	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/agree"
@@ -17,6 +19,8 @@ const (
 	lazyBytes = 1 << 20
 	// maxUnsynced is how much may wait for a slow disk before no more is read from peers.
 	maxUnsynced = 16 << 20
+	// fullRetry is the wait for room on a disk that has none even for votes.
+	fullRetry = time.Second
 )
 
 // voteLog gathers records into one sync for all that is waiting.
@@ -26,6 +30,7 @@ const (
 type voteLog struct {
 	loop   loop.Loop
 	votes  *store.Votes
+	logger *slog.Logger
 	fatal  func(error)
 	synced func()
 
@@ -75,16 +80,28 @@ func (l *voteLog) flush() {
 		l.release(waiting)
 		return
 	}
+	l.write(records, waiting)
+}
+
+// write leaves busy set until the records are durable, so nothing is sent meanwhile.
+func (l *voteLog) write(records []store.VoteRecord, waiting []func()) {
 	var err error
 	l.loop.Go(func() { err = l.votes.Append(records) }, func() {
-		if err != nil {
-			l.fatal(fmt.Errorf("vote log: %w", err)) // busy stays set, so nothing more is sent
-			return
+		switch {
+		case errors.Is(err, store.ErrFull):
+			l.logger.Error("the disk has no room for votes; free some space")
+			l.loop.After(fullRetry, func() {
+				l.began = l.loop.Now()
+				l.write(records, waiting)
+			})
+		case err != nil:
+			l.fatal(fmt.Errorf("vote log: %w", err))
+		default:
+			l.typical = l.faded()
+			l.ended = l.loop.Now()
+			l.typical += (l.ended.Sub(l.began) - l.typical) / 8
+			l.release(waiting)
 		}
-		l.typical = l.faded()
-		l.ended = l.loop.Now()
-		l.typical += (l.ended.Sub(l.began) - l.typical) / 8
-		l.release(waiting)
 	})
 }
 

@@ -39,7 +39,7 @@ var (
 	// ErrTrimmed means that retention has removed the data from every broker.
 	ErrTrimmed = errors.New("removed by retention")
 	// ErrFull means that there is no room now: try again later.
-	ErrFull = bundlelog.ErrFull
+	ErrFull = disk.ErrFull
 )
 
 // IsAbsent reports whether an error means that the data must be had from another broker.

@@ -24,7 +24,7 @@ type write struct {
 }
 
 // Append writes and syncs loose bundles. Calls may overlap. After any error but
-// ErrFull, every later call fails, and the broker must stop.
+// disk.ErrFull, every later call fails, and the broker must stop.
 func (l *Log) Append(bundles []*batch.Bundle) error {
 	return l.store(bundles, arrivedLoose, func(b *batch.Bundle, p Place) { l.hold(b.Ref, p) })
 }
@@ -54,7 +54,7 @@ func (l *Log) store(bundles []*batch.Bundle, how byte, stored func(*batch.Bundle
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if disk.IsFull(err) {
-		err = ErrFull
+		err = disk.ErrFull
 	} else if err != nil && l.failed == nil {
 		l.failed = fmt.Errorf("storing bundles: %w", err)
 	}

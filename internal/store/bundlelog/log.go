@@ -32,12 +32,8 @@ const (
 // lockedStep bounds the bundles that are looked at while Append may be waiting.
 const lockedStep = 256
 
-var (
-	// ErrMissing is returned for data that this broker does not have now.
-	ErrMissing = errors.New("not stored on this broker")
-	// ErrFull is returned when there is no room, and nothing was stored.
-	ErrFull = errors.New("disk is full")
-)
+// ErrMissing is returned for data that this broker does not have now.
+var ErrMissing = errors.New("not stored on this broker")
 
 // Place is where a bundle's frame starts. The zero Place is nowhere.
 type Place struct {

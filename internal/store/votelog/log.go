@@ -1,6 +1,6 @@
 // Package votelog keeps agreement's votes and blocks. A vote may be sent only after
 // Append has returned, and the log may be trusted only while MustRejoin is false.
-// After any error from Append the broker must stop.
+// After any error from Append but disk.ErrFull, the broker must stop.
 package votelog
 
 import (
@@ -85,7 +85,9 @@ func (l *Log) Append(records []Record) error {
 	l.appending.Lock()
 	defer l.appending.Unlock()
 	if l.failed == nil {
-		if err := l.append(records, body); err != nil {
+		if err := l.append(records, body); errors.Is(err, disk.ErrFull) {
+			return err
+		} else if err != nil {
 			l.failed = fmt.Errorf("vote log: %w", err)
 		}
 	}
@@ -99,7 +101,9 @@ func (l *Log) append(records []Record, body []byte) error {
 	}
 	if need := int64(2*sealSize + len(body)); tail.closed || tail.end+need > tail.Size {
 		seg, err := l.series.Advance(need)
-		if err != nil {
+		if disk.IsFull(err) {
+			return disk.ErrFull
+		} else if err != nil {
 			return err
 		}
 		tail = file{Segment: seg}
