@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -58,15 +59,14 @@ func (s Status) ClockAhead() time.Duration {
 	if len(all) < s.Quorum {
 		return 0
 	}
-	slices.Sort(all)
-	return all[len(all)/2]
+	return quorum.Median(all)
 }
 
 // SafeToStop returns nil if the cluster can do without one broker and then still take
 // spare more faults, and otherwise says why not.
 func (s Status) SafeToStop(broker, spare int) error {
-	sound := s.count(func(b BrokerStatus) bool { return b.Sound && b.ID != broker })
-	whole := s.count(func(b BrokerStatus) bool { return b.Sound && b.ID != broker && b.MissingBlocks == 0 })
+	sound := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.Sound && b.ID != broker })
+	whole := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.Sound && b.ID != broker && b.MissingBlocks == 0 })
 	switch {
 	case sound-s.Quorum < spare:
 		return fmt.Errorf("%d other brokers are sound, and it takes %d", sound, s.Quorum+spare)
@@ -103,7 +103,7 @@ func (s *Status) clusterProblems() []Problem {
 	add := func(kind ProblemKind, format string, args ...any) {
 		problems = append(problems, Problem{Kind: kind, Text: fmt.Sprintf(format, args...)})
 	}
-	voters := s.count(func(b BrokerStatus) bool { return b.State == Voting })
+	voters := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.State == Voting })
 	switch {
 	case voters < s.Quorum:
 		add(ProblemQuorum, "only %d brokers say that they vote, and writes need %d", voters, s.Quorum)
@@ -116,15 +116,6 @@ func (s *Status) clusterProblems() []Problem {
 		add(ProblemRetention, "group %s keeps expired events on the disks: run its workers, or delete it", group)
 	}
 	return problems
-}
-
-func (s Status) count(test func(BrokerStatus) bool) (n int) {
-	for _, b := range s.Brokers {
-		if test(b) {
-			n++
-		}
-	}
-	return n
 }
 
 func (s *Status) complain(kind ProblemKind, member, format string, args ...any) {
@@ -153,7 +144,7 @@ func (s *Status) fault(b *BrokerStatus) (ProblemKind, string) {
 // deafTo counts the voting brokers that have no link to one. It takes 2f+1 to fault
 // that one: with f+1, the liars and one broker that is itself cut off could fault all.
 func (s *Status) deafTo(id int) int {
-	return s.count(func(other BrokerStatus) bool { return other.ID != id && other.State == Voting && !other.Hears(id) })
+	return quorum.Count(s.Brokers, func(other BrokerStatus) bool { return other.ID != id && other.State == Voting && !other.Hears(id) })
 }
 
 // Hears reports whether the broker says that it has a link to another.

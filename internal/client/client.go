@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -147,20 +148,10 @@ func (c *Client) blockTime() (int64, bool) {
 		}
 	}
 	cluster := c.Trust.Cluster()
-	if len(offsets) < cluster.Quorum() || c.count(isUp) < cluster.Witnesses() {
+	if len(offsets) < cluster.Quorum() || quorum.Count(c.brokers, isUp) < cluster.Witnesses() {
 		return 0, false
 	}
-	slices.Sort(offsets)
-	return c.Loop.Now().UnixNano() + offsets[len(offsets)/2], true
+	return c.Loop.Now().UnixNano() + quorum.Median(offsets), true
 }
 
 func isUp(b *broker) bool { return b.link.Conn() != nil }
-
-func (c *Client) count(matches func(*broker) bool) (n int) {
-	for _, b := range c.brokers {
-		if matches(b) {
-			n++
-		}
-	}
-	return n
-}

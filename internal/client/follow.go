@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -32,7 +33,7 @@ type follower struct {
 // isStale reports whether f+1 brokers say that the configuration has changed.
 func (c *Client) isStale() bool {
 	cluster := c.Trust.Cluster()
-	return c.count(func(b *broker) bool { return b.version > cluster.Version() }) >= cluster.Witnesses()
+	return quorum.Count(c.brokers, func(b *broker) bool { return b.version > cluster.Version() }) >= cluster.Witnesses()
 }
 
 func (c *Client) describeIfStale() {
@@ -45,7 +46,7 @@ func (c *Client) describeIfStale() {
 func (c *Client) follow() {
 	c.describeIfStale()
 	f, cluster := &c.follower, c.Trust.Cluster()
-	if f.asking || c.count(isUp) >= cluster.Quorum() && !c.isStale() {
+	if f.asking || quorum.Count(c.brokers, isUp) >= cluster.Quorum() && !c.isStale() {
 		return
 	}
 	f.asking = true

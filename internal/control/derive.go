@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -21,8 +22,7 @@ func (s *State) timeAfter(reports []*Report) (int64, bool) {
 	if len(latest) < s.cluster.Quorum() {
 		return s.time, false
 	}
-	clocks := slices.Sorted(maps.Values(latest))
-	return max(s.time, clocks[len(clocks)-s.cluster.Witnesses()]), true
+	return max(s.time, quorum.Reached(s.cluster.Witnesses(), slices.Collect(maps.Values(latest)))), true
 }
 
 // claim is one broker's holding.
@@ -64,7 +64,7 @@ func (s *State) bundlesIn(reports []*Report) []batch.Ref {
 
 // agreedHash returns the hash that a quorum of brokers claim for a number. The claims
 // are sorted by broker, so a broker that repeats itself is counted once.
-func agreedHash(claims []claim, number uint64, quorum int) (proof.Hash, bool) {
+func agreedHash(claims []claim, number uint64, need int) (proof.Hash, bool) {
 	type tally struct {
 		hash    proof.Hash
 		last    wire.MemberID
@@ -82,7 +82,7 @@ func agreedHash(claims []claim, number uint64, quorum int) (proof.Hash, bool) {
 		} else if t := &tallies[i]; t.last != c.broker {
 			t.last, t.brokers = c.broker, t.brokers+1
 		}
-		if tallies[i].brokers >= quorum {
+		if tallies[i].brokers >= need {
 			return hash, true
 		}
 	}

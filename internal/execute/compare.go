@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func (c *comparison) compare(peer wire.MemberID, theirs claim) {
 
 // stable returns the highest height that 2f+1 brokers have reached with this broker's hashes.
 func (c *comparison) stable() uint64 {
-	return slices.Sorted(slices.Values(c.matched))[len(c.matched)-c.cluster.Quorum()]
+	return quorum.Reached(c.cluster.Quorum(), c.matched)
 }
 
 func (c *comparison) verdict() error {

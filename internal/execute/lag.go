@@ -1,10 +1,10 @@
 package execute
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/quorum"
 )
 
 const (
@@ -32,7 +32,7 @@ func (l *lag) check() {
 	executed, now := l.cfg.Machine.Height(), l.cfg.Loop.Now()
 	if executed >= l.target {
 		// An honest peer has reached this height.
-		l.target = slices.Sorted(slices.Values(l.theirs))[len(l.theirs)-l.cfg.Trust.Cluster().Witnesses()]
+		l.target = quorum.Reached(l.cfg.Trust.Cluster().Witnesses(), l.theirs)
 		l.due = now.Add(patience)
 	}
 	empty := l.wiped && l.cfg.Store.Latest().Height == 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -79,7 +80,7 @@ func (f *Fetcher) start() bool {
 		c.home = nil
 		return true
 	}
-	if !c.waiting && count(f.sources, (*source).serving) >= f.witnesses() {
+	if !c.waiting && quorum.Count(f.sources, (*source).serving) >= f.witnesses() {
 		c.waiting = true
 		f.after(startGrace, func() {
 			c.home = nil
@@ -164,8 +165,7 @@ func (f *Fetcher) markStale() {
 		heights[i] = s.height
 		s.stale = s.status != nil && s.height < f.choice.heights[0]
 	}
-	slices.Sort(heights)
-	f.choice.heights = [2]uint64{f.choice.heights[1], heights[len(heights)-f.witnesses()]}
+	f.choice.heights = [2]uint64{f.choice.heights[1], quorum.Reached(f.witnesses(), heights)}
 }
 
 func (f *Fetcher) dismissDefaulters(now time.Time) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -103,7 +104,7 @@ func (c *cursor) tell(callback func()) {
 func (c *cursor) checkTrimmed() {
 	var start uint64
 	for _, t := range c.tracks {
-		if count(c.tracks, func(other *track) bool { return other.trimmedTo >= t.trimmedTo }) >= c.fetcher.witnesses() {
+		if quorum.Count(c.tracks, func(other *track) bool { return other.trimmedTo >= t.trimmedTo }) >= c.fetcher.witnesses() {
 			start = max(start, t.trimmedTo)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func TestDigestCopiesTakeBytesFromOneSource(t *testing.T) {
 	r := newRig(t, setup{copies: wire.Copies_COPIES_DIGEST})
 	c := r.consume(1, 0)
 	r.flow(time.Second, 0)
-	if n := count(c.sources, func(s *source) bool { return s.status.Load > 10_000 }); n != 1 {
+	if n := quorum.Count(c.sources, func(s *source) bool { return s.status.Load > 10_000 }); n != 1 {
 		t.Fatalf("%d sources are sending bytes", n)
 	}
 }
@@ -87,7 +88,7 @@ func TestLargeEventsOnManyLanesStayWithinTheBudget(t *testing.T) {
 		c.paused[n] = true
 	}
 	r.world.RunFor(time.Second)
-	if holding := count(c.cursors, func(c *cursor) bool { return c.readyCost > budget/4096 }); holding != maxLoans {
+	if holding := quorum.Count(c.cursors, func(c *cursor) bool { return c.readyCost > budget/4096 }); holding != maxLoans {
 		t.Fatalf("%d lanes hold more than their share, want %d", holding, maxLoans)
 	}
 	clear(c.paused)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/quorum"
 )
 
 const (
@@ -26,13 +28,11 @@ const (
 
 // typicalTick is a pacing that no f sources can stretch.
 func (f *Fetcher) typicalTick() time.Duration {
-	var longest time.Duration
-	for _, s := range f.sources {
-		if t := s.tick(); t > longest && count(f.sources, func(o *source) bool { return o.tick() >= t }) >= f.witnesses() {
-			longest = t
-		}
+	ticks := make([]time.Duration, len(f.sources))
+	for i, s := range f.sources {
+		ticks[i] = s.tick()
 	}
-	return longest
+	return quorum.Reached(f.witnesses(), ticks)
 }
 
 func (f *Fetcher) patience() time.Duration {
@@ -161,7 +161,7 @@ func (f *Fetcher) reinforce(missing int, now time.Time) {
 func (f *Fetcher) dismissLoneClaims(now time.Time) {
 	for _, c := range f.cursors {
 		claims := slices.DeleteFunc(slices.Clone(c.tracks), func(t *track) bool { return t.pending() == nil })
-		willing := count(c.tracks, func(t *track) bool { return !t.denied && !t.starved })
+		willing := quorum.Count(c.tracks, func(t *track) bool { return !t.denied && !t.starved })
 		if len(claims) >= f.witnesses() || willing < f.cluster().Quorum() {
 			continue
 		}
@@ -240,6 +240,6 @@ func (f *Fetcher) dispensable(s *source, now time.Time) bool {
 	return !slices.ContainsFunc(f.cursors, func(c *cursor) bool {
 		good := func(t *track) bool { return t.source != s && !t.failing(now) }
 		carries := func(t *track) bool { return good(t) && !t.source.headsOnly }
-		return !c.stopped && (count(c.tracks, good) < f.witnesses() || !slices.ContainsFunc(c.tracks, carries))
+		return !c.stopped && (quorum.Count(c.tracks, good) < f.witnesses() || !slices.ContainsFunc(c.tracks, carries))
 	})
 }

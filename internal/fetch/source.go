@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -173,7 +174,7 @@ func (f *Fetcher) heardStatus(s *source) {
 	}
 	f.dismiss(s)
 	// A broker with an older configuration may not know of a permission yet.
-	refusals := count(f.sources, func(other *source) bool {
+	refusals := quorum.Count(f.sources, func(other *source) bool {
 		return proto.Equal(other.status.GetRefusal(), s.status.Refusal) && other.status.Version >= f.cluster().Version()
 	})
 	if refusals >= f.witnesses() {
@@ -189,12 +190,3 @@ func (s *source) tick() time.Duration {
 }
 
 var errProtocol = errors.New("the source broke the protocol")
-
-func count[T any](list []T, test func(T) bool) (n int) {
-	for _, x := range list {
-		if test(x) {
-			n++
-		}
-	}
-	return n
-}

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -158,5 +159,5 @@ func (f *fixture) describe() *wire.GroupInfo {
 
 // moves counts the recorded moves with a cause.
 func (f *fixture) moves(cause wire.Cause) int {
-	return count(f.records, func(r *wire.GroupRecord) bool { return r.Kind == wire.GroupRecord_MOVE && r.Cause == cause })
+	return quorum.Count(f.records, func(r *wire.GroupRecord) bool { return r.Kind == wire.GroupRecord_MOVE && r.Cause == cause })
 }

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -82,7 +83,7 @@ func wantSameAfterRestart(t *rapid.T, plain, restarted *fixture) {
 			t.Fatalf("worker %d would be told %v by one broker, and %v by another", w.ID, w, twin)
 		}
 	}
-	if owned := count(plain.lanes(), func(l *wire.GroupLaneState) bool { return l.Owner != 0 }); held != owned {
+	if owned := quorum.Count(plain.lanes(), func(l *wire.GroupLaneState) bool { return l.Owner != 0 }); held != owned {
 		t.Fatalf("workers are told of %d lanes, and own %d", held, owned)
 	}
 }

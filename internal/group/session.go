@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -103,7 +104,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 			s.SilentUntil = make([]int64, env.Cluster.Size())
 		}
 		s.SilentUntil[peer.Member] = max(s.SilentUntil[peer.Member], until)
-		if count(s.SilentUntil, func(until int64) bool { return until > env.Time }) >= env.Cluster.Quorum() {
+		if quorum.Count(s.SilentUntil, func(until int64) bool { return until > env.Time }) >= env.Cluster.Quorum() {
 			s.group.end(env, s, wire.Cause_CAUSE_SILENCE)
 		}
 	}
@@ -131,13 +132,4 @@ func (g *group) end(env Env, s *session, cause wire.Cause) {
 
 func endedAssignment(id wire.WorkerID, cause wire.Cause) *wire.Assignment {
 	return &wire.Assignment{Worker: uint64(id), Version: EndedVersion, Ended: cause}
-}
-
-func count[T any](list []T, counts func(T) bool) (n int) {
-	for _, v := range list {
-		if counts(v) {
-			n++
-		}
-	}
-	return n
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -57,8 +58,7 @@ func (v *vouchers) cover(lane uint32, epoch, from, to uint64) bool {
 				}
 			}
 		}
-		slices.Sort(reach)
-		next := reach[len(reach)-v.cluster.Witnesses()]
+		next := quorum.Reached(v.cluster.Witnesses(), reach)
 		if next == from {
 			return false
 		}

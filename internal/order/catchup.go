@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -54,7 +55,7 @@ func (c *catchUp) keep(decision *agree.Message) {
 
 // trails reports whether an honest broker is more than that many heights ahead.
 func (o *Order) trails(by uint64) bool {
-	return o.count(func(p *peer) bool { return p.link != nil && p.height > o.height()+by }) >= o.state.Cluster().Witnesses()
+	return quorum.Count(o.peers, func(p *peer) bool { return p.link != nil && p.height > o.height()+by }) >= o.state.Cluster().Witnesses()
 }
 
 func (o *Order) isBehind() bool { return o.trails(0) }
@@ -85,7 +86,7 @@ func (o *Order) tendCatchUp() {
 		o.fetch()
 	}
 	height := o.height()
-	cannotHelp := o.count(func(p *peer) bool { return p.gone == height || p.checkpoint > height+checkpointLead })
+	cannotHelp := quorum.Count(o.peers, func(p *peer) bool { return p.gone == height || p.checkpoint > height+checkpointLead })
 	if cannotHelp >= o.state.Cluster().Witnesses() && now >= c.nextCall {
 		c.nextCall = now + behindPeriod
 		o.cfg.Behind(height)

@@ -1,9 +1,9 @@
 package order
 
 import (
-	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -30,7 +30,6 @@ func (o *Order) publishHealth() {
 			h.Links = append(h.Links, &wire.BrokerLink{Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip)})
 		}
 	}
-	slices.Sort(deciding)
-	h.Target = max(deciding[len(deciding)-o.state.Cluster().Witnesses()], 1) - 1
+	h.Target = max(quorum.Reached(o.state.Cluster().Witnesses(), deciding), 1) - 1
 	o.health.Store(h)
 }

@@ -120,16 +120,6 @@ func (o *Order) closeSilent() {
 	}
 }
 
-// count returns how many brokers, this one included, pass a test.
-func (o *Order) count(test func(*peer) bool) (n int) {
-	for _, p := range o.peers {
-		if test(p) {
-			n++
-		}
-	}
-	return n
-}
-
 func (o *Order) isLive(p *peer) bool {
 	return p.id == o.self || p.link != nil && o.clock.now()-p.heard < deadAfter
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (o *Order) tendRejoin() {
 	case o.voting:
 	case o.mayTrustLog():
 		o.startVoting("the others cannot decide without it, and its vote log is intact")
-	case o.clock.now() >= o.rejoin.next && o.count(o.isLive) >= o.state.Cluster().Quorum():
+	case o.clock.now() >= o.rejoin.next && quorum.Count(o.peers, o.isLive) >= o.state.Cluster().Quorum():
 		o.rejoin.next = o.clock.now() + rejoinPeriod
 		o.askToRejoin()
 	}
@@ -80,7 +81,7 @@ func (o *Order) noteRejoins(decided *control.Decided) {
 
 func (o *Order) mayTrustLog() bool {
 	cluster := o.state.Cluster()
-	answered := o.count(func(p *peer) bool { return p.answered || p.id == o.self })
+	answered := quorum.Count(o.peers, func(p *peer) bool { return p.answered || p.id == o.self })
 	if o.rejoin.lost || answered < cluster.Quorum() || o.height() < o.rejoin.past.reached || o.isBehind() {
 		return false
 	}
@@ -94,7 +95,7 @@ func (o *Order) mayTrustLog() bool {
 // Before a cluster's first block, they are waiting for its first leader.
 func (o *Order) othersSuffice() bool {
 	first := o.height() == 1 && o.core.Leader() == o.self
-	return !first && o.count(o.isVoting) >= o.state.Cluster().Quorum()
+	return !first && quorum.Count(o.peers, o.isVoting) >= o.state.Cluster().Quorum()
 }
 
 func (o *Order) startVoting(why string) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -75,7 +76,7 @@ func (o *Order) tendWatch() {
 		w.strain, w.strained = w.strain-1, now
 	}
 	// The leader is not to blame while there is no quorum, or this broker is far behind.
-	if !o.voting || o.count(o.isVoting) < o.state.Cluster().Quorum() || o.isFarBehind() {
+	if !o.voting || quorum.Count(o.peers, o.isVoting) < o.state.Cluster().Quorum() || o.isFarBehind() {
 		w.restart(now)
 		return
 	}
