@@ -69,7 +69,12 @@ func New(config Config) *Client {
 
 // Target is where a member's broker listens now.
 func (c *Client) Target(member wire.MemberID) transport.Target {
-	return transport.Target{Member: member, Address: c.Trust.Cluster().Member(member).GetAddress()}
+	return transport.BrokerOf(c.Trust.Cluster(), member)
+}
+
+// Keep starts a link to a member's broker. The caller must close it.
+func (c *Client) Keep(ch transport.Channel, member wire.MemberID, open transport.Opener) *transport.Link {
+	return transport.KeepBroker(c.Loop, c.Network, ch, c.Trust, member, open)
 }
 
 // Close fails all that is pending with ErrClosed, and ends the connections.
@@ -93,9 +98,8 @@ func (c *Client) Connect() {
 		return
 	}
 	for id := range wire.MemberID(c.Trust.Cluster().Size()) {
-		c.brokers = append(c.brokers, &broker{link: transport.Keep(c.Loop, c.Network, Channel,
-			func() transport.Target { return c.Target(id) },
-			func(conn transport.Conn) transport.Handler { return c.opened(id, conn) })})
+		open := func(conn transport.Conn) transport.Handler { return c.opened(id, conn) }
+		c.brokers = append(c.brokers, &broker{link: c.Keep(Channel, id, open)})
 	}
 	c.ticker = loop.Every(c.Loop, tickEvery, func() {
 		c.failIfUnwelcome()

@@ -33,8 +33,7 @@ type source struct {
 
 func newSource(f *Fetcher, id wire.MemberID) *source {
 	s := &source{fetcher: f, id: id}
-	c := f.cfg.Client
-	s.link = transport.Keep(c.Loop, c.Network, delivery.Channel, func() transport.Target { return c.Target(id) }, s.opened)
+	s.link = f.cfg.Client.Keep(delivery.Channel, id, s.opened)
 	return s
 }
 

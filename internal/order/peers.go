@@ -66,9 +66,7 @@ func (o *Order) connect() {
 		return o.opened(c)
 	})
 	for id := range o.self {
-		transport.Keep(o.cfg.Loop, o.cfg.Network, Channel, func() transport.Target {
-			return transport.Target{Member: id, Address: o.cfg.Trust.Cluster().Member(id).GetAddress()}
-		}, o.opened)
+		transport.KeepBroker(o.cfg.Loop, o.cfg.Network, Channel, o.cfg.Trust, id, o.opened)
 	}
 }
 

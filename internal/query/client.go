@@ -117,8 +117,7 @@ func (c *Client) Evidence(against wire.MemberID, holders []int, deadline time.Du
 
 func (c *Client) connect() {
 	for id := wire.MemberID(len(c.links)); int(id) < c.core.Trust.Cluster().Size(); id++ {
-		target := func() transport.Target { return c.core.Target(id) }
-		c.links = append(c.links, transport.Keep(c.core.Loop, c.core.Network, Channel, target, func(transport.Conn) transport.Handler {
+		c.links = append(c.links, c.core.Keep(Channel, id, func(transport.Conn) transport.Handler {
 			for _, q := range c.pending {
 				q.asked[id] = false
 				c.send(q)

@@ -46,9 +46,7 @@ func dialPeers(cfg *Config, connected func(*peer)) []*peer {
 			continue
 		}
 		p := &peer{id: id, loop: cfg.Loop, delay: firstDelay}
-		p.link = transport.Keep(cfg.Loop, cfg.Network, Channel, func() transport.Target {
-			return transport.Target{Member: id, Address: cfg.Trust.Cluster().Member(id).GetAddress()}
-		}, func(c transport.Conn) transport.Handler {
+		p.link = transport.KeepBroker(cfg.Loop, cfg.Network, Channel, cfg.Trust, id, func(c transport.Conn) transport.Handler {
 			connected(p)
 			return p.open(c)
 		})

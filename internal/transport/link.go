@@ -3,7 +3,9 @@ package transport
 import (
 	"time"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const (
@@ -37,6 +39,11 @@ func Keep(l loop.Loop, network Network, ch Channel, target func() Target, open O
 	k := &Link{loop: l, network: network, channel: ch, target: target, open: open, backoff: firstBackoff}
 	k.dial()
 	return k
+}
+
+// KeepBroker starts a link to a member's broker, wherever trust says that it listens.
+func KeepBroker(l loop.Loop, network Network, ch Channel, trust *identity.Trust, member wire.MemberID, open Opener) *Link {
+	return Keep(l, network, ch, func() Target { return BrokerOf(trust.Cluster(), member) }, open)
 }
 
 // Conn returns the connection, or nil while the link is down.

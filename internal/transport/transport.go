@@ -71,6 +71,11 @@ type Target struct {
 	Address string
 }
 
+// BrokerOf returns the target that is a member's broker.
+func BrokerOf(c *identity.Cluster, member wire.MemberID) Target {
+	return Target{member, c.Member(member).GetAddress()}
+}
+
 // Network is one process's connections, all under one certificate.
 type Network interface {
 	// Serve answers a channel at the process's listening address.

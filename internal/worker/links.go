@@ -31,9 +31,8 @@ type links struct {
 func newLinks(c *client.Client, shutOut func(error)) *links {
 	ls := &links{client: c}
 	for broker := range c.Trust.Cluster().Size() {
-		target := func() transport.Target { return c.Target(wire.MemberID(broker)) }
 		open := func(conn transport.Conn) transport.Handler { return ls.open(broker, conn) }
-		ls.links = append(ls.links, transport.Keep(c.Loop, c.Network, presence.Channel, target, open))
+		ls.links = append(ls.links, c.Keep(presence.Channel, wire.MemberID(broker), open))
 	}
 	seconds := 0
 	ls.watch = loop.Every(c.Loop, time.Second, func() {
