@@ -48,10 +48,7 @@ func (v *Valve) SetFull(full bool) {
 // Charge spends cost from an allowance, and holds the connections until any debt is paid.
 func (v *Valve) Charge(allowance *rate.Limiter, cost int) {
 	now := v.loop.Now()
-	var wait time.Duration
-	for burst := allowance.Burst(); cost > 0; cost -= burst {
-		wait = allowance.ReserveN(now, min(cost, burst)).DelayFrom(now)
-	}
+	wait := Spend(allowance, now, cost)
 	if wait == 0 || now.Add(wait).Before(v.until) {
 		return
 	}

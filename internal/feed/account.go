@@ -42,8 +42,7 @@ type account struct {
 	subscriptions int
 	reads         int // from being queued until they are sent
 
-	valve *fair.Valve
-	calls *rate.Limiter
+	calls fair.Meter
 
 	sending   *rate.Limiter
 	spent     int  // since the last survey
@@ -54,8 +53,7 @@ type account struct {
 
 func newAccount(l loop.Loop) *account {
 	return &account{
-		loop: l, valve: fair.NewValve(l),
-		calls: rate.NewLimiter(callBytes, callBytes/4), sending: rate.NewLimiter(minSpare, sendBurst),
+		loop: l, calls: fair.NewMeter(l, callBytes, callBytes/4), sending: rate.NewLimiter(minSpare, sendBurst),
 	}
 }
 
@@ -64,7 +62,7 @@ func (a *account) chargeCall(up *wire.FeedUp, bytes int) {
 	if up.Receipts != nil {
 		cost += voucherCharge + laneCharge*len(up.Receipts.Lanes)
 	}
-	a.valve.Charge(a.calls, cost)
+	a.calls.Charge(cost)
 }
 
 func (a *account) chargeFrame(cost int) {

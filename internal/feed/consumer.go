@@ -49,7 +49,7 @@ func (f *Feed) accept(conn transport.Conn) transport.Handler {
 		subscriptions: make(map[uint32]*subscription),
 	}
 	f.consumers = append(f.consumers, c)
-	c.account.valve.Add(conn)
+	c.account.calls.Add(conn)
 	var hello *wire.FeedHello // the receiving side's own copy, as it runs off the loop
 	receive := func(frame transport.Frame) (func(), error) {
 		up, size := &wire.FeedUp{}, len(frame.Head)
@@ -193,7 +193,7 @@ func (c *consumer) wakeAll() {
 func (c *consumer) closed(error) {
 	c.dropAll()
 	c.cancelTurn()
-	c.account.valve.Remove(c.conn)
+	c.account.calls.Remove(c.conn)
 	if id := wire.WorkerID(c.hello.GetWorker()); c.feed.workers[id] == c {
 		delete(c.feed.workers, id)
 	}

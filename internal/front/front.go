@@ -7,7 +7,6 @@ import (
 	"maps"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -56,10 +55,9 @@ type Front struct {
 }
 
 type member struct {
-	valve     *fair.Valve
-	allowance *rate.Limiter
-	waiting   map[identity.RequestID]waiter
-	recent    recent
+	meter   fair.Meter
+	waiting map[identity.RequestID]waiter
+	recent  recent
 }
 
 type waiter struct {
@@ -73,10 +71,9 @@ func New(config Config) *Front {
 	f := &Front{config: config, version: cluster.Version()}
 	for range cluster.Size() {
 		f.members = append(f.members, &member{
-			valve:     fair.NewValve(config.Loop),
-			allowance: rate.NewLimiter(bytesPerSecond, bytesPerSecond/4),
-			waiting:   map[identity.RequestID]waiter{},
-			recent:    newRecent(),
+			meter:   fair.NewMeter(config.Loop, bytesPerSecond, bytesPerSecond/4),
+			waiting: map[identity.RequestID]waiter{},
+			recent:  newRecent(),
 		})
 	}
 	config.Network.Serve(config.Loop, client.Channel, f.open)
@@ -108,7 +105,7 @@ func (f *Front) announce() {
 	if version := f.config.Trust.Cluster().Version(); version != f.version {
 		f.version = version
 		for _, m := range f.members {
-			for _, c := range m.valve.Conns() {
+			for _, c := range m.meter.Conns() {
 				f.reply(c, &wire.FrontReply{})
 			}
 		}
@@ -123,11 +120,11 @@ func (f *Front) tidy() {
 
 func (f *Front) open(c transport.Conn) transport.Handler {
 	m := f.members[c.Peer().Member]
-	m.valve.Add(c)
+	m.meter.Add(c)
 	f.reply(c, &wire.FrontReply{})
 	return transport.Handler{
 		Receive: transport.Decoding(func(call *wire.FrontCall, _ []byte) (func(), error) { return f.receive(c, call) }),
-		Closed:  func(error) { m.valve.Remove(c) },
+		Closed:  func(error) { m.meter.Remove(c) },
 	}
 }
 
@@ -199,6 +196,5 @@ func (f *Front) reply(c transport.Conn, r *wire.FrontReply) {
 }
 
 func (f *Front) charge(c transport.Conn, bytes int) {
-	m := f.members[c.Peer().Member]
-	m.valve.Charge(m.allowance, bytes)
+	f.members[c.Peer().Member].meter.Charge(bytes)
 }

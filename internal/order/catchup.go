@@ -140,7 +140,7 @@ func (o *Order) serve(p *peer, from uint64) {
 	c, l := &o.catchUp, p.link
 	var a answer
 	reply := func() {
-		p.valve.Charge(p.allowance, a.bytes/bytesPerWork)
+		p.meter.Charge(a.bytes / bytesPerWork)
 		w := &wire.OrderDecisions{Decisions: a.decisions, Gone: len(a.decisions) == 0 && from < o.height()}
 		if p.link == l {
 			o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Decisions{Decisions: w}})
@@ -158,7 +158,7 @@ func (o *Order) serve(p *peer, from uint64) {
 		reply()
 	default:
 		p.serving = true
-		p.valve.Charge(p.allowance, scanWork)
+		p.meter.Charge(scanWork)
 		o.cfg.Loop.Go(func() { a.read(o.cfg.Votes, from) }, func() {
 			p.serving = false
 			reply()

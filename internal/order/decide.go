@@ -100,7 +100,7 @@ func (o *Order) settle() {
 	o.publish()
 	o.log.flush()
 	for _, p := range o.peers {
-		p.valve.SetFull(o.log.bytes > maxUnsynced)
+		p.meter.SetFull(o.log.bytes > maxUnsynced)
 	}
 }
 

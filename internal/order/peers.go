@@ -3,8 +3,6 @@ package order
 import (
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/fair"
@@ -32,12 +30,11 @@ var Channel = transport.Channel{
 
 // peer is what this broker knows of another. All that a peer says of itself may be a lie.
 type peer struct {
-	id        wire.MemberID
-	valve     *fair.Valve
-	allowance *rate.Limiter
-	link      *link         // nil while down
-	dropped   bool          // its last link closed
-	heard     time.Duration // when it last sent anything
+	id      wire.MemberID
+	meter   fair.Meter
+	link    *link         // nil while down
+	dropped bool          // its last link closed
+	heard   time.Duration // when it last sent anything
 
 	height     uint64 // the one that it is deciding
 	checkpoint uint64
@@ -54,7 +51,7 @@ type peer struct {
 }
 
 func newPeer(l loop.Loop, id wire.MemberID) *peer {
-	return &peer{id: id, valve: fair.NewValve(l), allowance: rate.NewLimiter(workPerSecond, workBurst)}
+	return &peer{id: id, meter: fair.NewMeter(l, workPerSecond, workBurst)}
 }
 
 func (o *Order) connect() {
@@ -78,7 +75,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	}
 	l := &link{order: o, peer: p, conn: c, delays: delays{answered: o.clock.now()}}
 	p.link, p.dropped, p.heard, p.height = l, false, o.clock.now(), 0
-	p.valve.Add(c)
+	p.meter.Add(c)
 
 	hello := &wire.OrderHello{}
 	if p.newest != nil {
@@ -91,7 +88,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	o.settle()
 
 	return transport.Handler{Receive: l.receive, Closed: func(err error) {
-		p.valve.Remove(c)
+		p.meter.Remove(c)
 		if p.link == l {
 			o.cfg.Log.Debug("lost a broker", "peer", p.id, "error", err)
 			p.link, p.dropped = nil, true

@@ -59,7 +59,7 @@ func (l *link) receive(f transport.Frame) (func(), error) {
 			a.step()
 			o.settle()
 		}
-		p.valve.Charge(p.allowance, a.work)
+		p.meter.Charge(a.work)
 	}, nil
 }
 

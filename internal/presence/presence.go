@@ -11,8 +11,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallyway/tallylog/internal/fair"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
@@ -50,13 +48,8 @@ type Presence struct {
 	config  Config
 	workers group.Workers
 	callers []*caller
-	members []allowance
+	meters  []fair.Meter // by member
 	silence silence
-}
-
-type allowance struct {
-	valve   *fair.Valve
-	limiter *rate.Limiter
 }
 
 // caller is one connection from a worker.
@@ -71,7 +64,7 @@ type caller struct {
 func New(config Config) *Presence {
 	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}}}
 	for range config.Trust.Cluster().Size() {
-		p.members = append(p.members, allowance{fair.NewValve(config.Loop), rate.NewLimiter(heartbeatsPerSecond, heartbeatsPerSecond)})
+		p.meters = append(p.meters, fair.NewMeter(config.Loop, heartbeatsPerSecond, heartbeatsPerSecond))
 	}
 	config.Network.Serve(config.Loop, Channel, p.open)
 	return p
@@ -95,13 +88,13 @@ func (p *Presence) Executed(block *state.Executed) {
 }
 
 func (p *Presence) open(conn transport.Conn) transport.Handler {
-	c, member := &caller{conn: conn}, p.members[conn.Peer().Member]
+	c, meter := &caller{conn: conn}, p.meters[conn.Peer().Member]
 	p.callers = append(p.callers, c)
-	member.valve.Add(conn)
+	meter.Add(conn)
 	return transport.Handler{
 		Receive: transport.Decoding(func(beat *wire.Heartbeat, _ []byte) (func(), error) {
 			return func() {
-				member.valve.Charge(member.limiter, 1)
+				meter.Charge(1)
 				if id := wire.WorkerID(beat.Worker); id != c.worker {
 					c.worker, c.sent = id, 0
 				}
@@ -110,7 +103,7 @@ func (p *Presence) open(conn transport.Conn) transport.Handler {
 			}, nil
 		}),
 		Closed: func(error) {
-			member.valve.Remove(conn)
+			meter.Remove(conn)
 			p.callers = slices.DeleteFunc(p.callers, func(other *caller) bool { return other == c })
 			p.silence.hungUp(c, p.config.Loop.Now())
 		},

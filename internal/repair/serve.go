@@ -3,10 +3,10 @@ package repair
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallyway/tallylog/internal/fair"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -73,20 +73,11 @@ func (s *server) next() {
 	r := &reply{}
 	l.Go(func() { s.read(m, r) }, func() {
 		transport.Send(c, &r.head, r.body...)
-		l.After(s.charge(max(r.extraCost+transport.BodySize(r.body), minAskCost)), func() {
+		l.After(fair.Spend(s.allowance, l.Now(), max(r.extraCost+transport.BodySize(r.body), minAskCost)), func() {
 			s.busy = false
 			s.next()
 		})
 	})
-}
-
-// charge returns how long the peer must wait for its next answer.
-func (s *server) charge(cost int) (wait time.Duration) {
-	now := s.cfg.Loop.Now()
-	for ; cost > 0; cost -= serveBurst {
-		wait = s.allowance.ReserveN(now, min(cost, serveBurst)).DelayFrom(now)
-	}
-	return wait
 }
 
 type reply struct {
