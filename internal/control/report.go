@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -117,18 +116,4 @@ func keepLowest(holdings []*wire.Holding, share int) []*wire.Holding {
 		}
 	}
 	return kept
-}
-
-// Holdings joins sorted refs, at most one for a number, into the runs of a report.
-func Holdings(refs []batch.Ref) []*wire.Holding {
-	var holdings []*wire.Holding
-	var last *wire.Holding
-	for _, ref := range refs {
-		if last == nil || last.Stream != uint64(ref.Stream) || end(last) != ref.Number {
-			last = &wire.Holding{Stream: uint64(ref.Stream), First: ref.Number}
-			holdings = append(holdings, last)
-		}
-		last.Hashes = append(last.Hashes, ref.Hash[:]...)
-	}
-	return holdings
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.
 
 // Report returns a broker's report that it holds those bundles now.
 func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report {
-	body := &wire.Report{Clock: c.Now, Holdings: control.Holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
+	body := &wire.Report{Clock: c.Now, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
 	body.Confirmation = c.State.Confirmation(c.Keys.Notary(broker))
 	return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
 }
@@ -121,4 +122,18 @@ func (c *Chain) Change(edit func(*wire.Cluster)) []*identity.Request {
 func (c *Chain) Revoke(holder *identity.Credential) *identity.Request {
 	op := &wire.Revoke{Serials: [][]byte{holder.Peer.Serial[:]}}
 	return c.Sign(c.Keys.Credential(holder.Member, identity.Admin), &wire.Request{Op: &wire.Request_Revoke{Revoke: op}})
+}
+
+// holdings joins sorted refs, at most one for a number, into the runs of a report.
+func holdings(refs []batch.Ref) []*wire.Holding {
+	var holdings []*wire.Holding
+	var last *wire.Holding
+	for _, ref := range refs {
+		if last == nil || last.Stream != uint64(ref.Stream) || last.First+uint64(len(last.Hashes)/proof.Size) != ref.Number {
+			last = &wire.Holding{Stream: uint64(ref.Stream), First: ref.Number}
+			holdings = append(holdings, last)
+		}
+		last.Hashes = append(last.Hashes, ref.Hash[:]...)
+	}
+	return holdings
 }
