@@ -78,7 +78,7 @@ func newRig(heights ...uint64) *rig {
 	return r
 }
 
-func (r *rig) ask(member wire.MemberID, role identity.Role, q *wire.Query) (result *wire.Attested, err error) {
+func (r *rig) ask(member wire.MemberID, role identity.Roles, q *wire.Query) (result *wire.Attested, err error) {
 	trust, credential := identity.NewTrust(r.keys.Cluster), r.keys.Credential(member, role)
 	p := r.Machine("client").Start(trust, credential)
 	defer p.Kill()

@@ -120,9 +120,9 @@ func (b *Broker) startOrder(l loop.Loop, ordering *control.State) (err error) {
 			b.intake.Reported(r)
 			b.executor.Reported(r)
 		},
-		Behind: b.behind,
-		Voting: b.voting,
-		Lied:   func(first, second *wire.Signed) { b.evidence.Offer(cfg.Notary.Broker, evidence.OfVotes(first, second)) },
+		Behind:   b.behind,
+		Rejoined: b.rejoined,
+		Lied:     func(first, second *wire.Signed) { b.evidence.Offer(cfg.Notary.Broker, evidence.OfVotes(first, second)) },
 	})
 	return err
 }
@@ -196,8 +196,7 @@ func (b *Broker) publish(ex *state.Executed) {
 	}
 }
 
-func (b *Broker) voting(voting bool) {
-	if height, _, _, _ := b.order.Status(); voting {
-		b.caughtUpAt.Store(&height)
-	}
+func (b *Broker) rejoined() {
+	height, _, _, _ := b.order.Status()
+	b.caughtUpAt.Store(&height)
 }

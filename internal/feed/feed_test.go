@@ -154,7 +154,7 @@ func TestRolesAndAccessListsDenyByDefault(t *testing.T) {
 	r.append(10, 0)
 	for _, test := range []struct {
 		member  wire.MemberID
-		role    identity.Role
+		role    identity.Roles
 		topic   uint32
 		group   string
 		allowed bool

@@ -283,7 +283,7 @@ func (c *consumer) commit(n uint32) {
 	}
 	c.vouching[n] = true
 	span, began := Span{n, c.committed[n], c.next[n]}, c.rig.world.Now()
-	c.Vouch([]Span{span}, func(vouchers []*wire.Signed, _ error) {
+	c.Vouch([]Span{span}, func(vouchers []*wire.Signed) {
 		c.checkVouchers(span, vouchers)
 		c.vouchDelay = max(c.vouchDelay, c.rig.world.Now().Sub(began))
 		// A commit takes a while to be ordered, so a new source has something to fetch again.

@@ -18,7 +18,7 @@ type Span struct {
 // voucherRequest is one call of Vouch.
 type voucherRequest struct {
 	needs []need
-	done  func([]*wire.Signed, error)
+	done  func([]*wire.Signed)
 	since time.Time
 	asked []bool // by broker
 	got   []*wire.Signed
@@ -40,7 +40,7 @@ type ask struct {
 // Vouch gets vouchers from f+1 distinct brokers, each covering every span, and takes
 // as long as that needs. Spans must have been taken. It leaves out whatever is
 // committed or dropped meanwhile, so there may be no voucher at all.
-func (f *Fetcher) Vouch(spans []Span, done func([]*wire.Signed, error)) {
+func (f *Fetcher) Vouch(spans []Span, done func([]*wire.Signed)) {
 	r := &voucherRequest{done: done, since: f.loop.Now(), asked: make([]bool, len(f.sources))}
 	for _, span := range spans {
 		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
@@ -57,7 +57,7 @@ func (f *Fetcher) pursueVouchers() {
 	f.vouchers = slices.DeleteFunc(f.vouchers, func(r *voucherRequest) bool {
 		r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return n.cursor.stopped || n.to <= n.cursor.committed })
 		if len(r.needs) == 0 || len(r.got) >= f.witnesses() {
-			f.post(func() { r.done(r.got, nil) })
+			f.post(func() { r.done(r.got) })
 			return true
 		}
 		for _, s := range f.active {

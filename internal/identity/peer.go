@@ -14,9 +14,6 @@ import (
 // Roles is a set of things that a certificate's holder may do.
 type Roles uint8
 
-// Role is a set of one.
-type Role = Roles
-
 // The values are part of the wire and disk formats.
 const (
 	Broker Roles = 1 << iota

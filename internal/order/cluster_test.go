@@ -112,7 +112,7 @@ func (c *cluster) start(brokers ...*broker) {
 			Decided:  func(d *control.Decided) { c.decided(b, d) },
 			Reported: func(*control.Report) { b.reports++ },
 			Behind:   func(uint64) { b.behind = true },
-			Voting:   func(bool) {},
+			Rejoined: func() {},
 			Lied:     c.lied,
 		})
 		c.must(err)

@@ -49,8 +49,8 @@ type Config struct {
 	// Behind says, again and again, that a checkpoint at or past height is the only
 	// way on, or much the fastest.
 	Behind func(height uint64)
-	// Voting gets true once the broker has rejoined.
-	Voting func(bool)
+	// Rejoined says, once, that the broker has begun to vote.
+	Rejoined func()
 	// Lied gets two votes for which agree.Contradiction holds.
 	Lied func(first, second *wire.Signed)
 }

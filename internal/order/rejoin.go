@@ -103,7 +103,7 @@ func (o *Order) startVoting(why string) {
 	o.voting = true
 	o.core.StartVoting()
 	o.ping()
-	o.cfg.Voting(true)
+	o.cfg.Rejoined()
 }
 
 // takeHello takes a peer's answer to the question that every start asks.

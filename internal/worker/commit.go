@@ -101,13 +101,7 @@ func (s *session) vouch(c *commit) {
 		s.submit(c, nil)
 		return
 	}
-	s.fetcher.Vouch(spans, func(vouchers []*wire.Signed, err error) {
-		if err != nil {
-			s.conclude(c, nil, err)
-		} else {
-			s.submit(c, vouchers)
-		}
-	})
+	s.fetcher.Vouch(spans, func(vouchers []*wire.Signed) { s.submit(c, vouchers) })
 }
 
 func (s *session) submit(c *commit, vouchers []*wire.Signed) {
