@@ -100,6 +100,14 @@ func (c *Client) group(ctx context.Context, name string) (*wire.Group, error) {
 	return lookUp(ctx, c, "group", name, (*identity.Cluster).Group)
 }
 
+func memberNamed(c *identity.Cluster, name string) (wire.MemberID, error) {
+	id, ok := c.MemberNamed(name)
+	if !ok {
+		return 0, fmt.Errorf("%w: member %q %w", ErrRefused, name, ErrNotFound)
+	}
+	return id, nil
+}
+
 // lookUp asks the cluster before it calls a name unknown, since it may be new.
 func lookUp[T any](ctx context.Context, c *Client, kind, name string, find func(*identity.Cluster, string) *T) (*T, error) {
 	if found := find(c.core.Trust.Cluster(), name); found != nil {

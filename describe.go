@@ -3,7 +3,6 @@ package tallylog
 import (
 	"context"
 	"encoding/hex"
-	"fmt"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
@@ -141,9 +140,9 @@ type ProducerInfo struct {
 
 // Producers lists one member's producers, oldest first.
 func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, error) {
-	id, ok := c.core.Trust.Cluster().MemberNamed(member)
-	if !ok {
-		return nil, fmt.Errorf("%w: member %q %w", ErrRefused, member, ErrNotFound)
+	id, err := memberNamed(c.core.Trust.Cluster(), member)
+	if err != nil {
+		return nil, err
 	}
 	var producers []ProducerInfo
 	for after, more := uint64(0), true; more; {

@@ -2,7 +2,6 @@ package tallylog
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -161,9 +160,9 @@ func (f HistoryFilter) query(cluster *identity.Cluster, kind wire.GroupRecord_Ki
 		q.Lane = new(uint32(*f.Lane))
 	}
 	if f.Member != "" {
-		member, ok := cluster.MemberNamed(f.Member)
-		if !ok {
-			return nil, fmt.Errorf("%w: member %q %w", ErrRefused, f.Member, ErrNotFound)
+		member, err := memberNamed(cluster, f.Member)
+		if err != nil {
+			return nil, err
 		}
 		q.Member = new(uint32(member))
 	}

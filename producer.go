@@ -128,9 +128,10 @@ func (p *Producer) place(ctx context.Context, e *Event) (lane.Fields, error) {
 		return lane.Fields{}, err
 	}
 	switch {
-	case e.Lane != nil && (*e.Lane < 0 || *e.Lane >= int(topic.GetLanes())):
-		return lane.Fields{}, fmt.Errorf("%w: lane %d %w: topic %q has lanes 0 to %d", ErrRefused, *e.Lane, ErrNotFound, e.Topic, topic.GetLanes()-1)
 	case e.Lane != nil:
+		if err := checkLane(topic, *e.Lane); err != nil {
+			return lane.Fields{}, err
+		}
 		id.Number = uint32(*e.Lane)
 	case e.Key != nil:
 		id.Number = lane.OfKey(e.Key, topic.GetLanes())

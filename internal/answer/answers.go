@@ -15,7 +15,7 @@ const (
 )
 
 func refuse(code wire.Refusal_Code, reason string) *wire.QueryAnswer {
-	return &wire.QueryAnswer{Refusal: &wire.Refusal{Code: code, Reason: reason}}
+	return &wire.QueryAnswer{Refusal: wire.Refuse(code, "%s", reason)}
 }
 
 // deny returns nil if the peer may ask about the topic.

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/identity"
@@ -27,9 +26,9 @@ func allowed(cluster *identity.Cluster, peer identity.Peer, hello *wire.FeedHell
 func (c *consumer) refusal() *wire.Refusal {
 	switch {
 	case !allowed(c.feed.cfg.Trust.Cluster(), c.conn.Peer(), c.hello):
-		return &wire.Refusal{Code: wire.Refusal_DENIED, Reason: "the certificate's roles, or an access list, forbid reading that"}
+		return wire.Refuse(wire.Refusal_DENIED, "the certificate's roles, or an access list, forbid reading that")
 	case c.feed.cfg.Loop.Now().Before(c.limitedUntil):
-		return &wire.Refusal{Code: wire.Refusal_LIMIT, Reason: fmt.Sprintf("a member may have %d lanes open at one broker", maxSubscriptions)}
+		return wire.Refuse(wire.Refusal_LIMIT, "a member may have %d lanes open at one broker", maxSubscriptions)
 	}
 	return nil
 }

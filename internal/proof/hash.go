@@ -1,5 +1,5 @@
 // Package proof holds the hashes and Merkle trees that let one signature a block
-// stand for every lane head, result and assignment in it.
+// stand for every lane head and result in it.
 package proof
 
 import (
