@@ -28,8 +28,11 @@ func TestNothingThatShipsLinksTheLab(t *testing.T) {
 
 // The simulator can replay only code that reaches the machine through loop, transport and disk.
 func TestSimulatedCodeDoesNotReachTheMachine(t *testing.T) {
-	cores := []string{"agree", "control", "state", "group"}
-	parts := []string{"broker", "client", "execute", "feed", "fetch", "front", "intake", "order", "presence", "producer", "relay", "worker"}
+	cores := []string{"agree", "control", "state", "group", "quorum"}
+	parts := []string{
+		"answer", "broker", "client", "evidence", "execute", "fair", "feed", "fetch", "front", "intake", "order",
+		"presence", "producer", "query", "relay", "repair", "worker",
+	}
 	for _, name := range slices.Concat(cores, parts) {
 		banned := []string{"os", "net", "crypto/rand", "context"}
 		if slices.Contains(cores, name) {
