@@ -47,3 +47,8 @@ and a restarting broker answers nothing while it replays old blocks.
 One commit in flight for each worker would be simplest, but a release would then wait out a routine commit's round of
 vouchers and agreement, about doubling the pause. Commits are safe in either order, since vouchers may overhang and
 credit starts at the committed offset, so a release goes at once in a request of its own.
+
+A worker first took any lane that vanished after it had sent a release for an orderly handoff. A flood of its member's requests
+showed that wrong: the release was never ordered, the lane was taken at the deadline, and the worker was told that nothing would
+repeat. A list of taken lanes in each assignment would be exact, but grows with lanes times workers. So an assignment carries one
+count. When it shows that some release failed, every lane lost in that step is called taken, which errs toward "may repeat".

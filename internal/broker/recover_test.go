@@ -125,7 +125,7 @@ func TestABrokerWithNoRoomEvenForVotesWaitsForSome(t *testing.T) {
 	l := startLoaded(t, 4, keepAll())
 	l.Nodes[3].Machine.Disk.SetCapacity(0)
 	l.appendMany(400, 10)
-	l.Nodes[2].Process.Kill()
+	l.Nodes[2].Kill()
 	if l.append(10, 2*time.Second) {
 		t.Fatal("the broker voted with no room for its vote")
 	}

@@ -26,6 +26,7 @@ func (g *group) review(env Env) {
 	for number, l := range g.Lanes {
 		measure(env, l, env.Lanes.End(g.laneID(number)))
 		if l.Moving != wire.Cause_CAUSE_NONE && env.Elapsed-l.MovingSince >= deadline(config, l.Moving) {
+			g.session(l.Owner).Taken++
 			g.vacate(env, number, wire.Cause_CAUSE_DEADLINE)
 		}
 	}

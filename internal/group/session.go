@@ -127,9 +127,9 @@ func (g *group) end(env Env, s *session, cause wire.Cause) {
 	gs := g.all
 	delete(gs.sessions, s.id())
 	gs.perMember[wire.MemberID(s.Peer.Member)]--
-	gs.state.Ended = append(gs.state.Ended[max(0, len(gs.state.Ended)+1-endedKept):], endedAssignment(s.id(), cause))
+	gs.state.Ended = append(gs.state.Ended[max(0, len(gs.state.Ended)+1-endedKept):], endedAssignment(s.id(), cause, s.Taken))
 }
 
-func endedAssignment(id wire.WorkerID, cause wire.Cause) *wire.Assignment {
-	return &wire.Assignment{Worker: uint64(id), Version: EndedVersion, Ended: cause}
+func endedAssignment(id wire.WorkerID, cause wire.Cause, taken uint64) *wire.Assignment {
+	return &wire.Assignment{Worker: uint64(id), Version: EndedVersion, Ended: cause, Taken: taken}
 }

@@ -59,7 +59,7 @@ func (ws Workers) Ended(id wire.WorkerID) *wire.Assignment {
 			return a
 		}
 	}
-	return endedAssignment(id, wire.Cause_CAUSE_ENDED)
+	return endedAssignment(id, wire.Cause_CAUSE_ENDED, 0)
 }
 
 // publish replaces the view, if any session began, changed or ended.
@@ -88,7 +88,7 @@ func (g *group) publish(live map[wire.WorkerID]*Worker) {
 		if s := g.all.sessions[id]; s != nil {
 			live[id] = &Worker{
 				ID: id, Group: g.Name, Member: wire.MemberID(s.Peer.Member), Key: s.peer().Key,
-				Assignment: &wire.Assignment{Worker: s.Id, Version: s.Version},
+				Assignment: &wire.Assignment{Worker: s.Id, Version: s.Version, Taken: s.Taken},
 			}
 		}
 	}

@@ -1,5 +1,5 @@
-// Package quorum weighs what several brokers say, when some of them may lie. The caller
-// gives one entry for each broker, and takes the sizes from identity.Cluster.
+// Package quorum weighs what several brokers say, when some of them may lie. For Reached and
+// Median the caller gives one value for each broker, and takes the sizes from identity.Cluster.
 package quorum
 
 import (

@@ -773,6 +773,7 @@ type Assignment struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                 // of the group, when this last changed
 	Grants        []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`                    // by rising lane
 	Ended         Cause                  `protobuf:"varint,4,opt,name=ended,proto3,enum=tallylog.Cause" json:"ended,omitempty"` // set once the session is over
+	Taken         uint64                 `protobuf:"varint,5,opt,name=taken,proto3" json:"taken,omitempty"`                     // how many lanes the session has lost at the handoff deadline
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +834,13 @@ func (x *Assignment) GetEnded() Cause {
 		return x.Ended
 	}
 	return Cause_CAUSE_NONE
+}
+
+func (x *Assignment) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
 }
 
 type Grant struct {
@@ -1915,6 +1923,7 @@ type GroupWorkerState struct {
 	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
 	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, the block time at which its statement goes stale
 	LeftLate      bool                   `protobuf:"varint,8,opt,name=left_late,json=leftLate,proto3" json:"left_late,omitempty"`                 // it has left a late lane behind
+	Taken         uint64                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`                                       // as in Assignment
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2003,6 +2012,13 @@ func (x *GroupWorkerState) GetLeftLate() bool {
 		return x.LeftLate
 	}
 	return false
+}
+
+func (x *GroupWorkerState) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
 }
 
 // GroupStanding is what a group holds against a member.
@@ -2142,13 +2158,14 @@ const file_group_proto_rawDesc = "" +
 	"\tUNVOUCHED\x10\x06\"7\n" +
 	"\aSilence\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
-	"\aworkers\x18\x02 \x03(\x04R\aworkers\"\x8e\x01\n" +
+	"\aworkers\x18\x02 \x03(\x04R\aworkers\"\xa4\x01\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
 	"\x06grants\x18\x03 \x03(\v2\x0f.tallylog.GrantR\x06grants\x12%\n" +
-	"\x05ended\x18\x04 \x01(\x0e2\x0f.tallylog.CauseR\x05ended\"o\n" +
+	"\x05ended\x18\x04 \x01(\x0e2\x0f.tallylog.CauseR\x05ended\x12\x14\n" +
+	"\x05taken\x18\x05 \x01(\x04R\x05taken\"o\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2251,7 +2268,7 @@ const file_group_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\">\n" +
 	"\x0eGroupSuspicion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xf4\x01\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\x8a\x02\n" +
 	"\x10GroupWorkerState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04peer\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x04peer\x12\x12\n" +
@@ -2260,7 +2277,8 @@ const file_group_proto_rawDesc = "" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
 	"\fsilent_until\x18\a \x03(\x03R\vsilentUntil\x12\x1b\n" +
-	"\tleft_late\x18\b \x01(\bR\bleftLate\"\xc2\x01\n" +
+	"\tleft_late\x18\b \x01(\bR\bleftLate\x12\x14\n" +
+	"\x05taken\x18\t \x01(\x04R\x05taken\"\xc2\x01\n" +
 	"\rGroupStanding\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\rR\astrikes\x12\x1b\n" +
 	"\tstruck_at\x18\x02 \x01(\x03R\bstruckAt\x12 \n" +

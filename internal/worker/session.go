@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/fetch"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type session struct {
 	pulse   *pulse
 	fetcher *fetch.Fetcher
 	lanes   map[uint32]*Lane
+	taken   uint64 // as in the latest assignment
 	closed  bool
 
 	interval  time.Duration // between commits
@@ -64,24 +66,12 @@ func (s *session) wakeAll() {
 
 // assign makes the lanes held those of a newer assignment.
 func (s *session) assign(a *wire.Assignment) {
+	if a.Ended == wire.Cause_CAUSE_NONE || a.Ended == wire.Cause_CAUSE_LEAVE {
+		s.loseUngranted(a)
+	}
 	if a.Ended != wire.Cause_CAUSE_NONE {
 		s.holder.ended(a.Ended)
 		return
-	}
-	epochs := make(map[uint32]uint64, len(a.Grants))
-	for _, grant := range a.Grants {
-		epochs[grant.Lane] = grant.Epoch
-	}
-	for _, l := range s.held() {
-		if epochs[l.Number] == l.Epoch {
-			continue
-		}
-		// A live session loses a lane only by releasing it, or by failing to.
-		if l.releaseSent {
-			s.lose(l, cmp.Or(l.wanted, wire.Cause_CAUSE_RELEASE))
-		} else {
-			s.lose(l, wire.Cause_CAUSE_DEADLINE)
-		}
 	}
 	for _, grant := range a.Grants {
 		l := s.lanes[grant.Lane]
@@ -90,6 +80,27 @@ func (s *session) assign(a *wire.Assignment) {
 		} else if grant.GiveUp != wire.Cause_CAUSE_NONE && grant.GiveUp != l.wanted {
 			l.wanted = grant.GiveUp
 			s.holder.user.Wake(l)
+		}
+	}
+}
+
+// loseUngranted ends the lanes that an assignment lacks. Each was either released, or
+// taken at the deadline. If more were taken than had no release sent, then some release
+// was never ordered, and none can be called orderly.
+func (s *session) loseUngranted(a *wire.Assignment) {
+	epochs := make(map[uint32]uint64, len(a.Grants))
+	for _, grant := range a.Grants {
+		epochs[grant.Lane] = grant.Epoch
+	}
+	gone := slices.DeleteFunc(s.held(), func(l *Lane) bool { return epochs[l.Number] == l.Epoch })
+	unreleased := quorum.Count(gone, func(l *Lane) bool { return !l.releaseSent })
+	ordered := a.Taken <= s.taken+uint64(unreleased)
+	s.taken = a.Taken
+	for _, l := range gone {
+		if l.releaseSent && ordered {
+			s.lose(l, cmp.Or(l.wanted, wire.Cause_CAUSE_RELEASE))
+		} else {
+			s.lose(l, wire.Cause_CAUSE_DEADLINE)
 		}
 	}
 }
@@ -133,12 +144,7 @@ func (s *session) close(cause wire.Cause) {
 	s.pulse.stop()
 	s.timer.Stop()
 	for _, l := range s.held() {
-		// The last lane of a leaving worker ends the session even if it was taken.
-		if cause == wire.Cause_CAUSE_LEAVE && !l.releaseSent {
-			s.lose(l, wire.Cause_CAUSE_DEADLINE)
-		} else {
-			s.lose(l, cause)
-		}
+		s.lose(l, cause)
 	}
 	s.fetcher.Close()
 }

@@ -121,6 +121,26 @@ func TestACallPastTheHandoffDeadlineIsCancelledAndCommitsNothing(t *testing.T) {
 	c.wantNoneSkipped()
 }
 
+func TestAReleaseThatIsNeverOrderedIsNoOrderlyHandoff(t *testing.T) {
+	for name, ask := range map[string]func(*cluster, *member){
+		"balance": func(c *cluster, _ *member) { c.work(1) },
+		"leave":   func(c *cluster, m *member) { m.Leave(); c.RunFor(time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 4, 200*time.Millisecond)
+			m := c.settle(1)[0]
+			m.handle = func(worker.Call) (time.Duration, error) { return 3 * time.Second, nil }
+			c.RunFor(300 * time.Millisecond)
+			ask(c, m)
+			m.Client.Close() // its heartbeats and deliveries have connections of their own
+			c.RunFor(12 * time.Second)
+			if len(m.losses) == 0 || slices.ContainsFunc(m.losses, func(cause wire.Cause) bool { return cause != wire.Cause_CAUSE_DEADLINE }) {
+				t.Errorf("lanes were lost by %v", m.losses)
+			}
+		})
+	}
+}
+
 func TestAFailingEventHoldsItsLaneWithBackOffAndIsShown(t *testing.T) {
 	c := start(t, 4, 100*time.Millisecond)
 	m := c.settle(1)[0]
