@@ -312,7 +312,14 @@ func franzConsume(j *journal, name string, options []kgo.Opt) (leave, kill func(
 	}, die
 }
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("seven brokers are slow under the race detector; the cooperative test stands for this one")
+	}
+}
+
 func TestFranzEagerKeepsEveryPromise(t *testing.T) {
+	skipIfShort(t)
 	churn(t, franzFamily(kgo.Balancers(kgo.RangeBalancer())))
 }
 
@@ -321,6 +328,7 @@ func TestFranzCooperativeKeepsEveryPromise(t *testing.T) {
 }
 
 func TestFranzKIP848KeepsEveryPromise(t *testing.T) {
+	skipIfShort(t)
 	var used heartbeats
 	churn(t, franzFamily(kgo.ServerSideBalancer(), kgo.WithHooks(&used)))
 	if used.Load() == 0 {
