@@ -217,13 +217,3 @@ func decodeHex(what, text string, size int) ([]byte, error) {
 	}
 	return b, nil
 }
-
-func invalid(err error) error { return fmt.Errorf("%w: %w: %w", ErrRefused, ErrInvalid, err) }
-
-// unasked is for a failed read before a write: whatever became of it, nothing was written.
-func unasked(err error) error {
-	if errors.Is(err, ErrUnknown) {
-		return fmt.Errorf("%w: the cluster did not answer: %s", ErrRefused, err.Error())
-	}
-	return err
-}

@@ -1,6 +1,11 @@
 package tallylog
 
-import "github.com/tallyway/tallylog/internal/client"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/client"
+)
 
 // Every failed send or request matches exactly one of these two, by errors.Is.
 var (
@@ -29,3 +34,13 @@ var (
 	// ErrClosed means that Close was called.
 	ErrClosed = client.ErrClosed
 )
+
+func invalid(err error) error { return fmt.Errorf("%w: %w: %w", ErrRefused, ErrInvalid, err) }
+
+// unasked is for a failed read before a write: whatever became of it, nothing was written.
+func unasked(err error) error {
+	if errors.Is(err, ErrUnknown) {
+		return fmt.Errorf("%w: the cluster did not answer: %s", ErrRefused, err.Error())
+	}
+	return err
+}
