@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"math"
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +44,7 @@ over when interrupted.`,
 		RunE: a.stream(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			// A reader that goes away, as head does, must not keep a worker from leaving in good order.
 			signal.Ignore(syscall.SIGPIPE)
-			r := &consumption{consumeFlags: flags, app: a, client: c, out: newSink()}
+			r := &consumption{consumeFlags: flags, app: a, client: c, out: newSink(ctx)}
 			return ignore(unwritten(r.run(ctx, args[0])), syscall.EPIPE)
 		}),
 	}
@@ -70,6 +70,8 @@ type consumption struct {
 	out    *sink
 	// ranges are the topic's lanes as they were at the start.
 	ranges []tallylog.LaneRange
+	// handoffDeadline is the group's, if there is one.
+	handoffDeadline time.Duration
 }
 
 func (r *consumption) run(ctx context.Context, topic string) error {
@@ -102,6 +104,7 @@ func (r *consumption) open(ctx context.Context, name string) error {
 		if group.Topic != name {
 			return badInputf("group %s works on topic %s, not %s", group.Name, group.Topic, name)
 		}
+		r.handoffDeadline = group.HandoffDeadline.Duration
 	}
 	r.ranges, err = r.client.DescribeTopic(ctx, name)
 	return err
@@ -145,7 +148,11 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 		}
 		watchdog.pause()
 		records = records[:min(uint64(len(records)), left)]
-		if err := r.print(records, nil); err != nil {
+		text, err := r.format(records, nil)
+		if err == nil {
+			_, err = r.out.Write(text)
+		}
+		if err != nil {
 			return err
 		}
 		if left -= uint64(len(records)); left == 0 {
@@ -170,53 +177,14 @@ func (r *consumption) ended(ctx context.Context, err error) error {
 	return nil
 }
 
-func (r *consumption) work(ctx context.Context) error {
-	working, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	config := tallylog.WorkerConfig{Group: r.group, Name: "consume"}
-	if r.untilEnd {
-		for _, l := range r.ranges {
-			config.Until = append(config.Until, l.End)
-		}
-		go func() { stop(cmp.Or(r.awaitCommitted(working), io.EOF)) }()
-	}
-	worker, err := r.client.NewWorker(config, func(_ context.Context, b tallylog.Batch) error {
-		// Returning nil commits, so the lines must have left this process by then.
-		err := cmp.Or(r.print(b.Events, &b.Epoch), r.out.flush())
-		if err != nil {
-			stop(err)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if err := worker.Run(working); err != nil && !errors.Is(err, context.Canceled) {
-		return exitWith(exitCode(err), err)
-	}
-	return r.ended(ctx, ignore(context.Cause(working), io.EOF))
-}
-
-// awaitCommitted returns once the group, with whatever workers, has passed the ends.
-func (r *consumption) awaitCommitted(ctx context.Context) error {
-	return poll(ctx, func() (bool, error) {
-		ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
-		defer cancel()
-		group, err := r.client.DescribeGroup(ctx, r.group)
-		return err == nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool {
-			return l.Committed < r.ranges[l.Lane].End
-		}), err
-	})
-}
-
-func (r *consumption) print(records []tallylog.Record, epoch *uint64) error {
+func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, error) {
 	var text bytes.Buffer
 	encoder := newEncoder(&text)
 	for i := range records {
 		record := &records[i]
 		if r.app.json {
 			if err := encoder.Encode(newRecordLine(record, epoch)); err != nil {
-				return err
+				return nil, err
 			}
 			continue
 		}
@@ -227,8 +195,7 @@ func (r *consumption) print(records []tallylog.Record, epoch *uint64) error {
 		text.Write(r.shown(record.Value))
 		text.WriteByte('\n')
 	}
-	_, err := r.out.Write(text.Bytes())
-	return err
+	return text.Bytes(), nil
 }
 
 // shown keeps other members' bytes from driving a terminal. A pipe gets them as they are.

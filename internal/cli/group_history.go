@@ -71,7 +71,7 @@ func (h history[T]) command(a *app, name, short, example string) *cobra.Command 
 const pageRows = 1000
 
 func (h history[T]) print(a *app, entries iter.Seq2[T, error], watchdog *watchdog) error {
-	out := newSink()
+	out := newSink(watchdog.ctx)
 	encoder, t := newEncoder(out), newTable(out)
 	if !a.json {
 		t.row(append([]any{"TIME", "LANE", "EPOCH", "WORKER", "MEMBER"}, h.headings...)...)

@@ -65,7 +65,7 @@ func (a *app) runProduce(ctx context.Context, c *tallylog.Client, topic string, 
 	defer bar.finish()
 	p.input = newLines(io.TeeReader(os.Stdin, bar))
 
-	out := newSink()
+	out := newSink(ctx)
 	err := p.run(ctx, func(line uint64, at tallylog.Position) (err error) {
 		if a.json {
 			_, err = fmt.Fprintf(out, `{"line":%d,"lane":%d,"offset":%d}`+"\n", line, at.Lane, at.Offset)

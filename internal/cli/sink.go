@@ -2,6 +2,9 @@ package cli
 
 import (
 	"bufio"
+	"context"
+	"fmt"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -10,6 +13,8 @@ import (
 const (
 	sinkBuffer = 256 << 10
 	flushDelay = 5 * time.Millisecond
+	// outputPatience is how long an interrupted command waits for a write that nobody reads.
+	outputPatience = 5 * time.Second
 )
 
 // sink is standard output for a stream of lines. It gathers them into large writes,
@@ -22,8 +27,8 @@ type sink struct {
 	flusher *time.Timer // nil while no flush is due
 }
 
-func newSink() *sink {
-	return &sink{terminal: isTerminal(os.Stdout), out: bufio.NewWriterSize(os.Stdout, sinkBuffer)}
+func newSink(ctx context.Context) *sink {
+	return &sink{terminal: isTerminal(os.Stdout), out: bufio.NewWriterSize(interruptible{ctx, os.Stdout}, sinkBuffer)}
 }
 
 // Write takes whole lines, and never splits them between two writes. So a process that
@@ -48,4 +53,32 @@ func (s *sink) flush() error {
 		s.flusher = nil
 	}
 	return s.out.Flush()
+}
+
+// interruptible gives up a blocked write some time after its context has ended. The
+// write itself cannot be called off, so its bytes must not change after an error.
+type interruptible struct {
+	ctx context.Context
+	out io.Writer
+}
+
+func (w interruptible) Write(b []byte) (int, error) {
+	var n int
+	written := make(chan error, 1)
+	go func() {
+		var err error
+		n, err = w.out.Write(b)
+		written <- err
+	}()
+	select {
+	case err := <-written:
+		return n, err
+	case <-w.ctx.Done():
+	}
+	select {
+	case err := <-written:
+		return n, err
+	case <-time.After(outputPatience):
+		return 0, fmt.Errorf("interrupted, and nothing read the output for %v", outputPatience)
+	}
 }

@@ -28,7 +28,7 @@ func (g *group) vacate(env Env, number int, cause wire.Cause) {
 	g.noteVacating(env, l, cause)
 	g.moves[uint32(number)] = g.recordMove(env, number, cause)
 	g.touch(l.Owner)
-	l.Owner, l.Moving, l.MovingSince = 0, wire.Cause_CAUSE_NONE, 0
+	l.Owner, l.Moving, l.MovingSince, l.Trouble = 0, wire.Cause_CAUSE_NONE, 0, ""
 }
 
 func (g *group) recordMove(env Env, number int, cause wire.Cause) *wire.GroupRecord {

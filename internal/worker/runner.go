@@ -162,6 +162,10 @@ func (r *Runner) returned(u *run, call Call, err error) {
 		})
 	}
 	u.passRejected()
+	if r.limit(u.lane) == 0 {
+		// Nothing more will come, so there is nothing to gain by waiting for the period.
+		u.lane.Hurry()
+	}
 }
 
 // passRejected finishes the rejected events that have nothing unhandled before them.

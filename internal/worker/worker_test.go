@@ -206,6 +206,20 @@ func TestRejectingAnEventOutsideTheCallPassesNothing(t *testing.T) {
 	c.wantEachEventOnce()
 }
 
+func TestALaneAtItsUntilIsCommittedAtOnce(t *testing.T) {
+	c := start(t, 4, 10*time.Millisecond)
+	c.RunFor(300 * time.Millisecond)
+	m := c.work(0)
+	m.Until = []uint64{1}
+	for len(c.handled[0]) == 0 {
+		c.RunFor(time.Millisecond)
+	}
+	c.RunFor(100 * time.Millisecond)
+	if committed := c.describe().Lanes[0].Committed; committed != 1 {
+		t.Errorf("committed to %d", committed)
+	}
+}
+
 func TestUntilStopsEachLaneAtItsOffset(t *testing.T) {
 	c := start(t, 4, 10*time.Millisecond)
 	c.RunFor(300 * time.Millisecond)

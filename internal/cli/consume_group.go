@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/tallyway/tallylog"
+)
+
+// work is consume as a worker of a group.
+func (r *consumption) work(ctx context.Context) error {
+	working, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	config := tallylog.WorkerConfig{Group: r.group, Name: "consume", LeaveTimeout: min(r.app.timeout, r.handoffDeadline)}
+	if r.untilEnd {
+		for _, l := range r.ranges {
+			config.Until = append(config.Until, l.End)
+		}
+		go func() { stop(cmp.Or(r.awaitCommitted(working), io.EOF)) }()
+	}
+	worker, err := r.client.NewWorker(config, r.handler(working, stop))
+	if err != nil {
+		return err
+	}
+	if err := worker.Run(working); err != nil && !errors.Is(err, context.Canceled) {
+		return exitWith(exitCode(err), err)
+	}
+	return r.ended(ctx, ignore(context.Cause(working), io.EOF))
+}
+
+// handler prints one batch at a time. Behind a slow reader every lane has a batch waiting,
+// and those must not be printed once the lane is another's, or hold up the worker's leaving.
+func (r *consumption) handler(working context.Context, stop context.CancelCauseFunc) tallylog.Handler {
+	var turn sync.Mutex
+	return func(owning context.Context, b tallylog.Batch) error {
+		text, err := r.format(b.Events, &b.Epoch)
+		turn.Lock()
+		defer turn.Unlock()
+		if err := cmp.Or(owning.Err(), working.Err()); err != nil {
+			return err
+		}
+		if err == nil {
+			_, err = r.out.Write(text)
+		}
+		// Returning nil commits, so the lines must have left this process by then.
+		if err = cmp.Or(err, r.out.flush()); err != nil {
+			stop(err)
+		}
+		return err
+	}
+}
+
+// awaitCommitted returns once the group, with whatever workers, has passed the ends.
+func (r *consumption) awaitCommitted(ctx context.Context) error {
+	return poll(ctx, func() (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
+		defer cancel()
+		group, err := r.client.DescribeGroup(ctx, r.group)
+		return err == nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool {
+			return l.Committed < r.ranges[l.Lane].End
+		}), err
+	})
+}
