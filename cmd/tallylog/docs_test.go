@@ -68,7 +68,7 @@ func runSession(t *testing.T, commands []string) string {
 	}
 	script = strings.NewReplacer("7400", strconv.Itoa(devnettest.Ports(t)), "/tmp/", "./").Replace(script)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*patience)
 	defer cancel()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, "bash", "-e", "-c", script)

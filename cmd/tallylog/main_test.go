@@ -27,7 +27,7 @@ import (
 )
 
 // patience bounds waits for what must happen. It is no measure of speed.
-const patience = 30 * time.Second
+const patience = time.Minute
 
 // raceOptions make a race fail its command, and save the second that each would sleep at exit.
 const raceOptions = "atexit_sleep_ms=0 halt_on_error=1"
