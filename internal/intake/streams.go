@@ -53,14 +53,15 @@ func (s *stream) missing() uint64 {
 
 // streams keeps each unordered bundle until it is ordered or can no longer be.
 type streams struct {
-	cfg       *Config
-	writer    *writer
-	shares    *shares
-	view      control.Streams
-	open      map[wire.StreamID]*stream
-	ids       []wire.StreamID // of open, rising
-	unordered []int           // bytes in memory, by member
-	reports   []*wire.Report  // each peer's latest
+	cfg         *Config
+	writer      *writer
+	shares      *shares
+	view        control.Streams
+	open        map[wire.StreamID]*stream
+	ids         []wire.StreamID // of open, rising
+	unordered   []int           // bytes in memory, by member
+	reports     []*wire.Report  // each peer's latest
+	lastOrdered time.Time
 	// loose is what was on disk at the start, of streams that replay has not yet opened.
 	loose map[wire.StreamID][]batch.Ref
 }
@@ -83,9 +84,14 @@ func newStreams(cfg *Config, members int, w *writer, sh *shares) *streams {
 // follow brings the open streams up to a later view of control state.
 func (ss *streams) follow(view control.Streams) {
 	ss.view = view
+	// A stream that closes while nobody's bundles can be ordered is not its member's fault.
+	closed := ss.writer.discard
+	if ss.cfg.Loop.Now().Sub(ss.lastOrdered) < control.StreamIdle/2 {
+		closed = ss.abandon
+	}
 	for _, id := range ss.ids {
 		if view.Closed(id) {
-			ss.dropBelow(ss.open[id], ^uint64(0))
+			ss.dropBelow(ss.open[id], ^uint64(0), closed)
 			delete(ss.open, id)
 		}
 	}
@@ -96,7 +102,7 @@ func (ss *streams) follow(view control.Streams) {
 			ss.open[info.ID] = &stream{Stream: info, slots: map[uint64]*held{}}
 			ss.ids = append(ss.ids, info.ID)
 		case s.Next < info.Next:
-			ss.dropBelow(s, info.Next)
+			ss.dropBelow(s, info.Next, ss.writer.discard) // a checkpoint covers them
 		}
 	}
 	if len(ss.loose) > 0 {
@@ -140,10 +146,10 @@ func (ss *streams) adoptLoose() {
 	ss.cfg.Hold(ss.holdings())
 }
 
-func (ss *streams) dropBelow(s *stream, next uint64) {
+func (ss *streams) dropBelow(s *stream, next uint64, drop func(*held)) {
 	for _, n := range slices.Sorted(maps.Keys(s.slots)) {
 		if n < next {
-			ss.abandon(ss.take(s, n))
+			drop(ss.take(s, n))
 		}
 	}
 	s.Next = next
@@ -170,7 +176,7 @@ func (ss *streams) order(ref batch.Ref) *held {
 	if s == nil {
 		return nil
 	}
-	s.Next = ref.Number + 1
+	s.Next, ss.lastOrdered = ref.Number+1, ss.cfg.Loop.Now()
 	h := ss.take(s, ref.Number)
 	if h != nil && h.ref != ref {
 		ss.abandon(h)
