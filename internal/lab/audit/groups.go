@@ -126,12 +126,17 @@ func (j *judge) resumeAtCommit() {
 	}
 }
 
-// cleanHandoff: an owner that hands a lane over has committed all that it settled.
+// cleanHandoff: an owner that hands a lane over, or is told that it has, has committed all that it settled.
 func (j *judge) cleanHandoff() {
 	orderly := []tallylog.Cause{tallylog.CauseBalance, tallylog.CauseLeave, tallylog.CauseRelease, tallylog.CauseStall}
 	for _, h := range j.of[Handled] {
 		if next := j.grants[tenure{h.Fence.Lane, h.Fence.Epoch + 1}]; h.Outcome == Done && slices.Contains(orderly, next.Cause) {
 			j.require(h.Fence.Offset+uint64(len(h.Events)) <= next.Offset, "%s settled %+v, yet handed over at %d", h.Who, h.Fence, next.Offset)
+		}
+	}
+	for _, l := range j.of[Lost] {
+		if next, ok := j.grants[tenure{l.Fence.Lane, l.Fence.Epoch + 1}]; ok && slices.Contains(orderly, tallylog.Cause(l.Note)) {
+			j.require(l.Fence.Offset == next.Offset, "%s was told that it had handed over %+v, but the next owner began at %d", l.Who, l.Fence, next.Offset)
 		}
 	}
 }

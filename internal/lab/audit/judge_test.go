@@ -59,6 +59,7 @@ func newStory() *story {
 	s.add("call a1", Entry{Kind: Handled, Who: "a", Fence: fence(1, 1, 0), Outcome: Done, Events: []Event{{1, 0, 12}}})
 	s.add("commit a1", Entry{Kind: Committed, Who: "a", Worker: 1, Fence: fence(1, 1, 0), Number: 1})
 	s.add("join b", Entry{Kind: Joined, Who: "b", Worker: 2})
+	s.add("loss a1", Entry{Kind: Lost, Who: "a", Fence: fence(1, 1, 1), Note: string(tallylog.CauseBalance)})
 	s.add("grant b", Entry{Kind: Granted, Who: "b", Fence: fence(1, 2, 1)})
 	for _, name := range []string{"both", "still both"} {
 		s.add(name, Entry{Kind: Described, Group: &tallylog.GroupInfo{
@@ -153,7 +154,10 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"a lane moves and comes back": func(r record) { r["still both"].Group.Lanes[0].Epoch = 3 },
 			"a newcomer gets nothing":     func(r record) { r["still both"].Group.Lanes[1].Owner = 1 },
 		},
-		"clean-handoff":      {"a settled event is handed on": func(r record) { r["history"].Moves[2].Offset = 0 }},
+		"clean-handoff": {
+			"a settled event is handed on":       func(r record) { r["history"].Moves[2].Offset = 0 },
+			"a taken lane is called handed over": func(r record) { r["loss a1"].Fence.Offset = 2 },
+		},
 		"no-quorum-no-write": {"an acknowledgement in an outage": func(r record) { r["outage"].At += 15 }},
 		"refused-is-final": {
 			"a refused send is stored": func(r record) { r["answer 2"].Outcome = Refused },

@@ -32,7 +32,7 @@ const (
 	Joined    Kind = "joined"    // Worker
 	Granted   Kind = "granted"   // Fence
 	Handled   Kind = "handled"   // Fence, Events, Outcome and, if Rejected, that offset as Number
-	Lost      Kind = "lost"      // Fence
+	Lost      Kind = "lost"      // Fence, and the cause as Note
 	Committed Kind = "committed" // Worker, Fence, and the end as Number
 	Described Kind = "described" // Group
 	Read      Kind = "read"      // Events, from a reader that began at offset 0
