@@ -22,3 +22,16 @@ Exit code 4 left the user with no next step, so I added `--resume`. A cursor of 
 ## Input
 
 I ran 86 generated variants of a text file, a JSON Lines file and a terms file through the commands. One was misread in a way that matters: a file with CR alone for line ends became one event. It is now refused. Blank lines and trailing spaces in text input also "differ", on purpose: they are the user's bytes. Decoding UTF-16 by its byte-order mark, as the settings files do, would corrupt a binary first value that starts with those two bytes, so `produce` only refuses input whose mark is followed by an ASCII character in UTF-16.
+
+## A slow reader doubled lines
+
+Every test had read the output as fast as it came. With a reader that took about 10,000 lines a second, all 512 lanes had a batch waiting for the pipe, and each was printed in the end, even after its lane had been taken at the handoff deadline. I produced 400,000 events, stopped one slow worker with SIGTERM, and then ran a slow worker beside a fast one:
+
+| One run each, shared 32-core machine | Lines printed | Exit after SIGTERM |
+|---|---|---|
+| Every waiting batch is printed | 601,610 | 10.1 s |
+| Batches take turns, and one whose lane is lost or whose worker is leaving is dropped | 400,000 | 0.13 s |
+
+Smaller batches would only have moved the speed at which this starts, so I did not try them. The dropped batches then showed as 491 lanes in trouble with no owner, so a lane's trouble now ends with its epoch.
+
+`consume --group --until-end` took 0.55 to 0.76 s for one event, nearly all of it the wait for the routine commit. A lane that reaches its end is now committed at once: 0.2 s, with the `produce` before it.
