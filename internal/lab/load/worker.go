@@ -74,10 +74,12 @@ func (p *process) work(ctx context.Context, spec scenario.Worker) error {
 		w.plug.cut()
 		_ = client.Close()
 	})
-	if err := member.Run(staying); !w.plug.dead.Load() {
-		return errors.Join(err, client.Close())
+	err = member.Run(staying)
+	starved := p.Scenario.Starved && staying.Err() != nil // so its leave may rightly have run out of time
+	if w.plug.dead.Load() || starved {
+		err = nil
 	}
-	return nil
+	return errors.Join(err, client.Close())
 }
 
 func (w *worker) depart(client *tallylog.Client, leave func()) {

@@ -120,7 +120,9 @@ type Liar struct {
 type Flood struct {
 	Member int      `toml:"member"`
 	With   []string `toml:"with"`
-	At     Duration `toml:"at"`
+	// Measured keeps the member's own producers and workers, which starve behind its flood.
+	Measured bool     `toml:"measured"`
+	At       Duration `toml:"at"`
 }
 
 // Action is what a fault does to a server.

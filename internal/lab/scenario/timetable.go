@@ -52,10 +52,10 @@ func (l Load) RateAt(t time.Duration) float64 {
 }
 
 func (s *Scenario) floods(member int) bool {
-	return slices.ContainsFunc(s.Floods, func(f Flood) bool { return f.Member == member })
+	return slices.ContainsFunc(s.Floods, func(f Flood) bool { return f.Member == member && !f.Measured })
 }
 
-// MemberOf returns the member that runs a producer. One that floods runs none, since
+// MemberOf returns the member that runs a producer. One that floods usually runs none, since
 // it would only be measuring what it does to itself.
 func (s *Scenario) MemberOf(producer int) int {
 	shares := slices.Repeat([]float64{1}, s.Cluster.Brokers)
