@@ -131,6 +131,7 @@ const (
 // Stay is one worker's time in a group. Only the checks of moves need stays.
 type Stay struct {
 	Worker   string
+	Member   int
 	From, To time.Duration
 	Ending   Ending
 	// Sessions are the times at which it was let in: again, if it had expired.

@@ -27,7 +27,7 @@ func newStory(block uint64) *story {
 	a := s.Join("a", 0)
 	a.To, a.Ending = 10*time.Second, Killed
 	s.Join("b", 0)
-	s.Join("c", 19*time.Second)
+	s.Join("c", 19*time.Second).Member = 1
 	return s
 }
 
@@ -106,6 +106,20 @@ func TestNoCauseOrRuleExcusesRepeatsAfterAnOrderlyHandoff(t *testing.T) {
 	s.Tenures[0].Taken, s.Tenures[0].HandedOver = true, true
 	if v := Judge(Rules{}, s.History); len(v.Violations) != 1 || v.Violations[0].Promise != FewestMoves {
 		t.Fatal(v.Violations)
+	}
+}
+
+func TestOnlyTheMemberThatHadALaneTakenMayRegainOneLater(t *testing.T) {
+	for member, violations := range []int{0, 1} {
+		s := newStory(16)
+		s.Stays[2].Member = member
+		s.first()
+		s.Tenures[0].Taken = true
+		s.give("b", 2, 45, 80, 59)
+		s.give("c", 3, 80, 100, 60)
+		if v := s.judge(); len(v.Violations) != violations {
+			t.Errorf("member %d: %v", member, v.Violations)
+		}
 	}
 }
 

@@ -46,6 +46,7 @@ func (p *process) work(ctx context.Context, spec scenario.Worker) error {
 	w := p.newWorker(spec)
 	p.mu.Lock()
 	stay := p.record.History.Join(spec.Worker, p.Clock.Now())
+	stay.Member = spec.Member
 	p.mu.Unlock()
 	if p.Peer != nil {
 		return p.Peer.Work(ctx, spec, w.handle)

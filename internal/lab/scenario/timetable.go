@@ -79,8 +79,7 @@ func (s *Scenario) MemberOf(producer int) int {
 // Worker is one worker's part in the run.
 type Worker struct {
 	check.Stay
-	Group  *Group
-	Member int
+	Group *Group
 }
 
 // Workers returns every worker that ever joins, group by group in order of joining.
@@ -95,7 +94,7 @@ func (s *Scenario) workersOf(g *Group) (workers []Worker) {
 	random, members := s.Rand("churn of "+g.Name), s.honestMembers(g)
 	join := func(at time.Duration) {
 		n := len(workers)
-		workers = append(workers, Worker{check.Stay{Worker: fmt.Sprint(g.Name, "-", n), From: at}, g, members[n%len(members)]})
+		workers = append(workers, Worker{check.Stay{Worker: fmt.Sprint(g.Name, "-", n), Member: members[n%len(members)], From: at}, g})
 	}
 	for i := range g.Workers {
 		join(cmp.Or(g.Late.Duration, s.Opening(i, g.Workers)))
