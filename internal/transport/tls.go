@@ -222,9 +222,6 @@ func (t *TLS) memberOf(state tls.ConnectionState) (wire.MemberID, error) {
 func (t *TLS) start(c *tlsConn, l loop.Loop, open Opener) {
 	c.loop = l
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	t.mu.Lock()
-	t.conns[c] = true
-	t.mu.Unlock()
 	c.released = sync.OnceFunc(func() {
 		c.account.conns.Add(-1)
 		t.mu.Lock()
@@ -232,6 +229,10 @@ func (t *TLS) start(c *tlsConn, l loop.Loop, open Opener) {
 		delete(t.conns, c)
 	})
 	c.account.conns.Add(1)
+	// From here on Close and review may abort it, so it must be whole.
+	t.mu.Lock()
+	t.conns[c] = true
+	t.mu.Unlock()
 	if t.ctx.Err() != nil {
 		c.abort(ErrClosed)
 	}
