@@ -44,12 +44,9 @@ func TestDataFoldersOfAnEarlierBuildOpenWhole(t *testing.T) {
 	if *rewrite {
 		writeFixture(t)
 	}
-	dir, written := unpackFixture(t)
+	dir := unpackFixture(t)
 	for m := range members {
 		wantWhole(t, filepath.Join(dir.Member(m), member.DataFolder))
-	}
-	if time.Now().Before(written) {
-		t.Skipf("the clock is before %v, when the fixture was written, so its brokers would order nothing", written)
 	}
 
 	c := start(t, dir)
@@ -76,16 +73,13 @@ func wantWhole(t *testing.T, data string) {
 	}
 }
 
-// unpackFixture renews the certificates, so that the fixture outlives them.
-func unpackFixture(t *testing.T) (dir devnet.Dir, written time.Time) {
+// unpackFixture renews the certificates, so that the fixture outlives them. They last
+// long enough to cover its block time even on a machine whose clock is years before that.
+func unpackFixture(t *testing.T) devnet.Dir {
 	archive, err := zip.OpenReader(fixture)
 	check(t, err)
-	contents, err := archive.Open(contentsFile)
-	check(t, err)
-	info, err := contents.Stat()
-	check(t, err)
-	dir = devnet.Dir(t.TempDir())
-	check(t, errors.Join(os.CopyFS(string(dir), archive), contents.Close(), archive.Close()))
+	dir := devnet.Dir(t.TempDir())
+	check(t, errors.Join(os.CopyFS(string(dir), archive), archive.Close()))
 	for m := range members {
 		for _, key := range glob(t, dir.Member(m), "*.key") {
 			check(t, os.Chmod(key, 0o600))
@@ -93,11 +87,11 @@ func unpackFixture(t *testing.T) (dir devnet.Dir, written time.Time) {
 		folder, err := member.Open(dir.Member(m))
 		check(t, err)
 		for _, certificate := range glob(t, folder.Dir, "*.crt") {
-			_, err := folder.Renew(certificate, member.DefaultValidity)
+			_, err := folder.Renew(certificate, 10*member.DefaultValidity)
 			check(t, err)
 		}
 	}
-	return dir, info.ModTime()
+	return dir
 }
 
 func glob(t *testing.T, dir, pattern string) []string {
