@@ -154,7 +154,7 @@ func (b *Broker) startServing(l loop.Loop) {
 	cfg := b.cfg
 	b.feed = feed.New(feed.Config{
 		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary,
-		History: b.store.History, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Log: cfg.Log,
+		History: b.store.History, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: b.intake.Delayed, Log: cfg.Log,
 	})
 	b.answers = answer.New(answer.Config{
 		Loop: l.Fork(), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: b.store.History, Evidence: b.evidence,

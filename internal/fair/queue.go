@@ -7,13 +7,13 @@ import "github.com/tallyway/tallylog/internal/wire"
 type Queue[T any] struct {
 	lines []line[T]
 	level int64 // bytes served to the member that went last, before it went
-	size  int
 }
 
 type line[T any] struct {
 	items  []sized[T]
 	bytes  int
 	served int64
+	paused bool
 }
 
 type sized[T any] struct {
@@ -31,11 +31,26 @@ func (q *Queue[T]) Push(member wire.MemberID, item T, bytes int) {
 	l.served = max(l.served, q.level)
 	l.items = append(l.items, sized[T]{item, bytes})
 	l.bytes += bytes
-	q.size++
 }
 
-// Len returns how many items are waiting.
-func (q *Queue[T]) Len() int { return q.size }
+// Pause keeps a member's items from being taken, for as long as paused is true.
+func (q *Queue[T]) Pause(member wire.MemberID, paused bool) {
+	l := &q.lines[member]
+	if l.paused && !paused {
+		l.served = max(l.served, q.level)
+	}
+	l.paused = paused
+}
+
+// Len returns how many items can be taken.
+func (q *Queue[T]) Len() (n int) {
+	for i := range q.lines {
+		if l := &q.lines[i]; !l.paused {
+			n += len(l.items)
+		}
+	}
+	return n
+}
 
 // Bytes returns how much a member has waiting.
 func (q *Queue[T]) Bytes(member wire.MemberID) int { return q.lines[member].bytes }
@@ -43,8 +58,7 @@ func (q *Queue[T]) Bytes(member wire.MemberID) int { return q.lines[member].byte
 // Take removes up to count items that together fit in bytes, or one that does not.
 func (q *Queue[T]) Take(count, bytes int) []T {
 	var taken []T
-	for q.size > 0 && len(taken) < count {
-		l := q.next()
+	for l := q.next(); l != nil && len(taken) < count; l = q.next() {
 		first := l.items[0]
 		if bytes -= first.bytes; bytes < 0 && len(taken) > 0 {
 			break
@@ -54,7 +68,6 @@ func (q *Queue[T]) Take(count, bytes int) []T {
 		l.bytes -= first.bytes
 		q.level = l.served
 		l.served += int64(first.bytes)
-		q.size--
 		taken = append(taken, first.item)
 	}
 	return taken
@@ -63,7 +76,7 @@ func (q *Queue[T]) Take(count, bytes int) []T {
 func (q *Queue[T]) next() *line[T] {
 	var least *line[T]
 	for i := range q.lines {
-		if l := &q.lines[i]; len(l.items) > 0 && (least == nil || l.served < least.served) {
+		if l := &q.lines[i]; len(l.items) > 0 && !l.paused && (least == nil || l.served < least.served) {
 			least = l
 		}
 	}

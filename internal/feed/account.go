@@ -20,6 +20,8 @@ const (
 	defaultSendBytes = 600 << 20
 	// minSpare is left for paid traffic however much is free, so that a backlog always shrinks.
 	minSpare = 96 << 20
+	// minForReaders is left for readers however delayed new events are.
+	minForReaders = 8 << 20
 	// frameCharge is what a paid frame counts for beyond its events.
 	frameCharge = 16 << 10
 	sendBurst   = 2 * (delivery.FrameCost + delivery.MaxCost)
@@ -46,6 +48,8 @@ type account struct {
 
 	sending   *rate.Limiter
 	spent     int  // since the last survey
+	backlog   int  // the part of spent that went to lanes' owners
+	reader    bool // most of what it last spent did not
 	throttled bool // since the last survey
 	waiting   []*consumer
 	resuming  bool
@@ -65,9 +69,12 @@ func (a *account) chargeCall(up *wire.FeedUp, bytes int) {
 	a.calls.Charge(cost)
 }
 
-func (a *account) chargeFrame(cost int) {
+func (a *account) chargeFrame(cost int, owner bool) {
 	a.sending.ReserveN(a.loop.Now(), cost+frameCharge)
 	a.spent += cost + frameCharge
+	if owner {
+		a.backlog += cost + frameCharge
+	}
 }
 
 // debt is how long until the member may be sent paid frames again.
@@ -113,16 +120,35 @@ func (f *Feed) shareSpare() {
 	// Free traffic counts twice, because latency suffers well before a link is full.
 	spare := max(float64(cmp.Or(f.cfg.SendBytes, defaultSendBytes))-2*float64(f.pace.freeLoad), minSpare)
 	demands := make([]float64, len(f.accounts))
+	var readers []float64
 	for i, a := range f.accounts {
 		if demands[i] = float64(a.spent) / statusPeriod.Seconds(); a.throttled {
 			demands[i] = spare
 		}
-		a.spent, a.throttled = 0, len(a.waiting) > 0
+		if a.reader = a.spent > 2*a.backlog || a.reader && a.backlog == 0; a.reader {
+			readers = append(readers, demands[i])
+		}
+		a.spent, a.backlog, a.throttled = 0, 0, len(a.waiting) > 0
 	}
-	level := rate.Limit(fair.Level(spare, demands))
+	f.adjustReaders(spare)
+	level, readerLevel := fair.Level(spare, demands), fair.Level(f.forReaders, readers)
 	for _, a := range f.accounts {
-		a.sending.SetLimitAt(f.cfg.Loop.Now(), level)
+		limit := level
+		if a.reader {
+			limit = min(level, readerLevel)
+		}
+		a.sending.SetLimitAt(f.cfg.Loop.Now(), rate.Limit(limit))
 	}
+}
+
+// adjustReaders makes readers give way while new events are delayed, since the machine
+// may have less than its stated capacity. A group's backlog is as urgent as they are.
+func (f *Feed) adjustReaders(spare float64) {
+	factor := 1.25
+	if f.cfg.Delayed != nil && f.cfg.Delayed() {
+		factor = 0.5
+	}
+	f.forReaders = min(max(f.forReaders*factor, minForReaders, float64(f.pace.freeLoad)/2), spare)
 }
 
 // grants returns the lanes that the consumer owns. Of a worker's connections, only the newest owns any.

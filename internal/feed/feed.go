@@ -7,6 +7,7 @@ package feed
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -66,7 +67,9 @@ type Config struct {
 	CacheBytes int64
 	// SendBytes is about what the machine can send in a second. Zero means 600 MiB.
 	SendBytes int64
-	Log       *slog.Logger
+	// Delayed, if set, says whether new events are being held up. It is called on Loop.
+	Delayed func() bool
+	Log     *slog.Logger
 }
 
 // Feed serves one broker's consumers. Its exported methods are safe from any loop.
@@ -85,6 +88,7 @@ type Feed struct {
 	surveys     uint64
 	accounts    []*account // by member
 	woken       []*consumer
+	forReaders  float64 // bytes a second
 }
 
 // New answers the feed channel. It serves nothing until SetServing.
@@ -95,6 +99,7 @@ func New(cfg Config) *Feed {
 		cache:       newCache(cfg.CacheBytes),
 		reads:       newReads(members),
 		pace:        pace{tick: minTick},
+		forReaders:  math.Inf(1),
 		subscribers: make(map[lane.ID][]*subscription),
 		workers:     make(map[wire.WorkerID]*consumer),
 	}

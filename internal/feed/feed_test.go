@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -275,4 +276,42 @@ func FuzzCalls(f *testing.F) {
 			t.Fatalf("%d vouchers; %d subscriptions and %d reads are left", len(p.vouchers), a.subscriptions, a.reads)
 		}
 	})
+}
+
+func TestReadersGiveWayWhileNewEventsAreDelayedAndBacklogsDoNot(t *testing.T) {
+	delayed := false
+	r := newRig(t, Config{SendBytes: minSpare, Delayed: func() bool { return delayed }})
+	const events = 20
+	for range events {
+		r.append(200_000, 0)
+	}
+	// replay has a peer read a lane again and again, and returns its bytes in the last second.
+	id := uint64(0)
+	replay := func(p *peer, d time.Duration) (bytes int) {
+		p.deliveries = nil
+		for left, again := d, true; left > 0; left -= 10 * ms {
+			if again {
+				p.deliveries, id = nil, id+1
+				transport.Send(p.conn, &wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: id, Epoch: 1, Credit: plenty}}})
+			}
+			if left == time.Second {
+				p.bytes = 0
+			}
+			r.RunFor(10 * ms)
+			again = p.lastPart().GetEnd() == events
+		}
+		return p.bytes
+	}
+	reader := r.reader(2)
+	delayed = true
+	if got := replay(reader, 2500*ms); got < minForReaders/2 || got > minForReaders*3/2 {
+		t.Errorf("during a delay, a reader got %d MiB a second", got>>20)
+	}
+	if got := replay(r.worker(), 1500*ms); got < minSpare/3 {
+		t.Errorf("during a delay, a lane's owner got %d MiB a second of its backlog", got>>20)
+	}
+	delayed = false
+	if got := replay(reader, 4*time.Second); got < minSpare*8/10 {
+		t.Errorf("after the delay, a reader got %d MiB a second", got>>20)
+	}
 }

@@ -97,7 +97,7 @@ func (c *consumer) sendFrame() {
 	f.pace.sent += fr.bytes
 	f.pace.sentFree += min(fr.freeCost, fr.bytes)
 	if fr.paid {
-		c.account.chargeFrame(int(fr.cost - fr.freeCost))
+		c.account.chargeFrame(int(fr.cost-fr.freeCost), c.owner)
 	}
 }
 

@@ -26,13 +26,16 @@ type rogue struct {
 	t      *testing.T
 	core   *client.Client
 	stream wire.StreamID
+	conns  [7]transport.Conn // the latest to each broker
 	// These hold the last word of each broker about the stream.
 	statuses map[wire.MemberID]*wire.StreamStatus
 }
 
-func newRogue(t *testing.T, c *brokertest.Cluster) *rogue {
+func newRogue(t *testing.T, c *brokertest.Cluster) *rogue { return rogueOf(t, c, 3) }
+
+func rogueOf(t *testing.T, c *brokertest.Cluster, member wire.MemberID) *rogue {
 	r := &rogue{Cluster: c, t: t}
-	r.core, _ = c.Client(3, identity.Relay)
+	r.core, _ = c.Client(member, identity.Relay)
 	r.reopen()
 	return r
 }
@@ -61,6 +64,7 @@ func (r *rogue) bundle(number uint64, b *batch.Batch) *batch.Bundle {
 func (r *rogue) send(to []wire.MemberID, bundles ...*batch.Bundle) {
 	for _, id := range to {
 		r.core.Network.Dial(r.core.Loop, relay.StreamChannel, r.core.Target(id), func(c transport.Conn) transport.Handler {
+			r.conns[id] = c
 			transport.Send(c, &wire.ToIntake{Stream: uint64(r.stream)})
 			for _, b := range bundles {
 				c.Send(nil, b.Bytes)
@@ -127,6 +131,40 @@ func TestARestartedBrokerKnowsHowFarAStreamWasExecuted(t *testing.T) {
 		r.Await("it votes again", 10*time.Second, r.AllVoting)
 		clear(r.statuses)
 		r.expectExecuted(0, 1)
+	}
+}
+
+func TestAFloodWaitsOutsideTheBrokersUnlessItIsAlone(t *testing.T) {
+	for _, alone := range []bool{true, false} {
+		c := start(t)
+		flooder, other := rogueOf(t, c, 3), rogueOf(t, c, 2)
+		flooder.send(everyone, flooder.bundle(0, flooder.batch(1)))
+		if !alone {
+			other.send(everyone, other.bundle(0, other.batch(1)))
+		}
+		c.RunFor(100 * time.Millisecond)
+		// With no quorum, all that a broker reads stays in flight.
+		for _, node := range c.Nodes[4:] {
+			node.Freeze()
+		}
+		const count = 20
+		flooder.send(everyone[:4])
+		c.RunFor(20 * time.Millisecond)
+		for number, large := uint64(1), flooder.batch(lane.MaxEventSize); number <= count; number++ {
+			b := flooder.bundle(number, large)
+			for _, id := range everyone[:4] {
+				flooder.conns[id].Send(nil, b.Bytes)
+			}
+			c.RunFor(5 * time.Millisecond)
+		}
+		if waiting := flooder.conns[0].Queued() >> 20; alone != (waiting == 0) || !alone && waiting < count/3 {
+			t.Errorf("alone is %v, and %d of %d MiB were left unread", alone, waiting, count)
+		}
+		for _, node := range c.Nodes[4:] {
+			node.Thaw()
+		}
+		c.RunFor(2 * time.Second)
+		flooder.expectExecuted(0, 1+count)
 	}
 }
 

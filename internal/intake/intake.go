@@ -8,6 +8,7 @@ package intake
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
@@ -57,6 +58,7 @@ type Intake struct {
 	backlog *backlog
 	relays  *relays
 	decided uint64 // height
+	delayed atomic.Bool
 }
 
 // New starts an intake.
@@ -72,12 +74,16 @@ func New(cfg Config) *Intake {
 	servePulls(&in.cfg, in.writer)
 	loop.Every(cfg.Loop, tickEvery, func() {
 		in.relays.tick()
+		in.delayed.Store(in.relays.window.delayed(cfg.Loop.Now()))
 		in.backlog.tick()
 		in.streams.pullGaps(in.puller)
 		in.streams.rewrite()
 	})
 	return in
 }
+
+// Delayed reports whether new events are taking much longer to be executed than they can.
+func (in *Intake) Delayed() bool { return in.delayed.Load() }
 
 // Decided takes the next decided block.
 func (in *Intake) Decided(d *control.Decided) {
@@ -92,6 +98,7 @@ func (in *Intake) Decided(d *control.Decided) {
 		}
 		in.streams.follow(d.Streams)
 		in.relays.admitWaiting()
+		in.relays.fitAll()
 		in.backlog.add(d, have, in.relays.bringing)
 	})
 }

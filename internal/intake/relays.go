@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,13 +18,21 @@ const maxUnwritten = 8 << 20
 
 // relayConn is one relay's connection.
 type relayConn struct {
-	conn    transport.Conn
+	transport.Conn
 	member  wire.MemberID
 	stream  wire.StreamID // 0 until the relay names it
 	started bool          // the stream is known here, and the relay was told where to start
 	next    uint64        // one past the last number that it sent
 	dropped bool          // something that it sent since the last status was not kept
 	heard   time.Time     // when it last sent a bundle
+	// It is not read while its member's valve is shut, or its stream is past the window.
+	shut, past bool
+}
+
+// Hold is for the member's valve.
+func (r *relayConn) Hold(shut bool) {
+	r.shut = shut
+	r.Conn.Hold(r.shut || r.past)
 }
 
 func (r *relayConn) mayBring(ref batch.Ref) bool {
@@ -38,11 +47,13 @@ type relays struct {
 	arrived  func(*batch.Bundle) bool
 	conns    []*relayConn
 	shares   *shares
+	window   *window
 	executed map[wire.StreamID]uint64 // the next number to execute, of open streams
 }
 
 func newRelays(cfg *Config, ss *streams, w *writer, sh *shares, arrived func(*batch.Bundle) bool) *relays {
 	rs := &relays{cfg: cfg, streams: ss, writer: w, arrived: arrived, shares: sh, executed: map[wire.StreamID]uint64{}}
+	rs.window = newWindow(cfg.Trust.Cluster().Size(), cfg.Trust.Cluster().Faulty())
 	rs.skipTo(cfg.Streams)
 	cfg.Network.Serve(cfg.Loop, relay.StreamChannel, rs.open)
 	return rs
@@ -52,14 +63,15 @@ func newRelays(cfg *Config, ss *streams, w *writer, sh *shares, arrived func(*ba
 func (rs *relays) skipTo(view control.Streams) {
 	for s := range view.All() {
 		rs.executed[s.ID] = max(rs.executed[s.ID], s.Next)
+		rs.window.remove(s.ID, s.Next)
 	}
 }
 
 func (rs *relays) open(c transport.Conn) transport.Handler {
-	r := &relayConn{conn: c, member: c.Peer().Member}
+	r := &relayConn{Conn: c, member: c.Peer().Member}
 	share := rs.shares.of[r.member]
 	rs.conns = append(rs.conns, r)
-	share.valve.Add(c)
+	share.valve.Add(r)
 	rs.limitConns(r.member)
 	return transport.Handler{
 		Receive: transport.Decoding(func(m *wire.ToIntake, body []byte) (func(), error) {
@@ -74,7 +86,7 @@ func (rs *relays) open(c transport.Conn) transport.Handler {
 		}),
 		Closed: func(error) {
 			r.started = false
-			share.valve.Remove(c)
+			share.valve.Remove(r)
 			rs.conns = slices.DeleteFunc(rs.conns, func(other *relayConn) bool { return other == r })
 		},
 	}
@@ -87,7 +99,7 @@ func (rs *relays) limitConns(member wire.MemberID) {
 		switch {
 		case r.member != member:
 		case room == 0:
-			r.conn.Close()
+			r.Close()
 		default:
 			room--
 		}
@@ -129,7 +141,9 @@ func (rs *relays) receive(r *relayConn, b *batch.Bundle) {
 	r.dropped = r.dropped || b.Number > r.next
 	r.next = max(r.next, b.Number+1)
 	if rs.arrived(b) {
+		rs.window.add(r.member, b, r.heard)
 		rs.throttleMember(r.member)
+		rs.fit(r)
 		return
 	}
 	// A bundle that a pull brought first is no fault of the relay's.
@@ -159,8 +173,32 @@ func (rs *relays) throttleMember(member wire.MemberID) {
 	rs.shares.of[member].valve.SetFull(rs.writer.queue.Bytes(member) > maxUnwritten)
 }
 
+// fit holds a relay while its stream is past the window. It does so only if the stream
+// can move on unaided, and the relay owes no ordered bundle, which would be pulled.
+func (rs *relays) fit(r *relayConn) {
+	s := rs.stream(r)
+	past := s != nil && rs.window.exceeded(s.ID) && r.next >= s.Next && (s.Next > rs.executed[s.ID] || s.slots[s.Next] != nil)
+	if past != r.past {
+		r.past = past
+		r.Hold(r.shut)
+	}
+}
+
+func (rs *relays) fitAll() {
+	for _, r := range rs.conns {
+		rs.fit(r)
+	}
+}
+
 func (rs *relays) tick() {
 	rs.shares.tick()
+	for id := range rs.window.flights {
+		if rs.streams.open[id] == nil {
+			rs.window.remove(id, math.MaxUint64)
+		}
+	}
+	rs.window.tick(rs.cfg.Loop.Now())
+	rs.fitAll()
 	for id := range rs.executed {
 		if rs.streams.open[id] == nil {
 			delete(rs.executed, id)
@@ -180,7 +218,7 @@ func (rs *relays) sendStatus(r *relayConn) {
 		r.started, r.next = true, from
 	}
 	r.dropped = false
-	transport.Send(r.conn, &wire.ToRelay{Stream: uint64(r.stream), Status: status})
+	transport.Send(r, &wire.ToRelay{Stream: uint64(r.stream), Status: status})
 }
 
 // answer sends each relay the results of its bundles in a block.
@@ -190,10 +228,12 @@ func (rs *relays) answer(ex *state.Executed) {
 		ref := results.Ref
 		outcomes[ref.Stream] = append(outcomes[ref.Stream], &wire.BundleOutcome{Number: ref.Number, Results: results.Leaves, Path: results.Path})
 		rs.executed[ref.Stream] = ref.Number + 1
+		rs.window.executed(ref.Stream, ref.Number+1, rs.cfg.Loop.Now())
 	}
+	rs.fitAll()
 	for _, r := range rs.conns {
 		if bundles := outcomes[r.stream]; bundles != nil && rs.stream(r) != nil {
-			transport.Send(r.conn, &wire.ToRelay{Stream: uint64(r.stream), Root: ex.Signed, Bundles: bundles})
+			transport.Send(r, &wire.ToRelay{Stream: uint64(r.stream), Root: ex.Signed, Bundles: bundles})
 		}
 	}
 }

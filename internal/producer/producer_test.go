@@ -46,6 +46,27 @@ func TestAProducerSoonLeavesADeadOrFrozenRelay(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnMembersRelayCanTellAProducerToWait(t *testing.T) {
+	for host, wantDials := range map[wire.MemberID]int{1: 1, 2: 3} {
+		c := start(t)
+		stalling := c.Relay(host)
+		stalling.Kill()
+		p := stalling.Machine.Start(identity.NewTrust(c.Keys.Cluster), c.Keys.Credential(host, identity.Relay))
+		p.Network.Serve(p.Loop, producer.Channel, func(conn transport.Conn) transport.Handler {
+			loop.Every(p.Loop, 50*time.Millisecond, func() { transport.Send(conn, &wire.ToProducer{}) })
+			return transport.Handler{Receive: func(transport.Frame) (func(), error) { return nil, nil }}
+		})
+		if host != 1 {
+			// Its member's embedded relay would come first, unless that has a standalone one to spare it.
+			c.Relay(1).Kill()
+		}
+		s := open(t, c, 1, "")
+		if load(c, time.Second, s); s.dials != wantDials || final(s.tickets[0]) != (host != 1) {
+			t.Errorf("with member %d's relay stalling, it dialled %d, not %d", host, s.dials, wantDials)
+		}
+	}
+}
+
 func TestALeaderChangeMovesNoProducer(t *testing.T) {
 	c := start(t)
 	leader := c.Nodes[0].Broker.Status().GetLeader()

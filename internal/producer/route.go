@@ -92,6 +92,10 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 	return func() {
 		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
 		if result == nil {
+			// Only its own member's relay is believed when it says to wait.
+			if r.current != nil && !r.guest() {
+				r.watch.heard = r.p.loop.Now()
+			}
 			return
 		}
 		if err := r.p.settle(result); err != nil {
@@ -153,6 +157,10 @@ func (r *route) answered(b *Batch) {
 	}
 }
 
+func (r *route) guest() bool {
+	return wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
+}
+
 // draining reports whether new batches must wait for a move to a better relay.
 func (r *route) draining() bool { return r.better != nil }
 
@@ -164,8 +172,7 @@ func (r *route) reconsider() {
 	}
 	r.describe()
 	// Another member's relay may be answering just often enough to keep its guests.
-	guest := wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
-	slow := guest && r.asked > 0 && r.watch.typical > 4*r.asked+minGrace
+	slow := r.guest() && r.asked > 0 && r.watch.typical > 4*r.asked+minGrace
 	if slow {
 		r.relays.blame(r.current)
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,20 +21,32 @@ const maxWaiting = 2 << 20
 // own member, so guests get only what that member can spare.
 const (
 	guestBatches = 2000 // small ones a second, for each member
-	minGuestRate = 4 << 20
-	maxGuestRate = 256 << 20 // bytes a second
-	guestBurst   = 8 << 20
+	// A member's window is the bytes that it may have here without a result.
+	minGuestWindow     = 256 << 10
+	restingGuestWindow = 2 << 20
+	maxGuestWindow     = windowBytes / 2
+)
+
+// A member that has backlogBytes outstanding at its own relay has a backlog, which is
+// moving unless there has been no result for stalledAfter.
+const (
+	backlogBytes = windowBytes / 4
+	stalledAfter = 250 * time.Millisecond
+	// maxReassured keeps thousands of producers from costing a packet each at every tick.
+	maxReassured = 64
 )
 
 var errBadBatch = errors.New("a batch is not signed by its sender")
 
 // member is all of one member's producers at this relay.
 type member struct {
-	own       bool
-	valve     *fair.Valve
-	producers int
-	batches   *rate.Limiter
-	bytes     *rate.Limiter
+	own         bool
+	valve       *fair.Valve
+	producers   []*producerConn
+	batches     *rate.Limiter
+	outstanding int // bytes in the stream
+	window      int
+	paused      bool
 }
 
 func newMember(l loop.Loop, own bool) *member {
@@ -41,27 +54,24 @@ func newMember(l loop.Loop, own bool) *member {
 		own:     own,
 		valve:   fair.NewValve(l),
 		batches: rate.NewLimiter(2*guestBatches, guestBatches),
-		bytes:   rate.NewLimiter(maxGuestRate, guestBurst),
+		window:  restingGuestWindow,
 	}
 }
 
 func (m *member) charge(b *batch.Batch) {
-	if m.own {
-		return
-	}
-	m.valve.Charge(m.bytes, len(b.Bytes))
-	if b.Small() {
+	if !m.own && b.Small() {
 		m.valve.Charge(m.batches, 1)
 	}
 }
 
-// adjust cuts a guest's rate while bundles are slow to be ordered, and restores it slowly.
-func (m *member) adjust(now time.Time, congested bool) {
-	limit := m.bytes.Limit() + minGuestRate
-	if congested {
-		limit = m.bytes.Limit() * 0.8
+// adjust narrows a guest's window while bundles are slow to be ordered, and otherwise widens it as needed.
+func (m *member) adjust(congested bool) {
+	switch {
+	case congested:
+		m.window = max(m.window*3/4, minGuestWindow)
+	case m.window < restingGuestWindow || m.outstanding > m.window/2:
+		m.window = min(m.window*5/4, maxGuestWindow)
 	}
-	m.bytes.SetLimitAt(now, min(max(limit, minGuestRate), maxGuestRate))
 }
 
 // pace returns the time between batches that keeps the member's producers within bounds.
@@ -69,13 +79,14 @@ func (m *member) pace(relay time.Duration) time.Duration {
 	if m.own {
 		return relay
 	}
-	return max(relay, time.Duration(m.producers)*time.Second/guestBatches)
+	return max(relay, time.Duration(len(m.producers))*time.Second/guestBatches)
 }
 
 // producerConn is one producer's connection.
 type producerConn struct {
 	conn   transport.Conn
 	member *member
+	told   time.Time
 	gone   bool
 }
 
@@ -88,9 +99,9 @@ func (p *producerConn) drop() {
 func (r *Relay) openProducer(c transport.Conn) transport.Handler {
 	peer := c.Peer()
 	p := &producerConn{conn: c, member: r.members[peer.Member]}
-	p.member.producers++
+	p.member.producers = append(p.member.producers, p)
 	p.member.valve.Add(c)
-	transport.Send(c, &wire.ToProducer{Pace: int64(p.member.pace(r.pace))})
+	r.tell(p, nil)
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
 			b, err := batch.Parse(f.Body)
@@ -104,7 +115,7 @@ func (r *Relay) openProducer(c transport.Conn) transport.Handler {
 		},
 		Closed: func(error) {
 			p.gone = true
-			p.member.producers--
+			p.member.producers = slices.DeleteFunc(p.member.producers, func(other *producerConn) bool { return other == p })
 			p.member.valve.Remove(c)
 		},
 	}
@@ -128,4 +139,37 @@ func (r *Relay) throttle() {
 	for id, m := range r.members {
 		m.valve.SetFull(r.waiting.Bytes(wire.MemberID(id)) > maxWaiting)
 	}
+}
+
+// admitGuests pauses the guests whose windows are full, and reports whether any batch may be sent.
+func (r *Relay) admitGuests() bool {
+	// A cluster that is slow for everyone raises the host's bytes too, and so its guests'.
+	host := r.members[r.Client.Credential.Member].outstanding
+	for id, m := range r.members {
+		m.paused = !m.own && m.outstanding > max(m.window, host/2)
+		r.waiting.Pause(wire.MemberID(id), m.paused)
+	}
+	return r.waiting.Len() > 0
+}
+
+// reassure tells the host's producers that their long wait is behind their own member's
+// backlog, which is moving. They would otherwise take it to other members' relays.
+func (r *Relay) reassure() {
+	host, now := r.members[r.Client.Credential.Member], r.loop.Now()
+	if host.outstanding < backlogBytes || now.Sub(r.stream.lastResult) > stalledAfter {
+		return
+	}
+	left := maxReassured
+	for _, p := range host.producers {
+		if now.Sub(p.told) >= tickEvery && left > 0 {
+			r.tell(p, nil)
+			left--
+		}
+	}
+}
+
+// tell sends a producer its pace, and a result unless that is nil.
+func (r *Relay) tell(p *producerConn, result *wire.Proven) {
+	p.told = r.loop.Now()
+	transport.Send(p.conn, &wire.ToProducer{Result: result, Pace: int64(p.member.pace(r.pace))})
 }

@@ -55,6 +55,9 @@ type sent struct {
 	from  *producerConn
 }
 
+// release takes a batch out of its member's window.
+func (s sent) release() { s.from.member.outstanding -= len(s.batch.Bytes) }
+
 // Start opens a stream, and serves producers from then on. Call it on the client's loop.
 func Start(cfg Config) *Relay {
 	cluster := cfg.Client.Trust.Cluster()
@@ -108,8 +111,9 @@ func (r *Relay) tick() {
 	r.followBrokers()
 	if r.stream != nil {
 		r.stream.keepAlive()
+		r.reassure()
 		for _, m := range r.members {
-			m.adjust(r.loop.Now(), r.stream.congested())
+			m.adjust(r.stream.congested())
 		}
 	}
 }

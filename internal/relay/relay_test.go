@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/producer"
 	"github.com/tallyway/tallylog/internal/relay"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -85,4 +86,51 @@ func TestAFrameOfCountlessEmptyResultsEndsTheConnection(t *testing.T) {
 		}
 	})
 	c.Await("a relay hangs up", 2*time.Second, func() bool { return closed })
+}
+
+// pour sends a new relay of member 0 large batches from a member's producer. It returns the
+// most that the relay had outstanding, and how often the producer was told to wait.
+func pour(t *testing.T, from wire.MemberID, count int) (most, reassured int) {
+	c := start(t)
+	host, process := c.Client(0, identity.Relay)
+	r := relay.Start(relay.Config{Client: host, Advertise: process.Machine.Address, Log: process.Log})
+	c.Await("the relay has a stream", time.Second, r.Ready)
+	c.RunFor(200 * time.Millisecond) // for it to learn how quick the cluster can be
+	for _, node := range c.Nodes {
+		node.Machine.SyncTime = 40 * time.Millisecond
+	}
+	core, _ := c.Client(from, identity.Producer)
+	large := batchtest.Batch(c.Keys.Cluster, core.Credential, batch.Terms{}, lane.Fields{Value: make([]byte, lane.MaxEventSize)})
+	results := 0
+	core.Network.Dial(core.Loop, producer.Channel, transport.Target{Address: process.Machine.Address}, func(conn transport.Conn) transport.Handler {
+		for range count {
+			conn.Send(nil, large.Bytes)
+		}
+		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+			return func() {
+				if m.Result != nil {
+					results++
+				} else if results > 0 {
+					reassured++
+				}
+			}, nil
+		})}
+	}, func(error) {})
+	c.Await("every batch has a result", 10*time.Second, func() bool {
+		most = max(most, r.Figures().Outstanding)
+		return results == count
+	})
+	return most, reassured
+}
+
+func TestAGuestCannotFillItsHostsStream(t *testing.T) {
+	if most, reassured := pour(t, 1, 12); most > 6<<20 || reassured > 0 {
+		t.Errorf("a guest had %d MiB outstanding, and was told %d times to wait", most>>20, reassured)
+	}
+}
+
+func TestProducersAreToldToWaitBehindTheirOwnMembersBacklog(t *testing.T) {
+	if most, reassured := pour(t, 0, 28); most < 20<<20 || reassured == 0 {
+		t.Errorf("the host had %d MiB outstanding, and was told %d times to wait", most>>20, reassured)
+	}
 }

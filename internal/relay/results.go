@@ -9,7 +9,6 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -73,11 +72,12 @@ func (s *stream) count(c claim) {
 	// Earlier bundles go first, so that no producer sees results out of order.
 	s.settle(b.number)
 	for i, waiting := range b.batches {
+		waiting.release()
 		if p := waiting.from; !p.gone {
 			result := &wire.Proven{Leaf: c.outcome.Results[i], Path: proof.Join(c.tree.Path(i), c.outcome.Path), Roots: roots}
-			transport.Send(p.conn, &wire.ToProducer{Result: result, Pace: int64(p.member.pace(s.relay.pace))})
+			s.relay.tell(p, result)
 		}
 	}
-	b.batches = nil
+	b.batches, s.lastResult = nil, s.relay.loop.Now()
 	s.settle(b.number + 1)
 }

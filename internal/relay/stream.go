@@ -54,11 +54,12 @@ type stream struct {
 	bytes       int
 	next        uint64
 	// settled is the first outstanding number. Connections read it, to skip late results unchecked.
-	settled  atomic.Uint64
-	lastSent time.Time
-	timer    loop.Timer    // for the next bundle, if one is waiting its turn
-	best     time.Duration // from sending to result, slowly forgotten
-	typical  time.Duration
+	settled    atomic.Uint64
+	lastSent   time.Time
+	lastResult time.Time
+	timer      loop.Timer    // for the next bundle, if one is waiting its turn
+	best       time.Duration // from sending to result, slowly forgotten
+	typical    time.Duration
 }
 
 func newStream(r *Relay, id wire.StreamID, open *wire.OpenStream) *stream {
@@ -73,7 +74,7 @@ func newStream(r *Relay, id wire.StreamID, open *wire.OpenStream) *stream {
 // pack sends as many bundles as the window and the pace allow.
 func (s *stream) pack() {
 	r := s.relay
-	for r.stream == s && r.waiting.Len() > 0 && len(s.outstanding) < windowBundles && s.bytes < windowBytes {
+	for r.stream == s && r.admitGuests() && len(s.outstanding) < windowBundles && s.bytes < windowBytes {
 		gap := max(s.spacing(bundlesPerTrip), time.Duration(len(s.outstanding))*gapOutstanding)
 		if wait := gap - r.loop.Now().Sub(s.lastSent); wait > 0 && !s.filled() {
 			if s.timer == nil {
@@ -96,8 +97,10 @@ func (s *stream) pack() {
 // filled reports whether a whole bundle is waiting, so that there is no reason to wait.
 func (s *stream) filled() bool {
 	bytes := 0
-	for id := range s.relay.members {
-		bytes += s.relay.waiting.Bytes(wire.MemberID(id))
+	for id, m := range s.relay.members {
+		if !m.paused {
+			bytes += s.relay.waiting.Bytes(wire.MemberID(id))
+		}
 	}
 	return bytes >= bundleBytes*(1+len(s.outstanding)/32) || s.relay.waiting.Len() >= batch.MaxBatches
 }
@@ -110,6 +113,7 @@ func (s *stream) send(batches []sent) {
 	for i := range batches {
 		plain[i] = batches[i].batch
 		b.size += len(plain[i].Bytes)
+		batches[i].from.member.outstanding += len(plain[i].Bytes)
 	}
 	s.next, s.bytes, s.lastSent = s.next+1, s.bytes+b.size, b.sentAt
 	r.totals.count(b)
@@ -147,6 +151,7 @@ func (s *stream) settle(next uint64) {
 		s.settled.Store(b.number + 1)
 		s.bytes -= b.size
 		for _, unanswered := range b.batches {
+			unanswered.release()
 			unanswered.from.drop()
 		}
 		trip := s.relay.loop.Now().Sub(b.sentAt)
@@ -162,7 +167,7 @@ func (s *stream) spacing(perTrip time.Duration) time.Duration {
 }
 
 func (s *stream) congested() bool {
-	return len(s.outstanding) > 0 && s.typical > 2*s.best+queueingDelay
+	return len(s.outstanding) > 0 && max(s.typical, s.relay.loop.Now().Sub(s.outstanding[0].sentAt)) > 2*s.best+queueingDelay
 }
 
 func (s *stream) close() {
