@@ -1,0 +1,45 @@
+# A flood must wait outside the brokers, at its own relay
+
+## The problem
+
+Two floods missed the goal of a p99 within twice the healthy one. Under `floods/appends` the honest members' p99 was 6,062, 3,031, 1,679, 757
+and 747 ms, busiest first. Under `floods/old-reads` it was 675 ms.
+
+Every run below lasted 11 s, with 64 lanes, 8 relays, 8 workers and 14 producers, pinned to 8 cores at raised priority. The rest of the machine
+had a load of 100 to 170, on the same disk. Healthy p99 was 157 to 187 ms there, so these figures compare only with each other.
+
+## Why the busiest honest member suffered
+
+I suspected that honest producers left their relays and were throttled as guests. A trace of every dial showed the opposite: of 22 moves to
+another member's relay, 21 were the *flooders'*. A producer queued behind its own member's 32 MiB hears nothing, finds that a ping gets through, blames its relay and
+becomes a guest. Guests began at 256 MiB/s, and never fell below 4 MiB/s for each relay. So an honest relay had 32 MiB outstanding and a trip of
+3.4 s, while its own traffic was about 5 MB/s. Brokers charge all that to the host, and the busiest member has the most relays.
+
+## What was tried against appends
+
+| Change | Honest p99, ms | Unchanged code, at about the same time |
+|---|---|---|
+| A window at each broker, and guests' connections held past a window, at 10,000/s | 737 | 461 |
+| The same at 20,000/s | 553 | 809 |
+| Guests' windows enforced where bundles are packed, and producers told to wait at home, at 20,000/s (chosen) | 323, 282, 310 | 809, 1,495, 2,191 |
+
+The first attempt did not clearly help. A held connection has already read ahead, so guests overshot, and their bytes counted as honest members'
+and widened the brokers' window for the flooders too: 20 MiB in flight for one of them. Once the flooders' producers went home, each had 3 to 5 MiB.
+In the last row no producer moved at all. The flooders kept most of their rate: 14,500 to 19,200 events a run, against 16,100 to 23,800.
+
+A fixed 8 MiB for each member was not built. By Little's law it would hold a member sending 200 MB/s as soon as execution took 40 ms, which
+it does in health. So the window grows with the rate while there is no queue, and with what the modest members have in flight when there is.
+The factor 2.75 is arithmetic, not measurement: one member with half of all traffic needs 2.4.
+
+## Reads
+
+Readers' allowance now halves while the intake's bundles are delayed. At 10,000/s, p99 went from 584, 625 and 471 ms to 174 and 261 ms.
+Backlogs are spared, since a floor low enough for one machine would never let a group catch up.
+
+## What is still open
+
+- The lab's flood uses the ordinary client and relay. One that sends to every honest relay on purpose gets 256 KiB or more at each, and a relay
+  that makes most brokers pull gets past their windows. Neither was measured.
+- With only two or three busy members, nothing tells a slow cluster from a flood, and under delay they share 8 MiB or little more.
+- The first acknowledgement after all brokers restart came after 1.4 s at 20,000/s, with 64 MiB between checkpoints. A restart reads and executes
+  again all since the last checkpoint, which is the likely cause of the 3.3 s at 50,000/s. I did not profile it, and changed nothing.
