@@ -10,8 +10,8 @@ had a load of 100 to 170, on the same disk. Healthy p99 was 157 to 187 ms there,
 
 ## Why the busiest honest member suffered
 
-I suspected that honest producers left their relays and were throttled as guests. A trace of every dial showed the opposite: of 22 moves to
-another member's relay, 21 were the *flooders'*. A producer queued behind its own member's 32 MiB hears nothing, finds that a ping gets through, blames its relay and
+I suspected that honest producers left their relays and were throttled as guests. A trace of every dial showed the opposite: of 29 moves to
+another member's relay, 28 were the *flooders'*. A producer queued behind its own member's 32 MiB hears nothing, finds that a ping gets through, blames its relay and
 becomes a guest. Guests began at 256 MiB/s, and never fell below 4 MiB/s for each relay. So an honest relay had 32 MiB outstanding and a trip of
 3.4 s, while its own traffic was about 5 MB/s. Brokers charge all that to the host, and the busiest member has the most relays.
 

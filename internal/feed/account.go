@@ -125,7 +125,7 @@ func (f *Feed) shareSpare() {
 		if demands[i] = float64(a.spent) / statusPeriod.Seconds(); a.throttled {
 			demands[i] = spare
 		}
-		if a.reader = a.spent > 2*a.backlog || a.reader && a.backlog == 0; a.reader {
+		if a.reader = a.spent > 2*a.backlog || a.reader && a.spent == 0 && len(a.waiting) > 0; a.reader {
 			readers = append(readers, demands[i])
 		}
 		a.spent, a.backlog, a.throttled = 0, 0, len(a.waiting) > 0
