@@ -22,6 +22,10 @@ import (
 // fault's own time could find the next leader, and strike that too.
 const leaderLookup = 500 * time.Millisecond
 
+// leaderWarmUp is how much earlier it asks for the first time, since on a busy machine
+// the handshakes alone can outlast the lookup.
+const leaderWarmUp = 2 * time.Second
+
 // supervisor owns one server's process.
 type supervisor struct {
 	host    *Host
@@ -144,24 +148,27 @@ func (s *supervisor) playFault(ctx context.Context, index int, fault scenario.Fa
 	return errors.Join(s.resume(), s.note(record.Note{Undone: &index}))
 }
 
-// leaderAt names the broker that leads at a time. If none is found it names nothing,
-// and the report says that the fault did not fire.
-func (h *Host) leaderAt(ctx context.Context, at time.Duration) string {
-	if !h.clock.Until(ctx, at) {
-		return ""
-	}
-	ctx, cancel := context.WithTimeout(ctx, leaderLookup*4/5)
-	defer cancel()
+// leaderAt names the broker that leads at a time, or failing that a little before. If none
+// is found it names nothing, and the report says that the fault did not fire.
+func (h *Host) leaderAt(ctx context.Context, at time.Duration) (name string) {
 	client, err := tallylog.Dial(ctx, h.dir.Profile())
 	if err != nil {
 		return ""
 	}
 	defer func() { _ = client.Close() }()
-	status, err := client.Status(ctx)
-	if err != nil || status.Leader == nil {
-		return ""
+	ask := func(from, until time.Duration) {
+		if !h.clock.Until(ctx, from) {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, until-h.clock.Now())
+		defer cancel()
+		if status, err := client.Status(ctx); err == nil && status.Leader != nil {
+			name = scenario.BrokerName(*status.Leader)
+		}
 	}
-	return scenario.BrokerName(*status.Leader)
+	ask(at-leaderWarmUp, at)
+	ask(at, at+leaderLookup*4/5)
+	return name
 }
 
 // lastWords says how a process ended, with the first line of its crash or else its log's last.
