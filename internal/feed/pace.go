@@ -13,18 +13,18 @@ const (
 	idleTicks = 10
 	// These bound the mean time between a broker's frames, of which each costs a packet
 	// and a signature check.
-	minSpacing, maxSpacing = 75 * time.Microsecond, 150 * time.Microsecond
-	maxFollowed            = 20 * time.Millisecond
+	minSpacing, maxSpacing = 75 * time.Microsecond, 300 * time.Microsecond
+	maxFollowed            = 40 * time.Millisecond
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
 	maxOthers = 32
 )
 
 // tickFor is the pacing rule: the time between two frames to one consumer, when so
-// many are receiving. It follows the time between blocks, so that the link is evenly
+// many are receiving. It follows twice the time between blocks, so that the link is evenly
 // used and a cluster that slows down sends fewer frames. Whole milliseconds let brokers
 // under like load pick the same tick.
 func tickFor(busy int, blockGap time.Duration) time.Duration {
-	followed := min(blockGap, time.Duration(busy)*maxSpacing, maxFollowed)
+	followed := min(2*blockGap, time.Duration(busy)*maxSpacing, maxFollowed)
 	tick := max(followed, time.Duration(busy)*minSpacing)
 	return min(max(tick.Round(time.Millisecond), minTick), delivery.MaxTick)
 }

@@ -22,9 +22,11 @@ const (
 	// Each bundle and batch costs every broker a signature check. So they are spaced by a
 	// part of the time that the cluster takes to answer: a quick cluster loses little time
 	// by it, and one that is short of processors or packets gets fewer and larger ones.
-	bundlesPerTrip = 4
-	batchesPerTrip = 3
+	bundlesPerTrip = 3
+	batchesPerTrip = 2
 	maxSpacing     = 80 * time.Millisecond
+	// spacingPerProducer bounds it too: a few producers cost little however often they send.
+	spacingPerProducer = 3 * time.Millisecond
 	// distantSpacing bounds the part that is due to distance, which no spacing relieves.
 	distantSpacing = 10 * time.Millisecond
 	// gapOutstanding makes the window last through a stall.
@@ -163,7 +165,11 @@ func (s *stream) settle(next uint64) {
 
 func (s *stream) spacing(perTrip time.Duration) time.Duration {
 	distance := min(s.best, s.typical)
-	return min(min(distance/perTrip, distantSpacing)+(s.typical-distance)/perTrip, maxSpacing)
+	var affordable time.Duration
+	for _, m := range s.relay.members {
+		affordable += time.Duration(len(m.producers)) * spacingPerProducer
+	}
+	return min(min(distance/perTrip, distantSpacing)+(s.typical-distance)/perTrip, affordable, maxSpacing)
 }
 
 func (s *stream) congested() bool {
