@@ -28,7 +28,7 @@ func TestAnIdleConsumerGetsAllItsLanesAtOnceUnderTheBlocksOwnRoot(t *testing.T) 
 
 func TestTurnsSpreadEvenlyOverTheTick(t *testing.T) {
 	const consumers = 130
-	p := pace{tick: tickFor(consumers, 10*ms)}
+	p := pace{tick: tickFor(consumers, 5*ms)}
 	if p.tick < 5*ms || p.tick > 10*ms {
 		t.Fatalf("the tick at full load is %v", p.tick)
 	}

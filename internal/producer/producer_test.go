@@ -257,3 +257,23 @@ func TestTheLargestEventsFillTheBufferAndThenPass(t *testing.T) {
 		s.tickets = append(s.tickets, ticket)
 	}
 }
+
+func TestAProducerLeavesASlowRelayForAnotherOfItsMembers(t *testing.T) {
+	c := start(t)
+	relays := []*simhost.Process{c.Relay(1), c.Relay(1)}
+	a, b := open(t, c, 1, ""), open(t, c, 1, "")
+	b.lane = 9
+	// It slows down by degrees, so it is never silent for long.
+	for range 15 {
+		relays[0].Machine.Latency += 8 * time.Millisecond
+		load(c, 100*time.Millisecond, a, b)
+	}
+	load(c, 10*time.Second, a, b)
+	last := []producer.Ticket{a.send(nil), b.send(nil)}
+	c.Await("both have quick results", 100*time.Millisecond, func() bool { return final(last[0]) && final(last[1]) })
+	a.expectAllOnceInOrder()
+	b.expectAllOnceInOrder()
+	if a.dials+b.dials != 3 {
+		t.Errorf("%d relays were dialled, want one each and one move", a.dials+b.dials)
+	}
+}

@@ -14,7 +14,12 @@ import (
 const (
 	minRedial, maxRedial = 5 * time.Millisecond, 250 * time.Millisecond
 	reviewEvery          = 5 * time.Second
-	describeDeadline     = 5 * time.Second
+	// A producer whose results take over slowAfter looks for a quicker relay of its own
+	// member. It does so by lot, so that a relay sheds some producers and not all.
+	shedEvery        = time.Second
+	shedOneIn        = 3
+	slowAfter        = 250 * time.Millisecond
+	describeDeadline = 5 * time.Second
 )
 
 // Channel carries batches to a relay, and their results back.
@@ -38,16 +43,17 @@ type route struct {
 	attempt int
 	redial  time.Duration
 	// better is a relay to move to once nothing is in flight.
-	better     *wire.StreamInfo
-	review     loop.Timer
-	describing bool
-	asked      time.Duration // what the last request took, which no relay had a part in
+	better           *wire.StreamInfo
+	review, shedding loop.Timer
+	describing       bool
+	asked            time.Duration // what the last request took, which no relay had a part in
 }
 
 func newRoute(p *Producer, relays *relays) *route {
 	r := &route{p: p, relays: relays}
 	r.watch = newWatch(p, r.leave)
 	r.review = loop.Every(p.loop, reviewEvery, r.reconsider)
+	r.shedding = loop.Every(p.loop, shedEvery, r.shed)
 	r.dial(r.relays.choose())
 	return r
 }
@@ -172,7 +178,7 @@ func (r *route) reconsider() {
 	}
 	r.describe()
 	// Another member's relay may be answering just often enough to keep its guests.
-	slow := r.guest() && r.asked > 0 && r.watch.typical > 4*r.asked+minGrace
+	slow := r.guest() && r.slow()
 	if slow {
 		r.relays.blame(r.current)
 	}
@@ -183,8 +189,29 @@ func (r *route) reconsider() {
 	}
 }
 
+// slow reports whether batches take far longer than requests, which use no relay.
+func (r *route) slow() bool { return r.asked > 0 && r.watch.typical > 4*r.asked+minGrace }
+
+// shed moves from a slow relay of the producer's own member to the next, once nothing is in flight.
+func (r *route) shed() {
+	if r.current == nil || r.better != nil || r.watch.typical < slowAfter || r.relays.rank(r.current) != ownStandalone {
+		return
+	}
+	if r.asked == 0 {
+		r.describe()
+	}
+	if len(r.p.inFlight) == 0 || !r.slow() || r.p.loop.Rand().IntN(shedOneIn) > 0 {
+		return
+	}
+	r.relays.turn++
+	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
+		r.better, r.asked = next, 0
+	}
+}
+
 func (r *route) close() {
 	r.hangUp()
 	r.review.Stop()
+	r.shedding.Stop()
 	r.watch.stop()
 }
