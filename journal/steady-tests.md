@@ -8,6 +8,7 @@ A test that fails one run in ten teaches people to run it again. So I ran the wh
 | Six clusters not ready within a minute, under the race detector | One package started up to 32 at once, beside every other package | CI runs four tests of a package at a time. A longer limit would have left the later waits just as starved |
 | A fault aimed at the leader struck nothing, in 2 of the small scenarios at a load average over 250 | Seven handshakes outlasted the 400 ms in which the lab asked who leads | It connects and asks 2 s earlier too |
 | A lane's epoch began one past what kcat had printed | kcat drops a message that it polls as SIGTERM arrives, and then commits it | The test stops kcat only while no event is on its way |
+| Events never reached a KafkaJS consumer after the gateway's crash: once in CI, then in 1 of 40 runs with its log on | KafkaJS treats a failed search for the coordinator as fatal, and the gateway was down at that instant | The test's client starts a new consumer on that error alone, as the docs now tell users to, and exits on any other |
 | The set-up page's commands hung, once, on an earlier commit | Not reproduced. The guess was a broker that ignored SIGTERM. But the page also waits for `status` to show a replaced broker to a client with the old cluster file, and that commit had a race there which was mended three minutes later | None |
 
 Passing open listeners to the servers would close the gap between choosing and binding too. It does not help a broker that is a process of its own and is restarted, which is most of them.

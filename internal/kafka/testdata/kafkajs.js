@@ -20,7 +20,14 @@ async function produce() {
 
 async function consume() {
   const consumer = kafka.consumer({ groupId, heartbeatInterval: 200, maxWaitTimeInMs: 200 })
-  process.on('SIGTERM', () => consumer.disconnect().then(() => process.exit(0)))
+  process.removeAllListeners('SIGTERM').on('SIGTERM', () => consumer.disconnect().then(() => process.exit(0)))
+  // KafkaJS stops for good if its only broker is down just as it looks for the coordinator.
+  consumer.on(consumer.events.CRASH, ({ payload: { error, restart } }) => {
+    if (restart) return
+    console.error(clientId, 'crashed:', error.message)
+    if (error.message !== 'Failed to find group coordinator') process.exit(1)
+    consume()
+  })
   await consumer.connect()
   await consumer.subscribe({ topic })
   await consumer.run({
