@@ -14,5 +14,5 @@ batch is late, and if all 210 producers resend through other relays, each broker
 4. **Send a no-op request straight to the brokers.** It is answered only when ordering and execution both work. If it comes back and
    the batch still does not, the relay is at fault. Chosen.
 
-An overloaded cluster answers requests but not batches, which looks like a bad relay. So each move doubles the producer's patience,
-and timely answers halve it again. Blame attaches to the relay's member, since a hostile member can open new streams at will.
+An overloaded cluster answers requests but not batches, which looks like a bad relay. I first doubled the producer's patience at each move,
+which was not enough: [near-the-links-limit.md](near-the-links-limit.md) has what replaced it. Blame attaches to the relay's member, since a hostile member can open new streams at will.

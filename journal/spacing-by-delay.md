@@ -58,6 +58,23 @@ The fixed pace is the baseline's, and the first following one is `909a9a0`'s rul
 - A larger garbage-collection target on brokers (300%) was worse, 573 / 4,055 ms against 78 / 160: touching fresh memory is slow on these machines.
   Relays and clients, which keep a few megabytes, collected 20 times a second, and got a floor instead.
 
+## Slower still: a trade-off
+
+`4227b67` has the pace above. Its successor spaces batches by half a trip and bundles by a third, and ticks at twice the time between blocks.
+
+| p50 / p99 | `4227b67` | Slower (kept) |
+|---|---|---|
+| One 32-core machine, 100,000/s, alternating | 200 / 1,413, 119 / 338, 113 / 266 | 110 / 251, 106 / 223, 95 / 192 |
+| Separate machines, 150,000/s, alternating | 65 / 140, 65 / 108 | 70 / 128, and one run spoilt by a starved relay |
+
+It wins every pair where processors are short, and costs about 5 ms of the median where they are not. I kept it, with a bound of 3 ms for each
+producer so that small clusters do not pay. I am not sure of this one: on links with room to spare, the tighter pace is probably better, and
+I had no such links left to try.
+
+The spoilt run taught something else. In four runs one member's latency grew without end, and each time its relay was on a machine that had
+lost 45% of its processor to other tenants. The rule that only silence counts against a relay had left producers no way off a slow one. They
+now move among their own member's relays, by lot and with nothing resent.
+
 ## Not tried
 
 Sending the next proposal when the leader locks, or before its own sync, would save one or two of about nine steps, and make more blocks.
