@@ -34,10 +34,11 @@ type cluster struct {
 	longest time.Duration   // between two new blocks
 	bundles int
 
-	gang    []wire.MemberID
-	lying   bool
-	told    liar.Tally
-	exposed map[wire.MemberID]bool
+	gang             []wire.MemberID
+	lying            bool
+	losingComplaints bool
+	told             liar.Tally
+	exposed          map[wire.MemberID]bool
 }
 
 type broker struct {
@@ -106,7 +107,7 @@ func (c *cluster) start(brokers ...*broker) {
 		})
 		b.votes, b.height, b.behind, b.failure = folder.Votes, b.checkpoint, false, nil
 		b.order, err = order.New(order.Config{
-			Loop: b.process.Loop, Network: network, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
+			Loop: b.process.Loop, Network: lossyNetwork{network, c}, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
 			Votes: folder.Votes, State: c.stateAt(b.checkpoint), Log: b.process.Log,
 			Fatal:    func(err error) { b.failure = err },
 			Decided:  func(d *control.Decided) { c.decided(b, d) },

@@ -197,7 +197,10 @@ func (o *Order) publish() {
 	}
 	next := now
 	o.view.Store(&next)
-	o.stirred = o.clock.now()
+	// A censor keeps heights moving, which must not stop a complaint from being sent again.
+	if !o.core.Complained() {
+		o.stirred = o.clock.now()
+	}
 	if before != nil && before.Term != now.Term {
 		o.cfg.Log.Info("new leader", "leader", now.leader, "term", now.Term, "height", now.Height)
 		o.watch.restart(o.clock.now())
