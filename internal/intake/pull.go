@@ -58,10 +58,7 @@ func newPuller(cfg *Config, arrived func(*batch.Bundle) bool) *puller {
 			continue
 		}
 		h := &holder{id: id, delay: minHedge / 4}
-		target := func() transport.Target {
-			return transport.Target{Member: id, Address: cfg.Trust.Cluster().Member(id).GetAddress()}
-		}
-		h.link = transport.Keep(cfg.Loop, cfg.Network, PullChannel, target, func(c transport.Conn) transport.Handler { return p.open(h, c) })
+		h.link = transport.KeepBroker(cfg.Loop, cfg.Network, PullChannel, cfg.Trust, id, func(c transport.Conn) transport.Handler { return p.open(h, c) })
 		p.holders = append(p.holders, h)
 	}
 	return p

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -49,8 +49,7 @@ type broker struct {
 
 func (r *Relay) dialBroker(id wire.MemberID) *broker {
 	b := &broker{id: id, loop: r.loop}
-	target := func() transport.Target { return r.Client.Target(id) }
-	b.link = transport.Keep(r.loop, r.Client.Network, StreamChannel, target, func(c transport.Conn) transport.Handler {
+	b.link = r.Client.Keep(StreamChannel, id, func(c transport.Conn) transport.Handler {
 		b.greet(c, r.stream)
 		return transport.Handler{
 			Receive: func(f transport.Frame) (func(), error) {
@@ -138,11 +137,9 @@ func (r *Relay) followBrokers() {
 		r.replaceStream("the cluster closed it")
 		return
 	}
-	slices.Sort(executed)
-	slices.Sort(paces)
-	r.pace = max(time.Duration(paces[len(paces)-cluster.Witnesses()]), r.stream.spacing(batchesPerTrip))
+	r.pace = max(time.Duration(quorum.Reached(cluster.Witnesses(), paces)), r.stream.spacing(batchesPerTrip))
 	// With 2f+1, f+1 honest brokers have sent their results, if they ever will.
-	r.stream.settle(executed[len(executed)-cluster.Quorum()])
+	r.stream.settle(quorum.Reached(cluster.Quorum(), executed))
 	r.stream.pack()
 	r.throttle()
 }
