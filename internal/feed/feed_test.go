@@ -315,3 +315,17 @@ func TestReadersGiveWayWhileNewEventsAreDelayedAndBacklogsDoNot(t *testing.T) {
 		t.Errorf("after the delay, a reader got %d MiB a second", got>>20)
 	}
 }
+
+func TestTheTickFollowsBlocksWithinBoundsForEachConsumer(t *testing.T) {
+	for _, c := range []struct {
+		busy           int
+		blockGap, want time.Duration
+	}{
+		{1, 200 * ms, ms}, {130, ms, 10 * ms}, {130, 10 * ms, 20 * ms}, {130, 200 * ms, 39 * ms},
+		{300, 200 * ms, 40 * ms}, {1000, 10 * ms, 75 * ms}, {3000, 10 * ms, 100 * ms},
+	} {
+		if got := tickFor(c.busy, c.blockGap); got != c.want {
+			t.Errorf("%d consumers and blocks %v apart have a tick of %v, want %v", c.busy, c.blockGap, got, c.want)
+		}
+	}
+}

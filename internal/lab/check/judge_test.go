@@ -110,15 +110,16 @@ func TestNoCauseOrRuleExcusesRepeatsAfterAnOrderlyHandoff(t *testing.T) {
 }
 
 func TestOnlyTheMemberThatHadALaneTakenMayRegainOneLater(t *testing.T) {
-	for member, violations := range []int{0, 1} {
+	// Member 0 had the lane taken.
+	for _, c := range []struct{ from, to, violations int }{{2, 0, 0}, {2, 1, 1}, {0, 0, 1}} {
 		s := newStory(16)
-		s.Stays[2].Member = member
+		s.Stays[1].Member, s.Stays[2].Member = c.from, c.to
 		s.first()
 		s.Tenures[0].Taken = true
 		s.give("b", 2, 45, 80, 59)
 		s.give("c", 3, 80, 100, 60)
-		if v := s.judge(); len(v.Violations) != violations {
-			t.Errorf("member %d: %v", member, v.Violations)
+		if v := s.judge(); len(v.Violations) != c.violations {
+			t.Errorf("from member %d to %d: %v", c.from, c.to, v.Violations)
 		}
 	}
 }

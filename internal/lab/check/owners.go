@@ -66,16 +66,17 @@ func (j *judge) judgeNeed(m Move) {
 	toNewcomer := stay != nil && (recent(stay.From) || slices.ContainsFunc(stay.Sessions, recent))
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
-	if m.Departed == nil && !toNewcomer && !unseenOwner && !j.regaining(next) {
+	if m.Departed == nil && !toNewcomer && !unseenOwner && !j.regaining(old, next) {
 		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
 	}
 }
 
 // regaining reports whether the owner's member had a lane taken earlier. Such a member
-// is made to wait for its share, so lanes come back to it with no join or departure.
-func (j *judge) regaining(next *Tenure) bool {
-	stay := j.stays[next.Worker]
-	return stay != nil && slices.ContainsFunc(j.all.Tenures, func(t *Tenure) bool {
+// is made to wait for its share, so lanes come back to it from other members with no join
+// or departure.
+func (j *judge) regaining(old, next *Tenure) bool {
+	from, stay := j.stays[old.Worker], j.stays[next.Worker]
+	return from != nil && stay != nil && from.Member != stay.Member && slices.ContainsFunc(j.all.Tenures, func(t *Tenure) bool {
 		loser := j.stays[t.Worker]
 		return t.Taken && t.Group == next.Group && t.LastCall < next.FirstCall && loser != nil && loser.Member == stay.Member
 	})
