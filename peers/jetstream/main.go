@@ -2,9 +2,9 @@
 // machine, and judges it with the lab's checker. It is a module of its own, so that
 // nothing that ships depends on NATS.
 //
-// Each lane is a stream with five replicas, the most that JetStream allows, and has
-// one durable consumer for each group. JetStream does not deal lanes out, so workers
-// keep fixed lanes and the scenario's churn is left out. There is no TLS and no signature.
+// Each lane is a stream with five replicas, the most that JetStream allows, and all
+// links are mutual TLS 1.3. Nothing is signed. JetStream does not deal lanes out among
+// workers, so this process does, at no cost to it.
 package main
 
 import (
@@ -15,12 +15,14 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/heap"
 	"github.com/tallyway/tallylog/internal/lab/clock"
 	"github.com/tallyway/tallylog/internal/lab/load"
 	"github.com/tallyway/tallylog/internal/lab/record"
@@ -28,9 +30,14 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
 
-const replicas = 5
+const (
+	replicas = 5
+	// serverCores is what the lab gives each broker of Tallylog.
+	serverCores = 8
+)
 
 func main() {
+	heap.Floor() // as Tallylog's servers and load have
 	var changes []string
 	var sync, asJSON bool
 	root := &cobra.Command{
@@ -64,38 +71,48 @@ func compare(ctx context.Context, s *scenario.Scenario, sync bool) (*report.Repo
 		return nil, errors.New("only plain load can be compared: no liars, faults, floods, replays or signed events")
 	}
 	s.Cluster.Brokers, s.Cluster.Relays, s.Load.Shares = replicas, 0, nil
-	for i := range s.Groups {
-		s.Groups[i].JoinsPerMinute, s.Groups[i].DeparturesPerMinute = 0, 0
-	}
 	dir, err := os.MkdirTemp("", "jetstream-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
+	if err := writeCertificate(dir); err != nil {
+		return nil, err
+	}
 	port, ports, err := devnet.ClaimPorts()
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = ports.Close() }()
-	origin := time.Now().Add(s.Setup.Duration)
-	servers, err := startServers(serverFlags{dir: dir, port: port, origin: origin.UnixNano(), sync: sync})
+	started := time.Now()
+	servers, err := startServers(serverFlags{dir: dir, port: port, origin: started.UnixNano(), sync: sync})
 	defer devnet.Stop(servers...)
 	if err != nil {
 		return nil, err
 	}
-
-	c, peer := clock.New(origin), &peer{scenario: s, servers: devnet.Loopback(port, replicas)}
-	setup, cancel := c.Deadline(ctx, s.Opening(0, 1))
-	defer cancel()
-	if err := peer.create(setup); err != nil {
-		return nil, fmt.Errorf("the streams were not ready in the first quarter of the setup; make it longer: %w", err)
+	peer := &peer{scenario: s, servers: devnet.Loopback(port, replicas), groups: newGroups(s)}
+	if peer.tls, err = mutualTLS(dir); err != nil {
+		return nil, err
 	}
+	if err := peer.create(ctx); err != nil {
+		return nil, fmt.Errorf("making the streams: %w", err)
+	}
+	return play(ctx, peer, dir, started)
+}
+
+// play starts the scenario's setup only now, since the time that JetStream takes to form varies.
+func play(ctx context.Context, peer *peer, dir string, started time.Time) (*report.Report, error) {
+	s := peer.scenario
+	origin := time.Now().Add(-s.Opening(0, 1))
 	all := load.Part{Of: 1}
-	result := load.Run(ctx, load.Config{Share: load.Share{Producers: all, Workers: all}, Scenario: s, Clock: c, Origin: origin, Peer: peer})
+	result := load.Run(ctx, load.Config{Share: load.Share{Producers: all, Workers: all}, Scenario: s, Clock: clock.New(origin), Origin: origin, Peer: peer})
 	result.CPU = record.OwnUsage().CPU
 	run, err := record.Gather(dir)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
+	}
+	for i := range run.Notes {
+		run.Notes[i].At -= origin.Sub(started)
 	}
 	run.Loads = append(run.Loads, result)
 	return report.New(s, []string{result.Name}, run)
@@ -107,7 +124,9 @@ func startServers(flags serverFlags) (servers []*devnet.Process, err error) {
 		return nil, err
 	}
 	for flags.index = range replicas {
-		p, err := devnet.Start(exec.Command(self, flags.args()...), filepath.Join(flags.dir, flags.name()+".log"))
+		cmd := exec.Command(self, flags.args()...)
+		cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", min(serverCores, runtime.GOMAXPROCS(0))))
+		p, err := devnet.Start(cmd, filepath.Join(flags.dir, flags.name()+".log"))
 		if err != nil {
 			return servers, err
 		}

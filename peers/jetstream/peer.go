@@ -2,11 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
-	"errors"
-	"fmt"
+	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,22 +21,25 @@ import (
 
 const (
 	// A message is the timestamp, the member, the key's length, the key and the value.
-	headerSize = 10
-	maxBatch   = 1024
-	creators   = 16
-	retryAfter = 500 * time.Millisecond
+	headerSize    = 10
+	creators      = 32
+	retryAfter    = 100 * time.Millisecond
+	formTimeout   = 2 * time.Minute
+	createTimeout = time.Second
 )
 
 // peer is a JetStream cluster as the lab's load sees it.
 type peer struct {
 	scenario *scenario.Scenario
 	servers  []devnet.Server
+	tls      *tls.Config
+	groups   map[string]*group
 }
 
 func streamName(lane int) string { return "lane" + strconv.Itoa(lane) }
 
 func (p *peer) connect(member int) (jetstream.JetStream, error) {
-	conn, err := nats.Connect(p.servers[member].Address, nats.RetryOnFailedConnect(true), nats.ReconnectWait(retryAfter))
+	conn, err := nats.Connect(p.servers[member].Address, nats.Secure(p.tls), nats.RetryOnFailedConnect(true), nats.ReconnectWait(retryAfter))
 	if err != nil {
 		return nil, err
 	}
@@ -45,22 +47,24 @@ func (p *peer) connect(member int) (jetstream.JetStream, error) {
 	return jetstream.New(conn, jetstream.WithPublishAsyncMaxPending(1<<30))
 }
 
-// create makes every stream and consumer, trying again while the cluster forms.
+// create makes every stream, trying again while the cluster forms.
 func (p *peer) create(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, formTimeout)
+	defer cancel()
 	js, err := p.connect(0)
 	if err != nil {
 		return err
 	}
 	defer js.Conn().Close()
+	streams := []jetstream.StreamConfig{{Name: offsetsStream, Subjects: []string{offsetsStream + ".>"}, MaxMsgsPerSubject: 1, Replicas: replicas}}
+	for lane := range p.scenario.Cluster.Lanes {
+		streams = append(streams, jetstream.StreamConfig{Name: streamName(lane), Replicas: replicas})
+	}
 	var creating sync.WaitGroup
-	for first := range creators {
+	for some := range slices.Chunk(streams, len(streams)/creators+1) {
 		creating.Go(func() {
-			for lane := first; lane < p.scenario.Cluster.Lanes && ctx.Err() == nil; {
-				if p.createLane(ctx, js, lane) == nil {
-					lane += creators
-				} else {
-					time.Sleep(retryAfter)
-				}
+			for _, config := range some {
+				createStream(ctx, js, config)
 			}
 		})
 	}
@@ -68,16 +72,14 @@ func (p *peer) create(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (p *peer) createLane(ctx context.Context, js jetstream.JetStream, lane int) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*retryAfter)
-	defer cancel()
-	stream, err := js.CreateOrUpdateStream(ctx, jetstream.StreamConfig{Name: streamName(lane), Replicas: replicas})
-	for _, g := range p.scenario.Groups {
-		if err == nil {
-			_, err = stream.CreateOrUpdateConsumer(ctx, jetstream.ConsumerConfig{Durable: g.Name, AckPolicy: jetstream.AckAllPolicy, MaxAckPending: -1})
+func createStream(ctx context.Context, js jetstream.JetStream, config jetstream.StreamConfig) {
+	for ; ctx.Err() == nil; time.Sleep(retryAfter) {
+		attempt, cancel := context.WithTimeout(ctx, createTimeout)
+		_, err := js.CreateStream(attempt, config)
+		if cancel(); err == nil {
+			return
 		}
 	}
-	return err
 }
 
 // Open implements load.Peer.
@@ -127,60 +129,6 @@ func (s *session) Outcome(ctx context.Context, positions []tallylog.Position) ([
 }
 
 func (s *session) Close() { s.js.Conn().Close() }
-
-// Work implements load.Peer.
-func (p *peer) Work(ctx context.Context, w scenario.Worker, handle tallylog.Handler) error {
-	js, err := p.connect(w.Member)
-	if err != nil {
-		return err
-	}
-	defer js.Conn().Close()
-	index, err := strconv.Atoi(strings.TrimPrefix(w.Worker, w.Group.Name+"-"))
-	if err != nil {
-		return err
-	}
-	errs := make([]error, p.scenario.Cluster.Lanes)
-	var lanes sync.WaitGroup
-	for lane := index; lane < len(errs); lane += w.Group.Workers {
-		lanes.Go(func() { errs[lane] = consume(ctx, js, w.Group.Name, lane, handle) })
-	}
-	lanes.Wait()
-	return errors.Join(errs...)
-}
-
-// consume hands over whatever has arrived as one batch, and acknowledges its last message.
-func consume(ctx context.Context, js jetstream.JetStream, group string, lane int, handle tallylog.Handler) error {
-	consumer, err := js.Consumer(ctx, streamName(lane), group)
-	if err != nil {
-		return fmt.Errorf("lane %d: %w", lane, err)
-	}
-	arrived := make(chan jetstream.Msg, maxBatch)
-	pulling, err := consumer.Consume(func(m jetstream.Msg) { arrived <- m }, jetstream.PullMaxMessages(maxBatch))
-	if err != nil {
-		return err
-	}
-	defer pulling.Stop()
-	batch := tallylog.Batch{Fence: tallylog.Fence{Lane: lane, Epoch: 1}}
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case m := <-arrived:
-			meta, err := m.Metadata()
-			if err != nil {
-				return err
-			}
-			batch.Events = append(batch.Events, decode(m.Data(), meta.Sequence.Stream-1))
-			if len(arrived) > 0 && len(batch.Events) < maxBatch {
-				continue
-			}
-			if err := errors.Join(handle(ctx, batch), m.Ack()); err != nil {
-				return err
-			}
-			batch.Events = batch.Events[:0]
-		}
-	}
-}
 
 func decode(data []byte, offset uint64) tallylog.Record {
 	keyEnd := headerSize + int(data[9])

@@ -16,6 +16,8 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
 
+const host = "127.0.0.1"
+
 // serverFlags is the command line of one NATS server. Client ports come first, and then route ports.
 type serverFlags struct {
 	dir         string
@@ -49,11 +51,14 @@ func serverCommand() *cobra.Command {
 
 // serve runs until the parent ends, or the server's own signal handler exits.
 func (f serverFlags) serve() error {
-	const host = "127.0.0.1"
+	secure, err := mutualTLS(f.dir)
+	if err != nil {
+		return err
+	}
 	options := &server.Options{
-		ServerName: f.name(), Host: host, Port: f.port + f.index,
+		ServerName: f.name(), Host: host, Port: f.port + f.index, TLSConfig: secure, TLSVerify: true,
 		JetStream: true, StoreDir: filepath.Join(f.dir, f.name()), SyncAlways: f.sync,
-		Cluster: server.ClusterOpts{Name: "lab", Host: host, Port: f.port + replicas + f.index},
+		Cluster: server.ClusterOpts{Name: "lab", Host: host, Port: f.port + replicas + f.index, TLSConfig: secure},
 	}
 	for _, route := range devnet.Loopback(f.port+replicas, replicas) {
 		options.Routes = append(options.Routes, server.RoutesFromStr("nats://"+route.Address)...)

@@ -20,7 +20,7 @@ type Session interface {
 type Peer interface {
 	// Open starts a producer. At most window sends, and two more, will await their outcomes.
 	Open(member, window int) (Session, error)
-	// Work passes a worker's events to handle until ctx ends.
+	// Work passes a worker's events to handle until ctx ends, as it does when the worker is to depart.
 	Work(ctx context.Context, w scenario.Worker, handle tallylog.Handler) error
 }
 

@@ -49,6 +49,12 @@ func (p *process) work(ctx context.Context, spec scenario.Worker) error {
 	stay.Member = spec.Member
 	p.mu.Unlock()
 	if p.Peer != nil {
+		if spec.Ending != check.Staying {
+			var leave func()
+			ctx, leave = p.Clock.Deadline(ctx, spec.To)
+			defer leave()
+			stay.To, stay.Ending = spec.To, spec.Ending
+		}
 		return p.Peer.Work(ctx, spec, w.handle)
 	}
 
