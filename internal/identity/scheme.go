@@ -59,6 +59,9 @@ type ed25519Scheme struct{ verifier *cache.Verifier }
 func newEd25519() Scheme { return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys))} }
 
 func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
+	if key, ok := signer.(ed25519.PrivateKey); ok {
+		return voi.Sign(voi.PrivateKey(key), message), nil // the same signature, in half the time
+	}
 	return signer.Sign(nil, message, crypto.Hash(0))
 }
 
