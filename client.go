@@ -40,7 +40,8 @@ type Client struct {
 // Option changes how Dial sets a client up.
 type Option func(*Client)
 
-// WithDialer has the client open all its sockets with dial, as for a proxy.
+// WithDialer has the client open all its sockets with dial, as for a proxy. The kernel
+// watches for a dead broker only on a *net.TCPConn, or on a type that embeds one.
 func WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) Option {
 	return func(c *Client) { c.dial = dial }
 }

@@ -88,7 +88,8 @@ func (c *consumer) greet(hello *wire.FeedHello) {
 }
 
 func (c *consumer) serve(subscriptions []*wire.FeedSubscription, voucher *wire.FeedVoucher) {
-	if !c.admit() {
+	// An empty frame only tests the connection.
+	if len(subscriptions) == 0 && voucher == nil || !c.admit() {
 		return
 	}
 	if voucher != nil {

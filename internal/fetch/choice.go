@@ -142,6 +142,9 @@ func (f *Fetcher) survey() {
 	if c.wariness > 0 && now.Sub(c.easedAt) > warinessFades {
 		c.wariness, c.easedAt = c.wariness-1, now
 	}
+	for _, s := range f.sources {
+		s.probe()
+	}
 	f.markStale()
 	f.dismissDefaulters(now)
 	if len(f.active) != f.witnesses() {

@@ -23,6 +23,7 @@ type source struct {
 	// As the broker tells it, on the present connection.
 	status *wire.FeedStatus
 	height uint64
+	quiet  int // surveys since its last frame
 
 	active    bool
 	headsOnly bool
@@ -64,7 +65,7 @@ func (s *source) usable() bool { return s.serving() && !s.fetcher.cfg.Client.Cau
 
 func (s *source) receive(fr *frame) {
 	f := s.fetcher
-	s.height = fr.Height
+	s.height, s.quiet = fr.Height, 0
 	if fr.Status != nil {
 		s.status = fr.Status
 		f.heardStatus(s)
@@ -131,6 +132,15 @@ func (s *source) flush() {
 func (s *source) send(up *wire.FeedUp) {
 	if conn := s.link.Conn(); conn != nil && s.serving() {
 		transport.Send(conn, up)
+	}
+}
+
+// probe sends an empty frame to a source that has missed its statuses. If the broker's
+// machine lost power, only sending shows that: no kernel probes through a proxy.
+func (s *source) probe() {
+	const missed = 3
+	if s.quiet++; s.quiet%missed == 0 && s.link.Conn() != nil {
+		transport.Send(s.link.Conn(), &wire.FeedUp{})
 	}
 }
 

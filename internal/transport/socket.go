@@ -100,10 +100,16 @@ func (w patientWriter) Write(p []byte) (written int, err error) {
 // to be told things needs that soon: thousands of idle ones would flood a broker.
 const probeSoon, probeRarely = time.Second, 30 * time.Second
 
+// tcpConn is a *net.TCPConn, or a dialer's wrapping of one.
+type tcpConn interface {
+	syscall.Conn
+	SetKeepAliveConfig(net.KeepAliveConfig) error
+}
+
 // detectDeadPeer has the kernel give up on a machine that is out of reach for
 // DeadAfter. Left alone it retries ever more slowly, and is slow to see a partition end.
 func detectDeadPeer(conn net.Conn, probeAfter time.Duration) error {
-	tcp, ok := conn.(*net.TCPConn)
+	tcp, ok := conn.(tcpConn)
 	if !ok {
 		return nil
 	}

@@ -98,6 +98,25 @@ func TestBrokerFaultsCostNoWorkerALane(t *testing.T) {
 	}
 }
 
+// A worker that has committed everything has nothing to say to its sources, so it must ask after them.
+func TestAWorkerWhoseConnectionsAreNotProbedKeepsItsLanesThroughAPowerLoss(t *testing.T) {
+	c := start(t, 7, 2*time.Second)
+	members := c.settle(3)
+	members[0].process.Machine.Unprobed = true
+	c.Await("events come", 3*time.Second, func() bool { return len(members[0].calls) > 0 })
+	c.RunFor(time.Second)
+	for _, node := range c.Nodes {
+		node.Machine.PowerLoss()
+	}
+	c.RunFor(2 * time.Second)
+	for id := range c.Nodes {
+		c.Restart(wire.MemberID(id))
+	}
+	c.RunFor(15 * time.Second)
+	c.wantUndisturbed(members...)
+	c.wantEachEventOnce()
+}
+
 // corrupt restarts the last two of seven brokers as liars.
 func (c *cluster) corrupt(lies ...string) *liar.Tally {
 	tally, gang := &liar.Tally{}, []wire.MemberID{5, 6}

@@ -27,7 +27,7 @@ func (p *plug) dial(ctx context.Context, network, address string) (net.Conn, err
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.sockets = append(p.sockets, conn)
-	return socket{conn, p}, nil
+	return socket{conn.(*net.TCPConn), p}, nil
 }
 
 // silence is SIGSTOP: the sockets stay open, and nothing more is read or written.
@@ -50,13 +50,14 @@ func (p *plug) each(f func(net.Conn) error) {
 	}
 }
 
+// socket keeps all of a TCP connection's methods, so that the client sets it up like any other.
 type socket struct {
-	net.Conn
+	*net.TCPConn
 	plug *plug
 }
 
-func (s socket) Read(b []byte) (int, error)  { return s.while(s.Conn.Read, b) }
-func (s socket) Write(b []byte) (int, error) { return s.while(s.Conn.Write, b) }
+func (s socket) Read(b []byte) (int, error)  { return s.while(s.TCPConn.Read, b) }
+func (s socket) Write(b []byte) (int, error) { return s.while(s.TCPConn.Write, b) }
 
 func (s socket) while(transfer func([]byte) (int, error), b []byte) (int, error) {
 	if s.plug.dead.Load() {
@@ -69,5 +70,5 @@ func (s socket) Close() error {
 	if s.plug.dead.Load() {
 		return nil
 	}
-	return s.Conn.Close()
+	return s.TCPConn.Close()
 }

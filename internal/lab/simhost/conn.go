@@ -42,6 +42,7 @@ type conn struct {
 	steps        int // waiting for the loop
 	opened, held bool
 	closed       bool
+	halfOpen     bool // its peer has vanished, and nothing is looking
 	dropSteps    bool // Close was called
 }
 
@@ -94,6 +95,10 @@ func (c *conn) Send(head []byte, body ...[]byte) {
 	if c.closed || c.network.process.dead {
 		return
 	}
+	if c.halfOpen {
+		c.halfOpen = false
+		c.probe(transport.DeadAfter)
+	}
 	size := transport.BodySize(body)
 	if err := c.out.CheckFrame(len(head), size); err != nil {
 		c.abort(err)
@@ -127,7 +132,9 @@ func (c *conn) reset() { c.abort(syscall.ECONNRESET) }
 func (c *conn) vanish() {
 	if other := c.other; c.finish(syscall.ECONNRESET) {
 		other.loseTail()
-		other.probe(transport.DeadAfter)
+		if other.halfOpen = other.machine().Unprobed; !other.halfOpen {
+			other.probe(transport.DeadAfter)
+		}
 	}
 }
 

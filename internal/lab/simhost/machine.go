@@ -20,6 +20,8 @@ type Machine struct {
 	Skew time.Duration
 	// Latency is added to every frame that it sends or receives.
 	Latency time.Duration
+	// Unprobed has it learn that a peer has vanished only by sending, as behind a proxy.
+	Unprobed bool
 	// SyncTime is added to a call of Go for each sync that the work makes.
 	SyncTime time.Duration
 
