@@ -149,9 +149,7 @@ func (f HistoryFilter) query(cluster *identity.Cluster, kind wire.GroupRecord_Ki
 	topic := cluster.Topic(wire.TopicID(cluster.Group(f.Group).GetTopic()))
 	q := &wire.RecordsQuery{
 		Group: f.Group, Topic: topic.GetId(), Kind: kind, From: &wire.RecordsPlace{Height: f.FromHeight}, Offset: f.Offset, Worker: f.Worker,
-	}
-	if f.Since.Unix() > 0 {
-		q.Since = f.Since.UnixNano()
+		Since: blockTime(f.Since),
 	}
 	if f.Lane != nil {
 		if err := checkLane(topic, *f.Lane); err != nil {

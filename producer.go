@@ -141,6 +141,8 @@ func (p *Producer) place(ctx context.Context, e *Event) (lane.Fields, error) {
 	timestamp := e.Timestamp
 	if timestamp.IsZero() {
 		timestamp = time.Now()
+	} else if err := lane.CheckTimestamp(timestamp); err != nil {
+		return lane.Fields{}, invalid(err)
 	}
 	return lane.Fields{Lane: id, Timestamp: timestamp.UnixNano(), Key: e.Key, Value: e.Value, Headers: e.Headers}, nil
 }

@@ -115,13 +115,13 @@ func (c *Client) resolve(ctx context.Context, topic *wire.Topic, span Span) ([]f
 		return nil, err
 	}
 	info := result.GetTopic()
-	kept := &wire.OffsetsQuery{Topic: topic.Id, Time: span.Since.UnixNano()}
+	kept := &wire.OffsetsQuery{Topic: topic.Id, Time: blockTime(span.Since)}
 	starts := make([]uint64, len(lanes))
 	for i, lane := range lanes {
 		starts[i] = info.Starts[lane]
 		kept.Lanes = append(kept.Lanes, &wire.LaneRange{Lane: uint32(lane), From: info.Starts[lane], To: info.Ends[lane]})
 	}
-	if span.Since.Unix() > 0 {
+	if kept.Time > 0 {
 		found, err := c.ask(ctx, &wire.Query{Height: result.Height, Question: &wire.Query_Offsets{Offsets: kept}})
 		if err != nil {
 			return nil, err
@@ -147,6 +147,9 @@ func (c *Client) resolve(ctx context.Context, topic *wire.Topic, span Span) ([]f
 	}
 	return ranges, nil
 }
+
+// blockTime is 0 for the zero time. Unlike UnixNano, it does not wrap in the far future.
+func blockTime(t time.Time) int64 { return max(int64(t.Sub(time.Unix(0, 0))), 0) }
 
 func (s Span) lanesOf(topic *wire.Topic) ([]int, error) {
 	for _, lane := range slices.Concat(s.Lanes, slices.Sorted(maps.Keys(s.From)), slices.Sorted(maps.Keys(s.To))) {

@@ -63,6 +63,7 @@ func TestReadYieldsExactlyItsSpan(t *testing.T) {
 		"1/0 1/1 1/2 1/3":     {Lanes: []int{1, 1}, UntilEnd: true},
 		"0/3 1/0":             {From: map[int]uint64{0: 3}, To: map[int]uint64{0: 4, 1: 1}},
 		"0/2 0/3 1/1 1/2 1/3": {Since: first[0].Appended.Add(1), From: map[int]uint64{1: 1}, UntilEnd: true},
+		"1/3":                 {Since: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC), From: map[int]uint64{1: 3}, UntilEnd: true},
 		"":                    {Since: time.Now().Add(time.Hour), UntilEnd: true},
 	} {
 		span.Topic = tallytest.Topic

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lane"
 )
 
 // recordLine is what consume prints as JSON. A missing key or value is null.
@@ -151,6 +152,11 @@ func parseEventLine(text []byte, e *tallylog.Event) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !line.Timestamp.IsZero() {
+		if err := lane.CheckTimestamp(line.Timestamp); err != nil {
+			return err
+		}
 	}
 	var keyErr, valueErr error
 	e.Key, keyErr = line.Key.or(line.KeyBase64, "key")

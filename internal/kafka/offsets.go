@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/kafka/records"
 )
 
 // In ListOffsets, these stand in for a time.
@@ -66,7 +65,7 @@ func (s offsetSearch) find(ctx context.Context, at topicTime) offsetsFound {
 	case at.millis < earliest || len(s.found) == maxTimes:
 		return offsetsFound{err: fmt.Errorf("a request may name %d times, none below %d: %w", maxTimes, earliest, kerr.InvalidRequest)}
 	case at.millis >= 0:
-		found.offsets, found.err = s.client.OffsetsAt(ctx, at.topic.name, time.UnixMilli(min(at.millis, records.MaxMillis)))
+		found.offsets, found.err = s.client.OffsetsAt(ctx, at.topic.name, time.UnixMilli(at.millis))
 	default:
 		var ranges []tallylog.LaneRange
 		ranges, found.err = at.topic.ranges.since(ctx, s.began)

@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -55,6 +57,14 @@ func (f *Fields) Size() int {
 		size += headerOverhead + len(h.Name) + len(h.Value)
 	}
 	return size
+}
+
+// CheckTimestamp refuses a time that Unix nanoseconds cannot hold.
+func CheckTimestamp(t time.Time) error {
+	if !time.Unix(0, t.UnixNano()).Equal(t) {
+		return fmt.Errorf("a timestamp must be between the years 1678 and 2262, not in %d", t.Year())
+	}
+	return nil
 }
 
 // Append encodes the event at the end of b.
