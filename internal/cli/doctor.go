@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -42,8 +44,8 @@ func (a *app) doctor() *cobra.Command {
 	var folder string
 	cmd := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check links, clocks, certificates and sync speed",
-		Long: `Check links, clocks, certificates and sync speed, and exit with 1 if any check fails.
+		Short: "Check links, relays, clocks, certificates and sync speed",
+		Long: `Check links, relays, clocks, certificates and sync speed, and exit with 1 if any check fails.
 
 It needs no quorum. What is shown for a broker is that broker's own word, so confirm
 a dead link at its other end. With --disk it needs no cluster: it times synced writes
@@ -84,7 +86,40 @@ func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string
 	if err != nil {
 		return err
 	}
-	return a.printCheckups(append(examine(status), checkCertificate(thisMachine, profile.Expires())))
+	all := append(examine(status), checkCertificate(thisMachine, profile.Expires()))
+	// Only a quorum can list the relays.
+	if status.Spare >= 0 {
+		all = append(all, examineRelays(ctx, c)...)
+	}
+	return a.printCheckups(all)
+}
+
+// examineRelays leaves out the embedded ones, which share their brokers' ports.
+func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
+	cluster, err := c.DescribeCluster(ctx)
+	if err != nil {
+		return []checkup{checkup{Check: "relay", Subject: thisMachine, Found: "cannot list them: " + err.Error()}.passes(false, "try tallylog status")}
+	}
+	standalone := slices.DeleteFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Embedded })
+	all := make([]checkup, len(standalone))
+	var dialling sync.WaitGroup
+	for i, relay := range standalone {
+		dialling.Go(func() { all[i] = checkRelay(relay, c.ReachRelay(ctx, relay)) })
+	}
+	dialling.Wait()
+	return all
+}
+
+func checkRelay(relay tallylog.RelayInfo, err error) checkup {
+	c := checkup{Check: "relay", Subject: relay.Member, Found: relay.Address + " answers"}
+	if err != nil {
+		c.Found = err.Error()
+	}
+	return c.passes(err == nil, reachFix(relay.Address))
+}
+
+func reachFix(address string) string {
+	return "see that it runs, and that " + address + " is open to this machine"
 }
 
 func examine(status tallylog.Status) []checkup {
@@ -93,7 +128,7 @@ func examine(status tallylog.Status) []checkup {
 	for _, b := range status.Brokers {
 		reach := checkup{Check: "reach", Subject: b.Member, Found: b.Problem}
 		if b.State == tallylog.Unreachable {
-			all = append(all, reach.passes(false, "see that it runs, and that "+b.Address+" is open to this machine"))
+			all = append(all, reach.passes(false, reachFix(b.Address)))
 			continue
 		}
 		reach.Found, slowest = "answers in "+brief(b.RoundTrip.Duration), max(slowest, b.RoundTrip.Duration)
