@@ -64,6 +64,9 @@ func Dial(ctx context.Context, profile string, options ...Option) (*Client, erro
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	if profile == "" {
+		return nil, fmt.Errorf("%w profile: its path is empty", ErrInvalid)
+	}
 	loaded, err := config.LoadProfile(profile)
 	if err != nil {
 		return nil, fmt.Errorf("%w profile: %w", ErrInvalid, err)

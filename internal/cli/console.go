@@ -35,7 +35,7 @@ machine, forward its port with ssh, or put it behind a proxy that checks who ask
 				return badInputf("--listen: %w", err)
 			}
 			url := "http://" + listener.Addr().String() + "/"
-			if err := a.print(map[string]string{"ready": url}, func(t *table) { t.row("ready: " + url) }); err != nil {
+			if err := a.ready(url, url); err != nil {
 				return err
 			}
 			return serveConsole(ctx, console.New(c), listener, hosts)

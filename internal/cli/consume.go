@@ -41,6 +41,12 @@ over when interrupted.`,
   tallylog consume payments --group settlement`,
 		Args:              arguments(1),
 		ValidArgsFunction: topics.complete(a),
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if flags.count == 0 && cmd.Flags().Changed("count") {
+				return errors.New("--count must be at least 1")
+			}
+			return nil
+		},
 		RunE: a.stream(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			// A reader that goes away, as head does, must not keep a worker from leaving in good order.
 			signal.Ignore(syscall.SIGPIPE)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -170,11 +171,17 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 		}
 		return appendNothing(ctx, c) == nil, nil
 	})
-	if err == nil {
-		fmt.Printf("ready: export %s=%s\n", profileVariable, dir.Profile())
+	if err != nil {
+		return err
 	}
-	return err
+	profile, err := filepath.Abs(dir.Profile())
+	if err != nil {
+		return err
+	}
+	return a.ready(profile, "export "+profileVariable+"="+shellQuoted(profile))
 }
+
+func shellQuoted(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
 func notVoting(b tallylog.BrokerStatus) bool { return b.State != tallylog.Voting }
 

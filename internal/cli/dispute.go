@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
 )
 
 func (a *app) prove() *cobra.Command {
@@ -25,9 +25,9 @@ func (a *app) prove() *cobra.Command {
 			return a.printProof(c.Prove(ctx, args[0], lane, offset))
 		}),
 	}
-	event.Flags().IntVar(&lane, "lane", 0, "the event's lane (required)")
-	event.Flags().Uint64Var(&offset, "offset", 0, "the event's offset (required)")
-	cobra.CheckErr(errors.Join(event.MarkFlagRequired("lane"), event.MarkFlagRequired("offset")))
+	event.Flags().IntVar(&lane, "lane", 0, "the event's lane")
+	event.Flags().Uint64Var(&offset, "offset", 0, "the event's offset")
+	require(event, "lane", "offset")
 
 	var broker int
 	lie := &cobra.Command{
@@ -39,8 +39,8 @@ func (a *app) prove() *cobra.Command {
 			return a.printProof(c.ProveLie(ctx, broker))
 		}),
 	}
-	lie.Flags().IntVar(&broker, "broker", 0, "the broker's id (required)")
-	cobra.CheckErr(lie.MarkFlagRequired("broker"))
+	lie.Flags().IntVar(&broker, "broker", 0, "the broker's id")
+	require(lie, "broker")
 	return parent("prove", "Write a small file that anyone can check with verify", event, lie)
 }
 
@@ -63,7 +63,7 @@ func (a *app) verify() *cobra.Command {
 		Example: "  tallylog verify payment.proof --cluster cluster.toml",
 		Args:    arguments(1),
 		RunE: a.run(func(_ context.Context, args []string) error {
-			proof, err := os.ReadFile(args[0])
+			proof, err := config.ReadText(args[0])
 			if err != nil {
 				return badInput(err)
 			}

@@ -55,7 +55,7 @@ of a scratch file, which slows a broker on the same disk for a moment.`,
 	}
 	cmd.Flags().StringVar(&folder, "disk", "", "check only the disk of this `FOLDER`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if cmd.Flags().Changed("disk") {
+		if folder != "" {
 			return a.run(func(context.Context, []string) error { return a.examineDisk(folder) })(cmd, args)
 		}
 		return a.query(a.examineCluster)(cmd, args)

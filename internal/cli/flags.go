@@ -2,14 +2,46 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tallyway/tallylog"
 )
+
+func requiredFlag(cmd *cobra.Command, into *string, name, usage string) {
+	cmd.Flags().StringVar(into, name, "", usage)
+	require(cmd, name)
+}
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+		cmd.Flags().Lookup(name).Usage += " (required)"
+	}
+}
+
+// given copies a flag's value if it was on the command line.
+func given[T any](cmd *cobra.Command, flag string, to *T, value T) {
+	if cmd.Flags().Changed(flag) {
+		*to = value
+	}
+}
+
+// refuseEmptyFlags keeps an unset shell variable, as in --group "$GROUP", from passing
+// for a flag that was left out.
+func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		if f.Value.Type() == "string" && f.Value.String() == "" {
+			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
+		}
+	})
+	return err
+}
 
 const timeUsage = "`TIME`, as in 2027-01-04T09:00:00Z, or so long ago, as in 15m"
 

@@ -97,5 +97,8 @@ func (h history[T]) print(a *app, entries iter.Seq2[T, error], watchdog *watchdo
 		}
 		watchdog.resume()
 	}
+	if err != nil && rows == 0 {
+		return err // headings alone would look like an empty history
+	}
 	return cmp.Or(err, t.out.Flush(), out.flush())
 }

@@ -40,7 +40,7 @@ func (l *lines) next() ([]byte, error) {
 		return nil, err
 	case l.number == 1 && isUTF16(line):
 		return nil, errors.New("the input is UTF-16: save it as UTF-8")
-	case l.number == 1 && bytes.HasSuffix(line, []byte("\r")) && bytes.Count(line, []byte("\r")) > 1:
+	case l.number == 1 && errors.Is(err, io.EOF) && bytes.Contains(line[:len(line)-1], []byte("\r")):
 		return nil, errors.New("the input's lines end in CR alone: save it with LF or CRLF")
 	}
 	return bytes.Clone(bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))), nil

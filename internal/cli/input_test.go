@@ -25,6 +25,8 @@ func TestLinesAsPeopleSaveThem(t *testing.T) {
 		{"\xff\xfe\xfd\n", []string{"\xff\xfe\xfd"}, ""},
 		{"\xff\xfea\x00\n\x00", nil, "UTF-16"},
 		{"a\rb\r", nil, "CR alone"},
+		{"a\rb", nil, "CR alone"},
+		{"a\r", []string{"a"}, ""},
 		{"a\n" + strings.Repeat("b", maxLine), []string{"a"}, "1 MiB"},
 	} {
 		in := newLines(iotest.HalfReader(strings.NewReader(test.input)))
@@ -41,14 +43,15 @@ func TestLinesAsPeopleSaveThem(t *testing.T) {
 
 func TestBadJSONLinesAreExplained(t *testing.T) {
 	for line, want := range map[string]string{
-		`[1]`:                              "one JSON object",
-		`null`:                             "one JSON object",
-		`{"value":1} {}`:                   "more follows",
-		`{"lane":"1"}`:                     `"lane" cannot be a JSON string`,
-		`{"headers":7}`:                    `"headers" cannot be a JSON number`,
-		`{"timestamp":"2027-01-04 09:00"}`: "as in 2027-01-04T09:00:00Z",
-		`{"key":"a","key_base64":"YQ=="}`:  "not both",
-		"{\"value\":\"Zo\xeb\"}":           "must be UTF-8",
+		`[1]`:                                  "one JSON object",
+		`null`:                                 "one JSON object",
+		`{"value":1} {}`:                       "more follows",
+		`{"lane":"1"}`:                         `"lane" cannot be a JSON string`,
+		`{"headers":7}`:                        `"headers" cannot be a JSON number`,
+		`{"timestamp":"2027-01-04 09:00"}`:     "as in 2027-01-04T09:00:00Z",
+		`{"timestamp":"9999-12-31T00:00:00Z"}`: "1678 and 2262",
+		`{"key":"a","key_base64":"YQ=="}`:      "not both",
+		"{\"value\":\"Zo\xeb\"}":               "must be UTF-8",
 	} {
 		if err := parseEventLine([]byte(line), &tallylog.Event{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", line, err, want)

@@ -41,7 +41,7 @@ and elsewhere only with mutual TLS. It prints a line that starts with "ready".`,
 			}
 			defer func() { _ = listener.Close() }()
 			config.Clients, config.Timeout, config.Log = clients, a.timeout, a.logger()
-			return serveKafka(ctx, config, listener)
+			return a.serveKafka(ctx, config, listener)
 		}),
 	}
 	requiredFlag(cmd, &address, "listen", "the `HOST:PORT` to listen at")
@@ -56,7 +56,7 @@ and elsewhere only with mutual TLS. It prints a line that starts with "ready".`,
 	return cmd
 }
 
-func serveKafka(ctx context.Context, config kafka.Config, listener net.Listener) error {
+func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.Listener) error {
 	if config.Name == "" {
 		host, err := os.Hostname()
 		if err != nil {
@@ -68,7 +68,10 @@ func serveKafka(ctx context.Context, config kafka.Config, listener net.Listener)
 	if err != nil {
 		return badInput(err)
 	}
-	fmt.Printf("ready: Kafka clients can dial %s (gateway %s)\n", listener.Addr(), config.Name)
+	address := listener.Addr().String()
+	if err := a.ready(address, fmt.Sprintf("Kafka clients can dial %s (gateway %s)", address, config.Name)); err != nil {
+		return err
+	}
 	gateway.Serve(ctx, listener)
 	return nil
 }

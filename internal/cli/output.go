@@ -104,3 +104,8 @@ func when(holds bool, text string) string {
 func (a *app) report(what, value string) error {
 	return a.print(map[string]string{what: value}, func(t *table) { t.row(what, value) })
 }
+
+// ready prints the line that scripts wait for. In JSON it has only the place to go to.
+func (a *app) ready(place, advice string) error {
+	return a.print(map[string]string{"ready": place}, func(t *table) { t.row("ready: " + advice) })
+}

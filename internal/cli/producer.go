@@ -34,7 +34,7 @@ func (a *app) producer() *cobra.Command {
 				return p.Name != args[0] && strconv.FormatUint(p.Session, 10) != args[0]
 			})
 			if len(producers) == 0 {
-				return badInputf("producer %q not found: see tallylog producer list", args[0])
+				return noProducer(args[0])
 			}
 			return a.printProducers(producers)
 		}),
@@ -42,20 +42,32 @@ func (a *app) producer() *cobra.Command {
 	for _, cmd := range []*cobra.Command{list, describe} {
 		cmd.Flags().StringVar(&member, "member", "", "only this `MEMBER`'s")
 	}
-	return parent("producer", "List, describe and forget producers", list, describe, a.forgetProducer())
+	return parent("producer", "List, describe and forget producers", list, describe, a.producerForget())
 }
 
-func (a *app) forgetProducer() *cobra.Command {
+func (a *app) producerForget() *cobra.Command {
 	return &cobra.Command{
 		Use: "forget NAME", Short: "Fence one of your member's producers, and drop its name and cursor",
 		Example: "  tallylog producer forget monday", Args: arguments(1),
 		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			// The cluster would forget any name, and so hide a misspelt one.
+			own, err := c.Producers(ctx, c.Member())
+			if err != nil {
+				return unwritten(err)
+			}
+			if !slices.ContainsFunc(own, func(p tallylog.ProducerInfo) bool { return p.Name == args[0] }) {
+				return noProducer(args[0])
+			}
 			if err := c.ForgetProducer(ctx, args[0]); err != nil {
 				return err
 			}
-			return a.print(map[string]any{"forgotten": args[0]}, func(t *table) { t.row("forgotten", args[0]) })
+			return a.report("forgotten", args[0])
 		}),
 	}
+}
+
+func noProducer(name string) error {
+	return badInputf("producer %q not found: see tallylog producer list", name)
 }
 
 // listProducers lists those of all members if member is empty.

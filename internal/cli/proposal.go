@@ -45,13 +45,6 @@ func offline(draft func(args []string) tallylog.Change) drafter {
 	}
 }
 
-// given copies a flag's value if it was on the command line.
-func given[T any](cmd *cobra.Command, flag string, to *T, value T) {
-	if cmd.Flags().Changed(flag) {
-		*to = value
-	}
-}
-
 func (a *app) printProposal(p *tallylog.Proposal) error {
 	return a.print(p, func(t *table) {
 		state := fmt.Sprintf("open: it needs %d more to run tallylog proposal approve", p.Needed-len(p.Approvers))

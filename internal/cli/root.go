@@ -54,6 +54,7 @@ written), 4 outcome unknown.`
   export TALLYLOG_PROFILE=/tmp/tally/client.toml
   echo 'acct-1:pay 10' | tallylog produce payments --key-sep :
   tallylog consume payments --until-end`
+	root.PersistentPreRunE = refuseEmptyFlags
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print JSON, one value a line")
 	a.addClientFlags(root)
@@ -72,61 +73,5 @@ func section(root *cobra.Command, title string, commands ...*cobra.Command) {
 	for _, cmd := range commands {
 		cmd.GroupID = title
 		root.AddCommand(cmd)
-	}
-}
-
-// parent is a command that only holds others. Left to cobra, a misspelt one among
-// them would print the help and succeed.
-func parent(use, short string, commands ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{
-		Use: use, Short: short, Args: cobra.ArbitraryArgs, SuggestionsMinimumDistance: 2,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 0 {
-				return cmd.Help()
-			}
-			if near := cmd.SuggestionsFor(args[0]); len(near) > 0 {
-				return fmt.Errorf("unknown command %q: did you mean %q?", args[0], near[0])
-			}
-			return fmt.Errorf("unknown command %q", args[0])
-		},
-	}
-	cmd.AddCommand(commands...)
-	return cmd
-}
-
-// action is the body of a command.
-type action func(ctx context.Context, args []string) error
-
-func (a *app) run(do action) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error {
-		a.started = true
-		return do(cmd.Context(), args)
-	}
-}
-
-// local is for commands that only read and write files, so any failure is the input's.
-func (a *app) local(do func(args []string) error) func(*cobra.Command, []string) error {
-	return a.run(func(_ context.Context, args []string) error { return badInput(do(args)) })
-}
-
-func requiredFlag(cmd *cobra.Command, into *string, name, usage string) {
-	cmd.Flags().StringVar(into, name, "", usage)
-	require(cmd, name)
-}
-
-func require(cmd *cobra.Command, flags ...string) {
-	for _, name := range flags {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-		cmd.Flags().Lookup(name).Usage += " (required)"
-	}
-}
-
-// arguments is cobra.ExactArgs with a message that shows what is wanted.
-func arguments(n int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if len(args) != n {
-			return fmt.Errorf("usage: %s", cmd.UseLine())
-		}
-		return nil
 	}
 }

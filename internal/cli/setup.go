@@ -16,8 +16,6 @@ import (
 	"github.com/tallyway/tallylog/internal/server"
 )
 
-const signatureFile = "signature.toml"
-
 func (a *app) setup() *cobra.Command {
 	cmd := parent("setup", "Found a cluster among members that keep their own secrets",
 		a.setupInit(), a.setupAssemble(), a.setupSign(), a.setupFinish())
@@ -115,10 +113,10 @@ func (a *app) setupSign() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := config.Replace(f.Path(signatureFile), config.Encode(signature), config.Public); err != nil {
+		if err := config.Replace(f.Path(member.SignatureFile), config.Encode(signature), config.Public); err != nil {
 			return err
 		}
-		return a.printStep(cluster, "signature", f.Path(signatureFile))
+		return a.printStep(cluster, "signature", f.Path(member.SignatureFile))
 	})
 }
 

@@ -100,7 +100,7 @@ func write(path string, content []byte, mode fs.FileMode, publish func(from, to 
 		return in(path, err)
 	}
 	if err := publish(f.Name(), path); err != nil {
-		return err
+		return in(path, errors.Unwrap(err))
 	}
 	folder, err := os.Open(filepath.Dir(path))
 	if err != nil {

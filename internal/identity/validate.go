@@ -129,7 +129,7 @@ func (c *Cluster) check() error {
 
 func checkSettings(s *wire.Settings) error {
 	if s.RetentionAge <= 0 || s.RetentionBytes == 0 || s.CheckpointBytes == 0 {
-		return errors.New("state both retention_age and retention_bytes: they have no default")
+		return errors.New("state both retention_age and retention_bytes, above zero: they have no default")
 	}
 	return cmp.Or(
 		within("batches_per_second", s.BatchesPerSecond, 1, 1_000_000),

@@ -1,12 +1,14 @@
 package kafka
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
-	"os"
 	"strconv"
+
+	"github.com/tallyway/tallylog/internal/config"
 )
 
 // TLSFiles are PEM files. Clients need a certificate from ClientCA. The zero value is no TLS.
@@ -15,11 +17,11 @@ type TLSFiles struct{ Certificate, Key, ClientCA string }
 // Listen opens a gateway's port. Without mutual TLS it refuses any address but loopback.
 func Listen(address string, files TLSFiles) (net.Listener, error) {
 	if files != (TLSFiles{}) {
-		config, err := files.load()
+		secure, err := files.load()
 		if err != nil {
 			return nil, err
 		}
-		return tls.Listen("tcp", address, config)
+		return tls.Listen("tcp", address, secure)
 	}
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
@@ -33,13 +35,15 @@ func Listen(address string, files TLSFiles) (net.Listener, error) {
 }
 
 func (f TLSFiles) load() (*tls.Config, error) {
-	own, err := tls.LoadX509KeyPair(f.Certificate, f.Key)
+	certificate, certificateErr := config.ReadText(f.Certificate)
+	key, keyErr := config.ReadText(f.Key)
+	authority, authorityErr := config.ReadText(f.ClientCA)
+	if err := cmp.Or(certificateErr, keyErr, authorityErr); err != nil {
+		return nil, err
+	}
+	own, err := tls.X509KeyPair(certificate, key)
 	if err != nil {
 		return nil, fmt.Errorf("the gateway's certificate: %w", err)
-	}
-	authority, err := os.ReadFile(f.ClientCA)
-	if err != nil {
-		return nil, fmt.Errorf("the clients' CA: %w", err)
 	}
 	pool := x509.NewCertPool()
 	if !pool.AppendCertsFromPEM(authority) {

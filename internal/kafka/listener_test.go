@@ -64,6 +64,15 @@ func TestTLSAdmitsOnlyCertifiedClients(t *testing.T) {
 	r.wantStored("a")
 }
 
+func TestTLSFilesSavedOnWindowsLoad(t *testing.T) {
+	files, _ := selfSigned(t)
+	for _, path := range []string{files.Certificate, files.Key} {
+		text := "\ufeff" + strings.ReplaceAll(string(must(os.ReadFile(path))(t)), "\n", "\r\n")
+		must(0, os.WriteFile(path, []byte(text), 0o600))(t)
+	}
+	must(0, must(kafka.Listen("127.0.0.1:0", files))(t).Close())(t)
+}
+
 func TestTransactionsAreRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
@@ -34,8 +35,9 @@ func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration
 		return identity.Peer{}, err
 	}
 	files, settingsFile := f.Identity(name), name+".toml"
+	yetToCome := []string{SignatureFile, ClusterFile}
 	for _, file := range []string{files.Key, files.Certificate, settingsFile} {
-		if _, err := os.Lstat(f.Path(file)); !errors.Is(err, fs.ErrNotExist) || file == ClusterFile {
+		if _, err := os.Lstat(f.Path(file)); !errors.Is(err, fs.ErrNotExist) || slices.Contains(yetToCome, file) {
 			return identity.Peer{}, fmt.Errorf("%s is taken: choose another name, or renew the certificate", f.Path(file))
 		}
 	}

@@ -16,10 +16,11 @@ import (
 
 // Names of the files in a member's folder.
 const (
-	CardFile    = "card.toml"
-	ClusterFile = "cluster.toml"
-	BrokerFile  = brokerName + ".toml"
-	DataFolder  = "data"
+	CardFile      = "card.toml"
+	SignatureFile = "signature.toml"
+	ClusterFile   = "cluster.toml"
+	BrokerFile    = brokerName + ".toml"
+	DataFolder    = "data"
 
 	brokerName = "broker"
 	caKeyFile  = "ca.key"
