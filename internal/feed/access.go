@@ -47,15 +47,30 @@ func (c *consumer) admit() bool {
 	return false
 }
 
+// survey sends a status if no delivery has carried one for so many surveys, or if the
+// consumer's admission has changed.
+func (c *consumer) survey(turns uint64) {
+	if c.hello != nil && (c.feed.surveys >= c.toldAt+turns || c.refused != (c.refusal() != nil)) {
+		c.sendStatus()
+	}
+}
+
 // sendStatus also ends a refused consumer's subscriptions. It starts again from a status that admits it.
 func (c *consumer) sendStatus() {
-	f := c.feed
-	if !f.serving || c.hello == nil {
+	if !c.feed.serving || c.hello == nil {
 		return
 	}
-	status := &wire.FeedStatus{Load: f.pace.load, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version(), Refusal: c.refusal()}
+	status := c.status()
+	status.Refusal = c.refusal()
 	if c.refused = status.Refusal != nil; c.refused {
 		c.dropAll()
 	}
-	transport.Send(c.conn, &wire.FeedDown{Height: f.block.Height, Status: status})
+	transport.Send(c.conn, &wire.FeedDown{Height: c.feed.block.Height, Status: status})
+}
+
+// status returns one that admits the consumer, which the caller must send.
+func (c *consumer) status() *wire.FeedStatus {
+	f := c.feed
+	c.toldAt = f.surveys
+	return &wire.FeedStatus{Load: f.pace.load, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version()}
 }

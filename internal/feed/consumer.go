@@ -33,6 +33,7 @@ type consumer struct {
 	reading       int             // reads queued or running
 	stored        int             // reads done and not yet sent
 	refused       bool            // the last status said so
+	toldAt        uint64          // the count of surveys at that status
 	limitedUntil  time.Time
 	lastSent      time.Time
 	owner         bool       // it had lanes of its own then
@@ -95,7 +96,9 @@ func (c *consumer) serve(subscriptions []*wire.FeedSubscription, voucher *wire.F
 	if voucher != nil {
 		transport.Send(c.conn, &wire.FeedDown{Height: c.feed.block.Height, Voucher: voucher})
 	}
+	opened := false
 	for _, m := range subscriptions {
+		opened = opened || m.Id != 0 && !c.has(m)
 		switch err := c.subscribe(m); {
 		case errors.Is(err, errTooManyLanes):
 			c.limitedUntil = c.feed.cfg.Loop.Now().Add(limitedFor)
@@ -107,7 +110,17 @@ func (c *consumer) serve(subscriptions []*wire.FeedSubscription, voucher *wire.F
 			return
 		}
 	}
-	c.schedule()
+	if opened {
+		// A handoff or a held-up lane is waiting for this.
+		c.flush()
+	} else {
+		c.schedule()
+	}
+}
+
+func (c *consumer) has(m *wire.FeedSubscription) bool {
+	s := c.subscriptions[m.Lane]
+	return s != nil && s.id == m.Id
 }
 
 func (c *consumer) subscribe(m *wire.FeedSubscription) error {

@@ -21,11 +21,12 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// statusPeriod is how often consumers hear from a source that has nothing to deliver.
-const statusPeriod = 250 * time.Millisecond
-
 const (
-	statusesPerSurvey = 512
+	// statusPeriod is how often the feed takes stock, and at most how often a consumer hears of it.
+	statusPeriod = 250 * time.Millisecond
+	// A status that no delivery carries is a message of its own, so every statusesPerSurvey
+	// consumers make those one period rarer.
+	statusesPerSurvey = 32
 	// maxStatusTurns keeps a status within the second after which a consumer thinks a broker stale.
 	maxStatusTurns = 3
 )
@@ -48,6 +49,7 @@ type Lanes interface {
 // Block is what delivery needs of an executed block.
 type Block struct {
 	Height  uint64
+	Time    int64
 	Root    *wire.Signed
 	Lanes   Lanes
 	Runs    []lane.Run
@@ -134,7 +136,7 @@ func (f *Feed) Executed(e *state.Executed) { f.Publish(BlockOf(e)) }
 
 // BlockOf takes what delivery needs from an executed block.
 func BlockOf(e *state.Executed) Block {
-	b := Block{Height: e.Height, Root: e.Signed, Lanes: e.Lanes, Runs: e.Runs, Workers: e.Workers}
+	b := Block{Height: e.Height, Time: e.Time, Root: e.Signed, Lanes: e.Lanes, Runs: e.Runs, Workers: e.Workers}
 	for _, bundle := range e.Bundles {
 		b.Bytes += int64(cap(bundle.Bytes))
 	}
@@ -147,7 +149,7 @@ func (f *Feed) Publish(b Block) { f.cfg.Loop.Post(func() { f.publish(b) }) }
 func (f *Feed) publish(b Block) {
 	skipped := b.Height != f.block.Height+1
 	f.block = b
-	f.pace.blocks++
+	f.pace.count(b.Time)
 	if skipped {
 		// A checkpoint was installed, so any lane may have grown unseen.
 		f.cache = newCache(f.cfg.CacheBytes)
@@ -174,12 +176,9 @@ func (f *Feed) survey() {
 	f.cache.trim(f.cfg.Loop.Now())
 	f.pace.measure(f.consumers, f.cfg.Loop.Now())
 	f.shareSpare()
-	// Thousands of consumers take turns, or their statuses would crowd out deliveries.
 	f.surveys++
 	turns := uint64(min(1+len(f.consumers)/statusesPerSurvey, maxStatusTurns))
 	for _, c := range f.consumers {
-		if (c.serial+f.surveys)%turns == 0 {
-			c.sendStatus()
-		}
+		c.survey(turns)
 	}
 }

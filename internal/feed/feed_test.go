@@ -321,11 +321,39 @@ func TestTheTickFollowsBlocksWithinBoundsForEachConsumer(t *testing.T) {
 		busy           int
 		blockGap, want time.Duration
 	}{
-		{1, 200 * ms, ms}, {130, ms, 10 * ms}, {130, 10 * ms, 20 * ms}, {130, 200 * ms, 39 * ms},
-		{300, 200 * ms, 40 * ms}, {1000, 10 * ms, 75 * ms}, {3000, 10 * ms, 100 * ms},
+		{1, 200 * ms, ms}, {130, ms, 10 * ms}, {130, 10 * ms, 20 * ms}, {130, 200 * ms, 32 * ms},
+		{300, 200 * ms, 40 * ms}, {900, 10 * ms, 64 * ms}, {1000, 10 * ms, 64 * ms}, {3000, 10 * ms, 96 * ms},
 	} {
 		if got := tickFor(c.busy, c.blockGap); got != c.want {
 			t.Errorf("%d consumers and blocks %v apart have a tick of %v, want %v", c.busy, c.blockGap, got, c.want)
 		}
+	}
+}
+
+func TestAmongManyConsumersStatusesRideOnDeliveriesOrComeRarely(t *testing.T) {
+	r := newRig(t, Config{})
+	busy, quiet := r.reader(1), r.reader(1)
+	for range statusesPerSurvey * maxStatusTurns {
+		r.reader(2)
+	}
+	busy.subscribe(plenty, 0)
+	busy.statuses, quiet.statuses = 0, 0
+	for range 30 {
+		r.append(10, 0)
+		r.RunFor(100 * ms)
+	}
+	if busy.statuses != 0 || busy.status.Load == 0 || quiet.statuses != 4 {
+		t.Fatalf("in 3 s, %d and %d statuses came alone, and the busy consumer knows %v", busy.statuses, quiet.statuses, busy.status)
+	}
+}
+
+func TestANewSubscriptionDoesNotWaitForItsTurn(t *testing.T) {
+	r := newRig(t, Config{})
+	r.append(10, 0, 1)
+	p := r.worker()
+	p.subscribe(plenty, 0)
+	r.feed.pace.tick = time.Hour
+	if p.subscribe(plenty, 1); p.lastPart().Lane != 1 {
+		t.Fatalf("got %v", p.deliveries)
 	}
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/delivery"
@@ -17,24 +18,48 @@ const (
 	maxFollowed            = 40 * time.Millisecond
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
 	maxOthers = 32
+	// gapWindow is the span of block time over which blocks are counted.
+	gapWindow = 500 * time.Millisecond
 )
 
 // tickFor is the pacing rule: the time between two frames to one consumer, when so
 // many are receiving. It follows twice the time between blocks, so that the link is evenly
-// used and a cluster that slows down sends fewer frames. Whole milliseconds let brokers
-// under like load pick the same tick.
+// used and a cluster that slows down sends fewer frames.
 func tickFor(busy int, blockGap time.Duration) time.Duration {
 	followed := min(2*blockGap, time.Duration(busy)*maxSpacing, maxFollowed)
 	tick := max(followed, time.Duration(busy)*minSpacing)
-	return min(max(tick.Round(time.Millisecond), minTick), delivery.MaxTick)
+	return coarse(min(max(tick.Round(time.Millisecond), minTick), delivery.MaxTick))
+}
+
+// coarse rounds down to three binary digits of milliseconds, so that brokers with about as
+// many consumers pick the same tick. Only then do a worker's sources send together.
+func coarse(tick time.Duration) time.Duration {
+	ms := uint(tick.Milliseconds())
+	dropped := max(bits.Len(ms)-3, 0)
+	return time.Duration(ms>>dropped<<dropped) * time.Millisecond
 }
 
 // pace spreads deliveries in time.
 type pace struct {
-	tick           time.Duration
-	blocks         int    // since the last measure
+	tick time.Duration
+	busy int // consumers
+
+	window   int64 // the number of the latest block's gapWindow
+	blocks   int   // in that window
+	blockGap time.Duration
+
 	sent, sentFree uint64 // bytes since the last measure
 	load, freeLoad uint64 // bytes a second
+}
+
+// count takes a block's time. That is the same at every broker, so all find the same gap.
+func (p *pace) count(blockTime int64) {
+	if window := blockTime / int64(gapWindow); window != p.window {
+		p.blockGap = gapWindow / time.Duration(max(p.blocks, 1))
+		p.window, p.blocks = window, 0
+		p.tick = tickFor(p.busy, p.blockGap)
+	}
+	p.blocks++
 }
 
 func (p *pace) measure(consumers []*consumer, now time.Time) {
@@ -48,8 +73,8 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 			others++
 		}
 	}
-	p.tick = tickFor(owners+min(others, maxOthers), statusPeriod/time.Duration(max(p.blocks, 1)))
-	p.blocks = 0
+	p.busy = owners + min(others, maxOthers)
+	p.tick = tickFor(p.busy, p.blockGap)
 	average := func(load, sent uint64) uint64 { return (load + sent*uint64(time.Second/statusPeriod)) / 2 }
 	p.load, p.freeLoad = average(p.load, p.sent), average(p.freeLoad, p.sentFree)
 	p.sent, p.sentFree = 0, 0

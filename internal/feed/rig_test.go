@@ -79,6 +79,7 @@ type peer struct {
 	conn       transport.Conn
 	closed     bool
 	status     *wire.FeedStatus
+	statuses   int // that came alone
 	deliveries []*wire.FeedDown
 	times      []time.Time // of deliveries
 	vouchers   []*wire.Signed
@@ -100,9 +101,12 @@ func (r *rig) dial(credential *identity.Credential, hello *wire.FeedHello) *peer
 
 func (p *peer) receive(down *wire.FeedDown, body []byte) (func(), error) {
 	p.bytes += len(body)
-	switch {
-	case down.Status != nil:
+	if down.Status != nil {
 		p.status = down.Status
+	}
+	switch {
+	case len(down.Parts)+len(down.Notices) == 0 && down.Status != nil:
+		p.statuses++
 	case down.Voucher != nil:
 		p.vouchers = append(p.vouchers, down.Voucher.Voucher)
 	default:

@@ -91,6 +91,9 @@ func (c *consumer) sendFrame() {
 	if len(fr.down.Parts)+len(fr.down.Notices) == 0 {
 		return
 	}
+	if c.toldAt < f.surveys {
+		fr.down.Status = c.status()
+	}
 	f.prove(wire.TopicID(c.hello.Topic), fr)
 	transport.Send(c.conn, &fr.down, fr.body...)
 	c.lastSent, c.owner = f.cfg.Loop.Now(), len(fr.grants) > 0

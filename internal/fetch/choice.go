@@ -19,6 +19,8 @@ const (
 	surveyPeriod = 500 * time.Millisecond
 	// busyLoad, in bytes a second, is where evening out brokers' load starts to matter.
 	busyLoad = 32 << 20
+	// loadAge is how old a broker's word on its load may be.
+	loadAge = time.Second
 )
 
 // choice is the state of choosing sources. A source is never swapped blindly:
@@ -32,7 +34,7 @@ type choice struct {
 	wariness int // doubles patience, after trials that found nothing wrong
 	easedAt  time.Time
 	review   loop.Timer // nil when none is coming
-	urgent   bool
+	reviewAt time.Time
 
 	heights  [2]uint64 // that an honest broker had reached at the last two surveys
 	received uint64    // since the last survey
@@ -130,7 +132,7 @@ func (f *Fetcher) spare(orSuspect bool) *source {
 func (f *Fetcher) try(s *source) {
 	f.activate(s)
 	f.choice.addedAt = f.loop.Now()
-	f.reviewSoon(false)
+	f.reviewSoon()
 }
 
 // survey looks for trouble that holds up no lane, or not for long enough to be seen by review.
@@ -184,6 +186,9 @@ func (f *Fetcher) dismissDefaulters(now time.Time) {
 // and then, so that brokers report their new loads before too many have moved.
 func (f *Fetcher) balance(spare *source, own uint64) {
 	busiest := slices.MaxFunc(f.active, func(a, b *source) int { return cmp.Compare(a.status.Load, b.status.Load) })
+	if f.loop.Now().Sub(busiest.beganAt) < loadAge {
+		return
+	}
 	// Both as they would be after the move.
 	heavy, light := float64(busiest.status.Load)-float64(own), float64(spare.status.Load)+float64(own)
 	if heavy > busyLoad && heavy > 1.15*light && f.loop.Rand().Float64() < (heavy-light)/heavy/4 {

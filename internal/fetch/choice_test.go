@@ -247,3 +247,22 @@ func TestEveryEventArrivesThroughRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestANewSourceSendsUncommittedEventsOnlyOnceACommitNeedsIt(t *testing.T) {
+	bothCopies(t, func(t *testing.T, copies wire.Copies) {
+		r := newRig(t, setup{copies: copies})
+		c := r.consume(1, 0)
+		c.vouching[0] = true // so that it does not commit
+		r.flow(200*ms, 0)
+		r.brokers[2].process.Kill()
+		r.flow(50*ms, 0)
+		newest := c.active[len(c.active)-1]
+		if from := c.cursor(0).trackOf(newest).from; from < 80 || c.next[0] != 100 {
+			t.Fatalf("the new source began at %d, and the lane is at %d", from, c.next[0])
+		}
+		c.vouching[0] = false
+		c.commit(0)
+		c.mustCatchUp(40 * ms)
+		c.mustAvoid(2)
+	})
+}

@@ -45,17 +45,17 @@ func (c *cursor) trackOf(s *source) *track {
 	return nil
 }
 
-// addTrack subscribes at a source. A worker starts from its committed offset,
-// because a source vouches only for what it has itself delivered.
-func (c *cursor) addTrack(s *source) {
+// addTrack subscribes at a source, from the first event that is not verified.
+func (c *cursor) addTrack(s *source) { c.addTrackFrom(s, c.verified.End) }
+
+func (c *cursor) addTrackFrom(s *source, from uint64) {
 	if c.stopped {
 		return
 	}
 	f := c.fetcher
-	t := &track{cursor: c, source: s, id: f.newID(), from: c.verified.End}
+	t := &track{cursor: c, source: s, id: f.newID(), from: from}
 	if f.cfg.Group != "" {
-		t.from = c.committed
-		t.receipt = delivery.NewReceipt(f.hello, c.number, c.epoch, t.from)
+		t.receipt = delivery.NewReceipt(f.hello, c.number, c.epoch, from)
 	}
 	t.known, t.claimed.End = t.from, t.from
 	if t.from < c.verified.End {
@@ -144,7 +144,11 @@ func (c *cursor) advance() {
 	}
 	c.mendTracks()
 	c.grant()
-	f.reviewSoon(c.disputed)
+	if c.disputed {
+		f.reviewUrgently()
+	} else {
+		f.reviewSoon()
+	}
 }
 
 // agreed returns the furthest offset up to which f+1 tracks have the same events,
@@ -265,10 +269,20 @@ func (c *cursor) mendTracks() {
 
 // restart has a source send bytes again, since the events that would back its heads are gone.
 func (c *cursor) restart(old *track) {
-	c.removeTrack(old.source)
-	c.addTrack(old.source)
-	t := c.trackOf(old.source)
+	t := c.rewind(old.source)
 	t.headsOnly, t.outrunFrom = false, old.outrunFrom
+}
+
+// rewind subscribes at a source again. A worker goes back to its committed offset,
+// because a source vouches only for what it has itself delivered.
+func (c *cursor) rewind(s *source) *track {
+	from := c.verified.End
+	if c.fetcher.cfg.Group != "" {
+		from = c.committed
+	}
+	c.removeTrack(s)
+	c.addTrackFrom(s, from)
+	return c.trackOf(s)
 }
 
 func (t *track) caughtUp(now time.Time) {

@@ -22,7 +22,7 @@ const (
 	// claimLife is how long a head may stand that nobody confirms, with every broker asked.
 	claimLife = time.Second
 
-	maxWariness   = 2
+	maxWariness   = 1
 	warinessFades = 3 * time.Second
 )
 
@@ -36,7 +36,7 @@ func (f *Fetcher) typicalTick() time.Duration {
 }
 
 func (f *Fetcher) patience() time.Duration {
-	return (basePatience + 2*f.choice.tick) << f.choice.wariness
+	return (basePatience + f.choice.tick*3/2) << f.choice.wariness
 }
 
 func (f *Fetcher) voucherPatience() time.Duration { return 2 * f.patience() }
@@ -58,30 +58,44 @@ func (f *Fetcher) habituallyLate(s *source) bool {
 	return s.lag > 2*best.lag+f.choice.tick+lagMargin || s.lapses >= 2*best.lapses+maxLapses
 }
 
-func (f *Fetcher) reviewSoon(urgent bool) {
+// reviewSoon is in time for whatever began to wait just now.
+func (f *Fetcher) reviewSoon() { f.reviewIn(f.patience()) }
+
+func (f *Fetcher) reviewUrgently() { f.reviewIn(urgentGap - f.loop.Now().Sub(f.choice.addedAt)) }
+
+func (f *Fetcher) reviewIn(wait time.Duration) {
 	c := &f.choice
+	wait = min(max(wait, 0), f.patience())
+	at := f.loop.Now().Add(wait)
 	if c.review != nil {
-		if !urgent || c.urgent {
+		if !at.Before(c.reviewAt) {
 			return
 		}
 		c.review.Stop()
 	}
-	wait := f.patience() / 2
-	if urgent {
-		wait = max(0, urgentGap-f.loop.Now().Sub(c.addedAt))
-	}
-	c.review, c.urgent = f.after(wait, f.review), urgent
+	c.review, c.reviewAt = f.after(wait, f.review), at
 }
 
 // holdup is what keeps a lane or a commit from going on.
 type holdup struct {
-	waiting bool
-	missing int  // sources to add, once it has waited too long
-	urgent  bool // there is no use in waiting
+	left    time.Duration // until it has waited too long; zero if that is past, or nothing waits
+	missing int           // sources to add, once it has
+	urgent  bool          // there is no use in waiting
 }
 
 func (h *holdup) join(other holdup) {
-	*h = holdup{h.waiting || other.waiting, max(h.missing, other.missing), h.urgent || other.urgent}
+	if other.left > 0 && (h.left == 0 || other.left < h.left) {
+		h.left = other.left
+	}
+	h.missing, h.urgent = max(h.missing, other.missing), h.urgent || other.urgent
+}
+
+// waited is the holdup of something that lacks so many sources.
+func waited(d, patience time.Duration, missing int) holdup {
+	if d < patience {
+		return holdup{left: patience - d}
+	}
+	return holdup{missing: missing}
 }
 
 // review adds spares while something is held up, and then drops the sources that did
@@ -94,10 +108,9 @@ func (f *Fetcher) review() {
 		h.join(c.holdup(now))
 	}
 	for _, r := range f.vouchers {
-		h.waiting = true
-		if now.Sub(r.since) > f.voucherPatience() {
-			h.join(holdup{missing: 1})
-		}
+		late := waited(now.Sub(r.since), f.voucherPatience(), 1)
+		r.overdue = late.missing > 0
+		h.join(late)
 	}
 	sinceAdded := now.Sub(f.choice.addedAt)
 	switch {
@@ -106,8 +119,12 @@ func (f *Fetcher) review() {
 	case h.missing > 0 && (sinceAdded >= f.patience() || h.urgent && sinceAdded >= urgentGap):
 		f.reinforce(h.missing, now)
 	}
-	if h.waiting || len(f.active) > f.witnesses() {
-		f.reviewSoon(false)
+	f.pursueVouchers()
+	if h.left > 0 {
+		f.reviewIn(h.left)
+	}
+	if h.missing > 0 || len(f.active) > f.witnesses() {
+		f.reviewIn(f.patience() / 2)
 	}
 }
 
@@ -127,7 +144,7 @@ func (c *cursor) holdup(now time.Time) holdup {
 		}
 	}
 	if c.disputed || able < len(c.tracks) && able < f.witnesses() {
-		return holdup{waiting: true, missing: max(f.witnesses()-able, 1), urgent: true}
+		return holdup{missing: max(f.witnesses()-able, 1), urgent: true}
 	}
 	// A track that the consumer itself holds back is not late.
 	if claims == 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.starved }) {
@@ -137,10 +154,7 @@ func (c *cursor) holdup(now time.Time) holdup {
 	if !c.live() {
 		patience = max(patience, backlogPatience)
 	}
-	if min(now.Sub(since), now.Sub(c.fedAt)) <= patience {
-		return holdup{waiting: true}
-	}
-	return holdup{waiting: true, missing: max(f.witnesses()-claims, 1)}
+	return waited(min(now.Sub(since), now.Sub(c.fedAt)), patience, max(f.witnesses()-claims, 1))
 }
 
 func (f *Fetcher) reinforce(missing int, now time.Time) {
@@ -236,9 +250,12 @@ func (t *track) failing(now time.Time) bool {
 }
 
 // dispensable reports whether every lane has f+1 good tracks without s, and bytes from one.
+// While a commit waits, a track that cannot vouch is no good.
 func (f *Fetcher) dispensable(s *source, now time.Time) bool {
 	return !slices.ContainsFunc(f.cursors, func(c *cursor) bool {
-		good := func(t *track) bool { return t.source != s && !t.failing(now) }
+		good := func(t *track) bool {
+			return t.source != s && !t.failing(now) && (len(f.vouchers) == 0 || t.coversUncommitted())
+		}
 		carries := func(t *track) bool { return good(t) && !t.source.headsOnly }
 		return !c.stopped && (quorum.Count(c.tracks, good) < f.witnesses() || !slices.ContainsFunc(c.tracks, carries))
 	})

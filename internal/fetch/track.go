@@ -228,6 +228,6 @@ func (t *track) notice(n *wire.FeedNotice) error {
 	}
 	t.denied = true
 	c.checkTrimmed()
-	c.fetcher.reviewSoon(true)
+	c.fetcher.reviewUrgently()
 	return nil
 }

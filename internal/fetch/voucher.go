@@ -17,11 +17,12 @@ type Span struct {
 
 // voucherRequest is one call of Vouch.
 type voucherRequest struct {
-	needs []need
-	done  func([]*wire.Signed)
-	since time.Time
-	asked []bool // by broker
-	got   []*wire.Signed
+	needs   []need
+	done    func([]*wire.Signed)
+	since   time.Time
+	overdue bool
+	asked   []bool // by broker
+	got     []*wire.Signed
 }
 
 // need is for vouchers from a cursor's committed offset up to to.
@@ -49,7 +50,7 @@ func (f *Fetcher) Vouch(spans []Span, done func([]*wire.Signed)) {
 	}
 	f.vouchers = append(f.vouchers, r)
 	f.pursueVouchers()
-	f.reviewSoon(false)
+	f.reviewSoon()
 }
 
 // pursueVouchers asks each source as soon as it has delivered enough to vouch.
@@ -60,14 +61,38 @@ func (f *Fetcher) pursueVouchers() {
 			f.post(func() { r.done(r.got) })
 			return true
 		}
-		for _, s := range f.active {
-			if !r.asked[s.id] && !r.has(s) {
-				s.ask(r)
-			}
-		}
+		f.pursue(r)
 		return false
 	})
 }
+
+// pursue has newer sources send the uncommitted events too, but only once the others will
+// not do. Most are spares that are gone by then.
+func (f *Fetcher) pursue(r *voucherRequest) {
+	able := len(r.got)
+	for _, s := range f.active {
+		if r.has(s) || slices.ContainsFunc(r.needs, s.cannotVouch) {
+			continue
+		}
+		if able++; !r.asked[s.id] {
+			s.ask(r)
+		}
+	}
+	if able >= f.witnesses() && !r.overdue {
+		return
+	}
+	for _, s := range f.active {
+		for _, n := range r.needs {
+			if !r.has(s) && s.cannotVouch(n) {
+				n.cursor.rewind(s)
+			}
+		}
+	}
+}
+
+func (s *source) cannotVouch(n need) bool { return !n.cursor.trackOf(s).coversUncommitted() }
+
+func (t *track) coversUncommitted() bool { return t.from <= t.cursor.committed }
 
 func (r *voucherRequest) has(s *source) bool {
 	return slices.ContainsFunc(r.got, func(v *wire.Signed) bool { return v.Broker == uint32(s.id) })

@@ -20,7 +20,7 @@ const (
 // Each commit costs every broker f+2 signature checks, so a group with more than
 // workersAtFullPace commits less often.
 const (
-	fullPace          = 500 * time.Millisecond
+	fullPace          = 800 * time.Millisecond
 	workersAtFullPace = 320
 )
 

@@ -10,10 +10,11 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// A lease lasts for leaseBeats heartbeats, and a session for sessionBeats.
+// These are tenths of the session timeout. A heartbeat may take the difference to be answered
+// before calls pause.
 const (
-	leaseBeats   = 4
-	sessionBeats = 6
+	periodTenths = 3
+	leaseTenths  = 8
 )
 
 // pulse sends one session's heartbeats, and learns its assignments and its lease.
@@ -21,7 +22,7 @@ type pulse struct {
 	links  *links
 	worker wire.WorkerID
 	began  time.Time
-	period time.Duration
+	lease  time.Duration
 	timer  loop.Timer
 	// assigned gets each newer assignment. resumed says that a lapsed lease is good again.
 	assigned func(*wire.Assignment)
@@ -44,11 +45,11 @@ type brokerWord struct {
 
 func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func()) *pulse {
 	p := &pulse{
-		links: ls, worker: worker, began: ls.client.Loop.Now(), period: timeout / sessionBeats,
+		links: ls, worker: worker, began: ls.client.Loop.Now(), lease: timeout / 10 * leaseTenths,
 		assigned: assigned, resumed: resumed, brokers: make([]brokerWord, len(ls.links)),
 	}
 	ls.pulse = p
-	p.timer = loop.Every(ls.client.Loop, p.period, p.beat)
+	p.timer = loop.Every(ls.client.Loop, timeout/10*periodTenths, p.beat)
 	p.beat()
 	return p
 }
@@ -124,7 +125,7 @@ func (p *pulse) renew() {
 	}
 	slices.SortFunc(promises, time.Time.Compare)
 	lapsed := !p.leased()
-	end := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()].Add(leaseBeats * p.period)
+	end := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()].Add(p.lease)
 	p.leaseEnd.Store(int64(max(end.Sub(p.began), 0)))
 	if lapsed && p.leased() {
 		p.resumed()
