@@ -33,6 +33,11 @@ type Event struct {
 	Lane *int
 }
 
+// Size is what counts against MaxEventSize.
+func (e *Event) Size() int {
+	return (&lane.Fields{Key: e.Key, Value: e.Value, Headers: e.Headers}).Size()
+}
+
 // Position is where an event was appended.
 type Position struct {
 	Lane   int

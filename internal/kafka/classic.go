@@ -124,7 +124,8 @@ func (c call) heartbeat(_ context.Context, q *kmsg.HeartbeatRequest, _ *kmsg.Hea
 	if err != nil {
 		return err
 	}
-	if member.Beat(c.link); !member.Settled() {
+	member.Beat(c.link)
+	if !member.Settled() {
 		return kerr.RebalanceInProgress
 	}
 	return nil

@@ -73,7 +73,7 @@ func (g *Gateway) serve(ctx context.Context, socket net.Conn) {
 		defer hangUp()
 		// A client that wants no acknowledgements may be gone before its batches are sent.
 		if err := c.readRequests(ctx); errors.Is(err, errProtocol) {
-			g.warn("closed a connection", "from", socket.RemoteAddr(), "error", err)
+			c.drop(err)
 		}
 	}()
 	c.fetches = newFetches(g.Clients)

@@ -125,13 +125,17 @@ func (c call) gather(ctx context.Context, lanes []wanted, limit int) (news bool)
 // eventsFor returns a lane's events at hand, and the grants under which they would be served.
 // They come from a consumer's own worker if possible, and otherwise from a reader.
 func (c call) eventsFor(ctx context.Context, w wanted) (events []tallylog.Record, under []*consumer.Grant, err error) {
-	f, grants, live := c.fetches, c.consumers.Grants(c.caller, w.topic.name, w.lane), false
+	f, grants := c.fetches, c.consumers.Grants(c.caller, w.topic.name, w.lane)
 	under = f.grants[:0]
+	live := false
 	for _, g := range grants {
-		if g.Notify(f.wake); g.Live() {
-			if live = true; g.Reaches(w.offset) {
-				under = append(under, g)
-			}
+		g.Notify(f.wake) // first, so that no change is missed
+		if !g.Live() {
+			continue
+		}
+		live = true
+		if g.Reaches(w.offset) {
+			under = append(under, g)
 		}
 	}
 	f.grants = under

@@ -70,10 +70,11 @@ func (s offsetSearch) find(ctx context.Context, at topicTime) offsetsFound {
 		var ranges []tallylog.LaneRange
 		ranges, found.err = at.topic.ranges.since(ctx, s.began)
 		for _, r := range ranges {
+			offset := r.Start
 			if at.millis == latest {
-				r.Start = r.End
+				offset = r.End
 			}
-			found.offsets = append(found.offsets, r.Start)
+			found.offsets = append(found.offsets, offset)
 		}
 	}
 	s.found[at] = found

@@ -137,7 +137,7 @@ func (s *session) lastFailed() bool {
 // fit returns how many of the first events make one send.
 func fit(events []tallylog.Event) (n int) {
 	for size := 0; n < min(len(events), sendEvents) && size < sendBytes; n++ {
-		size += records.Size(&events[n])
+		size += events[n].Size()
 	}
 	return n
 }

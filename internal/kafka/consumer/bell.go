@@ -52,7 +52,8 @@ func Wake(wake chan<- struct{}) {
 func (b *bell) await(ctx context.Context, holds func() bool) error {
 	wake := make(chan struct{}, 1)
 	for {
-		if b.notify(wake); holds() {
+		b.notify(wake)
+		if holds() {
 			return nil
 		}
 		select {

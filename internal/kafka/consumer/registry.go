@@ -39,7 +39,7 @@ type place struct {
 	lane   int
 }
 
-type member struct{ group, id string }
+type consumerKey struct{ group, id string }
 
 // Registry holds a gateway's consumers.
 type Registry struct {
@@ -47,14 +47,14 @@ type Registry struct {
 	leaving sync.WaitGroup
 
 	mu        sync.RWMutex
-	consumers map[member]*Consumer
+	consumers map[consumerKey]*Consumer
 	joining   int
 	grants    map[place][]*Grant // the slices are immutable
 }
 
 // NewRegistry returns an empty registry.
 func NewRegistry(clients *pool.Pool) *Registry {
-	return &Registry{clients: clients, consumers: map[member]*Consumer{}, grants: map[place][]*Grant{}}
+	return &Registry{clients: clients, consumers: map[consumerKey]*Consumer{}, grants: map[place][]*Grant{}}
 }
 
 // Spec describes a consumer.
@@ -84,7 +84,7 @@ func (r *Registry) Join(ctx context.Context, spec Spec) (*Consumer, error) {
 
 	r.mu.Lock()
 	r.joining--
-	key := member{spec.Group, spec.ID}
+	key := consumerKey{spec.Group, spec.ID}
 	replaced := r.consumers[key]
 	if err == nil {
 		r.consumers[key] = c
@@ -112,7 +112,7 @@ func (r *Registry) reserve() bool {
 // Find returns a consumer that is still in its group.
 func (r *Registry) Find(group, id string) (*Consumer, error) {
 	r.mu.RLock()
-	c := r.consumers[member{group, id}]
+	c := r.consumers[consumerKey{group, id}]
 	r.mu.RUnlock()
 	if c == nil {
 		return nil, kerr.UnknownMemberID
@@ -156,7 +156,7 @@ func (r *Registry) remove(c *Consumer) {
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if key := (member{c.Group, c.ID}); r.consumers[key] == c {
+	if key := (consumerKey{c.Group, c.ID}); r.consumers[key] == c {
 		delete(r.consumers, key)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lane"
 )
 
 const (
@@ -22,8 +21,8 @@ const (
 	// maxItems bounds a batch's records and headers together, since each takes far
 	// more room in memory than on the wire.
 	maxItems = 250_000
-	// MaxMillis is the last time that fits an event's timestamp.
-	MaxMillis = math.MaxInt64 / int64(time.Millisecond)
+	// maxMillis is the last time that fits an event's timestamp.
+	maxMillis = math.MaxInt64 / int64(time.Millisecond)
 
 	// Places in a batch's head.
 	lengthEnd = 12
@@ -127,17 +126,12 @@ func (r *reader) record(e *tallylog.Event) error {
 	switch {
 	case !b.Ok() || len(b.Src) > 0:
 		return errMalformed
-	case Size(e) > tallylog.MaxEventSize:
-		return fmt.Errorf("it has %d bytes, and the most is %d: %w", Size(e), tallylog.MaxEventSize, kerr.MessageTooLarge)
-	case millis < -MaxMillis || millis > MaxMillis:
+	case e.Size() > tallylog.MaxEventSize:
+		return fmt.Errorf("it has %d bytes, and the most is %d: %w", e.Size(), tallylog.MaxEventSize, kerr.MessageTooLarge)
+	case millis < -maxMillis || millis > maxMillis:
 		return fmt.Errorf("its timestamp is not between the years 1678 and 2262: %w", kerr.InvalidTimestamp)
 	case millis != -1: // which stands for none
 		e.Timestamp = time.UnixMilli(millis)
 	}
 	return nil
-}
-
-// Size is what counts against tallylog.MaxEventSize.
-func Size(e *tallylog.Event) int {
-	return (&lane.Fields{Key: e.Key, Value: e.Value, Headers: e.Headers}).Size()
 }

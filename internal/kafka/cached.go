@@ -1,0 +1,68 @@
+package kafka
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// cached is an answer of the cluster's that many clients share.
+type cached[T any] struct {
+	ask     func(context.Context) (T, error)
+	timeout time.Duration
+
+	mu     sync.Mutex
+	value  T
+	asOf   time.Time // when it was asked for; zero if there is no value yet
+	err    error     // of the last try
+	asking chan struct{}
+}
+
+// since returns a value that was asked for no earlier than a time.
+func (c *cached[T]) since(ctx context.Context, oldest time.Time) (T, error) {
+	for {
+		value, asking := c.latest(oldest)
+		if asking == nil {
+			return value, nil
+		}
+		select {
+		case <-asking:
+		case <-ctx.Done():
+			return value, ctx.Err()
+		}
+		c.mu.Lock()
+		err := c.err
+		c.mu.Unlock()
+		if err != nil {
+			return value, err
+		}
+	}
+}
+
+// latest returns the value at hand. If that is too old it asks again, and asking closes when that ends.
+func (c *cached[T]) latest(oldest time.Time) (value T, asking <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.asOf.After(oldest) {
+		return c.value, nil
+	}
+	if c.asking == nil {
+		c.asking = make(chan struct{})
+		go c.refresh()
+	}
+	return c.value, c.asking
+}
+
+func (c *cached[T]) refresh() {
+	ctx, cancel := context.WithTimeout(context.Background(), c.timeout)
+	defer cancel()
+	began := time.Now()
+	value, err := c.ask(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err = err; err == nil {
+		c.value, c.asOf = value, began
+	}
+	close(c.asking)
+	c.asking = nil
+}
