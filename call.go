@@ -114,11 +114,7 @@ func lookUp[T any](ctx context.Context, c *Client, kind, name string, find func(
 		return found, nil
 	}
 	if _, err := c.describe(ctx); err != nil {
-		if errors.Is(err, ErrRefused) {
-			return nil, fmt.Errorf("cannot look up %s %q: %w", kind, name, err)
-		}
-		// Whatever became of this read, nothing was written.
-		return nil, fmt.Errorf("%w: cannot look up %s %q: %s", ErrRefused, kind, name, err.Error())
+		return nil, fmt.Errorf("cannot look up %s %q: %w", kind, name, unasked(err))
 	}
 	if found := find(c.core.Trust.Cluster(), name); found != nil {
 		return found, nil

@@ -65,7 +65,8 @@ type simSummary struct {
 func (s *simSummary) play(ctx context.Context, progress io.Writer, from, count uint64, failFast bool) {
 	reported := s.began
 	for result := range sim.Seeds(ctx, from, count, runtime.GOMAXPROCS(0)) {
-		if s.add(result); failFast && s.failures > 0 {
+		s.add(result)
+		if failFast && s.failures > 0 {
 			return
 		}
 		if time.Since(reported) >= progressEvery {
@@ -98,7 +99,8 @@ func (s *simSummary) finish() error {
 		fmt.Fprintf(table, "%s\t%d\n", name, s.fired[name])
 	}
 	fmt.Fprintf(table, "%d seeds and %d acknowledged events in %v\n", s.seeds, s.events, time.Since(s.began).Round(time.Second))
-	if slices.Sort(s.recoveries); len(s.recoveries) > 0 {
+	slices.Sort(s.recoveries)
+	if len(s.recoveries) > 0 {
 		percentile := func(p int) time.Duration { return s.recoveries[(len(s.recoveries)-1)*p/100] }
 		fmt.Fprintf(table, "from the last fault until all was appended: p50 %v, p99 %v, worst %v (seed %d)\n",
 			percentile(50), percentile(99), percentile(100), s.slowest.Seed)

@@ -2,12 +2,11 @@ package cli
 
 import (
 	"context"
-	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/server"
 )
 
@@ -25,13 +24,8 @@ On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metric
 /alive and /ready on loopback, 50 ports above its own, unless its settings say otherwise.`,
 		Example: "  tallylog broker --config bank-a/broker.toml",
 	}, func(ctx context.Context, cfg *config.Broker) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
 		if tied {
-			go func() {
-				_, _ = io.Copy(io.Discard, os.Stdin)
-				cancel()
-			}()
+			ctx = devnet.Tied(ctx)
 		}
 		return server.RunBroker(ctx, cfg, a.logger())
 	})

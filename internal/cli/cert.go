@@ -80,7 +80,7 @@ those three files and cluster.toml, and must not be given ca.key.`,
 	})
 }
 
-func holderSettings(id config.IdentityFile, roles identity.Roles, advertise string) (any, error) {
+func holderSettings(id config.IdentityFile, roles identity.Roles, advertise string) (config.HolderFile, error) {
 	switch {
 	case roles.Has(identity.Broker):
 		return nil, errors.New("a member has one broker certificate, which setup init makes and cert renew renews")
@@ -140,7 +140,7 @@ Brokers drop its connections and refuse its requests. Each renewal has a serial 
 of its own, so revoke every one that has not expired.`,
 		Example: "  tallylog cert revoke bank-a/outbox.crt --profile bank-a/ops.toml",
 		Args:    arguments(1),
-		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			serial, err := a.serialOf(args[0])
 			if err != nil {
 				return badInput(err)

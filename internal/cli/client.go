@@ -29,8 +29,8 @@ func (f *clientFlags) profilePath() string { return cmp.Or(f.profile, os.Getenv(
 // clientAction is the body of a command that talks to a cluster.
 type clientAction func(ctx context.Context, c *tallylog.Client, args []string) error
 
-// stream is for commands that may run for ever. They bound each wait themselves.
-func (a *app) stream(do clientAction) func(*cobra.Command, []string) error {
+// connected gives a command a client and no deadline, so it must bound each wait itself.
+func (a *app) connected(do clientAction) func(*cobra.Command, []string) error {
 	return a.run(func(ctx context.Context, args []string) error {
 		c, err := a.connect(ctx)
 		if err != nil {
@@ -49,26 +49,26 @@ func (a *app) connect(ctx context.Context) (*tallylog.Client, error) {
 	if a.timeout <= 0 {
 		return nil, badInputf("--timeout must be above zero")
 	}
-	return a.dial(ctx, a.profilePath())
+	return dial(ctx, a.profilePath())
 }
 
-func (a *app) dial(ctx context.Context, path string) (*tallylog.Client, error) {
+func dial(ctx context.Context, path string) (*tallylog.Client, error) {
 	c, err := tallylog.Dial(ctx, path)
 	return c, badInput(err)
 }
 
-// change is for commands that end within the timeout.
-func (a *app) change(do clientAction) func(*cobra.Command, []string) error {
-	return a.stream(func(ctx context.Context, c *tallylog.Client, args []string) error {
+// timed is connected for commands that end within the timeout.
+func (a *app) timed(do clientAction) func(*cobra.Command, []string) error {
+	return a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		ctx, cancel := context.WithTimeout(ctx, a.timeout)
 		defer cancel()
 		return do(ctx, c, args)
 	})
 }
 
-// query is change for commands that write nothing, and so have no outcome to be unsure of.
+// query is timed for commands that write nothing, and so have no outcome to be unsure of.
 func (a *app) query(do clientAction) func(*cobra.Command, []string) error {
-	return a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+	return a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		return unwritten(do(ctx, c, args))
 	})
 }

@@ -29,7 +29,7 @@ The page has no login, and shows no event's key or value. To see it from another
 machine, forward its port with ssh, or put it behind a proxy that checks who asks.`,
 		Example: "  tallylog console\n  tallylog console --listen :8080 --host console.bank-a.example",
 		Args:    arguments(0),
-		RunE: a.stream(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, _ []string) error {
 			listener, err := listenLocally(address)
 			if err != nil {
 				return badInputf("--listen: %w", err)

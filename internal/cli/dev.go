@@ -157,7 +157,7 @@ func startDevBroker(dir devnet.Dir, m int, ended func(error)) (*devnet.Process, 
 // awaitDev prints the ready line once all brokers vote and an empty batch has gone
 // the whole way of an append.
 func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
-	c, err := a.dial(ctx, dir.Profile())
+	c, err := dial(ctx, dir.Profile())
 	if err != nil {
 		return err
 	}

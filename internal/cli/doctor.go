@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,28 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/disk"
 )
 
-// Past these, a cluster still gives right answers, but slowly.
-const (
-	maxRoundTrip = 250 * time.Millisecond
-	maxSkew      = time.Second
-	maxSync      = 50 * time.Millisecond
-)
-
 const thisMachine = "(here)"
-
-// checkup is the outcome of one of the doctor's checks.
-type checkup struct {
-	Check   string `json:"check"`
-	Subject string `json:"subject"`
-	OK      bool   `json:"ok"`
-	Found   string `json:"found"`
-	Fix     string `json:"fix,omitempty"`
-}
-
-func (c checkup) passes(ok bool, fix string) checkup {
-	c.OK, c.Fix = ok, when(!ok, fix)
-	return c
-}
 
 func (a *app) doctor() *cobra.Command {
 	var folder string
@@ -110,18 +88,6 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 	return all
 }
 
-func checkRelay(relay tallylog.RelayInfo, err error) checkup {
-	c := checkup{Check: "relay", Subject: relay.Member, Found: relay.Address + " answers"}
-	if err != nil {
-		c.Found = err.Error()
-	}
-	return c.passes(err == nil, reachFix(relay.Address))
-}
-
-func reachFix(address string) string {
-	return "see that it runs, and that " + address + " is open to this machine"
-}
-
 func examine(status tallylog.Status) []checkup {
 	var all []checkup
 	var slowest time.Duration
@@ -141,44 +107,6 @@ func examine(status tallylog.Status) []checkup {
 	}
 	return all
 }
-
-// checkLinks leaves out the brokers that are down for all, which have a row of their own.
-func checkLinks(status tallylog.Status, b tallylog.BrokerStatus) checkup {
-	var faults []string
-	var slowest time.Duration
-	for _, peer := range status.Brokers {
-		if peer.ID != b.ID && peer.State != tallylog.Unreachable && !b.Hears(peer.ID) {
-			faults = append(faults, "none to "+peer.Member)
-		}
-	}
-	for _, link := range b.Links {
-		if slowest = max(slowest, link.RoundTrip.Duration); link.RoundTrip.Duration > maxRoundTrip {
-			faults = append(faults, brief(link.RoundTrip.Duration)+" to "+status.Brokers[link.Broker].Member)
-		}
-	}
-	found := cmp.Or(strings.Join(faults, ", "), fmt.Sprintf("%d up, the slowest %s", len(b.Links), brief(slowest)))
-	return checkup{Check: "links", Subject: b.Member, Found: found}.passes(faults == nil, "check the network and firewalls at both ends")
-}
-
-// checkClock allows for an answer having been made at any time in its round trip.
-func checkClock(subject string, ahead, roundTrip time.Duration) checkup {
-	found := brief(ahead.Abs()) + " ahead of the brokers' middle clock"
-	if ahead < 0 {
-		found = brief(ahead.Abs()) + " behind the brokers' middle clock"
-	}
-	return checkup{Check: "clock", Subject: subject, Found: found}.passes(ahead.Abs()-roundTrip/2 <= maxSkew, "run NTP")
-}
-
-func checkSync(subject string, takes time.Duration) checkup {
-	return checkup{Check: "sync", Subject: subject, Found: "takes " + brief(takes)}.passes(takes <= maxSync, "use a faster disk, or one of its own")
-}
-
-func checkCertificate(subject string, expires time.Time) checkup {
-	return checkup{Check: "certificate", Subject: subject, Found: "expires " + cellText(expires)}.
-		passes(time.Until(expires) >= config.ExpiryWarning, "run tallylog cert renew")
-}
-
-func brief(d time.Duration) string { return fmt.Sprintf("%.1f ms", d.Seconds()*1000) }
 
 func (a *app) printCheckups(all []checkup) error {
 	failed := 0

@@ -56,7 +56,7 @@ func (h history[T]) command(a *app, name, short, example string) *cobra.Command 
 	f.Uint64Var(&filter.Worker, "worker", 0, "only this worker's `ID`")
 	f.StringVar(&filter.Member, "member", "", "only this `MEMBER`'s workers")
 	f.Var(&since, "since", "only from this "+timeUsage)
-	cmd.RunE = a.stream(func(ctx context.Context, c *tallylog.Client, args []string) error {
+	cmd.RunE = a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		filter.Group, filter.Since = args[0], since.Time
 		given(cmd, "lane", &filter.Lane, lane)
 		given(cmd, "offset", &filter.Offset, offset)

@@ -28,7 +28,7 @@ A broker repairs such problems from its peers once it is started.`,
 				return err
 			}
 			report := newFolderReport(found)
-			if err := a.print(report, report.table); err != nil || len(report.Problems) == 0 {
+			if err := a.print(report, report.print); err != nil || len(report.Problems) == 0 {
 				return err
 			}
 			return fmt.Errorf("%s has problems, which the broker repairs from its peers once it is started", args[0])
@@ -90,7 +90,7 @@ func newFolderReport(in *store.Inspection) folderReport {
 	}
 }
 
-func (r folderReport) table(t *table) {
+func (r folderReport) print(t *table) {
 	if r.folderLabel != nil {
 		t.row("broker", r.Broker)
 		t.row("cluster", r.Cluster)

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog"
 )
 
 // maxLine has room for the largest event with every byte escaped in JSON.
-const maxLine = 8 * lane.MaxEventSize
+const maxLine = 8 * tallylog.MaxEventSize
 
-var errEventSize = fmt.Errorf("an event's key, value and headers may have %d bytes (1 MiB) in all", lane.MaxEventSize)
+var errEventSize = fmt.Errorf("an event's key, value and headers may have %d bytes (1 MiB) in all", tallylog.MaxEventSize)
 
 // lines reads numbered lines that end in LF, CRLF or the end of the input.
 type lines struct {

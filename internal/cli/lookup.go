@@ -100,7 +100,7 @@ func (k kind[T]) complete(a *app) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
 		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 		defer cancel()
-		c, err := a.dial(ctx, a.profilePath())
+		c, err := dial(ctx, a.profilePath())
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}

@@ -36,7 +36,7 @@ With --resume, a second run on the same input goes on from exactly that place.`,
 		Args:              arguments(1),
 		ValidArgsFunction: topics.complete(a),
 		PreRunE:           func(*cobra.Command, []string) error { return flags.check() },
-		RunE: a.stream(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			return a.runProduce(ctx, c, args[0], flags)
 		}),
 	}

@@ -3,8 +3,6 @@ package cli
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
@@ -13,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lane"
 )
 
 const (
@@ -162,7 +159,7 @@ func (p *production) gather() (numbers []uint64, events []tallylog.Event, err er
 		if err != nil {
 			return numbers, events, badInputf("line %d: %w; it and later lines were not sent", p.input.number, err)
 		}
-		p.take(line)
+		p.addToSum(line)
 		numbers, events, size = append(numbers, p.input.number), append(events, event), size+len(line)
 	}
 	return numbers, events, nil
@@ -183,48 +180,8 @@ func (p *production) parse(line []byte, e *tallylog.Event) error {
 			return err
 		}
 	}
-	if fields := (lane.Fields{Key: e.Key, Value: e.Value, Headers: e.Headers}); fields.Size() > lane.MaxEventSize {
+	if e.Size() > tallylog.MaxEventSize {
 		return errEventSize
 	}
-	return nil
-}
-
-// take adds a line to the sum. Blank ones are left out, since JSON input skips them.
-func (p *production) take(line []byte) {
-	if p.sum != nil && len(bytes.TrimSpace(line)) > 0 {
-		p.sum.Write(line)
-		p.sum.Write([]byte{'\n'})
-	}
-}
-
-// cursor names the input up to a line, so that other input cannot pass for it.
-func (p *production) cursor(line uint64) []byte {
-	if p.sum == nil {
-		return nil
-	}
-	return p.sum.Sum(binary.BigEndian.AppendUint64(nil, line))
-}
-
-func (p *production) skipAppended() error {
-	if p.resume == "" {
-		return nil
-	}
-	p.sum = sha256.New()
-	fmt.Fprintln(p.sum, p.topic.Name)
-	cursor := p.producer.Cursor()
-	if len(cursor) == 0 {
-		return nil
-	}
-	for len(cursor) >= 8 && p.input.number < binary.BigEndian.Uint64(cursor) {
-		line, err := p.input.next()
-		if err != nil {
-			break
-		}
-		p.take(line)
-	}
-	if !bytes.Equal(cursor, p.cursor(p.input.number)) {
-		return badInputf("producer %q has appended other input, or to another topic: give --resume a new name", p.resume)
-	}
-	note("resuming after line %d", p.input.number)
 	return nil
 }

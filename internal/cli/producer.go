@@ -49,7 +49,7 @@ func (a *app) producerForget() *cobra.Command {
 	return &cobra.Command{
 		Use: "forget NAME", Short: "Fence one of your member's producers, and drop its name and cursor",
 		Example: "  tallylog producer forget monday", Args: arguments(1),
-		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			// The cluster would forget any name, and so hide a misspelt one.
 			own, err := c.Producers(ctx, c.Member())
 			if err != nil {

@@ -24,7 +24,7 @@ type drafter func(ctx context.Context, c *tallylog.Client, args []string) (tally
 func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 	var reason string
 	cmd.Flags().StringVar(&reason, "note", "", "`TEXT` for the members who will judge the proposal")
-	cmd.RunE = a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+	cmd.RunE = a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		change, err := draft(ctx, c, args)
 		if err != nil {
 			return unwritten(err)
@@ -103,7 +103,7 @@ func (a *app) proposalShow() *cobra.Command {
 func (a *app) proposalApprove() *cobra.Command {
 	return &cobra.Command{
 		Use: "approve ID", Short: "Approve a proposal for your member", Example: "  tallylog proposal approve $ID", Args: arguments(1),
-		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			p, err := c.Admin().Approve(ctx, args[0])
 			if err != nil {
 				return err
@@ -116,7 +116,7 @@ func (a *app) proposalApprove() *cobra.Command {
 func (a *app) proposalWithdraw() *cobra.Command {
 	return &cobra.Command{
 		Use: "withdraw ID", Short: "Take back your member's approval, or its own proposal", Example: "  tallylog proposal withdraw $ID", Args: arguments(1),
-		RunE: a.change(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			if err := c.Admin().Withdraw(ctx, args[0]); err != nil {
 				return err
 			}

@@ -1,4 +1,4 @@
-// Package cli is the tallylog command. Each command has a file. Data goes to standard
+// Package cli is the tallylog command. Each command has files named for it. Data goes to standard
 // output and all else to standard error, and text that members chose is printed
 // through a table or as JSON, so that it cannot drive the terminal.
 package cli
@@ -59,16 +59,16 @@ written), 4 outcome unknown.`
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print JSON, one value a line")
 	a.addClientFlags(root)
 
-	section(root, "Events", a.produce(), a.consume())
-	section(root, "Inspecting and changing the cluster", a.status(), a.doctor(), a.console(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal())
-	section(root, "Disputes", a.prove(), a.verify())
-	section(root, "Servers", a.dev(), a.broker(), a.relay(), a.kafka(), a.inspect())
-	section(root, "Keys", a.setup(), a.cert())
+	helpSection(root, "Events", a.produce(), a.consume())
+	helpSection(root, "Inspecting and changing the cluster", a.status(), a.doctor(), a.console(), a.topic(), a.group(), a.producer(), a.member(), a.cluster(), a.proposal())
+	helpSection(root, "Disputes", a.prove(), a.verify())
+	helpSection(root, "Servers", a.dev(), a.broker(), a.relay(), a.kafka(), a.inspect())
+	helpSection(root, "Keys", a.setup(), a.cert())
 	root.AddCommand(a.version())
 	return root
 }
 
-func section(root *cobra.Command, title string, commands ...*cobra.Command) {
+func helpSection(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 	for _, cmd := range commands {
 		cmd.GroupID = title

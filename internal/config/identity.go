@@ -32,6 +32,11 @@ type IdentityFile struct {
 	CredentialFile
 }
 
+// HolderFile is the settings of a certificate's holder: a BrokerFile, RelayFile or ProfileFile.
+type HolderFile interface {
+	load(path string, role identity.Roles) (Identity, error)
+}
+
 // Identity is who a process is, and in which cluster.
 type Identity struct {
 	Known

@@ -148,7 +148,8 @@ func (c *Console) askCluster(ctx context.Context) {
 	info, err := c.client.DescribeCluster(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cluster.set(info, err); err != nil {
+	c.cluster.set(info, err)
+	if err != nil {
 		return
 	}
 	for _, name := range c.watched.Keys() {

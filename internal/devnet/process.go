@@ -1,7 +1,9 @@
 package devnet
 
 import (
+	"context"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"sync"
@@ -20,7 +22,7 @@ type Process struct {
 }
 
 // Start runs cmd with its output appended to a log file. Its standard input is a pipe
-// that closes when this process ends, however it ends, so that it need not be orphaned.
+// that closes when this process ends, however it ends, so that it can be Tied.
 func Start(cmd *exec.Cmd, logPath string) (*Process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -71,4 +73,14 @@ func Stop(processes ...*Process) {
 		})
 	}
 	wg.Wait()
+}
+
+// Tied is for a process that Start started. Its context ends when the parent does.
+func Tied(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // any end of the input will do
+		cancel()
+	}()
+	return ctx
 }

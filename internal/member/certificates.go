@@ -30,7 +30,7 @@ func (f *Folder) Identity(name string) config.IdentityFile {
 }
 
 // Issue writes NAME.key, NAME.crt, and the holder's settings as NAME.toml.
-func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration, settings any) (identity.Peer, error) {
+func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration, settings config.HolderFile) (identity.Peer, error) {
 	if err := cmp.Or(identity.CheckName("certificate", name), checkValidity(validity)); err != nil {
 		return identity.Peer{}, err
 	}

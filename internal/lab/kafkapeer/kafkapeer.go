@@ -99,7 +99,8 @@ func (p Peer) Work(ctx context.Context, w scenario.Worker, handle tallylog.Handl
 		}
 		err = fetches.Err()
 		fetches.EachPartition(func(lane kgo.FetchTopicPartition) {
-			if fill(&batch, lane.Records, epochHeader); len(batch.Events) > 0 {
+			fill(&batch, lane.Records, epochHeader)
+			if len(batch.Events) > 0 {
 				err = errors.Join(err, handle(ctx, batch))
 			}
 		})

@@ -97,7 +97,8 @@ func (n tapped) opened(ch transport.Channel, c link, open transport.Opener) tran
 	}
 	if closed := handler.Closed; t.closed != nil {
 		handler.Closed = func(err error) {
-			if t.closed(); closed != nil {
+			t.closed()
+			if closed != nil {
 				closed(err)
 			}
 		}

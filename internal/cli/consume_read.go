@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog"
+)
+
+// consumption is one run of consume.
+type consumption struct {
+	consumeFlags
+	app    *app
+	client *tallylog.Client
+	out    *sink
+	// ranges are the topic's lanes as they were at the start.
+	ranges []tallylog.LaneRange
+	// handoffDeadline is the group's, if there is one.
+	handoffDeadline time.Duration
+}
+
+func (r *consumption) run(ctx context.Context, topic string) error {
+	if err := r.open(ctx, topic); err != nil {
+		return r.ended(ctx, err)
+	}
+	if r.group != "" {
+		return r.work(ctx)
+	}
+	return cmp.Or(r.read(ctx, topic), r.out.flush())
+}
+
+func (r *consumption) open(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
+	defer cancel()
+	cluster, topic, err := topics.fetch(ctx, r.client, name)
+	if err != nil {
+		return err
+	}
+	for _, lane := range r.lanes {
+		if err := checkLane(topic, lane); err != nil {
+			return badInput(err)
+		}
+	}
+	if r.group != "" {
+		group, err := groups.find(cluster, r.group)
+		if err != nil {
+			return err
+		}
+		if group.Topic != name {
+			return badInputf("group %s works on topic %s, not %s", group.Name, group.Topic, name)
+		}
+		r.handoffDeadline = group.HandoffDeadline.Duration
+	}
+	r.ranges, err = r.client.DescribeTopic(ctx, name)
+	return err
+}
+
+// span also returns how many events it holds at most, or 0 if it has no end.
+func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
+	span = tallylog.Span{Topic: topic, Since: r.since.Time, From: map[int]uint64{}, To: map[int]uint64{}}
+	for _, l := range r.ranges {
+		if r.lanes != nil && !slices.Contains(r.lanes, l.Lane) {
+			continue
+		}
+		span.Lanes = append(span.Lanes, l.Lane)
+		from, given := r.offset.in(l)
+		if given {
+			span.From[l.Lane] = from
+		}
+		if r.untilEnd {
+			span.To[l.Lane] = max(from, l.End)
+			total += int64(span.To[l.Lane] - from)
+		}
+	}
+	return span, total
+}
+
+func (r *consumption) read(ctx context.Context, topic string) error {
+	span, total := r.span(topic)
+	bar := newProgress("reading", total, true)
+	defer bar.finish()
+	reading, watchdog := r.app.watch(ctx)
+	defer watchdog.close()
+	// Only events that are known to exist must come in time.
+	if !r.untilEnd {
+		watchdog.pause()
+	}
+
+	left := cmp.Or(r.count, math.MaxUint64)
+	for records, err := range r.client.ReadBatches(reading, span) {
+		if err != nil {
+			return r.ended(ctx, watchdog.explain(err))
+		}
+		watchdog.pause()
+		records = records[:min(uint64(len(records)), left)]
+		text, err := r.format(records, nil)
+		if err == nil {
+			_, err = r.out.Write(text)
+		}
+		if err != nil {
+			return err
+		}
+		if left -= uint64(len(records)); left == 0 {
+			break
+		}
+		bar.add(len(records))
+		if r.untilEnd {
+			watchdog.resume()
+		}
+	}
+	return nil
+}
+
+// ended treats an interruption as the usual end of a stream that has no other.
+func (r *consumption) ended(ctx context.Context, err error) error {
+	switch {
+	case ctx.Err() == nil:
+		return err
+	case r.untilEnd && r.group == "":
+		return errors.New("interrupted before the end")
+	}
+	return nil
+}
+
+func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, error) {
+	var text bytes.Buffer
+	encoder := newEncoder(&text)
+	for i := range records {
+		record := &records[i]
+		if r.app.json {
+			if err := encoder.Encode(newRecordLine(record, epoch)); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if r.keySep != "" && record.Key != nil {
+			text.Write(r.shown(record.Key))
+			text.WriteString(r.keySep)
+		}
+		text.Write(r.shown(record.Value))
+		text.WriteByte('\n')
+	}
+	return text.Bytes(), nil
+}
+
+// shown keeps other members' bytes from driving a terminal. A pipe gets them as they are.
+func (r *consumption) shown(b []byte) []byte {
+	if r.out.terminal {
+		return []byte(printable(string(b)))
+	}
+	return b
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/tallyway/tallylog"
+)
+
+type groupView struct {
+	Version uint64 `json:"version"`
+	lagView
+	Lanes     []groupLaneView `json:"lanes"`
+	Workers   []workerView    `json:"workers"`
+	Penalties []penaltyView   `json:"penalties"`
+}
+
+// lagView counts uncommitted events, and gives the age of the oldest.
+type lagView struct {
+	Lag        uint64  `json:"lag"`
+	LagSeconds seconds `json:"lag_seconds"`
+}
+
+func (v *lagView) add(other lagView) {
+	v.Lag, v.LagSeconds = v.Lag+other.Lag, max(v.LagSeconds, other.LagSeconds)
+}
+
+// seconds is a duration that is a number in JSON.
+type seconds time.Duration
+
+func (s seconds) MarshalJSON() ([]byte, error) {
+	return strconv.AppendFloat(nil, time.Duration(s).Seconds(), 'f', 3, 64), nil
+}
+
+func (s seconds) String() string { return time.Duration(s).Round(time.Millisecond).String() }
+
+type groupLaneView struct {
+	Lane int `json:"lane"`
+	// Owner is nil, or the worker's id.
+	Owner     *uint64 `json:"owner"`
+	Epoch     uint64  `json:"epoch"`
+	Committed uint64  `json:"committed"`
+	End       uint64  `json:"end"`
+	lagView
+	Moving  tallylog.Cause `json:"moving,omitempty"`
+	Trouble string         `json:"trouble,omitempty"`
+}
+
+type workerView struct {
+	ID      uint64 `json:"id"`
+	Member  string `json:"member"`
+	Name    string `json:"name"`
+	Leaving bool   `json:"leaving"`
+	Lanes   int    `json:"lanes"`
+	lagView
+}
+
+type penaltyView struct {
+	Member  string  `json:"member"`
+	Strikes int     `json:"strikes"`
+	Wait    seconds `json:"wait_seconds"`
+	Reason  string  `json:"reason"`
+}
+
+func newGroupView(info *tallylog.GroupInfo) groupView {
+	v := groupView{Version: info.Version, Workers: make([]workerView, len(info.Workers)), Penalties: []penaltyView{}}
+	workers := make(map[uint64]*workerView)
+	for i, w := range info.Workers {
+		v.Workers[i] = workerView{ID: w.ID, Member: w.Member, Name: w.Name, Leaving: w.Leaving}
+		workers[w.ID] = &v.Workers[i]
+	}
+	for _, l := range info.Lanes {
+		lane := groupLaneView{l.Lane, nil, l.Epoch, l.Committed, l.End, lagView{l.End - l.Committed, seconds(l.Lag)}, l.Moving, l.Trouble}
+		if owner := workers[l.Owner]; owner != nil {
+			lane.Owner = &owner.ID
+			owner.Lanes++
+			owner.add(lane.lagView)
+		}
+		v.add(lane.lagView)
+		v.Lanes = append(v.Lanes, lane)
+	}
+	for _, p := range info.Penalties {
+		v.Penalties = append(v.Penalties, penaltyView{p.Member, p.Strikes, seconds(p.Wait), p.Reason})
+	}
+	return v
+}
+
+// print puts the summary last, where it stays on the screen.
+func (v groupView) print(t *table) {
+	t.row("LANE", "OWNER", "EPOCH", "COMMITTED", "END", "LAG", "OLDEST")
+	for _, l := range v.Lanes {
+		var owner any = "-"
+		if l.Owner != nil {
+			owner = *l.Owner
+		}
+		t.row(l.Lane, owner, l.Epoch, l.Committed, l.End, l.Lag, l.LagSeconds, when(l.Moving != "", fmt.Sprintf("moving (%s) ", l.Moving))+l.Trouble)
+	}
+	for i, w := range v.Workers {
+		if i == 0 {
+			t.section("WORKER", "MEMBER", "NAME", "LANES", "LAG", "OLDEST")
+		}
+		t.row(w.ID, w.Member, w.Name, w.Lanes, w.Lag, w.LagSeconds, when(w.Leaving, "leaving"))
+	}
+	for i, p := range v.Penalties {
+		if i == 0 {
+			t.section("PENALISED", "STRIKES", "NEXT LANE IN", "REASON")
+		}
+		t.row(p.Member, p.Strikes, p.Wait, p.Reason)
+	}
+	t.section("VERSION", "WORKERS", "LAG", "OLDEST")
+	t.row(v.Version, len(v.Workers), v.Lag, v.LagSeconds)
+}
