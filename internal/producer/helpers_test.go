@@ -32,23 +32,38 @@ type sender struct {
 	longest, last time.Duration
 }
 
-type countingNetwork struct {
+// tappedNetwork counts dials of relays, and lets edits change what they send.
+type tappedNetwork struct {
 	transport.Network
 	dials *int
+	edits []func(*wire.ToProducer)
 }
 
-func (n countingNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
-	if ch.Name == producer.Channel.Name {
-		*n.dials++
+func (n tappedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	if ch.Name != producer.Channel.Name {
+		n.Network.Dial(l, ch, to, open, failed)
+		return
 	}
-	n.Network.Dial(l, ch, to, open, failed)
+	*n.dials++
+	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler {
+		h := open(c)
+		if receive := h.Receive; receive != nil {
+			h.Receive = transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+				for _, edit := range n.edits {
+					edit(m)
+				}
+				return receive(transport.Frame{Head: wire.Encode(m)})
+			})
+		}
+		return h
+	}, failed)
 }
 
-func open(t *testing.T, c *brokertest.Cluster, member wire.MemberID, name string) *sender {
+func open(t *testing.T, c *brokertest.Cluster, member wire.MemberID, name string, edits ...func(*wire.ToProducer)) *sender {
 	t.Helper()
 	s := &sender{t: t, cluster: c, lane: uint32(member)}
 	s.core, _ = c.Client(member, identity.Producer)
-	s.core.Network = countingNetwork{s.core.Network, &s.dials}
+	s.core.Network = tappedNetwork{s.core.Network, &s.dials, edits}
 	resolved := func(*producer.Batch) { s.longest, s.last = max(s.longest, c.Elapsed()-s.last), c.Elapsed() }
 	producer.Open(producer.Config{Client: s.core, Name: name, Resolved: resolved}, 5*time.Second, func(p *producer.Producer, err error) {
 		if err != nil {

@@ -154,32 +154,10 @@ func TestAnEmbeddedRelayThatIsNotAtItsBrokersAddressIsNeverDialled(t *testing.T)
 	}
 }
 
-// pacingNetwork makes every relay ask for one pace.
-type pacingNetwork struct {
-	transport.Network
-	pace int64
-}
-
-func (n pacingNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
-	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler {
-		h := open(c)
-		if receive := h.Receive; ch.Name == producer.Channel.Name {
-			h.Receive = transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
-				m.Pace = n.pace
-				return receive(transport.Frame{Head: wire.Encode(m)})
-			})
-		}
-		return h
-	}, failed)
-}
-
 func TestNoPaceThatARelayAsksForStopsAProducer(t *testing.T) {
 	for _, pace := range []int64{math.MinInt64, math.MaxInt64} {
 		c := start(t)
-		s := open(t, c, 0, "")
-		s.core.Network = pacingNetwork{s.core.Network, pace}
-		c.RunFor(100 * time.Millisecond)
-		c.Nodes[0].Machine.Reset(1) // so that it dials again
+		s := open(t, c, 0, "", func(m *wire.ToProducer) { m.Pace = pace })
 		load(c, 200*time.Millisecond, s)
 		s.expectAllOnceInOrder()
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -88,24 +87,21 @@ func (r *route) dial(to *wire.StreamInfo) {
 }
 
 func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error) {
-	var result *wire.BatchResult
-	if m.Result != nil {
-		result = new(wire.BatchResult)
-		if _, err := r.p.cfg.Client.Trust.Cluster().OpenProven(proof.KindBatchResult, m.Result, result); err != nil {
-			return nil, err
-		}
+	results, err := openResults(r.p.cfg.Client.Trust.Cluster(), m)
+	if err != nil {
+		return nil, err
 	}
 	return func() {
 		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
-		if result == nil {
-			// Only its own member's relay is believed when it says to wait.
-			if r.current != nil && !r.guest() {
-				r.watch.heard = r.p.loop.Now()
-			}
-			return
+		// Only its own member's relay is believed when it says to wait.
+		if len(results) == 0 && r.current != nil && !r.guest() {
+			r.watch.heard = r.p.loop.Now()
 		}
-		if err := r.p.settle(result); err != nil {
-			trouble(err)
+		for _, result := range results {
+			if err := r.p.settle(result); err != nil {
+				trouble(err)
+				return
+			}
 		}
 	}, nil
 }

@@ -44,12 +44,13 @@ func (w *watch) answered(b *Batch) {
 
 func (w *watch) patience() time.Duration { return min(max(2*w.typical, minPatience), maxPatience) }
 
-// overdue is how much longer than usual the oldest batch has waited.
+// overdue is how far the oldest batch has waited past twice the usual time. Less
+// means nothing, since a relay sends several results together.
 func (w *watch) overdue() time.Duration {
 	if len(w.p.inFlight) == 0 {
 		return 0
 	}
-	return w.p.loop.Now().Sub(w.p.inFlight[0].sentAt) - w.typical
+	return w.p.loop.Now().Sub(w.p.inFlight[0].sentAt) - 2*w.typical
 }
 
 // silence is how long the relay has owed an answer and given none.

@@ -113,8 +113,12 @@ func (r *Relay) heard(b *broker, s *stream, status *wire.StreamStatus, claims []
 		}
 		b.send(s)
 	}
+	settled := s.settled.Load()
 	for _, c := range claims {
 		s.count(c)
+	}
+	if s.settled.Load() > settled {
+		r.tellDue()
 	}
 	s.pack()
 	r.throttle()

@@ -88,6 +88,9 @@ type producerConn struct {
 	member *member
 	told   time.Time
 	gone   bool
+	// unanswered counts its batches here that have no result yet.
+	unanswered int
+	gathered   gathered
 }
 
 // drop makes the producer send again all that is unanswered.
@@ -101,7 +104,7 @@ func (r *Relay) openProducer(c transport.Conn) transport.Handler {
 	p := &producerConn{conn: c, member: r.members[peer.Member]}
 	p.member.producers = append(p.member.producers, p)
 	p.member.valve.Add(c)
-	r.tell(p, nil)
+	r.tell(p)
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
 			b, err := batch.Parse(f.Body)
@@ -127,6 +130,7 @@ func (r *Relay) accept(from wire.MemberID, s sent) {
 		s.from.drop()
 		return
 	}
+	s.from.unanswered++
 	s.from.member.charge(s.batch)
 	r.waiting.Push(from, s, len(s.batch.Bytes))
 	if r.stream != nil {
@@ -162,14 +166,17 @@ func (r *Relay) reassure() {
 	left := maxReassured
 	for _, p := range host.producers {
 		if now.Sub(p.told) >= tickEvery && left > 0 {
-			r.tell(p, nil)
+			r.tell(p)
 			left--
 		}
 	}
 }
 
-// tell sends a producer its pace, and a result unless that is nil.
-func (r *Relay) tell(p *producerConn, result *wire.Proven) {
-	p.told = r.loop.Now()
-	transport.Send(p.conn, &wire.ToProducer{Result: result, Pace: int64(p.member.pace(r.pace))})
+// affordable is the most spacing that is of any use: a few producers cost little
+// however often they send.
+func (r *Relay) affordable() (spacing time.Duration) {
+	for _, m := range r.members {
+		spacing += time.Duration(len(m.producers)) * spacingPerProducer
+	}
+	return spacing
 }

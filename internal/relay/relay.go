@@ -105,6 +105,7 @@ func (r *Relay) replaceStream(why string) {
 
 func (r *Relay) tick() {
 	r.publishFigures()
+	r.tellDue()
 	if r.stream == nil {
 		return
 	}

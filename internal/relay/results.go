@@ -71,12 +71,10 @@ func (s *stream) count(c claim) {
 	}
 	// Earlier bundles go first, so that no producer sees results out of order.
 	s.settle(b.number)
+	proven := &provenBundle{c, roots}
 	for i, waiting := range b.batches {
 		waiting.release()
-		if p := waiting.from; !p.gone {
-			result := &wire.Proven{Leaf: c.outcome.Results[i], Path: proof.Join(c.tree.Path(i), c.outcome.Path), Roots: roots}
-			s.relay.tell(p, result)
-		}
+		s.relay.answer(waiting, proven, i)
 	}
 	b.batches, s.lastResult = nil, s.relay.loop.Now()
 	s.settle(b.number + 1)

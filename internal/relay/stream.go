@@ -165,11 +165,7 @@ func (s *stream) settle(next uint64) {
 
 func (s *stream) spacing(perTrip time.Duration) time.Duration {
 	distance := min(s.best, s.typical)
-	var affordable time.Duration
-	for _, m := range s.relay.members {
-		affordable += time.Duration(len(m.producers)) * spacingPerProducer
-	}
-	return min(min(distance/perTrip, distantSpacing)+(s.typical-distance)/perTrip, affordable, maxSpacing)
+	return min(min(distance/perTrip, distantSpacing)+(s.typical-distance)/perTrip, s.relay.affordable(), maxSpacing)
 }
 
 func (s *stream) congested() bool {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -48,6 +49,10 @@ func (m *Machine) executeBatch(env group.Env, b *batch.Batch, bundle uint32) []b
 	r := &m.scratch
 	r.Batch, r.Status = append(r.Batch[:0], b.Hash[:]...), wire.BatchResult_APPENDED
 	r.Offsets = m.appender.accept(&m.lanes, acceptedBatch{b, bundle, s.holder.Member}, r.Offsets[:0])
+	if r.Previous = r.Previous[:0]; b.Acked < b.Sequence && len(s.results) > 0 {
+		previous := proof.Sum(proof.KindBatchResult, s.results[len(s.results)-1])
+		r.Previous = append(r.Previous, previous[:]...)
+	}
 	leaf := wire.Encode(r)
 	m.producers.appended(env, s, b, leaf)
 	return leaf

@@ -58,6 +58,13 @@ func ResultTree(leaves [][]byte) proof.Tree {
 	return proof.NewTree(hashes)
 }
 
+// Follows reports whether a batch's result links to an encoded earlier one, so that
+// a proof of the first proves the second.
+func Follows(result *wire.BatchResult, earlier []byte) bool {
+	hash := proof.Sum(proof.KindBatchResult, earlier)
+	return string(result.GetPrevious()) == string(hash[:])
+}
+
 // Answer is the result of one request.
 type Answer struct {
 	Request identity.RequestID

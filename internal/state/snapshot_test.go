@@ -34,7 +34,7 @@ func history() (*statetest.Log, *statetest.Producer) {
 // Brokers that disagree on this root would stop each other. Once a format is released,
 // a change here needs a new RulesVersion.
 func TestAFixedHistoryHasAFixedRoot(t *testing.T) {
-	const want = "2c1fd81b4346c5c5824d39ec0fb68c4b9002e7d25c7eb44477187af9011af940"
+	const want = "174c095b7f54ffdc21dec0e07bcd6a47b4abd318962b95be00cb2bf2e118b2d6"
 	for _, restarted := range []bool{false, true} {
 		l, p := history()
 		if restarted {

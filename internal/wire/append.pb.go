@@ -24,9 +24,11 @@ const (
 // ToProducer is what a relay sends a producer. A producer's frames have no head,
 // and a batch as their body.
 type ToProducer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        *Proven                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"` // a BatchResult
-	Pace          int64                  `protobuf:"varint,2,opt,name=pace,proto3" json:"pace,omitempty"`    // the least time between small batches
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *Proven                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"` // a BatchResult
+	Pace   int64                  `protobuf:"varint,2,opt,name=pace,proto3" json:"pace,omitempty"`    // the least time between small batches
+	// The BatchResults before it, oldest first. Each is proved by the next one's link to it.
+	Earlier       [][]byte `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *ToProducer) GetPace() int64 {
 		return x.Pace
 	}
 	return 0
+}
+
+func (x *ToProducer) GetEarlier() [][]byte {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // ToIntake is what a relay sends a broker: first the stream, then bundles as bodies.
@@ -384,11 +393,12 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\fsigned.proto\"J\n" +
+	"\fappend.proto\x12\btallylog\x1a\fsigned.proto\"d\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
-	"\x04pace\x18\x02 \x01(\x03R\x04pace\"\"\n" +
+	"\x04pace\x18\x02 \x01(\x03R\x04pace\x12\x18\n" +
+	"\aearlier\x18\x03 \x03(\fR\aearlier\"\"\n" +
 	"\bToIntake\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\"\xaa\x01\n" +
 	"\aToRelay\x12$\n" +

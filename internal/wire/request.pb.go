@@ -1910,11 +1910,14 @@ func (x *TopicInfo) GetEnds() []uint64 {
 
 // BatchResult is the leaf that answers one batch.
 type BatchResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"` // its hash
-	Status        BatchResult_Status     `protobuf:"varint,2,opt,name=status,proto3,enum=tallylog.BatchResult_Status" json:"status,omitempty"`
-	Offsets       []uint64               `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"` // one for each event, in order
-	Refusal       *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Batch   []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"` // its hash
+	Status  BatchResult_Status     `protobuf:"varint,2,opt,name=status,proto3,enum=tallylog.BatchResult_Status" json:"status,omitempty"`
+	Offsets []uint64               `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"` // one for each event, in order
+	Refusal *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The hash of the result of the session's last batch, unless the producer has that
+	// already. So one proof covers a run of results.
+	Previous      []byte `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1973,6 +1976,13 @@ func (x *BatchResult) GetOffsets() []uint64 {
 func (x *BatchResult) GetRefusal() *Refusal {
 	if x != nil {
 		return x.Refusal
+	}
+	return nil
+}
+
+func (x *BatchResult) GetPrevious() []byte {
+	if x != nil {
+		return x.Previous
 	}
 	return nil
 }
@@ -2105,12 +2115,13 @@ const file_request_proto_rawDesc = "" +
 	"\x04idle\x18\a \x01(\x03R\x04idle\"7\n" +
 	"\tTopicInfo\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xe1\x01\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xfd\x01\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +
 	"\aoffsets\x18\x03 \x03(\x04R\aoffsets\x12+\n" +
-	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\"?\n" +
+	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x1a\n" +
+	"\bprevious\x18\x05 \x01(\fR\bprevious\"?\n" +
 	"\x06Status\x12\v\n" +
 	"\aSKIPPED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\v\n" +

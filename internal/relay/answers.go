@@ -1,0 +1,78 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// A message of results costs its producer f+1 signature checks, and no consumer waits
+// for it. So while more are sure to come, results gather and share one proof.
+const (
+	maxAnswerSpacing = 40 * time.Millisecond
+	// These keep what gathers a small part of a producer's window.
+	maxGatheredBytes   = 4 << 10
+	maxGatheredPayload = 1 << 20
+)
+
+// provenBundle is a bundle's results, and the roots of f+1 brokers above them.
+type provenBundle struct {
+	claim
+	roots []*wire.Signed
+}
+
+func (b *provenBundle) prove(i int) *wire.Proven {
+	return &wire.Proven{Leaf: b.outcome.Results[i], Path: proof.Join(b.tree.Path(i), b.outcome.Path), Roots: b.roots}
+}
+
+// gathered is a run of one producer's results, each linked to the one before.
+type gathered struct {
+	leaves         [][]byte
+	bytes, payload int
+	// The last one is that of this batch of this bundle.
+	bundle *provenBundle
+	index  int
+}
+
+func (g *gathered) leadsTo(leaf []byte) bool {
+	var next wire.BatchResult
+	return wire.Decode(leaf, &next) == nil && state.Follows(&next, g.leaves[len(g.leaves)-1])
+}
+
+// answer gives a producer the result of a bundle's batch, now or with later ones.
+func (r *Relay) answer(s sent, b *provenBundle, index int) {
+	p, leaf := s.from, b.outcome.Results[index]
+	g := &p.gathered
+	if len(g.leaves) > 0 && !g.leadsTo(leaf) {
+		r.tell(p)
+	}
+	*g = gathered{append(g.leaves, leaf), g.bytes + len(leaf), g.payload + len(s.batch.Bytes), b, index}
+	if p.unanswered--; p.unanswered == 0 || g.bytes > maxGatheredBytes || g.payload > maxGatheredPayload {
+		r.tell(p)
+	}
+}
+
+// tellDue sends the results that have gathered to the producers whose turn has come.
+func (r *Relay) tellDue() {
+	due := r.loop.Now().Add(-min(r.affordable(), maxAnswerSpacing))
+	for _, m := range r.members {
+		for _, p := range m.producers {
+			if len(p.gathered.leaves) > 0 && !p.told.After(due) {
+				r.tell(p)
+			}
+		}
+	}
+}
+
+// tell sends a producer its pace, and any results that have gathered.
+func (r *Relay) tell(p *producerConn) {
+	m := &wire.ToProducer{Pace: int64(p.member.pace(r.pace))}
+	if g := p.gathered; len(g.leaves) > 0 {
+		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)
+	}
+	p.told, p.gathered = r.loop.Now(), gathered{}
+	transport.Send(p.conn, m)
+}
