@@ -63,6 +63,7 @@ type buffer struct {
 	mu      sync.Mutex
 	batches []*Batch // all but the last are full
 	bytes   int      // of these and those in flight
+	awaited bool     // the producer will look again without being woken
 	room    chan struct{}
 	err     error
 	// The last batch's size is the guess for the next one's.
@@ -124,7 +125,7 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 	}
 	b.size += size
 	bf.bytes += size
-	if fresh || b.size >= fullBytes {
+	if fresh && !bf.awaited || b.size >= fullBytes {
 		bf.wake()
 	}
 	return Ticket{b, len(b.lanes) - len(events), len(b.lanes)}, nil, nil
@@ -148,19 +149,21 @@ func (bf *buffer) open(size, events int) (b *Batch, fresh bool) {
 	return b, true
 }
 
-// take removes the oldest batch if it is full or due. If not, more says whether there is one.
-func (bf *buffer) take(due bool) (b *Batch, more bool) {
+// take removes the oldest batch if it is full or due. A caller for whom none is due
+// yet must come back when one is, since a new batch will not wake it.
+func (bf *buffer) take(due bool) *Batch {
 	bf.mu.Lock()
 	defer bf.mu.Unlock()
-	if len(bf.batches) == 0 {
-		return nil, false
+	if bf.awaited = !due; len(bf.batches) == 0 {
+		return nil
 	}
-	if b = bf.batches[0]; !due && len(bf.batches) == 1 && b.size < fullBytes && bf.err == nil {
-		return nil, true
+	b := bf.batches[0]
+	if !due && len(bf.batches) == 1 && b.size < fullBytes && bf.err == nil {
+		return nil
 	}
 	bf.batches[0], bf.batches = nil, bf.batches[1:]
 	bf.lastBytes, bf.lastEvents = b.size, len(b.lanes)
-	return b, true
+	return b
 }
 
 func (bf *buffer) release(b *Batch) {

@@ -56,6 +56,7 @@ type Producer struct {
 	pace        time.Duration
 	lastSealed  time.Time
 	paceTimer   loop.Timer
+	paceAt      time.Time // when it fires
 	upkeepTimer loop.Timer
 	renewedWith *identity.Credential
 	renewedAt   time.Time
@@ -132,18 +133,30 @@ func (p *Producer) Add(cursor []byte, events []lane.Fields) (Ticket, <-chan stru
 func (p *Producer) flow() {
 	for p.failure == nil && !p.route.draining() && len(p.inFlight) < maxInFlight && p.events < maxInFlightEvents {
 		wait := max(p.pace, p.route.watch.overdue()/2) - p.loop.Now().Sub(p.lastSealed)
-		b, more := p.buffer.take(wait <= 0)
+		b := p.buffer.take(wait <= 0)
 		if b == nil {
-			if more && p.paceTimer == nil {
-				p.paceTimer = p.loop.After(wait, func() {
-					p.paceTimer = nil
-					p.flow()
-				})
+			if wait > 0 {
+				p.flowAfter(wait)
 			}
 			return
 		}
 		p.seal(b)
 	}
+}
+
+// flowAfter makes sure that flow runs again within wait.
+func (p *Producer) flowAfter(wait time.Duration) {
+	at := p.loop.Now().Add(wait)
+	if p.paceTimer != nil {
+		if !at.Before(p.paceAt) {
+			return
+		}
+		p.paceTimer.Stop()
+	}
+	p.paceAt, p.paceTimer = at, p.loop.After(wait, func() {
+		p.paceTimer = nil
+		p.flow()
+	})
 }
 
 func (p *Producer) seal(b *Batch) {

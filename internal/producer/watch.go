@@ -42,7 +42,10 @@ func (w *watch) answered(b *Batch) {
 	w.typical += (w.heard.Sub(b.sentAt) - w.typical) / 8
 }
 
-func (w *watch) patience() time.Duration { return min(max(2*w.typical, minPatience), maxPatience) }
+// patience grows with the pace, since a slow one means many producers, who would all ping at once.
+func (w *watch) patience() time.Duration {
+	return min(max(2*w.typical, 3*w.p.pace, minPatience), maxPatience)
+}
 
 // overdue is how far the oldest batch has waited past twice the usual time. Less
 // means nothing, since a relay sends several results together.

@@ -69,7 +69,8 @@ func (r *Relay) tellDue() {
 
 // tell sends a producer its pace, and any results that have gathered.
 func (r *Relay) tell(p *producerConn) {
-	m := &wire.ToProducer{Pace: int64(p.member.pace(r.pace))}
+	p.pace = r.paceOf(p)
+	m := &wire.ToProducer{Pace: int64(p.pace)}
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)
 	}

@@ -141,7 +141,7 @@ func (r *Relay) followBrokers() {
 		r.replaceStream("the cluster closed it")
 		return
 	}
-	r.pace = max(time.Duration(quorum.Reached(cluster.Witnesses(), paces)), r.stream.spacing(batchesPerTrip))
+	r.pace = r.stream.batchSpacing(time.Duration(quorum.Reached(cluster.Witnesses(), paces)))
 	// With 2f+1, f+1 honest brokers have sent their results, if they ever will.
 	r.stream.settle(quorum.Reached(cluster.Quorum(), executed))
 	r.stream.pack()

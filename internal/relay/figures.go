@@ -25,7 +25,7 @@ func (r *Relay) publishFigures() {
 		}
 	}
 	if s := r.stream; s != nil {
-		f.Outstanding, f.Trip = s.bytes, s.typical
+		f.Outstanding, f.Trip = s.bytes, s.trips.typical
 	}
 	r.figures.Store(&f)
 }

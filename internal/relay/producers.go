@@ -43,6 +43,7 @@ type member struct {
 	own         bool
 	valve       *fair.Valve
 	producers   []*producerConn
+	newcomers   int
 	batches     *rate.Limiter
 	outstanding int // bytes in the stream
 	window      int
@@ -74,20 +75,16 @@ func (m *member) adjust(congested bool) {
 	}
 }
 
-// pace returns the time between batches that keeps the member's producers within bounds.
-func (m *member) pace(relay time.Duration) time.Duration {
-	if m.own {
-		return relay
-	}
-	return max(relay, time.Duration(len(m.producers))*time.Second/guestBatches)
-}
-
 // producerConn is one producer's connection.
 type producerConn struct {
 	conn   transport.Conn
 	member *member
-	told   time.Time
 	gone   bool
+	// It was last told at told to keep this pace.
+	told time.Time
+	pace time.Duration
+	// It has been sending from began until heard, with no long pause.
+	began, heard time.Time
 	// unanswered counts its batches here that have no result yet.
 	unanswered int
 	gathered   gathered
@@ -131,6 +128,7 @@ func (r *Relay) accept(from wire.MemberID, s sent) {
 		return
 	}
 	s.from.unanswered++
+	r.notice(s.from)
 	s.from.member.charge(s.batch)
 	r.waiting.Push(from, s, len(s.batch.Bytes))
 	if r.stream != nil {
@@ -170,13 +168,4 @@ func (r *Relay) reassure() {
 			left--
 		}
 	}
-}
-
-// affordable is the most spacing that is of any use: a few producers cost little
-// however often they send.
-func (r *Relay) affordable() (spacing time.Duration) {
-	for _, m := range r.members {
-		spacing += time.Duration(len(m.producers)) * spacingPerProducer
-	}
-	return spacing
 }

@@ -115,6 +115,7 @@ func (r *Relay) tick() {
 		r.reassure()
 		for _, m := range r.members {
 			m.adjust(r.stream.congested())
+			r.countNewcomers(m)
 		}
 	}
 }

@@ -19,23 +19,10 @@ const (
 	windowBytes   = 32 << 20
 	bundleBytes   = 256 << 10
 
-	// Each bundle and batch costs every broker a signature check. So they are spaced by a
-	// part of the time that the cluster takes to answer: a quick cluster loses little time
-	// by it, and one that is short of processors or packets gets fewer and larger ones.
-	bundlesPerTrip = 3
-	batchesPerTrip = 2
-	maxSpacing     = 80 * time.Millisecond
-	// spacingPerProducer bounds it too: a few producers cost little however often they send.
-	spacingPerProducer = 3 * time.Millisecond
-	// distantSpacing bounds the part that is due to distance, which no spacing relieves.
-	distantSpacing = 10 * time.Millisecond
 	// gapOutstanding makes the window last through a stall.
 	gapOutstanding = 250 * time.Microsecond
 
 	keepAliveAfter = control.StreamIdle / 6
-	// queueingDelay is how much longer than twice its best a bundle may take before
-	// the cluster counts as congested.
-	queueingDelay = 80 * time.Millisecond
 )
 
 // bundle is one that was sent and has no result yet.
@@ -59,13 +46,12 @@ type stream struct {
 	settled    atomic.Uint64
 	lastSent   time.Time
 	lastResult time.Time
-	timer      loop.Timer    // for the next bundle, if one is waiting its turn
-	best       time.Duration // from sending to result, slowly forgotten
-	typical    time.Duration
+	timer      loop.Timer // for the next bundle, if one is waiting its turn
+	trips      trips
 }
 
 func newStream(r *Relay, id wire.StreamID, open *wire.OpenStream) *stream {
-	return &stream{relay: r, best: time.Hour, packer: batch.Packer{
+	return &stream{relay: r, trips: trips{best: time.Hour}, packer: batch.Packer{
 		Cluster: r.Client.Trust.Cluster(),
 		Signer:  r.Client.Credential.Signer,
 		Key:     identity.PublicKey(open.Key),
@@ -77,8 +63,7 @@ func newStream(r *Relay, id wire.StreamID, open *wire.OpenStream) *stream {
 func (s *stream) pack() {
 	r := s.relay
 	for r.stream == s && r.admitGuests() && len(s.outstanding) < windowBundles && s.bytes < windowBytes {
-		gap := max(s.spacing(bundlesPerTrip), time.Duration(len(s.outstanding))*gapOutstanding)
-		if wait := gap - r.loop.Now().Sub(s.lastSent); wait > 0 && !s.filled() {
+		if wait := s.bundleSpacing() - r.loop.Now().Sub(s.lastSent); wait > 0 && !s.filled() {
 			if s.timer == nil {
 				s.timer = r.loop.After(wait, func() {
 					s.timer = nil
@@ -156,20 +141,12 @@ func (s *stream) settle(next uint64) {
 			unanswered.release()
 			unanswered.from.drop()
 		}
-		trip := s.relay.loop.Now().Sub(b.sentAt)
-		s.best = min(trip, s.best+s.best/4096)
-		// One stall must not slow the pace for long after it.
-		s.typical += (min(trip, 2*s.typical+distantSpacing) - s.typical) / 8
+		s.trips.add(s.relay.loop.Now().Sub(b.sentAt))
 	}
 }
 
-func (s *stream) spacing(perTrip time.Duration) time.Duration {
-	distance := min(s.best, s.typical)
-	return min(min(distance/perTrip, distantSpacing)+(s.typical-distance)/perTrip, s.relay.affordable(), maxSpacing)
-}
-
 func (s *stream) congested() bool {
-	return len(s.outstanding) > 0 && max(s.typical, s.relay.loop.Now().Sub(s.outstanding[0].sentAt)) > 2*s.best+queueingDelay
+	return len(s.outstanding) > 0 && max(s.trips.typical, s.relay.loop.Now().Sub(s.outstanding[0].sentAt)) > 2*s.trips.best+queueingDelay
 }
 
 func (s *stream) close() {
