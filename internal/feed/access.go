@@ -72,5 +72,5 @@ func (c *consumer) sendStatus() {
 func (c *consumer) status() *wire.FeedStatus {
 	f := c.feed
 	c.toldAt = f.surveys
-	return &wire.FeedStatus{Load: f.pace.load, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version()}
+	return &wire.FeedStatus{Load: f.pace.sent.rate, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version()}
 }

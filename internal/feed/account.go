@@ -9,19 +9,22 @@ import (
 
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// New events go to their lanes' owners free of charge: that traffic is bounded by
-// what is appended, and it is what must not wait. All else, such as readers and
-// backlogs, is paid for out of the capacity that is left, shared evenly among members.
+// A lane's owner is sent as much as is appended to the lane free of charge: that traffic is
+// bounded, and it is what must not wait. All else, such as readers and catching up, is paid
+// for out of the capacity that is left, shared evenly among members.
 const (
 	defaultSendBytes = 600 << 20
-	// minSpare is left for paid traffic however much is free, so that a backlog always shrinks.
+	// minSpare is left for paid traffic however busy the broker is, so that a backlog shrinks.
 	minSpare = 96 << 20
-	// minForReaders is left for readers however delayed new events are.
-	minForReaders = 8 << 20
+	// minPaid is left for it even while new events are delayed.
+	minPaid = 8 << 20
+	// maxEarned bounds what an owner that takes nothing saves up on one lane.
+	maxEarned = 1 << 20
 	// frameCharge is what a paid frame counts for beyond its events.
 	frameCharge = 16 << 10
 	sendBurst   = 2 * (delivery.FrameCost + delivery.MaxCost)
@@ -48,8 +51,6 @@ type account struct {
 
 	sending   *rate.Limiter
 	spent     int  // since the last survey
-	backlog   int  // the part of spent that went to lanes' owners
-	reader    bool // most of what it last spent did not
 	throttled bool // since the last survey
 	waiting   []*consumer
 	resuming  bool
@@ -69,12 +70,9 @@ func (a *account) chargeCall(up *wire.FeedUp, bytes int) {
 	a.calls.Charge(cost)
 }
 
-func (a *account) chargeFrame(cost int, owner bool) {
+func (a *account) chargeFrame(cost int) {
 	a.sending.ReserveN(a.loop.Now(), cost+frameCharge)
 	a.spent += cost + frameCharge
-	if owner {
-		a.backlog += cost + frameCharge
-	}
 }
 
 // debt is how long until the member may be sent paid frames again.
@@ -117,38 +115,31 @@ func (a *account) resume() {
 
 // shareSpare sets how fast each member may be sent paid frames.
 func (f *Feed) shareSpare() {
-	// Free traffic counts twice, because latency suffers well before a link is full.
-	spare := max(float64(cmp.Or(f.cfg.SendBytes, defaultSendBytes))-2*float64(f.pace.freeLoad), minSpare)
+	f.adjustPaid()
 	demands := make([]float64, len(f.accounts))
-	var readers []float64
 	for i, a := range f.accounts {
 		if demands[i] = float64(a.spent) / statusPeriod.Seconds(); a.throttled {
-			demands[i] = spare
+			demands[i] = f.paid
 		}
-		if a.reader = a.spent > 2*a.backlog || a.reader && a.spent == 0 && len(a.waiting) > 0; a.reader {
-			readers = append(readers, demands[i])
-		}
-		a.spent, a.backlog, a.throttled = 0, 0, len(a.waiting) > 0
+		a.spent, a.throttled = 0, len(a.waiting) > 0
 	}
-	f.adjustReaders(spare)
-	level, readerLevel := fair.Level(spare, demands), fair.Level(f.forReaders, readers)
+	level := fair.Level(f.paid, demands)
 	for _, a := range f.accounts {
-		limit := level
-		if a.reader {
-			limit = min(level, readerLevel)
-		}
-		a.sending.SetLimitAt(f.cfg.Loop.Now(), rate.Limit(limit))
+		a.sending.SetLimitAt(f.cfg.Loop.Now(), rate.Limit(level))
 	}
 }
 
-// adjustReaders makes readers give way while new events are delayed, since the machine
-// may have less than its stated capacity. A group's backlog is as urgent as they are.
-func (f *Feed) adjustReaders(spare float64) {
+// adjustPaid makes paid traffic give way while new events are delayed, since the machine may
+// have less than its stated capacity. Half the free traffic is left, so that a group catches up.
+func (f *Feed) adjustPaid() {
+	// New events count twice, coming and going, because latency suffers well before a link is full.
+	free := float64(f.pace.free.rate)
+	spare := max(float64(cmp.Or(f.cfg.SendBytes, defaultSendBytes))-2*(free+float64(f.pace.appended.rate)), minSpare)
 	factor := 1.25
 	if f.cfg.Delayed != nil && f.cfg.Delayed() {
 		factor = 0.5
 	}
-	f.forReaders = min(max(f.forReaders*factor, minForReaders, float64(f.pace.freeLoad)/2), spare)
+	f.paid = max(min(f.paid*factor, spare), minPaid, free/2)
 }
 
 // grants returns the lanes that the consumer owns. Of a worker's connections, only the newest owns any.
@@ -165,8 +156,32 @@ func (c *consumer) grants() []*wire.Grant {
 	return w.Assignment.GetGrants()
 }
 
-// free reports whether the subscription is sending a lane's owner what was appended after it began.
-func (s *subscription) free(grants []*wire.Grant) bool {
+func (s *subscription) ownedIn(grants []*wire.Grant) bool {
 	_, owned := slices.BinarySearchFunc(grants, s.lane.Number, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) })
-	return owned && s.next >= s.newFrom
+	return owned
+}
+
+// allowance is what a subscription may be sent free of charge, if it is the lane's owner's.
+type allowance struct {
+	earned uint64 // the cost of what was appended, less what was sent for it
+	from   uint64 // all events from this offset on are covered
+}
+
+// earn takes a run that was appended.
+func (a *allowance) earn(run *lane.Run, cost uint64) {
+	if a.earned > maxEarned {
+		a.earned, a.from = maxEarned, run.Before.End
+	}
+	a.earned += cost
+}
+
+// spend returns how much of a part is free, in a lane with that end. What is spent on old
+// events no longer covers new ones.
+func (a *allowance) spend(first, cost, end uint64) (free uint64) {
+	if first < a.from && cost > 0 {
+		a.from = end
+	}
+	free = min(cost, a.earned)
+	a.earned -= free
+	return free
 }

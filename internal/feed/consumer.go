@@ -163,7 +163,7 @@ func (c *consumer) open(m *wire.FeedSubscription) (*subscription, error) {
 	s := &subscription{consumer: c, lane: id, id: m.Id, epoch: m.Epoch, from: m.From, next: m.From}
 	if f.block.Lanes != nil {
 		head, _ := f.block.Lanes.Head(id)
-		s.newFrom = head.End
+		s.allowance.from = head.End
 	}
 	if c.hello.Group != "" {
 		s.receipt = delivery.NewReceipt(c.hello, m.Lane, m.Epoch, m.From)

@@ -90,7 +90,7 @@ type Feed struct {
 	surveys     uint64
 	accounts    []*account // by member
 	woken       []*consumer
-	forReaders  float64 // bytes a second
+	paid        float64 // bytes a second that members share
 }
 
 // New answers the feed channel. It serves nothing until SetServing.
@@ -101,7 +101,7 @@ func New(cfg Config) *Feed {
 		cache:       newCache(cfg.CacheBytes),
 		reads:       newReads(members),
 		pace:        pace{tick: minTick},
-		forReaders:  math.Inf(1),
+		paid:        math.Inf(1),
 		subscribers: make(map[lane.ID][]*subscription),
 		workers:     make(map[wire.WorkerID]*consumer),
 	}
@@ -159,17 +159,28 @@ func (f *Feed) publish(b Block) {
 	}
 	f.cache.add(b, f.cfg.Loop.Now())
 	for i := range b.Runs {
-		for _, s := range f.subscribers[b.Runs[i].Lane] {
-			if c := s.consumer; s.wake() && len(c.due) == 1 {
-				f.woken = append(f.woken, c)
-			}
-		}
+		f.offer(&b.Runs[i])
 	}
 	// Only now, so that one frame holds all of a consumer's lanes.
 	for _, c := range f.woken {
 		c.schedule()
 	}
 	f.woken = slices.Delete(f.woken, 0, len(f.woken))
+}
+
+// offer wakes the subscriptions of a lane that has grown.
+func (f *Feed) offer(run *lane.Run) {
+	var cost uint64
+	for i := range run.Entries {
+		cost += delivery.Cost(run.Entries[i].Event)
+	}
+	f.pace.appended.bytes += cost
+	for _, s := range f.subscribers[run.Lane] {
+		s.allowance.earn(run, cost)
+		if c := s.consumer; s.wake() && len(c.due) == 1 {
+			f.woken = append(f.woken, c)
+		}
+	}
 }
 
 func (f *Feed) survey() {

@@ -278,7 +278,7 @@ func FuzzCalls(f *testing.F) {
 	})
 }
 
-func TestReadersGiveWayWhileNewEventsAreDelayedAndBacklogsDoNot(t *testing.T) {
+func TestOldReadsGiveWayWhileNewEventsAreDelayed(t *testing.T) {
 	delayed := false
 	r := newRig(t, Config{SendBytes: minSpare, Delayed: func() bool { return delayed }})
 	const events = 20
@@ -304,11 +304,11 @@ func TestReadersGiveWayWhileNewEventsAreDelayedAndBacklogsDoNot(t *testing.T) {
 	}
 	reader := r.reader(2)
 	delayed = true
-	if got := replay(reader, 2500*ms); got < minForReaders/2 || got > minForReaders*3/2 {
+	if got := replay(reader, 2500*ms); got < minPaid/2 || got > minPaid*3/2 {
 		t.Errorf("during a delay, a reader got %d MiB a second", got>>20)
 	}
-	if got := replay(r.worker(), 1500*ms); got < minSpare/3 {
-		t.Errorf("during a delay, a lane's owner got %d MiB a second of its backlog", got>>20)
+	if got := replay(r.worker(), 1500*ms); got < minPaid/2 || got > minPaid*3/2 {
+		t.Errorf("during a delay, an owner that rereads its lane got %d MiB a second", got>>20)
 	}
 	delayed = false
 	if got := replay(reader, 4*time.Second); got < minSpare*8/10 {
@@ -355,5 +355,28 @@ func TestANewSubscriptionDoesNotWaitForItsTurn(t *testing.T) {
 	r.feed.pace.tick = time.Hour
 	if p.subscribe(plenty, 1); p.lastPart().Lane != 1 {
 		t.Fatalf("got %v", p.deliveries)
+	}
+}
+
+func TestAnOwnerThatIsBehindGainsOnItsLaneWithoutFloodingADelayedBroker(t *testing.T) {
+	r := newRig(t, Config{Delayed: func() bool { return true }})
+	const size, perSecond = 200_000, 200
+	p := r.worker()
+	flow := func(d time.Duration) (sent int) {
+		before := p.bytes
+		for range d * perSecond / time.Second {
+			r.append(size, 0)
+			r.RunFor(time.Second / perSecond)
+		}
+		return p.bytes - before
+	}
+	flow(time.Second)
+	p.subscribe(plenty, 0)
+	flow(750 * ms)
+	if sent, appended := flow(500*ms), size*perSecond/2; sent < appended*12/10 || sent > appended*17/10 {
+		t.Fatalf("it was sent %d bytes while %d were appended", sent, appended)
+	}
+	if flow(1500 * ms); p.lastPart().End != uint64(len(r.truth[0])) || r.feed.accounts[1].spent > 0 {
+		t.Fatalf("it is at %d of %d, or still pays", p.lastPart().End, len(r.truth[0]))
 	}
 }

@@ -48,8 +48,17 @@ type pace struct {
 	blocks   int   // in that window
 	blockGap time.Duration
 
-	sent, sentFree uint64 // bytes since the last measure
-	load, freeLoad uint64 // bytes a second
+	appended, sent, free traffic // the last is part of sent
+}
+
+// traffic is a moving average of bytes a second.
+type traffic struct {
+	bytes uint64 // since the last measure
+	rate  uint64
+}
+
+func (t *traffic) measure() {
+	t.bytes, t.rate = 0, (t.rate+t.bytes*uint64(time.Second/statusPeriod))/2
 }
 
 // count takes a block's time. That is the same at every broker, so all find the same gap.
@@ -75,9 +84,9 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 	}
 	p.busy = owners + min(others, maxOthers)
 	p.tick = tickFor(p.busy, p.blockGap)
-	average := func(load, sent uint64) uint64 { return (load + sent*uint64(time.Second/statusPeriod)) / 2 }
-	p.load, p.freeLoad = average(p.load, p.sent), average(p.freeLoad, p.sentFree)
-	p.sent, p.sentFree = 0, 0
+	p.appended.measure()
+	p.sent.measure()
+	p.free.measure()
 }
 
 // idle reports whether a consumer has had nothing for so long that it need not wait for its next.

@@ -97,10 +97,10 @@ func (c *consumer) sendFrame() {
 	f.prove(wire.TopicID(c.hello.Topic), fr)
 	transport.Send(c.conn, &fr.down, fr.body...)
 	c.lastSent, c.owner = f.cfg.Loop.Now(), len(fr.grants) > 0
-	f.pace.sent += fr.bytes
-	f.pace.sentFree += min(fr.freeCost, fr.bytes)
+	f.pace.sent.bytes += fr.bytes
+	f.pace.free.bytes += min(fr.freeCost, fr.bytes)
 	if fr.paid {
-		c.account.chargeFrame(int(fr.cost-fr.freeCost), c.owner)
+		c.account.chargeFrame(int(fr.cost - fr.freeCost))
 	}
 }
 

@@ -20,7 +20,7 @@ type subscription struct {
 	consumer        *consumer
 	lane            lane.ID
 	id, epoch, from uint64
-	newFrom         uint64 // the lane's end when it began
+	allowance       allowance
 	headsOnly       bool
 	dropped         bool
 	state           progress
@@ -71,12 +71,14 @@ func (s *subscription) serve(fr *frame) {
 		s.rest()
 		return
 	}
-	free := s.free(fr.grants)
-	if !free && fr.inDebt {
-		s.park()
-		return
+	owned := s.ownedIn(fr.grants)
+	if !owned || s.next < s.allowance.from {
+		if fr.inDebt {
+			s.park()
+			return
+		}
+		fr.paid = true
 	}
-	fr.paid = fr.paid || !free
 	if start := lanes.Start(s.lane); s.next < start {
 		fr.notice(s).Reason = &wire.FeedNotice_Trimmed{Trimmed: start}
 		s.forgetStored()
@@ -90,9 +92,9 @@ func (s *subscription) serve(fr *frame) {
 		return
 	}
 	head, _ := lanes.Head(s.lane)
-	before := fr.cost
-	if s.addPart(fr, head); free {
-		fr.freeCost += fr.cost - before
+	first, before := s.next, fr.cost
+	if s.addPart(fr, head); owned {
+		fr.freeCost += s.allowance.spend(first, fr.cost-before, head.End)
 	}
 	switch {
 	case s.needs > 0:
