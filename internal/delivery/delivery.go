@@ -30,7 +30,7 @@ const (
 	MaxCost = bookkeeping + lane.EventOverhead + lane.MaxEventSize
 
 	// MaxTick is the longest that a source lets events wait, to send them together.
-	MaxTick = 100 * time.Millisecond
+	MaxTick = 200 * time.Millisecond
 
 	// OriginSize is the length of an encoded lane.Origin.
 	OriginSize = 20

@@ -322,7 +322,8 @@ func TestTheTickFollowsBlocksWithinBoundsForEachConsumer(t *testing.T) {
 		blockGap, want time.Duration
 	}{
 		{1, 200 * ms, ms}, {130, ms, 10 * ms}, {130, 10 * ms, 20 * ms}, {130, 200 * ms, 32 * ms},
-		{300, 200 * ms, 40 * ms}, {900, 10 * ms, 64 * ms}, {1000, 10 * ms, 64 * ms}, {3000, 10 * ms, 96 * ms},
+		{300, 200 * ms, 40 * ms}, {900, 9 * ms, 64 * ms}, {1000, 9 * ms, 64 * ms},
+		{1000, 200 * ms, 128 * ms}, {3000, 10 * ms, 192 * ms},
 	} {
 		if got := tickFor(c.busy, c.blockGap); got != c.want {
 			t.Errorf("%d consumers and blocks %v apart have a tick of %v, want %v", c.busy, c.blockGap, got, c.want)

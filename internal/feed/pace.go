@@ -16,6 +16,8 @@ const (
 	// and a signature check.
 	minSpacing, maxSpacing = 75 * time.Microsecond, 300 * time.Microsecond
 	maxFollowed            = 40 * time.Millisecond
+	// Slow blocks may mean too many frames, so past framesPerBlock minSpacing grows, up to twofold.
+	framesPerBlock = 128
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
 	maxOthers = 32
 	// gapWindow is the span of block time over which blocks are counted.
@@ -27,7 +29,7 @@ const (
 // used and a cluster that slows down sends fewer frames.
 func tickFor(busy int, blockGap time.Duration) time.Duration {
 	followed := min(2*blockGap, time.Duration(busy)*maxSpacing, maxFollowed)
-	tick := max(followed, time.Duration(busy)*minSpacing)
+	tick := max(followed, time.Duration(busy)*min(max(blockGap/framesPerBlock, minSpacing), 2*minSpacing))
 	return coarse(min(max(tick.Round(time.Millisecond), minTick), delivery.MaxTick))
 }
 
