@@ -81,6 +81,8 @@ type BrokerStatus struct {
 	// ScrubPasses counts the passes that it has finished since it started.
 	Scrubbed    uint64 `json:"scrubbed"`
 	ScrubPasses uint64 `json:"scrub_passes"`
+	// Uptime is how long ago its process started.
+	Uptime Duration `json:"uptime"`
 	// SyncTime is what a sync of its vote log typically takes.
 	SyncTime           Duration  `json:"sync_time"`
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
@@ -152,6 +154,7 @@ func newBrokerStatus(cluster *identity.Cluster, id int, a *wire.BrokerStatus) Br
 	b.DiskLow, b.DiskFullIn = a.DiskLow, nanoseconds(a.DiskFullIn)
 	b.MissingBlocks, b.Scrubbed, b.ScrubPasses = a.MissingBlocks, a.Scrubbed, a.ScrubPasses
 	b.SyncTime, b.CertificateExpires = nanoseconds(a.SyncTime), time.Unix(0, a.CertificateExpires).UTC()
+	b.Uptime = nanoseconds(a.Uptime)
 	b.RoundTrip, b.ClockAhead = nanoseconds(a.RoundTrip), nanoseconds(a.ClockAhead)
 	for peer := range cluster.Size() {
 		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == peer }); i >= 0 && peer != id {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -64,7 +65,8 @@ func playsInRealTime(t *testing.T) {
 	t.Parallel()
 }
 
-func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *testing.T) {
+// playOnTwoHosts returns the report of a small demo, with some changes, and the judge's exit code.
+func playOnTwoHosts(t *testing.T, changes ...string) (report map[string]any, code int) {
 	playsInRealTime(t)
 	dir := t.TempDir()
 	plan, records := filepath.Join(dir, "plan"), filepath.Join(dir, "records")
@@ -74,10 +76,9 @@ func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *te
 	}
 	defer func() { _ = ports.Close() }()
 	hosts := []string{"127.0.0.1", "localhost"}
-	succeed(t, append([]string{
-		"plan", folder + "demo.toml", "--dir", plan, "--hosts", strings.Join(hosts, ","), fmt.Sprint("--base-port=", local.BasePort), "--duration=8s",
-		`--set=liars=[{broker=6, lies=["forge", "report-unstored"]}]`, `--set=faults=[{at="4s", do="kill", targets=["leader"], for="1s"}]`,
-	}, small...)...)
+	succeed(t, slices.Concat([]string{
+		"plan", folder + "demo.toml", "--dir", plan, "--hosts", strings.Join(hosts, ","), fmt.Sprint("--base-port=", local.BasePort),
+	}, small, changes)...)
 
 	start := fmt.Sprint(time.Now().Unix() + 1)
 	var playing sync.WaitGroup
@@ -88,11 +89,17 @@ func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *te
 	}
 	playing.Wait()
 
-	var report map[string]any
-	if err := json.Unmarshal([]byte(succeed(t, "judge", "--dir", plan, "--json", records)), &report); err != nil {
-		t.Fatal(err)
+	stdout, stderr, code := tallylab(t, "judge", "--dir", plan, "--json", records)
+	if err := json.Unmarshal([]byte(stdout), &report); err != nil {
+		t.Fatal(err, stderr)
 	}
-	if report["violations"] != 0.0 || report["events_matched"] != report["events_due"] {
+	return report, code
+}
+
+func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *testing.T) {
+	report, code := playOnTwoHosts(t, "--duration=8s",
+		`--set=liars=[{broker=6, lies=["forge", "report-unstored"]}]`, `--set=faults=[{at="4s", do="kill", targets=["leader"], for="1s"}]`)
+	if code != 0 || report["violations"] != 0.0 || report["events_matched"] != report["events_due"] {
 		t.Errorf("got %v", report)
 	}
 	for _, field := range []string{
@@ -102,6 +109,15 @@ func TestAPlanPlayedByTwoHostsKeepsEveryPromiseThroughLiesAndALeadersDeath(t *te
 		if n, _ := report[field].(float64); n <= 0 {
 			t.Errorf("%s is %v", field, report[field])
 		}
+	}
+}
+
+func TestARunThatEndsWithABacklogFailsAsLateAndLosesNothing(t *testing.T) {
+	report, code := playOnTwoHosts(t, "--duration=3s", "--set=overtime=10s", "--set=liars=[]", "--set=faults=[]",
+		`--set=groups=[{name="settlement", workers=4, handler_time="1m"}]`)
+	if late, _ := report["events_late"].(float64); code != exitFailed || report["violations"] != 0.0 || late == 0 ||
+		late != report["events_undelivered"] || report["events_matched"] != report["events_due"] {
+		t.Errorf("exit code %d and %v", code, report)
 	}
 }
 

@@ -8,6 +8,7 @@ package broker
 import (
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/answer"
 	"github.com/tallyway/tallylog/internal/batch"
@@ -55,6 +56,7 @@ type Config struct {
 // Broker is a running broker. Its methods are safe from any goroutine.
 type Broker struct {
 	cfg      Config
+	started  time.Time
 	store    *store.Store
 	order    *order.Order
 	intake   *intake.Intake
@@ -80,7 +82,7 @@ type Broker struct {
 // Start opens the data folder and starts every part. Call it on cfg.Loop, which it
 // blocks meanwhile: the parts run on forks.
 func Start(cfg Config) (*Broker, error) {
-	b := &Broker{cfg: cfg}
+	b := &Broker{cfg: cfg, started: cfg.Loop.Now()}
 	var err error
 	if b.store, err = store.Open(cfg.Disk, cfg.Genesis.ID, cfg.Notary.Broker); err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, DiskLow: usage.Low,
 		MissingBlocks: usage.MissingBlocks, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
+		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)),
 	}
 	known := cmp.Or(health, &order.Health{})
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)

@@ -344,6 +344,7 @@ type BrokerStatus struct {
 	Links              []*BrokerLink          `protobuf:"bytes,16,rep,name=links,proto3" json:"links,omitempty"`                                // to the peers that it has heard from lately
 	DiskFullIn         int64                  `protobuf:"varint,36,opt,name=disk_full_in,json=diskFullIn,proto3" json:"disk_full_in,omitempty"` // 0 if it is not filling
 	HeldBy             []string               `protobuf:"bytes,37,rep,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`                // the groups that keep retention from removing history
+	Uptime             int64                  `protobuf:"varint,38,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -556,6 +557,13 @@ func (x *BrokerStatus) GetHeldBy() []string {
 	return nil
 }
 
+func (x *BrokerStatus) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -650,7 +658,7 @@ const file_front_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
 	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\x85\a\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\x9d\a\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -681,7 +689,8 @@ const file_front_proto_rawDesc = "" +
 	"\x05links\x18\x10 \x03(\v2\x14.tallylog.BrokerLinkR\x05links\x12 \n" +
 	"\fdisk_full_in\x18$ \x01(\x03R\n" +
 	"diskFullIn\x12\x17\n" +
-	"\aheld_by\x18% \x03(\tR\x06heldBy\x12\x1d\n" +
+	"\aheld_by\x18% \x03(\tR\x06heldBy\x12\x16\n" +
+	"\x06uptime\x18& \x01(\x03R\x06uptime\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +

@@ -134,6 +134,8 @@ type Stay struct {
 	Member   int
 	From, To time.Duration
 	Ending   Ending
+	// Hostile workers may lose lanes at any time.
+	Hostile bool
 	// Sessions are the times at which it was let in: again, if it had expired.
 	Sessions []time.Duration
 }

@@ -14,7 +14,7 @@ type Promise string
 
 // The promises, in the order that the documentation gives them.
 const (
-	// NothingLost: every acknowledged event reaches every group.
+	// NothingLost: every acknowledged event reaches every group, or still waits for it.
 	NothingLost Promise = "nothing-lost"
 	// OneOrder: all consumers see one sequence in a lane, with each producer's
 	// events in their order and none stored twice.
@@ -45,8 +45,8 @@ func (v Violation) String() string { return string(v.Promise) + ": " + v.Detail 
 
 // Rules says what may be expected of a run.
 type Rules struct {
-	// Drained lists the groups that had time to get every acknowledged event. All
-	// groups must have started at offset 0.
+	// Drained lists the groups that must have got every acknowledged event that is not
+	// in their backlogs. All groups must have started at offset 0.
 	Drained []string
 	// MoveWindow is how long after a worker begins to join a lane may move to it.
 	// Zero asks for no cause, for runs whose faults may rightly expire workers.
@@ -69,7 +69,9 @@ type GroupVerdict struct {
 	Delivered []uint64
 	// Redelivered counts events that a later owner got again.
 	Redelivered uint64
-	Moves       []Move
+	// Late counts acknowledged events that it never got, but that were read back from its backlog.
+	Late  uint64
+	Moves []Move
 }
 
 // Move is a change of a lane's owner.
@@ -90,17 +92,17 @@ func Judge(rules Rules, histories ...*History) *Verdict {
 	for _, s := range j.all.Stays {
 		j.stays[s.Worker] = s
 	}
-	byLane := j.tenuresByLane()
+	j.byLane = j.tenuresByLane()
 	for _, group := range rules.Drained {
 		j.group(group)
 	}
-	for lane, tenures := range byLane {
+	for lane, tenures := range j.byLane {
 		j.judgeContent(uint32(lane), tenures)
 		j.judgeOwners(uint32(lane), tenures)
 	}
 	j.judgeStrays()
 	for _, h := range histories {
-		j.judgeCommits(h.Commits, byLane)
+		j.judgeCommits(h.Commits)
 	}
 	for _, p := range Promises {
 		j.verdict.Violations = append(j.verdict.Violations, j.broken[p]...)
@@ -112,6 +114,7 @@ type judge struct {
 	rules   Rules
 	all     *History
 	stays   map[string]*Stay
+	byLane  [][]*Tenure
 	strays  uint64 // delivered events that were not acknowledged, and not yet explained
 	broken  map[Promise][]Violation
 	verdict *Verdict

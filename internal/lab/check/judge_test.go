@@ -32,10 +32,15 @@ func newStory(block uint64) *story {
 }
 
 func (s *story) give(worker string, epoch, from, to uint64, second time.Duration) {
-	t := s.Tenure(Owner{group, 0, epoch, worker})
+	t := s.Tenure(Owner{Group: group, Epoch: epoch, Worker: worker})
 	for ; from < to; from += 5 {
 		t.Deliver(second*time.Second, s.events(from, min(from+5, to)))
 	}
+}
+
+// readBack reads the group's backlog after the run.
+func (s *story) readBack(from, to uint64) {
+	s.Tenure(Owner{Worker: "reader", BacklogOf: group}).Deliver(time.Minute, s.events(from, to))
 }
 
 func (s *story) events(from, to uint64) (events []Event) {
@@ -114,14 +119,70 @@ func TestOnlyTheMemberThatHadALaneTakenMayRegainOneLater(t *testing.T) {
 	for _, c := range []struct{ from, to, violations int }{{2, 0, 0}, {2, 1, 1}, {0, 0, 1}} {
 		s := newStory(16)
 		s.Stays[1].Member, s.Stays[2].Member = c.from, c.to
-		s.first()
-		s.Tenures[0].Taken = true
-		s.give("b", 2, 45, 80, 59)
-		s.give("c", 3, 80, 100, 60)
+		s.regain(2, 0)
 		if v := s.judge(); len(v.Violations) != c.violations {
 			t.Errorf("from member %d to %d: %v", c.from, c.to, v.Violations)
 		}
 	}
+}
+
+func TestAMemberRegainsLanesOnlyUntilItHasItsShare(t *testing.T) {
+	for _, c := range []struct{ giver, taker, violations int }{{2, 0, 0}, {1, 0, 1}, {3, 1, 0}, {3, 2, 1}} {
+		s := newStory(16)
+		s.Stays[1].Member, s.Stays[2].Member = 2, 0
+		s.regain(c.giver, c.taker)
+		if v := s.judge(); len(v.Violations) != c.violations {
+			t.Errorf("from a worker with %d lanes to one with %d: %v", c.giver, c.taker, v.Violations)
+		}
+	}
+}
+
+// regain takes the lane from a. Long after any join, it goes from b to c, which hold so many lanes then.
+func (s *story) regain(giver, taker int) {
+	s.first()
+	s.Tenures[0].Taken = true
+	s.give("b", 2, 45, 80, 59)
+	s.give("c", 3, 80, 100, 60)
+	for i, worker := range append(slices.Repeat([]string{"b"}, giver-1), slices.Repeat([]string{"c"}, taker)...) {
+		other := s.Tenure(Owner{Group: group, Lane: uint32(1 + i), Epoch: 1, Worker: worker})
+		for offset, second := range []time.Duration{20, 70} {
+			s.producer.Acknowledged(other.Lane, uint64(offset), s.log[offset])
+			other.Deliver(second*time.Second, s.events(uint64(offset), uint64(offset+1)))
+		}
+	}
+}
+
+func TestAHostileWorkerExplainsOnlyTheMovesThatItTouches(t *testing.T) {
+	for name, c := range map[string]struct {
+		rogue      Stay
+		violations int
+	}{
+		"it is the old owner":                {Stay{Worker: "b"}, 0},
+		"it died as the lane was on its way": {Stay{Worker: "r", To: 58 * time.Second, Ending: Killed}, 0},
+		"it died long before":                {Stay{Worker: "r", To: 30 * time.Second, Ending: Killed}, 1},
+		"it stands by":                       {Stay{Worker: "r"}, 1},
+	} {
+		s := newStory(16)
+		c.rogue.Hostile = true
+		s.Stays = append(s.Stays, &c.rogue)
+		s.first()
+		s.give("b", 2, 45, 80, 59)
+		s.give("c", 3, 80, 100, 60)
+		if v := s.judge(); len(v.Violations) != c.violations {
+			t.Errorf("%s: %v", name, v.Violations)
+		}
+	}
+}
+
+func TestEventsReadBackFromTheBacklogAreLateAndNotLost(t *testing.T) {
+	forEachBlockSize(t, func(t *testing.T, s *story) {
+		s.first()
+		s.second()
+		s.readBack(75, 100)
+		if v := s.judge(); len(v.Violations) > 0 || v.Groups[group].Late != 20 || v.Matched != 100 {
+			t.Fatalf("verdict %+v, group %+v", v, v.Groups[group])
+		}
+	})
 }
 
 func TestEachCheckFailsWhenItsRuleIsBroken(t *testing.T) {
@@ -132,6 +193,10 @@ func TestEachCheckFailsWhenItsRuleIsBroken(t *testing.T) {
 	}{
 		{"the last events never arrive", NothingLost, func(s *story) { s.first(); s.second() }},
 		{"nothing arrives", NothingLost, func(*story) {}},
+		{"the backlog lacks the last event", NothingLost, func(s *story) { s.first(); s.second(); s.readBack(80, 99) }},
+		{"the backlog starts past what was delivered", NothingLost, func(s *story) { s.first(); s.second(); s.readBack(81, 100) }},
+		{"only an earlier reader saw them", NothingLost, func(s *story) { s.first(); s.Tenure(Owner{}).Deliver(0, s.events(0, 100)) }},
+		{"the backlog has a forgery", TrueContent, func(s *story) { s.first(); s.second(); s.log[90]++; s.readBack(75, 100) }},
 		{"one event is forged", TrueContent, func(s *story) { s.log[50]++; s.all() }},
 		{"two events are swapped", TrueContent, func(s *story) { s.log[3], s.log[4] = s.log[4], s.log[3]; s.all() }},
 		{"only the killed owner got a forgery", OneOrder, func(s *story) { s.log[59]++; s.first(); s.log[59]--; s.second(); s.third() }},

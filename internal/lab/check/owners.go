@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/lab/grow"
 )
@@ -29,7 +28,11 @@ func (j *judge) judgeOwners(lane uint32, tenures []*Tenure) {
 			old, end = t, max(end, t.To)
 		}
 		if acked := j.all.Acknowledged[lane].End; end < acked && slices.Contains(j.rules.Drained, name) {
-			j.violate(NothingLost, "%s: lane %d: offsets %d to %d were acknowledged and never delivered", name, lane, end, acked)
+			if slices.ContainsFunc(tenures, func(t *Tenure) bool { return t.BacklogOf == name && t.From <= end && t.To >= acked }) {
+				group.Late += acked - end
+			} else {
+				j.violate(NothingLost, "%s: lane %d: offsets %d to %d were acknowledged, never delivered, and not found waiting", name, lane, end, acked)
+			}
 		}
 	}
 }
@@ -45,7 +48,8 @@ func (j *judge) judgeMove(old, next *Tenure) Move {
 	if next.From < old.From {
 		j.violate(SafeCommits, "%s: lane %d: epoch %d began at %d, and epoch %d at %d", old.Group, old.Lane, old.Epoch, old.From, next.Epoch, next.From)
 	}
-	judged := j.rules.MoveWindow > 0 && !old.Taken
+	hostile := j.stays[old.Worker] != nil && j.stays[old.Worker].Hostile
+	judged := j.rules.MoveWindow > 0 && !old.Taken && !hostile
 	if judged {
 		j.judgeNeed(move)
 	}
@@ -55,38 +59,11 @@ func (j *judge) judgeMove(old, next *Tenure) Move {
 	return move
 }
 
-// judgeNeed requires a cause for a move.
-func (j *judge) judgeNeed(m Move) {
-	old, next := m.Old, m.New
-	// On a quiet lane the move may have come at any time between the two calls.
-	recent := func(join time.Duration) bool {
-		return join <= next.FirstCall && old.LastCall-join <= j.rules.MoveWindow
-	}
-	stay := j.stays[next.Worker]
-	toNewcomer := stay != nil && (recent(stay.From) || slices.ContainsFunc(stay.Sessions, recent))
-	// An owner between the two that was given no event hides the cause.
-	unseenOwner := next.Epoch > old.Epoch+1
-	if m.Departed == nil && !toNewcomer && !unseenOwner && !j.regaining(old, next) {
-		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
-	}
-}
-
-// regaining reports whether the owner's member had a lane taken earlier. Such a member
-// is made to wait for its share, so lanes come back to it from other members with no join
-// or departure.
-func (j *judge) regaining(old, next *Tenure) bool {
-	from, stay := j.stays[old.Worker], j.stays[next.Worker]
-	return from != nil && stay != nil && from.Member != stay.Member && slices.ContainsFunc(j.all.Tenures, func(t *Tenure) bool {
-		loser := j.stays[t.Worker]
-		return t.Taken && t.Group == next.Group && t.LastCall < next.FirstCall && loser != nil && loser.Member == stay.Member
-	})
-}
-
 // Orphaned reports whether the old owner was killed or frozen.
 func (m Move) Orphaned() bool { return m.Departed != nil && m.Departed.Ending != Left }
 
 // judgeCommits checks one client's reads of committed offsets against each other and the deliveries.
-func (j *judge) judgeCommits(commits []Commit, byLane [][]*Tenure) {
+func (j *judge) judgeCommits(commits []Commit) {
 	type key struct {
 		group string
 		lane  uint32
@@ -102,7 +79,7 @@ func (j *judge) judgeCommits(commits []Commit, byLane [][]*Tenure) {
 			j.violate(SafeCommits, "%s: lane %d: the committed offset fell from %d to %d", c.Group, c.Lane, before.Offset, c.Offset)
 		}
 		var delivered uint64
-		for _, t := range *grow.At(&byLane, c.Lane) {
+		for _, t := range *grow.At(&j.byLane, c.Lane) {
 			switch {
 			case t.Group != c.Group:
 			case t.Epoch <= c.Epoch:

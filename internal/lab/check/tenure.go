@@ -17,6 +17,8 @@ type Owner struct {
 	Lane   uint32
 	Epoch  uint64
 	Worker string
+	// BacklogOf is set for a reader that began, after the run, at that group's committed offset.
+	BacklogOf string
 }
 
 // Tenure is the consecutive events that one owner was given.
@@ -92,7 +94,7 @@ func (t *Tenure) add(e Event) {
 	}
 	t.Sum += fingerprint(t.Lane, e.Offset, e.Content)
 	t.To++
-	inherited := t.Group != "" && e.Sent < t.FirstCall && t.To-t.From <= t.block
+	inherited := (t.Group != "" || t.BacklogOf != "") && e.Sent < t.FirstCall && t.To-t.From <= t.block
 	if inherited || t.To%t.block == 0 {
 		t.Marks = append(t.Marks, Mark{t.To, t.Sum})
 	}

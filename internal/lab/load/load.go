@@ -36,7 +36,7 @@ func (p Part) has(i int) bool { return p.Of > 0 && i%p.Of == p.Index }
 // Share is one process's part of the load.
 type Share struct {
 	Producers Part `toml:"producers"`
-	// Workers also deals out the replays.
+	// Workers also deals out the replays, and the lanes of a backlog.
 	Workers Part `toml:"workers"`
 	// Watch is set for the one process that follows the cluster's status and offsets.
 	Watch bool `toml:"watch"`
@@ -65,7 +65,7 @@ type process struct {
 	record *record.Load
 }
 
-// Run plays the share until the scenario's end.
+// Run plays the share until the scenario's end, and then reads back what is left uncommitted.
 func Run(ctx context.Context, cfg Config) *record.Load {
 	s := cfg.Scenario
 	p := &process{Config: cfg, payloads: newPayloads(s), members: map[string]uint32{}}
@@ -76,10 +76,14 @@ func Run(ctx context.Context, cfg Config) *record.Load {
 	for _, g := range s.Groups {
 		p.record.Groups[g.Name] = &record.Deliveries{}
 	}
+	var running sync.WaitGroup
+	if cfg.Peer == nil && cfg.Workers.Of > 0 {
+		overtime := ctx
+		running.Go(func() { p.fail("backlog", p.readBacklog(overtime)) })
+	}
 	ctx, cancel := cfg.Clock.Deadline(ctx, s.End())
 	defer cancel()
 
-	var running sync.WaitGroup
 	start := func(name string, at time.Duration, play func() error) {
 		running.Go(func() {
 			if cfg.Clock.Until(ctx, at) {

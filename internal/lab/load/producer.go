@@ -59,7 +59,7 @@ func (p *process) produce(ctx context.Context, index int) error {
 	defer pr.countDue()
 	sending, stopSending := p.Clock.Deadline(ctx, s.Length.Duration+s.Drain.Duration/4)
 	defer stopSending()
-	waiting, stopWaiting := p.Clock.Deadline(ctx, s.End()-s.Drain.Duration/4)
+	waiting, stopWaiting := p.Clock.Deadline(ctx, s.LastAck())
 	defer stopWaiting()
 
 	var err error

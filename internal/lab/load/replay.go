@@ -18,30 +18,41 @@ func (p *process) replay(ctx context.Context, name string, spec scenario.Replay)
 		return err
 	}
 	defer func() { _ = client.Close() }()
-	span, tenures := tallylog.Span{Topic: devnet.Topic, UntilEnd: true}, make([]*check.Tenure, spec.Lanes)
+	span := tallylog.Span{Topic: devnet.Topic, UntilEnd: true}
 	if spec.Back.Duration > 0 {
 		span.Since = time.Now().Add(-spec.Back.Duration)
 	}
-	p.mu.Lock()
-	for lane := range tenures {
+	for lane := range spec.Lanes {
 		span.Lanes = append(span.Lanes, lane)
-		tenures[lane] = p.record.History.Tenure(check.Owner{Lane: uint32(lane), Worker: name})
 	}
-	p.mu.Unlock()
-
 	result := record.Replay{At: p.Clock.Now()}
-	var events []check.Event
-	for records, err := range client.ReadBatches(ctx, span) {
-		if err != nil {
-			return err
-		}
-		events = p.appendSeen(events[:0], records)
-		tenures[records[0].Lane].Deliver(p.Clock.Now(), events)
-		result.Events += uint64(len(events))
+	if result.Events, err = p.read(ctx, client, span, check.Owner{Worker: name}); err != nil {
+		return err
 	}
 	result.Took = p.Clock.Now() - result.At
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.record.Replays = append(p.record.Replays, result)
 	return nil
+}
+
+// read notes a span's events for the checker, and counts them.
+func (p *process) read(ctx context.Context, client *tallylog.Client, span tallylog.Span, reader check.Owner) (count uint64, _ error) {
+	tenures := map[int]*check.Tenure{}
+	p.mu.Lock()
+	for _, lane := range span.Lanes {
+		reader.Lane = uint32(lane)
+		tenures[lane] = p.record.History.Tenure(reader)
+	}
+	p.mu.Unlock()
+	var events []check.Event
+	for records, err := range client.ReadBatches(ctx, span) {
+		if err != nil {
+			return count, err
+		}
+		events = p.appendSeen(events[:0], records)
+		tenures[records[0].Lane].Deliver(p.Clock.Now(), events)
+		count += uint64(len(events))
+	}
+	return count, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -12,7 +13,10 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
 
-const dripPause = 500 * time.Millisecond
+const (
+	dripPause   = 500 * time.Millisecond
+	roguePrefix = "rogue-"
+)
 
 // rogue is a hostile worker.
 type rogue struct {
@@ -27,23 +31,23 @@ func (p *process) startRogues(ctx context.Context, start func(name string, at ti
 		for _, spec := range g.Rogues {
 			for i := range spec.Workers {
 				if n++; p.Workers.has(n) {
-					name := fmt.Sprint("rogue-", n)
-					r := &rogue{p.newWorker(scenario.Worker{Stay: check.Stay{Worker: name}, Group: &g}), spec}
+					name := fmt.Sprint(roguePrefix, n)
 					stagger := spec.Stay.Duration * time.Duration(i) / time.Duration(spec.Workers)
-					start(name, spec.At.Duration+stagger, func() error { return r.play(ctx) })
+					start(name, spec.At.Duration+stagger, func() error { return p.playRogue(ctx, name, &g, spec) })
 				}
 			}
 		}
 	}
 }
 
-// play makes trouble until the load ends, and then lets the group drain.
-func (r *rogue) play(ctx context.Context) error {
-	for end := r.Scenario.Length.Duration; r.Clock.Now() < end && ctx.Err() == nil; {
+// playRogue makes trouble until the load ends, and then lets the group drain.
+func (p *process) playRogue(ctx context.Context, name string, g *scenario.Group, spec scenario.Rogues) error {
+	for life, end := 1, p.Scenario.Length.Duration; p.Clock.Now() < end && ctx.Err() == nil; life++ {
 		until := end
-		if r.Stay.Duration > 0 {
-			until = min(end, r.Clock.Now()+r.Stay.Duration)
+		if spec.Stay.Duration > 0 {
+			until = min(end, p.Clock.Now()+spec.Stay.Duration)
 		}
+		r := &rogue{p.newWorker(scenario.Worker{Stay: check.Stay{Worker: fmt.Sprint(name, ".", life)}, Group: g}), spec}
 		if err := r.stay(ctx, until); err != nil {
 			return err
 		}
@@ -57,6 +61,10 @@ func (r *rogue) stay(ctx context.Context, until time.Duration) error {
 	if err != nil {
 		return err
 	}
+	r.mu.Lock()
+	stay := r.record.History.Join(r.spec.Worker, r.Clock.Now())
+	stay.Member, stay.To, stay.Ending, stay.Hostile = r.Member, until, check.Killed, true
+	r.mu.Unlock()
 	ctx, cancel := r.Clock.Deadline(ctx, until)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = client.Close() })
@@ -86,4 +94,23 @@ func (r *rogue) handle(ctx context.Context, b tallylog.Batch) error {
 	}
 	r.note(r.Clock.Now(), b, r.appendSeen(nil, b.Events))
 	return nil
+}
+
+// harm is the lanes that a rogue holds, or has held since they were last on time.
+type harm map[int]bool
+
+// follow takes a group's next description, and returns how many of those lanes are late.
+func (h harm) follow(before []tallylog.GroupLane, info *tallylog.GroupInfo) (late int) {
+	rogues := map[uint64]bool{}
+	for _, w := range info.Workers {
+		rogues[w.ID] = strings.HasPrefix(w.Name, roguePrefix)
+	}
+	for i, l := range info.Lanes {
+		unseenOwner := i < len(before) && l.Epoch > before[i].Epoch+1
+		h[i] = rogues[l.Owner] || unseenOwner || h[i] && l.Lag >= lateAfter
+		if h[i] && l.Lag >= lateAfter {
+			late++
+		}
+	}
+	return late
 }

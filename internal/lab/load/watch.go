@@ -58,6 +58,7 @@ func (p *process) noteStatus(ctx context.Context, client *tallylog.Client) {
 
 func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group string) {
 	var last []tallylog.GroupLane
+	harmed := harm{}
 	var shownAt time.Duration
 	var shownEnd uint64
 	for p.Clock.Until(ctx, p.Clock.Now()+describeEvery) {
@@ -66,7 +67,7 @@ func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group
 			continue // there is no quorum now
 		}
 		now := p.Clock.Now()
-		end, lag := p.noteLanes(now, group, last, info.Lanes)
+		end, lag := p.noteLanes(now, group, last, info.Lanes, harmed.follow(last, info))
 		last = info.Lanes
 		if now-shownAt >= progressEvery {
 			fmt.Fprintf(p.Progress, "%5.0fs %9.0f events/s appended   %s: %d workers, %d events not yet committed\n",
@@ -83,7 +84,7 @@ func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group
 
 // noteLanes keeps only the reads that could show a broken promise: those on either
 // side of a new epoch or a step back. It returns the sum of the lanes' ends, and of their lags.
-func (p *process) noteLanes(now time.Duration, group string, before, lanes []tallylog.GroupLane) (end, lag uint64) {
+func (p *process) noteLanes(now time.Duration, group string, before, lanes []tallylog.GroupLane, harmed int) (end, lag uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	late := 0
@@ -97,7 +98,7 @@ func (p *process) noteLanes(now time.Duration, group string, before, lanes []tal
 			p.noteCommit(group, l)
 		}
 	}
-	p.record.Lags = append(p.record.Lags, record.Lag{At: now, Group: group, Events: lag, LateLanes: late})
+	p.record.Lags = append(p.record.Lags, record.Lag{At: now, Group: group, Events: lag, LateLanes: late, HarmedLanes: harmed})
 	return end, lag
 }
 

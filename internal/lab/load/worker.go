@@ -112,6 +112,9 @@ func (w *worker) lost(loss tallylog.Loss) {
 	if taken {
 		w.record.LanesLost++
 	}
+	if loss.Cause == tallylog.CauseSilence {
+		w.record.LanesExpired++
+	}
 	if h := w.holds[loss.Lane]; h != nil && h.tenure.Epoch == loss.Epoch {
 		h.tenure.Taken = taken
 		h.tenure.HandedOver = !taken || loss.Cause == tallylog.CauseStall || loss.Cause == tallylog.CauseRelease

@@ -22,8 +22,9 @@ type Load struct {
 	Lags   []Lag
 	// LiesCaught counts, for each broker, the times that a client found it lying.
 	LiesCaught []uint64
-	// LanesLost counts lanes that healthy workers lost without a handoff.
-	LanesLost uint64
+	// LanesLost counts lanes that healthy workers lost without a handoff, and LanesExpired
+	// those of them that went with a session that was called silent.
+	LanesLost, LanesExpired uint64
 	// Floods counts the abusive acts of each kind.
 	Floods map[string]uint64
 	Errors []string
@@ -82,8 +83,9 @@ type Lag struct {
 	At     time.Duration
 	Group  string
 	Events uint64
-	// LateLanes counts the lanes with an event that had waited a second or more.
-	LateLanes int
+	// LateLanes counts the lanes with an event that had waited a second or more, and
+	// HarmedLanes those of them that a rogue has held since they were last on time.
+	LateLanes, HarmedLanes int
 }
 
 // Note is one line about a server. Lines are written at once, since a server or

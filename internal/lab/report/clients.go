@@ -15,10 +15,12 @@ type Group struct {
 	Name        string  `json:"group"`
 	Rate        float64 `json:"events_per_s"`
 	Undelivered uint64  `json:"events_undelivered"`
-	Redelivered uint64  `json:"events_redelivered"`
-	P50         Millis  `json:"p50_ms"`
-	P99         Millis  `json:"p99_ms"`
-	P999        Millis  `json:"p999_ms"`
+	// Late counts those of them that were acknowledged, and still stored for the group at the end.
+	Late        uint64 `json:"events_late"`
+	Redelivered uint64 `json:"events_redelivered"`
+	P50         Millis `json:"p50_ms"`
+	P99         Millis `json:"p99_ms"`
+	P999        Millis `json:"p999_ms"`
 	// WorstLane leaves out the lanes whose owners were killed or frozen: those are in WorstOrphan.
 	WorstLane    Millis `json:"worst_lane_p99_ms"`
 	WorstOrphan  Millis `json:"worst_orphaned_lane_p99_ms"`
@@ -126,12 +128,16 @@ func (b *builder) group(spec scenario.Group) Group {
 	g := Group{
 		Name:         spec.Name,
 		Undelivered:  b.Due - min(b.Due, sum(verdict.Delivered)),
+		Late:         verdict.Late,
 		Redelivered:  verdict.Redelivered,
 		UnmovedStall: Millis(d.Stall),
 		P99ByMember:  p99s(d.ByMember, b.sent.DueByMember),
 		P99BySecond:  p99s(d.BySecond, b.sent.DueBySecond),
 		RateBySecond: d.HandledBySecond,
 		Rogues:       b.rogues(spec, d),
+	}
+	if g.Late > 0 {
+		b.problem("%s: %d acknowledged events were late: still stored for it, but not handled by the end", spec.Name, g.Late)
 	}
 	all := record.Histogram{Lost: g.Undelivered}
 	for _, h := range d.ByMember {

@@ -119,9 +119,7 @@ func New(s *scenario.Scenario, loads []string, run *record.Run) (*Report, error)
 		Problems:         []string{},
 	}
 	b.addLoads()
-	if b.LanesLost > 0 && rules(s).MoveWindow > 0 && !s.Starved {
-		b.problem("healthy workers lost %d lanes", b.LanesLost)
-	}
+	b.judgeLosses()
 	b.addAcks()
 	b.Group = b.group(s.Groups[0])
 	for _, g := range s.Groups[1:] {
@@ -135,15 +133,24 @@ func New(s *scenario.Scenario, loads []string, run *record.Run) (*Report, error)
 }
 
 func rules(s *scenario.Scenario) check.Rules {
-	var r check.Rules
+	r := check.Rules{MoveWindow: moveWindow}
 	for _, g := range s.Groups {
 		r.Drained = append(r.Drained, g.Name)
 	}
-	// Rogues make lanes move though no honest worker came or went.
-	if !s.OutsideFaults && !slices.ContainsFunc(s.Groups, func(g scenario.Group) bool { return len(g.Rogues) > 0 }) {
-		r.MoveWindow = moveWindow
-	}
 	return r
+}
+
+// judgeLosses lets faults from outside cut workers off, but not make them look stalled.
+func (b *builder) judgeLosses() {
+	lost := b.LanesLost
+	if b.scenario.OutsideFaults {
+		for _, l := range b.run.Loads {
+			lost -= l.LanesExpired
+		}
+	}
+	if lost > 0 && !b.scenario.Starved {
+		b.problem("healthy workers lost %d lanes", lost)
+	}
 }
 
 func (b *builder) problem(format string, args ...any) {

@@ -17,6 +17,12 @@ const ms = time.Millisecond
 // killed at 500 ms, and the second takes over at 800 ms and gets those below end.
 func judged(t *testing.T, end uint64, changes ...string) *Report {
 	t.Helper()
+	return judgedAfter(t, end, func(*record.Load) {}, changes...)
+}
+
+// judgedAfter lets edit change the record first.
+func judgedAfter(t *testing.T, end uint64, edit func(*record.Load), changes ...string) *Report {
+	t.Helper()
 	s, err := scenario.Parse("test", []byte(`duration = "1s"
 		warm_up = "0s"
 		load = {rate = 100, producers = 1}
@@ -42,11 +48,13 @@ func judged(t *testing.T, end uint64, changes ...string) *Report {
 		}
 	}
 	all := []record.Histogram{latency}
-	r, err := New(s, []string{"load"}, &record.Run{Loads: []*record.Load{{
+	load := &record.Load{
 		Name: "load", History: h,
 		Sent:   record.Sent{DueBySecond: []uint64{100}, DueByMember: []uint64{100}},
 		Groups: map[string]*record.Deliveries{"g": {BySecond: all, ByMember: all, ByLane: all, HandledBySecond: []uint64{end}}},
-	}}})
+	}
+	edit(load)
+	r, err := New(s, []string{"load"}, &record.Run{Loads: []*record.Load{load}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,6 +76,21 @@ func TestLostEventsFailTheRunAndMakeItsLatencyInfinite(t *testing.T) {
 	text, err := json.Marshal(r)
 	if err != nil || r.Passed || !strings.Contains(string(text), `"violations":1,`) || !strings.Contains(string(text), `"p99_ms":1.7976931348623157e+308`) {
 		t.Errorf("got %s, %v", text, err)
+	}
+}
+
+func TestOutsideFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit   func(*record.Load)
+		passes bool
+	}{
+		"a worker expires":              {func(l *record.Load) { l.LanesLost, l.LanesExpired = 2, 2 }, true},
+		"a worker is taken for stalled": {func(l *record.Load) { l.LanesLost, l.LanesExpired = 3, 2 }, false},
+		"a lane moves for no reason":    {func(l *record.Load) { l.History.Stays[0].Ending = check.Staying }, false},
+	} {
+		if r := judgedAfter(t, 100, c.edit, "outside_faults=true"); r.Passed != c.passes {
+			t.Errorf("%s: violations %v, problems %q", name, r.ViolationDetails, r.Problems)
+		}
 	}
 }
 

@@ -54,7 +54,11 @@ func (b *builder) rogues(spec scenario.Group, d record.Deliveries) *Rogues {
 			if lag.Group != spec.Name || lag.At < began || lag.At > b.scenario.Length.Duration {
 				continue
 			}
-			onTime := 1 - float64(lag.LateLanes)/float64(b.scenario.Cluster.Lanes)
+			late := lag.LateLanes
+			if b.scenario.OutsideFaults || b.scenario.Overload {
+				late = lag.HarmedLanes // the others are late with no rogue's help
+			}
+			onTime := 1 - float64(late)/float64(b.scenario.Cluster.Lanes)
 			if r.WorstOnTime = min(r.WorstOnTime, round(onTime)); onTime < containedShare {
 				r.Contained = max(r.Contained, Millis(lag.At-began))
 			}

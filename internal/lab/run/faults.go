@@ -87,7 +87,7 @@ func (s *supervisor) strike(action scenario.Action) (bool, error) {
 		return false, nil
 	case action == scenario.Freeze:
 		return true, child.Signal(syscall.SIGSTOP)
-	case action == scenario.Stop:
+	case action == scenario.Stop || action == scenario.Roll:
 		devnet.Stop(child)
 	default:
 		_, _ = child.Signal(os.Kill), child.Wait()
@@ -132,8 +132,15 @@ func (h *Host) playFault(ctx context.Context, index int, servers map[string]*sup
 }
 
 func (s *supervisor) playFault(ctx context.Context, index int, fault scenario.Fault) error {
-	if !s.host.clock.Until(ctx, fault.At.Duration) {
+	at := fault.At.Duration
+	if !s.host.clock.Until(ctx, at) {
 		return nil
+	}
+	if fault.Do == scenario.Roll {
+		if !s.host.awaitTurn(ctx, fault, s.process.Name()) {
+			return nil
+		}
+		at = s.host.clock.Now()
 	}
 	if struck, err := s.strike(fault.Do); !struck || err != nil {
 		return err
@@ -142,7 +149,7 @@ func (s *supervisor) playFault(ctx context.Context, index int, fault scenario.Fa
 	if err := s.note(record.Note{Struck: &index}); err != nil {
 		return err
 	}
-	if fault.For.Duration == 0 || !s.host.clock.Until(ctx, min(fault.At.Duration+fault.For.Duration, s.host.Scenario.End())) {
+	if fault.For.Duration == 0 || !s.host.clock.Until(ctx, min(at+fault.For.Duration, s.host.Scenario.End())) {
 		return nil
 	}
 	return errors.Join(s.resume(), s.note(record.Note{Undone: &index}))

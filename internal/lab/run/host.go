@@ -9,12 +9,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/lab/clock"
+	"github.com/tallyway/tallylog/internal/lab/load"
 )
 
 // linger is how long servers outlive the load, so that no client sees them go.
@@ -107,6 +110,9 @@ func (h *Host) Play(ctx context.Context) error {
 			try(func() error { return h.playFault(ctx, i, servers) })
 		}
 	}
+	if len(servers) > 0 && slices.ContainsFunc(h.Processes, func(p Process) bool { return p.Host != h.Name }) {
+		h.awaitDrained(ctx)
+	}
 	h.clock.Until(ctx, h.Scenario.End()+linger)
 	running.Wait()
 	for _, s := range servers {
@@ -114,6 +120,18 @@ func (h *Host) Play(ctx context.Context) error {
 	}
 	running.Wait()
 	return context.Cause(ctx)
+}
+
+// awaitDrained keeps the servers up for as long as another host may be reading a backlog.
+func (h *Host) awaitDrained(ctx context.Context) {
+	s := h.Scenario
+	if !h.clock.Until(ctx, s.LastAck()) {
+		return
+	}
+	if client, err := tallylog.Dial(ctx, h.dir.Profile()); err == nil {
+		defer func() { _ = client.Close() }()
+		load.AwaitDrained(ctx, client, s, h.clock, s.End()+s.Overtime.Duration)
+	}
 }
 
 // prepare sets the clock and folders up, and returns this host's processes.

@@ -90,6 +90,7 @@ func defaults() *Scenario {
 		Setup:    Duration{Duration: 8 * time.Second},
 		WarmUp:   Duration{Duration: 2 * time.Second},
 		Drain:    Duration{Duration: 6 * time.Second},
+		Overtime: Duration{Duration: 30 * time.Second},
 		Cluster:  Cluster{Brokers: 7, Lanes: 512},
 		Settings: config.Settings{RetentionAge: Duration{Duration: time.Hour}, RetentionBytes: 256 << 20},
 		Load:     Load{MinSize: 512, MaxSize: 1536, Keys: 1_000_000, ZipfExponent: 1.01, ZipfOffset: 10},
@@ -137,7 +138,7 @@ func (r *rules) need(holds bool, format string, args ...any) {
 func (s *Scenario) validate() error {
 	var r rules
 	c := s.Cluster
-	r.need(s.Setup.Duration > 0 && s.Drain.Duration > 0, "setup and drain must be above zero")
+	r.need(s.Setup.Duration > 0 && s.Drain.Duration > 0 && s.Overtime.Duration > 0, "setup, drain and overtime must be above zero")
 	r.need(s.WarmUp.Duration >= 0 && s.Length.Duration > s.WarmUp.Duration, "duration must be longer than warm_up (%v)", s.WarmUp.Duration)
 	r.need(c.Brokers >= 4 && c.Brokers <= 31 && c.Brokers%3 == 1, "cluster.brokers must be 3f+1, from 4 to 31")
 	r.need(c.Relays >= 0 && c.Relays <= 64, "cluster.relays must be from 0 to 64")
@@ -188,9 +189,13 @@ func (s *Scenario) validateGateway(r *rules) {
 }
 
 func (s *Scenario) validateFaults(r *rules) {
-	targets := append(s.Servers(), Leader)
 	for _, f := range s.Faults {
-		r.need(slices.Contains([]Action{Kill, Wipe, Stop, Freeze}, f.Do), "fault: do must be kill, wipe, stop or freeze, not %q", f.Do)
+		targets := append(s.Servers(), Leader)
+		if f.Do == Roll {
+			targets = targets[:s.Cluster.Brokers]
+			r.need(f.For.Duration > 0, "fault: a roll needs for, the time that each broker is down")
+		}
+		r.need(slices.Contains([]Action{Kill, Wipe, Stop, Freeze, Roll}, f.Do), "fault: do must be kill, wipe, stop, freeze or roll, not %q", f.Do)
 		r.need(f.At.Duration >= 0 && f.At.Duration < s.Length.Duration && f.For.Duration >= 0, "fault: at = %v is not within the duration", f.At.Duration)
 		r.need(len(f.Targets) > 0, "a fault needs targets")
 		for _, target := range f.Targets {

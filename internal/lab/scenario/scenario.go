@@ -25,6 +25,8 @@ type Scenario struct {
 	WarmUp Duration `toml:"warm_up"`
 	// Drain is the time after the load, for the last events to arrive.
 	Drain Duration `toml:"drain"`
+	// Overtime is the longest that a run goes on past its end, to read back what was not committed.
+	Overtime Duration `toml:"overtime"`
 	// OutsideFaults says that someone else will cut power or links during the run,
 	// so that workers may rightly expire and servers be found dead.
 	OutsideFaults bool `toml:"outside_faults"`
@@ -129,11 +131,13 @@ type Flood struct {
 type Action string
 
 // Kill and Wipe use SIGKILL, Stop SIGTERM and Freeze SIGSTOP. Wipe also empties the data folder.
+// Roll stops brokers one after another, each once that is safe.
 const (
 	Kill   Action = "kill"
 	Wipe   Action = "wipe"
 	Stop   Action = "stop"
 	Freeze Action = "freeze"
+	Roll   Action = "roll"
 )
 
 // Leader is the target that stands for whichever broker leads just before the fault.
@@ -150,3 +154,6 @@ type Fault struct {
 
 // End is when the run is over.
 func (s *Scenario) End() time.Duration { return s.Length.Duration + s.Drain.Duration }
+
+// LastAck is when producers stop waiting for results.
+func (s *Scenario) LastAck() time.Duration { return s.End() - s.Drain.Duration/4 }
