@@ -159,6 +159,7 @@ func TestBadInputIsRefusedBeforeAnythingStarts(t *testing.T) {
 		`no lie "fib"`:   {"demo", `--set=liars.0.lies=["fib"]`},
 		"copies must be": {"demo", "--set=groups.0.copies=some"},
 		"is not empty":   {"plan", folder + "demo.toml", "--hosts=127.0.0.1", "--dir", full},
+		"at least 1":     {"sim", "--seeds=0"},
 		"needs --out":    {"demo", "--profile"},
 		`"dir" not set`:  {"judge", full},
 	} {

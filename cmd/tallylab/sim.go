@@ -34,6 +34,9 @@ func simCommand() *cobra.Command {
 		Example: "  tallylab sim --seeds 1000\n  tallylab sim --from 417 --log | less",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if count == 0 {
+				return errors.New("--seeds must be at least 1")
+			}
 			debug.SetGCPercent(-1)
 			debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+1) * simHeapPerCore)
 			summary := simSummary{out: cmd.OutOrStdout(), fired: map[string]int{}, began: time.Now()}

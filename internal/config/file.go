@@ -109,8 +109,8 @@ func write(path string, content []byte, mode fs.FileMode, publish func(from, to 
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-// beside resolves a path that the file holds.
-func beside(file, path string) string {
+// Beside resolves a path that a file holds.
+func Beside(file, path string) string {
 	if filepath.IsAbs(path) {
 		return path
 	}

@@ -49,7 +49,7 @@ func (f IdentityFile) load(path string, role identity.Roles) (Identity, error) {
 	if err := required("cluster", f.Cluster); err != nil {
 		return Identity{}, in(path, err)
 	}
-	known, err := LoadCluster(beside(path, f.Cluster))
+	known, err := LoadCluster(Beside(path, f.Cluster))
 	if err != nil {
 		return Identity{}, err
 	}
@@ -58,7 +58,7 @@ func (f IdentityFile) load(path string, role identity.Roles) (Identity, error) {
 
 func (f CredentialFile) identity(path string, known Known, role identity.Roles) (Identity, error) {
 	credential, err := f.credential(path, known.Cluster, role)
-	return Identity{known, credential, beside(path, f.Certificate)}, err
+	return Identity{known, credential, Beside(path, f.Certificate)}, err
 }
 
 func (f CredentialFile) credential(path string, c *identity.Cluster, role identity.Roles) (*identity.Credential, error) {
@@ -69,8 +69,8 @@ func (f CredentialFile) credential(path string, c *identity.Cluster, role identi
 	if !ok {
 		return nil, fmt.Errorf("%s: cluster %s has no member %q", path, c.Config.Name, f.Member)
 	}
-	certificate, certificateErr := ReadCertificate(beside(path, f.Certificate))
-	key, keyErr := ReadKey(beside(path, f.Key))
+	certificate, certificateErr := ReadCertificate(Beside(path, f.Certificate))
+	key, keyErr := ReadKey(Beside(path, f.Key))
 	if err := cmp.Or(certificateErr, keyErr); err != nil {
 		return nil, err
 	}

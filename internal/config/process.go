@@ -87,7 +87,7 @@ func LoadBroker(path string) (*Broker, error) {
 	listen := cmp.Or(file.Listen, member.Address)
 	metrics, err := metricsAt(file.Metrics, listen)
 	return &Broker{
-		Identity: id, Data: beside(path, file.Data), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
+		Identity: id, Data: Beside(path, file.Data), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
 		Listen: listen, Advertise: member.Address, Metrics: metrics,
 	}, in(path, cmp.Or(required("data", file.Data), err))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,6 +33,9 @@ func Parse(path string, text []byte, changes ...string) (*Scenario, error) {
 	}
 	for _, change := range changes {
 		key, value, ok := strings.Cut(change, "=")
+		if key == "base" {
+			return nil, errors.New("cannot set base: only a file can have one")
+		}
 		if !ok || !set(tree, strings.Split(key, "."), parseValue(value)) {
 			return nil, fmt.Errorf("cannot set %q: write it as in load.rate=5000 or groups.0.workers=30", change)
 		}
@@ -64,7 +66,7 @@ func decodeTree(path string, text []byte, bases int) (map[string]any, error) {
 		return nil, fmt.Errorf("%s: more than %d files are each other's bases", path, maxBases)
 	}
 	delete(tree, "base")
-	path = filepath.Join(filepath.Dir(path), alone.Base)
+	path = config.Beside(path, alone.Base)
 	text, err := config.ReadText(path)
 	if err != nil {
 		return nil, err

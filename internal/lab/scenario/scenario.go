@@ -49,7 +49,7 @@ type Scenario struct {
 // Cluster is the servers.
 type Cluster struct {
 	Brokers int `toml:"brokers"`
-	// Relays counts standalone relays, which are dealt to the members in turn.
+	// Relays counts standalone relays, which RelayOwners deals to the members.
 	Relays     int         `toml:"relays"`
 	Lanes      int         `toml:"lanes"`
 	CacheBytes config.Size `toml:"cache_bytes"`

@@ -92,6 +92,10 @@ func TestAFileStartsFromItsBase(t *testing.T) {
 	if err != nil || s.Load.Rate != 7 || s.Load.Producers != 210 || len(s.Groups) != 1 {
 		t.Errorf("got %+v, %v", s, err)
 	}
+	absolute, _ := filepath.Abs(folder + "/clearing.toml")
+	if _, err := Parse("elsewhere/new.toml", []byte("base = '"+absolute+"'")); err != nil {
+		t.Error(err)
+	}
 	path := filepath.Join(t.TempDir(), "loop.toml")
 	if err := os.WriteFile(path, []byte("base = 'loop.toml'"), 0o600); err != nil {
 		t.Fatal(err)
@@ -105,6 +109,7 @@ func TestBadSettingsAreNamed(t *testing.T) {
 	for change, want := range map[string]string{
 		"load.rat=5":        `unknown setting "load.rat"`,
 		"groups.3.name=x":   "cannot set",
+		"base=demo.toml":    "cannot set",
 		"seed":              "cannot set",
 		"duration=1s":       "longer than warm_up",
 		"cluster.brokers=5": "3f+1",
