@@ -149,7 +149,7 @@ func (f HistoryFilter) query(cluster *identity.Cluster, kind wire.GroupRecord_Ki
 	topic := cluster.Topic(wire.TopicID(cluster.Group(f.Group).GetTopic()))
 	q := &wire.RecordsQuery{
 		Group: f.Group, Topic: topic.GetId(), Kind: kind, From: &wire.RecordsPlace{Height: f.FromHeight}, Offset: f.Offset, Worker: f.Worker,
-		Since: blockTime(f.Since),
+		Since: wire.Time(f.Since),
 	}
 	if f.Lane != nil {
 		if err := checkLane(topic, *f.Lane); err != nil {

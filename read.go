@@ -115,7 +115,7 @@ func (c *Client) resolve(ctx context.Context, topic *wire.Topic, span Span) ([]f
 		return nil, err
 	}
 	info := result.GetTopic()
-	kept := &wire.OffsetsQuery{Topic: topic.Id, Time: blockTime(span.Since)}
+	kept := &wire.OffsetsQuery{Topic: topic.Id, Time: wire.Time(span.Since)}
 	starts := make([]uint64, len(lanes))
 	for i, lane := range lanes {
 		starts[i] = info.Starts[lane]
@@ -147,9 +147,6 @@ func (c *Client) resolve(ctx context.Context, topic *wire.Topic, span Span) ([]f
 	}
 	return ranges, nil
 }
-
-// blockTime is 0 for the zero time. Unlike UnixNano, it does not wrap in the far future.
-func blockTime(t time.Time) int64 { return max(int64(t.Sub(time.Unix(0, 0))), 0) }
 
 func (s Span) lanesOf(topic *wire.Topic) ([]int, error) {
 	for _, lane := range slices.Concat(s.Lanes, slices.Sorted(maps.Keys(s.From)), slices.Sorted(maps.Keys(s.To))) {

@@ -8,7 +8,6 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"math"
 	"math/big"
 	"time"
 
@@ -116,7 +115,7 @@ func parsePeer(der []byte) (*x509.Certificate, Peer, error) {
 	}
 	peer := Peer{
 		Key: key, Name: certificate.Subject.CommonName,
-		NotBefore: nanos(certificate.NotBefore), NotAfter: nanos(certificate.NotAfter),
+		NotBefore: wire.Time(certificate.NotBefore), NotAfter: wire.Time(certificate.NotAfter),
 	}
 	if peer.Roles, err = ParseRoles(certificate.Subject.OrganizationalUnit); err != nil {
 		return nil, Peer{}, err
@@ -142,12 +141,4 @@ func parseCertificate(der []byte) (*x509.Certificate, PublicKey, error) {
 		return nil, PublicKey{}, errors.New("certificates must use Ed25519")
 	}
 	return certificate, PublicKey(key), nil
-}
-
-// nanos saturates, since X.509 dates reach further than Unix nanoseconds.
-func nanos(t time.Time) int64 {
-	if t.After(time.Unix(0, math.MaxInt64)) {
-		return math.MaxInt64
-	}
-	return int64(max(t.Sub(time.Unix(0, 0)), 0))
 }

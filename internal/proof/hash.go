@@ -33,7 +33,7 @@ const (
 	KindChapter
 	KindCheckpoint
 	KindCluster
-	KindBundleResults
+	_
 	KindState
 	KindChapterPiece
 	KindClaim

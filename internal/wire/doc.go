@@ -7,7 +7,11 @@ package wire
 
 //go:generate sh -c "protoc --plugin=protoc-gen-go=$(go tool -n protoc-gen-go) --go_out=. --go_opt=paths=source_relative *.proto"
 
-import "google.golang.org/protobuf/proto"
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // Encode returns the one encoding of m that every broker computes.
 func Encode(m proto.Message) []byte {
@@ -24,3 +28,6 @@ func Encode(m proto.Message) []byte {
 func Decode(b []byte, m proto.Message) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: 16}.Unmarshal(b, m)
 }
+
+// Time is t as messages hold it, or 0 before 1970. Unlike UnixNano, it does not wrap in the far future.
+func Time(t time.Time) int64 { return int64(max(t.Sub(time.Unix(0, 0)), 0)) }

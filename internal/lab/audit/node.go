@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -49,10 +48,7 @@ func Play(ctx context.Context, encoded string) error {
 	if err := json.Unmarshal([]byte(encoded), &p); err != nil {
 		return err
 	}
-	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin) // it ends when the parent does
-		os.Exit(1)
-	}()
+	context.AfterFunc(devnet.Tied(context.Background()), func() { os.Exit(1) })
 	d, err := openDiary(p.Dir, fmt.Sprint(p.name(), ".", os.Getpid()))
 	if err != nil {
 		return err
@@ -89,10 +85,7 @@ func (p part) serve(cable *cable, d diary, listen *string, run func(server.Optio
 		h.Network = transport.NewTLS(transport.TLSConfig{
 			Trust: h.Trust, Credential: h.Credential.Current, Listener: cabledListener{listener, cable}, Dial: cable.dial,
 		})
-		h.Network, h.Disk = liar.Wrap(liar.Config{
-			Loop: h.Loop, Network: h.Network, Disk: h.Disk, Trust: h.Trust, Credential: h.Credential, Notary: h.Notary,
-			Lies: p.Lies, Gang: p.Gang, Active: func() bool { return true }, Tally: tally,
-		})
+		liar.Corrupt(h, liar.Config{Lies: p.Lies, Gang: p.Gang, Active: func() bool { return true }, Tally: tally})
 	})
 }
 

@@ -4,12 +4,12 @@ package flood
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/devnet"
@@ -70,13 +70,11 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func together(n int, play func(i int) error) error {
-	errs := make([]error, n)
-	var running sync.WaitGroup
+	var running errgroup.Group
 	for i := range n {
-		running.Go(func() { errs[i] = play(i) })
+		running.Go(func() error { return play(i) })
 	}
-	running.Wait()
-	return errors.Join(errs...)
+	return running.Wait()
 }
 
 // repeat has n goroutines share a client, and call act again and again.

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -100,6 +101,13 @@ func Wrap(cfg Config) (transport.Network, disk.FS) {
 		lies[name](l, func() { cfg.Tally.Add(name) })
 	}
 	return l.Network, l.Disk
+}
+
+// Corrupt is Wrap for a real server. It takes the loop, network, disk and keys from the host.
+func Corrupt(host *server.Host, cfg Config) {
+	cfg.Loop, cfg.Network, cfg.Disk = host.Loop, host.Network, host.Disk
+	cfg.Trust, cfg.Credential, cfg.Notary = host.Trust, host.Credential, host.Notary
+	host.Network, host.Disk = Wrap(cfg)
 }
 
 // Tally counts acts by name. Its zero value is ready, and it is safe for concurrent use.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/flood"
 	"github.com/tallyway/tallylog/internal/lab/liar"
@@ -29,12 +29,7 @@ func (h *Host) RunProcess(ctx context.Context, name string) error {
 	if i < 0 {
 		return fmt.Errorf("the plan has no process %q", name)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin) // it ends when the parent does
-		cancel()
-	}()
+	ctx = devnet.Tied(ctx)
 	if err := h.followTime(ctx); err != nil {
 		return err
 	}
@@ -105,8 +100,7 @@ func (h *Host) runBroker(ctx context.Context, p Process) error {
 		}
 		for _, l := range h.Scenario.Liars {
 			if l.Broker == p.Index {
-				host.Network, host.Disk = liar.Wrap(liar.Config{
-					Loop: host.Loop, Network: host.Network, Disk: host.Disk, Trust: host.Trust, Credential: host.Credential, Notary: host.Notary,
+				liar.Corrupt(host, liar.Config{
 					Lies: l.Lies, Gang: h.Scenario.Gang(), Active: func() bool { return h.clock.Now() >= l.At.Duration }, Tally: tally,
 				})
 			}

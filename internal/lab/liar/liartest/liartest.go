@@ -22,9 +22,6 @@ func Run(ctx context.Context, path string, log *slog.Logger, lies ...string) err
 		return err
 	}
 	return server.RunBroker(ctx, cfg, log, func(host *server.Host) {
-		host.Network, host.Disk = liar.Wrap(liar.Config{
-			Loop: host.Loop, Network: host.Network, Disk: host.Disk, Trust: host.Trust, Credential: host.Credential, Notary: host.Notary,
-			Lies: lies, Gang: []wire.MemberID{host.Credential.Member}, Active: func() bool { return true }, Tally: &liar.Tally{},
-		})
+		liar.Corrupt(host, liar.Config{Lies: lies, Gang: []wire.MemberID{host.Credential.Member}, Active: func() bool { return true }, Tally: &liar.Tally{}})
 	})
 }
