@@ -16,6 +16,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -34,12 +35,14 @@ const (
 	replicas = 5
 	// serverCores is what the lab gives each broker of Tallylog.
 	serverCores = 8
+	// shares of the load keep their records apart. With one, its lock sets the highest rate.
+	shares = 32
 )
 
 func main() {
 	heap.Floor() // as Tallylog's servers and load have
 	var changes []string
-	var sync, asJSON bool
+	var synced, asJSON bool
 	root := &cobra.Command{
 		Use: "jetstream SCENARIO.toml", Short: "Run a scenario's load against NATS JetStream",
 		Args: cobra.ExactArgs(1), SilenceUsage: true,
@@ -48,7 +51,7 @@ func main() {
 			if err != nil {
 				return err
 			}
-			r, err := compare(cmd.Context(), s, sync)
+			r, err := compare(cmd.Context(), s, synced)
 			if err != nil {
 				return err
 			}
@@ -56,7 +59,7 @@ func main() {
 		},
 	}
 	root.Flags().StringArrayVar(&changes, "set", nil, "change a setting, as in load.rate=50000 (repeatable)")
-	root.Flags().BoolVar(&sync, "sync", false, "run the servers with sync_interval: always")
+	root.Flags().BoolVar(&synced, "sync", false, "run the servers with sync_interval: always")
 	root.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	root.AddCommand(serverCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -66,7 +69,7 @@ func main() {
 	}
 }
 
-func compare(ctx context.Context, s *scenario.Scenario, sync bool) (*report.Report, error) {
+func compare(ctx context.Context, s *scenario.Scenario, synced bool) (*report.Report, error) {
 	if len(s.Liars)+len(s.Faults)+len(s.Floods)+len(s.Replays) > 0 || s.Load.Signed {
 		return nil, errors.New("only plain load can be compared: no liars, faults, floods, replays or signed events")
 	}
@@ -85,7 +88,7 @@ func compare(ctx context.Context, s *scenario.Scenario, sync bool) (*report.Repo
 	}
 	defer func() { _ = ports.Close() }()
 	started := time.Now()
-	servers, err := startServers(serverFlags{dir: dir, port: port, origin: started.UnixNano(), sync: sync})
+	servers, err := startServers(serverFlags{dir: dir, port: port, origin: started.UnixNano(), sync: synced})
 	defer devnet.Stop(servers...)
 	if err != nil {
 		return nil, err
@@ -104,9 +107,18 @@ func compare(ctx context.Context, s *scenario.Scenario, sync bool) (*report.Repo
 func play(ctx context.Context, peer *peer, dir string, started time.Time) (*report.Report, error) {
 	s := peer.scenario
 	origin := time.Now().Add(-s.Opening(0, 1))
-	all := load.Part{Of: 1}
-	result := load.Run(ctx, load.Config{Share: load.Share{Producers: all, Workers: all}, Scenario: s, Clock: clock.New(origin), Origin: origin, Peer: peer})
-	result.CPU = record.OwnUsage().CPU
+	loads, names := make([]*record.Load, shares), make([]string, shares)
+	var playing sync.WaitGroup
+	for i := range shares {
+		playing.Go(func() {
+			part := load.Part{Index: i, Of: shares}
+			loads[i] = load.Run(ctx, load.Config{Share: load.Share{Producers: part, Workers: part}, Scenario: s, Clock: clock.New(origin), Origin: origin, Peer: peer})
+			names[i] = fmt.Sprint("load-", i)
+			loads[i].Name = names[i]
+		})
+	}
+	playing.Wait()
+	loads[0].CPU = record.OwnUsage().CPU
 	run, err := record.Gather(dir)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
@@ -114,8 +126,8 @@ func play(ctx context.Context, peer *peer, dir string, started time.Time) (*repo
 	for i := range run.Notes {
 		run.Notes[i].At -= origin.Sub(started)
 	}
-	run.Loads = append(run.Loads, result)
-	return report.New(s, []string{result.Name}, run)
+	run.Loads = loads
+	return report.New(s, names, run)
 }
 
 func startServers(flags serverFlags) (servers []*devnet.Process, err error) {

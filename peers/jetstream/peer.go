@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -21,11 +19,8 @@ import (
 
 const (
 	// A message is the timestamp, the member, the key's length, the key and the value.
-	headerSize    = 10
-	creators      = 32
-	retryAfter    = 100 * time.Millisecond
-	formTimeout   = 2 * time.Minute
-	createTimeout = time.Second
+	headerSize = 10
+	retryAfter = 100 * time.Millisecond
 )
 
 // peer is a JetStream cluster as the lab's load sees it.
@@ -45,41 +40,6 @@ func (p *peer) connect(member int) (jetstream.JetStream, error) {
 	}
 	// The session bounds what is pending, and blocks where this limit would fail.
 	return jetstream.New(conn, jetstream.WithPublishAsyncMaxPending(1<<30))
-}
-
-// create makes every stream, trying again while the cluster forms.
-func (p *peer) create(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, formTimeout)
-	defer cancel()
-	js, err := p.connect(0)
-	if err != nil {
-		return err
-	}
-	defer js.Conn().Close()
-	streams := []jetstream.StreamConfig{{Name: offsetsStream, Subjects: []string{offsetsStream + ".>"}, MaxMsgsPerSubject: 1, Replicas: replicas}}
-	for lane := range p.scenario.Cluster.Lanes {
-		streams = append(streams, jetstream.StreamConfig{Name: streamName(lane), Replicas: replicas})
-	}
-	var creating sync.WaitGroup
-	for some := range slices.Chunk(streams, len(streams)/creators+1) {
-		creating.Go(func() {
-			for _, config := range some {
-				createStream(ctx, js, config)
-			}
-		})
-	}
-	creating.Wait()
-	return ctx.Err()
-}
-
-func createStream(ctx context.Context, js jetstream.JetStream, config jetstream.StreamConfig) {
-	for ; ctx.Err() == nil; time.Sleep(retryAfter) {
-		attempt, cancel := context.WithTimeout(ctx, createTimeout)
-		_, err := js.CreateStream(attempt, config)
-		if cancel(); err == nil {
-			return
-		}
-	}
 }
 
 // Open implements load.Peer.
