@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
@@ -15,6 +16,9 @@ const SignatureSize = ed25519.SignatureSize
 
 // cachedKeys bounds the caches of expanded keys and of checked certificates.
 const cachedKeys = 16384
+
+// cachedTables bounds the cache of frequent keys' tables.
+const cachedTables = 256
 
 // PublicKey is an Ed25519 key.
 type PublicKey [ed25519.PublicKeySize]byte
@@ -49,14 +53,22 @@ type Scheme interface {
 type Claim struct {
 	Key                PublicKey
 	Message, Signature []byte
+	// Frequent says that the key is one of a few that sign very often. It changes no verdict.
+	Frequent bool
 }
 
 // zip215 accepts the same signatures alone and in a batch, so brokers always agree.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-type ed25519Scheme struct{ verifier *cache.Verifier }
+type ed25519Scheme struct {
+	verifier *cache.Verifier
+	tables   *lru.Cache[PublicKey, keyTable]
+}
 
-func newEd25519() Scheme { return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys))} }
+func newEd25519() Scheme {
+	tables, _ := lru.New[PublicKey, keyTable](cachedTables) // fails only for a size below 1
+	return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys)), tables}
+}
 
 func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
 	if key, ok := signer.(ed25519.PrivateKey); ok {
@@ -70,13 +82,27 @@ func (s ed25519Scheme) Verify(claims ...Claim) bool {
 	case 0:
 		return true
 	case 1:
-		return s.verifier.VerifyWithOptions(claims[0].Key[:], claims[0].Message, claims[0].Signature, zip215)
+		return s.verifyAlone(claims[0])
 	}
 	batch := voi.NewBatchVerifierWithCapacity(len(claims))
 	for i := range claims {
 		s.verifier.AddWithOptions(batch, claims[i].Key[:], claims[i].Message, claims[i].Signature, zip215)
 	}
 	return batch.VerifyBatchOnly(nil)
+}
+
+func (s ed25519Scheme) verifyAlone(c Claim) bool {
+	if !c.Frequent {
+		return s.verifier.VerifyWithOptions(c.Key[:], c.Message, c.Signature, zip215)
+	}
+	table, ok := s.tables.Get(c.Key)
+	if !ok {
+		if table, ok = newKeyTable(c.Key); !ok {
+			return false
+		}
+		s.tables.Add(c.Key, table)
+	}
+	return table.verify(c)
 }
 
 // verifyOnce is for signatures whose result is cached, so the key need not be.

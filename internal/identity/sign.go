@@ -23,7 +23,8 @@ func (c *Cluster) Sign(signer crypto.Signer, d Domain, body []byte) ([]byte, err
 
 // Verify checks what Sign returned.
 func (c *Cluster) Verify(key PublicKey, d Domain, body, signature []byte) bool {
-	return c.scheme.Verify(Claim{key, c.message(d, body), signature})
+	isBroker := slices.ContainsFunc(c.members, func(m member) bool { return m.broker == key })
+	return c.scheme.Verify(Claim{Key: key, Message: c.message(d, body), Signature: signature, Frequent: isBroker})
 }
 
 // Checker verifies many signatures together, in about half the time.
@@ -37,7 +38,7 @@ func (c *Cluster) NewChecker() *Checker { return &Checker{cluster: c} }
 
 // Add takes the arguments of Verify. It keeps signature, but not body.
 func (k *Checker) Add(key PublicKey, d Domain, body, signature []byte) {
-	k.claims = append(k.claims, Claim{key, k.cluster.message(d, body), signature})
+	k.claims = append(k.claims, Claim{Key: key, Message: k.cluster.message(d, body), Signature: signature})
 }
 
 // OK reports whether Verify would accept everything added.

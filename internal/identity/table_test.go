@@ -1,0 +1,107 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+)
+
+var tableSigner = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func signedClaim(message []byte) Claim {
+	key, _ := KeyOf(tableSigner)
+	return Claim{Key: key, Message: message, Signature: ed25519.Sign(tableSigner, message)}
+}
+
+// sameVerdict returns what the library and a table both say of a claim.
+func sameVerdict(t *testing.T, s Scheme, c Claim) bool {
+	t.Helper()
+	c.Frequent = true
+	want := verifyOnce(c.Key, c.Message, c.Signature)
+	if s.Verify(c) != want {
+		t.Fatalf("the library says %v of %+v, and a table does not", want, c)
+	}
+	return want
+}
+
+// smallOrderEncodings returns the 14 ways to write the eight points of small order.
+func smallOrderEncodings() (all [][]byte) {
+	var ys [][]byte
+	for _, point := range curve.EIGHT_TORSION {
+		ys = append(ys, curve.NewCompressedEdwardsY().SetEdwardsPoint(point)[:])
+	}
+	for _, low := range []byte{0xed, 0xee} { // 0 and 1, plus the field's prime
+		ys = append(ys, slices.Concat([]byte{low}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f}))
+	}
+	for _, y := range ys {
+		all = append(all, y, append(slices.Clone(y[:31]), y[31]^0x80))
+	}
+	slices.SortFunc(all, bytes.Compare)
+	return slices.CompactFunc(all, bytes.Equal)
+}
+
+func TestATableAcceptsEverySmallOrderSignatureAsZIP215Demands(t *testing.T) {
+	s, accepted := newEd25519(), 0
+	for _, key := range smallOrderEncodings() {
+		for _, r := range smallOrderEncodings() {
+			if sameVerdict(t, s, Claim{Key: PublicKey(key), Signature: slices.Concat(r, make([]byte, 32))}) {
+				accepted++
+			}
+		}
+	}
+	if accepted != 14*14 {
+		t.Fatalf("%d were accepted", accepted)
+	}
+}
+
+func TestATableRefusesAnyChangedBitAndAnUnreducedScalar(t *testing.T) {
+	s, good := newEd25519(), signedClaim([]byte("pay"))
+	if !sameVerdict(t, s, good) {
+		t.Fatal("a good signature was refused")
+	}
+	for _, field := range [][]byte{good.Key[:], good.Message, good.Signature} {
+		for bit := range 8 * len(field) {
+			if field[bit/8] ^= 1 << (bit % 8); sameVerdict(t, s, good) {
+				t.Fatalf("%+v was accepted", good)
+			}
+			field[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	scalar := good.Signature[32:]
+	slices.Reverse(scalar)
+	order.Add(order, new(big.Int).SetBytes(scalar)).FillBytes(scalar)
+	if slices.Reverse(scalar); sameVerdict(t, s, good) {
+		t.Fatal("an unreduced scalar was accepted")
+	}
+}
+
+func FuzzATableAgreesWithTheLibrary(f *testing.F) {
+	s, good := newEd25519(), signedClaim([]byte("pay"))
+	f.Add(good.Key[:], good.Message, good.Signature)
+	f.Add(good.Key[:], good.Message, good.Signature[:31])
+	for _, point := range smallOrderEncodings() {
+		f.Add(point, good.Message, slices.Concat(point, make([]byte, 32)))
+	}
+	f.Fuzz(func(t *testing.T, key, message, signature []byte) {
+		if key, ok := ToPublicKey(key); ok {
+			sameVerdict(t, s, Claim{Key: key, Message: message, Signature: signature})
+		}
+	})
+}
+
+func BenchmarkVerify(b *testing.B) {
+	for name, frequent := range map[string]bool{"expanded key": false, "table": true} {
+		b.Run(name, func(b *testing.B) {
+			s, c := newEd25519(), signedClaim(make([]byte, 80))
+			c.Frequent = frequent
+			for b.Loop() {
+				s.Verify(c)
+			}
+		})
+	}
+}
