@@ -23,7 +23,7 @@ type consumer struct {
 	account *account
 	serial  uint64 // higher for a newer connection
 	sealer  sealer
-	number  uint64 // picks its turn in the tick
+	number  uint64 // picks its turn
 
 	hello         *wire.FeedHello
 	subscriptions map[uint32]*subscription
@@ -38,6 +38,7 @@ type consumer struct {
 	lastSent      time.Time
 	owner         bool       // it had lanes of its own then
 	turn          loop.Timer // nil unless a flush is coming
+	turnAt        time.Time
 }
 
 func (f *Feed) accept(conn transport.Conn) transport.Handler {
@@ -113,8 +114,8 @@ func (c *consumer) serve(subscriptions []*wire.FeedSubscription, voucher *wire.F
 	if opened {
 		// A handoff or a held-up lane is waiting for this.
 		c.flush()
-	} else {
-		c.schedule()
+	} else if len(c.due) > 0 {
+		c.flushSoon()
 	}
 }
 
@@ -198,9 +199,6 @@ func (c *consumer) dropAll() {
 func (c *consumer) wakeAll() {
 	for _, number := range slices.Sorted(maps.Keys(c.subscriptions)) {
 		c.subscriptions[number].wake()
-	}
-	if len(c.due) > 0 {
-		c.awaitTurn()
 	}
 }
 

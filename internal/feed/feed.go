@@ -8,7 +8,6 @@ package feed
 import (
 	"log/slog"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/delivery"
@@ -89,8 +88,7 @@ type Feed struct {
 	accepted    uint64
 	surveys     uint64
 	accounts    []*account // by member
-	woken       []*consumer
-	paid        float64 // bytes a second that members share
+	paid        float64    // bytes a second that members share
 }
 
 // New answers the feed channel. It serves nothing until SetServing.
@@ -100,7 +98,7 @@ func New(cfg Config) *Feed {
 		cfg:         cfg,
 		cache:       newCache(cfg.CacheBytes),
 		reads:       newReads(members),
-		pace:        pace{tick: minTick},
+		pace:        pace{turns: turnsFor(0, 0)},
 		paid:        math.Inf(1),
 		subscribers: make(map[lane.ID][]*subscription),
 		workers:     make(map[wire.WorkerID]*consumer),
@@ -162,10 +160,11 @@ func (f *Feed) publish(b Block) {
 		f.offer(&b.Runs[i])
 	}
 	// Only now, so that one frame holds all of a consumer's lanes.
-	for _, c := range f.woken {
-		c.schedule()
+	for _, c := range f.consumers {
+		if len(c.due) > 0 {
+			c.awaitTurn()
+		}
 	}
-	f.woken = slices.Delete(f.woken, 0, len(f.woken))
 }
 
 // offer wakes the subscriptions of a lane that has grown.
@@ -177,9 +176,7 @@ func (f *Feed) offer(run *lane.Run) {
 	f.pace.appended.bytes += cost
 	for _, s := range f.subscribers[run.Lane] {
 		s.allowance.earn(run, cost)
-		if c := s.consumer; s.wake() && len(c.due) == 1 {
-			f.woken = append(f.woken, c)
-		}
+		s.wake()
 	}
 }
 

@@ -14,11 +14,10 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-func TestAnIdleConsumerGetsAllItsLanesAtOnceUnderTheBlocksOwnRoot(t *testing.T) {
+func TestALoneConsumerGetsAllItsLanesAtOnceUnderTheBlocksOwnRoot(t *testing.T) {
 	r := newRig(t, Config{})
 	p := r.reader(1)
 	p.subscribe(plenty, 0, 1, 2)
-	r.feed.pace.tick = 20 * ms
 	r.append(10, 0, 1, 2, 3)
 	r.RunFor(ms)
 	if len(p.deliveries) != 1 || len(p.deliveries[0].Parts) != 3 || p.deliveries[0].OnDemand || r.reads != 0 {
@@ -26,18 +25,45 @@ func TestAnIdleConsumerGetsAllItsLanesAtOnceUnderTheBlocksOwnRoot(t *testing.T) 
 	}
 }
 
-func TestTurnsSpreadEvenlyOverTheTick(t *testing.T) {
-	const consumers = 130
-	p := pace{tick: tickFor(consumers, 5*ms)}
-	if p.tick < 5*ms || p.tick > 10*ms {
-		t.Fatalf("the tick at full load is %v", p.tick)
+func TestTurnsSpreadEvenlyOverBlocksAndAfterEach(t *testing.T) {
+	const workers = 600
+	turns := turnsFor(workers, 12*ms)
+	served := map[uint64]int{}
+	for height := range turns.every {
+		perMillisecond := make([]int, turns.spread/ms)
+		for worker := range uint64(workers) {
+			if wait, now := turns.until(worker+1, height); now {
+				perMillisecond[wait/ms]++
+				served[worker]++
+			}
+		}
+		if slices.Min(perMillisecond) < 18 || slices.Max(perMillisecond) > 22 {
+			t.Fatalf("turns in each millisecond after block %d: %v", height, perMillisecond)
+		}
 	}
-	perMillisecond := make([]int, p.tick/ms)
-	for worker := range uint64(consumers) {
-		perMillisecond[(p.untilTurn(worker+1, time.Unix(1, 0))-1)/ms]++
+	if len(served) != workers {
+		t.Fatalf("%d workers had a turn in %d blocks", len(served), turns.every)
 	}
-	if slices.Max(perMillisecond)-slices.Min(perMillisecond) > 3 {
-		t.Fatalf("turns in each millisecond: %v", perMillisecond)
+}
+
+func TestEventsWaitForTheirConsumersBlockButNotForOneThatNeverComes(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.worker()
+	p.subscribe(plenty, 0)
+	r.RunFor(2 * ms)
+	r.feed.pace.turns = turns{every: 4, tick: 20 * ms}
+	for range 8 {
+		r.append(10, 0)
+		r.RunFor(5 * ms)
+	}
+	for _, down := range p.deliveries {
+		if len(p.deliveries) != 2 || (down.Height+p.hello.Worker)%4 != 0 {
+			t.Fatalf("one of %d frames is of height %d", len(p.deliveries), down.Height)
+		}
+	}
+	r.append(10, 0)
+	if r.RunFor(45 * ms); len(p.deliveries) != 3 || p.lastPart().End != 9 {
+		t.Fatalf("%d frames reach %d", len(p.deliveries), p.lastPart().End)
 	}
 }
 
@@ -316,17 +342,22 @@ func TestOldReadsGiveWayWhileNewEventsAreDelayed(t *testing.T) {
 	}
 }
 
-func TestTheTickFollowsBlocksWithinBoundsForEachConsumer(t *testing.T) {
+func TestEveryBlockIsSentUnlessThatTakesTooManyFrames(t *testing.T) {
 	for _, c := range []struct {
-		busy           int
-		blockGap, want time.Duration
+		busy     int
+		blockGap time.Duration
+		want     turns
 	}{
-		{1, 200 * ms, ms}, {130, ms, 10 * ms}, {130, 10 * ms, 20 * ms}, {130, 200 * ms, 32 * ms},
-		{300, 200 * ms, 40 * ms}, {900, 9 * ms, 64 * ms}, {1000, 9 * ms, 64 * ms},
-		{1000, 200 * ms, 128 * ms}, {3000, 10 * ms, 192 * ms},
+		{1, 200 * ms, turns{1, spacing, ms}},
+		{120, 14 * ms, turns{1, 6 * ms, 14 * ms}},
+		{120, 5 * ms, turns{2, 3 * ms, 10 * ms}},
+		{120, 200 * ms, turns{1, 6 * ms, 36 * ms}},
+		{1200, 12 * ms, turns{6, 10 * ms, 72 * ms}},
+		{1200, 40 * ms, turns{5, 12 * ms, 200 * ms}},
+		{10_000, 10 * ms, turns{20, 10 * ms, 200 * ms}},
 	} {
-		if got := tickFor(c.busy, c.blockGap); got != c.want {
-			t.Errorf("%d consumers and blocks %v apart have a tick of %v, want %v", c.busy, c.blockGap, got, c.want)
+		if got := turnsFor(c.busy, c.blockGap); got != c.want {
+			t.Errorf("%d consumers and blocks %v apart get %+v, want %+v", c.busy, c.blockGap, got, c.want)
 		}
 	}
 }
@@ -353,7 +384,7 @@ func TestANewSubscriptionDoesNotWaitForItsTurn(t *testing.T) {
 	r.append(10, 0, 1)
 	p := r.worker()
 	p.subscribe(plenty, 0)
-	r.feed.pace.tick = time.Hour
+	r.feed.pace.spread = time.Hour
 	if p.subscribe(plenty, 1); p.lastPart().Lane != 1 {
 		t.Fatalf("got %v", p.deliveries)
 	}

@@ -1,49 +1,63 @@
 package feed
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/delivery"
 )
 
 const (
-	minTick = time.Millisecond
-	// idleTicks is well above the time between blocks. Were it less, every consumer would be
-	// idle at every block, and votes on the next would wait behind one burst of deliveries.
-	idleTicks = 10
-	// These bound the mean time between a broker's frames, of which each costs a packet
-	// and a signature check.
-	minSpacing, maxSpacing = 75 * time.Microsecond, 300 * time.Microsecond
-	maxFollowed            = 40 * time.Millisecond
-	// Slow blocks may mean too many frames, so past framesPerBlock minSpacing grows, up to twofold.
-	framesPerBlock = 128
+	// spacing is the time between the frames that follow one block, so that votes on the
+	// next do not wait behind one burst.
+	spacing = 50 * time.Microsecond
+	// A broker sends about framesPerBlock frames after a block, of which each costs a packet and
+	// a signature check. The mean time between its frames stays within these bounds.
+	framesPerBlock                 = 256
+	minMeanSpacing, maxMeanSpacing = 60 * time.Microsecond, 150 * time.Microsecond
+	// tickPerConsumer bounds the tick, since slow blocks hold up no delivery to a few consumers.
+	tickPerConsumer = 300 * time.Microsecond
+	// minWait is about the least for which a timer is worth setting.
+	minWait = time.Millisecond
+
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
 	maxOthers = 32
 	// gapWindow is the span of block time over which blocks are counted.
-	gapWindow = 500 * time.Millisecond
+	gapWindow = 250 * time.Millisecond
 )
 
-// tickFor is the pacing rule: the time between two frames to one consumer, when so
-// many are receiving. It follows twice the time between blocks, so that the link is evenly
-// used and a cluster that slows down sends fewer frames.
-func tickFor(busy int, blockGap time.Duration) time.Duration {
-	followed := min(2*blockGap, time.Duration(busy)*maxSpacing, maxFollowed)
-	tick := max(followed, time.Duration(busy)*min(max(blockGap/framesPerBlock, minSpacing), 2*minSpacing))
-	return coarse(min(max(tick.Round(time.Millisecond), minTick), delivery.MaxTick))
+// turns says when a block's events go to each consumer. They go by height and not by
+// the clock, so that a worker's sources send the same blocks at about the same moment.
+type turns struct {
+	every  uint64        // a consumer has a turn at one block in so many
+	spread time.Duration // of one block's turns
+	tick   time.Duration // how far apart sources may send an event, through no fault of theirs
 }
 
-// coarse rounds down to three binary digits of milliseconds, so that brokers with about as
-// many consumers pick the same tick. Only then do a worker's sources send together.
-func coarse(tick time.Duration) time.Duration {
-	ms := uint(tick.Milliseconds())
-	dropped := max(bits.Len(ms)-3, 0)
-	return time.Duration(ms>>dropped<<dropped) * time.Millisecond
+// turnsFor is the pacing rule, when so many consumers are receiving.
+func turnsFor(busy int, blockGap time.Duration) turns {
+	n, gap := time.Duration(max(busy, 1)), max(blockGap, minWait)
+	round := min(n*min(max(gap/framesPerBlock, minMeanSpacing), maxMeanSpacing), delivery.MaxTick)
+	every := (round + gap - 1) / gap
+	return turns{
+		every: uint64(every), spread: min(n*spacing/every, gap),
+		tick: min(max(min(every*gap, n*tickPerConsumer), minWait), delivery.MaxTick),
+	}
+}
+
+// until returns the wait for a consumer's turn, and whether this block has it. If not, the
+// wait is a last resort, for when no more blocks come.
+func (t turns) until(number, height uint64) (wait time.Duration, now bool) {
+	if (number+height)%t.every != 0 {
+		return 2 * t.tick, false
+	}
+	// Multiples of the golden ratio, as a fraction of 1<<64, spread consecutive numbers evenly.
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return time.Duration((number / t.every * goldenRatio >> 32) * uint64(t.spread) >> 32), true
 }
 
 // pace spreads deliveries in time.
 type pace struct {
-	tick time.Duration
+	turns
 	busy int // consumers
 
 	window   int64 // the number of the latest block's gapWindow
@@ -68,7 +82,7 @@ func (p *pace) count(blockTime int64) {
 	if window := blockTime / int64(gapWindow); window != p.window {
 		p.blockGap = gapWindow / time.Duration(max(p.blocks, 1))
 		p.window, p.blocks = window, 0
-		p.tick = tickFor(p.busy, p.blockGap)
+		p.turns = turnsFor(p.busy, p.blockGap)
 	}
 	p.blocks++
 }
@@ -85,21 +99,8 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 		}
 	}
 	p.busy = owners + min(others, maxOthers)
-	p.tick = tickFor(p.busy, p.blockGap)
+	p.turns = turnsFor(p.busy, p.blockGap)
 	p.appended.measure()
 	p.sent.measure()
 	p.free.measure()
-}
-
-// idle reports whether a consumer has had nothing for so long that it need not wait for its next.
-func (p *pace) idle(sinceSent time.Duration) bool { return sinceSent >= idleTicks*p.tick }
-
-// untilTurn returns the wait for a consumer's next turn. Multiples of the golden ratio
-// spread consecutive numbers evenly over the tick. Turns go by the calendar, so a
-// worker's sources send at about the same moment.
-func (p *pace) untilTurn(number uint64, wall time.Time) time.Duration {
-	const goldenRatio = 0x9e3779b97f4a7c15 // as a fraction of 1<<64
-	tick := uint64(p.tick)
-	phase := (number * goldenRatio >> 32) * tick >> 32
-	return time.Duration(tick - (uint64(wall.UnixNano())+phase)%tick)
 }

@@ -69,7 +69,7 @@ func (s *subscription) finishRead(run *lane.Run, err error) {
 	case s.dropped:
 		s.rest()
 		if len(c.cold) > 0 {
-			c.awaitTurn()
+			c.flushSoon()
 		}
 		return
 	case err != nil || len(run.Entries) == 0:
@@ -85,7 +85,7 @@ func (s *subscription) finishRead(run *lane.Run, err error) {
 		// The disk has set the pace, and waiting for a turn would leave it idle.
 		c.flush()
 	} else {
-		c.awaitTurn()
+		c.flushSoon()
 	}
 }
 
@@ -93,7 +93,7 @@ func (s *subscription) retryLater() {
 	s.missing, s.state = false, held
 	s.consumer.feed.cfg.Loop.After(readRetry, func() {
 		if s.rest(); !s.dropped && s.wake() {
-			s.consumer.schedule()
+			s.consumer.flushSoon()
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"time"
+
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -40,22 +42,27 @@ func (fr *frame) notice(s *subscription) *wire.FeedNotice {
 
 func (c *consumer) congested() bool { return c.conn.Queued() > deepQueue }
 
-// schedule sends what is due: at once to an idle consumer, else at its turn.
-func (c *consumer) schedule() {
-	switch {
-	case len(c.due) == 0 || c.turn != nil:
-	case c.feed.pace.idle(c.feed.cfg.Loop.Now().Sub(c.lastSent)):
+// awaitTurn sends what the latest block has left due, at the consumer's turn.
+func (c *consumer) awaitTurn() {
+	switch wait, now := c.feed.pace.until(c.number, c.feed.block.Height); {
+	case wait < minWait:
 		c.flush()
-	default:
-		c.awaitTurn()
+	case c.turn == nil || now && c.feed.cfg.Loop.Now().Add(wait).Before(c.turnAt):
+		c.flushIn(wait)
 	}
 }
 
-func (c *consumer) awaitTurn() {
+// flushSoon is for what became due between blocks.
+func (c *consumer) flushSoon() {
 	if c.turn == nil {
-		l := c.feed.cfg.Loop
-		c.turn = l.After(c.feed.pace.untilTurn(c.number, l.Wall()), c.flush)
+		c.flushIn(max(c.feed.pace.spread, minWait))
 	}
+}
+
+func (c *consumer) flushIn(wait time.Duration) {
+	c.cancelTurn()
+	l := c.feed.cfg.Loop
+	c.turn, c.turnAt = l.After(wait, c.flush), l.Now().Add(wait)
 }
 
 func (c *consumer) cancelTurn() {
@@ -75,7 +82,7 @@ func (c *consumer) flush() {
 	}
 	c.queueReads()
 	if len(c.due) > 0 || len(c.cold) > 0 && c.reading == 0 {
-		c.awaitTurn()
+		c.flushSoon()
 	}
 }
 
