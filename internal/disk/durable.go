@@ -87,18 +87,26 @@ func WriteFile(folder FS, name string, parts ...[]byte) error {
 // Resync writes part of a file again, and syncs it. Recovery needs this for bytes that
 // it can read and that may not be durable: after a failed sync, the kernel keeps the
 // pages in its cache and never writes them again.
-func Resync(folder FS, name string, from, to int64) error {
-	return With(folder, name, Cached, func(f File) error {
-		for at := from - from%Align; at < to; at += Align {
-			// An unreadable page is damage, which is dealt with where it is read.
-			if page, err := ReadRange(f, at, min(Align, to-at)); err == nil {
-				if _, err := f.WriteAt(page, at); err != nil {
-					return err
-				}
-			}
+func Resync(folder FS, name string, mode Mode, from, to int64) error {
+	return With(folder, name, mode, func(f File) error {
+		if err := rewrite(f, Buffer(writeStep), from-from%Align, to); err != nil {
+			return err
 		}
 		return f.Sync()
 	})
+}
+
+// rewrite passes over unreadable pages: they are damage, which is dealt with where it is read.
+func rewrite(f File, buffer []byte, from, to int64) (err error) {
+	for at := from; at < to && err == nil; at += int64(len(buffer)) {
+		step := buffer[:min(int64(len(buffer)), to-at)]
+		if ReadFull(f, step, at) == nil {
+			_, err = f.WriteAt(step, at)
+		} else if len(step) > Align {
+			err = rewrite(f, step[:Align], at, at+int64(len(step)))
+		}
+	}
+	return err
 }
 
 // ReadFile returns all of a file.

@@ -112,6 +112,9 @@ func run(ctx context.Context, id config.Identity, listener net.Listener, log *sl
 	var renewing sync.WaitGroup
 	renewing.Go(func() { id.KeepRenewed(running, log) })
 
+	started, stopHolding := context.WithCancel(running)
+	defer stopHolding()
+	listener = heldListener{listener, started.Done()}
 	l, trust := loop.New(), identity.NewTrust(id.Cluster)
 	network := transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: id.Credential.Current, Listener: listener, Log: log})
 	l.Post(func() {
@@ -119,6 +122,7 @@ func run(ctx context.Context, id config.Identity, listener net.Listener, log *sl
 			fatal(err)
 			return
 		}
+		stopHolding()
 		log.Info("listening", "address", listener.Addr().String(), "cluster", id.Cluster.Config.Name)
 	})
 
@@ -133,6 +137,18 @@ func run(ctx context.Context, id config.Identity, listener net.Listener, log *sl
 		return nil
 	}
 	return err
+}
+
+// heldListener leaves callers in the kernel's queue until the server can answer them.
+// Each would otherwise make it do a handshake, be refused, and call again.
+type heldListener struct {
+	net.Listener
+	released <-chan struct{}
+}
+
+func (l heldListener) Accept() (net.Conn, error) {
+	<-l.released
+	return l.Listener.Accept()
 }
 
 // onceFree tries again for a moment while take fails with busy. A killed process holds

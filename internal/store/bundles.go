@@ -21,7 +21,7 @@ type Bundles struct {
 // Read returns a bundle that is loose or recently filed, or ErrMissing or ErrDamaged.
 func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
 	if p := b.Find(ref); p.Exists() {
-		return b.ReadAt(ref, p)
+		return b.ReadLoose(ref, p)
 	}
 	present := b.shelf.present()
 	for i := len(present) - 1; i >= max(len(present)-recentChapters, 0); i-- {

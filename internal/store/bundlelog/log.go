@@ -53,6 +53,7 @@ type Log struct {
 	buffers sync.Pool
 	scanned []stretch // by Open
 	holes   int
+	warmed  int64 // bytes of the loose bundles that Open found
 
 	placing sync.Mutex // held while room is claimed, which may mean making a segment
 	active  segment.Segment
@@ -60,9 +61,10 @@ type Log struct {
 
 	mu      sync.Mutex // never held during a disk call
 	loose   map[batch.Ref]Place
-	uses    map[uint64]use // by segment
-	writing []Place        // where each unfinished write starts
-	tail    Place          // where the next write may start
+	warm    map[Place][]byte // loose bundles that Open read, until a replay takes them
+	uses    map[uint64]use   // by segment
+	writing []Place          // where each unfinished write starts
+	tail    Place            // where the next write may start
 	failed  error
 }
 
@@ -81,6 +83,7 @@ func (l *Log) hold(ref batch.Ref, p Place) {
 func (l *Log) drop(ref batch.Ref) {
 	if p, ok := l.loose[ref]; ok {
 		delete(l.loose, ref)
+		delete(l.warm, p)
 		l.count(p.Segment, -1)
 	}
 }

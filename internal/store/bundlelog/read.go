@@ -9,6 +9,18 @@ import (
 	"github.com/tallyway/tallylog/internal/store/chapter"
 )
 
+// ReadLoose is ReadAt, but spares the disk the first time for a bundle that Open has read.
+func (l *Log) ReadLoose(ref batch.Ref, p Place) ([]byte, error) {
+	l.mu.Lock()
+	bundle, ok := l.warm[p]
+	delete(l.warm, p)
+	l.mu.Unlock()
+	if ok {
+		return bundle, nil
+	}
+	return l.ReadAt(ref, p)
+}
+
 // ReadAt returns a whole bundle from the disk itself, past the page cache. If it is
 // damaged and loose, it is discarded.
 func (l *Log) ReadAt(ref batch.Ref, p Place) ([]byte, error) {

@@ -16,7 +16,8 @@ const (
 	maxSegment = 1 << 30
 	// maxBlindScan bounds what is read when every checkpoint has been lost.
 	maxBlindScan = 4 << 30
-	scanAhead    = 8 << 20
+	// maxWarm bounds the scanned bundles that are kept in memory.
+	maxWarm = 512 << 20
 	// maxUnsynced is well above all the writes that can be under way at once.
 	maxUnsynced = 8 * maxWrite
 )
@@ -35,7 +36,7 @@ type Config struct {
 
 // Open reads only the frames that were written after the manifest. It changes no file.
 func Open(cfg Config) (*Log, error) {
-	l := &Log{fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}}
+	l := &Log{fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
 	l.series = segment.Open(segment.Config{
 		FS: cfg.FS, Kind: "bundles", MinSize: minSegment, MaxSize: maxSegment, Shape: disk.File.Allocate, Fits: cfg.Fits,
 	}, cfg.Names)
@@ -80,9 +81,9 @@ func (l *Log) restore(m *wire.BundleManifest) {
 }
 
 func (l *Log) scan(seg segment.Segment, from int64) error {
-	return disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
+	return disk.With(l.fs, seg.Name(), disk.Direct, func(f disk.File) error {
 		end := from
-		for frame, err := range seg.Scan(&readAhead{File: f}, from, seg.Size) {
+		for frame, err := range seg.Scan(f, from, seg.Size) {
 			if err != nil {
 				return err
 			}
@@ -92,7 +93,11 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 			end = frame.End()
 			l.tail = Place{Segment: seg.Number, Offset: uint32(disk.RoundUp(frame.End()))}
 			if len(frame.Body) > labelSize && frame.Body[0] == arrivedLoose {
-				l.hold(chapter.RefAt(frame.Body[1:]), Place{seg.Number, uint32(frame.Offset), uint32(len(frame.Body) - labelSize)})
+				p := Place{seg.Number, uint32(frame.Offset), uint32(len(frame.Body) - labelSize)}
+				l.hold(chapter.RefAt(frame.Body[1:]), p)
+				if l.warmed += frame.End() - frame.Offset; l.warmed <= maxWarm {
+					l.warm[p] = frame.Body[labelSize:]
+				}
 			}
 		}
 		if seg.Begun(f, end) || seg.Begun(f, disk.RoundUp(end)) {
@@ -103,19 +108,6 @@ func (l *Log) scan(seg segment.Segment, from int64) error {
 		}
 		return nil
 	})
-}
-
-// readAhead keeps the disk busy ahead of one who reads a file in order.
-type readAhead struct {
-	disk.File
-	hinted int64
-}
-
-func (r *readAhead) ReadAt(b []byte, offset int64) (int, error) {
-	for r.hinted = max(r.hinted, offset); r.hinted < offset+scanAhead; r.hinted += zoneSize {
-		r.Prefetch(r.hinted, zoneSize)
-	}
-	return r.File.ReadAt(b, offset)
 }
 
 // Holes returns the number of places at which Open passed over a damaged or torn frame.
@@ -133,7 +125,7 @@ func (l *Log) Resync() error {
 	left := int64(maxUnsynced)
 	for _, s := range slices.Backward(l.scanned) {
 		length := min(s.to-s.from, left)
-		if err := disk.Resync(l.fs, s.segment.Name(), s.to-length, s.to); err != nil {
+		if err := disk.Resync(l.fs, s.segment.Name(), disk.Direct, s.to-length, s.to); err != nil {
 			return err
 		}
 		if left -= length; left == 0 {

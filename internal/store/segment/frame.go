@@ -30,8 +30,9 @@ const (
 
 	tagSize = 8
 	// maxGap is how far past a frame Scan looks for the next.
-	maxGap   = 32 << 20
-	scanStep = 256 << 10
+	maxGap = 32 << 20
+	// A scan's reads double in size between these.
+	scanStep, maxScanStep = 256 << 10, 8 << 20
 )
 
 var le = binary.LittleEndian
@@ -61,10 +62,10 @@ func checksum(frame []byte) uint32 {
 	return disk.Checksum(disk.Checksum(0, frame[tagSize:tagSize+4]), frame[Overhead:])
 }
 
-// Begun reports whether a frame, sound or not, starts at an offset of a cached file.
+// Begun reports whether a frame, sound or not, starts at an offset.
 func (s Segment) Begun(f io.ReaderAt, offset int64) bool {
-	tag, err := disk.ReadRange(f, offset, tagSize)
-	return err == nil && le.Uint64(tag) == s.tag
+	w := window{file: f, end: offset + tagSize}
+	return le.Uint64(w.from(offset, tagSize)) == s.tag
 }
 
 // Frame is a sound frame's place and body.
@@ -76,7 +77,7 @@ type Frame struct {
 // End is the offset just past the frame.
 func (f Frame) End() int64 { return f.Offset + Overhead + int64(len(f.Body)) }
 
-// Scan yields the sound frames of a cached file between two offsets, and passes
+// Scan yields the sound frames of a file between two offsets, and passes
 // over all else, unreadable sectors included. A body is the caller's to keep.
 func (s Segment) Scan(f io.ReaderAt, from, to int64) iter.Seq2[Frame, error] {
 	return func(yield func(Frame, error) bool) {
@@ -109,7 +110,7 @@ func (s Segment) Scan(f io.ReaderAt, from, to int64) iter.Seq2[Frame, error] {
 	}
 }
 
-// window reads a file forward in large steps. What cannot be read shows as zeros.
+// window reads a file forward in large, aligned steps. What cannot be read shows as zeros.
 type window struct {
 	file       io.ReaderAt
 	start, end int64
@@ -120,8 +121,10 @@ type window struct {
 // from returns at least n bytes that start at an offset.
 func (w *window) from(at, n int64) []byte {
 	if at+n > w.start+int64(len(w.bytes)) {
-		w.start, w.bytes = at, make([]byte, min(max(n, scanStep), w.end-at))
-		if err := disk.ReadFull(w.file, w.bytes, at); errors.Is(err, syscall.EIO) {
+		step := min(max(2*int64(len(w.bytes)), scanStep), maxScanStep)
+		w.start = at - at%disk.Align
+		w.bytes = disk.Buffer(disk.RoundUp(min(at+max(n, step), w.end)) - w.start)
+		if err := disk.ReadFull(w.file, w.bytes, w.start); errors.Is(err, syscall.EIO) {
 			w.salvage()
 		} else if !errors.Is(err, io.ErrUnexpectedEOF) {
 			w.err = errors.Join(w.err, err)
@@ -131,9 +134,7 @@ func (w *window) from(at, n int64) []byte {
 }
 
 func (w *window) salvage() {
-	for done := int64(0); done < int64(len(w.bytes)); {
-		next := min(disk.RoundUp(w.start+done+1)-w.start, int64(len(w.bytes)))
-		_, _ = w.file.ReadAt(w.bytes[done:next], w.start+done) // a bad page fails its frame's checksum
-		done = next
+	for done := 0; done < len(w.bytes); done += disk.Align {
+		_, _ = w.file.ReadAt(w.bytes[done:][:disk.Align], w.start+int64(done)) // a bad page fails its frame's checksum
 	}
 }

@@ -34,7 +34,7 @@ func Open(folder disk.FS, names []string) (*Log, error) {
 		l.wholeFrom = l.next
 	}
 	if tail, _ := l.survey(); tail.Number > 0 {
-		if err := disk.Resync(folder, tail.Name(), tail.lastStart, tail.end); err != nil {
+		if err := disk.Resync(folder, tail.Name(), disk.Cached, tail.lastStart, tail.end); err != nil {
 			return nil, err
 		}
 	}
