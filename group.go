@@ -40,7 +40,7 @@ type GroupWorker struct {
 }
 
 // Penalty says that a member gains a group's lanes only one at a time, with a wait
-// that doubles with each strike.
+// that doubles with each strike. With no strike, it gains none while a lane that it stalled is tried elsewhere.
 type Penalty struct {
 	Member  string
 	Strikes int

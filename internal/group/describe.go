@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -28,9 +30,10 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 		info.Workers = append(info.Workers, &wire.GroupWorkerInfo{Id: w.Id, Member: w.Peer.Member, Name: w.Name, Leaving: w.Leaving})
 	}
 	for member, s := range g.Standings {
-		if s.Strikes > 0 {
+		if !goodStanding(s) {
 			info.Penalties = append(info.Penalties, &wire.GroupPenaltyInfo{
-				Member: uint32(member), Strikes: s.Strikes, Wait: max(0, s.NextLaneAt-env.Elapsed), Reason: s.Reason,
+				Member: uint32(member), Strikes: s.Strikes, Wait: max(0, s.NextLaneAt-env.Elapsed),
+				Reason: cmp.Or(s.Reason, "it stalled a lane, which another member is to try"),
 			})
 		}
 	}

@@ -14,6 +14,9 @@ const (
 	patience = 8
 	// maxStalls bounds the doubling of a lane's age limit.
 	maxStalls = 10
+	// A group that commits one event in slowPace is only slow. A lane that is as much slower
+	// than most lanes, and commits half that share of its own events, is neglected.
+	slowPace = 8
 )
 
 // onTime leaves a margin below the stall age, so that when every worker stops at once
@@ -22,19 +25,22 @@ func onTime(env Env, l *wire.GroupLaneState, stallAge int64) bool { return age(e
 
 // census counts, for each member, its lanes and those of them that are late.
 type census struct {
-	present     []bool
-	lanes, late []int
+	present        []bool
+	lanes, late    []int
+	load, progress []uint64 // of all its lanes
 }
 
 func (g *group) takeCensus(env Env, stallAge int64) census {
 	n := len(g.Standings)
-	c := census{make([]bool, n), make([]int, n), make([]int, n)}
+	c := census{make([]bool, n), make([]int, n), make([]int, n), make([]uint64, n), make([]uint64, n)}
 	for _, w := range g.Workers {
 		c.present[w.Peer.Member] = c.present[w.Peer.Member] || !w.Leaving
 	}
 	for _, l := range g.Lanes {
 		if l.Owner != 0 {
 			c.lanes[l.Member]++
+			c.load[l.Member] += l.Load
+			c.progress[l.Member] += l.Progress
 			if !onTime(env, l, stallAge) {
 				c.late[l.Member]++
 			}
@@ -59,18 +65,38 @@ func (c census) healthy() bool {
 	return laneMargin > 0 || memberMargin > 0
 }
 
+// pace is the progress of a lane at a typical member. It is 0 if most members have all but stopped.
+func (c census) pace() uint64 {
+	var paces []uint64
+	for member, lanes := range c.lanes {
+		switch {
+		case lanes == 0:
+		case c.progress[member] < c.load[member]/slowPace:
+			paces = append(paces, 0)
+		default:
+			paces = append(paces, c.progress[member]/uint64(lanes))
+		}
+	}
+	if len(paces) == 0 {
+		return 0
+	}
+	return median(paces)
+}
+
 // takeStalledLanes starts handoffs of the lanes that their owners let fall behind.
 func (g *group) takeStalledLanes(env Env) {
 	stallAge := g.config(env).StallAge
 	c := g.takeCensus(env, stallAge)
 	g.Healthy = c.healthy()
+	pace := c.pace()
 	var stalled []*wire.GroupLaneState
 	for _, l := range g.Lanes {
 		if l.Owner == 0 || l.Moving == wire.Cause_CAUSE_STALL {
 			continue
 		}
 		// Trouble that all share is nobody's fault, and each gets time to recover from it.
-		if !g.Healthy {
+		// But it is no cover for one who does next to nothing while the others work.
+		if neglected := l.Progress < min(l.Load/2, pace)/slowPace; !g.Healthy && !neglected {
 			l.MemberSince = env.Elapsed
 		}
 		limit := stallAge << l.Stalls

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -106,6 +107,57 @@ func TestLanesAreOnTimeWithin30sOfAnAttackAndStaySo(t *testing.T) {
 	}
 }
 
+func TestStalledLanesAreTakenThoughEveryHonestWorkerIsBehindToo(t *testing.T) {
+	for name, attack := range map[string]attack{"idle": occupy(12, idle), "dripping": occupy(12, drips), "most workers idle": occupy(500, idle)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(newFixture(t, 256), 30, 5)
+			c.setHabit(atMost(usualRate)) // half of what comes between commits
+			c.run(20 * time.Second)
+			attack(c, 0)
+			var lastBad time.Duration
+			for since := time.Duration(0); since < 90*time.Second; since += blockPeriod {
+				if c.step(); quorum.Count(c.lanes(), func(l *wire.GroupLaneState) bool { return l.Member >= 5 }) > 256/20 {
+					lastBad = since
+				}
+			}
+			if t.Logf("they held over 5%% of lanes until %v", lastBad); lastBad > 30*time.Second {
+				t.Error("that is more than 30 s")
+			}
+			if i := slices.IndexFunc(c.describe().Penalties, func(p *wire.GroupPenaltyInfo) bool { return p.Member < 5 }); i >= 0 {
+				t.Errorf("an honest member has %v", c.describe().Penalties[i])
+			}
+		})
+	}
+}
+
+func TestAnOwnerThatCatchesUpNowAndThenKeepsItsLanesOnlyWithinTheStallAge(t *testing.T) {
+	for beyond, keeps := range map[time.Duration]bool{-500 * time.Millisecond: true, 1200 * time.Millisecond: false} {
+		c := newCrowd(newFixture(t, 64), 6, 6)
+		laggard := c.add(6, honest)
+		for range 4 {
+			c.run(2 * blockPeriod)
+			laggard.habit = idle
+			c.run(time.Duration(c.config().StallAge) + beyond - 2*blockPeriod)
+			laggard.habit = honest
+		}
+		if taken := c.moves(wire.Cause_CAUSE_STALL); (taken == 0) != keeps {
+			t.Errorf("catching up %v past the stall age, it had %d lanes taken", beyond, taken)
+		}
+	}
+}
+
+func TestAMemberThatIsHeldBackShowsEvenBeforeItsFirstStrike(t *testing.T) {
+	c := newCrowd(newFixture(t, 16), 3, 3)
+	c.add(6, idle)
+	for c.moves(wire.Cause_CAUSE_DEADLINE) == 0 {
+		c.step()
+	}
+	if penalties := c.describe().Penalties; len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Strikes != 0 || penalties[0].Reason == "" {
+		t.Errorf("penalties are %v", penalties)
+	}
+}
+
 func TestALoneMembersWorkersShareEvenlyWhateverItsStanding(t *testing.T) {
 	c := newCrowd(newFixture(t, 16), 1, 1)
 	for range 2 * flapsPerMinute {
@@ -190,6 +242,13 @@ func TestHonestTroubleIsNotPunished(t *testing.T) {
 				}
 			}
 			c.run(40 * time.Second)
+		},
+		"more events than any worker can handle": func(c *crowd) {
+			for i, a := range c.actors {
+				a.habit = atMost(2 * usualRate / uint64(2+i%6))
+			}
+			c.rates[3], c.rates[4] = 20*usualRate, 1
+			c.run(time.Minute)
 		},
 		"a 30 s handler": func(c *crowd) {
 			c.setHabit(stuck(3))

@@ -61,7 +61,7 @@ function memberRow({ name }, members, penalties) {
   const held = lanes.filter((lane) => ownerOf(lane)?.member === name);
   const penalty = penalties.find((p) => p.member === name);
   return [
-    html("span", {}, swatch(name, members), name, penalty && html("mark", { class: "warn", title: penalty.reason }, plural(penalty.strikes, "strike"))),
+    html("span", {}, swatch(name, members), name, penalty && html("mark", { class: "warn", title: penalty.reason }, penalty.strikes ? plural(penalty.strikes, "strike") : "held back")),
     count([...workers.values()].filter((w) => w.member === name).length),
     count(held.length),
     count(held.reduce((sum, lane) => sum + lane.lag, 0)),
