@@ -3,14 +3,9 @@ package audit
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog"
 )
-
-// stallShadow is how long a member that stalled a lane may be held back with no penalty
-// to show: the stall age, in a clock that stops while the cluster does.
-const stallShadow = 20 * time.Second
 
 // tenure is one epoch of one lane.
 type tenure struct {
@@ -150,8 +145,8 @@ func (j *judge) fewestMoves() {
 			known[w.ID] = true
 		}
 	}
-	stalls := j.stalls()
 	var before, previous Entry
+	var stalled bool                // a lane was seen to be asked back for stalling, since before
 	var newest, newestBefore uint64 // worker ids rise by one with each join
 	for _, d := range j.of[Described] {
 		for _, w := range d.Group.Workers {
@@ -160,10 +155,7 @@ func (j *judge) fewestMoves() {
 		// Lanes are planned at the end of a block, so one description may show a join that is not yet acted on.
 		steady := previous.Group != nil && previous.At < d.Began && previous.Group.Version == d.Group.Version && slices.Equal(previous.Group.Workers, d.Group.Workers)
 		previous = d
-		if slices.ContainsFunc(stalls, func(at int64) bool { return at <= d.At && d.Began < at+int64(stallShadow) }) {
-			before = Entry{}
-			continue
-		}
+		stalled = stalled || slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool { return l.Moving == tallylog.CauseStall })
 		counts := restingCounts(d.Group)
 		if len(counts) == 0 || !steady {
 			continue
@@ -171,41 +163,37 @@ func (j *judge) fewestMoves() {
 		spread := slices.Collect(maps.Values(counts))
 		j.require(slices.Max(spread)-slices.Min(spread) <= 1, "at rest, workers had %v lanes", counts)
 		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
-			j.judgeStep(before.Group, d.Group, int(newest-newestBefore))
+			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), stalled)
 		}
-		before, newestBefore = d, newest
+		before, newestBefore, stalled = d, newest, false
 	}
 }
 
-func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins int) {
+func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins int, stalled bool) {
 	departures := len(before.Workers) + joins - len(after.Workers)
 	if joins+departures > 1 {
 		return
 	}
 	staying := restingCounts(after)
-	moved, needed := 0, joins*len(after.Lanes)/len(after.Workers)
+	moved, taken, needed := 0, 0, joins*len(after.Lanes)/len(after.Workers)
 	for i, l := range before.Lanes {
 		if _, stays := staying[l.Owner]; !stays {
 			needed++
 		}
-		moved += int(after.Lanes[i].Epoch - l.Epoch)
-	}
-	j.require(moved == needed, "%d lanes moved from version %d to %d, where %d had to", moved, before.Version, after.Version, needed)
-}
-
-// stalls returns the times at which a lane was seen to be asked back for stalling.
-func (j *judge) stalls() (times []int64) {
-	for _, m := range j.history.Moves {
-		if m.Cause == tallylog.CauseStall {
-			times = append(times, m.Time.UnixNano())
+		for epoch := l.Epoch + 1; epoch <= after.Lanes[i].Epoch; epoch++ {
+			moved++
+			if cause := j.grants[tenure{l.Lane, epoch}].Cause; cause == tallylog.CauseStall || stalled && cause == tallylog.CauseDeadline {
+				taken++
+			}
 		}
 	}
-	for _, d := range j.of[Described] {
-		if slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool { return l.Moving == tallylog.CauseStall }) {
-			times = append(times, d.At)
-		}
+	most := needed
+	if taken > 0 {
+		// What a member loses, or misses while it is held back, comes back to it once.
+		most = 2 * (needed + taken)
 	}
-	return times
+	j.require(needed <= moved && moved <= most, "%d lanes moved from version %d to %d, where %d had to, and %d had stalled",
+		moved, before.Version, after.Version, needed, taken)
 }
 
 // restingCounts returns each worker's number of lanes, or nothing if the group is changing or holds a member back.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog"
 )
@@ -38,7 +39,7 @@ func fence(lane int, epoch, offset uint64) tallylog.Fence {
 }
 
 func at(height uint64, lane int, epoch, worker uint64) tallylog.HistoryEntry {
-	return tallylog.HistoryEntry{Height: height, Lane: lane, Epoch: epoch, Worker: worker}
+	return tallylog.HistoryEntry{Time: time.Unix(0, 1), Height: height, Lane: lane, Epoch: epoch, Worker: worker}
 }
 
 // newStory has worker a own both lanes, until b joins and is handed lane 1.
@@ -152,7 +153,13 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 		},
 		"fewest-moves": {
 			"a lane moves and comes back": func(r record) { r["still both"].Group.Lanes[0].Epoch = 3 },
-			"a newcomer gets nothing":     func(r record) { r["still both"].Group.Lanes[1].Owner = 1 },
+			"a stall leaves the group uneven": func(r record) {
+				r["history"].Moves[2].Cause, r["still both"].Group.Lanes[1].Owner = tallylog.CauseStall, 1
+			},
+			"a stall is cover for other moves": func(r record) {
+				r["history"].Moves[2].Cause, r["still both"].Group.Lanes[0].Epoch = tallylog.CauseStall, 5
+			},
+			"a newcomer gets nothing": func(r record) { r["still both"].Group.Lanes[1].Owner = 1 },
 		},
 		"clean-handoff": {
 			"a settled event is handed on":       func(r record) { r["history"].Moves[2].Offset = 0 },
