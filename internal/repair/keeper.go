@@ -71,6 +71,14 @@ func (k *keeper) round() {
 	})
 }
 
+// retrySoon ends a long pause, since there is a new peer to ask or a new gap to ask about.
+func (k *keeper) retrySoon() {
+	if soon := k.cfg.Loop.Now().Add(minRetry); k.retry.After(soon) {
+		k.retry = soon
+	}
+	k.pause = 0
+}
+
 // fillBelow tries every gap below a height, and reports whether none was left.
 func (k *keeper) fillBelow(height uint64, done func(whole bool)) {
 	var gap store.Gap

@@ -72,7 +72,10 @@ func New(cfg Config) *Repair {
 	r := &Repair{cfg: cfg}
 	r.transfer = &transfer{cfg: &r.cfg}
 	// A broker that missed changes of keys must learn them before it can reach everyone.
-	r.transfer.peers = dialPeers(&r.cfg, func(p *peer) { r.transfer.askOffer(p, func(*wire.Signed) {}) })
+	r.transfer.peers = dialPeers(&r.cfg, func(p *peer) {
+		r.transfer.askOffer(p, func(*wire.Signed) {})
+		r.keeper.retrySoon()
+	})
 	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
 	serve(&r.cfg)
 	return r
@@ -86,5 +89,8 @@ func (r *Repair) Behind(height uint64) {
 
 // Installed gives the streams of a checkpoint that the broker has jumped to.
 func (r *Repair) Installed(streams control.Streams) {
-	r.cfg.Loop.Post(func() { r.keeper.passed = &streams })
+	r.cfg.Loop.Post(func() {
+		r.keeper.passed = &streams
+		r.keeper.retrySoon()
+	})
 }

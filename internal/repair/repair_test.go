@@ -262,6 +262,28 @@ func TestFillingSurvivesPowerLossAtAnyOperation(t *testing.T) {
 	}
 }
 
+func TestFillingGoesOnAtOnceWhenAPeerComesBack(t *testing.T) {
+	for _, away := range []time.Duration{17 * time.Second, 21 * time.Second} {
+		c := newCluster(t, 100)
+		var peers []*node
+		for id := range wire.MemberID(4) {
+			peers = append(peers, c.start(1+id))
+		}
+		n := c.start(0)
+		c.RunFor(50 * time.Millisecond)
+		n.repair.Behind(1)
+		c.RunUntil(time.Second, func() bool { return n.store.Latest().Height > 0 })
+		for _, p := range peers {
+			p.Kill()
+		}
+		if c.recover(n, away) {
+			t.Fatal("there was nothing left to fill")
+		}
+		c.start(5)
+		c.expectWhole(n, time.Second)
+	}
+}
+
 func TestFillingWaitsForRoom(t *testing.T) {
 	c := newCluster(t, 200_000)
 	c.startAll(1, 2, 3, 4)
