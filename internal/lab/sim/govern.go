@@ -13,6 +13,8 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
+const exportEvery = 300 * time.Millisecond
+
 // reconfigure has the members vote for new keys and addresses for some sound brokers.
 // One keeps its address, so that clients with the first cluster file have a way in.
 func reconfigure(r *run, _ time.Duration) string {
@@ -20,6 +22,7 @@ func reconfigure(r *run, _ time.Duration) string {
 		for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
 			r.admins = append(r.admins, r.steadyClient(fmt.Sprint("admin-", member), r.keys.Credential(member, identity.Admin)))
 		}
+		r.exportByRead()
 	}
 	next := r.nextConfig()
 	anchor := slices.Index(r.plan.characters, sound)
@@ -70,17 +73,28 @@ func (r *run) brokerKey(id wire.MemberID, version uint64) ed25519.PrivateKey {
 	return r.keys.Key(fmt.Sprint("broker-", id, "-", version))
 }
 
-// export plays the member who hands out new cluster files. A real one gets them by an
-// ordered read, and so only of a change that is durable. Here that read could never end,
-// since most keys may change at once, so it waits until every sound broker has known
-// the change for some time.
+// exportByRead plays the member who hands out new cluster files. It learns of a change by an
+// ordered read, and so as soon as that is durable, whichever brokers have yet to hear of it.
+func (r *run) exportByRead() {
+	admin := r.admins[0]
+	admin.Describe(requestDeadline, func(info *wire.ClusterInfo, err error) {
+		known := r.exported.Cluster()
+		if next, stale := known.Next(info.GetCluster()); err == nil && stale == nil && next.Version() > known.Version() {
+			r.exported.Set(next)
+			r.result.Fired["export-by-read"]++
+		}
+		admin.Loop.After(between(r.rand, 0, exportEvery), r.exportByRead)
+	})
+}
+
+// export stands in when so many keys change at once that no read can end. It waits until
+// every sound broker has known the change for some time.
 func (r *run) export(before *identity.Cluster) {
-	const patience = 300 * time.Millisecond
 	known := r.knownToAll()
 	if known != nil && before != nil && before.Version() <= known.Version() {
 		r.exported.Set(before)
 	}
-	r.After(patience, func() { r.export(known) })
+	r.After(exportEvery, func() { r.export(known) })
 }
 
 // knownToAll returns the oldest configuration among the sound brokers, or nil if one is down.
