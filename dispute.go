@@ -32,8 +32,16 @@ type ProvenEvent struct {
 	// ProducerKey signed the event, in the producer session Session of Record.Member.
 	ProducerKey []byte
 	Session     uint64
-	Commits     []LedgerEntry
+	Commits     []ProvenCommit
 	Rejections  []RejectedEvent
+}
+
+// ProvenCommit is a commit that covers a proven event.
+type ProvenCommit struct {
+	LedgerEntry
+	// WorkerKey signed the commit, under a certificate from Member. It is empty if only
+	// brokers stand behind the entry, as when that member's CA has since been replaced.
+	WorkerKey []byte `json:"worker_key"`
 }
 
 // ProvenLie is something false that a broker signed.
@@ -80,30 +88,46 @@ func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, of
 	return dispute.EncodeEvent(p), nil
 }
 
-// proveRecords adds the group's commit of the event, and its rejection, if there are any.
+// proveRecords adds the group's commit of the event, the request that made it, and the
+// event's rejection, if there are any.
 func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group string) error {
 	event := p.Event.Query.GetEvent()
-	from, to := p.Event.Answer.Event.Height, p.Event.Query.Height
-	for _, kind := range []wire.GroupRecord_Kind{wire.GroupRecord_COMMIT, wire.GroupRecord_REJECTION} {
-		question := &wire.RecordsQuery{
-			Group: group, Topic: event.Topic, Kind: kind, From: &wire.RecordsPlace{Height: from}, Lane: &event.Lane, Offset: &event.Offset,
-		}
-		var found *wire.Attested
-		err := c.scanPages(ctx, &wire.Query{Height: to, Attest: true, Question: &wire.Query_Records{Records: question}}, func(page *wire.Attested) bool {
-			if len(page.Answer.Records) > 0 {
-				found = page
-			}
-			return found == nil
-		})
-		if found == nil {
-			return err
-		}
-		p.Records = append(p.Records, found)
-		// A rejection is ordered with its commit.
-		from = found.Answer.Records[0].Height
-		to = from
+	covering := func(kind wire.GroupRecord_Kind) *wire.RecordsQuery {
+		return &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: kind, Lane: &event.Lane, Offset: &event.Offset}
 	}
-	return nil
+	commits, err := c.firstRecords(ctx, covering(wire.GroupRecord_COMMIT), p.Event.Answer.Event.Height, p.Event.Query.Height)
+	if commits == nil {
+		return err
+	}
+	p.Records = append(p.Records, commits)
+	commit := commits.Answer.Records[0]
+	rejections, err := c.firstRecords(ctx, covering(wire.GroupRecord_REJECTION), commit.Height, commit.Height)
+	if err != nil {
+		return err
+	}
+	if rejections != nil {
+		p.Records = append(p.Records, rejections)
+	}
+	named := &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: wire.GroupRecord_REQUEST, Request: commit.Request}
+	requests, err := c.firstRecords(ctx, named, commit.Height, commit.Height)
+	for _, r := range requests.GetAnswer().GetRecords() {
+		if _, replaced := dispute.OpenRequest(c.core.Trust.Cluster(), r.Signed); replaced == nil {
+			p.Requests = append(p.Requests, r.Signed)
+		}
+	}
+	return err
+}
+
+// firstRecords returns the first attested page that has any, between two heights, or nil.
+func (c *Client) firstRecords(ctx context.Context, q *wire.RecordsQuery, from, to uint64) (found *wire.Attested, err error) {
+	q.From = &wire.RecordsPlace{Height: from}
+	err = c.scanPages(ctx, &wire.Query{Height: to, Attest: true, Question: &wire.Query_Records{Records: q}}, func(page *wire.Attested) bool {
+		if len(page.Answer.Records) > 0 {
+			found = page
+		}
+		return found == nil
+	})
+	return found, err
 }
 
 // ProveLie returns a file that shows anyone with the cluster file that a broker lied.
@@ -193,7 +217,11 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 	for _, r := range e.Records {
 		switch r.Kind {
 		case wire.GroupRecord_COMMIT:
-			p.Commits = append(p.Commits, newLedgerEntry(cluster, r))
+			commit := ProvenCommit{LedgerEntry: newLedgerEntry(cluster, r)}
+			if key, signed := e.WorkerKeys[r]; signed {
+				commit.WorkerKey = key[:]
+			}
+			p.Commits = append(p.Commits, commit)
 		case wire.GroupRecord_REJECTION:
 			p.Rejections = append(p.Rejections, newRejectedEvent(cluster, r))
 		}

@@ -42,7 +42,7 @@ type LedgerEntry struct {
 	HistoryEntry
 	From uint64 `json:"from"`
 	To   uint64 `json:"to"`
-	// Request is the id of the commit, and Signature the worker's on it.
+	// Request is the id of the commit, and Signature the worker's on it. Prove fetches what was signed.
 	Request   []byte `json:"request"`
 	Signature []byte `json:"signature"`
 }

@@ -156,7 +156,8 @@ func TestTheLedgerAndAProofSayWhoSettledAnEvent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if e := finding.Event; string(e.Value) != "0/1" || e.Member != "bank-0" || e.Commits[0].Member != "bank-2" || e.Rejections[0].Reason != "no such account" {
+	if e := finding.Event; string(e.Value) != "0/1" || e.Member != "bank-0" || e.Commits[0].Member != "bank-2" || len(e.Commits[0].WorkerKey) == 0 ||
+		e.Rejections[0].Reason != "no such account" {
 		t.Fatalf("got %+v", e)
 	}
 
@@ -166,12 +167,13 @@ func TestTheLedgerAndAProofSayWhoSettledAnEvent(t *testing.T) {
 	}
 	otherProof, _, _ := dispute.Decode(other)
 	for name, forge := range map[string]func(*wire.EventProof){
-		"another value":  func(p *wire.EventProof) { p.Event.Answer.Event.Event = otherProof.Event.Answer.Event.Event },
-		"another offset": func(p *wire.EventProof) { p.Event.Query.GetEvent().Offset++ },
-		"another member": func(p *wire.EventProof) { p.Event.Answer.Event.Member++ },
-		"another worker": func(p *wire.EventProof) { p.Records[0].Answer.Records[0].Member++ },
-		"another commit": func(p *wire.EventProof) { p.Records = otherProof.Records },
-		"one broker":     func(p *wire.EventProof) { p.Event.Attestations[1] = p.Event.Attestations[0] },
+		"another value":   func(p *wire.EventProof) { p.Event.Answer.Event.Event = otherProof.Event.Answer.Event.Event },
+		"another offset":  func(p *wire.EventProof) { p.Event.Query.GetEvent().Offset++ },
+		"another member":  func(p *wire.EventProof) { p.Event.Answer.Event.Member++ },
+		"another worker":  func(p *wire.EventProof) { p.Records[0].Answer.Records[0].Member++ },
+		"another commit":  func(p *wire.EventProof) { p.Records = otherProof.Records },
+		"another request": func(p *wire.EventProof) { p.Requests[0][len(p.Requests[0])/4]++ },
+		"one broker":      func(p *wire.EventProof) { p.Event.Attestations[1] = p.Event.Attestations[0] },
 	} {
 		p, _, _ := dispute.Decode(file)
 		if raw := wire.Encode(p); bytes.Contains(raw, []byte("0/2")) || bytes.Contains(raw, []byte("1/1")) {

@@ -1,6 +1,7 @@
 package answer
 
 import (
+	"bytes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/identity"
@@ -145,5 +146,6 @@ func matches(q *wire.RecordsQuery, r *wire.GroupRecord) bool {
 		(q.Lane == nil || r.Lane == *q.Lane) &&
 		(q.Member == nil || r.Worker != 0 && r.Member == *q.Member) &&
 		(q.Offset == nil || r.From <= *q.Offset && *q.Offset < r.To) &&
+		(len(q.Request) == 0 || bytes.Equal(r.Request, q.Request)) &&
 		(q.Worker == 0 || r.Worker == q.Worker || r.Previous == q.Worker)
 }

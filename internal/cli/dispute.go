@@ -89,7 +89,7 @@ type provenView struct {
 	Height      uint64                   `json:"height"`
 	ProducerKey string                   `json:"producer_key"`
 	Session     uint64                   `json:"session"`
-	Commits     []tallylog.LedgerEntry   `json:"commits"`
+	Commits     []tallylog.ProvenCommit  `json:"commits"`
 	Rejections  []tallylog.RejectedEvent `json:"rejections"`
 }
 
@@ -97,7 +97,7 @@ func newProvenView(e *tallylog.ProvenEvent) provenView {
 	return provenView{
 		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height,
 		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session,
-		Commits: append([]tallylog.LedgerEntry{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),
+		Commits: append([]tallylog.ProvenCommit{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),
 	}
 }
 
@@ -112,6 +112,9 @@ func printProven(t *table, e *tallylog.ProvenEvent) {
 	}
 	for _, c := range e.Commits {
 		t.row("Committed", fmt.Sprintf("in group %s by worker %d of member %s, at %s", c.Group, c.Worker, c.Member, cellText(c.Time)))
+		if len(c.WorkerKey) > 0 {
+			t.row("", fmt.Sprintf("which signed that with key %x", c.WorkerKey))
+		}
 	}
 	for _, r := range e.Rejections {
 		t.row("Rejected", fmt.Sprintf("in group %s: %s", r.Group, r.Reason))

@@ -61,6 +61,8 @@ type Event struct {
 	Facts  *wire.EventFacts
 	// Records are the commits and rejections that cover the event.
 	Records []*wire.GroupRecord
+	// WorkerKeys has the key that signed each record, where the proof holds its request.
+	WorkerKeys map[*wire.GroupRecord]identity.PublicKey
 }
 
 // VerifyEvent checks an untrusted proof.
@@ -87,7 +89,56 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 		}
 		e.Records = append(e.Records, page.Answer.GetRecords()...)
 	}
+	if err := e.verifyRequests(c, p.Requests); err != nil {
+		return nil, err
+	}
 	return e, nil
+}
+
+// verifyRequests finds each request's records, and requires that it says what they do.
+func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte) error {
+	e.WorkerKeys = map[*wire.GroupRecord]identity.PublicKey{}
+	for _, encoded := range requests {
+		request, err := OpenRequest(c, encoded)
+		if err != nil {
+			return fmt.Errorf("a worker's request: %w", err)
+		}
+		named := func(r *wire.GroupRecord) bool { return bytes.Equal(r.Request, request.ID[:]) }
+		if !slices.ContainsFunc(e.Records, named) {
+			return errors.New("a worker's request is of no record")
+		}
+		for _, r := range e.Records {
+			if !named(r) {
+				continue
+			}
+			if !says(request, r) {
+				return errors.New("a group's record is not what its worker signed")
+			}
+			e.WorkerKeys[r] = request.Peer.Key
+		}
+	}
+	return nil
+}
+
+// OpenRequest checks a signed request as a group's history keeps it.
+func OpenRequest(c *identity.Cluster, encoded []byte) (*identity.Request, error) {
+	signed := &wire.SignedRequest{}
+	if err := wire.Decode(encoded, signed); err != nil {
+		return nil, err
+	}
+	return c.OpenRequest(signed)
+}
+
+func says(request *identity.Request, r *wire.GroupRecord) bool {
+	commit := request.Body.GetGroup().GetCommit()
+	i := slices.IndexFunc(commit.GetLanes(), func(l *wire.LaneCommit) bool { return l.Lane == r.Lane && l.Epoch == r.Epoch })
+	if i < 0 || commit.Worker != r.Worker || uint32(request.Peer.Member) != r.Member {
+		return false
+	}
+	if r.Kind == wire.GroupRecord_REJECTION {
+		return slices.ContainsFunc(commit.Lanes[i].Rejections, func(x *wire.Rejection) bool { return x.Offset == r.From && x.Reason == r.Reason })
+	}
+	return commit.Lanes[i].Offset == r.To
 }
 
 // producerSigned needs no broker's word: not even all of them could forge it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/query"
 	"github.com/tallyway/tallylog/internal/state/statetest"
@@ -16,17 +17,20 @@ var keys = identitytest.New(4, 1).Cheap()
 func proved(value string) *wire.EventProof {
 	b := statetest.New(keys).OpenProducer(1, "").Next(statetest.Event(0, "pay 10"), statetest.Event(0, "pay 20"))
 	event := statetest.Event(0, value)
-	a := &wire.Attested{
+	return &wire.EventProof{Event: attested(&wire.Attested{
 		Query: &wire.Query{Attest: true, Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: uint32(identitytest.TopicID)}}},
 		Answer: &wire.QueryAnswer{Event: &wire.EventFacts{
 			Event: event.Append(nil), Member: 1, Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked,
 			Cursor: b.Cursor, Leaves: slices.Concat(b.Events[0].Leaf[:], b.Events[1].Leaf[:]), Signature: b.Signature(),
 		}},
-	}
+	})}
+}
+
+func attested(a *wire.Attested) *wire.Attested {
 	for broker := range wire.MemberID(keys.Cluster.Size()) {
 		a.Attestations = append(a.Attestations, keys.Notary(broker).Sign(query.DomainAttestation, query.Attestation(a.Query, a.Answer)))
 	}
-	return &wire.EventProof{Event: a}
+	return a
 }
 
 func TestNotEvenAllBrokersCanProveWhatTheKeyDidNotSign(t *testing.T) {
@@ -35,6 +39,37 @@ func TestNotEvenAllBrokersCanProveWhatTheKeyDidNotSign(t *testing.T) {
 	}
 	if _, err := VerifyEvent(keys.Cluster, proved("pay 99")); err == nil {
 		t.Fatal("an invented event was proved")
+	}
+}
+
+func TestNotEvenAllBrokersCanPutACommitUnderAWorkersSignature(t *testing.T) {
+	worker := keys.Credential(2, identity.Worker)
+	commit := &wire.Commit{Worker: 7, Lanes: []*wire.LaneCommit{{Epoch: 3, Offset: 2, Rejections: []*wire.Rejection{{Reason: "no funds"}}}}}
+	request, err := worker.SignRequest(keys.Cluster, &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, forge := range map[string]func(commit, rejection *wire.GroupRecord){
+		"":                func(_, _ *wire.GroupRecord) {},
+		"more offsets":    func(c, _ *wire.GroupRecord) { c.To++ },
+		"another epoch":   func(c, _ *wire.GroupRecord) { c.Epoch++ },
+		"another worker":  func(c, _ *wire.GroupRecord) { c.Worker++ },
+		"another member":  func(c, _ *wire.GroupRecord) { c.Member++ },
+		"another reason":  func(_, r *wire.GroupRecord) { r.Reason = "fraud" },
+		"another request": func(c, r *wire.GroupRecord) { c.Request, r.Request = nil, nil },
+	} {
+		records := []*wire.GroupRecord{
+			{Epoch: 3, Worker: 7, Member: 2, Request: request.ID[:], To: 2},
+			{Epoch: 3, Worker: 7, Member: 2, Request: request.ID[:], To: 1, Kind: wire.GroupRecord_REJECTION, Reason: "no funds"},
+		}
+		forge(records[0], records[1])
+		p, covering := proved("pay 10"), &wire.RecordsQuery{Topic: uint32(identitytest.TopicID), Lane: new(uint32(0)), Offset: new(uint64(0))}
+		p.Requests, p.Records = [][]byte{wire.Encode(request.Signed)}, []*wire.Attested{attested(&wire.Attested{
+			Query: &wire.Query{Attest: true, Question: &wire.Query_Records{Records: covering}}, Answer: &wire.QueryAnswer{Records: records},
+		})}
+		if e, err := VerifyEvent(keys.Cluster, p); (err == nil) != (name == "") || err == nil && e.WorkerKeys[records[0]] != worker.Peer.Key {
+			t.Errorf("with %q forged: %v", name, err)
+		}
 	}
 }
 

@@ -47,13 +47,21 @@ func (gs *Groups) commit(env Env, request *identity.Request, commit *wire.Commit
 	}
 	vouched := vouchers{cluster: env.Cluster, worker: s, signed: commit.Vouchers}
 	result := &wire.GroupResult{CommitInterval: g.commitInterval(env)}
+	credited := false
 	for _, c := range commit.Lanes {
 		verdict := &wire.LaneVerdict{Code: g.judge(env, s, c, &vouched)}
 		if verdict.Code == wire.LaneVerdict_ACCEPTED {
 			verdict.From, verdict.To = g.Lanes[c.Lane].Committed, c.Offset
+			credited = credited || verdict.To > verdict.From
 			g.accept(env, s, request, c)
 		}
 		result.Lanes = append(result.Lanes, verdict)
+	}
+	// It is kept once, and not with each of its lanes, so that the worker's signature can be checked.
+	if credited {
+		g.record(env, &wire.GroupRecord{
+			Kind: wire.GroupRecord_REQUEST, Worker: s.Id, Member: s.Peer.Member, Request: request.ID[:], Signed: wire.Encode(request.Signed),
+		})
 	}
 	return result, nil
 }

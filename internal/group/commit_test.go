@@ -172,13 +172,13 @@ func TestARepeatedCommitCreditsAndRejectsEachOffsetOnce(t *testing.T) {
 	var got []entry
 	for _, r := range f.block() {
 		got = append(got, entry{r.Kind, r.From, r.To, r.Reason})
-		if r.Worker != owner.id || r.Member != 6 || r.Epoch != 2 || len(r.Signature) == 0 {
+		if r.Worker != owner.id || r.Member != 6 || (r.Epoch != 2 || len(r.Signature) == 0) && (r.Kind != wire.GroupRecord_REQUEST || len(r.Signed) == 0) {
 			t.Errorf("record %v does not name its author", r)
 		}
 	}
 	want := []entry{
-		{wire.GroupRecord_COMMIT, 10, 20, ""}, {wire.GroupRecord_REJECTION, 12, 13, first.Reason},
-		{wire.GroupRecord_COMMIT, 20, 30, ""}, {wire.GroupRecord_REJECTION, 25, 26, second.Reason},
+		{wire.GroupRecord_COMMIT, 10, 20, ""}, {wire.GroupRecord_REJECTION, 12, 13, first.Reason}, {kind: wire.GroupRecord_REQUEST},
+		{wire.GroupRecord_COMMIT, 20, 30, ""}, {wire.GroupRecord_REJECTION, 25, 26, second.Reason}, {kind: wire.GroupRecord_REQUEST},
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("records are %v, want %v", got, want)

@@ -16,6 +16,8 @@ type history struct{ owner, epoch, committed [6]uint64 }
 
 func (h *history) check(t *rapid.T, r *wire.GroupRecord) {
 	switch {
+	case r.Kind == wire.GroupRecord_REQUEST:
+		return // it is of no lane
 	case r.From != h.committed[r.Lane]:
 		t.Fatalf("%v does not start at the committed offset, %d", r, h.committed[r.Lane])
 	case r.Kind == wire.GroupRecord_COMMIT && (r.Worker != h.owner[r.Lane] || r.Epoch != h.epoch[r.Lane] || r.To <= r.From):

@@ -161,9 +161,11 @@ func word(cause wire.Cause) string {
 // report prints the new records, and the assignments that would be pushed.
 func (p *player) report() {
 	for _, r := range p.records {
-		if r.Kind == wire.GroupRecord_MOVE {
+		switch r.Kind {
+		case wire.GroupRecord_MOVE:
 			p.say("lane %d moves from %s to %s at %d (%s)", r.Lane, p.name(r.Previous), p.name(r.Worker), r.From, word(r.Cause))
-		} else {
+		case wire.GroupRecord_REQUEST:
+		default:
 			p.say("lane %d credits %s with [%d, %d)", r.Lane, p.name(r.Worker), r.From, r.To)
 		}
 	}

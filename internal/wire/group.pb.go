@@ -162,6 +162,7 @@ const (
 	GroupRecord_COMMIT    GroupRecord_Kind = 0 // worker is credited with [from, to)
 	GroupRecord_REJECTION GroupRecord_Kind = 1 // worker passed the one event in [from, to), for reason
 	GroupRecord_MOVE      GroupRecord_Kind = 2 // the lane went from previous to worker at offset from; either may be 0
+	GroupRecord_REQUEST   GroupRecord_Kind = 3 // the signed request behind the commits and rejections that name it
 )
 
 // Enum value maps for GroupRecord_Kind.
@@ -170,11 +171,13 @@ var (
 		0: "COMMIT",
 		1: "REJECTION",
 		2: "MOVE",
+		3: "REQUEST",
 	}
 	GroupRecord_Kind_value = map[string]int32{
 		"COMMIT":    0,
 		"REJECTION": 1,
 		"MOVE":      2,
+		"REQUEST":   3,
 	}
 )
 
@@ -1269,6 +1272,7 @@ type GroupRecord struct {
 	Reason        string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
 	Previous      uint64                 `protobuf:"varint,14,opt,name=previous,proto3" json:"previous,omitempty"`
 	Cause         Cause                  `protobuf:"varint,15,opt,name=cause,proto3,enum=tallylog.Cause" json:"cause,omitempty"`
+	Signed        []byte                 `protobuf:"bytes,16,opt,name=signed,proto3" json:"signed,omitempty"` // a SignedRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1410,13 @@ func (x *GroupRecord) GetCause() Cause {
 		return x.Cause
 	}
 	return Cause_CAUSE_NONE
+}
+
+func (x *GroupRecord) GetSigned() []byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
 }
 
 // GroupsSnapshot is the replicated state of all groups. Its instants count
@@ -2195,7 +2206,7 @@ const file_group_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\astrikes\x18\x02 \x01(\rR\astrikes\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\x03R\x04wait\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbd\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xe2\x03\n" +
 	"\vGroupRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -2212,12 +2223,14 @@ const file_group_proto_rawDesc = "" +
 	"\tsignature\x18\f \x01(\fR\tsignature\x12\x16\n" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x12\x1a\n" +
 	"\bprevious\x18\x0e \x01(\x04R\bprevious\x12%\n" +
-	"\x05cause\x18\x0f \x01(\x0e2\x0f.tallylog.CauseR\x05cause\"+\n" +
+	"\x05cause\x18\x0f \x01(\x0e2\x0f.tallylog.CauseR\x05cause\x12\x16\n" +
+	"\x06signed\x18\x10 \x01(\fR\x06signed\"8\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x00\x12\r\n" +
 	"\tREJECTION\x10\x01\x12\b\n" +
-	"\x04MOVE\x10\x02\"\x89\x02\n" +
+	"\x04MOVE\x10\x02\x12\v\n" +
+	"\aREQUEST\x10\x03\"\x89\x02\n" +
 	"\x0eGroupsSnapshot\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1f\n" +
 	"\vlast_worker\x18\x02 \x01(\x04R\n" +

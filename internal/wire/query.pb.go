@@ -398,6 +398,7 @@ type RecordsQuery struct {
 	Offset        *uint64                `protobuf:"varint,7,opt,name=offset,proto3,oneof" json:"offset,omitempty"` // that the record's range holds
 	Worker        uint64                 `protobuf:"varint,8,opt,name=worker,proto3" json:"worker,omitempty"`       // 0 for any
 	Topic         uint32                 `protobuf:"varint,9,opt,name=topic,proto3" json:"topic,omitempty"`         // of the group
+	Request       []byte                 `protobuf:"bytes,10,opt,name=request,proto3" json:"request,omitempty"`     // the id that the record names; empty for any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +494,13 @@ func (x *RecordsQuery) GetTopic() uint32 {
 		return x.Topic
 	}
 	return 0
+}
+
+func (x *RecordsQuery) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
 }
 
 // RecordsPlace is a height, and how many matching records of it to pass over.
@@ -907,7 +915,7 @@ const file_query_proto_rawDesc = "" +
 	"\tLaneRange\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\"\xb6\x02\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\"\xd0\x02\n" +
 	"\fRecordsQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tallylog.GroupRecord.KindR\x04kind\x12*\n" +
@@ -917,7 +925,9 @@ const file_query_proto_rawDesc = "" +
 	"\x06member\x18\x06 \x01(\rH\x01R\x06member\x88\x01\x01\x12\x1b\n" +
 	"\x06offset\x18\a \x01(\x04H\x02R\x06offset\x88\x01\x01\x12\x16\n" +
 	"\x06worker\x18\b \x01(\x04R\x06worker\x12\x14\n" +
-	"\x05topic\x18\t \x01(\rR\x05topicB\a\n" +
+	"\x05topic\x18\t \x01(\rR\x05topic\x12\x18\n" +
+	"\arequest\x18\n" +
+	" \x01(\fR\arequestB\a\n" +
 	"\x05_laneB\t\n" +
 	"\a_memberB\t\n" +
 	"\a_offset\":\n" +
