@@ -37,8 +37,8 @@ type family struct {
 	produce func(j *journal, payments <-chan payment)
 	// consume starts a consumer that commits what it has given to the journal.
 	consume func(j *journal, name string) (leave, kill func())
-	// leavesIdle is set for a client that, as it leaves, may commit an event that it never showed.
-	leavesIdle bool
+	// dropsOne is set for a client that, as it leaves, may commit one event that it never showed.
+	dropsOne bool
 }
 
 // payment has a value that counts up.
@@ -54,6 +54,10 @@ type delivery struct {
 	Lane          uint32
 	Offset        uint64
 	Epoch, Member string
+}
+
+func deliveryOf(e tallylog.Record, epoch uint64) delivery {
+	return delivery{payment{string(e.Key), string(e.Value)}, uint32(e.Lane), e.Offset, fmt.Sprint(epoch), e.Member}
 }
 
 // journal is what all clients of a test sent and got.
@@ -154,7 +158,7 @@ func (r *rig) corrupt(lies ...string) *liar.Tally {
 func (j *journal) goWorker(name string) (leave func()) {
 	w := must(j.cluster.Client(1).NewWorker(tallylog.WorkerConfig{Group: group, Name: name}, func(_ context.Context, b tallylog.Batch) error {
 		for _, e := range b.Events {
-			j.delivered(name, delivery{payment{string(e.Key), string(e.Value)}, uint32(e.Lane), e.Offset, fmt.Sprint(b.Epoch), e.Member})
+			j.delivered(name, deliveryOf(e, b.Epoch))
 		}
 		return nil
 	}))(j)
@@ -199,6 +203,25 @@ func (j *journal) drain() {
 	})
 }
 
+// creditDropped counts one event as shown by a worker that has left, if the ledger
+// credits it with exactly one more than it showed. The checker finds any other gap.
+func (j *journal) creditDropped(worker string) {
+	for entry, err := range j.cluster.Client(0).Ledger(j.Context(), tallylog.HistoryFilter{Group: group}) {
+		must(0, err)(j)
+		j.mu.Lock()
+		t := j.tenures[check.Owner{Group: group, Lane: uint32(entry.Lane), Epoch: entry.Epoch, Worker: worker}]
+		j.mu.Unlock()
+		if t == nil || entry.To != t.To+1 {
+			continue
+		}
+		stored := j.stored()
+		e := stored[slices.IndexFunc(stored, func(e tallylog.Record) bool { return e.Lane == entry.Lane && e.Offset == t.To })]
+		j.Logf("%s dropped offset %d of lane %d as it left", worker, e.Offset, e.Lane)
+		j.delivered(worker, deliveryOf(e, entry.Epoch))
+		return
+	}
+}
+
 // churn runs a family through joins, a leave, a kill and a crash of the gateway, beside
 // a Go worker and with two lying brokers, and has the checker judge what it saw.
 func churn(t *testing.T, f family) {
@@ -215,15 +238,11 @@ func churn(t *testing.T, f family) {
 	leaveC, _ := f.consume(j, "c")
 	leaveGo := j.goWorker("go")
 	j.await("a", "b", "c", "go")
-	if f.leavesIdle {
-		finish()
-		j.drain()
-		leaveA()
-		finish = j.pay(f)
-	} else {
-		leaveA()
-	}
+	leaveA()
 	j.await("b", "c", "go")
+	if f.dropsOne {
+		j.creditDropped("a")
+	}
 	j.crash()
 	j.await("b", "c", "go")
 	killB()

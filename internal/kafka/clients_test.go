@@ -93,7 +93,7 @@ func (l kcatLine) header(name string) string {
 
 func kcatFamily(assignor string) family {
 	// kcat drops a message that it polls as SIGTERM arrives, after librdkafka has stored its offset.
-	return family{leavesIdle: true, produce: kcatProduce, consume: func(j *journal, name string) (leave, kill func()) {
+	return family{dropsOne: true, produce: kcatProduce, consume: func(j *journal, name string) (leave, kill func()) {
 		cmd := j.kcat("-E", "-q", "-u", "-J", "-X", "client.id="+name, "-X", "partition.assignment.strategy="+assignor,
 			"-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group, topic)
 		return launch(j, cmd, func(l kcatLine) {

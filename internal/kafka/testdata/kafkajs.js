@@ -18,15 +18,16 @@ async function produce() {
   await producer.disconnect()
 }
 
-async function consume() {
+async function consume(restarts = 0) {
   const consumer = kafka.consumer({ groupId, heartbeatInterval: 200, maxWaitTimeInMs: 200 })
   process.removeAllListeners('SIGTERM').on('SIGTERM', () => consumer.disconnect().then(() => process.exit(0)))
   // KafkaJS stops for good if its only broker is down just as it looks for the coordinator.
+  // The test crashes the gateway once, which explains one such stop and no more.
   consumer.on(consumer.events.CRASH, ({ payload: { error, restart } }) => {
     if (restart) return
     console.error(clientId, 'crashed:', error.message)
-    if (error.message !== 'Failed to find group coordinator') process.exit(1)
-    consume()
+    if (error.message !== 'Failed to find group coordinator' || restarts > 0) process.exit(1)
+    consume(restarts + 1)
   })
   await consumer.connect()
   await consumer.subscribe({ topic })
