@@ -51,3 +51,10 @@ last piece. All pieces come from one peer, since only the whole can be checked a
 
 A bundle's hash does not cover its relay's signature. A liar could fill a gap with the right hash and a bad signature, and the repaired broker would
 later look like a forger to whoever pulled from it. So repair checks signatures as intake does, and `forge-repairs` tells that lie.
+
+## A pause of 8 s
+
+Filling once stood still for 8 s after two peers were killed, and no log was kept. In simulation, losing two peers in mid-fill does not
+do that: the fill took 0.2 s with or without the kills, and at most 2.15 s when they froze or lost power, even beside two that stall.
+But 8 s is the longest pause between tries at a gap that no peer could fill, and nothing cut it short when a peer came back. A test
+of that failed. A new connection or checkpoint now ends the pause. That this was the pause seen is likely, not shown.

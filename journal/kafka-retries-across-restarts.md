@@ -24,3 +24,13 @@ Three details came from thinking the crashes through:
 - librdkafka sends up to 10,000 records in a batch, and one send takes 4,096. Sequences count records, so a retry of a half-stored batch sends just the rest.
 
 The tests kill the gateway with five requests in flight, at eight different delays, and send all again.
+
+## The offset of such a retry
+
+It is -1, as Kafka answers a duplicate that is too old. I looked again for a way to give the true one, and found none that is exact.
+
+- The cluster keeps a session's results only until a later batch says that they arrived. The gateway may have had the result, and died
+  before the Kafka client did. Nor does a result say which lane or sequence it was for.
+- Searching the lane for the same bytes finds the wrong place when a producer sends equal records in one millisecond. A wrong offset
+  is worse than none.
+- Keeping five offsets for each lane of each name would put Kafka's bookkeeping into every broker's execution and checkpoints.

@@ -14,6 +14,7 @@ from the scenario and its seed, and machines share only a start time. What that 
 - A run cannot start when the cluster is ready or end when it is drained, so `setup` and `drain` are
   fixed. I considered ending once lag had been zero for a while, but a producer stalled on another
   machine could then be acknowledged after the workers had gone, which would read as a lost event.
+  A run with a backlog does go on, [to read it back](late-or-lost.md).
 - "Kill the leader" has no one to decide it. Each host asks for the cluster's status half a second
   early and strikes on time. Asking at the time itself could find the successor and kill that too.
 - Nobody sees at once that a fault missed. So each fault, lie and flood is counted, and a run in which

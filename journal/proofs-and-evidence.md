@@ -28,3 +28,11 @@ heads contradicted its own unsigned field a block later, and was gone before the
 Brokers keep one piece against each liar, which bounds the disk at no cost: the second proves nothing more. They check
 one offer every 50 ms, with a slot for each accuser and accused, so that a flood of false ones delays a true one by
 seconds at most.
+
+## A commit that the worker cannot deny
+
+The ledger held a worker's signature but not the signed bytes, so it proved nothing that f+1 brokers' word did not. Putting the request
+in each lane's record would grow with the square of a worker's lanes. It is kept once instead, in a record of its own that the others
+name by id. In a simulated cluster of seven, with two lanes a worker, that record had 940 bytes, against 275 for the commit's two
+ledger records. 300 workers commit 375 times a second, which makes 0.35 MB/s, under 0.1% of the full load. Requests' bodies already
+counted toward the next checkpoint, so padding one gains a hostile worker no unbounded memory.

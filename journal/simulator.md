@@ -60,6 +60,10 @@ One stall came from the simulated operator, who took a new key from one broker's
 anywhere. A blackout undid the change, and the old keys were gone. A real operator learns of it by an ordered read, so the
 simulated one now waits. The lesson for real ones stands: keep the old key until the exported cluster file shows the new.
 
+That wait was for every sound broker to know the change, which no real operator waits for. It now also makes the ordered read, and acts
+on whichever comes first. In 3,000 seeds the read came first 277 times, and none failed. The wait remains for changes of so many keys
+that no read can end, which the documented procedure avoids by stopping the old broker first.
+
 The simulated network at first let a peer of a rebooted machine wait the full 3 s, where a real kernel gets a reset. That
 was my guess for the slowest recoveries, but mending it moved their p99 only from 3.0 s to 2.5 s. Of the five over 2 s in
 300 seeds, all had keys being replaced, so that brokers were still restarting in the calm.

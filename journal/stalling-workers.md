@@ -55,6 +55,23 @@ nothing of latency.
 - **Spare any owner that commits more than most.** One hot lane would let it stall all its others. The late lane itself
   must be moving too.
 
-## Still open
+## While everyone is behind
 
-An owner that catches up just before each stall age is never moved. The operator's only defence is a lower stall age.
+Nothing was taken while most lanes and members were late. With honest workers that handle half of what comes, idle and dripping ones
+so kept their lanes for all of a 90 s test. Age cannot tell them apart there, since every lane grows older, but progress can. A lane is
+*neglected* if it gets under an eighth of what a typical member's lanes get, and under a sixteenth of its own events. Such a lane's
+clock runs as usual. The typical member, not the typical lane, is the measure, since hostile workers may hold most lanes. In an outage
+all sums fade together, so nothing counts unless most members still commit an eighth of their load.
+
+| Under a part of the typical pace | Idle workers held over 5% of lanes until | Dripping ones |
+|---|---|---|
+| No rule | the end | the end |
+| A sixteenth | 20.3 s | 30.8 s |
+| An eighth | 17.8 s | 17.8 s |
+
+## Catching up just in time
+
+An owner that catches up just before each stall age keeps its lanes. I weighed counting how often a lane is late. The owner would then
+catch up just before half the stall age, and honest handlers with 3 s calls would be moved, which is no different from halving the
+setting. So the docs state the delay that it can cause, and a test shows both sides: 0.5 s inside the stall age it keeps its lanes,
+and 1.2 s past it they are taken.

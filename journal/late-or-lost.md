@@ -1,0 +1,33 @@
+# Telling a late event from a lost one
+
+## The problem
+
+A starved run ended before its backlog drained, and the lab reported `nothing-lost` as broken. The events were probably late,
+but nobody had shown it. A check that cries wolf under overload hides a real loss just where one is likeliest.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A longer `drain` | Every healthy run pays for it, and no length is enough |
+| Keep workers going while they make progress | It changes the run's figures, and still proves nothing when its bound is reached |
+| Ask the brokers where the lanes end | That is their word. The events may be gone or changed |
+| **Stop on time, and read the backlog back** | Chosen |
+
+Each workers' process reads its share of the lanes from the committed offsets. An undelivered event is late only if such a read began
+at or before it and reached the last acknowledged offset. Its content goes into the same sums as any delivery. An earlier replay
+does not count, since the event may have been lost since. A late run still fails, but as a missed target.
+
+The lab has [no controller](lab-timetable.md), so each host asks the cluster whether all is committed, from the moment that producers
+stop waiting. In a healthy run the answer comes before the end, and nothing is longer. Otherwise a host keeps its servers up for
+`overtime`, since it cannot know when another has finished reading. If the read does not finish either, the rest counts as lost.
+
+## Moves, judged always
+
+With hostile workers or outside faults no move needed a cause. Now hostile workers have stays like the others, and excuse only the
+moves that they touch. A member that had a lane taken could also gain lanes with no cause for ever. I first meant to let that lapse
+with its strikes, but those last two minutes each, about as long as a run. The excuse now ends with the need: the giver must have had
+two lanes more than the taker. The records of the full-size run pass these rules once its hostile workers are given stays.
+
+The audit looked away for 20 s after any stall, because a member could be held back with nothing to show for it. That was the
+product's fault, since an operator could not see it either. Such a member is now listed, and the audit judges every state at rest.
