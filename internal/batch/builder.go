@@ -28,12 +28,6 @@ func (b *Builder) Add(event *lane.Fields) {
 	b.events++
 }
 
-// Events returns how many events were added.
-func (b *Builder) Events() int { return b.events }
-
-// Size returns their encoded bytes.
-func (b *Builder) Size() int { return len(b.bytes) - headerSize }
-
 // Seal hashes and signs the batch. The builder must not be used again.
 func (b *Builder) Seal(c *identity.Cluster, signer crypto.Signer, terms Terms) (*Batch, error) {
 	b.bytes = append(b.bytes, terms.Cursor...)

@@ -19,12 +19,13 @@ const maxUnwritten = 8 << 20
 // relayConn is one relay's connection.
 type relayConn struct {
 	transport.Conn
-	member  wire.MemberID
-	stream  wire.StreamID // 0 until the relay names it
-	started bool          // the stream is known here, and the relay was told where to start
-	next    uint64        // one past the last number that it sent
-	dropped bool          // something that it sent since the last status was not kept
-	heard   time.Time     // when it last sent a bundle
+	member   wire.MemberID
+	stream   wire.StreamID // 0 until the relay names it
+	started  bool          // the stream is known here, and the relay was told where to start
+	next     uint64        // one past the last number that it sent
+	dropped  bool          // something that it sent since the last status was not kept
+	heard    time.Time     // when it last sent a bundle
+	answered bool          // a status has gone with results since the last tick
 	// It is not read while its member's valve is shut, or its stream is past the window.
 	shut, past bool
 }
@@ -205,11 +206,19 @@ func (rs *relays) tick() {
 		}
 	}
 	for _, r := range rs.conns {
-		rs.sendStatus(r)
+		if !r.answered {
+			rs.sendStatus(r)
+		}
+		r.answered = false
 	}
 }
 
 func (rs *relays) sendStatus(r *relayConn) {
+	transport.Send(r, &wire.ToRelay{Stream: uint64(r.stream), Status: rs.takeStatus(r)})
+}
+
+// takeStatus returns what a relay must be told of its stream, which the caller sends.
+func (rs *relays) takeStatus(r *relayConn) *wire.StreamStatus {
 	status := &wire.StreamStatus{Executed: rs.executed[r.stream], Pace: int64(rs.shares.of[r.member].pace)}
 	if s := rs.stream(r); s == nil {
 		status.Closed = r.stream != 0 && rs.streams.view.Closed(r.stream)
@@ -218,7 +227,7 @@ func (rs *relays) sendStatus(r *relayConn) {
 		r.started, r.next = true, from
 	}
 	r.dropped = false
-	transport.Send(r, &wire.ToRelay{Stream: uint64(r.stream), Status: status})
+	return status
 }
 
 // answer sends each relay the results of its bundles in a block.
@@ -233,7 +242,11 @@ func (rs *relays) answer(ex *state.Executed) {
 	rs.fitAll()
 	for _, r := range rs.conns {
 		if bundles := outcomes[r.stream]; bundles != nil && rs.stream(r) != nil {
-			transport.Send(r, &wire.ToRelay{Stream: uint64(r.stream), Root: ex.Signed, Bundles: bundles})
+			m := &wire.ToRelay{Stream: uint64(r.stream), Root: ex.Signed, Bundles: bundles}
+			if !r.answered {
+				m.Status, r.answered = rs.takeStatus(r), true
+			}
+			transport.Send(r, m)
 		}
 	}
 }

@@ -65,3 +65,30 @@ func TestARelayCannotChangeAResultThatSharesAProof(t *testing.T) {
 		t.Errorf("after %d forgeries, %d relays were dialled", forged, s.dials)
 	}
 }
+
+func TestProducersThatStartTogetherAreSlowedBeforeBrokersCountThem(t *testing.T) {
+	const producers, sends = 80, 30
+	c, batches := start(t), 0
+	c.Relay(1)
+	senders := make([]*sender, producers)
+	for i := range senders {
+		senders[i] = open(t, c, 1, "", func(m *wire.ToProducer) {
+			if m.Result != nil {
+				batches += 1 + len(m.Earlier)
+			}
+		})
+	}
+	for _, when := range []string{"at first", "after a pause"} {
+		batches = 0
+		load(c, sends*5*time.Millisecond, senders...)
+		if c.RunFor(100 * time.Millisecond); batches == 0 || batches > producers*sends/2 {
+			t.Errorf("%s, %d events took %d batches", when, producers*sends, batches)
+		}
+		// They go on lightly, so that each is told a quicker pace before the pause.
+		for _, s := range senders {
+			c.RunFor(10 * time.Millisecond)
+			s.send(nil)
+		}
+		c.RunFor(time.Second)
+	}
+}

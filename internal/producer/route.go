@@ -93,9 +93,8 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 	}
 	return func() {
 		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
-		// Only its own member's relay is believed when it says to wait.
-		if len(results) == 0 && r.current != nil && !r.guest() {
-			r.watch.heard = r.p.loop.Now()
+		if r.current != nil && !r.guest() {
+			r.watch.trust(r.p.pace, len(results) == 0)
 		}
 		for _, result := range results {
 			if err := r.p.settle(result); err != nil {

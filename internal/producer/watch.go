@@ -24,6 +24,7 @@ type watch struct {
 	leave   func()
 	typical time.Duration // from sending a batch to its result
 	heard   time.Time     // when the relay last answered, or was dialled
+	allowed time.Duration // the silence that the relay has asked for
 	stop    func()        // ends the wait or ping in progress
 	armed   bool
 }
@@ -33,7 +34,7 @@ func newWatch(p *Producer, leave func()) *watch { return &watch{p: p, leave: lea
 // restart gives a new relay its full time.
 func (w *watch) restart() {
 	w.stop()
-	w.heard, w.armed = w.p.loop.Now(), false
+	w.heard, w.allowed, w.armed = w.p.loop.Now(), 0, false
 	w.arm()
 }
 
@@ -42,9 +43,16 @@ func (w *watch) answered(b *Batch) {
 	w.typical += (w.heard.Sub(b.sentAt) - w.typical) / 8
 }
 
-// patience grows with the pace, since a slow one means many producers, who would all ping at once.
 func (w *watch) patience() time.Duration {
-	return min(max(2*w.typical, 3*w.p.pace, minPatience), maxPatience)
+	return min(max(2*w.typical, w.allowed, minPatience), maxPatience)
+}
+
+// trust takes word from the member's own relay, the only one that may ask for time. A slow
+// pace means thousands of producers, who would otherwise all ping at once.
+func (w *watch) trust(pace time.Duration, wait bool) {
+	if w.allowed = 3 * pace; wait {
+		w.heard = w.p.loop.Now()
+	}
 }
 
 // overdue is how far the oldest batch has waited past twice the usual time. Less

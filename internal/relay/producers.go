@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/fair"
 	"github.com/tallyway/tallylog/internal/loop"
@@ -41,10 +39,9 @@ var errBadBatch = errors.New("a batch is not signed by its sender")
 // member is all of one member's producers at this relay.
 type member struct {
 	own         bool
-	valve       *fair.Valve
+	valve       fair.Meter // of small batches
 	producers   []*producerConn
 	newcomers   int
-	batches     *rate.Limiter
 	outstanding int // bytes in the stream
 	window      int
 	paused      bool
@@ -52,16 +49,15 @@ type member struct {
 
 func newMember(l loop.Loop, own bool) *member {
 	return &member{
-		own:     own,
-		valve:   fair.NewValve(l),
-		batches: rate.NewLimiter(2*guestBatches, guestBatches),
-		window:  restingGuestWindow,
+		own:    own,
+		valve:  fair.NewMeter(l, 2*guestBatches, guestBatches),
+		window: restingGuestWindow,
 	}
 }
 
 func (m *member) charge(b *batch.Batch) {
 	if !m.own && b.Small() {
-		m.valve.Charge(m.batches, 1)
+		m.valve.Charge(1)
 	}
 }
 

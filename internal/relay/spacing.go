@@ -68,7 +68,10 @@ func (s *stream) bundleSpacing() time.Duration {
 // paceOf returns the time that a producer should leave between batches.
 func (r *Relay) paceOf(p *producerConn) time.Duration {
 	pace := r.pace
-	if r.isNewcomer(p) {
+	switch {
+	case p.heard.IsZero(): // all that are connected may be about to start
+		pace = max(pace, time.Duration(len(p.member.producers))*spacingPerNewcomer)
+	case r.isNewcomer(p):
 		pace = max(pace, time.Duration(p.member.newcomers)*spacingPerNewcomer)
 	}
 	if !p.member.own {
