@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,8 +21,9 @@ const (
 	bundleEvents = 58
 	blockBundles = 16 // so 430 blocks a second make 400,000 events
 	blockEvents  = bundleEvents * blockBundles
-	// A checkpoint falls about every 512 MB.
-	chapterBlocks = 540
+	// A checkpoint falls about every 256 MiB.
+	chapterBlocks = 280
+	keptBlocks    = 8 * chapterBlocks
 )
 
 // traffic makes blocks of events in random lanes. All events have the same bytes.
@@ -72,7 +74,7 @@ func (ts *timings) time(b *testing.B, call func() error) {
 
 func (ts timings) report(b *testing.B, name string) {
 	slices.Sort(ts)
-	for label, share := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {
+	for label, share := range map[string]float64{"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1} {
 		b.ReportMetric(ts[int(share*float64(len(ts)-1))].Seconds()*1000, name+"-"+label+"-ms")
 	}
 }
@@ -108,7 +110,7 @@ func BenchmarkFullLoad(b *testing.B) {
 				if _, err := st.WriteCheckpoint(c, make([]byte, 1<<20)); err != nil {
 					return err
 				}
-				return st.Trim(max(c.Height, 2*chapterBlocks)-2*chapterBlocks, c.Height)
+				return st.Trim(max(c.Height, keptBlocks)-keptBlocks, c.Height)
 			})
 		}
 	})
@@ -139,7 +141,7 @@ func BenchmarkReplay(b *testing.B) {
 			var events uint64
 			for b.Loop() {
 				b.StopTimer()
-				st, heads := filledStore(b, realFolder(b), 2*chapterBlocks)
+				st, heads := filledStore(b, realFolder(b), 4*chapterBlocks)
 				b.StartTimer()
 				events += replay(b, st, heads[:lanes])
 			}
@@ -155,6 +157,29 @@ func BenchmarkRestart(b *testing.B) {
 		folder := realFolder(b)
 		filledStore(b, folder, 3*chapterBlocks-1)
 		b.StartTimer()
+		open(b, folder)
+	}
+}
+
+// BenchmarkRestartWithHistory opens a folder with as many chapters and segments as 10 TB
+// take. They are empty, since a start reads only their names.
+func BenchmarkRestartWithHistory(b *testing.B) {
+	const chapters, chaptersASegment = 40_000, 4
+	folder := realFolder(b)
+	create(b, folder)
+	touch := func(format string, args ...any) {
+		f, err := folder.Create(fmt.Sprintf(format, args...), disk.Cached)
+		must(b, err)
+		must(b, f.Close())
+	}
+	for i := range chapters {
+		touch("chapter-%016d-%016d", i, i+1)
+		touch("places-%016d-%016d", i, i+1)
+		if i%chaptersASegment == 0 {
+			touch("bundles-%012d-%d-%016x", 100+i, 1<<30, 1)
+		}
+	}
+	for b.Loop() {
 		open(b, folder)
 	}
 }
