@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
@@ -16,9 +15,6 @@ const SignatureSize = ed25519.SignatureSize
 
 // cachedKeys bounds the caches of expanded keys and of checked certificates.
 const cachedKeys = 16384
-
-// cachedTables bounds the cache of frequent keys' tables.
-const cachedTables = 256
 
 // PublicKey is an Ed25519 key.
 type PublicKey [ed25519.PublicKeySize]byte
@@ -60,15 +56,9 @@ type Claim struct {
 // zip215 accepts the same signatures alone and in a batch, so brokers always agree.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-type ed25519Scheme struct {
-	verifier *cache.Verifier
-	tables   *lru.Cache[PublicKey, keyTable]
-}
+type ed25519Scheme struct{ verifier *cache.Verifier }
 
-func newEd25519() Scheme {
-	tables, _ := lru.New[PublicKey, keyTable](cachedTables) // fails only for a size below 1
-	return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys)), tables}
-}
+func newEd25519() Scheme { return ed25519Scheme{cache.NewVerifier(cache.NewLRUCache(cachedKeys))} }
 
 func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
 	if key, ok := signer.(ed25519.PrivateKey); ok {
@@ -92,17 +82,10 @@ func (s ed25519Scheme) Verify(claims ...Claim) bool {
 }
 
 func (s ed25519Scheme) verifyAlone(c Claim) bool {
-	if !c.Frequent {
-		return s.verifier.VerifyWithOptions(c.Key[:], c.Message, c.Signature, zip215)
+	if c.Frequent {
+		return verifyByTable(c)
 	}
-	table, ok := s.tables.Get(c.Key)
-	if !ok {
-		if table, ok = newKeyTable(c.Key); !ok {
-			return false
-		}
-		s.tables.Add(c.Key, table)
-	}
-	return table.verify(c)
+	return s.verifier.VerifyWithOptions(c.Key[:], c.Message, c.Signature, zip215)
 }
 
 // verifyOnce is for signatures whose result is cached, so the key need not be.

@@ -4,27 +4,36 @@ import (
 	"crypto/sha512"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// keyTable holds 30 KB of a key's multiples, with which a check needs almost no doublings.
-// That pays for brokers' keys, which are few and sign most of what anyone checks.
-type keyTable struct{ multiples *curve.EdwardsBasepointTable }
+const cachedTables = 256
 
-// newKeyTable returns false if the key is not a point.
-func newKeyTable(key PublicKey) (keyTable, bool) {
-	point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&key))
-	if err != nil {
-		return keyTable{}, false
+// tables holds 30 KB of multiples for each frequent key, with which a check needs almost no
+// doublings. They follow from the key alone, so all clients of a process share them.
+var tables, _ = lru.New[PublicKey, *curve.EdwardsBasepointTable](cachedTables) // fails only for a size below 1
+
+// tableOf returns nil if the key is not a point.
+func tableOf(key PublicKey) *curve.EdwardsBasepointTable {
+	if table, ok := tables.Get(key); ok {
+		return table
 	}
-	return keyTable{curve.NewEdwardsBasepointTable(point)}, true
+	point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(key[:]))
+	if err != nil {
+		return nil
+	}
+	table := curve.NewEdwardsBasepointTable(point)
+	tables.Add(key, table)
+	return table
 }
 
-// verify applies the ZIP-215 rule, as every other path does: S is reduced, R is a point in any
-// encoding, and [S]B - [k]A - R has small order.
-func (t keyTable) verify(c Claim) bool {
-	if len(c.Signature) != SignatureSize {
+// verifyByTable applies the ZIP-215 rule, as every other path does: S is reduced, R is a point
+// in any encoding, and [S]B - [k]A - R has small order.
+func verifyByTable(c Claim) bool {
+	table := tableOf(c.Key)
+	if table == nil || len(c.Signature) != SignatureSize {
 		return false
 	}
 	encodedR, encodedS := c.Signature[:curve.CompressedPointSize], c.Signature[curve.CompressedPointSize:]
@@ -41,6 +50,6 @@ func (t keyTable) verify(c Claim) bool {
 		return false
 	}
 	sB.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &s)
-	kA.MulBasepoint(t.multiples, &k)
+	kA.MulBasepoint(table, &k)
 	return sB.Sub(&sB, &kA).Sub(&sB, &r).IsSmallOrder()
 }
