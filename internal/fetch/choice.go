@@ -155,11 +155,22 @@ func (f *Fetcher) survey() {
 	spare := f.spare(false)
 	switch {
 	case spare == nil:
-	case slices.ContainsFunc(f.active, func(s *source) bool { return s.stale || f.habituallyLate(s) }):
+	case slices.ContainsFunc(f.active, func(s *source) bool { return s.stale || f.habituallyLate(s) && !f.crowded(spare) }):
 		f.try(spare)
 	default:
 		f.balance(spare, own)
 	}
+}
+
+// crowded reports whether a broker already sends a quarter more than the median.
+// Leaving a late source for it would only make it late too.
+func (f *Fetcher) crowded(s *source) bool {
+	loads := make([]uint64, len(f.sources))
+	for i, other := range f.sources {
+		loads[i] = other.status.GetLoad()
+	}
+	slices.Sort(loads)
+	return s.status.Load > busyLoad && float64(s.status.Load) > 1.25*float64(loads[len(loads)/2])
 }
 
 // markStale finds brokers that have not reached a height that an honest one had a second

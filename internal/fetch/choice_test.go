@@ -191,7 +191,7 @@ func TestWorkersSpreadEvenlyAsABrokerGoesAndComesBack(t *testing.T) {
 	if counts := r.loads(); counts[0] != 0 || slices.Max(counts) > 42 {
 		t.Fatalf("without one, brokers have %v workers", counts)
 	}
-	r.idle(firstShun)
+	r.idle(faultShun)
 	r.brokers[0].feed.SetServing(true)
 	r.idle(15 * time.Second)
 	settled := r.loads()
@@ -265,4 +265,21 @@ func TestANewSourceSendsUncommittedEventsOnlyOnceACommitNeedsIt(t *testing.T) {
 		c.mustCatchUp(40 * ms)
 		c.mustAvoid(2)
 	})
+}
+
+func TestWorkersComeBackSoonToABrokerThatWasLateForAWhile(t *testing.T) {
+	r := newRig(t, setup{loadEach: 12 << 20})
+	for id := range wire.WorkerID(35) {
+		r.consume(id+1, 0)
+	}
+	r.flow(200*ms, 0)
+	r.brokers[0].process.Freeze()
+	r.flow(500*ms, 0)
+	r.brokers[0].process.Thaw()
+	if counts := r.loads(); counts[0] != 0 {
+		t.Fatalf("with one frozen, brokers have %v workers", counts)
+	}
+	if r.idle(8 * time.Second); r.loads()[0] < 10 {
+		t.Fatalf("8 s later, brokers have %v workers", r.loads())
+	}
 }

@@ -67,7 +67,7 @@ func (c *cursor) grant() {
 			t.owes, t.owesSince = t.needs, c.fetcher.loop.Now()
 		}
 		met := t.needs > 0 && t.spent+t.needs <= max(credit, t.credit)
-		if credit > t.credit && (met || credit-t.credit >= share/4) {
+		if credit > t.credit && (met || credit-t.credit >= share/2) {
 			t.credit = credit
 			t.source.change(c.number)
 		}

@@ -209,7 +209,7 @@ func (f *Fetcher) endTrial(now time.Time) {
 	worst := verdicts[i]
 	switch c := &f.choice; {
 	case worst.fault > 0:
-		worst.source.shun(now)
+		worst.source.shun(now, lateShun)
 	case !worst.source.leaving && now.Sub(c.easedAt) > trialLength:
 		c.wariness, c.easedAt = min(c.wariness+1, maxWariness), now
 	}

@@ -113,9 +113,13 @@ func (s *source) change(lane uint32) {
 }
 
 func (s *source) flush() {
-	if len(s.changed) == 0 {
-		return
+	if len(s.changed) > 0 {
+		s.send(s.changes())
 	}
+}
+
+// changes returns what the source has yet to hear, which the caller must send.
+func (s *source) changes() *wire.FeedUp {
 	slices.Sort(s.changed)
 	up := &wire.FeedUp{}
 	for _, lane := range slices.Compact(s.changed) {
@@ -126,7 +130,7 @@ func (s *source) flush() {
 		up.Subscriptions = append(up.Subscriptions, m)
 	}
 	s.changed = s.changed[:0]
-	s.send(up)
+	return up
 }
 
 func (s *source) send(up *wire.FeedUp) {
@@ -169,7 +173,7 @@ func (f *Fetcher) deactivate(s *source) {
 // dismiss drops a source for a fault of its own, and finds another.
 func (f *Fetcher) dismiss(s *source) {
 	if s.active {
-		s.shun(f.loop.Now())
+		s.shun(f.loop.Now(), faultShun)
 		f.deactivate(s)
 		f.fill()
 	}

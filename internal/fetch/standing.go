@@ -3,8 +3,12 @@ package fetch
 import "time"
 
 const (
-	firstShun = 10 * time.Second
+	// Any broker is late now and then. Were it left for long, the others would carry its load.
+	lateShun  = 2 * time.Second
+	faultShun = 10 * time.Second
 	maxShun   = 10 * time.Minute
+	// A source that has served for so many times its last shun starts afresh.
+	shunForgiven = 4
 	// maxLapses is how often a source may be late, in a short time, and stay.
 	maxLapses = 3
 	// lapseLength makes one lapse of all the deliveries that one pause held up.
@@ -57,11 +61,11 @@ func (s *standing) lapse(now time.Time) {
 }
 
 // shun makes the source a last resort, for twice as long as the time before.
-func (s *standing) shun(now time.Time) {
-	if now.Sub(s.beganAt) > maxShun {
+func (s *standing) shun(now time.Time, least time.Duration) {
+	if now.Sub(s.beganAt) > shunForgiven*s.shunFor {
 		s.shunFor = 0
 	}
-	s.shunFor = min(max(2*s.shunFor, firstShun), maxShun)
+	s.shunFor = min(max(2*s.shunFor, least), maxShun)
 	s.shunnedUntil = now.Add(s.shunFor)
 }
 

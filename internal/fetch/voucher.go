@@ -109,10 +109,14 @@ func (s *source) ask(r *voucherRequest) {
 			Lane: n.cursor.number, Epoch: n.cursor.epoch, From: t.from, To: t.shown.to,
 			Hash: bytes.Clone(t.shown.hash[:]), Seal: t.shown.seal,
 		})
+		// Credit that goes along seldom needs a message of its own.
+		s.changed = append(s.changed, n.cursor.number)
 	}
 	r.asked[s.id] = true
 	s.asked = append(s.asked, ask{r, receipts, s.fetcher.loop.Now()})
-	s.send(&wire.FeedUp{Receipts: receipts})
+	up := s.changes()
+	up.Receipts = receipts
+	s.send(up)
 }
 
 // vouched takes an answer. A source must answer in order, and skip nothing.
