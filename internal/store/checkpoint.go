@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,7 +18,7 @@ import (
 )
 
 // A checkpoint is a checked file that holds a wire.StoredCheckpoint.
-const checkpointFormat = "checkpoint-%016d"
+const checkpointPrefix = "checkpoint-"
 
 // newestKept checkpoints stay beside the stable one, so that damage to one costs little,
 // and peers that write theirs at different moments still offer one in common.
@@ -122,7 +124,7 @@ func (s *Store) ReadCheckpoint(height uint64) (*Snapshot, error) {
 	return snapshot, err
 }
 
-func checkpointName(height uint64) string { return fmt.Sprintf(checkpointFormat, height) }
+func checkpointName(height uint64) string { return fmt.Sprintf("%s%016d", checkpointPrefix, height) }
 
 func readCheckpoint(folder disk.FS, height uint64) (*wire.StoredCheckpoint, *Snapshot, error) {
 	section, _, err := disk.ReadChecked(folder, checkpointName(height))
@@ -142,8 +144,8 @@ func readCheckpoint(folder disk.FS, height uint64) (*wire.StoredCheckpoint, *Sna
 func (s *Store) findCheckpoints(names []string) (*wire.StoredCheckpoint, *chapter.Summary, error) {
 	s.recent.Store(&[]mark{{}})
 	for _, name := range names {
-		var height uint64
-		if _, err := fmt.Sscanf(name, checkpointFormat, &height); err == nil && name == checkpointName(height) {
+		digits, ok := strings.CutPrefix(name, checkpointPrefix)
+		if height, err := strconv.ParseUint(digits, 10, 64); ok && err == nil && name == checkpointName(height) {
 			s.checkpoints = append(s.checkpoints, height)
 		}
 	}
@@ -250,7 +252,7 @@ func (s *Store) Trim(floor, stable uint64) error {
 	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(height uint64) bool {
 		old := height < oldestKept && height != stable
 		if old {
-			err = errors.Join(err, disk.Discard(s.reserve, checkpointName(height)))
+			err = errors.Join(err, disk.Erode(s.reserve, checkpointName(height)))
 		}
 		return old
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -41,6 +42,9 @@ type key struct{ after, height uint64 }
 func (k key) name(kind string) string { return kind + fmt.Sprintf(keyFormat, k.after, k.height) }
 
 func parseKey(name, kind string) (k key, ok bool) {
+	if !strings.HasPrefix(name, kind) { // much quicker than a scan that fails
+		return k, false
+	}
 	_, err := fmt.Sscanf(name, kind+keyFormat, &k.after, &k.height)
 	return k, err == nil && k.name(kind) == name && k.after < k.height
 }
@@ -239,7 +243,7 @@ func (s *shelf) trim(floor uint64) error {
 		s.summaries.Remove(k)
 		s.volumes.Remove(k)
 		for _, kind := range []string{kindChapter, kindPlaces, kindIncomplete} {
-			err = errors.Join(err, disk.Discard(s.fs, k.name(kind)))
+			err = errors.Join(err, disk.Erode(s.fs, k.name(kind)))
 		}
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tallyway/tallylog/internal/disk"
@@ -57,6 +58,9 @@ type Series struct {
 func Open(cfg Config, names []string) *Series {
 	s := &Series{cfg: cfg, paced: cfg.MinSize, tends: fewestTends}
 	for _, name := range names {
+		if !strings.HasPrefix(name, cfg.Kind) { // much quicker than a scan that fails
+			continue
+		}
 		seg := Segment{kind: cfg.Kind}
 		_, err := fmt.Sscanf(name, cfg.Kind+nameFormat, &seg.Number, &seg.Size, &seg.tag)
 		if err == nil && seg.Name() == name && seg.Number > s.newest {

@@ -45,7 +45,7 @@ func (s *Series) wantedSize() int64 {
 }
 
 // Tend makes the next file ready, and removes one released file if it is not
-// likely to be used again. Removing is rare, because it can stall others' syncs.
+// likely to be used again.
 func (s *Series) Tend() error {
 	idle := s.age()
 	if _, err := s.prepare(0); err != nil && !disk.IsFull(err) {
@@ -65,7 +65,7 @@ func (s *Series) shed(match func(Segment) bool) (bool, error) {
 	if !ok {
 		return false, nil
 	}
-	return true, disk.Discard(s.cfg.FS, seg.Name())
+	return true, disk.Erode(s.cfg.FS, seg.Name())
 }
 
 // takeReleased claims the smallest released file that matches.
