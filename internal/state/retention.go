@@ -15,6 +15,9 @@ const (
 	// restart's replay, or after this long, which lets data age out.
 	checkpointBlocks = 4096
 	checkpointPeriod = time.Minute
+	// Under steady load one falls each busyPeriod, so that a restart replays little,
+	// but never for less than this share of the usual bytes, so that files stay few.
+	busyPeriod, busyShare = time.Second, 4
 	// Brokers hold the index since the latest checkpoint in memory, so one also falls at
 	// this many events, with bundles and group records counted as several each.
 	checkpointEntries = 1 << 20
@@ -55,10 +58,12 @@ func (r *retention) due(env group.Env) bool {
 	if r.latest == nil {
 		r.latest = &wire.RetentionMark{Time: env.Time}
 	}
-	return r.bytes-r.latest.GetBytes() >= settings.GetCheckpointBytes() ||
+	bytes, age := r.bytes-r.latest.GetBytes(), env.Time-r.latest.GetTime()
+	return bytes >= settings.GetCheckpointBytes() ||
+		bytes > settings.GetCheckpointBytes()/busyShare && age >= int64(busyPeriod) ||
 		r.entries >= checkpointEntries ||
 		env.Height-r.latest.GetHeight() >= checkpointBlocks ||
-		env.Time-r.latest.GetTime() >= period
+		age >= period
 }
 
 // mark notes that the block in hand is a checkpoint.

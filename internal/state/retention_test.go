@@ -45,6 +45,19 @@ func TestCheckpointsFallByBytesAndByTimeWhenQuiet(t *testing.T) {
 	}
 }
 
+func TestASlowLoadIsCheckpointedAtAQuarterOfTheBytes(t *testing.T) {
+	l := newLog(retain(24*time.Hour, 1<<30, 100_000))
+	ends := checkpoints(l)
+	for _, step := range []struct{ events, want int }{{10, 0}, {15, 1}, {5, 1}} {
+		for range step.events {
+			l.Append(event(0, kilobyte))
+		}
+		if idle(l, 3*time.Second); len(ends) != step.want {
+			t.Fatalf("%d checkpoints, want %d", len(ends), step.want)
+		}
+	}
+}
+
 func TestHistoryPastTheSizeGoesInSmallStepsWithFewMarks(t *testing.T) {
 	const kept = 500 // blocks, each a checkpoint
 	l := newLog(noGroups)
