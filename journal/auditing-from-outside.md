@@ -20,7 +20,7 @@ sends. Nothing was lost, doubled, reordered or wrongly committed, and nothing hu
 Four seeds failed `fewest-moves`. Each time the check asked for more than the product promises, and the docs had not said so:
 
 - Seed 2: a description ran in the same block as a join, before lanes were planned. The group is now at rest only if two descriptions in a row agree.
-- Seeds 303, 307 and 311: a member that has just stalled a lane gains none, before any penalty shows. Counts are not judged for 20 s after a stall.
+- Seeds 303, 307 and 311: a member that has just stalled a lane gains none, before any penalty shows. Counts were then not judged for 20 s after a stall; [now they are](late-or-lost.md#moves-judged-always).
 
 All four records pass the mended check, and so did the 26 seeds that ran after both changes.
 

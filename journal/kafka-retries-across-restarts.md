@@ -27,7 +27,7 @@ The tests kill the gateway with five requests in flight, at eight different dela
 
 ## The offset of such a retry
 
-It is -1, as Kafka answers a duplicate that is too old. I looked again for a way to give the true one, and found none that is exact.
+It is -1. I looked again for a way to give the true one, and found none that is exact.
 
 - The cluster keeps a session's results only until a later batch says that they arrived. The gateway may have had the result, and died
   before the Kafka client did. Nor does a result say which lane or sequence it was for.
