@@ -61,7 +61,7 @@ anywhere. A blackout undid the change, and the old keys were gone. A real operat
 simulated one now waits. The lesson for real ones stands: keep the old key until the exported cluster file shows the new.
 
 That wait was for every sound broker to know the change, which no real operator waits for. It now also makes the ordered read, and acts
-on whichever comes first. In 3,000 seeds the read came first 277 times, and none failed. The wait remains for changes of so many keys
+on whichever comes first. The read came first in 277 of 3,000 seeds, and no seed failed. The wait remains for changes of so many keys
 that no read can end, which the documented procedure avoids by stopping the old broker first.
 
 The simulated network at first let a peer of a rebooted machine wait the full 3 s, where a real kernel gets a reset. That

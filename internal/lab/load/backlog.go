@@ -2,7 +2,7 @@ package load
 
 import (
 	"context"
-	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -50,14 +50,14 @@ func (p *process) readBacklog(ctx context.Context) error {
 		// There may be no quorum yet, or a last commit may have let retention pass the start.
 		for err := p.readUncommitted(ctx, client, g.Name); err != nil; err = p.readUncommitted(ctx, client, g.Name) {
 			if !p.Clock.Until(ctx, p.Clock.Now()+describeEvery) {
-				return errors.Join(errOvertime, err)
+				// The group may have drained just now, and the servers gone. If not, the checker says so.
+				slog.Warn("the overtime ended before the backlog was read", "group", g.Name, "error", err)
+				return nil
 			}
 		}
 	}
 	return nil
 }
-
-var errOvertime = errors.New("the overtime ended before all uncommitted events were read back")
 
 func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, group string) error {
 	info, err := client.DescribeGroup(ctx, group)

@@ -130,7 +130,9 @@ func (h *Host) awaitDrained(ctx context.Context) {
 	}
 	if client, err := tallylog.Dial(ctx, h.dir.Profile()); err == nil {
 		defer func() { _ = client.Close() }()
-		load.AwaitDrained(ctx, client, s, h.clock, s.End()+s.Overtime.Duration)
+		if load.AwaitDrained(ctx, client, s, h.clock, s.End()+s.Overtime.Duration) {
+			h.clock.Until(ctx, h.clock.Now()+2*linger) // for the others to hear the same
+		}
 	}
 }
 
