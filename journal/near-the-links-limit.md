@@ -24,6 +24,17 @@ Before: 293,000 to 358,000 events/s delivered of 400,000, with latency in second
 all 400,000, at 56 / 136 ms. The two changed together with the machines, so I cannot split the gain. With 900,000/s offered, 469,000 were
 delivered, and no worker expired.
 
+## Pulls that race a relay
+
+One collapse remained. A full link does not slow all relays alike: one or two fall behind, which looks like a bad relay, so their bundles are pulled after
+10 ms and then arrive again. In one run four brokers took in 480 to 490 MB/s for a load of 436, stayed a second behind, and left the other three to feed
+every worker (p99 2.7 s).
+
+- **A budget for pulls** would let a hostile relay hold up two honest brokers once it was spent. Rejected on paper.
+- **Telling the relay to skip** cannot recall what is already in its socket, which is up to 4 MB, or 130 ms of its stream.
+- **Closing the connection** drops that too, and the relay already knows how to start again from the first missing bundle. Chosen, after 512 KiB of
+  repeats in a row. It is three lines.
+
 ## A wrong guess
 
 When a later run collapsed again I blamed my newest change, a floor under the garbage collector. The earlier binary, run straight after on the

@@ -27,6 +27,7 @@ type rogue struct {
 	core   *client.Client
 	stream wire.StreamID
 	conns  [7]transport.Conn // the latest to each broker
+	closed [7]bool           // whether any to that broker has closed
 	// These hold the last word of each broker about the stream.
 	statuses map[wire.MemberID]*wire.StreamStatus
 }
@@ -75,7 +76,7 @@ func (r *rogue) send(to []wire.MemberID, bundles ...*batch.Bundle) {
 						r.statuses[id] = m.Status
 					}
 				}, nil
-			})}
+			}), Closed: func(error) { r.closed[id] = true }}
 		}, func(error) {})
 	}
 }
@@ -106,6 +107,28 @@ func TestBrokersThatWereSentAnotherBundleExecuteTheOrderedOne(t *testing.T) {
 	r.send(everyone[5:], r.bundle(0, r.batch(2)))
 	r.expectExecuted(5, 1)
 	r.expectExecuted(6, 1)
+}
+
+// On a full link, a broker that took every bundle twice would never catch up.
+func TestARelayThatPullsHaveOvertakenIsDisconnected(t *testing.T) {
+	for _, late := range []int{2, 4} {
+		r := newRogue(t, start(t))
+		var bundles []*batch.Bundle
+		for number := range uint64(8) {
+			bundles = append(bundles, r.bundle(number, r.batch(200<<10)))
+		}
+		r.expectExecuted(6, 0)
+		r.send(everyone[:6], bundles...)
+		r.RunFor(time.Second)
+		for _, b := range bundles[:late] {
+			r.conns[6].Send(nil, b.Bytes)
+		}
+		r.RunFor(100 * time.Millisecond)
+		if want := late == 4; r.closed[6] != want {
+			t.Errorf("after %d late bundles: disconnected is %v, want %v", late, r.closed[6], want)
+		}
+		r.expectExecuted(6, 8)
+	}
 }
 
 // If f reports were enough, liars could have every broker fetch and check whatever they named.

@@ -16,6 +16,10 @@ import (
 // maxUnwritten is how much of one member's may wait for the disk before its relays are held.
 const maxUnwritten = 8 << 20
 
+// maxOvertaken is how much a relay may bring in a row that pulls brought first. Then it is
+// disconnected, which drops all that is queued on the way, and it starts again from what is missing.
+const maxOvertaken = 512 << 10
+
 // relayConn is one relay's connection.
 type relayConn struct {
 	transport.Conn
@@ -26,6 +30,8 @@ type relayConn struct {
 	dropped  bool          // something that it sent since the last status was not kept
 	heard    time.Time     // when it last sent a bundle
 	answered bool          // a status has gone with results since the last tick
+	// overtaken is the bytes of its latest run of bundles that pulls brought first.
+	overtaken int
 	// It is not read while its member's valve is shut, or its stream is past the window.
 	shut, past bool
 }
@@ -142,6 +148,7 @@ func (rs *relays) receive(r *relayConn, b *batch.Bundle) {
 	r.dropped = r.dropped || b.Number > r.next
 	r.next = max(r.next, b.Number+1)
 	if rs.arrived(b) {
+		r.overtaken = 0
 		rs.window.add(r.member, b, r.heard)
 		rs.throttleMember(r.member)
 		rs.fit(r)
@@ -151,6 +158,8 @@ func (rs *relays) receive(r *relayConn, b *batch.Bundle) {
 	if late := b.Number < s.missing(); !late || repeat {
 		r.dropped = r.dropped || !late
 		share.waste(len(b.Bytes))
+	} else if r.overtaken += len(b.Bytes); r.overtaken > maxOvertaken && r.next < s.Next {
+		r.Close()
 	}
 }
 
