@@ -11,6 +11,9 @@ func (c *Core) MayPropose() bool {
 	return c.term == c.base || changes != nil && lock == nil
 }
 
+// HasProposal reports whether this height has had a good proposal, so that votes are under way.
+func (c *Core) HasProposal() bool { return c.proposal != nil }
+
 // Propose offers a valid block that names the current height and term. It does
 // nothing unless MayPropose.
 func (c *Core) Propose(block *Block) {

@@ -73,6 +73,9 @@ func (p *Pool) AddEvidence(from wire.MemberID, reports []*Report, requests []*id
 	}
 }
 
+// HasBundles reports whether the latest reports would order a bundle.
+func (p *Pool) HasBundles(s *State) bool { return len(s.bundlesIn(p.latest(s))) > 0 }
+
 // Prune drops what no later block can use. Call it after each Apply.
 func (p *Pool) Prune(s *State) {
 	for i := range p.queues {

@@ -133,7 +133,11 @@ func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
 			continue
 		}
 		o.log.afterSync(func() {
-			o.send(s.To, &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: s.Message.Wire()}})
+			frame := &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: s.Message.Wire()}}
+			if s.To == agree.Everyone && o.reporter.unsent {
+				frame.Report = o.outgoingReport()
+			}
+			o.send(s.To, frame)
 			if s.To == agree.Everyone || s.To == o.self {
 				o.stepOwn(s.Message)
 			}
@@ -159,6 +163,9 @@ func (o *Order) lead() bool {
 	case o.core.Leader() == o.self && !o.core.Complained() && (o.resigned || !o.voting && o.othersSuffice()):
 		o.core.Complain()
 	case o.core.MayPropose():
+		if o.reporter.stale {
+			o.signReport()
+		}
 		block := o.pool.Build(o.state, o.core.Stage().Term)
 		if block == nil {
 			return false
@@ -185,6 +192,7 @@ func (o *Order) enterHeight() {
 	o.pool.Prune(o.state)
 	o.restoreVotes()
 	o.checkDue()
+	o.planReport()
 	o.catchUp.moved = o.clock.now()
 }
 

@@ -124,7 +124,7 @@ func TestFloodOfFramesIsReadAtALimitedRate(t *testing.T) {
 	report := control.SignReport(c.keys.Cluster, c.keys.Notary(3), &wire.Report{})
 	c.impersonate(func(conn transport.Conn) {
 		for range 20_000 {
-			transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Report{Report: report.Signed}})
+			transport.Send(conn, &wire.OrderFrame{Report: report.Signed})
 		}
 	})
 	c.RunFor(500 * time.Millisecond)
@@ -155,7 +155,7 @@ func FuzzFrame(f *testing.F) {
 	for _, frame := range []*wire.OrderFrame{
 		{Content: &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: &wire.Signed{Broker: 99}}}},
 		{Content: &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Certificate: []*wire.Signed{{}}, Block: []byte{1}}}},
-		{Content: &wire.OrderFrame_Report{Report: &wire.Signed{Broker: 99}}},
+		{Report: &wire.Signed{Broker: 99}},
 		{Content: &wire.OrderFrame_Request{Request: &wire.SignedRequest{Member: 99}}},
 		{Content: &wire.OrderFrame_Due{Due: &wire.OrderDue{Reports: []*wire.Signed{{}}, Requests: []*wire.SignedRequest{{}}}}},
 		{Content: &wire.OrderFrame_Hello{Hello: &wire.OrderHello{YourNewestVote: &wire.Signed{}}}},

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 func TestRequestsAreOrderedInThreeMessagesAndThreeSyncs(t *testing.T) {
@@ -37,6 +39,31 @@ func TestBundleIsOrderedOnceAQuorumHoldsIt(t *testing.T) {
 	}
 	c.hold(0, c.brokers[2])
 	c.await(20*time.Millisecond, "the bundle", func() bool { return c.bundles == 1 })
+}
+
+func TestBusyBrokersReportOnlyWithTheirVotes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	c.Latency.Min, c.Latency.Max, c.Latency.Rare = 3*time.Millisecond, 3*time.Millisecond, 0
+	c.run()
+	c.openStream()
+	blocks, reports := len(c.chain), c.brokers[0].reports
+	var hashes []byte
+	const bundles = 200
+	for range bundles {
+		hash := proof.Sum(proof.KindBundle, hashes)
+		hashes = append(hashes, hash[:]...)
+		for _, b := range c.brokers {
+			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}})
+		}
+		c.RunFor(time.Millisecond)
+	}
+	c.await(25*time.Millisecond, "the last bundle", func() bool { return c.bundles == bundles })
+	blocks, reports = len(c.chain)-blocks, c.brokers[0].reports-reports
+	// Each of six peers casts two votes a block. The first block's reports had none to go with.
+	if most := 6 * 2 * (blocks + 2); reports > most {
+		t.Errorf("the leader got %d reports in %d blocks, want at most %d", reports, blocks, most)
+	}
 }
 
 func TestIdleClusterMakesAFewBlocksASecond(t *testing.T) {

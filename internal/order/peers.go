@@ -82,7 +82,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 		hello.YourNewestVote = p.newest.Signed
 	}
 	o.send(p.id, o.pingFrame())
-	o.send(p.id, reportFrame(o.reporter.latest))
+	o.send(p.id, &wire.OrderFrame{Report: o.reporter.latest.Signed})
 	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Hello{Hello: hello}})
 	o.dispatch(o.core.Standing(), p.id)
 	o.settle()

@@ -34,8 +34,9 @@ type link struct {
 
 // arrival is a frame that has been parsed and checked.
 type arrival struct {
-	work int
-	step func() // may be nil
+	work   int
+	report *control.Report // may be nil
+	step   func()          // may be nil
 }
 
 // receive runs off the loop. A bad signature costs the peer work but not its link,
@@ -50,15 +51,19 @@ func (l *link) receive(f transport.Frame) (func(), error) {
 	if err := l.check(frame, o.view.Load(), a); err != nil {
 		return nil, err
 	}
+	l.checkReport(frame.Report, a)
 	return func() {
 		if p.link != l {
 			return
 		}
 		p.heard = o.clock.now()
+		if a.report != nil {
+			o.takeReport(a.report)
+		}
 		if a.step != nil {
 			a.step()
-			o.settle()
 		}
+		o.settle()
 		p.meter.Charge(a.work)
 	}, nil
 }
@@ -68,12 +73,6 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 	switch c := frame.Content.(type) {
 	case *wire.OrderFrame_Agreement:
 		return l.checkAgreement(c.Agreement, v, a)
-	case *wire.OrderFrame_Report:
-		a.work += signatureWork
-		// The newest keys, since a broker that is far behind needs reports to find a checkpoint.
-		if r, err := o.cache.OpenReport(o.cfg.Trust.Cluster(), c.Report); err == nil && r.Broker() == p.id {
-			a.step = func() { o.takeReport(r) }
-		}
 	case *wire.OrderFrame_Request:
 		a.work += 2 * signatureWork
 		if r, err := o.cache.OpenRequest(v.cluster, c.Request); err == nil {
@@ -99,9 +98,22 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 	case *wire.OrderFrame_Decisions:
 		return l.checkDecisions(c.Decisions, v, a)
 	default:
-		return errors.New("frame of an unknown kind")
+		if frame.Report == nil {
+			return errors.New("frame of an unknown kind")
+		}
 	}
 	return nil
+}
+
+// checkReport uses the newest keys, since a broker that is far behind needs reports to find a checkpoint.
+func (l *link) checkReport(signed *wire.Signed, a *arrival) {
+	if signed == nil {
+		return
+	}
+	a.work += signatureWork
+	if r, err := l.order.cache.OpenReport(l.order.cfg.Trust.Cluster(), signed); err == nil && r.Broker() == l.peer.id {
+		a.report = r
+	}
 }
 
 // checkAgreement checks no signature of a message that can no longer matter.

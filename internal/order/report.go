@@ -6,16 +6,17 @@ import (
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// Each report costs its receiver a packet and a signature check. Only the leader needs
-// the latest; the others watch the leader with theirs, and look for bundles to pull.
+// The leader reads reports just after it decides, so a busy broker sends them with its
+// votes, at no cost in packets. These are the least times before one goes by itself.
 const (
-	reportGap   = 2 * time.Millisecond
-	followerGap = 15 * time.Millisecond
+	idleReportGap = 2 * time.Millisecond
+	busyReportGap = 20 * time.Millisecond
 )
 
 // reporter holds what goes in this broker's next report.
@@ -25,11 +26,11 @@ type reporter struct {
 	checkpoint store.Checkpoint
 	root       []byte
 
-	latest  *control.Report // nil until the log is replayed
-	sent    time.Duration
-	planned bool
-	shared  time.Duration // when a report last went to all
-	sharing bool          // a timer will send the latest to all
+	latest *control.Report // nil until the log is replayed
+	stale  bool            // holdings have changed since latest
+	unsent bool            // holdings have changed since a report went out
+	sent   time.Duration
+	timer  loop.Timer // nil unless a report is planned
 }
 
 // Hold reports, as soon as it may, all the unordered bundles that are synced here.
@@ -37,22 +38,37 @@ type reporter struct {
 func (o *Order) Hold(holdings []*wire.Holding) {
 	o.cfg.Loop.Post(func() {
 		r := &o.reporter
-		r.holdings = holdings
-		if r.planned {
-			return
+		r.holdings, r.stale, r.unsent = holdings, true, true
+		if r.timer == nil {
+			o.planReport()
 		}
-		r.planned = true
-		send := func() {
-			r.planned = false
-			o.report()
-			o.settle()
-		}
-		if wait := r.sent + reportGap - o.clock.now(); wait > 0 {
-			o.cfg.Loop.After(wait, send)
-		} else {
-			send()
-		}
+		o.settle()
 	})
+}
+
+// planReport sends the news by itself, now or later, unless a vote takes it first.
+func (o *Order) planReport() {
+	r := &o.reporter
+	r.cancel()
+	if !r.unsent {
+		return
+	}
+	gap := idleReportGap
+	if o.core.Voting() && (o.core.HasProposal() || o.pool.HasBundles(o.state)) {
+		gap = busyReportGap
+	}
+	if wait := r.sent + gap - o.clock.now(); wait > 0 {
+		r.timer = o.cfg.Loop.After(wait, o.report)
+	} else {
+		o.report()
+	}
+}
+
+func (r *reporter) cancel() {
+	if r.timer != nil {
+		r.timer.Stop()
+		r.timer = nil
+	}
 }
 
 // Progress sets what later reports say of execution and checkpoints.
@@ -62,9 +78,10 @@ func (o *Order) Progress(executed uint64, root proof.Hash, checkpoint store.Chec
 	})
 }
 
-func (o *Order) report() {
+// signReport makes a new report, and counts it here.
+func (o *Order) signReport() {
 	r := &o.reporter
-	r.sent = o.clock.now()
+	r.stale = false
 	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
 		Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root,
 		Confirmation: o.state.Confirmation(o.cfg.Notary),
@@ -72,29 +89,18 @@ func (o *Order) report() {
 	})
 	o.cache.AddReport(r.latest)
 	o.pool.AddReport(r.latest)
-	wait := r.shared + followerGap - r.sent
-	if wait <= 0 && !r.sharing {
-		o.shareReport()
-		return
-	}
-	if leader := o.core.Leader(); leader != o.self {
-		o.send(leader, reportFrame(r.latest))
-	}
-	if !r.sharing {
-		r.sharing = true
-		o.cfg.Loop.After(wait, o.shareReport)
-	}
 }
 
-func (o *Order) shareReport() {
+// outgoingReport returns a new report, which the caller must send to all.
+func (o *Order) outgoingReport() *wire.Signed {
 	r := &o.reporter
-	r.shared, r.sharing = o.clock.now(), false
-	o.send(agree.Everyone, reportFrame(r.latest))
+	r.cancel()
+	r.sent, r.unsent = o.clock.now(), false
+	o.signReport()
+	return r.latest.Signed
 }
 
-func reportFrame(r *control.Report) *wire.OrderFrame {
-	return &wire.OrderFrame{Content: &wire.OrderFrame_Report{Report: r.Signed}}
-}
+func (o *Order) report() { o.send(agree.Everyone, &wire.OrderFrame{Report: o.outgoingReport()}) }
 
 func (o *Order) takeReport(r *control.Report) {
 	o.pool.AddReport(r)

@@ -230,10 +230,11 @@ func (x *Agreement) GetLeaderSignature() []byte {
 // OrderFrame is what brokers send each other on the order channel.
 type OrderFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's report may come alone, or beside anything else. It counts first.
+	Report *Signed `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*OrderFrame_Agreement
-	//	*OrderFrame_Report
 	//	*OrderFrame_Request
 	//	*OrderFrame_Due
 	//	*OrderFrame_Hello
@@ -276,6 +277,13 @@ func (*OrderFrame) Descriptor() ([]byte, []int) {
 	return file_agree_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *OrderFrame) GetReport() *Signed {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 func (x *OrderFrame) GetContent() isOrderFrame_Content {
 	if x != nil {
 		return x.Content
@@ -287,15 +295,6 @@ func (x *OrderFrame) GetAgreement() *Agreement {
 	if x != nil {
 		if x, ok := x.Content.(*OrderFrame_Agreement); ok {
 			return x.Agreement
-		}
-	}
-	return nil
-}
-
-func (x *OrderFrame) GetReport() *Signed {
-	if x != nil {
-		if x, ok := x.Content.(*OrderFrame_Report); ok {
-			return x.Report
 		}
 	}
 	return nil
@@ -372,10 +371,6 @@ type OrderFrame_Agreement struct {
 	Agreement *Agreement `protobuf:"bytes,1,opt,name=agreement,proto3,oneof"`
 }
 
-type OrderFrame_Report struct {
-	Report *Signed `protobuf:"bytes,2,opt,name=report,proto3,oneof"`
-}
-
 type OrderFrame_Request struct {
 	Request *SignedRequest `protobuf:"bytes,3,opt,name=request,proto3,oneof"`
 }
@@ -405,8 +400,6 @@ type OrderFrame_Decisions struct {
 }
 
 func (*OrderFrame_Agreement) isOrderFrame_Content() {}
-
-func (*OrderFrame_Report) isOrderFrame_Content() {}
 
 func (*OrderFrame_Request) isOrderFrame_Content() {}
 
@@ -752,11 +745,11 @@ const file_agree_proto_rawDesc = "" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x122\n" +
 	"\vcertificate\x18\x03 \x03(\v2\x10.tallylog.SignedR\vcertificate\x12*\n" +
 	"\achanges\x18\x04 \x03(\v2\x10.tallylog.SignedR\achanges\x12)\n" +
-	"\x10leader_signature\x18\x05 \x01(\fR\x0fleaderSignature\"\xc1\x03\n" +
+	"\x10leader_signature\x18\x05 \x01(\fR\x0fleaderSignature\"\xbf\x03\n" +
 	"\n" +
-	"OrderFrame\x123\n" +
-	"\tagreement\x18\x01 \x01(\v2\x13.tallylog.AgreementH\x00R\tagreement\x12*\n" +
-	"\x06report\x18\x02 \x01(\v2\x10.tallylog.SignedH\x00R\x06report\x123\n" +
+	"OrderFrame\x12(\n" +
+	"\x06report\x18\x02 \x01(\v2\x10.tallylog.SignedR\x06report\x123\n" +
+	"\tagreement\x18\x01 \x01(\v2\x13.tallylog.AgreementH\x00R\tagreement\x123\n" +
 	"\arequest\x18\x03 \x01(\v2\x17.tallylog.SignedRequestH\x00R\arequest\x12&\n" +
 	"\x03due\x18\x04 \x01(\v2\x12.tallylog.OrderDueH\x00R\x03due\x12,\n" +
 	"\x05hello\x18\x05 \x01(\v2\x14.tallylog.OrderHelloH\x00R\x05hello\x12)\n" +
@@ -818,8 +811,8 @@ var file_agree_proto_depIdxs = []int32{
 	10, // 1: tallylog.Agreement.vote:type_name -> tallylog.Signed
 	10, // 2: tallylog.Agreement.certificate:type_name -> tallylog.Signed
 	10, // 3: tallylog.Agreement.changes:type_name -> tallylog.Signed
-	2,  // 4: tallylog.OrderFrame.agreement:type_name -> tallylog.Agreement
-	10, // 5: tallylog.OrderFrame.report:type_name -> tallylog.Signed
+	10, // 4: tallylog.OrderFrame.report:type_name -> tallylog.Signed
+	2,  // 5: tallylog.OrderFrame.agreement:type_name -> tallylog.Agreement
 	11, // 6: tallylog.OrderFrame.request:type_name -> tallylog.SignedRequest
 	4,  // 7: tallylog.OrderFrame.due:type_name -> tallylog.OrderDue
 	5,  // 8: tallylog.OrderFrame.hello:type_name -> tallylog.OrderHello
@@ -847,7 +840,6 @@ func file_agree_proto_init() {
 	file_signed_proto_init()
 	file_agree_proto_msgTypes[2].OneofWrappers = []any{
 		(*OrderFrame_Agreement)(nil),
-		(*OrderFrame_Report)(nil),
 		(*OrderFrame_Request)(nil),
 		(*OrderFrame_Due)(nil),
 		(*OrderFrame_Hello)(nil),

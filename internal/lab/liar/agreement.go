@@ -32,12 +32,17 @@ func (b ballot) isProposal() bool { return b.Kind == agree.Write && len(b.Agreem
 func (l *liar) tapVotes(instead func(ballot)) {
 	l.tap(order.Channel, func(c link) tap {
 		return tap{in: hideOwnLies, out: func(f transport.Frame) {
-			m := agreementIn(f)
+			frame := orderFrameIn(f)
+			m := frame.GetAgreement()
 			claim, err := agree.ReadClaim(m.GetVote())
-			switch {
-			case m.GetVote() == nil || err != nil:
+			if m.GetVote() == nil || err != nil {
 				c.Send(f.Head)
-			case claim.Kind != agree.Complaint || !l.gangLeads(claim.Term):
+				return
+			}
+			if frame.Report != nil {
+				c.Send(wire.Encode(&wire.OrderFrame{Report: frame.Report}))
+			}
+			if claim.Kind != agree.Complaint || !l.gangLeads(claim.Term) {
 				instead(ballot{m, claim, c})
 			}
 		}}
@@ -47,17 +52,17 @@ func (l *liar) tapVotes(instead func(ballot)) {
 // hideOwnLies keeps the honest broker inside a liar from seeing that it signed two
 // proposals, since it would then resign.
 func hideOwnLies(f transport.Frame, receive receiver) (func(), error) {
-	if m := agreementIn(f); m.GetLeaderSignature() != nil {
-		m.LeaderSignature = nil
-		f.Head = agreementFrame(m)
+	if frame := orderFrameIn(f); frame.GetAgreement().GetLeaderSignature() != nil {
+		frame.GetAgreement().LeaderSignature = nil
+		f.Head = wire.Encode(frame)
 	}
 	return receive(f)
 }
 
-func agreementIn(f transport.Frame) *wire.Agreement {
-	var frame wire.OrderFrame
-	_ = wire.Decode(f.Head, &frame) // the broker refuses what does not decode
-	return frame.GetAgreement()
+func orderFrameIn(f transport.Frame) *wire.OrderFrame {
+	frame := new(wire.OrderFrame)
+	_ = wire.Decode(f.Head, frame) // the broker refuses what does not decode
+	return frame
 }
 
 func agreementFrame(m *wire.Agreement) []byte {
