@@ -20,7 +20,10 @@ The last was the worst kind of waste. A source vouches only for what it sent, so
 1. **Two subscriptions at the new source,** one live and one for the uncommitted range. No stall at all, but one source then has two tracks in a lane, and
    counting it twice would release events on too few brokers' word. Not built.
 2. **Go back only when a commit needs it:** when fewer than f+1 sources can vouch, or a voucher is overdue. Chosen. After a broker dies, the
-   resending is spread over the workers' commit times. While a commit waits, a source that cannot vouch does not count towards ending a trial.
+   resending is spread over the workers' commit times.
+
+My first version dropped the loser of a trial at once. Its successor then had to go back at the next commit, with only f+1 sources left, so even a move to
+balance load stalled the lane. A loser that still keeps up now stays for that commit, or 2 s at most, and nothing is sent again. The figures below are from before that.
 
 ## Figures
 

@@ -283,3 +283,21 @@ func TestWorkersComeBackSoonToABrokerThatWasLateForAWhile(t *testing.T) {
 		t.Fatalf("8 s later, brokers have %v workers", r.loads())
 	}
 }
+
+func TestASoundSourceThatMakesWayStaysForTheNextCommitSoThatNothingIsSentAgain(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	c.vouching[0] = true // so that it does not commit
+	r.flow(100*ms, 0)
+	c.try(c.sources[5])
+	c.sources[2].leaving = true
+	newest := c.cursor(0).trackOf(c.sources[5])
+	if r.flow(time.Second, 0); len(c.active) != 4 {
+		t.Fatalf("before the commit, the sources are %v", c.sourceIDs())
+	}
+	c.vouching[0] = false
+	r.flow(100*ms, 0)
+	if c.mustAvoid(2); c.cursor(0).trackOf(c.sources[5]) != newest {
+		t.Fatal("the new source had to go back")
+	}
+}

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +16,6 @@ const (
 	lagMargin = 4 * time.Millisecond
 	// urgentGap is the least time between adding spares after a dispute or denial.
 	urgentGap = 5 * time.Millisecond
-	// trialLength is how long a spare has to show its speed.
-	trialLength = 200 * time.Millisecond
 	// claimLife is how long a head may stand that nobody confirms, with every broker asked.
 	claimLife = time.Second
 
@@ -185,78 +182,4 @@ func (f *Fetcher) dismissLoneClaims(now time.Time) {
 			}
 		}
 	}
-}
-
-// verdict is how a source did in a trial.
-type verdict struct {
-	source *source
-	// fault is zero for a source that kept up. Otherwise more is worse.
-	fault time.Duration
-}
-
-// endTrial drops the worst source that the others can do without. With nothing to
-// choose between them, the newest goes, so that one pause of a broker moves nobody.
-func (f *Fetcher) endTrial(now time.Time) {
-	verdicts := make([]verdict, len(f.active))
-	for i, s := range f.active {
-		verdicts[len(verdicts)-1-i] = verdict{s, f.fault(s, now)}
-	}
-	slices.SortStableFunc(verdicts, func(a, b verdict) int { return cmp.Compare(b.rank(), a.rank()) })
-	i := slices.IndexFunc(verdicts, func(v verdict) bool { return f.dispensable(v.source, now) })
-	if i < 0 {
-		return
-	}
-	worst := verdicts[i]
-	switch c := &f.choice; {
-	case worst.fault > 0:
-		worst.source.shun(now, lateShun)
-	case !worst.source.leaving && now.Sub(c.easedAt) > trialLength:
-		c.wariness, c.easedAt = min(c.wariness+1, maxWariness), now
-	}
-	f.deactivate(worst.source)
-	f.assignRoles()
-	for _, s := range f.active {
-		s.leaving = false
-	}
-}
-
-func (v verdict) rank() time.Duration {
-	if v.source.leaving {
-		return v.fault + 1
-	}
-	return v.fault
-}
-
-func (f *Fetcher) fault(s *source, now time.Time) (fault time.Duration) {
-	if s.stale {
-		return time.Hour
-	}
-	if f.habituallyLate(s) {
-		fault = s.lag + time.Duration(s.lapses)*time.Millisecond
-	}
-	if len(s.asked) > 0 && now.Sub(s.asked[0].at) > f.voucherPatience() {
-		fault = max(fault, now.Sub(s.asked[0].at))
-	}
-	for _, c := range f.cursors {
-		if t := c.trackOf(s); t != nil && t.failing(now) {
-			fault = max(fault, now.Sub(t.outrunFrom))
-		}
-	}
-	return fault
-}
-
-func (t *track) failing(now time.Time) bool {
-	return t.denied || !t.outrunFrom.IsZero() && now.Sub(t.outrunFrom) > t.cursor.fetcher.patience()
-}
-
-// dispensable reports whether every lane has f+1 good tracks without s, and bytes from one.
-// While a commit waits, a track that cannot vouch is no good.
-func (f *Fetcher) dispensable(s *source, now time.Time) bool {
-	return !slices.ContainsFunc(f.cursors, func(c *cursor) bool {
-		good := func(t *track) bool {
-			return t.source != s && !t.failing(now) && (len(f.vouchers) == 0 || t.coversUncommitted())
-		}
-		carries := func(t *track) bool { return good(t) && !t.source.headsOnly }
-		return !c.stopped && (quorum.Count(c.tracks, good) < f.witnesses() || !slices.ContainsFunc(c.tracks, carries))
-	})
 }

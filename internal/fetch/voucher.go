@@ -92,7 +92,8 @@ func (f *Fetcher) pursue(r *voucherRequest) {
 
 func (s *source) cannotVouch(n need) bool { return !n.cursor.trackOf(s).coversUncommitted() }
 
-func (t *track) coversUncommitted() bool { return t.from <= t.cursor.committed }
+// coversUncommitted is always true of a reader's track, as it needs no voucher.
+func (t *track) coversUncommitted() bool { return t.receipt == nil || t.from <= t.cursor.committed }
 
 func (r *voucherRequest) has(s *source) bool {
 	return slices.ContainsFunc(r.got, func(v *wire.Signed) bool { return v.Broker == uint32(s.id) })
