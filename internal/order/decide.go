@@ -162,7 +162,7 @@ func (o *Order) lead() bool {
 	switch {
 	case o.core.Leader() == o.self && !o.core.Complained() && (o.resigned || !o.voting && o.othersSuffice()):
 		o.core.Complain()
-	case o.core.MayPropose():
+	case o.core.MayPropose() && o.rested():
 		if o.reporter.stale {
 			o.signReport()
 		}
@@ -170,6 +170,7 @@ func (o *Order) lead() bool {
 		if block == nil {
 			return false
 		}
+		o.rest.since = o.clock.now()
 		o.core.Propose(agreeBlock(block))
 	default:
 		return false

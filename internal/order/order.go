@@ -73,6 +73,7 @@ type Order struct {
 
 	reporter reporter
 	watch    watch
+	rest     rest
 	catchUp  catchUp
 	rejoin   rejoin
 
@@ -104,7 +105,7 @@ func New(cfg Config) (*Order, error) {
 	for id := range wire.MemberID(cluster.Size()) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
 	}
-	o.watch = newWatch()
+	o.watch, o.rest.shortage = newWatch(), loop.WatchShortage(cfg.Loop)
 	o.publish()
 	o.replay(o.start)
 	return o, nil

@@ -38,15 +38,16 @@ type Config struct {
 // Relay is a running relay.
 type Relay struct {
 	Config
-	loop    loop.Loop
-	waiting *fair.Queue[sent]
-	members []*member
-	brokers []*broker
-	stream  *stream // nil until one is open
-	pace    time.Duration
-	ready   atomic.Bool
-	totals  Figures
-	figures atomic.Pointer[Figures]
+	loop     loop.Loop
+	waiting  *fair.Queue[sent]
+	members  []*member
+	brokers  []*broker
+	stream   *stream // nil until one is open
+	pace     time.Duration
+	shortage *loop.Shortage
+	ready    atomic.Bool
+	totals   Figures
+	figures  atomic.Pointer[Figures]
 }
 
 // sent is a batch, and the producer that waits for its result.
@@ -62,6 +63,7 @@ func (s sent) release() { s.from.member.outstanding -= len(s.batch.Bytes) }
 func Start(cfg Config) *Relay {
 	cluster := cfg.Client.Trust.Cluster()
 	r := &Relay{Config: cfg, loop: cfg.Client.Loop, waiting: fair.NewQueue[sent](cluster.Size())}
+	r.shortage = loop.WatchShortage(r.loop)
 	for id := range wire.MemberID(cluster.Size()) {
 		r.members = append(r.members, newMember(r.loop, id == cfg.Client.Credential.Member))
 		r.brokers = append(r.brokers, r.dialBroker(id))

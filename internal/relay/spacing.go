@@ -58,7 +58,9 @@ func (r *Relay) affordable() (spacing time.Duration) {
 
 // batchSpacing returns the time between one producer's batches.
 func (s *stream) batchSpacing(least time.Duration) time.Duration {
-	return max(least, min(s.trips.spacing(least), s.relay.affordable()))
+	r := s.relay
+	wanted := max(s.trips.spacing(least), r.shortage.Spacing()*3/4)
+	return max(least, min(wanted, r.affordable()))
 }
 
 func (s *stream) bundleSpacing() time.Duration {

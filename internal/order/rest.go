@@ -1,0 +1,33 @@
+package order
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/loop"
+)
+
+// rest spaces a leader's blocks while its machine is short of processors. Otherwise blocks
+// follow each other at once, and with the deliveries that follow them take all that there is.
+type rest struct {
+	shortage *loop.Shortage
+	since    time.Duration // the last proposal
+	timer    loop.Timer
+}
+
+// rested reports whether the leader may propose now. If not, it is woken when it may.
+// Followers allow it no time for this, so it stays within what they accept of any leader.
+func (o *Order) rested() bool {
+	r := &o.rest
+	left := func(gap time.Duration) time.Duration { return r.since + gap - o.clock.now() }
+	wait := left(r.shortage.Spacing())
+	if wait > 0 {
+		wait = min(wait, left(o.quorumDelay((*delays).typical)+slowMargin))
+	}
+	if wait > 0 && r.timer == nil {
+		r.timer = o.cfg.Loop.After(wait, func() {
+			r.timer = nil
+			o.settle()
+		})
+	}
+	return wait <= 0
+}
