@@ -66,4 +66,31 @@ the tail again before it syncs.
 ## Restart
 
 Opening a folder reads the bundles since the last checkpoint. With 512 MB of them that took 1.9 and 1.2 s, one 256 KiB read at a time, and 0.96 and
-0.95 s once the scan hinted 8 MiB ahead (runs taken in turn).
+0.95 s once the scan hinted 8 MiB ahead (runs taken in turn). [Restarting quickly](restarting-quickly.md) replaced that.
+
+## Freeing space in steps
+
+Recycling left two removals, which I found by logging every file call that took over 4 ms, and every removal, during `BenchmarkFullLoad`. Each
+ended within a millisecond of a bundle write or sync that had taken about as long:
+
+| Removed | When | Took |
+|---|---|---|
+| A chapter of 28 MB | At every checkpoint, once retention runs | 6.0 to 7.1 ms |
+| A segment that later ones had outgrown, of 64 and 128 MiB | While the rate or the history grows | 15 and 32 ms |
+
+I had suspected others. Creating, allocating and renaming files, and syncing the folder, hardly ever showed. Taking the snapshot, the only part of
+a checkpoint that runs on a loop, took 0.6 to 1.4 ms with 300 workers (7 and 9 ms in two samples of six, on a saturated machine), and encoding it 2 ms.
+
+Chapters could be recycled too, but their sizes vary, and outgrown segments must go at some time. So both are now renamed and shortened 2 MiB at a
+time. Three runs each, in turn, on a quiet machine at 390,000 events/s, in ms:
+
+| | Bundle sync p99 | p99.9 | Worst | Vote sync worst |
+|---|---|---|---|---|
+| One removal | 3.0, 2.8, 2.8 | 7.1, 5.5, 7.4 | 10, 26, 20 | 12, 24, 19 |
+| In steps | 2.9, 2.8, 3.1 | 5.4, 6.2, 6.2 | 8, 14, 13 | 7, 16, 10 |
+
+Again the p99 stayed and the worst case fell, though the ranges overlap. I did not find what causes the stalls that are left. With a journal,
+ext4 discards at its commits instead, so the gain there is unknown.
+
+The allocation profile showed 391 MB of aligned buffers for 3.8 GB written. I took that for `sync.Pool` dropping the write buffer, and the log now
+keeps one for good: 21 MB.

@@ -99,7 +99,11 @@ func (k *keeper) fillBelow(height uint64, done func(whole bool)) {
 		}
 		fill(gap, func(filled bool) {
 			if !filled {
-				k.cfg.Log.Warn("part of this broker's history is missing, and no peer has supplied it yet", "height", gap.Height)
+				why := "no peer has supplied it yet"
+				if k.cfg.Store.IsLow() {
+					why = "the disk has no room for it"
+				}
+				k.cfg.Log.Warn("part of this broker's history is missing, and "+why, "height", gap.Height)
 				height = gap.Height
 			}
 			k.fillBelow(height, done)

@@ -181,6 +181,19 @@ func TestDamageToALooseBundleSparesThoseAfterIt(t *testing.T) {
 	}
 }
 
+func TestAReplayTakesEachBundleFromMemoryOnceAndThenFromTheDisk(t *testing.T) {
+	bundles, d := []*batch.Bundle{{Ref: batch.Ref{Stream: 1}, Bytes: make([]byte, 1000)}}, simhost.NewDisk(1)
+	must(t, create(t, d.Mount()).Bundles.Append(bundles))
+	st := open(t, d.Mount())
+	d.FlipBit(named(t, d.Mount(), "bundles")[0], 100)
+	if got, err := st.Bundles.Read(bundles[0].Ref); err != nil || !bytes.Equal(got, bundles[0].Bytes) {
+		t.Errorf("the first read went to the disk: %v", err)
+	}
+	if _, err := st.Bundles.Read(bundles[0].Ref); !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("the second read gave %v, not the damage", err)
+	}
+}
+
 func TestAnInstalledCheckpointProvesAllHistory(t *testing.T) {
 	script, sound := newScript(32, 1000), create(t, simhost.NewDisk(0).Mount())
 	must(t, script.Play(sound, 0, 32))

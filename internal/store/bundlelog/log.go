@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/disk"
@@ -50,8 +51,8 @@ type Log struct {
 	fs      disk.FS
 	series  *segment.Series
 	heat    heat
-	buffers sync.Pool
-	scanned []stretch // by Open
+	spare   atomic.Pointer[[]byte] // a write's buffer, which a sync.Pool would keep dropping
+	scanned []stretch              // by Open
 	holes   int
 	warmed  int64 // bytes of the loose bundles that Open found
 
