@@ -36,6 +36,8 @@ type choice struct {
 	review   loop.Timer // nil when none is coming
 	reviewAt time.Time
 
+	backlogAt time.Time // when old events were last verified
+
 	heights  [2]uint64 // that an honest broker had reached at the last two surveys
 	received uint64    // since the last survey
 }

@@ -301,3 +301,39 @@ func TestASoundSourceThatMakesWayStaysForTheNextCommitSoThatNothingIsSentAgain(t
 		t.Fatal("the new source had to go back")
 	}
 }
+
+func TestSourcesThatSendABacklogOutOfStepBringNoSpare(t *testing.T) {
+	r := newRig(t, setup{})
+	for range 100 {
+		r.append(1, 100_000, 0)
+	}
+	c := r.consume(1, 0)
+	for c.next[0] == 0 {
+		r.world.RunFor(ms)
+	}
+	for _, slow := range r.brokers[1:4] {
+		slow.process.Freeze()
+		r.idle(600 * ms)
+		slow.process.Thaw()
+		r.world.RunFor(2 * ms)
+	}
+	if c.mustCatchUp(time.Second); !c.choice.addedAt.IsZero() {
+		t.Fatal("a spare was tried")
+	}
+}
+
+func TestLiarsThatBeginToWithholdABacklogAreReplaced(t *testing.T) {
+	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+	r.lying = false
+	for range 100 {
+		r.append(1, 100_000, 0)
+	}
+	c := r.consume(1, 0)
+	for c.next[0] == 0 {
+		r.world.RunFor(ms)
+	}
+	r.lying = true
+	c.mustCatchUp(flowingPatience + 500*ms)
+	r.flow(time.Second, 0)
+	c.mustAvoid(1, 2)
+}

@@ -25,6 +25,8 @@ type cursor struct {
 	disputed bool      // two tracks disagree past the verified end
 	stopped  bool
 
+	behindUntil time.Time // zero once it has caught up
+
 	ready     []Event
 	readyCost uint64
 	awaited   bool      // the last Take found nothing
@@ -192,7 +194,8 @@ func (c *cursor) release(truth *track, end uint64) {
 	c.fetcher.choice.received += cost
 
 	first, head := c.firstArrival(truth, end), lane.Head{End: end, Chain: *truth.chainAt(end)}
-	live := c.live()
+	c.noteBacklog(end, now)
+	live := c.live() && !c.behind(now)
 	for _, t := range c.tracks {
 		if m := t.pending(); m != nil && live && t.outrunFrom.IsZero() {
 			t.source.sample(m.arrived.Sub(first), now, c.fetcher.patience())
@@ -203,14 +206,6 @@ func (c *cursor) release(truth *track, end uint64) {
 		t.forget(end, cost)
 	}
 	c.verified, c.anchored = head, true
-}
-
-// live reports whether some source is sending the lane's newest events, not a backlog.
-func (c *cursor) live() bool {
-	return slices.ContainsFunc(c.tracks, func(t *track) bool {
-		m := t.pending()
-		return m != nil && !m.onDemand
-	})
 }
 
 func (c *cursor) announce() {
@@ -287,7 +282,7 @@ func (c *cursor) rewind(s *source) *track {
 
 func (t *track) caughtUp(now time.Time) {
 	// What was verified before the track began says nothing of its source's speed.
-	if t.followed {
+	if t.followed && !t.cursor.behind(now) {
 		t.source.sample(now.Sub(t.outrunFrom), now, t.cursor.fetcher.patience())
 	}
 	t.outrunFrom, t.followed = time.Time{}, false

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,8 +11,6 @@ import (
 const (
 	// basePatience is how long a source may trail the first, beyond what pacing explains.
 	basePatience = 20 * time.Millisecond
-	// backlogPatience is the same for old events, which come from disks.
-	backlogPatience = 500 * time.Millisecond
 	// lagMargin is the lag, beyond a tick, that makes it worth trying another source.
 	lagMargin = 4 * time.Millisecond
 	// urgentGap is the least time between adding spares after a dispute or denial.
@@ -77,22 +76,22 @@ func (f *Fetcher) reviewIn(wait time.Duration) {
 type holdup struct {
 	left    time.Duration // until it has waited too long; zero if that is past, or nothing waits
 	missing int           // sources to add, once it has
-	urgent  bool          // there is no use in waiting
+	gap     time.Duration // for which the last spare is given a chance first
 }
 
 func (h *holdup) join(other holdup) {
-	if other.left > 0 && (h.left == 0 || other.left < h.left) {
-		h.left = other.left
-	}
-	h.missing, h.urgent = max(h.missing, other.missing), h.urgent || other.urgent
+	*h = holdup{shorter(h.left, other.left), max(h.missing, other.missing), shorter(h.gap, other.gap)}
 }
+
+// shorter takes zero to mean never.
+func shorter(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // waited is the holdup of something that lacks so many sources.
 func waited(d, patience time.Duration, missing int) holdup {
 	if d < patience {
 		return holdup{left: patience - d}
 	}
-	return holdup{missing: missing}
+	return holdup{missing: missing, gap: patience}
 }
 
 // review adds spares while something is held up, and then drops the sources that did
@@ -105,7 +104,7 @@ func (f *Fetcher) review() {
 		h.join(c.holdup(now))
 	}
 	for _, r := range f.vouchers {
-		late := waited(now.Sub(r.since), f.voucherPatience(), 1)
+		late := f.voucherHoldup(r, now)
 		r.overdue = late.missing > 0
 		h.join(late)
 	}
@@ -113,7 +112,7 @@ func (f *Fetcher) review() {
 	switch {
 	case h.missing == 0 && len(f.active) > f.witnesses() && sinceAdded >= max(trialLength, 2*f.patience()):
 		f.endTrial(now)
-	case h.missing > 0 && (sinceAdded >= f.patience() || h.urgent && sinceAdded >= urgentGap):
+	case h.missing > 0 && sinceAdded >= h.gap:
 		f.reinforce(h.missing, now)
 	}
 	f.pursueVouchers()
@@ -123,6 +122,15 @@ func (f *Fetcher) review() {
 	if h.missing > 0 || len(f.active) > f.witnesses() {
 		f.reviewIn(f.patience() / 2)
 	}
+}
+
+func (f *Fetcher) voucherHoldup(r *voucherRequest, now time.Time) holdup {
+	if slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.behind(now) }) {
+		return waited(now.Sub(r.since), flowingPatience, 1)
+	}
+	h := waited(now.Sub(r.since), f.voucherPatience(), 1)
+	h.gap = min(h.gap, f.patience())
+	return h
 }
 
 func (c *cursor) holdup(now time.Time) holdup {
@@ -141,17 +149,13 @@ func (c *cursor) holdup(now time.Time) holdup {
 		}
 	}
 	if c.disputed || able < len(c.tracks) && able < f.witnesses() {
-		return holdup{missing: max(f.witnesses()-able, 1), urgent: true}
+		return holdup{missing: max(f.witnesses()-able, 1), gap: urgentGap}
 	}
 	// A track that the consumer itself holds back is not late.
 	if claims == 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.starved }) {
 		return holdup{}
 	}
-	patience := f.patience()
-	if !c.live() {
-		patience = max(patience, backlogPatience)
-	}
-	return waited(min(now.Sub(since), now.Sub(c.fedAt)), patience, max(f.witnesses()-claims, 1))
+	return waited(min(now.Sub(since), now.Sub(c.fedAt)), c.patience(now), max(f.witnesses()-claims, 1))
 }
 
 func (f *Fetcher) reinforce(missing int, now time.Time) {
