@@ -69,6 +69,11 @@ all sums fade together, so nothing counts unless most members still commit an ei
 | A sixteenth | 20.3 s | 30.8 s |
 | An eighth | 17.8 s | 17.8 s |
 
+A review found that the sums do not all fade together. A lane that was quiet has no progress to fade, so with its first events in an
+outage it counted as neglected for the seconds that the others' pace took to fall. In a modelled 40 s database outage, 8 such lanes
+were taken from honest workers 11 times. A neglected lane's clock now stands still in each review in which most members committed
+nothing. The table's last row is unchanged. A higher floor for the pace was rejected on paper: it would have to suit every stall age.
+
 ## Catching up just in time
 
 An owner that catches up just before each stall age keeps its lanes. I weighed counting how often a lane is late. The owner would then

@@ -23,14 +23,16 @@ const (
 func (g *group) review(env Env) {
 	g.ReviewedAt = env.Elapsed
 	config := g.config(env)
+	advanced := make([]bool, len(g.Standings))
 	for number, l := range g.Lanes {
+		advanced[l.Member] = advanced[l.Member] || l.Committed > l.ReviewedCommitted
 		measure(env, l, env.Lanes.End(g.laneID(number)))
 		if l.Moving != wire.Cause_CAUSE_NONE && env.Elapsed-l.MovingSince >= deadline(config, l.Moving) {
 			g.session(l.Owner).Taken++
 			g.vacate(env, number, wire.Cause_CAUSE_DEADLINE)
 		}
 	}
-	g.takeStalledLanes(env)
+	g.takeStalledLanes(env, advanced)
 	g.reviewStandings(env)
 }
 

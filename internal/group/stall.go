@@ -83,12 +83,26 @@ func (c census) pace() uint64 {
 	return median(paces)
 }
 
+// most reports whether something is true of over half the members that have lanes.
+func (c census) most(holds []bool) bool {
+	margin := 0
+	for member, lanes := range c.lanes {
+		if lanes > 0 && holds[member] {
+			margin++
+		} else if lanes > 0 {
+			margin--
+		}
+	}
+	return margin > 0
+}
+
 // takeStalledLanes starts handoffs of the lanes that their owners let fall behind.
-func (g *group) takeStalledLanes(env Env) {
+// advanced says which members have committed anything since the last review.
+func (g *group) takeStalledLanes(env Env, advanced []bool) {
 	stallAge := g.config(env).StallAge
 	c := g.takeCensus(env, stallAge)
 	g.Healthy = c.healthy()
-	pace := c.pace()
+	pace, working := c.pace(), c.most(advanced)
 	var stalled []*wire.GroupLaneState
 	for _, l := range g.Lanes {
 		if l.Owner == 0 || l.Moving == wire.Cause_CAUSE_STALL {
@@ -96,8 +110,12 @@ func (g *group) takeStalledLanes(env Env) {
 		}
 		// Trouble that all share is nobody's fault, and each gets time to recover from it.
 		// But it is no cover for one who does next to nothing while the others work.
-		if neglected := l.Progress < min(l.Load/2, pace)/slowPace; !g.Healthy && !neglected {
+		switch neglected := l.Progress < min(l.Load/2, pace)/slowPace; {
+		case g.Healthy:
+		case !neglected:
 			l.MemberSince = env.Elapsed
+		case !working: // the pace shows an outage only seconds later, so the lane's clock stands still
+			l.MemberSince = min(max(l.MemberSince, env.Elapsed-age(env, l))+reviewPeriod, env.Elapsed)
 		}
 		limit := stallAge << l.Stalls
 		if g.Standings[l.Member].Strikes == 0 && c.late[l.Member] <= max(1, len(g.Lanes)/fewLanes) {

@@ -208,6 +208,20 @@ func atMost(n uint64) habit {
 	return func(_ uint32, committed, end uint64) (uint64, bool) { return min(end, committed+n), true }
 }
 
+// outage stops every worker for a while.
+func outage(c *crowd) {
+	c.setHabit(stuck())
+	c.run(40 * time.Second)
+	// Workers come back one by one, and take a while to catch up.
+	for _, a := range c.actors {
+		a.habit = atMost(8 * usualRate)
+		if a.id%4 == 0 {
+			c.step()
+		}
+	}
+	c.run(20 * time.Second)
+}
+
 func TestHonestTroubleIsNotPunished(t *testing.T) {
 	for name, trouble := range map[string]func(*crowd){
 		"a rolling replacement": func(c *crowd) {
@@ -254,17 +268,12 @@ func TestHonestTroubleIsNotPunished(t *testing.T) {
 			c.setHabit(stuck(3))
 			c.run(30 * time.Second)
 		},
-		"a database outage": func(c *crowd) {
-			c.setHabit(stuck())
-			c.run(40 * time.Second)
-			// Workers come back one by one, and take a while to catch up.
-			for _, a := range c.actors {
-				a.habit = atMost(8 * usualRate)
-				if a.id%4 == 0 {
-					c.step()
-				}
-			}
-			c.run(20 * time.Second)
+		"a database outage": outage,
+		"a database outage as quiet lanes get events": func(c *crowd) {
+			clear(c.rates[:8])
+			c.run(30 * time.Second)
+			copy(c.rates[:8], c.rates[8:])
+			outage(c)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
