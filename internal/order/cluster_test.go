@@ -37,6 +37,7 @@ type cluster struct {
 	gang             []wire.MemberID
 	lying            bool
 	losingComplaints bool
+	edit             func(from, to wire.MemberID, frame *wire.OrderFrame) // may be nil
 	told             liar.Tally
 	exposed          map[wire.MemberID]bool
 }
@@ -107,7 +108,7 @@ func (c *cluster) start(brokers ...*broker) {
 		})
 		b.votes, b.height, b.behind, b.failure = folder.Votes, b.checkpoint, false, nil
 		b.order, err = order.New(order.Config{
-			Loop: b.process.Loop, Network: lossyNetwork{network, c}, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
+			Loop: b.process.Loop, Network: lossyNetwork{network, c, b.id}, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
 			Votes: folder.Votes, State: c.stateAt(b.checkpoint), Log: b.process.Log,
 			Fatal:    func(err error) { b.failure = err },
 			Decided:  func(d *control.Decided) { c.decided(b, d) },

@@ -29,6 +29,7 @@ func TestLostComplaintsAreSentAgainThoughACensorKeepsDeciding(t *testing.T) {
 type lossyNetwork struct {
 	transport.Network
 	cluster *cluster
+	from    wire.MemberID
 }
 
 func (n lossyNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
@@ -40,12 +41,13 @@ func (n lossyNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targe
 }
 
 func (n lossyNetwork) wrap(open transport.Opener) transport.Opener {
-	return func(c transport.Conn) transport.Handler { return open(&lossyConn{c, n.cluster}) }
+	return func(c transport.Conn) transport.Handler { return open(&lossyConn{c, n.cluster, n.from}) }
 }
 
 type lossyConn struct {
 	transport.Conn
 	cluster *cluster
+	from    wire.MemberID
 }
 
 func (c *lossyConn) Send(head []byte, body ...[]byte) {
@@ -55,6 +57,10 @@ func (c *lossyConn) Send(head []byte, body ...[]byte) {
 		if signed := frame.GetAgreement().GetVote(); signed != nil && wire.Decode(signed.Body, &vote) == nil && vote.Kind == wire.Vote_COMPLAINT {
 			return
 		}
+	}
+	if c.cluster.edit != nil && wire.Decode(head, &frame) == nil {
+		c.cluster.edit(c.from, c.Peer().Member, &frame)
+		head = wire.Encode(&frame)
 	}
 	c.Conn.Send(head, body...)
 }

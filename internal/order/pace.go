@@ -67,6 +67,11 @@ func (d *delays) worst(now time.Duration) time.Duration {
 // quorumDelay returns a measure of the (2f+1)-th fastest broker, which f liars cannot
 // raise above that of an honest one. Without so many, it takes the slowest there is.
 func (o *Order) quorumDelay(measure func(*delays, time.Duration) time.Duration) time.Duration {
+	return o.rankedDelay(o.state.Cluster().Quorum(), measure)
+}
+
+// rankedDelay returns a measure of the broker with that rank among the fastest, or this one's own if that is more.
+func (o *Order) rankedDelay(rank int, measure func(*delays, time.Duration) time.Duration) time.Duration {
 	now := o.clock.now()
 	own := explained(0, o.log.syncTime())
 	all := []time.Duration{own}
@@ -76,7 +81,7 @@ func (o *Order) quorumDelay(measure func(*delays, time.Duration) time.Duration) 
 		}
 	}
 	slices.Sort(all)
-	return max(own, all[min(len(all), o.state.Cluster().Quorum())-1])
+	return max(own, all[min(len(all), rank)-1])
 }
 
 func (o *Order) pingFrame() *wire.OrderFrame {

@@ -21,7 +21,8 @@ func (o *Order) rested() bool {
 	left := func(gap time.Duration) time.Duration { return r.since + gap - o.clock.now() }
 	wait := left(r.shortage.Spacing())
 	if wait > 0 {
-		wait = min(wait, left(o.quorumDelay((*delays).typical)+slowMargin))
+		// Liars may look quick to followers and slow from here, so only f+1 brokers' delay is sure to be allowed.
+		wait = min(wait, left(o.rankedDelay(o.state.Cluster().Witnesses(), (*delays).typical)+slowMargin))
 	}
 	if wait > 0 && r.timer == nil {
 		r.timer = o.cfg.Loop.After(wait, func() {
