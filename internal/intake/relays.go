@@ -228,7 +228,9 @@ func (rs *relays) sendStatus(r *relayConn) {
 
 // takeStatus returns what a relay must be told of its stream, which the caller sends.
 func (rs *relays) takeStatus(r *relayConn) *wire.StreamStatus {
-	status := &wire.StreamStatus{Executed: rs.executed[r.stream], Pace: int64(rs.shares.of[r.member].pace)}
+	status := &wire.StreamStatus{
+		Executed: rs.executed[r.stream], Pace: int64(rs.shares.of[r.member].pace), Shortage: int64(rs.cfg.Shortage()),
+	}
 	if s := rs.stream(r); s == nil {
 		status.Closed = r.stream != 0 && rs.streams.view.Closed(r.stream)
 	} else if from := s.missing(); !r.started || r.dropped && from < r.next {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,6 +17,8 @@ const (
 	minPace = time.Millisecond
 	// goodPace is what a producer is taken to want when the budget is short.
 	goodPace = 10 * time.Millisecond
+	// A member yields none of its share until its pace is slowPace.
+	slowPace = 2 * goodPace
 	// wasteRate is the bytes a second of useless frames that a member may have checked.
 	wasteRate  = 16 << 20
 	wasteBurst = 64 << 20
@@ -96,24 +99,45 @@ func (ss *shares) tick() {
 		return
 	}
 	ss.counted = now
-	demands := make([]float64, len(ss.of))
-	var producers float64
+	busy := make([]float64, len(ss.of))
 	for i, s := range ss.of {
-		busy := s.busy()
-		demands[i] = busy / goodPace.Seconds()
-		producers += busy
-	}
-	// One pace for all while it is a good one. Past that, only the members with more
-	// than their share of producers slow down.
-	even := min(max(minPace, seconds(producers/ss.budget())), goodPace)
-	level := fair.Level(ss.budget(), demands)
-	for i, s := range ss.of {
-		count := demands[i] * goodPace.Seconds()
-		s.pace = max(even, seconds(count/level))
-		// The slack covers bundles' own signatures, and producers that have just come.
-		s.checks.SetLimitAt(now, rate.Limit(count/s.pace.Seconds()+ss.budget()/4))
+		busy[i] = s.busy()
 		clear(s.batches)
 	}
+	for i, pace := range paces(ss.budget(), busy) {
+		ss.of[i].pace = pace
+		// The slack covers bundles' own signatures, and producers that have just come.
+		ss.of[i].checks.SetLimitAt(now, rate.Limit(busy[i]/pace.Seconds()+ss.budget()/4))
+	}
+}
+
+// paces returns the pace of each member's busy producers. It is one for all while it is
+// a good one. Past that, members with more than their share slow down. Those that are
+// slow already then yield a part, since the slowest producers decide the worst latency.
+func paces(budget float64, busy []float64) []time.Duration {
+	var producers float64
+	for _, n := range busy {
+		producers += n
+	}
+	even := max(minPace, seconds(producers/budget))
+	wanted := fit(budget, busy, slices.Repeat([]time.Duration{min(even, goodPace)}, len(busy)))
+	for i, pace := range wanted {
+		wanted[i] = min(even, pace+2*max(pace-slowPace, 0))
+	}
+	return fit(budget, busy, wanted)
+}
+
+// fit lengthens the wanted paces of the members that would take most of the budget.
+func fit(budget float64, busy []float64, wanted []time.Duration) []time.Duration {
+	demands := make([]float64, len(busy))
+	for i := range demands {
+		demands[i] = busy[i] / wanted[i].Seconds()
+	}
+	level := fair.Level(budget, demands)
+	for i := range wanted {
+		wanted[i] = max(wanted[i], seconds(busy[i]/level))
+	}
+	return wanted
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

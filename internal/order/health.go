@@ -11,6 +11,8 @@ import (
 type Health struct {
 	// SyncTime is what a sync of the vote log typically takes.
 	SyncTime time.Duration
+	// Shortage is the time to leave between blocks for want of processors, or zero.
+	Shortage time.Duration
 	// Links has the peers that were heard from lately.
 	Links []*wire.BrokerLink
 	// Target is a height that an honest broker has decided, or 0 if none is known.
@@ -22,8 +24,16 @@ type Health struct {
 // Health is at most a beat old. It is nil until the vote log has been replayed.
 func (o *Order) Health() *Health { return o.health.Load() }
 
+// Shortage is that of Health.
+func (o *Order) Shortage() time.Duration {
+	if h := o.Health(); h != nil {
+		return h.Shortage
+	}
+	return 0
+}
+
 func (o *Order) publishHealth() {
-	h := &Health{SyncTime: o.log.syncTime(), MustRejoin: o.rejoin.lost}
+	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.shortage(), MustRejoin: o.rejoin.lost}
 	deciding := make([]uint64, len(o.peers))
 	for i, p := range o.peers {
 		if deciding[i] = p.height; p.id != o.self && o.isLive(p) {

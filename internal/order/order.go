@@ -74,6 +74,7 @@ type Order struct {
 	reporter reporter
 	watch    watch
 	rest     rest
+	lateness lateness
 	catchUp  catchUp
 	rejoin   rejoin
 
@@ -105,13 +106,14 @@ func New(cfg Config) (*Order, error) {
 	for id := range wire.MemberID(cluster.Size()) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
 	}
-	o.watch, o.rest.shortage = newWatch(), loop.WatchShortage(cfg.Loop)
+	o.watch = newWatch()
 	o.publish()
 	o.replay(o.start)
 	return o, nil
 }
 
 func (o *Order) start() {
+	o.lateness.watch(o.cfg.Loop)
 	o.beginRejoin()
 	o.connect()
 	o.report()

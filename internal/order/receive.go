@@ -30,6 +30,7 @@ type link struct {
 	asked    atomic.Bool // for decisions, with no answer yet
 	askedFor uint64
 	delays   delays
+	lateness time.Duration // as the peer last said
 }
 
 // arrival is a frame that has been parsed and checked.
@@ -92,6 +93,7 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 	case *wire.OrderFrame_Pong:
 		a.step = func() {
 			l.delays.add(o.clock.now(), time.Duration(c.Pong.GetNonce()), time.Duration(c.Pong.GetSyncTime()))
+			l.lateness = time.Duration(c.Pong.GetLateness())
 		}
 	case *wire.OrderFrame_Fetch:
 		a.step = func() { o.serve(p, c.Fetch.GetHeight()) }

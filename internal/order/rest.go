@@ -6,12 +6,11 @@ import (
 	"github.com/tallyway/tallylog/internal/loop"
 )
 
-// rest spaces a leader's blocks while its machine is short of processors. Otherwise blocks
+// rest spaces a leader's blocks while brokers are short of processors. Otherwise blocks
 // follow each other at once, and with the deliveries that follow them take all that there is.
 type rest struct {
-	shortage *loop.Shortage
-	since    time.Duration // the last proposal
-	timer    loop.Timer
+	since time.Duration // the last proposal
+	timer loop.Timer
 }
 
 // rested reports whether the leader may propose now. If not, it is woken when it may.
@@ -19,10 +18,10 @@ type rest struct {
 func (o *Order) rested() bool {
 	r := &o.rest
 	left := func(gap time.Duration) time.Duration { return r.since + gap - o.clock.now() }
-	wait := left(r.shortage.Spacing())
+	wait := left(o.shortage())
 	if wait > 0 {
 		// Liars may look quick to followers and slow from here, so only f+1 brokers' delay is sure to be allowed.
-		wait = min(wait, left(o.rankedDelay(o.state.Cluster().Witnesses(), (*delays).typical)+slowMargin))
+		wait = min(wait, left(o.rankedDelay(o.state.Cluster().Witnesses(), (*delays).typical)*3/2+slowMargin))
 	}
 	if wait > 0 && r.timer == nil {
 		r.timer = o.cfg.Loop.After(wait, func() {

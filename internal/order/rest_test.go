@@ -7,33 +7,35 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// starvedLeader returns a busy cluster whose leader's timers run late.
-func starvedLeader(t *testing.T, prepare func(*cluster)) *cluster {
+// starved returns a busy cluster in which the timers of the leader and the next few run late.
+func starved(t *testing.T, brokers int, prepare func(*cluster)) *cluster {
 	c := newCluster(t, 7, 1)
-	c.brokers[0].TimerLag = 4 * time.Millisecond
+	for _, b := range c.brokers[:brokers] {
+		b.TimerLag = 4 * time.Millisecond
+	}
 	prepare(c)
 	c.run()
 	c.load(2 * time.Millisecond)
 	return c
 }
 
-func TestLeaderShortOfProcessorsMakesFewerBlocksAndIsKept(t *testing.T) {
+func TestBlocksAreFewerOnlyIfMostBrokersAreShortOfProcessors(t *testing.T) {
 	t.Parallel()
-	blocks := func(c *cluster) int {
+	blocks := func(brokers int) int {
+		c := starved(t, brokers, func(*cluster) {})
 		c.RunFor(3 * time.Second)
 		c.wantTerm(c.brokers[3], 0)
 		return len(c.chain)
 	}
-	starved := blocks(starvedLeader(t, func(*cluster) {}))
-	if usual := blocks(starvedLeader(t, func(c *cluster) { c.brokers[0].TimerLag = 0 })); starved > usual/2 {
-		t.Errorf("it made %d blocks, against %d with time to spare", starved, usual)
+	if usual, few, most := blocks(0), blocks(3), blocks(4); most > usual/2 || few < usual*3/4 {
+		t.Errorf("%d blocks with time to spare, %d with three brokers starved, and %d with four", usual, few, most)
 	}
 }
 
 // The leader then takes the one slow broker for part of every quorum, and its followers do not.
 func TestLiarsThatLookSlowOnlyToTheLeaderCannotMakeItRestTooLong(t *testing.T) {
 	t.Parallel()
-	c := starvedLeader(t, func(c *cluster) {
+	c := starved(t, 4, func(c *cluster) {
 		c.Latency.Max, c.Work.Max = 200*time.Microsecond, 100*time.Microsecond
 		for _, b := range c.brokers {
 			b.SyncTime = 100 * time.Microsecond

@@ -12,7 +12,7 @@ import (
 // A message of results costs its producer f+1 signature checks, and no consumer waits
 // for it. So while more are sure to come, results gather and share one proof.
 const (
-	maxAnswerSpacing = 40 * time.Millisecond
+	answerSpacing = 40 * time.Millisecond
 	// These keep what gathers a small part of a producer's window.
 	maxGatheredBytes   = 4 << 10
 	maxGatheredPayload = 1 << 20
@@ -57,7 +57,7 @@ func (r *Relay) answer(s sent, b *provenBundle, index int) {
 
 // tellDue sends the results that have gathered to the producers whose turn has come.
 func (r *Relay) tellDue() {
-	due := r.loop.Now().Add(-min(r.affordable(), maxAnswerSpacing))
+	due := r.loop.Now().Add(-min(r.affordable(), answerSpacing) - r.shortage)
 	for _, m := range r.members {
 		for _, p := range m.producers {
 			if len(p.gathered.leaves) > 0 && !p.told.After(due) {

@@ -128,19 +128,21 @@ func (r *Relay) heard(b *broker, s *stream, status *wire.StreamStatus, claims []
 func (r *Relay) followBrokers() {
 	var closed int
 	var executed []uint64
-	var paces []int64
+	var paces, shortages []int64
 	for _, b := range r.brokers {
 		if b.status.GetClosed() {
 			closed++
 		}
 		executed = append(executed, b.status.GetExecuted())
 		paces = append(paces, b.status.GetPace())
+		shortages = append(shortages, b.status.GetShortage())
 	}
 	cluster := r.Client.Trust.Cluster()
 	if closed >= cluster.Witnesses() {
 		r.replaceStream("the cluster closed it")
 		return
 	}
+	r.shortage = time.Duration(quorum.Median(shortages))
 	r.pace = r.stream.batchSpacing(time.Duration(quorum.Reached(cluster.Witnesses(), paces)))
 	// With 2f+1, f+1 honest brokers have sent their results, if they ever will.
 	r.stream.settle(quorum.Reached(cluster.Quorum(), executed))

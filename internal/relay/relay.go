@@ -44,7 +44,7 @@ type Relay struct {
 	brokers  []*broker
 	stream   *stream // nil until one is open
 	pace     time.Duration
-	shortage *loop.Shortage
+	shortage time.Duration // as most brokers say
 	ready    atomic.Bool
 	totals   Figures
 	figures  atomic.Pointer[Figures]
@@ -63,7 +63,6 @@ func (s sent) release() { s.from.member.outstanding -= len(s.batch.Bytes) }
 func Start(cfg Config) *Relay {
 	cluster := cfg.Client.Trust.Cluster()
 	r := &Relay{Config: cfg, loop: cfg.Client.Loop, waiting: fair.NewQueue[sent](cluster.Size())}
-	r.shortage = loop.WatchShortage(r.loop)
 	for id := range wire.MemberID(cluster.Size()) {
 		r.members = append(r.members, newMember(r.loop, id == cfg.Client.Credential.Member))
 		r.brokers = append(r.brokers, r.dialBroker(id))

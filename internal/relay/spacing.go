@@ -14,6 +14,8 @@ const (
 	easyQueueing  = 30 * time.Millisecond
 	crowdingParts = 3
 	maxSpacing    = 125 * time.Millisecond
+	// Brokers that are short of processors say so, and space their blocks by as much.
+	batchesPerShortage = 2
 	// spacingPerProducer bounds it too: a few producers cost little however often they send.
 	spacingPerProducer = 3 * time.Millisecond
 	// queueingDelay is how much longer than twice its best a bundle may take before
@@ -59,7 +61,7 @@ func (r *Relay) affordable() (spacing time.Duration) {
 // batchSpacing returns the time between one producer's batches.
 func (s *stream) batchSpacing(least time.Duration) time.Duration {
 	r := s.relay
-	wanted := max(s.trips.spacing(least), r.shortage.Spacing()*3/4)
+	wanted := max(s.trips.spacing(least), r.shortage/batchesPerShortage)
 	return max(least, min(wanted, r.affordable()))
 }
 
