@@ -46,3 +46,6 @@ The full-size run was not repeated for this entry, so the cause is inferred from
 Stalls really were judged only while most lanes were on time. That did not matter in this run, but it was a hole: see
 [stalling workers](stalling-workers.md#while-everyone-is-behind). The lab now counts, under overload or outside faults, only the late
 lanes that a hostile worker has held since they were last on time.
+
+A review found that weaker than the check that it replaced: it cannot see harm to lanes that no hostile worker held. Nothing in the records
+tells that from a cut link, so the excuse stays for outside faults. It no longer covers overload alone, and the report gives the old figure too.

@@ -94,6 +94,28 @@ func TestOutsideFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 	}
 }
 
+func TestLanesThatAreLateOver30sAfterRoguesStartFailTheRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		setting string
+		harmed  int
+		passes  bool
+	}{
+		"a lane that no rogue held":         {"seed=1", 0, false},
+		"the same under overload":           {"overload=true", 0, false},
+		"the same with outside faults":      {"outside_faults=true", 0, true},
+		"a rogue's own with outside faults": {"outside_faults=true", 26, false},
+	} {
+		r := judgedAfter(t, 100, func(l *record.Load) {
+			l.Groups["g"].RogueGrants = []uint64{1}
+			l.Lags = []record.Lag{{At: 31 * time.Second, Group: "g", LateLanes: 26, HarmedLanes: c.harmed}}
+		}, c.setting, "duration=40s", `groups.0.rogues=[{member=1, workers=1, habit="idle"}]`)
+		contained := !strings.Contains(strings.Join(r.Problems, " "), "not contained")
+		if contained != c.passes || r.Rogues.AllOnTime != Millis(31*time.Second) {
+			t.Errorf("%s: rogues %v, problems %q", name, r.Rogues, r.Problems)
+		}
+	}
+}
+
 func TestAFaultOrLieThatNeverHappenedFailsTheRun(t *testing.T) {
 	for _, change := range []string{`faults=[{at="0s",do="kill",targets=["leader"]}]`, `liars=[{broker=1,lies=["forge"]}]`} {
 		if r := judged(t, 100, change); r.Passed || len(r.Problems) != 1 {

@@ -22,13 +22,33 @@ type Rogues struct {
 	WorstOnTime float64 `json:"worst_share_on_time"`
 	// Contained runs from the first rogue's start until the last time that too few lanes were on time.
 	Contained Millis `json:"contained_after_ms"`
+	// AllOnTime is the same for lanes that were late for any reason. It differs only with outside faults.
+	AllOnTime Millis `json:"all_on_time_after_ms"`
 	// HonestP99 is of the lanes that no rogue ever held.
 	HonestP99 Millis `json:"honest_lanes_p99_ms"`
 }
 
 func (r *Rogues) String() string {
-	return fmt.Sprintf("granted %d lanes; %.0f%% on time at worst, and %.0f%% or more after %v; other lanes p99 %v",
-		r.Grants, 100*r.WorstOnTime, 100*containedShare, r.Contained, r.HonestP99)
+	text := fmt.Sprintf("granted %d lanes; %.0f%% on time at worst, and %.0f%% or more after %v", r.Grants, 100*r.WorstOnTime, 100*containedShare, r.Contained)
+	if r.AllOnTime != r.Contained {
+		text += fmt.Sprintf(", or after %v with the late lanes that no rogue held", r.AllOnTime)
+	}
+	return fmt.Sprintf("%s; other lanes p99 %v", text, r.HonestP99)
+}
+
+// judgeLag takes one look at the lanes, so long after the first rogue's start.
+func (b *builder) judgeLag(r *Rogues, lag record.Lag, after Millis) {
+	onTime := func(late int) float64 { return 1 - float64(late)/float64(b.scenario.Cluster.Lanes) }
+	judged := onTime(lag.LateLanes)
+	if judged < containedShare {
+		r.AllOnTime = max(r.AllOnTime, after)
+	}
+	if b.scenario.OutsideFaults {
+		judged = onTime(lag.HarmedLanes) // the others may be late with no rogue's help
+	}
+	if r.WorstOnTime = min(r.WorstOnTime, round(judged)); judged < containedShare {
+		r.Contained = max(r.Contained, after)
+	}
 }
 
 // rogues returns nil for a group that has none.
@@ -54,14 +74,7 @@ func (b *builder) rogues(spec scenario.Group, d record.Deliveries) *Rogues {
 			if lag.Group != spec.Name || lag.At < began || lag.At > b.scenario.Length.Duration {
 				continue
 			}
-			late := lag.LateLanes
-			if b.scenario.OutsideFaults || b.scenario.Overload {
-				late = lag.HarmedLanes // the others are late with no rogue's help
-			}
-			onTime := 1 - float64(late)/float64(b.scenario.Cluster.Lanes)
-			if r.WorstOnTime = min(r.WorstOnTime, round(onTime)); onTime < containedShare {
-				r.Contained = max(r.Contained, Millis(lag.At-began))
-			}
+			b.judgeLag(r, lag, Millis(lag.At-began))
 		}
 	}
 	switch {
