@@ -124,6 +124,14 @@ func TestPagesHoldEachRecordOnceDespiteLiarsAndLaggards(t *testing.T) {
 	}
 }
 
+func TestARecordIsFoundByItsRequest(t *testing.T) {
+	r, q := newRig(1, 1, 1), commits(nil)
+	r.histories[0].records[1].Request, q.GetRecords().Request = []byte("id"), []byte("id") // all brokers share the records
+	if page, err := r.ask(0, identity.Reader, q); err != nil || len(page.Answer.Records) != 1 || page.Answer.Records[0].From != 1 {
+		t.Fatalf("got %v, %v", page, err)
+	}
+}
+
 func TestItTakesAnHonestBrokerToCallHistoryTrimmed(t *testing.T) {
 	r := newRig(1)
 	r.histories[0].floor, r.histories[1].floor = 5, 5

@@ -2,6 +2,7 @@ package answer
 
 import (
 	"bytes"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/identity"

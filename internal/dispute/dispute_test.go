@@ -49,7 +49,13 @@ func TestNotEvenAllBrokersCanPutACommitUnderAWorkersSignature(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	genuine := wire.Encode(request.Signed)
+	request.Signed.Signature[0]++
+	var signed []byte
 	for name, forge := range map[string]func(commit, rejection *wire.GroupRecord){
+		"a signature":     func(_, _ *wire.GroupRecord) { signed = wire.Encode(request.Signed) },
+		"another lane":    func(c, _ *wire.GroupRecord) { c.Lane++ },
+		"another event":   func(_, r *wire.GroupRecord) { r.From++ },
 		"":                func(_, _ *wire.GroupRecord) {},
 		"more offsets":    func(c, _ *wire.GroupRecord) { c.To++ },
 		"another epoch":   func(c, _ *wire.GroupRecord) { c.Epoch++ },
@@ -62,9 +68,10 @@ func TestNotEvenAllBrokersCanPutACommitUnderAWorkersSignature(t *testing.T) {
 			{Epoch: 3, Worker: 7, Member: 2, Request: request.ID[:], To: 2},
 			{Epoch: 3, Worker: 7, Member: 2, Request: request.ID[:], To: 1, Kind: wire.GroupRecord_REJECTION, Reason: "no funds"},
 		}
+		signed = genuine
 		forge(records[0], records[1])
 		p, covering := proved("pay 10"), &wire.RecordsQuery{Topic: uint32(identitytest.TopicID), Lane: new(uint32(0)), Offset: new(uint64(0))}
-		p.Requests, p.Records = [][]byte{wire.Encode(request.Signed)}, []*wire.Attested{attested(&wire.Attested{
+		p.Requests, p.Records = [][]byte{signed}, []*wire.Attested{attested(&wire.Attested{
 			Query: &wire.Query{Attest: true, Question: &wire.Query_Records{Records: covering}}, Answer: &wire.QueryAnswer{Records: records},
 		})}
 		if e, err := VerifyEvent(keys.Cluster, p); (err == nil) != (name == "") || err == nil && e.WorkerKeys[records[0]] != worker.Peer.Key {

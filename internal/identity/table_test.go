@@ -3,11 +3,13 @@ package identity
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"math/big"
 	"slices"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 var tableSigner = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -55,6 +57,21 @@ func TestATableAcceptsEverySmallOrderSignatureAsZIP215Demands(t *testing.T) {
 	}
 	if accepted != 14*14 {
 		t.Fatalf("%d were accepted", accepted)
+	}
+}
+
+// Any member can choose such a key for its broker, and then sign what only a cofactored check accepts.
+func TestATableAcceptsAKeyWithAPartOfSmallOrder(t *testing.T) {
+	for _, torsion := range curve.EIGHT_TORSION {
+		// The secret and the nonce are both 1.
+		point := curve.NewEdwardsPoint().Add(curve.ED25519_BASEPOINT_POINT, torsion)
+		key, message := curve.NewCompressedEdwardsY().SetEdwardsPoint(point)[:], []byte("pay")
+		challenge := sha512.Sum512(slices.Concat(key, key, message))
+		k, _ := scalar.NewFromBytesModOrderWide(challenge[:])
+		s, _ := k.Add(k, scalar.One()).MarshalBinary()
+		if !sameVerdict(t, newEd25519(), Claim{Key: PublicKey(key), Message: message, Signature: slices.Concat(key, s)}) {
+			t.Errorf("the signature of %x was refused", key)
+		}
 	}
 }
 
