@@ -79,3 +79,8 @@ now move among their own member's relays, by lot and with nothing resent.
 
 Sending the next proposal when the leader locks, or before its own sync, would save one or two of about nine steps, and make more blocks.
 Given that fewer messages won every comparison above, I did not expect a gain.
+
+## Since then
+
+The pace above was too slow where processors are free, and too quick where they are not. [Cheaper batches](shared-proofs.md) and
+[a direct sign of shortage](short-of-processors.md) replaced it.
