@@ -197,8 +197,13 @@ func (c *cursor) release(truth *track, end uint64) {
 	c.noteBacklog(end, now)
 	live := c.live() && !c.behind(now)
 	for _, t := range c.tracks {
-		if m := t.pending(); m != nil && live && t.outrunFrom.IsZero() {
+		switch m := t.pending(); {
+		case m == nil || !t.outrunFrom.IsZero():
+		case live:
 			t.source.sample(m.arrived.Sub(first), now, c.fetcher.patience())
+		case m.arrived.Sub(first) > backlogPatience:
+			// Sources that are only out of step take turns at this, so none stands out.
+			t.source.lapse(now)
 		}
 		if t.known < end && t.outrunFrom.IsZero() {
 			t.outrunFrom, t.followed = first, true

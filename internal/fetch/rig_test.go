@@ -59,6 +59,7 @@ type rig struct {
 }
 
 type broker struct {
+	dawdle  time.Duration
 	rig     *rig
 	process *simhost.Process
 	trust   *identity.Trust
@@ -95,6 +96,7 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 			Lies: []string{lie}, Active: func() bool { return r.lying }, Tally: &r.tally,
 		})
 	}
+	network = dawdling{network, &b.dawdle}
 	if r.loadEach > 0 {
 		network = loaded{network, func() uint64 { return r.loadEach * uint64(r.loads()[id]) }}
 	}
