@@ -2,7 +2,6 @@ package bundlelog
 
 import (
 	"errors"
-	"sync"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/disk"
@@ -70,66 +69,29 @@ func (l *Log) ReadExcerpts(excerpts []Excerpt) (done int, err error) {
 			return done, ErrMissing
 		}
 		err = disk.AsDamage(seg.Name(), disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
-			// Asking for all before reading any lets the disk work on them together.
-			for i := done; i < end; i++ {
-				l.heat.prefetch(f, &excerpts[i])
-			}
-			for ; done < end; done++ {
-				if err := disk.ReadFull(f, excerpts[done].Into, excerpts[done].offset()); err != nil {
-					return err
-				}
-			}
-			return nil
+			n, err := l.readFrom(f, excerpts[done:end])
+			done += n
+			return err
 		}))
 	}
 	return done, err
 }
 
-const (
-	zoneSize = 128 << 10
-	// A zone is read whole at its warmReads-th excerpt. After coldReads it is taken to
-	// have left the page cache.
-	warmReads = 3
-	coldReads = 255
-	heatSlots = 1 << 15
-)
+// aheadWork bounds what one caller has asked of the disk and not yet read, in small requests.
+// The disk works on them together, and the log's writes wait behind them.
+const aheadWork = 2 * warmReads
 
-// heat counts recent reads of each zone of the segments. One lane has an event in
-// few zones, and wants only that event. Many lanes together want every byte, and
-// large reads serve them with far fewer requests to the disk.
-type heat struct {
-	mu    sync.Mutex
-	slots []heatSlot
-}
-
-type heatSlot struct {
-	zone  uint32
-	reads uint8
-}
-
-func (h *heat) prefetch(f disk.File, e *Excerpt) {
-	offset, length := e.offset(), int64(len(e.Into))
-	switch reads := h.touch(uint32(e.Place.Segment)*spread + uint32(offset/zoneSize)); {
-	case reads < warmReads:
-		f.Prefetch(offset, length)
-	case reads == warmReads:
-		f.Prefetch(offset-offset%zoneSize, zoneSize)
+func (l *Log) readFrom(f disk.File, excerpts []Excerpt) (done int, err error) {
+	work, asked, ahead := make([]int, len(excerpts)), 0, 0
+	for ; done < len(excerpts); done++ {
+		for ; asked < len(excerpts) && ahead < aheadWork; asked++ {
+			work[asked] = l.heat.prefetch(f, &excerpts[asked])
+			ahead += work[asked]
+		}
+		if err := disk.ReadFull(f, excerpts[done].Into, excerpts[done].offset()); err != nil {
+			return done, err
+		}
+		ahead -= work[done]
 	}
-}
-
-// spread is a prime above the zones in a segment, so that neighbours use different slots.
-const spread = 10007
-
-func (h *heat) touch(zone uint32) uint8 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.slots == nil {
-		h.slots = make([]heatSlot, heatSlots)
-	}
-	slot := &h.slots[zone%heatSlots]
-	if slot.zone != zone || slot.reads == coldReads {
-		*slot = heatSlot{zone: zone}
-	}
-	slot.reads++
-	return slot.reads
+	return done, nil
 }
