@@ -34,7 +34,7 @@ The factor 2.75 is arithmetic, not measurement: one member with half of all traf
 ## Reads
 
 Readers' allowance now halves while the intake's bundles are delayed. At 10,000/s, p99 went from 584, 625, 471 and 819 ms to 174, 261 and 333 ms.
-Backlogs are spared, since a floor low enough for one machine would never let a group catch up.
+Backlogs are spared, since a floor low enough for one machine would never let a group catch up. That was [changed later](catching-up.md).
 
 ## What must not get worse
 
