@@ -51,7 +51,7 @@ They had 294 / 1,495 ms at 200,000/s. There were four causes.
 1. Producers start with no pace, and brokers count them only every 250 ms. One-event batches left a backlog that drained at a quarter of the budget.
    A relay now paces producers that start together by their number. In a simulation of 80, 2,400 events took 2,267 batches before, and under half as many after.
 2. Queueing could not slow them, as its spacing stopped at 80 ms and the budget's was 125. It now adds to that.
-3. Every producer pinged the brokers after its first 100 ms: 1,239 of 1,250 in one process, in one second. Patience now grows with the pace.
+3. Every producer pinged the brokers after its first 100 ms: 1,239 of 1,250 in one process, in one second. Patience now grows with the pace, and the first pace with the relay's connections.
 4. The budget was split evenly among members, so the one with 1,428 producers waited 250 ms, and the one with 238 waited 42. The first decided the p99.
    Members that are slow already now yield a part, which gives 125 to 140 ms for all but the smallest. One pace for all would let a hostile member slow everyone.
 

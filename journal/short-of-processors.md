@@ -2,9 +2,9 @@
 
 ## The problem
 
-On one 32-core machine the p99 was 200 to 400 ms at 100,000 events/s, and still 170 ms at 10,000/s, where the 21 servers took 15 cores.
+On one 32-core machine the p99 was 200 to 400 ms at 100,000 events/s. Even at 10,000/s the 21 servers took 15 cores.
 So events were not the cost. Blocks follow each other at once, deliveries follow blocks, and batches follow the trip. Each stage speeds up until
-something queues, so whatever one saves, the others spend. Halving the cost of a batch's result changed little.
+something queues, so whatever one saves, the others spend. With [shared proofs](shared-proofs.md) the machine was as full as before.
 
 All figures are p50 / p99 in ms from single runs of 10 s, on an otherwise idle machine. Equal runs differ by half in p99 when it is full.
 
@@ -34,7 +34,7 @@ used 1.8 to 2.1 cores in every row. So the block is the thing to space: deliveri
 Separate machines want 5 ms and 10 ms, so nothing fixed will do. Queueing cannot choose either. A trip takes 30 ms on full links, where the quick
 pace is right, and about as long on a shared machine at its best. A rule that follows queues also needs them, and so keeps the machine full.
 
-Timers do tell the two apart. On its own machine at 400,000/s a broker's ran 1.1 to 3 ms late at p99. On the full shared one they ran 15 to 100 ms late.
+Timers do tell the two apart. On its own machine at 400,000/s a broker's ran 1.1 to 3 ms late at p99. On a shared one, with other work too, they ran 15 to 100 ms late.
 The spacing is a multiple of the mean lateness past 1.5 ms:
 
 | Multiple (`21f1184`) | 100,000/s | 150,000/s |
