@@ -95,7 +95,7 @@ func (l *voteLog) write(records []store.VoteRecord, waiting []func()) {
 				l.write(records, waiting)
 			})
 		case err != nil:
-			l.fatal(fmt.Errorf("vote log: %w", err))
+			l.fatal(fmt.Errorf("storing votes: %w", err))
 		default:
 			l.typical = l.faded()
 			l.ended = l.loop.Now()
