@@ -14,6 +14,9 @@ It does if what is free is an *amount*. An owner earns as much as is appended to
 The rest is paid like any read, with a floor of half the free traffic: 1.5 times the load, or 10 s for 2 million events at 400,000/s. That removed the
 difference between readers and backlogs, and with it a hole: a worker that rereads its own lanes now gives way too.
 
+At first earnings were only a discount, and a lane still waited for its member's turn. That gave every lane the same bytes, so a hot one lost ground after
+all. A lane that has earned 128 KiB now goes at once.
+
 ## 2. Paced sources looked late
 
 With that alone the group never caught up. Each broker serves lanes in its own order, so a copy can come seconds before the others. Workers took that
@@ -50,6 +53,21 @@ This machine's disk has requests to spare, so `BenchmarkReplay` shows only the p
 |---|---|---|
 | Before | 476,000 and 484,000 | 57,000 and 52,000 |
 | After | 478,000 and 454,000 | 44,000 and 39,000 |
+
+## All three together
+
+One 32-core machine with one disk for all brokers, 100,000 events/s, 120 workers starting 5 s late, three alternating runs. Both sides are `da361ae`, one
+with the earlier delivery code. That is before the fix for hot lanes. Other tenants took 13 to 150 CPU seconds from each run.
+
+| | Before | After |
+|---|---|---|
+| Caught up in, s | never, 13.5, never | 21.2, 19.2, 16.7 |
+| Copies received for each event | 4.3, 4.3, 4.6 | 3.6, 3.5, 3.4 |
+| Spares tried | 5,316, 2,785, 4,798 | 1,888, 1,790, 1,159 |
+| Lanes lost by healthy workers | 9, 0, 227 | 16, 6, 0 |
+| Acknowledgements' p99, s | never, 2.0, never | never, never, 2.1 |
+
+So the group now gains steadily, but on that machine appends still suffered: 1.5 times the load is a floor, whatever it costs.
 
 ## Replay
 

@@ -83,9 +83,9 @@ func (a *account) debt() time.Duration {
 // park holds a subscription back until its member is out of debt.
 func (s *subscription) park() {
 	c, a := s.consumer, s.consumer.account
-	s.state, c.parked = held, append(c.parked, s)
-	if len(c.parked) == 1 {
-		a.waiting = append(a.waiting, c)
+	s.state, c.parked = parked, append(c.parked, s)
+	if !c.inLine {
+		c.inLine, a.waiting = true, append(a.waiting, c)
 	}
 	a.throttled = true
 	if !a.resuming {
@@ -94,17 +94,26 @@ func (s *subscription) park() {
 	}
 }
 
+// unpark lets a lane's owner spend what it has earned, or a hot lane would get no more than
+// the others and fall further behind.
+func (s *subscription) unpark() {
+	if c := s.consumer; s.state == parked && s.allowance.ample() && s.ownedIn(c.grants()) {
+		c.parked = slices.DeleteFunc(c.parked, func(other *subscription) bool { return other == s })
+		s.makeDue()
+	}
+}
+
 // resume serves the member's waiting consumers in turn, for as long as it can pay.
 func (a *account) resume() {
 	for len(a.waiting) > 0 && a.debt() == 0 {
 		var c *consumer
 		c, a.waiting = shift(a.waiting)
-		parked := c.parked
-		c.parked = nil
-		for _, s := range parked {
+		freed := c.parked
+		c.parked, c.inLine = nil, false
+		for _, s := range freed {
 			s.makeDue()
 		}
-		if len(parked) > 0 {
+		if len(freed) > 0 {
 			c.flush()
 		}
 	}
@@ -174,6 +183,9 @@ func (a *allowance) earn(run *lane.Run, cost uint64) {
 	}
 	a.earned += cost
 }
+
+// ample reports whether what was earned is worth a frame.
+func (a *allowance) ample() bool { return a.earned >= 8*frameCharge }
 
 // spend returns how much of a part is free, in a lane with that end. What is spent on old
 // events no longer covers new ones.

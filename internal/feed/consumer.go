@@ -30,6 +30,7 @@ type consumer struct {
 	due           []*subscription // may have something to send
 	cold          []*subscription // wait for a turn at the disk
 	parked        []*subscription // wait for their member's share
+	inLine        bool            // it is among its account's waiting
 	reading       int             // reads queued or running
 	stored        int             // reads done and not yet sent
 	refused       bool            // the last status said so

@@ -176,6 +176,7 @@ func (f *Feed) offer(run *lane.Run) {
 	f.pace.appended.bytes += cost
 	for _, s := range f.subscribers[run.Lane] {
 		s.allowance.earn(run, cost)
+		s.unpark()
 		s.wake()
 	}
 }

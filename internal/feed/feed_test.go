@@ -412,3 +412,24 @@ func TestAnOwnerThatIsBehindGainsOnItsLaneWithoutFloodingADelayedBroker(t *testi
 		t.Fatalf("it is at %d of %d, or still pays", p.lastPart().End, len(r.truth[0]))
 	}
 }
+
+func TestAHotLaneThatIsBehindLosesNoGroundWhileItsMemberFloods(t *testing.T) {
+	r := newRig(t, Config{Delayed: func() bool { return true }})
+	const behind = 40
+	p := r.worker()
+	for range behind {
+		r.append(100_000, 0)
+	}
+	r.RunFor(2 * time.Second) // so that paid traffic is at its least
+	for range 30 {
+		r.reader(1).subscribe(plenty, 0)
+	}
+	p.subscribe(plenty, 0)
+	for range 100 {
+		r.append(100_000, 0)
+		r.RunFor(10 * ms)
+	}
+	if lag := len(r.truth[0]) - int(p.lastPart().GetEnd()); lag > behind+2 {
+		t.Fatalf("it is now %d events behind", lag)
+	}
+}

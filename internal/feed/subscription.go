@@ -12,7 +12,8 @@ type progress uint8
 const (
 	resting progress = iota // at the lane's end, or out of credit
 	due                     // in its consumer's due queue
-	held                    // waiting for the disk, or for its member's share
+	held                    // waiting for the disk
+	parked                  // waiting for its member's share, or to earn enough
 )
 
 // subscription is one consumer's place in one lane.
@@ -72,10 +73,14 @@ func (s *subscription) serve(fr *frame) {
 		return
 	}
 	owned := s.ownedIn(fr.grants)
+	upTo := uint64(delivery.FrameCost)
 	if !owned || s.next < s.allowance.from {
 		if fr.inDebt {
-			s.park()
-			return
+			if !owned || !s.allowance.ample() {
+				s.park()
+				return
+			}
+			upTo = min(upTo, fr.cost+s.allowance.earned)
 		}
 		fr.paid = true
 	}
@@ -93,7 +98,7 @@ func (s *subscription) serve(fr *frame) {
 	}
 	head, _ := lanes.Head(s.lane)
 	first, before := s.next, fr.cost
-	if s.addPart(fr, head); owned {
+	if s.addPart(fr, head, upTo); owned {
 		fr.freeCost += s.allowance.spend(first, fr.cost-before, head.End)
 	}
 	switch {
@@ -111,8 +116,8 @@ func (s *subscription) serve(fr *frame) {
 	}
 }
 
-// addPart sends on from next, as far as memory, credit and the frame's room go.
-func (s *subscription) addPart(fr *frame, latest lane.Head) {
+// addPart sends on from next, as far as memory and credit go, until the frame costs upTo.
+func (s *subscription) addPart(fr *frame, latest lane.Head, upTo uint64) {
 	s.needs = 0
 	runs := []*lane.Run{s.stored}
 	if s.stored == nil {
@@ -124,7 +129,7 @@ func (s *subscription) addPart(fr *frame, latest lane.Head) {
 	before := runs[0].Head(int(s.next - runs[0].Before.End))
 	part := &wire.FeedPart{Lane: s.lane.Number, Subscription: s.id, Before: before.Chain[:]}
 	for _, run := range runs {
-		if !s.addEntries(fr, part, run.Entries[s.next-run.Before.End:]) {
+		if !s.addEntries(fr, part, run.Entries[s.next-run.Before.End:], upTo) {
 			break
 		}
 		s.forgetStored()
@@ -142,9 +147,9 @@ func (s *subscription) addPart(fr *frame, latest lane.Head) {
 }
 
 // addEntries reports whether it sent them all.
-func (s *subscription) addEntries(fr *frame, part *wire.FeedPart, entries []lane.Entry) bool {
+func (s *subscription) addEntries(fr *frame, part *wire.FeedPart, entries []lane.Entry, upTo uint64) bool {
 	for i := range entries {
-		if fr.cost >= delivery.FrameCost {
+		if fr.cost >= upTo {
 			return false
 		}
 		e := &entries[i]
