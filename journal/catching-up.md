@@ -47,6 +47,10 @@ A zone is now 512 KiB, and is read whole at its 16th excerpt. Each excerpt found
 first. So a crowd soon makes only large requests, a lone lane only small ones, and nobody can cause more than about 32 KiB of reading for an event. A reader
 keeps at most two zones, or 32 small requests, waiting.
 
+On virtual machines that cut what a replay of all lanes costs live events from a p99 of 1.4 s to 150 to 200 ms. But the lagging group still fell behind at
+400,000/s, with writes at 5 ms. The guess is that the page cache keeps growing into memory that was never touched, which is very slow there. So past 256 MiB
+a zone is now evicted once 65,536 excerpts have passed it by. Here that changed little: 468,000 and 454,000 events/s against 481,000 and 535,000.
+
 This machine's disk has requests to spare, so `BenchmarkReplay` shows only the price. Two runs each, in events a second:
 
 | | All lanes | One lane |

@@ -26,3 +26,6 @@ func (f *file) Allocate(size int64) error {
 
 // Prefetch leaves reading ahead to the kernel.
 func (f *file) Prefetch(_, _ int64) {}
+
+// Evict leaves its cache to the kernel.
+func (f *file) Evict(_, _ int64) {}

@@ -30,6 +30,10 @@ func (f *file) Prefetch(offset, length int64) {
 	_ = unix.Fadvise(f.fd, offset, length, unix.FADV_WILLNEED) // only a hint
 }
 
+func (f *file) Evict(offset, length int64) {
+	_ = unix.Fadvise(f.fd, offset, length, unix.FADV_DONTNEED) // only a hint
+}
+
 func (f *file) Sync() error {
 	return f.failed("sync", uninterrupted(func() error { return unix.Fdatasync(f.fd) }))
 }

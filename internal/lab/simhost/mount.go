@@ -218,6 +218,8 @@ func (f *file) resize(d *Disk, size int64) error {
 
 func (*file) Prefetch(_, _ int64) {}
 
+func (*file) Evict(_, _ int64) {}
+
 func (f *file) Sync() error {
 	return f.mount.change("sync", f.name, f.open(func(d *Disk) error {
 		err := d.startSync()

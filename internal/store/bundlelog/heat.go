@@ -21,6 +21,13 @@ const (
 	guessCost = 2 * warmReads
 	maxCredit = 512 * guessCost
 
+	// Beyond keptZones, one is evicted once idleReads excerpts have passed it by. Its pages are
+	// then used again, which in a virtual machine is far quicker than touching new ones.
+	keptZones = 512
+	idleReads = 1 << 16
+	// looksPerZone is how many are considered for that whenever another is read.
+	looksPerZone = 8
+
 	// leastHint is as much of one hint as every system heeds.
 	leastHint = 128 << 10
 )
@@ -32,42 +39,58 @@ type heat struct {
 	mu     sync.Mutex
 	slots  []heatSlot
 	credit int
+	reads  uint64 // of all zones
+	kept   []zone // that were read whole, next to be considered first
+	idle   []zone // to be evicted
+}
+
+type zone struct {
+	segment uint64
+	offset  int64
 }
 
 type heatSlot struct {
-	zone  uint32
-	reads uint16
-	whole bool // it was asked for
+	zone
+	lastRead uint64 // by heat.reads
+	reads    uint16
+	whole    bool // it was asked for
+	kept     bool
+}
+
+func (h *heat) slot(z zone) *heatSlot {
+	if h.slots == nil {
+		h.slots = make([]heatSlot, heatSlots)
+	}
+	return &h.slots[(z.segment*spread+uint64(z.offset/zoneSize))%heatSlots]
 }
 
 // prefetch asks the disk for an excerpt, and returns the work that this adds, in small requests.
 func (h *heat) prefetch(f disk.File, e *Excerpt) (work int) {
 	offset := e.offset()
-	switch was, is := h.touch(uint32(e.Place.Segment)*spread + uint32(offset/zoneSize)); {
+	z := zone{e.Place.Segment, offset - offset%zoneSize}
+	switch was, is := h.touch(z); {
 	case was:
 		return 0
 	case !is:
 		f.Prefetch(offset, int64(len(e.Into)))
 		return 1
 	}
-	for at, end := offset-offset%zoneSize, offset-offset%zoneSize+zoneSize; at < end; at += leastHint {
+	for at, end := z.offset, z.offset+zoneSize; at < end; at += leastHint {
 		f.Prefetch(at, end-at)
 	}
 	return warmReads
 }
 
 // touch counts a read, and reports whether the zone was asked for whole, and whether it is to be now.
-func (h *heat) touch(zone uint32) (was, is bool) {
+func (h *heat) touch(z zone) (was, is bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.slots == nil {
-		h.slots = make([]heatSlot, heatSlots)
+	slot := h.slot(z)
+	if slot.zone != z || slot.reads == coldReads {
+		*slot = heatSlot{zone: z, kept: slot.zone == z && slot.kept}
 	}
-	slot := &h.slots[zone%heatSlots]
-	if slot.zone != zone || slot.reads == coldReads {
-		*slot = heatSlot{zone: zone}
-	}
-	slot.reads++
+	h.reads++
+	slot.reads, slot.lastRead = slot.reads+1, h.reads
 	switch was = slot.whole; {
 	case was:
 		h.credit = min(h.credit+1, maxCredit)
@@ -76,5 +99,32 @@ func (h *heat) touch(zone uint32) (was, is bool) {
 	case h.credit >= guessCost:
 		slot.whole, h.credit = true, h.credit-guessCost
 	}
+	if slot.whole && !slot.kept {
+		slot.kept, h.kept = true, append(h.kept, z)
+		h.findIdle()
+	}
 	return was, slot.whole
+}
+
+func (h *heat) findIdle() {
+	for i := 0; i < looksPerZone && len(h.kept) > keptZones; i++ {
+		z := h.kept[0]
+		h.kept = h.kept[1:]
+		switch slot := h.slot(z); {
+		case slot.zone != z:
+			h.idle = append(h.idle, z)
+		case h.reads-slot.lastRead >= idleReads:
+			*slot, h.idle = heatSlot{}, append(h.idle, z)
+		default:
+			h.kept = append(h.kept, z)
+		}
+	}
+}
+
+// takeIdle returns the zones that the caller is to evict.
+func (h *heat) takeIdle() (idle []zone) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	idle, h.idle = h.idle, nil
+	return idle
 }

@@ -34,6 +34,15 @@ func readLanes(h *heat, segment uint64, lanes, zones int) (asked hints) {
 	return asked
 }
 
+func TestOnlyZonesThatAllLanesHavePassedAreEvicted(t *testing.T) {
+	const zones = 4096
+	var h heat
+	asked := readLanes(&h, 1, 200, zones)
+	if asked.zones != zones || len(h.kept) > 2*keptZones || len(h.kept)+len(h.takeIdle()) != zones {
+		t.Fatalf("%d zones were read, and %d are kept", asked.zones, len(h.kept))
+	}
+}
+
 func TestManyLanesReadWholeZonesAndALoneLaneOnlyItsEvents(t *testing.T) {
 	const zones = 2048
 	var h heat

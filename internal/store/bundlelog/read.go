@@ -59,6 +59,7 @@ func (e *Excerpt) offset() int64 { return int64(e.Place.Offset) + frameOverhead 
 // ReadExcerpts fills in excerpts through the page cache, and returns how many of the
 // first it filled before any error. It checks nothing.
 func (l *Log) ReadExcerpts(excerpts []Excerpt) (done int, err error) {
+	defer l.evictIdle()
 	for done < len(excerpts) && err == nil {
 		number, end := excerpts[done].Place.Segment, done
 		for end < len(excerpts) && excerpts[end].Place.Segment == number {
@@ -75,6 +76,18 @@ func (l *Log) ReadExcerpts(excerpts []Excerpt) (done int, err error) {
 		}))
 	}
 	return done, err
+}
+
+func (l *Log) evictIdle() {
+	for _, z := range l.heat.takeIdle() {
+		if seg, ok := l.series.Find(z.segment); ok {
+			// It is only a hint, and the next read reports any trouble with the file.
+			_ = disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
+				f.Evict(z.offset, zoneSize)
+				return nil
+			})
+		}
+	}
 }
 
 // aheadWork bounds what one caller has asked of the disk and not yet read, in small requests.
