@@ -50,3 +50,20 @@ machine at its best. Now brokers exchange their lateness, everyone goes by the m
 
 Followers allow the leader no time for its pause, so a hostile one gains nothing. I first bounded it by the delay of the leader's quorum. Two liars
 that looked slow only to the leader could then have it deposed, so the bound is from the f+1 fastest.
+
+## The version kept (`16f6e70`)
+
+| Multiple | 100,000/s | 150,000/s |
+|---|---|---|
+| 0 | 97 / 223, 88 / 251 | |
+| 500 (kept) | 102 / 261, 83 / 149, 70 / 117 | 110 / 655, 88 / 146 |
+| 1,500 | 79 / 137, 76 / 119 | 106 / 184 |
+
+The host was busy with other tenants during the first figure of each cell, and nearly idle only during the last ones for 0 and 500. 1,500 won
+its three pairs, but always ran second, and 500 did as well on the idle host. I kept the lower one, which does less harm if a separate machine
+ever passes the threshold. At 400,000/s on separate machines the shortage was zero.
+
+With 500, events of 100 B at 400,000/s had 97 / 174, and of 3 KB at 50,000/s 70 / 111. A burst from 75,000 to 150,000/s had 79 / 143.
+
+One machine still misses its goals: 40 ms at 100,000/s, 100 at 150,000/s, and holding 200,000/s, where a tenth was never acknowledged in time. With 510 clients
+that each check their own signatures, the pace that it can afford costs some 55 ms of waiting at worst.
