@@ -32,9 +32,10 @@ Counting showed as many small messages as frames. Each is a packet, and on those
 |---|---|---|
 | Statuses | Four a second to every consumer | On deliveries, or every 750 ms |
 | Heartbeats | Every 500 ms, for a lease of 2 s | Every 900 ms, for 2.4 s. An answer may still be 1.5 s late |
-| Commits, of 20 messages and 34 signature checks each | Every 500 ms | Every 800 ms. A kill repeats that many more events |
+| Commits, of 20 messages and 34 signature checks each | Every 500 ms | At most 400 a second from a group: every 750 ms with 300 workers |
 | Credit | For each 512 KiB of a lane | With receipts, or for each MiB |
 
+I first made it 800 ms for every group, and the figures below are of that. A kill repeats what is uncommitted, and with 14 workers that reached p99.
 A commit each second would have been cheaper still, but a broker's cache holds only 1.2 s of full load, and a new source must resend what is uncommitted.
 Rarer statuses made workers balance on loads from before they had subscribed, which a test caught. They now wait a second.
 

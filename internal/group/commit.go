@@ -20,8 +20,8 @@ const (
 // Each commit costs every broker f+2 signature checks, so a group with more than
 // workersAtFullPace commits less often.
 const (
-	fullPace          = 800 * time.Millisecond
-	workersAtFullPace = 320
+	fullPace          = 500 * time.Millisecond
+	workersAtFullPace = 200
 )
 
 func (g *group) commitInterval(env Env) int64 {

@@ -130,7 +130,7 @@ func TestLargeGroupsCommitLessOften(t *testing.T) {
 	for _, test := range []struct {
 		joins int
 		want  time.Duration
-	}{{300, 800 * time.Millisecond}, {100, time.Second}, {2600, time.Duration(f.config().StallAge / 4)}} {
+	}{{150, 500 * time.Millisecond}, {250, time.Second}, {2600, time.Duration(f.config().StallAge / 4)}} {
 		for i := range test.joins {
 			last = f.join(wire.MemberID(i % 7))
 		}
