@@ -36,10 +36,18 @@ work held the load average between 19 and 260, so only the direction means anyth
 | No added delay | 128, 210, 74, 35, 65 | 246, 543, 95, 119, 122 |
 | 20 ms added to every frame that a broker receives | 323, 279, 264, 213, 282 | 315, 264, 202, 166, 289 |
 
+**Separate machines in four sites**, 20 to 65 ms apart: the clearing scenario at 50,000 events/s, 14 s a run, `dd28bb6` and its parent in turn.
+
+| | One at a time | Four in flight |
+|---|---|---|
+| p50 / p99 | 182 / 256, 172 / 228 | 152 / 205, 151 / 210 |
+| A broker's packets a second, in and out | about 33,000 | about 43,000 |
+
 ## Why one at a time stays
 
-- Across sites pipelining is really better, by about 40 ms of 200 to 236. But one at a time is inside the 300 ms there, in simulation.
-- In one site, which is the main job, it can gain 2 ms at best. On a busy machine it lost all five pairs. My guess at the cause is that
+- Across sites pipelining is really better, by about 35 ms of 240, as the simulator said. But one at a time is inside the 300 ms there, and later work on
+  pacing brought it to 163 / 213 on the same machines.
+- In one site, which is the main job, it can gain 2 ms in simulation, and [on paper 3 to 7](reports-with-votes.md) at full load. On a busy machine it lost all five pairs. My guess at the cause is that
   each block costs every broker two syncs, a dozen signatures, an execution and a signed root, and it makes up to twice as many.
 - Finishing it is most of a second protocol. A leader change can replace a block that later ones were checked against, so either locks
   must form a chain or a block must stay valid after any predecessor. A rejoin must wait k more heights. A new configuration is no longer in
