@@ -136,7 +136,7 @@ func (s *Status) fault(b *BrokerStatus) (ProblemKind, string) {
 	case b.Behind.Duration > maxBehind:
 		return ProblemBehind, fmt.Sprintf("its last executed block is %v old", b.Behind.Round(time.Second))
 	case b.DiskLow:
-		return ProblemDisk, "its disk is full, or nearly"
+		return ProblemDisk, "its disk is full"
 	}
 	return "", ""
 }

@@ -69,7 +69,7 @@ type BrokerStatus struct {
 	DiskFree   int64  `json:"disk_free_bytes"`
 	DiskTotal  int64  `json:"disk_total_bytes"`
 	// Stored is the bytes that its payloads take, and DiskRoom how many more it can take
-	// before it refuses them. DiskLow is set when that is near.
+	// before it refuses them. DiskLow is set while it does.
 	Stored   int64 `json:"stored_bytes"`
 	DiskRoom int64 `json:"disk_room_bytes"`
 	DiskLow  bool  `json:"disk_low"`

@@ -68,7 +68,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no room for events, or nearly none"
+          summary: "{{ $labels.instance }} has no room for events"
           runbook: docs/monitoring.md#tallylogdiskfull
       - alert: TallylogHistoryNotFilling
         expr: tallylog_missing_blocks > 0 and tallylog_missing_blocks >= tallylog_missing_blocks offset 30m

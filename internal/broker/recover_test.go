@@ -68,6 +68,9 @@ func (l *loaded) expectWhole(id int) {
 	l.t.Helper()
 	height := l.status(0).Executed
 	l.Await("the history is whole", 2*time.Minute, func() bool { return l.status(id).Checkpoint > height && l.status(id).MissingBlocks == 0 })
+	// Idle relays send empty bundles, so only just after a checkpoint may none be loose.
+	height = l.status(id).Checkpoint
+	l.Await("the next checkpoint", 2*time.Minute, func() bool { return l.status(id).Checkpoint > height && l.status(id).MissingBlocks == 0 })
 	found, err := store.Inspect(l.Nodes[id].Disk, func(_, _ int) error { return nil })
 	if err != nil || len(found.Problems) > 0 || found.Events != int64(l.acked) || found.Loose > 0 {
 		l.t.Errorf("after %d events: %+v, %v", l.acked, found, err)

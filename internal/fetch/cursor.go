@@ -273,15 +273,10 @@ func (c *cursor) restart(old *track) {
 	t.headsOnly, t.outrunFrom = false, old.outrunFrom
 }
 
-// rewind subscribes at a source again. A worker goes back to its committed offset,
-// because a source vouches only for what it has itself delivered.
+// rewind subscribes at a source again.
 func (c *cursor) rewind(s *source) *track {
-	from := c.verified.End
-	if c.fetcher.cfg.Group != "" {
-		from = c.committed
-	}
 	c.removeTrack(s)
-	c.addTrackFrom(s, from)
+	c.addTrackFrom(s, c.resumeAt())
 	return c.trackOf(s)
 }
 

@@ -162,6 +162,7 @@ func (f *Fetcher) reinforce(missing int, now time.Time) {
 	for range missing {
 		s := f.spare(true)
 		if s == nil {
+			f.makeDo()
 			break
 		}
 		f.try(s)

@@ -65,9 +65,10 @@ type broker struct {
 	trust   *identity.Trust
 	feed    *feed.Feed
 	latest  feed.Block
-	cutOff  bool   // from the other brokers, so that it executes nothing
-	gap     bool   // its disk has nothing
-	start   uint64 // of every lane
+	cutOff  bool                               // from the other brokers, so that it executes nothing
+	gap     bool                               // its disk has nothing
+	start   uint64                             // of every lane
+	lacks   func(lane uint32, offset int) bool // if set, the holes in what its disk has
 }
 
 func newRig(t testing.TB, s setup) *rig {
@@ -175,15 +176,20 @@ type trimmed struct {
 func (t trimmed) Start(lane.ID) uint64 { return t.start }
 
 func (b *broker) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
-	if b.gap {
+	lacks := func(offset int) bool { return b.gap || b.lacks != nil && b.lacks(id.Number, offset) }
+	if lacks(int(from)) {
 		return lane.Run{}, errors.New("missing")
 	}
 	whole := lane.Run{Entries: b.rig.truth[id.Number]}
 	to := int(from)
-	for ; to < len(whole.Entries) && maxBytes > 0; to++ {
+	for ; to < len(whole.Entries) && maxBytes > 0 && !lacks(to); to++ {
 		maxBytes -= len(whole.Entries[to].Event)
 	}
 	return lane.Run{Lane: id, Before: whole.Head(int(from)), Entries: whole.Entries[from:to]}, nil
+}
+
+func (r *rig) hasHoles() bool {
+	return slices.ContainsFunc(r.brokers, func(b *broker) bool { return b.lacks != nil })
 }
 
 // append runs one block with so many events of a size in each lane.
@@ -285,8 +291,13 @@ func (c *consumer) commit(n uint32) {
 	}
 	c.vouching[n] = true
 	span, began := Span{n, c.committed[n], c.next[n]}, c.rig.world.Now()
-	c.Vouch([]Span{span}, func(vouchers []*wire.Signed) {
-		c.checkVouchers(span, vouchers)
+	c.Vouch([]Span{span}, func(v Vouched) {
+		if to, short := v.Short[n]; short {
+			if span.To = to; !c.rig.hasHoles() {
+				c.rig.t.Fatalf("the vouchers stop short, at %d", to)
+			}
+		}
+		c.checkVouchers(span, v.Vouchers)
 		c.vouchDelay = max(c.vouchDelay, c.rig.world.Now().Sub(began))
 		// A commit takes a while to be ordered, so a new source has something to fetch again.
 		c.loop.After(4*blockTime, func() {

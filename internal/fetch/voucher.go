@@ -15,10 +15,18 @@ type Span struct {
 	From, To uint64
 }
 
+// Vouched is the answer to Vouch.
+type Vouched struct {
+	Vouchers []*wire.Signed
+	// Short gives, by lane, the end of what they cover where that is less than was asked for.
+	Short map[uint32]uint64
+}
+
 // voucherRequest is one call of Vouch.
 type voucherRequest struct {
 	needs   []need
-	done    func([]*wire.Signed)
+	short   map[uint32]uint64 // by lane: where a span was cut
+	done    func(Vouched)
 	since   time.Time
 	overdue bool
 	asked   []bool // by broker
@@ -40,9 +48,10 @@ type ask struct {
 
 // Vouch gets vouchers from f+1 distinct brokers, each covering every span, and takes
 // as long as that needs. Spans must have been taken. It leaves out whatever is
-// committed or dropped meanwhile, so there may be no voucher at all.
-func (f *Fetcher) Vouch(spans []Span, done func([]*wire.Signed)) {
-	r := &voucherRequest{done: done, since: f.loop.Now(), asked: make([]bool, len(f.sources))}
+// committed or dropped meanwhile, so there may be no voucher at all. Where gaps in
+// brokers' histories leave no f+1 with all of it, it settles for less.
+func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
+	r := &voucherRequest{done: done, short: map[uint32]uint64{}, since: f.loop.Now(), asked: make([]bool, len(f.sources))}
 	for _, span := range spans {
 		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
 			r.needs = append(r.needs, need{c, min(span.To, c.verified.End)})
@@ -58,7 +67,7 @@ func (f *Fetcher) pursueVouchers() {
 	f.vouchers = slices.DeleteFunc(f.vouchers, func(r *voucherRequest) bool {
 		r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return n.cursor.stopped || n.to <= n.cursor.committed })
 		if len(r.needs) == 0 || len(r.got) >= f.witnesses() {
-			f.post(func() { r.done(r.got) })
+			f.post(func() { r.done(Vouched{r.got, r.short}) })
 			return true
 		}
 		f.pursue(r)

@@ -92,7 +92,7 @@ func (s scrape) disk(b *wire.BrokerStatus) {
 	s.add("disk_free_bytes", float64(b.DiskFree), "Free space on the data folder's disk.")
 	s.add("disk_size_bytes", float64(b.DiskTotal), "Size of that disk.")
 	s.add("disk_room_bytes", float64(b.DiskRoom), "Bytes that payloads can still take.")
-	s.add("disk_low", flag(b.DiskLow), "1 if payloads are refused, or soon will be.")
+	s.add("disk_low", flag(b.DiskLow), "1 if new payloads are refused.")
 	s.add("disk_full_in_seconds", fullIn, "When the room will be gone at the recent rate, or +Inf.")
 	s.add("stored_bytes", float64(b.StoredBytes), "Bytes that payloads take.")
 	s.add("missing_blocks", float64(b.MissingBlocks), "Blocks of kept history still to be fetched from peers.")

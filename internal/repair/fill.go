@@ -162,7 +162,7 @@ func (m *mending) put(downloads []*bundlesDownload) error {
 	for _, d := range downloads {
 		got = append(got, d.got...)
 	}
-	if m.cfg.Store.IsLow() {
+	if m.cfg.Store.IsFull() {
 		return store.ErrFull
 	}
 	if err := m.mender.Put(got); err != nil || m.steps%commitSteps != 0 {

@@ -60,10 +60,13 @@ func (k *keeper) round() {
 	}
 	passed := k.passed
 	k.fillBelow(math.MaxUint64, func(whole bool) {
-		if whole {
+		switch {
+		case whole:
 			k.pause = 0
 			k.sweep(passed)
-		} else {
+		case k.cfg.Store.IsFull():
+			k.pause = 0 // room may come at any moment, and new bundles would soon take it
+		default:
 			k.pause = min(max(2*k.pause, minRetry), maxRetry)
 			k.retry = k.cfg.Loop.Now().Add(k.pause)
 		}
@@ -84,7 +87,7 @@ func (k *keeper) fillBelow(height uint64, done func(whole bool)) {
 	var gap store.Gap
 	var found bool
 	k.onDisk(func() (err error) {
-		if gap, found, err = k.cfg.Store.NextGap(height); found && k.cfg.Store.IsLow() {
+		if gap, found, err = k.cfg.Store.NextGap(height); found && k.cfg.Store.IsFull() {
 			return store.ErrFull
 		}
 		return err

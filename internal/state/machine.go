@@ -77,7 +77,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 // retain says whether the block is a checkpoint, and if so lets old history go.
 func (m *Machine) retain(env group.Env, block *control.Block, out *Outcome) {
 	m.retention.count(block, out)
-	if out.Checkpoint = m.retention.due(env); out.Checkpoint {
+	if out.Checkpoint = m.retention.due(env, m.groups); out.Checkpoint {
 		if mark := m.retention.raise(env, m.groups); mark != nil {
 			m.lanes = m.lanes.withStarts(mark)
 		}

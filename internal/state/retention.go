@@ -52,7 +52,7 @@ func (r *retention) count(block *control.Block, out *Outcome) {
 }
 
 // due reports whether the block in hand is a checkpoint.
-func (r *retention) due(env group.Env) bool {
+func (r *retention) due(env group.Env, groups *group.Groups) bool {
 	settings := env.Cluster.Config.GetSettings()
 	period := min(max(settings.GetRetentionAge()/4, int64(time.Second)), int64(checkpointPeriod))
 	if r.latest == nil {
@@ -63,7 +63,14 @@ func (r *retention) due(env group.Env) bool {
 		bytes > settings.GetCheckpointBytes()/busyShare && age >= int64(busyPeriod) ||
 		r.entries >= checkpointEntries ||
 		env.Height-r.latest.GetHeight() >= checkpointBlocks ||
-		age >= period
+		age >= period ||
+		age >= int64(busyPeriod) && r.released(settings, groups)
+}
+
+// released reports whether history past the size is kept only for want of a checkpoint.
+// A full cluster takes no bytes, so it would otherwise stay full for a whole period.
+func (r *retention) released(settings *wire.Settings, groups *group.Groups) bool {
+	return len(r.marks) > 0 && r.latest.GetBytes()-r.marks[0].GetBytes() >= settings.GetRetentionBytes() && committedPast(groups, r.marks[0])
 }
 
 // mark notes that the block in hand is a checkpoint.

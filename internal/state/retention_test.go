@@ -123,3 +123,18 @@ func TestNothingUncommittedIsRemoved(t *testing.T) {
 		t.Errorf("with the group gone, the lane starts at %d", start)
 	}
 }
+
+func TestAQuietClusterDropsWhatAGroupHeldBackWithinASecond(t *testing.T) {
+	l := newLog(retain(24*time.Hour, 3000, 1000))
+	for range 10 {
+		l.Append(event(0, kilobyte))
+	}
+	ends := checkpoints(l)
+	if idle(l, 5*time.Second); len(ends) > 0 {
+		t.Fatalf("%d checkpoints while nothing could go", len(ends))
+	}
+	l.Execute(nil, l.Change(noGroups)...)
+	if start := idle(l, 5*time.Second).Lanes.Start(laneID(0)); start < 6 || len(ends) != 1 {
+		t.Errorf("the lane starts at %d after %d checkpoints, want one that keeps about 3 kB", start, len(ends))
+	}
+}

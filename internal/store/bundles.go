@@ -16,6 +16,15 @@ const recentChapters = 8
 type Bundles struct {
 	*bundlelog.Log
 	shelf *shelf
+	low   func() bool
+}
+
+// Append is the log's, but leaves the last of the room for mending.
+func (b *Bundles) Append(bundles []*batch.Bundle) error {
+	if b.low() {
+		return ErrFull
+	}
+	return b.Log.Append(bundles)
 }
 
 // Read returns a bundle that is loose or recently filed, or ErrMissing or ErrDamaged.

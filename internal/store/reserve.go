@@ -37,7 +37,9 @@ func (s space) reserved() int64 { return min(s.total/4, maxReserve) }
 // room is the free bytes beyond the reserve.
 func (s space) room() int64 { return s.free - s.reserved() }
 
-func (s space) low(reusable int64) bool { return s.room()+reusable < s.reserved()/4 }
+// forNew is the room that new bundles may take. The rest is for mending gaps, which may be
+// all that keeps a group from committing, and so retention from freeing anything.
+func (s space) forNew() int64 { return s.room() - s.reserved()/2 }
 
 func (r *reserve) measure() (s space, err error) {
 	if s.free, s.total, err = r.Space(); err == nil {

@@ -136,7 +136,7 @@ func load(folder disk.FS, names []string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Bundles = &Bundles{log, s.shelf}
+	s.Bundles = &Bundles{log, s.shelf, s.IsLow}
 	s.History = &History{bundles: log, shelf: s.shelf, open: chapter.NewDraft(summary)}
 	s.History.floor.Store(stored.GetFloor())
 	s.scrub.done.Store(stored.GetScrubbed())

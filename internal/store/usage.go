@@ -1,12 +1,14 @@
 package store
 
+import "github.com/tallyway/tallylog/internal/store/bundlelog"
+
 // Usage is the state of a data folder, for operators.
 type Usage struct {
 	// Free and Total are the bytes of the whole disk, as of the last Tend.
 	Free, Total int64
-	// Room is the bytes that bundles can still take, and Bundles those that they have.
+	// Room is the bytes that new bundles can still take, and Bundles those that they have.
 	Room, Bundles int64
-	// Low is set once there is too little room to fill in history. Bundles are refused soon after.
+	// Low is set while new bundles are refused.
 	Low bool
 	// MissingBlocks counts the blocks of kept history whose chapters lack anything.
 	MissingBlocks uint64
@@ -18,9 +20,9 @@ type Usage struct {
 // Usage does not block.
 func (s *Store) Usage() Usage {
 	space := s.reserve.lastSeen()
-	used, released := s.Bundles.Bytes()
+	used, _ := s.Bundles.Bytes()
 	return Usage{
-		Free: space.free, Total: space.total, Room: max(space.room()+released, 0), Bundles: used, Low: space.low(released),
+		Free: space.free, Total: space.total, Room: max(s.roomForNew(), 0), Bundles: used, Low: s.IsLow(),
 		MissingBlocks: s.missingBlocks(),
 		Scrubbed:      s.scrub.done.Load(), ScrubPasses: s.scrub.passes.Load(),
 	}
@@ -35,7 +37,11 @@ func (s *Store) missingBlocks() (blocks uint64) {
 }
 
 // IsLow is Usage().Low, at less cost.
-func (s *Store) IsLow() bool {
-	_, released := s.Bundles.Bytes()
-	return s.reserve.lastSeen().low(released)
+func (s *Store) IsLow() bool { return s.roomForNew() < 0 }
+
+func (s *Store) roomForNew() int64 { return s.reserve.lastSeen().forNew() + s.Bundles.Spare() }
+
+// IsFull reports whether there is too little room even to mend history.
+func (s *Store) IsFull() bool {
+	return s.reserve.lastSeen().room()+s.Bundles.Spare() < bundlelog.MinSegment
 }

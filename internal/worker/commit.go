@@ -101,7 +101,14 @@ func (s *session) vouch(c *commit) {
 		s.submit(c, nil)
 		return
 	}
-	s.fetcher.Vouch(spans, func(vouchers []*wire.Signed) { s.submit(c, vouchers) })
+	s.fetcher.Vouch(spans, func(v fetch.Vouched) {
+		for _, entry := range c.entries {
+			if to, short := v.Short[entry.Lane]; short {
+				cut(entry, to)
+			}
+		}
+		s.submit(c, v.Vouchers)
+	})
 }
 
 func (s *session) submit(c *commit, vouchers []*wire.Signed) {

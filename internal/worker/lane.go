@@ -102,9 +102,15 @@ func (l *Lane) entry() *wire.LaneCommit {
 		Rejections: slices.Clone(l.rejections[:min(len(l.rejections), group.MaxRejections)]), Trouble: l.trouble,
 	}
 	if len(l.rejections) > group.MaxRejections {
-		c.Offset, c.Release = l.rejections[group.MaxRejections].Offset, false
+		cut(c, l.rejections[group.MaxRejections].Offset)
 	}
 	return c
+}
+
+// cut leaves all from an offset on, and any release, to a later commit.
+func cut(c *wire.LaneCommit, offset uint64) {
+	c.Offset, c.Release = offset, false
+	c.Rejections = slices.DeleteFunc(c.Rejections, func(r *wire.Rejection) bool { return r.Offset >= offset })
 }
 
 func (l *Lane) accepted(c *wire.LaneCommit) {

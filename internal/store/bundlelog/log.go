@@ -177,3 +177,12 @@ func (l *Log) Shed() (bool, error) { return l.series.Shed() }
 
 // Bytes returns the size of the segments in use, and of those that wait to be used again.
 func (l *Log) Bytes() (used, released int64) { return l.series.Bytes() }
+
+// Spare returns the bytes of segments that can be written: released ones, and what lies past the tail.
+func (l *Log) Spare() int64 {
+	l.mu.Lock()
+	tail := l.tail
+	l.mu.Unlock()
+	_, released := l.series.Bytes()
+	return released + l.series.Beyond(tail.Segment, int64(tail.Offset))
+}

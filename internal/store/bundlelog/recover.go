@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	minSegment = 1 << 20
+	// MinSegment is the least by which the log grows.
+	MinSegment = 1 << 20
 	maxSegment = 1 << 30
+	// One kept bundle holds a whole segment, so it must take many to fill a disk.
+	fewestSegments = 32
 	// maxBlindScan bounds what is read when every checkpoint has been lost.
 	maxBlindScan = 4 << 30
 	// maxWarm bounds the scanned bundles that are kept in memory.
@@ -36,9 +39,14 @@ type Config struct {
 
 // Open reads only the frames that were written after the manifest. It changes no file.
 func Open(cfg Config) (*Log, error) {
+	_, diskSize, err := cfg.FS.Space()
+	if err != nil {
+		return nil, err
+	}
+	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
 	l := &Log{fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
 	l.series = segment.Open(segment.Config{
-		FS: cfg.FS, Kind: "bundles", MinSize: minSegment, MaxSize: maxSegment, Shape: disk.File.Allocate, Fits: cfg.Fits,
+		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, Shape: disk.File.Allocate, Fits: cfg.Fits,
 	}, cfg.Names)
 	l.restore(cfg.Manifest)
 	from := l.tail

@@ -107,6 +107,20 @@ func (s *Series) Bytes() (used, released int64) {
 	return s.used, released
 }
 
+// Beyond returns the bytes of the files that lie past an offset in one of them.
+func (s *Series) Beyond(number uint64, offset int64) (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first, found := s.search(number)
+	for _, seg := range s.files[first:] {
+		bytes += seg.Size
+	}
+	if found {
+		bytes -= offset
+	}
+	return bytes
+}
+
 // Find returns the file with a number, unless it was released or lost.
 func (s *Series) Find(number uint64) (Segment, bool) {
 	s.mu.Lock()

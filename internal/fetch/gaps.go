@@ -1,0 +1,72 @@
+package fetch
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// Full brokers cannot mend the gaps in their histories until a group's commits free some room.
+// Each event is held by f+1 honest brokers, but no f+1 need hold a whole range. So a
+// consumer goes in steps: up to the next gap, and then on with the brokers that stopped before it.
+
+// resumeAt is where a new track starts. A worker goes back to its committed offset,
+// because a source vouches only for what it has itself delivered.
+func (c *cursor) resumeAt() uint64 {
+	if c.fetcher.cfg.Group != "" {
+		return c.committed
+	}
+	return c.verified.End
+}
+
+// makeDo is for when something is held up, and there is no other broker to ask.
+func (f *Fetcher) makeDo() {
+	for _, c := range f.cursors {
+		c.passGaps()
+	}
+	for _, r := range f.vouchers {
+		if r.overdue {
+			r.settleForLess(f.loop.Rand())
+		}
+	}
+}
+
+// passGaps asks sources that are stuck at an event that is no longer needed to go on past it.
+// All must then send bytes, since one source's heads may lie beyond another's gap.
+func (c *cursor) passGaps() {
+	if !slices.ContainsFunc(c.tracks, func(t *track) bool { return t.denied }) {
+		return
+	}
+	for _, t := range slices.Clone(c.tracks) {
+		if t.headsOnly || t.denied && t.known < c.resumeAt() {
+			c.restart(t)
+		}
+	}
+}
+
+// settleForLess cuts a request down until every source that has its first events can vouch for it.
+func (r *voucherRequest) settleForLess(random *rand.Rand) {
+	oneLane := false
+	for i := range r.needs {
+		n := &r.needs[i]
+		for _, t := range n.cursor.tracks {
+			switch {
+			case !t.denied || !t.coversUncommitted() || t.shown.to >= n.to:
+			case t.shown.to > n.cursor.committed:
+				r.cut(n, t.shown.to)
+			default:
+				oneLane = true // another lane may need this source
+			}
+		}
+	}
+	if !oneLane {
+		return
+	}
+	kept := random.IntN(len(r.needs))
+	for i := range r.needs {
+		if n := &r.needs[i]; i != kept {
+			r.cut(n, n.cursor.committed)
+		}
+	}
+}
+
+func (r *voucherRequest) cut(n *need, to uint64) { n.to, r.short[n.cursor.number] = to, to }

@@ -1,0 +1,54 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// riddle leaves each run of ten events with three of the first five brokers, and none with the last two.
+func riddle(r *rig) {
+	for id, b := range r.brokers {
+		b.lacks = func(lane uint32, offset int) bool { return id >= 5 || (id+int(lane)+offset/10)%5 < 2 }
+	}
+}
+
+func TestALaneIsReadThoughNoThreeBrokersHaveAllOfIt(t *testing.T) {
+	bothCopies(t, func(t *testing.T, copies wire.Copies) {
+		for _, worker := range []wire.WorkerID{0, 1} {
+			r := newRig(t, setup{cacheBytes: 1, copies: copies})
+			r.append(60, 100, 0, 1)
+			r.idle(3 * time.Second)
+			riddle(r)
+			c := r.consume(worker, 0, 1)
+			for range 30 {
+				r.idle(time.Second)
+			}
+			c.mustCatchUp(time.Second)
+		}
+	})
+}
+
+func TestLanesThatNoThreeBrokersShareAreVouchedForOneAtATime(t *testing.T) {
+	r := newRig(t, setup{cacheBytes: 1})
+	r.append(5, 100, 0)
+	r.append(8, 100, 1)
+	r.idle(3 * time.Second)
+	riddle(r)
+	c := r.consume(1, 0, 1)
+	c.vouching[0], c.vouching[1] = true, true
+	r.idle(5 * time.Second)
+	var got Vouched
+	spans := []Span{{0, 0, 5}, {1, 0, 8}}
+	c.Vouch(spans, func(v Vouched) { got = v })
+	r.idle(10 * time.Second)
+	if len(got.Short) != 1 || got.Short[0]+got.Short[1] != 0 {
+		t.Fatalf("the spans were cut to %v, want all of one lane left out", got.Short)
+	}
+	for _, span := range spans {
+		if _, short := got.Short[span.Lane]; !short {
+			c.checkVouchers(span, got.Vouchers)
+		}
+	}
+}
