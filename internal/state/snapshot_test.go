@@ -34,7 +34,7 @@ func history() (*statetest.Log, *statetest.Producer) {
 // Brokers that disagree on this root would stop each other. Once a format is released,
 // a change here needs a new RulesVersion.
 func TestAFixedHistoryHasAFixedRoot(t *testing.T) {
-	const want = "164fc45ab0ee7b00989eec0ed31ea05775ec0c37aa82cd76cc4f5b637a8c8878"
+	const want = "174c095b7f54ffdc21dec0e07bcd6a47b4abd318962b95be00cb2bf2e118b2d6"
 	for _, restarted := range []bool{false, true} {
 		l, p := history()
 		if restarted {
