@@ -94,3 +94,10 @@ ext4 discards at its commits instead, so the gain there is unknown.
 
 The allocation profile showed 391 MB of aligned buffers for 3.8 GB written. I took that for `sync.Pool` dropping the write buffer, and the log now
 keeps one for good: 21 MB.
+
+## A long run
+
+Four brokers ran for 20 minutes at 8,000 events/s with churn, with a checkpoint every 8 MiB and 1 GiB kept, so about 1,200 chapters came and went.
+One broker's resident memory was 311 MB after two minutes, 346 after eleven and 352 at the end. Its live heap was then 70 MB beside the collector's
+floor, and 7 MB of that was the profiler's. Open files stayed near 138 and threads at 19. CPU a minute was between 70 and 134 s with no upward
+trend, moving with the other work on the machine. This is the turnover of 12 minutes at full load, but not its rate.
