@@ -39,6 +39,9 @@ In the runs of [turns by height](turns-by-height.md), for 300 workers and 15 s:
 So on a machine short of processors the shorter patience tries more spares and gains nothing: there every broker pauses together. With 14 workers at
 4,000/s and two liars that forge, withhold, deny or drip, the longest stall was 43 and 60 ms, and handoffs' p99 53 and 81 ms (one run each).
 
+On virtual machines, where brokers pause one at a time, less patience did win. With 5 ms and a tick and a half, in place of 20, p99 at 400,000/s was 101 against
+110 to 123 ms and 100 against 107, and the longest stall 80 to 104 against 102 to 203 ms. It now is that, but 20 ms at least.
+
 ## Coming back
 
 On virtual machines brokers sent between 81 and 324 MB/s. The third row above suggests why: any broker is late now and then, each time its workers

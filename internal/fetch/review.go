@@ -10,7 +10,9 @@ import (
 
 const (
 	// basePatience is how long a source may trail the first, beyond what pacing explains.
-	basePatience = 20 * time.Millisecond
+	basePatience = 5 * time.Millisecond
+	// minPatience allows for disks and schedulers where the tick is short.
+	minPatience = 20 * time.Millisecond
 	// lagMargin is the lag, beyond a tick, that makes it worth trying another source.
 	lagMargin = 4 * time.Millisecond
 	// urgentGap is the least time between adding spares after a dispute or denial.
@@ -32,10 +34,11 @@ func (f *Fetcher) typicalTick() time.Duration {
 }
 
 func (f *Fetcher) patience() time.Duration {
-	return (basePatience + f.choice.tick*3/2) << f.choice.wariness
+	return max(basePatience+f.choice.tick*3/2, minPatience) << f.choice.wariness
 }
 
-func (f *Fetcher) voucherPatience() time.Duration { return 2 * f.patience() }
+// voucherPatience grows faster with wariness, since it must cover a round trip however long.
+func (f *Fetcher) voucherPatience() time.Duration { return 2 * f.patience() << f.choice.wariness }
 
 // best is the least lag and fewest lapses among the active sources. Where a busy
 // machine or network makes every source look late, none is to blame.
