@@ -47,10 +47,10 @@ func (c *consumer) admit() bool {
 	return false
 }
 
-// survey sends a status if no delivery has carried one for so many surveys, or if the
+// survey sends a status if no delivery has carried one for so many periods, or if the
 // consumer's admission has changed.
-func (c *consumer) survey(turns uint64) {
-	if c.hello != nil && (c.feed.surveys >= c.toldAt+turns || c.refused != (c.refusal() != nil)) {
+func (c *consumer) survey(periods uint64) {
+	if c.hello != nil && (c.feed.surveys >= c.toldAt+periods || c.refused != (c.refusal() != nil)) {
 		c.sendStatus()
 	}
 }

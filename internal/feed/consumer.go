@@ -37,9 +37,8 @@ type consumer struct {
 	toldAt        uint64          // the count of surveys at that status
 	limitedUntil  time.Time
 	lastSent      time.Time
-	owner         bool       // it had lanes of its own then
-	turn          loop.Timer // nil unless a flush is coming
-	turnAt        time.Time
+	owner         bool        // it had lanes of its own then
+	turn          *loop.Alarm // for the next flush
 }
 
 func (f *Feed) accept(conn transport.Conn) transport.Handler {
@@ -51,6 +50,7 @@ func (f *Feed) accept(conn transport.Conn) transport.Handler {
 		number:        f.cfg.Loop.Rand().Uint64(),
 		subscriptions: make(map[uint32]*subscription),
 	}
+	c.turn = loop.NewAlarm(f.cfg.Loop, c.flush)
 	f.consumers = append(f.consumers, c)
 	c.account.calls.Add(conn)
 	var hello *wire.FeedHello // the receiving side's own copy, as it runs off the loop
@@ -205,7 +205,7 @@ func (c *consumer) wakeAll() {
 
 func (c *consumer) closed(error) {
 	c.dropAll()
-	c.cancelTurn()
+	c.turn.Stop()
 	c.account.calls.Remove(c.conn)
 	if id := wire.WorkerID(c.hello.GetWorker()); c.feed.workers[id] == c {
 		delete(c.feed.workers, id)

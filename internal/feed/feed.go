@@ -26,8 +26,8 @@ const (
 	// A status that no delivery carries is a message of its own, so every statusesPerSurvey
 	// consumers make those one period rarer.
 	statusesPerSurvey = 32
-	// maxStatusTurns keeps a status within the second after which a consumer thinks a broker stale.
-	maxStatusTurns = 3
+	// maxStatusPeriods keeps a status within the second after which a consumer thinks a broker stale.
+	maxStatusPeriods = 3
 )
 
 // History is the broker's disk. Its calls block.
@@ -186,8 +186,8 @@ func (f *Feed) survey() {
 	f.pace.measure(f.consumers, f.cfg.Loop.Now())
 	f.shareSpare()
 	f.surveys++
-	turns := uint64(min(1+len(f.consumers)/statusesPerSurvey, maxStatusTurns))
+	periods := uint64(min(1+len(f.consumers)/statusesPerSurvey, maxStatusPeriods))
 	for _, c := range f.consumers {
-		c.survey(turns)
+		c.survey(periods)
 	}
 }

@@ -365,7 +365,7 @@ func TestEveryBlockIsSentUnlessThatTakesTooManyFrames(t *testing.T) {
 func TestAmongManyConsumersStatusesRideOnDeliveriesOrComeRarely(t *testing.T) {
 	r := newRig(t, Config{})
 	busy, quiet := r.reader(1), r.reader(1)
-	for range statusesPerSurvey * maxStatusTurns {
+	for range statusesPerSurvey * maxStatusPeriods {
 		r.reader(2)
 	}
 	busy.subscribe(plenty, 0)

@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"time"
-
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -47,33 +45,20 @@ func (c *consumer) awaitTurn() {
 	switch wait, now := c.feed.pace.until(c.number, c.feed.block.Height); {
 	case wait < minWait:
 		c.flush()
-	case c.turn == nil || now && c.feed.cfg.Loop.Now().Add(wait).Before(c.turnAt):
-		c.flushIn(wait)
+	case now || !c.turn.IsSet():
+		c.turn.Within(wait)
 	}
 }
 
 // flushSoon is for what became due between blocks.
 func (c *consumer) flushSoon() {
-	if c.turn == nil {
-		c.flushIn(max(c.feed.pace.spread, minWait))
-	}
-}
-
-func (c *consumer) flushIn(wait time.Duration) {
-	c.cancelTurn()
-	l := c.feed.cfg.Loop
-	c.turn, c.turnAt = l.After(wait, c.flush), l.Now().Add(wait)
-}
-
-func (c *consumer) cancelTurn() {
-	if c.turn != nil {
-		c.turn.Stop()
-		c.turn = nil
+	if !c.turn.IsSet() {
+		c.turn.Within(max(c.feed.pace.spread, minWait))
 	}
 }
 
 func (c *consumer) flush() {
-	c.cancelTurn()
+	c.turn.Stop()
 	if !c.admit() {
 		return
 	}

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"math"
+
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -87,7 +89,7 @@ func (s *subscription) serve(fr *frame) {
 	if start := lanes.Start(s.lane); s.next < start {
 		fr.notice(s).Reason = &wire.FeedNotice_Trimmed{Trimmed: start}
 		s.forgetStored()
-		s.needs = ^uint64(0) // no credit wakes it again
+		s.needs = math.MaxUint64 // no credit wakes it again
 		s.rest()
 		return
 	}

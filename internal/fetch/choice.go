@@ -33,8 +33,7 @@ type choice struct {
 	addedAt  time.Time
 	wariness int // doubles patience, after trials that found nothing wrong
 	easedAt  time.Time
-	review   loop.Timer // nil when none is coming
-	reviewAt time.Time
+	review   *loop.Alarm
 
 	backlogAt time.Time // when old events were last verified
 
@@ -43,6 +42,7 @@ type choice struct {
 }
 
 func (f *Fetcher) startChoosing() {
+	f.choice.review = loop.NewAlarm(f.loop, f.unlessClosed(f.review))
 	// Worker ids are consecutive, so a group spreads evenly with no coordination.
 	first := cmp.Or(uint64(f.cfg.Worker), uint64(f.loop.Rand().Uint32()))
 	for i := range uint64(f.witnesses()) {
@@ -171,8 +171,7 @@ func (f *Fetcher) crowded(s *source) bool {
 	for i, other := range f.sources {
 		loads[i] = other.status.GetLoad()
 	}
-	slices.Sort(loads)
-	return s.status.Load > busyLoad && float64(s.status.Load) > 1.25*float64(loads[len(loads)/2])
+	return s.status.Load > busyLoad && float64(s.status.Load) > 1.25*float64(quorum.Median(loads))
 }
 
 // markStale finds brokers that have not reached a height that an honest one had a second

@@ -151,9 +151,7 @@ func (f *Fetcher) Close() {
 // post runs a function later on the loop, unless the fetcher has closed by then.
 func (f *Fetcher) post(run func()) { f.loop.Post(f.unlessClosed(run)) }
 
-func (f *Fetcher) after(d time.Duration, run func()) loop.Timer {
-	return f.loop.After(d, f.unlessClosed(run))
-}
+func (f *Fetcher) after(d time.Duration, run func()) { f.loop.After(d, f.unlessClosed(run)) }
 
 func (f *Fetcher) unlessClosed(run func()) func() {
 	return func() {

@@ -23,8 +23,8 @@ type part struct {
 	head     lane.Head
 	before   proof.Hash
 	events   []byte
-	// crowded events are the lesser part of their frame, which keeping them would keep too.
-	crowded bool
+	// minor events are the lesser part of their frame, which keeping them would keep too.
+	minor bool
 }
 
 func (p *part) count() uint64 { return uint64(len(p.Origins) / delivery.OriginSize) }
@@ -55,7 +55,7 @@ func openFrame(c *identity.Cluster, topic wire.TopicID, from wire.MemberID, down
 		if rest, err = p.open(root, lane.ID{Topic: topic, Number: m.Lane}, rest); err != nil {
 			return nil, err
 		}
-		p.crowded = 2*len(p.events) < len(body)
+		p.minor = 2*len(p.events) < len(body)
 	}
 	return fr, nil
 }

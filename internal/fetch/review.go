@@ -63,16 +63,7 @@ func (f *Fetcher) reviewSoon() { f.reviewIn(f.patience()) }
 func (f *Fetcher) reviewUrgently() { f.reviewIn(urgentGap - f.loop.Now().Sub(f.choice.addedAt)) }
 
 func (f *Fetcher) reviewIn(wait time.Duration) {
-	c := &f.choice
-	wait = min(max(wait, 0), f.patience())
-	at := f.loop.Now().Add(wait)
-	if c.review != nil {
-		if !at.Before(c.reviewAt) {
-			return
-		}
-		c.review.Stop()
-	}
-	c.review, c.reviewAt = f.after(wait, f.review), at
+	f.choice.review.Within(min(max(wait, 0), f.patience()))
 }
 
 // holdup is what keeps a lane or a commit from going on.
@@ -100,7 +91,6 @@ func waited(d, patience time.Duration, missing int) holdup {
 // review adds spares while something is held up, and then drops the sources that did
 // worst. It blames nobody for a holdup itself, because a liar can fake one.
 func (f *Fetcher) review() {
-	f.choice.review = nil
 	now := f.loop.Now()
 	var h holdup
 	for _, c := range f.cursors {

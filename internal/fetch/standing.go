@@ -1,6 +1,10 @@
 package fetch
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/loop"
+)
 
 const (
 	// Any broker is late now and then. Were it left for long, the others would carry its load.
@@ -65,7 +69,7 @@ func (s *standing) shun(now time.Time, least time.Duration) {
 	if now.Sub(s.beganAt) > shunForgiven*s.shunFor {
 		s.shunFor = 0
 	}
-	s.shunFor = min(max(2*s.shunFor, least), maxShun)
+	s.shunFor = loop.Backoff(s.shunFor, least, maxShun)
 	s.shunnedUntil = now.Add(s.shunFor)
 }
 

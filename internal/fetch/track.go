@@ -131,7 +131,7 @@ func (t *track) addMark(m mark) {
 // hashEvents follows the part's events, and returns the head that they lead to.
 func (t *track) hashEvents(p *part) lane.Head {
 	c, head := t.cursor, t.claimed
-	rest, own := p.events, !p.crowded
+	rest, own := p.events, !p.minor
 	var late entry
 	for origins := p.Origins; len(origins) > 0; origins = origins[delivery.OriginSize:] {
 		origin := delivery.Origin(origins)

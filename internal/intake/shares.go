@@ -120,15 +120,15 @@ func paces(budget float64, busy []float64) []time.Duration {
 		producers += n
 	}
 	even := max(minPace, seconds(producers/budget))
-	wanted := fit(budget, busy, slices.Repeat([]time.Duration{min(even, goodPace)}, len(busy)))
+	wanted := lengthen(budget, busy, slices.Repeat([]time.Duration{min(even, goodPace)}, len(busy)))
 	for i, pace := range wanted {
 		wanted[i] = min(even, pace+2*max(pace-slowPace, 0))
 	}
-	return fit(budget, busy, wanted)
+	return lengthen(budget, busy, wanted)
 }
 
-// fit lengthens the wanted paces of the members that would take most of the budget.
-func fit(budget float64, busy []float64, wanted []time.Duration) []time.Duration {
+// lengthen raises the wanted paces of the members that would take most of the budget.
+func lengthen(budget float64, busy []float64, wanted []time.Duration) []time.Duration {
 	demands := make([]float64, len(busy))
 	for i := range demands {
 		demands[i] = busy[i] / wanted[i].Seconds()

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -91,7 +92,7 @@ func (ss *streams) follow(view control.Streams) {
 	}
 	for _, id := range ss.ids {
 		if view.Closed(id) {
-			ss.dropBelow(ss.open[id], ^uint64(0), closed)
+			ss.dropBelow(ss.open[id], math.MaxUint64, closed)
 			delete(ss.open, id)
 		}
 	}

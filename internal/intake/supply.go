@@ -1,8 +1,6 @@
 package intake
 
 import (
-	"golang.org/x/time/rate"
-
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/fair"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -20,19 +18,18 @@ const (
 
 // supplier answers one peer's pulls.
 type supplier struct {
-	cfg       *Config
-	writer    *writer
-	conn      transport.Conn
-	valve     *fair.Valve
-	allowance *rate.Limiter
-	asks      []*wire.Pull
-	reading   int
+	cfg     *Config
+	writer  *writer
+	conn    transport.Conn
+	meter   fair.Meter
+	asks    []*wire.Pull
+	reading int
 }
 
 func servePulls(cfg *Config, w *writer) {
 	suppliers := make([]*supplier, cfg.Trust.Cluster().Size())
 	for i := range suppliers {
-		suppliers[i] = &supplier{cfg: cfg, writer: w, valve: fair.NewValve(cfg.Loop), allowance: rate.NewLimiter(supplyRate, maxSupplyQueue/2)}
+		suppliers[i] = &supplier{cfg: cfg, writer: w, meter: fair.NewMeter(cfg.Loop, supplyRate, maxSupplyQueue/2)}
 	}
 	cfg.Network.Serve(cfg.Loop, PullChannel, func(c transport.Conn) transport.Handler {
 		return suppliers[c.Peer().Member].open(c)
@@ -44,13 +41,13 @@ func (s *supplier) open(c transport.Conn) transport.Handler {
 		s.conn.Close()
 	}
 	s.conn, s.asks = c, nil
-	s.valve.Add(c)
+	s.meter.Add(c)
 	return transport.Handler{
 		Receive: transport.Decoding(func(m *wire.Pull, _ []byte) (func(), error) {
 			_, err := pulledRef(m)
 			return func() { s.ask(c, m) }, err
 		}),
-		Closed: func(error) { s.valve.Remove(c) },
+		Closed: func(error) { s.meter.Remove(c) },
 	}
 }
 
@@ -93,5 +90,5 @@ func (s *supplier) read(c transport.Conn, m *wire.Pull, ref batch.Ref) {
 
 func (s *supplier) answer(c transport.Conn, m *wire.Pull, bytes []byte) {
 	transport.Send(c, m, bytes)
-	s.valve.Charge(s.allowance, askCost+len(bytes))
+	s.meter.Charge(askCost + len(bytes))
 }

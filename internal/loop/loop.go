@@ -56,6 +56,9 @@ type ticker struct{ next Timer }
 
 func (t *ticker) Stop() { t.next.Stop() }
 
+// Backoff returns the pause that follows the last one, which is zero at first.
+func Backoff(last, least, most time.Duration) time.Duration { return min(max(2*last, least), most) }
+
 // Random returns n random bytes. Call it on l.
 func Random(l Loop, n int) []byte {
 	b := make([]byte, n)

@@ -82,7 +82,7 @@ func (p *Presence) Executed(block *state.Executed) {
 			p.refresh()
 		}
 		if silent := p.silence.accuse(cluster, workers); len(silent) > 0 {
-			p.state(cluster, &wire.Silence{Time: blockTime, Workers: silent})
+			p.submit(cluster, &wire.Silence{Time: blockTime, Workers: silent})
 		}
 	})
 }
@@ -140,8 +140,8 @@ func (p *Presence) update(c *caller) {
 	}
 }
 
-// state submits a statement of silence.
-func (p *Presence) state(cluster *identity.Cluster, statement *wire.Silence) {
+// submit signs a statement of silence, and hands it to agreement.
+func (p *Presence) submit(cluster *identity.Cluster, statement *wire.Silence) {
 	request, err := p.config.Credential.SignRequest(cluster, &wire.Request{
 		Nonce:   loop.Random(p.config.Loop, identity.NonceSize),
 		Expires: statement.Time + int64(2*group.SilenceLifetime),

@@ -21,7 +21,7 @@ const (
 type Batch struct {
 	builder *batch.Builder
 	cursor  []byte   // nil to keep the last
-	room    [32]byte // holds a short cursor, so that setting one allocates nothing
+	short   [32]byte // holds a short cursor, so that setting one allocates nothing
 	size    int
 	lanes   []uint32
 	sealed  *batch.Batch
@@ -119,7 +119,7 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 	}
 	if cursor != nil {
 		if b.cursor == nil {
-			b.cursor = b.room[:0]
+			b.cursor = b.short[:0]
 		}
 		b.cursor = append(b.cursor[:0], cursor...)
 	}

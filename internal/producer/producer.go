@@ -55,8 +55,7 @@ type Producer struct {
 	events      int // in flight
 	pace        time.Duration
 	lastSealed  time.Time
-	paceTimer   loop.Timer
-	paceAt      time.Time // when it fires
+	nextFlow    *loop.Alarm
 	upkeepTimer loop.Timer
 	renewedWith *identity.Credential
 	renewedAt   time.Time
@@ -94,6 +93,7 @@ func start(cfg Config, opened *wire.OpenedProducer, relays []*wire.StreamInfo) *
 	p := &Producer{cfg: cfg, loop: cfg.Client.Loop, session: wire.SessionID(opened.GetSession()), opened: opened.GetCursor()}
 	p.cursor, p.lastSealed = p.opened, p.loop.Now().Add(-maxPace)
 	p.renewedWith, p.renewedAt = cfg.Client.Credential.Current(), p.loop.Now()
+	p.nextFlow = loop.NewAlarm(p.loop, p.flow)
 	p.buffer = newBuffer(func() { p.loop.Post(p.flow) })
 	p.route = newRoute(p, newRelays(p, relays, opened.GetTurn()))
 	p.upkeepTimer = loop.Every(p.loop, upkeepEvery, p.upkeep)
@@ -131,32 +131,17 @@ func (p *Producer) Add(cursor []byte, events []lane.Fields) (Ticket, <-chan stru
 // flow seals and sends as many batches as the window and the pace allow. Batches go
 // further apart while answers are overdue, since a relay can only say so with an answer.
 func (p *Producer) flow() {
-	for p.failure == nil && !p.route.draining() && len(p.inFlight) < maxInFlight && p.events < maxInFlightEvents {
+	for p.failure == nil && !p.route.moving() && len(p.inFlight) < maxInFlight && p.events < maxInFlightEvents {
 		wait := max(p.pace, p.route.watch.overdue()/2) - p.loop.Now().Sub(p.lastSealed)
 		b := p.buffer.take(wait <= 0)
 		if b == nil {
 			if wait > 0 {
-				p.flowAfter(wait)
+				p.nextFlow.Within(wait)
 			}
 			return
 		}
 		p.seal(b)
 	}
-}
-
-// flowAfter makes sure that flow runs again within wait.
-func (p *Producer) flowAfter(wait time.Duration) {
-	at := p.loop.Now().Add(wait)
-	if p.paceTimer != nil {
-		if !at.Before(p.paceAt) {
-			return
-		}
-		p.paceTimer.Stop()
-	}
-	p.paceAt, p.paceTimer = at, p.loop.After(wait, func() {
-		p.paceTimer = nil
-		p.flow()
-	})
 }
 
 func (p *Producer) seal(b *Batch) {

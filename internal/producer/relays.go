@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (rs *relays) blame(s *wire.StreamInfo) {
 	if now.Sub(b.until) > maxBlame {
 		b.span = 0
 	}
-	b.span = min(max(2*b.span, minBlame), maxBlame)
+	b.span = loop.Backoff(b.span, minBlame, maxBlame)
 	b.until = now.Add(b.span)
 	rs.blames[key] = b
 }

@@ -45,7 +45,7 @@ type route struct {
 	better           *wire.StreamInfo
 	review, shedding loop.Timer
 	describing       bool
-	asked            time.Duration // what the last request took, which no relay had a part in
+	requestTrip      time.Duration // what the last request took, which no relay had a part in
 }
 
 func newRoute(p *Producer, relays *relays) *route {
@@ -94,7 +94,7 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 	return func() {
 		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
 		if r.current != nil && !r.guest() {
-			r.watch.trust(r.p.pace, len(results) == 0)
+			r.watch.allow(r.p.pace, len(results) == 0)
 		}
 		for _, result := range results {
 			if err := r.p.settle(result); err != nil {
@@ -126,7 +126,7 @@ func (r *route) leave() {
 			r.p.flow()
 		}
 	})
-	r.redial = min(max(2*r.redial, minRedial), maxRedial)
+	r.redial = loop.Backoff(r.redial, minRedial, maxRedial)
 }
 
 // describe learns of new relays and of new keys, either of which may be the cure.
@@ -138,7 +138,7 @@ func (r *route) describe() {
 	started := r.p.loop.Now()
 	r.p.cfg.Client.Describe(describeDeadline, func(info *wire.ClusterInfo, err error) {
 		if r.describing = false; err == nil {
-			r.relays.streams, r.asked = info.GetStreams(), r.p.loop.Now().Sub(started)
+			r.relays.streams, r.requestTrip = info.GetStreams(), r.p.loop.Now().Sub(started)
 		}
 	})
 }
@@ -162,8 +162,8 @@ func (r *route) guest() bool {
 	return wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
 }
 
-// draining reports whether new batches must wait for a move to a better relay.
-func (r *route) draining() bool { return r.better != nil }
+// moving reports whether new batches must wait for a move to a better relay.
+func (r *route) moving() bool { return r.better != nil }
 
 // reconsider moves to a better relay. Unless this one is slow, it waits until nothing is
 // in flight, so that nothing is sent twice.
@@ -185,14 +185,14 @@ func (r *route) reconsider() {
 }
 
 // slow reports whether batches take far longer than requests, which use no relay.
-func (r *route) slow() bool { return r.asked > 0 && r.watch.typical > 4*r.asked+minGrace }
+func (r *route) slow() bool { return r.requestTrip > 0 && r.watch.typical > 4*r.requestTrip+minGrace }
 
 // shed moves from a slow relay of the producer's own member to the next, once nothing is in flight.
 func (r *route) shed() {
 	if r.current == nil || r.better != nil || r.watch.typical < slowAfter || r.relays.rank(r.current) != ownStandalone {
 		return
 	}
-	if r.asked == 0 {
+	if r.requestTrip == 0 {
 		r.describe()
 	}
 	if len(r.p.inFlight) == 0 || !r.slow() || r.p.loop.Rand().IntN(shedOneIn) > 0 {
@@ -200,7 +200,7 @@ func (r *route) shed() {
 	}
 	r.relays.turn++
 	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
-		r.better, r.asked = next, 0
+		r.better, r.requestTrip = next, 0
 	}
 }
 

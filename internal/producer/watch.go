@@ -47,9 +47,9 @@ func (w *watch) patience() time.Duration {
 	return min(max(2*w.typical, w.allowed, minPatience), maxPatience)
 }
 
-// trust takes word from the member's own relay, the only one that may ask for time. A slow
+// allow takes word from the member's own relay, the only one that may ask for time. A slow
 // pace means thousands of producers, who would otherwise all ping at once.
-func (w *watch) trust(pace time.Duration, wait bool) {
+func (w *watch) allow(pace time.Duration, wait bool) {
 	if w.allowed = 3 * pace; wait {
 		w.heard = w.p.loop.Now()
 	}

@@ -144,7 +144,7 @@ func (c *Client) try(q *inquiry, wait time.Duration, end time.Time) {
 	q.timer = l.After(min(wait, end.Sub(l.Now())), func() {
 		if l.Now().Before(end) {
 			q.few = len(q.brokers)
-			c.try(q, min(2*wait, maxRetry), end)
+			c.try(q, loop.Backoff(wait, firstRetry, maxRetry), end)
 			return
 		}
 		c.forget(q)

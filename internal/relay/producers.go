@@ -39,7 +39,7 @@ var errBadBatch = errors.New("a batch is not signed by its sender")
 // member is all of one member's producers at this relay.
 type member struct {
 	own         bool
-	valve       fair.Meter // of small batches
+	meter       fair.Meter // of small batches
 	producers   []*producerConn
 	newcomers   int
 	outstanding int // bytes in the stream
@@ -50,14 +50,14 @@ type member struct {
 func newMember(l loop.Loop, own bool) *member {
 	return &member{
 		own:    own,
-		valve:  fair.NewMeter(l, 2*guestBatches, guestBatches),
+		meter:  fair.NewMeter(l, 2*guestBatches, guestBatches),
 		window: restingGuestWindow,
 	}
 }
 
 func (m *member) charge(b *batch.Batch) {
 	if !m.own && b.Small() {
-		m.valve.Charge(1)
+		m.meter.Charge(1)
 	}
 }
 
@@ -96,7 +96,7 @@ func (r *Relay) openProducer(c transport.Conn) transport.Handler {
 	peer := c.Peer()
 	p := &producerConn{conn: c, member: r.members[peer.Member]}
 	p.member.producers = append(p.member.producers, p)
-	p.member.valve.Add(c)
+	p.member.meter.Add(c)
 	r.tell(p)
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
@@ -112,7 +112,7 @@ func (r *Relay) openProducer(c transport.Conn) transport.Handler {
 		Closed: func(error) {
 			p.gone = true
 			p.member.producers = slices.DeleteFunc(p.member.producers, func(other *producerConn) bool { return other == p })
-			p.member.valve.Remove(c)
+			p.member.meter.Remove(c)
 		},
 	}
 }
@@ -135,7 +135,7 @@ func (r *Relay) accept(from wire.MemberID, s sent) {
 
 func (r *Relay) throttle() {
 	for id, m := range r.members {
-		m.valve.SetFull(r.waiting.Bytes(wire.MemberID(id)) > maxWaiting)
+		m.meter.SetFull(r.waiting.Bytes(wire.MemberID(id)) > maxWaiting)
 	}
 }
 

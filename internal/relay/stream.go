@@ -73,13 +73,15 @@ func (s *stream) pack() {
 			}
 			return
 		}
-		// A bundle grows with the backlog, so that the window is full by bytes, not by count.
-		batches := r.waiting.Take(batch.MaxBatches, bundleBytes*(1+len(s.outstanding)/32))
+		batches := r.waiting.Take(batch.MaxBatches, s.bundleLimit())
 		if batches = slices.DeleteFunc(batches, func(b sent) bool { return b.from.gone }); len(batches) > 0 {
 			s.send(batches)
 		}
 	}
 }
+
+// bundleLimit grows with the backlog, so that the window is full by bytes, not by count.
+func (s *stream) bundleLimit() int { return bundleBytes * (1 + len(s.outstanding)/32) }
 
 // filled reports whether a whole bundle is waiting, so that there is no reason to wait.
 func (s *stream) filled() bool {
@@ -89,7 +91,7 @@ func (s *stream) filled() bool {
 			bytes += s.relay.waiting.Bytes(wire.MemberID(id))
 		}
 	}
-	return bytes >= bundleBytes*(1+len(s.outstanding)/32) || s.relay.waiting.Len() >= batch.MaxBatches
+	return bytes >= s.bundleLimit() || s.relay.waiting.Len() >= batch.MaxBatches
 }
 
 func (s *stream) send(batches []sent) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/store"
 )
 
@@ -67,7 +68,7 @@ func (k *keeper) round() {
 		case k.cfg.Store.IsFull():
 			k.pause = 0 // room may come at any moment, and new bundles would soon take it
 		default:
-			k.pause = min(max(2*k.pause, minRetry), maxRetry)
+			k.pause = loop.Backoff(k.pause, minRetry, maxRetry)
 			k.retry = k.cfg.Loop.Now().Add(k.pause)
 		}
 		k.scrub()

@@ -101,5 +101,5 @@ func (k *Link) down(err error) {
 	}
 	half := k.backoff / 2
 	k.retry = k.loop.After(half+time.Duration(k.loop.Rand().Int64N(int64(half))), k.dial)
-	k.backoff = min(2*k.backoff, maxBackoff)
+	k.backoff = loop.Backoff(k.backoff, firstBackoff, maxBackoff)
 }

@@ -84,8 +84,8 @@ func (l *Lane) Reject(reason string) {
 	}
 }
 
-// Complain shows, to all who describe the group, why the lane is stuck at Next.
-func (l *Lane) Complain(trouble string) { l.trouble = clip(trouble) }
+// SetTrouble shows, to all who describe the group, why the lane is stuck at Next.
+func (l *Lane) SetTrouble(trouble string) { l.trouble = clip(trouble) }
 
 // Release hands the lane back at once, with a last commit of all that is finished.
 func (l *Lane) Release() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -103,12 +104,7 @@ func (p *pulse) hungUp(broker int) {
 }
 
 func (p *pulse) witnessed(hash proof.Hash) bool {
-	copies := 0
-	for _, word := range p.brokers {
-		if word.hash == hash {
-			copies++
-		}
-	}
+	copies := quorum.Count(p.brokers, func(word brokerWord) bool { return word.hash == hash })
 	return copies >= p.links.client.Trust.Cluster().Witnesses()
 }
 

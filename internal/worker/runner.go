@@ -154,8 +154,8 @@ func (r *Runner) returned(u *run, call Call, err error) {
 		}
 		u.rejected[rejection.Offset] = rejection.Reason
 	default:
-		u.lane.Complain(err.Error())
-		u.pause = min(max(2*u.pause, firstRetry), lastRetry)
+		u.lane.SetTrouble(err.Error())
+		u.pause = loop.Backoff(u.pause, firstRetry, lastRetry)
 		u.retry = r.loop.After(r.jitter(u.pause), func() {
 			u.retry = nil
 			r.step(u)

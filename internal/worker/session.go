@@ -20,7 +20,7 @@ type session struct {
 	pulse   *pulse
 	fetcher *fetch.Fetcher
 	lanes   map[uint32]*Lane
-	taken   uint64 // as in the latest assignment
+	seized  uint64 // lanes taken at the deadline, as of the latest assignment
 	closed  bool
 
 	interval  time.Duration // between commits
@@ -94,8 +94,8 @@ func (s *session) loseUngranted(a *wire.Assignment) {
 	}
 	gone := slices.DeleteFunc(s.held(), func(l *Lane) bool { return epochs[l.Number] == l.Epoch })
 	unreleased := quorum.Count(gone, func(l *Lane) bool { return !l.releaseSent })
-	ordered := a.Taken <= s.taken+uint64(unreleased)
-	s.taken = a.Taken
+	ordered := a.Taken <= s.seized+uint64(unreleased)
+	s.seized = a.Taken
 	for _, l := range gone {
 		if l.releaseSent && ordered {
 			s.lose(l, cmp.Or(l.wanted, wire.Cause_CAUSE_RELEASE))
