@@ -69,7 +69,8 @@ func (s *Stream) fill() {
 		}
 		passed := min(max(s.start, first)-first, uint64(len(events)))
 		records := newRecords(s.client.core.Trust.Cluster(), s.lane, first+passed, events[passed:])
-		if s.bytes += sizeOf(records); s.records == nil {
+		s.bytes += sizeOf(records)
+		if s.records == nil {
 			s.records = records
 		} else {
 			s.records = append(s.records, records...)

@@ -47,7 +47,8 @@ func (l *line) dial(ctx context.Context, network, address string) (net.Conn, err
 func (l *line) setCut(cut bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.cut = cut; cut {
+	l.cut = cut
+	if cut {
 		for _, conn := range l.conns {
 			_ = conn.Close() // the client may have closed it already
 		}

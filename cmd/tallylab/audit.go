@@ -77,7 +77,8 @@ func judgeAudit(dir string) error {
 	}
 	counts, lies := map[audit.Kind]int{}, map[string]bool{}
 	for _, e := range record {
-		if counts[e.Kind]++; e.Kind == audit.Lied {
+		counts[e.Kind]++
+		if e.Kind == audit.Lied {
 			lies[e.Note] = true
 		}
 	}

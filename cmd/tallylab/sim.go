@@ -90,7 +90,8 @@ func (s *simSummary) add(r sim.Result) {
 		fmt.Fprintln(s.out, r)
 		return
 	}
-	if s.recoveries = append(s.recoveries, r.Recovery.Round(time.Millisecond)); r.Recovery > s.slowest.Recovery {
+	s.recoveries = append(s.recoveries, r.Recovery.Round(time.Millisecond))
+	if r.Recovery > s.slowest.Recovery {
 		s.slowest = r
 	}
 }

@@ -127,7 +127,8 @@ type page struct {
 
 // add takes the next matching record, or reports that the page is full.
 func (p *page) add(r *wire.GroupRecord) bool {
-	if p.index++; r.Height != p.height {
+	p.index++
+	if r.Height != p.height {
 		p.height, p.index = r.Height, 0
 	}
 	if from := p.query.From; r.Height == from.GetHeight() && p.index < from.GetSkip() {

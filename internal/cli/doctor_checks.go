@@ -41,7 +41,8 @@ func checkLinks(status tallylog.Status, b tallylog.BrokerStatus) checkup {
 		}
 	}
 	for _, link := range b.Links {
-		if slowest = max(slowest, link.RoundTrip.Duration); link.RoundTrip.Duration > maxRoundTrip {
+		slowest = max(slowest, link.RoundTrip.Duration)
+		if link.RoundTrip.Duration > maxRoundTrip {
 			faults = append(faults, brief(link.RoundTrip.Duration)+" to "+status.Brokers[link.Broker].Member)
 		}
 	}

@@ -77,7 +77,8 @@ func (cs *checkpoints) finish(j job, err error) {
 	if full && !cs.stalled {
 		cs.cfg.Log.Error("the disk has no room for a checkpoint; free some space")
 	}
-	if cs.stalled = full; full {
+	cs.stalled = full
+	if full {
 		cs.cfg.Loop.After(10*store.TendPeriod, cs.write)
 		return
 	}

@@ -127,7 +127,8 @@ func (f *Feed) shareSpare() {
 	f.adjustPaid()
 	demands := make([]float64, len(f.accounts))
 	for i, a := range f.accounts {
-		if demands[i] = float64(a.spent) / statusPeriod.Seconds(); a.throttled {
+		demands[i] = float64(a.spent) / statusPeriod.Seconds()
+		if a.throttled {
 			demands[i] = f.paid
 		}
 		a.spent, a.throttled = 0, len(a.waiting) > 0

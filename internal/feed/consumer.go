@@ -180,7 +180,8 @@ func (c *consumer) drop(s *subscription) {
 	f := c.feed
 	s.forgetStored()
 	// One that is still in a queue keeps its place in the account until it leaves that.
-	if s.dropped = true; s.state == resting {
+	s.dropped = true
+	if s.state == resting {
 		s.rest()
 	}
 	delete(c.subscriptions, s.lane.Number)

@@ -92,7 +92,8 @@ func (s *subscription) finishRead(run *lane.Run, err error) {
 func (s *subscription) retryLater() {
 	s.missing, s.state = false, held
 	s.consumer.feed.cfg.Loop.After(readRetry, func() {
-		if s.rest(); !s.dropped && s.wake() {
+		s.rest()
+		if !s.dropped && s.wake() {
 			s.consumer.flushSoon()
 		}
 	})

@@ -100,7 +100,8 @@ func (s *subscription) serve(fr *frame) {
 	}
 	head, _ := lanes.Head(s.lane)
 	first, before := s.next, fr.cost
-	if s.addPart(fr, head, upTo); owned {
+	s.addPart(fr, head, upTo)
+	if owned {
 		fr.freeCost += s.allowance.spend(first, fr.cost-before, head.End)
 	}
 	switch {

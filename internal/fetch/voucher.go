@@ -83,7 +83,8 @@ func (f *Fetcher) pursue(r *voucherRequest) {
 		if r.has(s) || slices.ContainsFunc(r.needs, s.cannotVouch) {
 			continue
 		}
-		if able++; !r.asked[s.id] {
+		able++
+		if !r.asked[s.id] {
 			s.ask(r)
 		}
 	}

@@ -95,7 +95,8 @@ func (p *puller) ask(pl *pull) {
 	pl.untried = slices.DeleteFunc(pl.untried, func(h *holder) bool { return h.link.Conn() == nil || h.owed >= maxAsked })
 	if len(pl.untried) == 0 {
 		pl.timer = p.cfg.Loop.After(retryRound, func() {
-			if delete(p.pulls, pl.ref); pl.needed {
+			delete(p.pulls, pl.ref)
+			if pl.needed {
 				p.need(pl.ref)
 			}
 		})

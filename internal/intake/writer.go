@@ -59,7 +59,8 @@ func (w *writer) pending(ref batch.Ref) *batch.Bundle {
 
 // discard frees a bundle that will never be ordered, now or once it is written.
 func (w *writer) discard(h *held) {
-	if h.lost = true; h.synced {
+	h.lost = true
+	if h.synced {
 		w.cfg.Bundles.Discard(h.ref)
 	}
 }
@@ -103,7 +104,8 @@ func (w *writer) finish(group []*held, err error) {
 	w.start()
 	for _, h := range group {
 		delete(w.unwritten, h.ref)
-		if h.synced = !full; h.lost {
+		h.synced = !full
+		if h.lost {
 			w.discard(h)
 		}
 		for _, f := range w.flushes {

@@ -96,7 +96,8 @@ func checkOffered(request kmsg.Request) error {
 
 func apiVersions(version int16) kmsg.Response {
 	r := kmsg.NewPtrApiVersionsResponse()
-	if r.Version = version; version < 0 || version > apis[kmsg.ApiVersions].newest {
+	r.Version = version
+	if version < 0 || version > apis[kmsg.ApiVersions].newest {
 		r.Version, r.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	}
 	for _, key := range slices.Sorted(maps.Keys(apis)) {

@@ -60,7 +60,8 @@ func (c *cached[T]) refresh() {
 	value, err := c.ask(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.err = err; err == nil {
+	c.err = err
+	if err == nil {
 		c.value, c.asOf = value, began
 	}
 	close(c.asking)

@@ -62,7 +62,8 @@ func (c call) joinGroup(ctx context.Context, q *kmsg.JoinGroupRequest, r *kmsg.J
 func readSubscription(q *kmsg.JoinGroupRequest) (s kmsg.ConsumerMemberMetadata, err error) {
 	if q.ProtocolType == consumerProtocol && len(q.Protocols) > 0 {
 		// Some clients claim a version whose later fields they leave out.
-		if _ = s.ReadFrom(q.Protocols[0].Metadata); len(s.Topics) > 0 {
+		_ = s.ReadFrom(q.Protocols[0].Metadata)
+		if len(s.Topics) > 0 {
 			return s, nil
 		}
 	}

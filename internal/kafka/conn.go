@@ -135,7 +135,8 @@ func (c *conn) readRequest(ctx context.Context, r io.Reader, key kmsg.Key, size 
 	if key != kmsg.Produce || size > int64(cap(frame)) {
 		frame = make([]byte, size)
 	}
-	if frame = frame[:size]; key == kmsg.Produce && size <= maxRequestBytes {
+	frame = frame[:size]
+	if key == kmsg.Produce && size <= maxRequestBytes {
 		c.in = frame
 	}
 	_ = c.socket.SetReadDeadline(time.Now().Add(transferTimeout))

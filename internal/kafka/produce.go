@@ -62,7 +62,8 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 		took <- time.Since(began)
 	}()
 	return func(context.Context) kmsg.Response {
-		if c.spacing.end(<-took); acks == 0 {
+		c.spacing.end(<-took)
+		if acks == 0 {
 			return nil
 		}
 		return r

@@ -36,7 +36,8 @@ func (o *Order) publishHealth() {
 	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.shortage(), MustRejoin: o.rejoin.lost}
 	deciding := make([]uint64, len(o.peers))
 	for i, p := range o.peers {
-		if deciding[i] = p.height; p.id != o.self && o.isLive(p) {
+		deciding[i] = p.height
+		if p.id != o.self && o.isLive(p) {
 			h.Links = append(h.Links, &wire.BrokerLink{Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip)})
 		}
 	}

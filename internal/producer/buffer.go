@@ -154,7 +154,8 @@ func (bf *buffer) open(size, events int) (b *Batch, fresh bool) {
 func (bf *buffer) take(due bool) *Batch {
 	bf.mu.Lock()
 	defer bf.mu.Unlock()
-	if bf.awaited = !due; len(bf.batches) == 0 {
+	bf.awaited = !due
+	if len(bf.batches) == 0 {
 		return nil
 	}
 	b := bf.batches[0]

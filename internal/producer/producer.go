@@ -83,7 +83,8 @@ func Open(cfg Config, deadline time.Duration, done func(*Producer, error)) (canc
 		})
 	})
 	return func() {
-		if cancelDescribe(); cancelOpen != nil {
+		cancelDescribe()
+		if cancelOpen != nil {
 			cancelOpen()
 		}
 	}
@@ -214,7 +215,8 @@ func (p *Producer) fail(inFlight, cause error, unsent ...*Batch) {
 	if p.failure != nil {
 		return
 	}
-	if p.failure = cause; !errors.Is(cause, client.ErrRefused) {
+	p.failure = cause
+	if !errors.Is(cause, client.ErrRefused) {
 		p.failure = fmt.Errorf("%w: %w", client.ErrRefused, cause)
 	}
 	p.route.close()

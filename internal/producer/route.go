@@ -60,7 +60,8 @@ func newRoute(p *Producer, relays *relays) *route {
 func (r *route) dial(to *wire.StreamInfo) {
 	r.hangUp()
 	r.watch.restart()
-	if r.current, r.better = to, nil; to == nil {
+	r.current, r.better = to, nil
+	if to == nil {
 		r.leave()
 		return
 	}
@@ -137,7 +138,8 @@ func (r *route) describe() {
 	r.describing = true
 	started := r.p.loop.Now()
 	r.p.cfg.Client.Describe(describeDeadline, func(info *wire.ClusterInfo, err error) {
-		if r.describing = false; err == nil {
+		r.describing = false
+		if err == nil {
 			r.relays.streams, r.requestTrip = info.GetStreams(), r.p.loop.Now().Sub(started)
 		}
 	})
@@ -178,7 +180,8 @@ func (r *route) reconsider() {
 		r.relays.blame(r.current)
 	}
 	if best := r.relays.choose(); best != nil && r.relays.rank(best) < r.relays.rank(r.current) {
-		if r.better = best; slow || len(r.p.inFlight) == 0 {
+		r.better = best
+		if slow || len(r.p.inFlight) == 0 {
 			r.dial(best)
 		}
 	}

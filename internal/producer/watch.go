@@ -50,7 +50,8 @@ func (w *watch) patience() time.Duration {
 // allow takes word from the member's own relay, the only one that may ask for time. A slow
 // pace means thousands of producers, who would otherwise all ping at once.
 func (w *watch) allow(pace time.Duration, wait bool) {
-	if w.allowed = 3 * pace; wait {
+	w.allowed = 3 * pace
+	if wait {
 		w.heard = w.p.loop.Now()
 	}
 }

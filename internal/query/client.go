@@ -167,7 +167,8 @@ func (c *Client) replied(from wire.MemberID, reply *wire.QueryReply) {
 		return
 	}
 	q := c.pending[i]
-	if q.asked[from] = false; reply.Answer != nil {
+	q.asked[from] = false
+	if reply.Answer != nil {
 		q.answered[from] = true
 		q.heard(from, reply)
 	}

@@ -78,7 +78,8 @@ func (b *broker) subscribe(s *stream) {
 
 func (b *broker) greet(c transport.Conn, s *stream) {
 	b.started = false
-	if b.stream.Store(s); s != nil {
+	b.stream.Store(s)
+	if s != nil {
 		transport.Send(c, &wire.ToIntake{Stream: uint64(s.packer.Stream)})
 	}
 }

@@ -20,7 +20,8 @@ func (r *Relay) Figures() Figures { return *r.figures.Load() }
 func (r *Relay) publishFigures() {
 	f := r.totals
 	for id, m := range r.members {
-		if f.Producers += len(m.producers); r.brokers[id].link.Conn() != nil {
+		f.Producers += len(m.producers)
+		if r.brokers[id].link.Conn() != nil {
 			f.Brokers++
 		}
 	}

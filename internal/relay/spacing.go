@@ -93,7 +93,8 @@ func (r *Relay) notice(p *producerConn) {
 		p.began = now
 		p.member.newcomers++
 	}
-	if p.heard = now; r.paceOf(p) > 2*p.pace+distantSpacing {
+	p.heard = now
+	if r.paceOf(p) > 2*p.pace+distantSpacing {
 		r.tell(p)
 	}
 }

@@ -139,7 +139,8 @@ func (k *keeper) scrub() {
 		finished, err = k.cfg.Store.Scrub(scrubStep)
 		return err
 	}, func(bool) {
-		if k.scrubbedFor += keepPeriod; finished {
+		k.scrubbedFor += keepPeriod
+		if finished {
 			k.rest, k.scrubbedFor = l.Now().Add(min(max(10*k.scrubbedFor, minRest), maxRest)), 0
 		}
 		l.After(keepPeriod, k.round)

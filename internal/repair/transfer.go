@@ -119,7 +119,8 @@ func (t *transfer) fetch(c *candidate) {
 	t.cfg.Log.Info("fetching a checkpoint, because this broker is far behind", "height", c.Height, "bytes", c.Size)
 	d := &checkpointDownload{offer: c.Offer}
 	fetch(t.cfg.Loop, d, c.holders, func(ok bool) {
-		if t.busy = ok; ok {
+		t.busy = ok
+		if ok {
 			t.cfg.Fetched(d.snapshot, func() { t.cfg.Loop.Post(func() { t.busy = false }) })
 		}
 	})
@@ -138,7 +139,8 @@ func (d *checkpointDownload) next() *wire.RepairAsk {
 
 func (d *checkpointDownload) take(a answer) verdict {
 	if left := d.offer.Size - uint64(len(d.content)); uint64(len(a.body)) == min(left, pieceSize) {
-		if d.content = append(d.content, a.body...); left > pieceSize {
+		d.content = append(d.content, a.body...)
+		if left > pieceSize {
 			return askAgain
 		}
 		if snapshot, err := store.ParseSnapshot(d.content, d.offer.Hash); err == nil {

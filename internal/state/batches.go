@@ -49,7 +49,8 @@ func (m *Machine) executeBatch(env group.Env, b *batch.Batch, bundle uint32) []b
 	r := &m.scratch
 	r.Batch, r.Status = append(r.Batch[:0], b.Hash[:]...), wire.BatchResult_APPENDED
 	r.Offsets = m.appender.accept(&m.lanes, acceptedBatch{b, bundle, s.holder.Member}, r.Offsets[:0])
-	if r.Previous = r.Previous[:0]; b.Acked < b.Sequence && len(s.results) > 0 {
+	r.Previous = r.Previous[:0]
+	if b.Acked < b.Sequence && len(s.results) > 0 {
 		previous := proof.Sum(proof.KindBatchResult, s.results[len(s.results)-1])
 		r.Previous = append(r.Previous, previous[:]...)
 	}

@@ -48,7 +48,8 @@ func parseLabel(data []byte) (Label, bool) {
 		if _, err := fmt.Sscanf(string(data[from:]), labelFormat, &l.Format, &cluster, &l.Member); err != nil {
 			continue
 		}
-		if l.Cluster, _ = proof.ToHash(cluster); bytes.HasPrefix(data[from:], l.line()) {
+		l.Cluster, _ = proof.ToHash(cluster)
+		if bytes.HasPrefix(data[from:], l.line()) {
 			return l, true
 		}
 	}

@@ -218,7 +218,8 @@ func (s *shelf) putPlaces(k key, places []bundlelog.Place) error {
 			complete = complete && mended
 			return mended
 		})
-		if s.known, s.incomplete = s.known.with(k), s.incomplete.without(k); !complete {
+		s.known, s.incomplete = s.known.with(k), s.incomplete.without(k)
+		if !complete {
 			s.incomplete = s.incomplete.with(k)
 		}
 	})

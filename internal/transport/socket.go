@@ -90,7 +90,8 @@ func (w patientWriter) Write(p []byte) (written int, err error) {
 			return written, err
 		}
 		n, err := w.socket.Conn.Write(p[written:])
-		if written += n; n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		written += n
+		if n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return written, err
 		}
 	}

@@ -62,7 +62,8 @@ func (u user) produce(ctx context.Context) error {
 			patient, cancel := context.WithTimeout(context.Background(), sendPatience)
 			positions, err := a.pending.Wait(patient)
 			cancel()
-			if u.answer(session, a.number, positions, err); err != nil {
+			u.answer(session, a.number, positions, err)
+			if err != nil {
 				stop(err)
 			}
 		}

@@ -70,7 +70,8 @@ type Unplaced struct {
 }
 
 func (u *Unplaced) add(c Content, block uint64) {
-	if u.Count++; block == 1 {
+	u.Count++
+	if block == 1 {
 		u.Contents = append(u.Contents, c)
 	}
 }

@@ -98,7 +98,8 @@ func (f flooder) stream(c *client.Client, places int, batches []*batch.Batch) {
 			transport.Send(conn, &wire.ToIntake{Stream: uint64(packer.Stream)})
 			follow := transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
 				return func() {
-					if executed = max(executed, m.GetStatus().GetExecuted()); m.Status != nil && m.Status.Resend != nil {
+					executed = max(executed, m.GetStatus().GetExecuted())
+					if m.Status != nil && m.Status.Resend != nil {
 						next = *m.Status.Resend
 					}
 				}, nil

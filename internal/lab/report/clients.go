@@ -101,7 +101,8 @@ func (b *builder) addAcks() {
 func (b *builder) waits(from, to time.Duration) (all, one Millis) {
 	var gap time.Duration
 	for t := from; t < min(to, b.scenario.Length.Duration); t += time.Millisecond {
-		if gap += time.Millisecond; *grow.At(&b.sent.AckedByMilli, int(t/time.Millisecond)) {
+		gap += time.Millisecond
+		if *grow.At(&b.sent.AckedByMilli, int(t/time.Millisecond)) {
 			gap = 0
 		}
 		all = max(all, Millis(gap))

@@ -108,7 +108,8 @@ func New(s *scenario.Scenario, loads []string, run *record.Run) (*Report, error)
 	for _, l := range run.Loads {
 		found, histories = append(found, l.Name), append(histories, l.History)
 	}
-	if slices.Sort(found); !slices.Equal(found, slices.Sorted(slices.Values(loads))) {
+	slices.Sort(found)
+	if !slices.Equal(found, slices.Sorted(slices.Values(loads))) {
 		return nil, fmt.Errorf("cannot judge the run: it needs one record from each of %v, and has %v", loads, found)
 	}
 	b := &builder{scenario: s, run: run, verdict: check.Judge(rules(s), histories...)}

@@ -46,7 +46,8 @@ func (b *builder) judgeLag(r *Rogues, lag record.Lag, after Millis) {
 	if b.scenario.OutsideFaults {
 		judged = onTime(lag.HarmedLanes) // the others may be late with no rogue's help
 	}
-	if r.WorstOnTime = min(r.WorstOnTime, round(judged)); judged < containedShare {
+	r.WorstOnTime = min(r.WorstOnTime, round(judged))
+	if judged < containedShare {
 		r.Contained = max(r.Contained, after)
 	}
 }

@@ -98,7 +98,8 @@ func (w *witness) sent(b *brokerNode, head []byte) {
 func (w *witness) voted(b *brokerNode, vote *wire.Signed) {
 	r := w.run
 	claim, err := agree.ReadClaim(vote)
-	if w.lastLost = w.losing[claim.Kind]; err != nil || claim.Kind == agree.Complaint {
+	w.lastLost = w.losing[claim.Kind]
+	if err != nil || claim.Kind == agree.Complaint {
 		return
 	}
 	if claim.Kind == agree.Accept {

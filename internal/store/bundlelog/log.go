@@ -137,7 +137,8 @@ func (l *Log) File(refs []batch.Ref, height uint64) []Place {
 		l.mu.Lock()
 		for _, ref := range step {
 			p := l.loose[ref]
-			if places = append(places, p); p.Exists() {
+			places = append(places, p)
+			if p.Exists() {
 				l.keep(p.Segment, height)
 			}
 		}
