@@ -1,13 +1,17 @@
 package fetch
 
 import (
-	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // Full brokers cannot mend the gaps in their histories until a group's commits free some room.
 // Each event is held by f+1 honest brokers, but no f+1 need hold a whole range. So a
 // consumer goes in steps: up to the next gap, and then on with the brokers that stopped before it.
+
+// cutPatience is how long a request for vouchers stands before each cut. Most that are
+// overdue only wait for a slow source, while some other one denies.
+const cutPatience = time.Second
 
 // resumeAt is where a new track starts. A worker goes back to its committed offset,
 // because a source vouches only for what it has itself delivered.
@@ -24,8 +28,8 @@ func (f *Fetcher) makeDo() {
 		c.passGaps()
 	}
 	for _, r := range f.vouchers {
-		if r.overdue {
-			r.settleForLess(f.loop.Rand())
+		if f.loop.Now().Sub(r.since) >= cutPatience {
+			r.settleForLess(f)
 		}
 	}
 }
@@ -43,25 +47,31 @@ func (c *cursor) passGaps() {
 	}
 }
 
-// settleForLess cuts a request down until every source that has its first events can vouch for it.
-func (r *voucherRequest) settleForLess(random *rand.Rand) {
+// settleForLess cuts a request down, and gives the sources time to vouch for that. Each cut lets in
+// one more source: going straight to the one with least would let a liar keep commits to one event.
+func (r *voucherRequest) settleForLess(f *Fetcher) {
 	oneLane := false
 	for i := range r.needs {
 		n := &r.needs[i]
+		var stop uint64 // the furthest that falls short
 		for _, t := range n.cursor.tracks {
 			switch {
 			case !t.denied || !t.coversUncommitted() || t.shown.to >= n.to:
 			case t.shown.to > n.cursor.committed:
-				r.cut(n, t.shown.to)
+				stop = max(stop, t.shown.to)
 			default:
 				oneLane = true // another lane may need this source
 			}
+		}
+		if stop > 0 {
+			r.cut(n, stop)
+			r.since, r.overdue = f.loop.Now(), false
 		}
 	}
 	if !oneLane {
 		return
 	}
-	kept := random.IntN(len(r.needs))
+	kept := f.loop.Rand().IntN(len(r.needs))
 	for i := range r.needs {
 		if n := &r.needs[i]; i != kept {
 			r.cut(n, n.cursor.committed)

@@ -52,3 +52,29 @@ func TestLanesThatNoThreeBrokersShareAreVouchedForOneAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestLiarsThatDenyAllButOneEventDoNotKeepCommitsThatSmall(t *testing.T) {
+	const events, run = 1200, 200
+	r := newRig(t, setup{cacheBytes: 1})
+	r.append(events, 100, 0)
+	r.idle(3 * time.Second)
+	c := r.consume(2, 0) // whose first sources have the first run
+	for id, b := range r.brokers {
+		b.lacks = func(lane uint32, offset int) bool {
+			if id >= 5 {
+				return offset > int(c.committed[lane])
+			}
+			return (id+offset/run)%5 < 2
+		}
+	}
+	c.vouching[0] = true // so that it reads past a gap before it commits
+	r.idle(10 * time.Second)
+	c.vouching[0], c.paced = false, true
+	for range 60 {
+		c.commit(0)
+		r.idle(time.Second)
+	}
+	if c.committed[0] != events {
+		t.Fatalf("%d of %d events are committed", c.committed[0], events)
+	}
+}

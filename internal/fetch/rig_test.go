@@ -223,6 +223,7 @@ func (r *rig) idle(d time.Duration) {
 // consumer checks all that it is given against the truth. As a worker, it also commits.
 type consumer struct {
 	*Fetcher
+	paced     bool // one commit does not lead straight to the next
 	rig       *rig
 	next      map[uint32]uint64
 	committed map[uint32]uint64
@@ -303,7 +304,9 @@ func (c *consumer) commit(n uint32) {
 		c.loop.After(4*blockTime, func() {
 			c.vouching[n], c.committed[n] = false, span.To
 			c.Committed(n, span.To)
-			c.commit(n)
+			if !c.paced {
+				c.commit(n)
+			}
 		})
 	})
 }
