@@ -44,6 +44,7 @@ func auditCommand() *cobra.Command {
 	flags.Uint64Var(&seeds, "seeds", 1, "how many seeds to run, one after another")
 	flags.DurationVar(&cfg.Duration, "duration", 45*time.Second, "how long faults go on starting, for each seed")
 	flags.IntVar(&cfg.Rate, "rate", 2000, "events a second")
+	flags.BoolVar(&cfg.FullDisks, "full-disks", false, "give brokers small disks, and start the workers only once those are full")
 	flags.StringVar(&record, "judge", "", "run nothing, and judge the record in the `FOLDER` that a failed seed left")
 	flags.StringVar(&part, "part", "", "be one of the audit's processes")
 	cobra.CheckErr(flags.MarkHidden("part"))
@@ -75,16 +76,7 @@ func judgeAudit(dir string) error {
 	if err != nil {
 		return err
 	}
-	counts, lies := map[audit.Kind]int{}, map[string]bool{}
-	for _, e := range record {
-		counts[e.Kind]++
-		if e.Kind == audit.Lied {
-			lies[e.Note] = true
-		}
-	}
-	fmt.Println("  lies told:", slices.Sorted(maps.Keys(lies)))
-	fmt.Printf("  %d faults, %d outages, %d lost disks, %d producer sessions, %d sends, %d joins, %d handler calls\n", counts[audit.Fault],
-		counts[audit.Outage], counts[audit.Returned], counts[audit.Opened], counts[audit.Sent], counts[audit.Joined], counts[audit.Handled])
+	printCounts(record)
 	for _, verdict := range audit.Judge(record) {
 		fmt.Printf("  %-24s%9d judged\n", verdict.Check, verdict.Judged)
 		for _, violation := range verdict.Violations {
@@ -93,4 +85,28 @@ func judgeAudit(dir string) error {
 		}
 	}
 	return err
+}
+
+// printCounts shows how much really happened in a run.
+func printCounts(record []audit.Entry) {
+	entries, events, lies, losses := map[audit.Kind]int{}, map[audit.Kind]int{}, map[string]bool{}, map[string]int{}
+	for _, e := range record {
+		entries[e.Kind]++
+		events[e.Kind] += len(e.Events)
+		switch e.Kind {
+		case audit.Lied:
+			lies[e.Note] = true
+		case audit.Lost:
+			losses[e.Note]++
+		case audit.Filled:
+			fmt.Printf("  honest brokers %v were full, and %d had gaps\n", e.Brokers, e.Number)
+		case audit.Behind:
+			fmt.Printf("  %d events behind, for %v\n", e.Number, time.Duration(e.At-e.Began).Round(time.Millisecond))
+		}
+	}
+	fmt.Println("  lies told:", slices.Sorted(maps.Keys(lies)))
+	fmt.Println("  lanes lost:", losses)
+	fmt.Printf("  %d faults, %d outages, %d lost disks, %d producer sessions, %d joins, %d grants\n", entries[audit.Fault],
+		entries[audit.Outage], entries[audit.Returned], entries[audit.Opened], entries[audit.Joined], entries[audit.Granted])
+	fmt.Printf("  %d events sent, %d acknowledged, %d handled, %d proved\n", events[audit.Sent], events[audit.Answered], events[audit.Handled], events[audit.Proved])
 }

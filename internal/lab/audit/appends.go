@@ -13,19 +13,22 @@ func (j *judge) acknowledgedIsStored() {
 		if len(stored.Brokers) <= faulty {
 			continue
 		}
-		held := map[Event]bool{}
+		held := map[position]uint64{}
 		for _, e := range stored.Events {
-			held[e] = true
+			held[e.position()] = e.Sum
 		}
 		for _, a := range j.of[Answered] {
-			if a.Outcome != Done {
-				continue
+			if a.Outcome == Done {
+				j.require(j.placed(a, held), "brokers %v lack send %d of %s at %v", stored.Brokers, a.Number, a.Session, a.Events)
 			}
-			sent := j.sends[send{a.Session, a.Number}].Events
-			j.require(slices.EqualFunc(a.Events, sent, func(at, e Event) bool { return held[Event{at.Lane, at.Offset, e.Sum}] }),
-				"brokers %v lack send %d of %s at %v", stored.Brokers, a.Number, a.Session, a.Events)
 		}
 	}
+}
+
+// placed reports whether a log has each event of a send where its answer said.
+func (j *judge) placed(answer Entry, log map[position]uint64) bool {
+	sent := j.sends[send{answer.Session, answer.Number}].Events
+	return slices.EqualFunc(answer.Events, sent, func(at, e Event) bool { return log[at.position()] == e.Sum })
 }
 
 // oneOrder: all consumers get the same event at each position, and a read passes none over.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -32,35 +33,39 @@ type fault func(saboteur, context.Context) error
 
 var (
 	anyFaults = []fault{saboteur.kill, saboteur.restart, saboteur.freeze, saboteur.cut}
-	faultsOf  = map[role][]fault{
-		broker:   append([]fault{saboteur.wipe, saboteur.rollBack, saboteur.outage, saboteur.outage}, anyFaults...),
+	allFaults = map[role][]fault{
+		broker:   append([]fault{saboteur.wipe, saboteur.rollBack, saboteur.damage, saboteur.outage, saboteur.outage, saboteur.crashLoop}, anyFaults...),
 		relay:    anyFaults,
 		producer: append([]fault{saboteur.twin}, anyFaults...),
-		worker:   anyFaults,
+		worker:   append([]fault{saboteur.standstill}, anyFaults...),
 		reader:   anyFaults,
 	}
 )
 
-// injectFaults runs a saboteur for each role at once. When it returns, every fault has been undone.
-func (r *run) injectFaults(ctx context.Context) error {
-	end := time.Now().Add(r.Duration)
-	group, ctx := errgroup.WithContext(ctx)
-	for i, role := range []role{broker, relay, producer, worker, reader} {
-		s := saboteur{r, role, rand.New(rand.NewPCG(r.Seed, uint64(i+1)))}
-		group.Go(func() error {
-			for {
-				for _, fault := range shuffled(s.random, faultsOf[role]) {
-					if time.Now().After(end) || !pause(ctx, s.while()/2) {
-						return ctx.Err()
-					}
-					if err := fault(s, ctx); err != nil {
-						return err
-					}
-				}
-			}
-		})
+// sabotage runs a saboteur for each role at once, for the run's duration. When it returns, every fault has been undone.
+func (r *run) sabotage(faults map[role][]fault) step {
+	return func(ctx context.Context) error {
+		end := time.Now().Add(r.Duration)
+		group, ctx := errgroup.WithContext(ctx)
+		for role, list := range faults {
+			s := saboteur{r, role, rand.New(rand.NewPCG(r.Seed, uint64(slices.Index(everyRole, role)+1)))}
+			group.Go(func() error { return s.repeat(ctx, list, end) })
+		}
+		return group.Wait()
 	}
-	return group.Wait()
+}
+
+func (s saboteur) repeat(ctx context.Context, faults []fault, end time.Time) error {
+	for {
+		for _, fault := range shuffled(s.random, faults) {
+			if time.Now().After(end) || !pause(ctx, s.while()/2) {
+				return ctx.Err()
+			}
+			if err := fault(s, ctx); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 func (s saboteur) while() time.Duration { return time.Duration(s.random.Int64N(int64(longestFault))) }
@@ -130,6 +135,66 @@ func (s saboteur) outage(ctx context.Context) error {
 	pause(ctx, s.while())
 	s.note(Entry{Kind: Outage, Began: began, Note: fmt.Sprint(len(dead), " brokers")})
 	return errors.Join(each(dead, (*node).start), s.awaitFlow(ctx))
+}
+
+// crashLoop kills some brokers, or all, again and again while they are still starting.
+func (s saboteur) crashLoop(ctx context.Context) error {
+	victims := shuffled(s.random, s.nodes[broker])[:1+s.random.IntN(members)]
+	for range 4 {
+		s.note(Entry{Kind: Fault, Note: fmt.Sprint("kill and start at once brokers ", indexes(victims))})
+		if err := errors.Join(each(victims, (*node).kill), each(victims, (*node).start)); err != nil {
+			return err
+		}
+		pause(ctx, s.while()/10)
+	}
+	return s.awaitFlow(ctx)
+}
+
+// standstill kills every worker for longer than brokers keep events in memory.
+func (s saboteur) standstill(ctx context.Context) error {
+	s.note(Entry{Kind: Fault, Note: "kill every worker"})
+	if err := each(s.nodes[worker], (*node).kill); err != nil {
+		return err
+	}
+	pause(ctx, longestFault+s.while())
+	return s.catchUp(ctx)
+}
+
+// catchUp starts the workers, and waits for them to commit what was appended before.
+func (r *run) catchUp(ctx context.Context) error {
+	var before *tallylog.GroupInfo
+	if err := await(ctx, "the group to be described", func(ctx context.Context) bool {
+		before = r.describe(ctx)
+		return before != nil
+	}); err != nil {
+		return err
+	}
+	behind := Entry{Kind: Behind, Began: now()}
+	for _, l := range before.Lanes {
+		behind.Number += l.End - l.Committed
+	}
+	defer r.note(behind)
+	return errors.Join(each(r.nodes[worker], (*node).start), await(ctx, "the group to catch up", func(ctx context.Context) bool {
+		group := r.describe(ctx)
+		return group != nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < before.Lanes[l.Lane].End })
+	}))
+}
+
+// damage flips a bit every 64 KiB in about a third of a broker's files, other than its votes.
+func (s saboteur) damage(ctx context.Context) error {
+	random := rand.New(rand.NewPCG(s.random.Uint64(), 0)) // the number of files must not change later faults
+	return s.replaceDisk(ctx, "damage", shuffled(s.random, s.honest)[0], func(cfg *config.Broker) error {
+		paths, err := filepath.Glob(filepath.Join(cfg.Data, "*-*"))
+		paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "votes") })
+		for _, path := range shuffled(random, paths)[:len(paths)/3] {
+			content, unread := os.ReadFile(path)
+			for i := random.IntN(256); i < len(content); i += 64 << 10 {
+				content[i] ^= 1
+			}
+			err = errors.Join(err, unread, os.WriteFile(path, content, 0o600))
+		}
+		return err
+	})
 }
 
 func (s saboteur) wipe(ctx context.Context) error {

@@ -21,24 +21,16 @@ const tooFewWait = 2 * time.Second
 // finish demands progress with the liars still at work. It then kills every broker,
 // brings back only the honest ones, and notes what they hold.
 func (r *run) finish(ctx context.Context) error {
-	steps := []func(context.Context) error{
-		r.awaitFlow,
-		func(context.Context) error { return each(r.nodes[producer], (*node).stop) },
-		r.fenceProducers,
-		r.awaitDrained,
-		func(context.Context) error { return each(r.nodes[worker], (*node).stop) },
-		func(context.Context) error { return each(r.nodes[broker], (*node).kill) },
-		func(context.Context) error { return each(r.honest, (*node).start) },
-		r.awaitWhole,
-		r.readStored,
-		r.readHistory,
-	}
-	for _, step := range steps {
-		if err := step(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	return inTurn(ctx, r.windDown, r.proveLies, r.keepHonest, r.readStored, r.readHistory)
+}
+
+// windDown stops the clients, once the group has committed every event.
+func (r *run) windDown(ctx context.Context) error {
+	return inTurn(ctx, r.awaitFlow, toEach(r.nodes[producer], (*node).stop), r.fenceProducers, r.awaitDrained, toEach(r.nodes[worker], (*node).stop))
+}
+
+func (r *run) keepHonest(ctx context.Context) error {
+	return inTurn(ctx, toEach(r.nodes[broker], (*node).kill), toEach(r.honest, (*node).start), r.awaitWhole)
 }
 
 // fenceProducers settles every send whose outcome is still unknown.
@@ -66,17 +58,21 @@ func (r *run) awaitDrained(ctx context.Context) error {
 // readStored has every honest broker serve the whole topic, and then asks too few of them.
 func (r *run) readStored(ctx context.Context) error {
 	began := time.Now()
-	if err := errors.Join(r.readFrom(ctx, r.honest[:faulty+1], patience), r.readFrom(ctx, r.honest[faulty:], patience)); err != nil {
+	if err := r.readFromEveryHonest(ctx, Stored); err != nil {
 		return err
 	}
-	return r.readFrom(ctx, r.honest[:faulty], time.Since(began)+tooFewWait)
+	return r.readFrom(ctx, Stored, r.honest[:faulty], time.Since(began)+tooFewWait)
+}
+
+func (r *run) readFromEveryHonest(ctx context.Context, kind Kind) error {
+	return errors.Join(r.readFrom(ctx, kind, r.honest[:faulty+1], patience), r.readFrom(ctx, kind, r.honest[faulty:], patience))
 }
 
 // readFrom reads the whole topic with a client that can get events from only some brokers.
-func (r *run) readFrom(ctx context.Context, sources []*node, limit time.Duration) error {
-	stored, allowed := Entry{Kind: Stored}, map[string]bool{}
+func (r *run) readFrom(ctx context.Context, kind Kind, sources []*node, limit time.Duration) error {
+	stored, allowed := Entry{Kind: kind, Brokers: indexes(sources)}, map[string]bool{}
 	for _, n := range sources {
-		stored.Brokers, allowed[r.addresses[n.Index].Address] = append(stored.Brokers, n.Index), true
+		allowed[r.addresses[n.Index].Address] = true
 	}
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)

@@ -18,26 +18,38 @@ type Verdict struct {
 	Violations []string
 }
 
+// runs are the kinds of run that a check can judge. Retention takes the history that most need.
+type runs int
+
+const (
+	ordinary runs = 1 << iota
+	fullDisks
+)
+
 var checks = []struct {
 	name string
 	run  func(*judge)
+	runs runs
 }{
-	{"progress", (*judge).progress},
-	{"acknowledged-is-stored", (*judge).acknowledgedIsStored},
-	{"one-order", (*judge).oneOrder},
-	{"stored-once-in-order", (*judge).storedOnceInOrder},
-	{"exact-cursor", (*judge).exactCursor},
-	{"only-what-was-sent", (*judge).onlyWhatWasSent},
-	{"enough-copies", (*judge).enoughCopies},
-	{"one-owner", (*judge).oneOwner},
-	{"commit-was-handled", (*judge).commitWasHandled},
-	{"resume-at-commit", (*judge).resumeAtCommit},
-	{"fewest-moves", (*judge).fewestMoves},
-	{"clean-handoff", (*judge).cleanHandoff},
-	{"no-quorum-no-write", (*judge).noQuorumNoWrite},
-	{"refused-is-final", (*judge).refusedIsFinal},
-	{"never-stale", (*judge).neverStale},
-	{"catch-up-first", (*judge).catchUpFirst},
+	{"progress", (*judge).progress, ordinary | fullDisks},
+	{"acknowledged-is-stored", (*judge).acknowledgedIsStored, ordinary},
+	{"one-order", (*judge).oneOrder, ordinary | fullDisks},
+	{"stored-once-in-order", (*judge).storedOnceInOrder, ordinary | fullDisks},
+	{"exact-cursor", (*judge).exactCursor, ordinary | fullDisks},
+	{"only-what-was-sent", (*judge).onlyWhatWasSent, ordinary | fullDisks},
+	{"enough-copies", (*judge).enoughCopies, ordinary},
+	{"one-owner", (*judge).oneOwner, ordinary},
+	{"commit-was-handled", (*judge).commitWasHandled, ordinary},
+	{"resume-at-commit", (*judge).resumeAtCommit, ordinary},
+	{"fewest-moves", (*judge).fewestMoves, ordinary},
+	{"clean-handoff", (*judge).cleanHandoff, ordinary},
+	{"no-quorum-no-write", (*judge).noQuorumNoWrite, ordinary},
+	{"refused-is-final", (*judge).refusedIsFinal, ordinary | fullDisks},
+	{"never-stale", (*judge).neverStale, ordinary | fullDisks},
+	{"catch-up-first", (*judge).catchUpFirst, ordinary},
+	{"proofs-hold", (*judge).proofsHold, ordinary},
+	{"only-liars-accused", (*judge).onlyLiarsAccused, ordinary | fullDisks},
+	{"full-disks-drain", (*judge).fullDisksDrain, fullDisks},
 }
 
 type position struct {
@@ -56,7 +68,8 @@ type judge struct {
 	record  []Entry
 	of      map[Kind][]Entry
 	sends   map[send]Entry
-	// log is what the honest brokers held at the end, and places where each sum is in it.
+	// log is what the honest brokers held at the end or, after full disks, what the
+	// group was first given. places is where each sum is in it.
 	log     map[position]uint64
 	places  map[uint64][]position
 	ends    map[int]uint64
@@ -68,8 +81,15 @@ type judge struct {
 // to its end, there is nothing to compare with, and only the first check runs.
 func Judge(record []Entry) []Verdict {
 	j := index(record)
+	kind := ordinary
+	if len(j.of[Filled]) > 0 {
+		kind = fullDisks
+	}
 	var verdicts []Verdict
 	for _, check := range checks {
+		if check.runs&kind == 0 {
+			continue
+		}
 		j.verdict = &Verdict{Check: check.name}
 		check.run(j)
 		verdicts = append(verdicts, *j.verdict)
@@ -92,11 +112,8 @@ func index(record []Entry) *judge {
 			j.sends[send{e.Session, e.Number}] = e
 		case e.Kind == History:
 			j.history = e
-		case e.Kind == Stored && len(j.of[Stored]) == 1:
-			for _, event := range e.Events {
-				at := event.position()
-				j.log[at], j.places[event.Sum], j.ends[at.lane] = event.Sum, append(j.places[event.Sum], at), at.offset+1
-			}
+		case e.Kind == Stored && len(j.of[Stored]) == 1, e.Kind == Handled && len(j.of[Filled]) > 0:
+			j.learn(e.Events)
 		}
 	}
 	for _, m := range j.history.Moves {
@@ -105,6 +122,15 @@ func index(record []Entry) *judge {
 		}
 	}
 	return j
+}
+
+func (j *judge) learn(events []Event) {
+	for _, e := range events {
+		at := e.position()
+		if _, known := j.log[at]; !known {
+			j.log[at], j.places[e.Sum], j.ends[at.lane] = e.Sum, append(j.places[e.Sum], at), max(j.ends[at.lane], at.offset+1)
+		}
+	}
 }
 
 func (e Event) position() position { return position{e.Lane, e.Offset} }

@@ -78,6 +78,12 @@ func newStory() *story {
 	s.add("reject a0", Entry{Kind: Handled, Who: "a", Fence: fence(0, 1, 0), Outcome: Rejected, Events: []Event{{0, 0, 11}, {0, 1, 13}}})
 	s.add("call a0", Entry{Kind: Handled, Who: "a", Fence: fence(0, 1, 1), Outcome: Done, Events: []Event{{0, 1, 13}}})
 	s.add("read", Entry{Kind: Read, Who: "r", Events: []Event{{0, 0, 11}, {0, 1, 13}}})
+	s.add("cast", Entry{Kind: Cast, Brokers: []int{5, 6}})
+	s.add("accusation", Entry{Kind: Accused, Brokers: []int{5}, Outcome: Done})
+	s.add("proof", Entry{
+		Kind: Proved, Fence: fence(0, 0, 0), Number: 2, Outcome: Done, Events: []Event{{0, 0, 11}}, Appended: 25,
+		Ledger: []tallylog.LedgerEntry{{HistoryEntry: at(5, 0, 1, 1), To: 2}}, Rejections: []tallylog.RejectedEvent{{HistoryEntry: at(5, 0, 1, 1)}},
+	})
 	s.add("return", Entry{Kind: Returned, Height: 8, Number: 9})
 	s.add("stored", Entry{Kind: Stored, Brokers: []int{0, 1, 2}, Events: []Event{{0, 0, 11}, {1, 0, 12}, {0, 1, 13}}})
 	s.add("stored too", Entry{Kind: Stored, Brokers: []int{2, 3, 4}, Events: []Event{{0, 0, 11}, {1, 0, 12}, {0, 1, 13}}})
@@ -94,15 +100,27 @@ func newStory() *story {
 	return s
 }
 
-func TestASoundRecordPassesEveryCheck(t *testing.T) {
-	verdicts := newStory().judge()
-	if len(verdicts) != len(checks) {
-		t.Errorf("%d of %d checks ran", len(verdicts), len(checks))
+// newFullStory is the same story on disks that filled, and of which retention took the first event.
+func newFullStory() *story {
+	s := newStory()
+	s.entries["still alone"].Kind = Filled
+	for _, name := range []string{"stored", "stored too", "too few"} {
+		delete(s.entries, name)
 	}
-	for _, v := range verdicts {
-		if v.Judged == 0 || len(v.Violations) > 0 {
+	s.add("kept", Entry{Kind: Kept, Events: []Event{{1, 0, 12}, {0, 1, 13}}})
+	s.add("trimmed", Entry{Kind: Trimmed, Outcome: Refused})
+	return s
+}
+
+func TestASoundRecordPassesEveryCheck(t *testing.T) {
+	ran := map[string]bool{}
+	for _, v := range slices.Concat(newStory().judge(), newFullStory().judge()) {
+		if ran[v.Check] = true; v.Judged == 0 || len(v.Violations) > 0 {
 			t.Errorf("%+v", v)
 		}
+	}
+	if len(ran) != len(checks) {
+		t.Errorf("%d of %d checks ran", len(ran), len(checks))
 	}
 }
 
@@ -175,6 +193,27 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"an append is missed": func(r record) { r["alone"].Group.Lanes[0].End = 0 },
 		},
 		"catch-up-first": {"a vote from an old disk": func(r record) { r["return"].Number = 7 }},
+		"proofs-hold": {
+			"it does not verify":     func(r record) { r["proof"].Outcome = Failed },
+			"another event":          func(r record) { r["proof"].Events[0] = Event{0, 1, 13} },
+			"other content":          func(r record) { r["proof"].Events[0].Sum = 12 },
+			"a time before the send": func(r record) { r["proof"].Appended = 15 },
+			"a time yet to come":     func(r record) { r["proof"].Appended = 1000 },
+			"another's commit":       func(r record) { r["proof"].Ledger[0].Worker = 2 },
+			"no commit":              func(r record) { r["proof"].Ledger = nil },
+			"no rejection":           func(r record) { r["proof"].Rejections = nil },
+		},
+		"only-liars-accused": {
+			"an honest broker": func(r record) { r["accusation"].Brokers = []int{4} },
+			"with no evidence": func(r record) { r["accusation"].Outcome = Failed },
+		},
+		"full-disks-drain": {
+			"an acknowledged event never comes": func(r record) { delete(r, "call a1") },
+			"what is kept has changed":          func(r record) { r["kept"].Events[0].Sum = 99 },
+			"what is kept lacks its end":        func(r record) { r["kept"].Events[1] = Event{0, 0, 11} },
+			"a read jumps what is gone":         func(r record) { r["trimmed"].Events = []Event{{0, 1, 13}} },
+			"a read of what is gone is silent":  func(r record) { r["trimmed"].Outcome = Failed },
+		},
 	}
 	for _, check := range checks {
 		if len(doctorings[check.name]) == 0 {
@@ -182,6 +221,9 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 		}
 		for name, doctor := range doctorings[check.name] {
 			s := newStory()
+			if check.runs == fullDisks {
+				s = newFullStory()
+			}
 			doctor(s.entries)
 			if !slices.ContainsFunc(s.judge(), func(v Verdict) bool { return v.Check == check.name && len(v.Violations) > 0 }) {
 				t.Errorf("%s passes although: %s", check.name, name)

@@ -28,6 +28,8 @@ const (
 	reader   role = "reader"
 )
 
+var everyRole = []role{broker, relay, producer, worker, reader}
+
 // part is all that a process is told.
 type part struct {
 	Dir    string
@@ -38,6 +40,8 @@ type part struct {
 	Rate   int // a producer's events a second
 	Lies   []string
 	Gang   []wire.MemberID
+	// FullDisks is as in Config.
+	FullDisks bool
 }
 
 func (p part) name() string { return fmt.Sprint(p.Role, "-", p.Index) }
@@ -60,20 +64,20 @@ func Play(ctx context.Context, encoded string) error {
 		if err != nil {
 			return err
 		}
-		return p.serve(cable, d, &cfg.Listen, func(o server.Option) error { return server.RunBroker(ctx, cfg, slog.Default(), o) })
+		return p.serve(cable, d, &cfg.Listen, cfg.Data, func(o server.Option) error { return server.RunBroker(ctx, cfg, slog.Default(), o) })
 	case relay:
 		cfg, err := config.LoadRelay(clusterDir(p.Dir).Relay(p.Index))
 		if err != nil {
 			return err
 		}
-		return p.serve(cable, d, &cfg.Listen, func(o server.Option) error { return server.RunRelay(ctx, cfg, slog.Default(), o) })
+		return p.serve(cable, d, &cfg.Listen, "", func(o server.Option) error { return server.RunRelay(ctx, cfg, slog.Default(), o) })
 	default:
 		return p.use(ctx, cable, d)
 	}
 }
 
 // serve runs a server with its sockets on the cable. Its own listener is moved aside, and stays idle.
-func (p part) serve(cable *cable, d diary, listen *string, run func(server.Option) error) error {
+func (p part) serve(cable *cable, d diary, listen *string, folder string, run func(server.Option) error) error {
 	listener, err := net.Listen("tcp", *listen)
 	if err != nil {
 		return err
@@ -85,6 +89,9 @@ func (p part) serve(cable *cable, d diary, listen *string, run func(server.Optio
 		h.Network = transport.NewTLS(transport.TLSConfig{
 			Trust: h.Trust, Credential: h.Credential.Current, Listener: cabledListener{listener, cable}, Dial: cable.dial,
 		})
+		if p.FullDisks && h.Disk != nil {
+			h.Disk = &smallDisk{FS: h.Disk, folder: folder}
+		}
 		liar.Corrupt(h, liar.Config{Lies: p.Lies, Gang: p.Gang, Active: func() bool { return true }, Tally: tally})
 	})
 }
@@ -103,7 +110,7 @@ func (d diary) noteLies(tally *liar.Tally) {
 }
 
 func (p part) use(ctx context.Context, cable *cable, d diary) error {
-	client, err := tallylog.Dial(ctx, clusterDir(p.Dir).MemberProfile(p.Member), tallylog.WithDialer(cable.dial))
+	client, err := tallylog.Dial(ctx, clusterDir(p.Dir).MemberProfile(p.Member), tallylog.WithDialer(cable.dial), tallylog.OnLie(d.accuse))
 	if err != nil {
 		return err
 	}

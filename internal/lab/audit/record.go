@@ -42,6 +42,13 @@ const (
 	Lied      Kind = "lied"      // a liar told the lie in Note
 	Outage    Kind = "outage"    // more than f brokers were dead from Began to At
 	Returned  Kind = "returned"  // a broker with a lost disk voted at height Number; others had Height before it started
+	Proved    Kind = "proved"    // Fence was asked for, with Number committed; Outcome, and if Done, Events, Appended, Ledger, Rejections
+	Accused   Kind = "accused"   // a client or the cluster's status called Brokers liars; Outcome is Failed if the evidence did not hold
+	Cast      Kind = "cast"      // Brokers are the liars
+	Behind    Kind = "behind"    // from Began to At the group caught up with Number events
+	Filled    Kind = "filled"    // appends had stopped, Brokers had no room, and Number had gaps
+	Kept      Kind = "kept"      // Events: all that retention had left and Brokers alone served
+	Trimmed   Kind = "trimmed"   // a read from offset 0, after retention, gave Events; Outcome is Refused for ErrTrimmed
 	Hung      Kind = "hung"      // Note says what never happened
 )
 
@@ -80,6 +87,7 @@ type Entry struct {
 	Events     []Event                  `json:",omitzero"`
 	Group      *tallylog.GroupInfo      `json:",omitzero"`
 	Brokers    []int                    `json:",omitzero"`
+	Appended   int64                    `json:",omitzero"`
 	Height     uint64                   `json:",omitzero"`
 	Ledger     []tallylog.LedgerEntry   `json:",omitzero"`
 	Moves      []tallylog.LaneMove      `json:",omitzero"`

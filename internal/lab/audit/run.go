@@ -2,15 +2,12 @@ package audit
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -25,7 +22,7 @@ const (
 	faulty    = 2 // f
 	members   = 3*faulty + 1
 	lanes     = 16
-	relays    = 2
+	relays    = 3
 	producers = 3
 	workers   = 4
 	liesEach  = 3
@@ -33,6 +30,8 @@ const (
 	// patience is how long anything may take, once no fault holds it up, before it counts as hung.
 	patience = 90 * time.Second
 )
+
+var relayLies = []string{"garble", "send-to-few", "send-gaps", "replay-batches", "skip-batches"}
 
 // Config describes one run.
 type Config struct {
@@ -43,6 +42,8 @@ type Config struct {
 	// Duration is how long faults go on starting, and Rate the events a second meanwhile.
 	Duration time.Duration
 	Rate     int
+	// FullDisks gives brokers small disks, and starts the workers only once those are full.
+	FullDisks bool
 	// Command makes a process that passes its argument to Play.
 	Command func(part string) *exec.Cmd
 }
@@ -51,61 +52,11 @@ type Config struct {
 type run struct {
 	Config
 	diary
-	client    *tallylog.Client
-	nodes     map[role][]*node
-	honest    []*node // brokers
-	addresses []devnet.Server
-}
-
-// node is a place in the run, which one process after another fills.
-type node struct {
-	part
-	command func(part string) *exec.Cmd
-	process *devnet.Process
-}
-
-func (n *node) start() error {
-	encoded, err := json.Marshal(n.part)
-	if err != nil {
-		return err
-	}
-	process, err := devnet.Start(n.command(string(encoded)), filepath.Join(n.Dir, n.name()+".log"))
-	if err == nil {
-		n.process = process
-	}
-	return err
-}
-
-// kill fails if the process had ended by itself.
-func (n *node) kill() error {
-	process := n.process
-	if process == nil {
-		return nil
-	}
-	n.process = nil
-	_ = process.Signal(os.Kill) // Wait tells
-	var exit *exec.ExitError
-	if err := process.Wait(); !errors.As(err, &exit) || exit.Exited() {
-		return errors.Join(fmt.Errorf("%s ended by itself", n.name()), err)
-	}
-	return nil
-}
-
-// stop ends the process in good order.
-func (n *node) stop() error {
-	devnet.Stop(n.process)
-	n.process = nil
-	return nil
-}
-
-func each(nodes []*node, do func(*node) error) error {
-	failures := make([]error, len(nodes))
-	var doing sync.WaitGroup
-	for i, n := range nodes {
-		doing.Go(func() { failures[i] = do(n) })
-	}
-	doing.Wait()
-	return errors.Join(failures...)
+	client *tallylog.Client
+	nodes  map[role][]*node
+	// honest and liars are brokers.
+	honest, liars []*node
+	addresses     []devnet.Server
 }
 
 func clusterDir(dir string) devnet.Dir { return devnet.Dir(filepath.Join(dir, "cluster")) }
@@ -125,36 +76,37 @@ func Run(ctx context.Context, cfg Config) error {
 	if r.diary, err = openDiary(r.Dir, "audit"); err != nil {
 		return err
 	}
-	if r.client, err = tallylog.Dial(ctx, clusterDir(r.Dir).MemberProfile(r.honest[0].Member)); err != nil {
+	if r.client, err = tallylog.Dial(ctx, clusterDir(r.Dir).MemberProfile(r.honest[0].Member), tallylog.OnLie(r.accuse)); err != nil {
 		return err
 	}
-	everyone := slices.Concat(r.nodes[broker], r.nodes[relay], r.nodes[producer], r.nodes[worker], r.nodes[reader])
-	if err := errors.Join(r.play(ctx, everyone), each(everyone, (*node).kill)); err != nil {
+	r.note(Entry{Kind: Cast, Brokers: indexes(r.liars)})
+	play := r.play
+	if r.FullDisks {
+		play = r.fillAndDrain
+	}
+	if err := errors.Join(play(ctx), each(r.all(everyRole...), (*node).kill)); err != nil {
 		r.note(Entry{Kind: Hung, Note: err.Error()})
 	}
 	return errors.Join(ctx.Err(), r.client.Close(), r.file.Close())
 }
 
-func (r *run) play(ctx context.Context, everyone []*node) error {
-	if err := each(everyone, (*node).start); err != nil {
-		return err
+func (r *run) all(roles ...role) (nodes []*node) {
+	for _, role := range roles {
+		nodes = append(nodes, r.nodes[role]...)
 	}
-	watching, stop := context.WithCancel(ctx)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer stop()
-	watcher.Go(func() {
-		for pause(watching, retryPause/2) {
-			r.describe(watching)
-		}
-	})
-	if err := r.awaitFlow(ctx); err != nil {
-		return err
+	return nodes
+}
+
+func indexes(nodes []*node) (list []int) {
+	for _, n := range nodes {
+		list = append(list, n.Index)
 	}
-	if err := r.injectFaults(ctx); err != nil {
-		return err
-	}
-	return r.finish(ctx)
+	return list
+}
+
+func (r *run) play(ctx context.Context) error {
+	defer meanwhile(ctx, func(ctx context.Context) { r.describe(ctx) }, r.proveAny)()
+	return inTurn(ctx, toEach(r.all(everyRole...), (*node).start), r.awaitFlow, r.sabotage(allFaults), r.finish)
 }
 
 // lay writes the cluster's files, and casts the parts.
@@ -164,15 +116,19 @@ func (r *run) lay(port int) error {
 	spec := devnet.Spec{Terms: devnet.DefaultTerms(lanes), Brokers: r.addresses, Relays: devnet.Loopback(port+members, relays), CacheBytes: 16 << 20}
 	spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = 1<<40, 1<<20
 	spec.Terms.Groups[0].Copies = []string{"full", "digest"}[random.IntN(2)]
-	if err := clusterDir(r.Dir).Lay(spec); err != nil {
-		return err
+	if r.FullDisks {
+		spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = smallRetention, 0
 	}
 	order := random.Perm(members)
 	gang := []wire.MemberID{wire.MemberID(order[0]), wire.MemberID(order[1])}
+	spec.RelayOwners = []int{order[0], 1, 2}
+	if err := clusterDir(r.Dir).Lay(spec); err != nil {
+		return err
+	}
 	for role, count := range map[role]int{broker: members, relay: relays, producer: producers, worker: workers, reader: 1} {
 		for i := range count {
 			// Clients belong to the first members, whether those are honest or not.
-			p := part{Dir: r.Dir, Role: role, Index: i, Member: i, Seed: r.Seed, Rate: max(1, r.Rate/producers), Gang: gang}
+			p := part{Dir: r.Dir, Role: role, Index: i, Member: i, Seed: r.Seed, Rate: max(1, r.Rate/producers), Gang: gang, FullDisks: r.FullDisks}
 			r.nodes[role] = append(r.nodes[role], &node{part: p, command: r.Command})
 		}
 	}
@@ -180,10 +136,14 @@ func (r *run) lay(port int) error {
 		n := r.nodes[broker][m]
 		if i < faulty {
 			n.Lies = shuffled(random, liar.Names())[:liesEach]
+			r.liars = append(r.liars, n)
 		} else {
 			r.honest = append(r.honest, n)
 		}
 	}
+	// A producer starts on a relay of its own member, so this one meets the lying relay at each session.
+	r.nodes[producer][0].Member = order[0]
+	r.nodes[relay][0].Lies = []string{"forge-results", shuffled(random, relayLies)[0]}
 	return each(r.nodes[broker], func(n *node) error { return n.withConfig(server.CreateData) })
 }
 

@@ -95,7 +95,7 @@ func (u user) row(random *rand.Rand, id string) (events []tallylog.Event, sums [
 		e := tallylog.Event{
 			Topic: devnet.Topic, Timestamp: time.Now(),
 			Key:     fmt.Append(nil, "account-", random.IntN(1000)),
-			Value:   fmt.Append(nil, id, "/", i, strings.Repeat(".", random.IntN(400))),
+			Value:   fmt.Append(nil, id, "/", i, strings.Repeat(".", random.IntN(u.padding(random)))),
 			Headers: []tallylog.Header{{Name: "place", Value: []byte{byte(i)}}},
 		}
 		if random.IntN(2000) == 0 {
@@ -105,6 +105,17 @@ func (u user) row(random *rand.Rand, id string) (events []tallylog.Event, sums [
 		sums = append(sums, Event{Sum: sum(u.member, e.Key, e.Value, e.Headers, e.Timestamp)})
 	}
 	return events, sums
+}
+
+// padding is the most that an event's value is lengthened by.
+func (u user) padding(random *rand.Rand) int {
+	switch {
+	case random.IntN(5000) == 0:
+		return tallylog.MaxEventSize / 3
+	case u.FullDisks:
+		return 8 << 10
+	}
+	return 400
 }
 
 func (u user) answer(session string, number uint64, positions []tallylog.Position, err error) {

@@ -102,6 +102,23 @@ func skipBatches(l *liar, told func()) {
 	})
 }
 
+// forgeResults has its relay move an event in a result that shares a later one's proof.
+func forgeResults(l *liar, told func()) {
+	l.tap(producer.Channel, func(c link) tap {
+		return tap{out: func(f transport.Frame) {
+			var m wire.ToProducer
+			var first wire.BatchResult
+			if wire.Decode(f.Head, &m) == nil && len(m.Earlier) > 0 && wire.Decode(m.Earlier[0], &first) == nil && len(first.Offsets) > 0 {
+				told()
+				first.Offsets[0]++
+				m.Earlier[0] = wire.Encode(&first)
+				f.Head = wire.Encode(&m)
+			}
+			c.Send(f.Head, f.Body)
+		}}
+	})
+}
+
 // answerPulls changes each bundle that another broker pulls.
 func (l *liar) answerPulls(told func(), change func(bundle []byte) []byte) {
 	l.tap(intake.PullChannel, func(c link) tap {

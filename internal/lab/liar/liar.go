@@ -33,6 +33,7 @@ var lies = map[string]func(l *liar, told func()){
 	"send-to-few":       sendToFew,
 	"send-gaps":         sendGaps,
 	"skip-batches":      skipBatches,
+	"forge-results":     forgeResults,
 	"replay-batches":    replayBatches,
 	"deny-bundles":      denyBundles,
 	"forge-bundles":     forgeBundles,

@@ -1,0 +1,98 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/devnet"
+)
+
+// node is a place in the run, which one process after another fills.
+type node struct {
+	part
+	command func(part string) *exec.Cmd
+	process *devnet.Process
+}
+
+func (n *node) start() error {
+	encoded, err := json.Marshal(n.part)
+	if err != nil {
+		return err
+	}
+	process, err := devnet.Start(n.command(string(encoded)), filepath.Join(n.Dir, n.name()+".log"))
+	if err == nil {
+		n.process = process
+	}
+	return err
+}
+
+// kill fails if the process had ended by itself.
+func (n *node) kill() error {
+	process := n.process
+	if process == nil {
+		return nil
+	}
+	n.process = nil
+	_ = process.Signal(os.Kill) // Wait tells
+	var exit *exec.ExitError
+	if err := process.Wait(); !errors.As(err, &exit) || exit.Exited() {
+		return errors.Join(fmt.Errorf("%s ended by itself", n.name()), err)
+	}
+	return nil
+}
+
+// stop ends the process in good order.
+func (n *node) stop() error {
+	devnet.Stop(n.process)
+	n.process = nil
+	return nil
+}
+
+func each(nodes []*node, do func(*node) error) error {
+	failures := make([]error, len(nodes))
+	var doing sync.WaitGroup
+	for i, n := range nodes {
+		doing.Go(func() { failures[i] = do(n) })
+	}
+	doing.Wait()
+	return errors.Join(failures...)
+}
+
+// step is one part of a run.
+type step func(context.Context) error
+
+func inTurn(ctx context.Context, steps ...step) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func toEach(nodes []*node, do func(*node) error) step {
+	return func(context.Context) error { return each(nodes, do) }
+}
+
+// meanwhile calls each function again and again, until stop is called.
+func meanwhile(ctx context.Context, looks ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var looking sync.WaitGroup
+	for _, look := range looks {
+		looking.Go(func() {
+			for pause(ctx, retryPause/2) {
+				look(ctx)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		looking.Wait()
+	}
+}

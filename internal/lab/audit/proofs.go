@@ -1,0 +1,139 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"encoding/pem"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/devnet"
+)
+
+// proveAny asks for a proof of some event or, one time in four, of a rejected one.
+func (r *run) proveAny(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, longestFault)
+	defer cancel()
+	group, err := r.client.DescribeGroup(ctx, devnet.Group) // not noted, as fewestMoves needs descriptions that do not overlap
+	if err != nil {
+		return
+	}
+	l := group.Lanes[rand.IntN(lanes)]
+	offset := rand.Uint64N(l.End + 1)
+	if rand.IntN(4) == 0 {
+		if rejected, _ := collect(r.client.Rejected(ctx, tallylog.HistoryFilter{Group: devnet.Group})); len(rejected) > 0 {
+			pick := rejected[rand.IntN(len(rejected))]
+			l, offset = group.Lanes[pick.Lane], pick.Offset
+		}
+	}
+	proof, err := r.client.Prove(ctx, devnet.Topic, l.Lane, offset)
+	if err != nil {
+		return // as in an outage
+	}
+	e := Entry{Kind: Proved, Fence: tallylog.Fence{Lane: l.Lane, Offset: offset}, Number: l.Committed, Outcome: Done}
+	if err := r.verify(proof, &e); err != nil {
+		e.Outcome, e.Note = Failed, err.Error()
+	}
+	r.note(e)
+}
+
+// verify checks a proof as a stranger would, and fills in what it shows.
+func (r *run) verify(proof []byte, e *Entry) error {
+	cluster := clusterDir(r.Dir).Cluster()
+	finding, err := tallylog.Verify(cluster, proof)
+	if err != nil || finding.Event == nil {
+		return errors.Join(errors.New("it shows no event"), err)
+	}
+	shown := finding.Event
+	e.Events, e.Appended, e.Rejections = received([]tallylog.Record{shown.Record}), shown.Appended.UnixNano(), shown.Rejections
+	for _, c := range shown.Commits {
+		if e.Ledger = append(e.Ledger, c.LedgerEntry); len(c.WorkerKey) == 0 {
+			return errors.New("no worker's key stands behind its commit")
+		}
+	}
+	block, _ := pem.Decode(proof)
+	block.Bytes[rand.IntN(len(block.Bytes))] ^= 1 << rand.IntN(8)
+	if altered, err := tallylog.Verify(cluster, pem.EncodeToMemory(block)); err == nil && !showsNoMore(altered.Event, shown) {
+		return errors.New("with a bit changed it shows something else:\n" + string(proof) + string(pem.EncodeToMemory(block)))
+	}
+	return nil
+}
+
+// showsNoMore allows a proof to have lost commits, rejections or workers' keys, which anyone may leave out.
+func showsNoMore(altered, whole *tallylog.ProvenEvent) bool {
+	if altered == nil {
+		return false
+	}
+	rest := *altered
+	rest.Commits, rest.Rejections = whole.Commits, whole.Rejections
+	return reflect.DeepEqual(&rest, whole) && (len(altered.Rejections) == 0 || reflect.DeepEqual(altered.Rejections, whole.Rejections)) &&
+		!slices.ContainsFunc(altered.Commits, func(c tallylog.ProvenCommit) bool {
+			return !slices.ContainsFunc(whole.Commits, func(w tallylog.ProvenCommit) bool {
+				return reflect.DeepEqual(c.LedgerEntry, w.LedgerEntry) && (len(c.WorkerKey) == 0 || bytes.Equal(c.WorkerKey, w.WorkerKey))
+			})
+		})
+}
+
+func (d diary) accuse(lie tallylog.Lie) {
+	d.note(Entry{Kind: Accused, Brokers: []int{lie.Broker}, Outcome: Done})
+}
+
+// proveLies asks for the evidence against each broker that the cluster's status calls a liar.
+func (r *run) proveLies(ctx context.Context) error {
+	status, err := r.client.Status(ctx)
+	for _, b := range status.Brokers {
+		if !b.Lied {
+			continue
+		}
+		e := Entry{Kind: Accused, Brokers: []int{b.ID}, Outcome: Done}
+		proof, unfetched := r.client.ProveLie(ctx, b.ID)
+		finding, unsound := tallylog.Verify(clusterDir(r.Dir).Cluster(), proof)
+		if finding.Lie == nil || finding.Lie.Broker != b.ID {
+			e.Outcome, e.Note = Failed, errors.Join(errors.New("the evidence does not name it"), unfetched, unsound).Error()
+		}
+		r.note(e)
+	}
+	return err
+}
+
+// proofsHold: a proof verifies offline, and shows the event that was asked for, a time between
+// its send and now, and its commit and rejection as the ledger has them.
+func (j *judge) proofsHold() {
+	sentAt := map[uint64]int64{}
+	for _, s := range j.of[Sent] {
+		for _, e := range s.Events {
+			sentAt[e.Sum] = s.At
+		}
+	}
+	for _, p := range j.of[Proved] {
+		at := position{p.Fence.Lane, p.Fence.Offset}
+		j.require(p.Outcome == Done, "the proof of %v does not hold: %s", at, p.Note)
+		j.require(slices.Equal(p.Events, []Event{{at.lane, at.offset, j.log[at]}}), "the proof of %v shows %v", at, p.Events)
+		j.require(sentAt[j.log[at]] <= p.Appended && p.Appended <= p.At, "%v was sent at %d, and its proof says appended at %d", at, sentAt[j.log[at]], p.Appended)
+		if len(p.Ledger) == 0 && at.offset >= p.Number {
+			continue
+		}
+		commits := slices.DeleteFunc(slices.Clone(j.history.Ledger), func(c tallylog.LedgerEntry) bool {
+			return c.Lane != at.lane || at.offset < c.From || c.To <= at.offset
+		})
+		rejections := slices.DeleteFunc(slices.Clone(j.history.Rejections), func(r tallylog.RejectedEvent) bool { return position{r.Lane, r.Offset} != at })
+		j.require(same(p.Ledger, commits) && same(p.Rejections, rejections),
+			"the proof of %v shows %+v and %+v, and the ledger %+v and %+v", at, p.Ledger, p.Rejections, commits, rejections)
+	}
+}
+
+func same[T any](a, b []T) bool {
+	return slices.EqualFunc(a, b, func(a, b T) bool { return reflect.DeepEqual(a, b) })
+}
+
+// onlyLiarsAccused: nobody calls an honest broker a liar, and the status names one only with evidence that holds.
+func (j *judge) onlyLiarsAccused() {
+	for _, cast := range j.of[Cast] {
+		for _, a := range j.of[Accused] {
+			j.require(slices.Contains(cast.Brokers, a.Brokers[0]) && a.Outcome == Done, "%s accused broker %d, and the liars are %v. %s", a.Who, a.Brokers[0], cast.Brokers, a.Note)
+		}
+	}
+}
