@@ -40,7 +40,8 @@ So on a machine short of processors the shorter patience tries more spares and g
 4,000/s and two liars that forge, withhold, deny or drip, the longest stall was 43 and 60 ms, and handoffs' p99 53 and 81 ms (one run each).
 
 On virtual machines, where brokers pause one at a time, less patience did win. With 5 ms and a tick and a half, in place of 20, p99 at 400,000/s was 101 against
-110 to 123 ms and 100 against 107, and the longest stall 80 to 104 against 102 to 203 ms. It now is that, but 20 ms at least.
+110 to 123 ms and 100 against 107, and the longest stall 80 to 104 against 102 to 203 ms. It now is that, but 20 ms at least. On one contended machine it made no
+difference that I could tell: p99 233, 218 and 210 ms against 1,096, 210 and 197.
 
 ## Coming back
 
