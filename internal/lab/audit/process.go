@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/tallyway/tallylog/internal/devnet"
 )
@@ -32,7 +33,7 @@ func (n *node) start() error {
 	return err
 }
 
-// kill fails if the process had ended by itself.
+// kill fails if the process had ended by itself, or by another's signal.
 func (n *node) kill() error {
 	process := n.process
 	if process == nil {
@@ -41,7 +42,7 @@ func (n *node) kill() error {
 	n.process = nil
 	_ = process.Signal(os.Kill) // Wait tells
 	var exit *exec.ExitError
-	if err := process.Wait(); !errors.As(err, &exit) || exit.Exited() {
+	if err := process.Wait(); !errors.As(err, &exit) || exit.Sys().(syscall.WaitStatus).Signal() != os.Kill {
 		return errors.Join(fmt.Errorf("%s ended by itself", n.name()), err)
 	}
 	return nil
