@@ -49,6 +49,7 @@ const (
 	Filled    Kind = "filled"    // appends had stopped, Brokers had no room, and Number had gaps
 	Kept      Kind = "kept"      // Events: all that retention had left and Brokers alone served
 	Trimmed   Kind = "trimmed"   // a read from offset 0, after retention, gave Events; Outcome is Refused for ErrTrimmed
+	Examined  Kind = "examined"  // Status, after a wait in vain
 	Hung      Kind = "hung"      // Note says what never happened
 )
 
@@ -86,6 +87,7 @@ type Entry struct {
 	Fence      tallylog.Fence           `json:",omitzero"`
 	Events     []Event                  `json:",omitzero"`
 	Group      *tallylog.GroupInfo      `json:",omitzero"`
+	Status     *tallylog.Status         `json:",omitzero"`
 	Brokers    []int                    `json:",omitzero"`
 	Appended   int64                    `json:",omitzero"`
 	Height     uint64                   `json:",omitzero"`

@@ -84,7 +84,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if r.FullDisks {
 		play = r.fillAndDrain
 	}
-	if err := errors.Join(play(ctx), each(r.all(everyRole...), (*node).kill)); err != nil {
+	if err = play(ctx); err != nil {
+		status, _ := r.client.Status(ctx) // an empty one tells as much
+		r.note(Entry{Kind: Examined, Status: &status})
+	}
+	if err := errors.Join(err, each(r.all(everyRole...), (*node).kill)); err != nil {
 		r.note(Entry{Kind: Hung, Note: err.Error()})
 	}
 	return errors.Join(ctx.Err(), r.client.Close(), r.file.Close())
