@@ -2,6 +2,7 @@ package tallylog
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ type HistoryFilter struct {
 	Member string
 	// Since and FromHeight skip older entries, and make the search quicker. Without
 	// FromHeight it starts at the oldest entry kept; with it, a gap is ErrTrimmed.
+	// So is retention overtaking a search that has already given an entry.
 	Since      time.Time
 	FromHeight uint64
 }
@@ -121,16 +123,24 @@ func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wir
 	if err != nil {
 		return err
 	}
-	now, err := c.submit(ctx, &wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}})
-	if err != nil {
-		return err
+	for {
+		now, err := c.submit(ctx, &wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}})
+		if err != nil {
+			return err
+		}
+		if filter.FromHeight == 0 {
+			question.From.Height = now.Floor + 1
+		}
+		var begun bool
+		err = c.scanPages(ctx, &wire.Query{Height: now.Height, Question: &wire.Query_Records{Records: question}}, func(page *wire.Attested) bool {
+			begun = begun || len(page.Answer.Records) > 0
+			return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(r) })
+		})
+		// Retention may have moved since the ping. Before the first record, starting again leaves no gap.
+		if !errors.Is(err, ErrTrimmed) || filter.FromHeight != 0 || begun {
+			return err
+		}
 	}
-	if filter.FromHeight == 0 {
-		question.From.Height = now.Floor + 1
-	}
-	return c.scanPages(ctx, &wire.Query{Height: now.Height, Question: &wire.Query_Records{Records: question}}, func(page *wire.Attested) bool {
-		return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(r) })
-	})
 }
 
 // scanPages visits the pages of a query for records until visit returns false.
