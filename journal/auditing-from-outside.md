@@ -40,3 +40,32 @@ The audit's liars tell only the lab's lies, so I also read the path of an append
 | With three members' bundles late, a broker waited as long as the relay sent anything at all | The wait ends after 1 s |
 | A restarted broker told relays that it had executed nothing of a stream until its next bundle | It starts from its checkpoint |
 | A relay decoded a broker's 16 MiB head with no bound on its fields | The fields are counted first |
+
+## A second look, after the work on speed
+
+Reading the docs again beside the audit showed what it never did. No relay of its own lied, and producers prefer those relays, so nothing attacked results that
+share a proof. It asked for no proof, damaged no file, left no group without workers, and never reached retention.
+
+| Added | Shown to fail by | It then said |
+|---|---|---|
+| A relay that changes an offset in a result that shares a proof | A producer that does not check the link between results | `acknowledged-is-stored` |
+| Proofs of random events, held against the log and the ledger | A verifier that ignores the worker's request | `proofs-hold` |
+| The same proofs with one bit changed | A verifier that ignores the brokers' signatures | `proofs-hold` |
+| `--full-disks` | The product as it was before [full disks could drain](draining-full-disks.md) | `progress`, on 4 seeds of 4 |
+
+Each of the first three was caught by the first seed tried. `only-liars-accused` and `full-disks-drain` are shown to fail only on doctored records.
+
+The small disk is a wrapper that refuses to grow a real folder, since mounting a small file system takes privileges that a test should not need. Its
+first runs, at 2,000 events/s, proved little: the old product drained on one seed, and the other was spoilt. Brokers come to differ only in what was
+on its way as they filled. At 9,000 events/s the old product left gaps every time. Two seeds never appended again, and two never mended their gaps.
+
+The spoilt seed looked like the very hang that I was after: no event handled in 90 s. But two brokers' files had last changed at the instant that
+they were frozen. My shell had exited meanwhile, and a stopped `sleep` showed that this hangs up stopped processes. The audit took any death by a signal
+for its own kill. It now says so, and keeps the cluster's status when it waits in vain.
+
+Two describers at once also made `fewest-moves` nearly idle, at 44 things judged where there had been 660, since it wants two descriptions that do not
+overlap. Only the printed counts showed that.
+
+One promise broke, on seeds 9021 and 9025 of `--full-disks` at 20,000 events/s. A search of a group's history with no starting height is to begin at the
+oldest entry kept, and it failed with `ErrTrimmed`: retention had moved between learning the floor and asking. It now starts again, unless it has
+already given an entry. `Read` has the same race, and is documented to end with `ErrTrimmed` then.
