@@ -68,4 +68,5 @@ overlap. Only the printed counts showed that.
 
 One promise broke, on seeds 9021 and 9025 of `--full-disks` at 20,000 events/s. A search of a group's history with no starting height is to begin at the
 oldest entry kept, and it failed with `ErrTrimmed`: retention had moved between learning the floor and asking. It now starts again, unless it has
-already given an entry. `Read` has the same race, and is documented to end with `ErrTrimmed` then.
+already given an entry. `Read` has the same race, and is documented to end with `ErrTrimmed` then. Seed 9043 met that: lane 0's start
+went from 2,221 to 2,491 during the last read. The audit was wrong to fail it, and now reads again, but only if the lanes' starts are seen to have moved.

@@ -89,8 +89,10 @@ func (r *run) readFrom(ctx context.Context, kind Kind, sources []*node, limit ti
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	records, err := collect(client.Read(ctx, tallylog.Span{Topic: devnet.Topic, UntilEnd: true}))
-	stored.Events = received(records)
-	r.note(stored)
+	if !errors.Is(err, tallylog.ErrTrimmed) {
+		stored.Events = received(records)
+		r.note(stored)
+	}
 	if err != nil && len(sources) > faulty {
 		return fmt.Errorf("reading from brokers %v: %w", stored.Brokers, err)
 	}

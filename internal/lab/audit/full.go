@@ -15,9 +15,7 @@ func (r *run) fillAndDrain(ctx context.Context) error {
 	return inTurn(ctx,
 		toEach(r.all(broker, relay, producer), (*node).start),
 		r.sabotage(map[role][]fault{broker: anyFaults, relay: anyFaults, producer: anyFaults}),
-		r.awaitFull, r.catchUp, r.windDown, r.proveLies, r.keepHonest,
-		func(ctx context.Context) error { return r.readFromEveryHonest(ctx, Kept) },
-		r.readTrimmed, r.readHistory,
+		r.awaitFull, r.catchUp, r.windDown, r.proveLies, r.keepHonest, r.readKept, r.readTrimmed, r.readHistory,
 	)
 }
 
@@ -42,6 +40,20 @@ func (r *run) awaitFull(ctx context.Context) error {
 		r.note(filled)
 		return true
 	})
+}
+
+// readKept starts again if retention is seen to have overtaken it, since that waits for no reader.
+func (r *run) readKept(ctx context.Context) error {
+	for {
+		before, unanswered := r.client.DescribeTopic(ctx, devnet.Topic)
+		err := errors.Join(unanswered, r.readFromEveryHonest(ctx, Kept))
+		if !errors.Is(err, tallylog.ErrTrimmed) {
+			return err
+		}
+		if after, unanswered := r.client.DescribeTopic(ctx, devnet.Topic); unanswered != nil || slices.Equal(before, after) {
+			return errors.Join(err, unanswered)
+		}
+	}
 }
 
 // readTrimmed asks for events that retention must have removed, since there is room again.
