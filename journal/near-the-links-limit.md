@@ -35,6 +35,14 @@ every worker (p99 2.7 s).
 - **Closing the connection** drops that too, and the relay already knows how to start again from the first missing bundle. Chosen, after 512 KiB of
   repeats in a row. It is three lines.
 
+## A refill that makes the next gap
+
+In runs of 3 minutes on machines that had become slower, one broker installed 7 checkpoints in a run, and 12 when it was one of only five honest ones. Each time it
+went live, began to fill in history at 96 MiB/s on a link with less than that to spare, and was 2 s behind again within 4 to 10 s. It took in 539 MB/s for a load of 436,
+and served almost nobody. Its disk filled too, since bundles that a checkpoint skipped are kept until no gap may want them. Runs of 15 s had never shown this.
+
+The refill now drops to 8 MiB/s while new events are late at that broker. It does not stop, because a hostile relay can make them late.
+
 ## A wrong guess
 
 When a later run collapsed again I blamed my newest change, a floor under the garbage collector. The earlier binary, run straight after on the

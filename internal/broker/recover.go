@@ -35,7 +35,7 @@ func (b *Broker) startRepair(l loop.Loop, streams control.Streams) {
 	cfg := b.cfg
 	b.repair = repair.New(repair.Config{
 		Loop: l, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary,
-		Store: b.store, Streams: streams, Log: cfg.Log, Fatal: b.fatal,
+		Store: b.store, Streams: streams, Log: cfg.Log, Fatal: b.fatal, Delayed: b.intake.Delayed,
 		MembersChanges: func() []*wire.MembersChange { return *b.changes.Load() },
 		Fetched: func(snapshot *store.Snapshot, done func()) {
 			var machine *state.Machine

@@ -15,13 +15,20 @@ const (
 	// A step fetches a few pieces side by side, and then waits so as to keep to fillRate.
 	stepPieces = 4
 	fillRate   = 96 << 20 // bytes a second
+	// delayedRate is for while new events are late. On a full link, the refill would
+	// otherwise put the broker behind again, and so make the next gap.
+	delayedRate = 8 << 20
 	// commitSteps is how often progress within a chapter is made durable.
 	commitSteps = 32
 )
 
 // paced returns a function that calls next once so many bytes are paid for, from now.
 func (k *keeper) paced(bytes int64, next func()) func() {
-	due := k.cfg.Loop.Now().Add(time.Duration(bytes) * time.Second / fillRate)
+	rate := time.Duration(fillRate)
+	if k.cfg.Delayed() {
+		rate = delayedRate
+	}
+	due := k.cfg.Loop.Now().Add(time.Duration(bytes) * time.Second / rate)
 	return func() { k.cfg.Loop.After(max(due.Sub(k.cfg.Loop.Now()), 0), next) }
 }
 

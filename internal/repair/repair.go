@@ -54,6 +54,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Fatal gets an error of the disk, other than damage or want of space.
 	Fatal func(error)
+	// Delayed says whether new events are being held up. It is called on Loop.
+	Delayed func() bool
 	// MembersChanges returns the proofs of all changes of keys, from any goroutine.
 	MembersChanges func() []*wire.MembersChange
 	// Fetched gets a proven checkpoint. No other is fetched until done is called, from any loop.

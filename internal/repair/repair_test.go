@@ -23,6 +23,7 @@ const blocks = 20
 // cluster runs only the stores and repair of seven brokers.
 type cluster struct {
 	*simhost.World
+	delayed  bool
 	t        *testing.T
 	script   *storetest.Script
 	machines []*simhost.Machine
@@ -75,6 +76,7 @@ func (c *cluster) start(id wire.MemberID, lies ...string) *node {
 	n.repair = repair.New(repair.Config{
 		Loop: n.Loop, Network: network, Trust: trust, Notary: keys.Notary(id), Store: n.store, Log: n.Log,
 		Fatal:          func(err error) { c.t.Errorf("broker %d: %v", id, err) },
+		Delayed:        func() bool { return c.delayed },
 		MembersChanges: func() []*wire.MembersChange { return changes },
 		Fetched: func(snapshot *store.Snapshot, done func()) {
 			must(c.t, n.store.Install(snapshot))
@@ -295,6 +297,19 @@ func TestFillingWaitsForRoom(t *testing.T) {
 	c.machines[0].Disk.SetCapacity(1 << 30)
 	must(t, n.store.Tend())
 	c.expectWhole(n, 10*time.Second)
+}
+
+func TestFillingGivesWayToLateEventsButGoesOn(t *testing.T) {
+	for _, delayed := range []bool{false, true} {
+		c := newCluster(t, 200_000)
+		c.startAll(1, 2, 3, 4)
+		c.delayed = delayed
+		n := c.start(0)
+		if whole := c.recover(n, 800*time.Millisecond); whole == delayed {
+			t.Errorf("with events late %v, 11 MB were filled in within 800 ms: %v", delayed, whole)
+		}
+		c.expectWhole(n, 3*time.Second)
+	}
 }
 
 func TestAFloodOfAsksIsHeldToItsRate(t *testing.T) {
