@@ -70,3 +70,8 @@ One promise broke, on seeds 9021 and 9025 of `--full-disks` at 20,000 events/s. 
 oldest entry kept, and it failed with `ErrTrimmed`: retention had moved between learning the floor and asking. It now starts again, unless it has
 already given an entry. `Read` has the same race, and is documented to end with `ErrTrimmed` then. Seed 9043 met that: lane 0's start
 went from 2,221 to 2,491 during the last read. The audit was wrong to fail it, and now reads again, but only if the lanes' starts are seen to have moved.
+
+Seed 9059 showed the other side of that race: a read from only three brokers gave nothing for a minute, after which I spoilt the run by deleting its data.
+So the cause is inferred, and not seen. If retention passes between their answers, two have sent the events and one calls them removed, and neither side ever
+has f+1. A test of just that hung in the same way. A reader now asks the senders again, after a second and then ever more rarely, so that a liar who
+calls events removed cannot keep slow sources from ever overlapping.

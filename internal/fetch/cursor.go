@@ -23,6 +23,7 @@ type cursor struct {
 	anchored bool      // verified.Chain is known, which takes one verified event
 	tracks   []*track  // one for each active source
 	disputed bool      // two tracks disagree past the verified end
+	reasked  uint      // tracks that askIfTrimmed has restarted
 	stopped  bool
 
 	behindUntil time.Time // zero once it has caught up

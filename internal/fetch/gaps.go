@@ -26,6 +26,7 @@ func (c *cursor) resumeAt() uint64 {
 func (f *Fetcher) makeDo() {
 	for _, c := range f.cursors {
 		c.passGaps()
+		c.askIfTrimmed()
 	}
 	for _, r := range f.vouchers {
 		if f.loop.Now().Sub(r.since) >= cutPatience {
@@ -43,6 +44,21 @@ func (c *cursor) passGaps() {
 	for _, t := range slices.Clone(c.tracks) {
 		if t.headsOnly || t.denied && t.known < c.resumeAt() {
 			c.restart(t)
+		}
+	}
+}
+
+// askIfTrimmed is for a reader whose next events some sources sent just before retention took them, and others
+// call removed. Neither side has f+1, so the first are asked again. Ever more rarely, since the others may be lying.
+func (c *cursor) askIfTrimmed() {
+	if c.fetcher.cfg.Group != "" || !slices.ContainsFunc(c.tracks, func(t *track) bool { return t.trimmedTo > c.verified.End }) {
+		return
+	}
+	now, wait := c.fetcher.loop.Now(), claimLife<<c.reasked
+	for _, t := range slices.Clone(c.tracks) {
+		if m := t.pending(); m != nil && now.Sub(m.arrived) > wait {
+			c.restart(t)
+			c.reasked++
 		}
 	}
 }

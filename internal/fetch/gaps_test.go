@@ -1,9 +1,11 @@
 package fetch
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -77,4 +79,44 @@ func TestLiarsThatDenyAllButOneEventDoNotKeepCommitsThatSmall(t *testing.T) {
 	if c.committed[0] != events {
 		t.Fatalf("%d of %d events are committed", c.committed[0], events)
 	}
+}
+
+func TestAReadEndsWhenRetentionPassesBetweenItsOnlySources(t *testing.T) {
+	bothCopies(t, func(t *testing.T, copies wire.Copies) {
+		for early := 1; early < 3; early++ {
+			r := newRig(t, setup{cacheBytes: 1, copies: copies})
+			for _, b := range r.brokers[:early] {
+				b.start = 5
+			}
+			r.append(10, 100, 0)
+			r.idle(3 * time.Second)
+			for _, b := range r.brokers[3:] {
+				b.gap = true
+			}
+			c := r.consume(0, 0)
+			r.idle(2 * time.Second)
+			for _, b := range r.brokers[:3] {
+				b.start = 5
+			}
+			r.append(1, 100, 1) // a block, to carry the new start
+			r.idle(10 * time.Second)
+			if !errors.Is(c.failures[0], client.ErrTrimmed) || c.next[0] != 0 {
+				t.Errorf("with %d early, the read is at %d, and its error is %v", early, c.next[0], c.failures[0])
+			}
+		}
+	})
+}
+
+func TestAFalseStartDoesNotEndOrStarveARead(t *testing.T) {
+	r := newRig(t, setup{cacheBytes: 1})
+	r.brokers[5].start, r.brokers[6].start = 5, 5
+	r.append(10, 100, 0)
+	r.idle(3 * time.Second)
+	for _, b := range r.brokers[2:5] {
+		b.gap = true
+	}
+	c := r.consume(0, 0)
+	r.idle(20 * time.Second)
+	r.brokers[2].gap = false
+	c.mustCatchUp(time.Second)
 }
