@@ -43,6 +43,13 @@ and served almost nobody. Its disk filled too, since bundles that a checkpoint s
 
 The refill now drops to 8 MiB/s while new events are late at that broker. It does not stop, because a hostile relay can make them late.
 
+| p99 of three runs of 3 minutes at 400,000/s, ms | Healthy | One dead and one lying broker |
+|---|---|---|
+| Before | 717, 1,096, 136 | 379, fell behind, 10,076 |
+| After | 120, 584, 95 | 1,055, 155, 164 |
+
+I also swapped the three slowest machines between the two, so again I cannot split the gain. Brokers still installed up to 5 checkpoints in a run.
+
 ## A wrong guess
 
 When a later run collapsed again I blamed my newest change, a floor under the garbage collector. The earlier binary, run straight after on the
