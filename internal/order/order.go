@@ -107,6 +107,7 @@ func New(cfg Config) (*Order, error) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
 	}
 	o.watch = newWatch()
+	o.reporter.alarm, o.rest.alarm = loop.NewAlarm(cfg.Loop, o.report), loop.NewAlarm(cfg.Loop, o.settle)
 	o.publish()
 	o.replay(o.start)
 	return o, nil

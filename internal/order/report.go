@@ -30,7 +30,7 @@ type reporter struct {
 	stale  bool            // holdings have changed since latest
 	unsent bool            // holdings have changed since a report went out
 	sent   time.Duration
-	timer  loop.Timer // nil unless a report is planned
+	alarm  *loop.Alarm // set while a report is planned
 }
 
 // Hold reports, as soon as it may, all the unordered bundles that are synced here.
@@ -39,7 +39,7 @@ func (o *Order) Hold(holdings []*wire.Holding) {
 	o.cfg.Loop.Post(func() {
 		r := &o.reporter
 		r.holdings, r.stale, r.unsent = holdings, true, true
-		if r.timer == nil {
+		if !r.alarm.IsSet() {
 			o.planReport()
 		}
 		o.settle()
@@ -49,7 +49,7 @@ func (o *Order) Hold(holdings []*wire.Holding) {
 // planReport sends the news by itself, now or later, unless a vote takes it first.
 func (o *Order) planReport() {
 	r := &o.reporter
-	r.cancel()
+	r.alarm.Stop()
 	if !r.unsent {
 		return
 	}
@@ -58,16 +58,9 @@ func (o *Order) planReport() {
 		gap = busyReportGap
 	}
 	if wait := r.sent + gap - o.clock.now(); wait > 0 {
-		r.timer = o.cfg.Loop.After(wait, o.report)
+		r.alarm.Within(wait)
 	} else {
 		o.report()
-	}
-}
-
-func (r *reporter) cancel() {
-	if r.timer != nil {
-		r.timer.Stop()
-		r.timer = nil
 	}
 }
 
@@ -94,7 +87,7 @@ func (o *Order) signReport() {
 // outgoingReport returns a new report, which the caller must send to all.
 func (o *Order) outgoingReport() *wire.Signed {
 	r := &o.reporter
-	r.cancel()
+	r.alarm.Stop()
 	r.sent, r.unsent = o.clock.now(), false
 	o.signReport()
 	return r.latest.Signed

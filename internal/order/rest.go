@@ -10,7 +10,7 @@ import (
 // follow each other at once, and with the deliveries that follow them take all that there is.
 type rest struct {
 	since time.Duration // the last proposal
-	timer loop.Timer
+	alarm *loop.Alarm
 }
 
 // rested reports whether the leader may propose now. If not, it is woken when it may.
@@ -23,11 +23,8 @@ func (o *Order) rested() bool {
 		// Liars may look quick to followers and slow from here, so only f+1 brokers' delay is sure to be allowed.
 		wait = min(wait, left(o.rankedDelay(o.state.Cluster().Witnesses(), (*delays).typical)*3/2+slowMargin))
 	}
-	if wait > 0 && r.timer == nil {
-		r.timer = o.cfg.Loop.After(wait, func() {
-			r.timer = nil
-			o.settle()
-		})
+	if wait > 0 && !r.alarm.IsSet() {
+		r.alarm.Within(wait)
 	}
 	return wait <= 0
 }
