@@ -98,11 +98,11 @@ func (l *Log) claim(bundles []*batch.Bundle) (write, error) {
 func frameSize(b *batch.Bundle) int64 { return frameOverhead + int64(len(b.Bytes)) }
 
 func (l *Log) write(w write, how byte) error {
-	buffer := l.spare.Swap(nil)
+	buffer := l.buffer.Swap(nil)
 	if buffer == nil || int64(len(*buffer)) < w.length {
 		buffer = new(disk.Buffer(2 * w.length))
 	}
-	defer l.spare.Store(buffer)
+	defer l.buffer.Store(buffer)
 
 	frames := (*buffer)[:0]
 	label := [labelSize]byte{how}

@@ -51,7 +51,7 @@ type Log struct {
 	fs      disk.FS
 	series  *segment.Series
 	heat    heat
-	spare   atomic.Pointer[[]byte] // a write's buffer, which a sync.Pool would keep dropping
+	buffer  atomic.Pointer[[]byte] // for writes, which a sync.Pool would keep dropping
 	scanned []stretch              // by Open
 	holes   int
 	warmed  int64 // bytes of the loose bundles that Open found
