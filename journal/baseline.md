@@ -27,3 +27,6 @@ An embedded relay makes its broker send each byte six more times, on the link th
 Digest copies cut p99 by a quarter. They stay off by default, because a commit then shows only that the owner, or a broker in league with it, had
 the bytes. I expected digest to rescue 400,000/s on links that were nearly full. It did not (86 / 213 against 78 / 160 a few minutes earlier): the
 limit there is what a broker takes in, which digest does not change.
+
+I ran both again after the later work on pacing, once each. Embedded relays had 57 / 104 at 200,000/s, against 44 / 71 for separate ones. At 400,000/s digest had
+67 / 369, with one broker lagging, against 60 / 93 for full copies half an hour earlier; with a dead and a lying broker it had 76 / 155. Neither default changed.

@@ -84,3 +84,22 @@ Given that fewer messages won every comparison above, I did not expect a gain.
 
 The pace above was too slow where processors are free, and too quick where they are not. [Cheaper batches](shared-proofs.md) and
 [a direct sign of shortage](short-of-processors.md) replaced it.
+
+## Tuning again at 400,000 events/s
+
+After [turns by height](turns-by-height.md), on separate machines, one run of 14 to 18 s each. Only rows of one group compare. p50 / p99 in ms:
+
+| Group | Change | Result | Kept |
+|---|---|---|---|
+| First | None: batches at a fifth of a trip, and bundles at a tenth | 44 / 75 | Yes |
+| | Both at a third | 50 / 92 | No |
+| Second, on slower machines | None, run first and last | 83 / 333, 60 / 110 | |
+| | Batches at an eighth | 63 / 123 | No |
+| | Deliveries 25 µs apart, not 50 | 70 / 154 | No |
+| | Checkpoints each GiB, not each 256 MiB | 66 / 119 | No |
+| | CUBIC in place of BBR | 63 / 118 | No |
+| | A spare source after 5 ms, not 20 | 55 / 101 | Yes |
+| Third | None; the spare after 5 ms | 58 / 108; 60 / 100 | |
+
+The two unchanged runs of the second group differ by more than any change did, so it shows only that none is a large gain. The quicker spare was best twice, and in the
+third group cut the longest stall of a lane from 194 to 80 ms. One earlier round of these runs was worthless: I started a second cluster beside it, and two relays then failed to start.
