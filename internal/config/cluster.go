@@ -20,6 +20,8 @@ const DomainFounding identity.Domain = "tallylog/founding/1"
 // ClusterFile is a cluster's first configuration, with its members' consent.
 type ClusterFile struct {
 	Format int `toml:"format"`
+	// Rules are those that the cluster was founded with. A file that names none has the first.
+	Rules identity.Rules `toml:"rules,omitempty"`
 	Terms
 	Members    []Card      `toml:"member"`
 	Signatures []Signature `toml:"signature,omitempty"`
@@ -40,7 +42,7 @@ type Signature struct {
 // NewClusterFile checks the terms and spells out their defaults, so that the
 // fingerprint does not hang on those of one release. Members keep their order.
 func NewClusterFile(terms Terms, members []Card) (*ClusterFile, *identity.Cluster, error) {
-	file := &ClusterFile{Format: ClusterFormat, Terms: terms, Members: members}
+	file := &ClusterFile{Format: ClusterFormat, Rules: identity.NewestRules, Terms: terms, Members: members}
 	c, err := file.Draft()
 	if err != nil {
 		return nil, nil, err
@@ -58,6 +60,7 @@ func (f *ClusterFile) Draft() (*identity.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	genesis.Rules = uint32(f.Rules)
 	return identity.NewCluster(genesis)
 }
 

@@ -15,14 +15,12 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// RulesVersion numbers the rules of execution and the layout of a snapshot.
-const RulesVersion = 1
-
 var errMalformed = errors.New("snapshot does not fit its own configuration")
 
 // Snapshot is the state as of one block. Taking it only copies flat values; Encode does
 // the rest, and may run on any goroutine while later blocks execute.
 type Snapshot struct {
+	rules     identity.Rules
 	control   *wire.ControlSnapshot
 	groups    *wire.GroupsSnapshot
 	retention *wire.RetentionSnapshot
@@ -41,7 +39,7 @@ func (m *Machine) Snapshot() *Snapshot {
 		sessions = append(sessions, *s)
 	}
 	return &Snapshot{
-		control: m.control.Snapshot(), groups: m.groups.Snapshot(), root: m.root, lanes: m.lanes,
+		rules: m.control.Cluster().Rules(), control: m.control.Snapshot(), groups: m.groups.Snapshot(), root: m.root, lanes: m.lanes,
 		retention: &wire.RetentionSnapshot{Bytes: r.bytes, Entries: r.entries, Floor: r.floor, Latest: r.latest, Marks: slices.Clone(r.marks)},
 		last:      m.producers.last, sessions: sessions, names: maps.Clone(m.producers.names),
 	}
@@ -50,7 +48,7 @@ func (m *Machine) Snapshot() *Snapshot {
 // Encode returns the bytes that every broker computes for this height.
 func (s *Snapshot) Encode() []byte {
 	message := &wire.StateSnapshot{
-		Rules: RulesVersion, Control: s.control, Root: s.root[:], Producers: s.producers(), Retention: s.retention, Groups: s.groups,
+		Rules: uint32(s.rules), Control: s.control, Root: s.root[:], Producers: s.producers(), Retention: s.retention, Groups: s.groups,
 	}
 	for _, topic := range s.lanes.topics {
 		chains := make([]byte, 0, len(topic.heads)*proof.Size)
@@ -83,8 +81,8 @@ func decodeSnapshot(genesis *identity.Cluster, encoded []byte) (*wire.StateSnaps
 	if err := wire.Decode(encoded, message); err != nil {
 		return nil, nil, fmt.Errorf("snapshot: %w", err)
 	}
-	if message.GetRules() != RulesVersion {
-		return nil, nil, fmt.Errorf("snapshot follows rules of version %d, and this program knows version %d", message.GetRules(), RulesVersion)
+	if rules := identity.Rules(message.GetRules()); rules < identity.FirstRules || rules > identity.NewestRules {
+		return nil, nil, fmt.Errorf("snapshot follows rules of version %d, and this program knows up to version %d", rules, identity.NewestRules)
 	}
 	state, err := control.Restore(genesis, message.GetControl())
 	return message, state, err

@@ -14,8 +14,8 @@ import (
 )
 
 // history runs a fixed script that touches every part of the state.
-func history() (*statetest.Log, *statetest.Producer) {
-	l := newLog(retain(time.Hour, 1<<30, 2000))
+func history(edits ...func(*wire.Cluster)) (*statetest.Log, *statetest.Producer) {
+	l := newLog(append(edits, retain(time.Hour, 1<<30, 2000))...)
 	l.OpenProducer(1, "outbox")
 	p := l.OpenProducer(1, "outbox")
 	for i := range uint32(20) {
@@ -31,12 +31,12 @@ func history() (*statetest.Log, *statetest.Producer) {
 	return l, p
 }
 
-// Brokers that disagree on this root would stop each other. Once a format is released,
-// a change here needs a new RulesVersion.
+// Brokers that disagree on this root would stop each other. The first rules are released,
+// so it can never change.
 func TestAFixedHistoryHasAFixedRoot(t *testing.T) {
 	const want = "174c095b7f54ffdc21dec0e07bcd6a47b4abd318962b95be00cb2bf2e118b2d6"
 	for _, restarted := range []bool{false, true} {
-		l, p := history()
+		l, p := history(func(c *wire.Cluster) { c.Rules = 0 })
 		if restarted {
 			restart(t, l)
 		}
@@ -76,7 +76,7 @@ func TestControlOfASnapshotIsAsOfItsHeight(t *testing.T) {
 }
 
 func TestASnapshotOfNewerRulesIsRefused(t *testing.T) {
-	_, err := state.Restore(newLog().Keys.Cluster, wire.Encode(&wire.StateSnapshot{Rules: state.RulesVersion + 1}))
+	_, err := state.Restore(newLog().Keys.Cluster, wire.Encode(&wire.StateSnapshot{Rules: uint32(identity.NewestRules) + 1}))
 	if err == nil || !strings.Contains(err.Error(), "version") {
 		t.Errorf("got %v", err)
 	}

@@ -76,6 +76,7 @@ type Cluster struct {
 	Groups        []*Group               `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Settings      *Settings              `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	Name          string                 `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	Rules         uint32                 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"` // the version of the rules; 0 stands for 1, which had no number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +151,13 @@ func (x *Cluster) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Cluster) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 type Member struct {
@@ -617,14 +625,15 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\btallylog\"\xe5\x01\n" +
+	"\rcluster.proto\x12\btallylog\"\xfb\x01\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.tallylog.MemberR\amembers\x12'\n" +
 	"\x06topics\x18\x03 \x03(\v2\x0f.tallylog.TopicR\x06topics\x12'\n" +
 	"\x06groups\x18\x04 \x03(\v2\x0f.tallylog.GroupR\x06groups\x12.\n" +
 	"\bsettings\x18\x05 \x01(\v2\x12.tallylog.SettingsR\bsettings\x12\x12\n" +
-	"\x04name\x18\x06 \x01(\tR\x04name\"\x97\x01\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\x97\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1d\n" +

@@ -43,7 +43,7 @@ type Keys struct {
 func New(n int, seed uint64, edits ...func(*wire.Cluster)) *Keys {
 	k := &Keys{seed: seed}
 	config := &wire.Cluster{
-		Version: 1, Name: "test",
+		Version: 1, Name: "test", Rules: uint32(identity.NewestRules),
 		Settings: &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 30},
 	}
 	var all []uint32
