@@ -28,7 +28,7 @@ func (b bug) plant(t *testing.T) (overlay string) {
 		t.Fatal(err)
 	}
 	if n := strings.Count(string(source), b.Sound); n != 1 {
-		t.Fatalf("%s has %q %d times: bring testdata/planted.toml up to date", b.File, b.Sound, n)
+		t.Fatalf("%s has %q %d times: bring testdata/planted up to date", b.File, b.Sound, n)
 	}
 	broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
 	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {path: broken}})
@@ -40,14 +40,25 @@ func (b bug) plant(t *testing.T) (overlay string) {
 	return overlay
 }
 
+func plantedBugs(t *testing.T) (bugs []bug) {
+	files, err := filepath.Glob("testdata/planted/*.toml")
+	if err != nil || len(files) == 0 {
+		t.Fatalf("no lists of bugs: %v", err)
+	}
+	for _, file := range files {
+		var list struct{ Bug []bug }
+		text, err := os.ReadFile(file)
+		if err := errors.Join(err, toml.Unmarshal(text, &list)); err != nil {
+			t.Fatal(file, err)
+		}
+		bugs = append(bugs, list.Bug...)
+	}
+	return bugs
+}
+
 // Without -planted, this checks only that each bug still fits the code.
 func TestPlantedBugs(t *testing.T) {
-	var list struct{ Bug []bug }
-	text, err := os.ReadFile("testdata/planted.toml")
-	if err := errors.Join(err, toml.Unmarshal(text, &list)); err != nil {
-		t.Fatal(err)
-	}
-	for _, b := range list.Bug {
+	for _, b := range plantedBugs(t) {
 		t.Run(b.Name, func(t *testing.T) {
 			if overlay := b.plant(t); *planted > 0 {
 				requireCaught(t, overlay)
