@@ -63,6 +63,9 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 
 	env.Cluster = d.Cluster
 	m.lanes = m.lanes.withTopics(d.Cluster.Config.GetTopics())
+	if cluster.Rules() == identity.FirstRules && d.Cluster.Rules() != identity.FirstRules {
+		m.retention.leaveFirstRules(env)
+	}
 	changes := m.groups.EndBlock(env)
 	out.Workers, out.Records = changes.Workers, changes.Records
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {
@@ -76,7 +79,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 
 // retain says whether the block is a checkpoint, and if so lets old history go.
 func (m *Machine) retain(env group.Env, block *control.Block, out *Outcome) {
-	m.retention.count(block, out)
+	m.retention.count(env, block, out)
 	if out.Checkpoint = m.retention.due(env, m.groups); out.Checkpoint {
 		if mark := m.retention.raise(env, m.groups); mark != nil {
 			m.lanes = m.lanes.withStarts(mark)

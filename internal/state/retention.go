@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -23,6 +24,9 @@ const (
 	checkpointEntries = 1 << 20
 	bundleEntries     = 32
 	recordEntries     = 16
+	// Vote logs hold whole blocks until a checkpoint, so those count too. An idle cluster
+	// still makes blocks, so fewer bytes than this never cause one.
+	minBlockBytes = 1 << 20
 	// maxMarks bounds the checkpoints that the floor may later move to. Each holds every
 	// lane's end, and history is dropped in steps of about 2/maxMarks of what is kept.
 	maxMarks = 48
@@ -33,17 +37,21 @@ const (
 type retention struct {
 	bytes         uint64 // of all bundles and requests ordered so far
 	entries       uint64 // weight of the index since the latest checkpoint
+	blockBytes    uint64 // of whole blocks since the latest checkpoint
 	floor, latest *wire.RetentionMark
 	marks         []*wire.RetentionMark // above the floor, oldest first
 }
 
 // count adds what a block gives brokers to keep.
-func (r *retention) count(block *control.Block, out *Outcome) {
+func (r *retention) count(env group.Env, block *control.Block, out *Outcome) {
 	for _, bundle := range out.Bundles {
 		r.bytes += uint64(len(bundle.Bytes))
 	}
 	for _, request := range block.Requests {
 		r.bytes += uint64(len(request.Signed.GetBody()))
+	}
+	if env.Cluster.Rules() != identity.FirstRules {
+		r.blockBytes += uint64(len(block.Bytes))
 	}
 	for i := range out.Runs {
 		r.entries += uint64(len(out.Runs[i].Entries))
@@ -56,11 +64,12 @@ func (r *retention) due(env group.Env, groups *group.Groups) bool {
 	settings := env.Cluster.Config.GetSettings()
 	period := min(max(settings.GetRetentionAge()/4, int64(time.Second)), int64(checkpointPeriod))
 	if r.latest == nil {
-		r.latest = &wire.RetentionMark{Time: env.Time}
+		r.latest = &wire.RetentionMark{Time: retentionClock(env)}
 	}
-	bytes, age := r.bytes-r.latest.GetBytes(), env.Time-r.latest.GetTime()
+	bytes, age := r.bytes-r.latest.GetBytes(), retentionClock(env)-r.latest.GetTime()
 	return bytes >= settings.GetCheckpointBytes() ||
 		bytes > settings.GetCheckpointBytes()/busyShare && age >= int64(busyPeriod) ||
+		r.blockBytes >= max(settings.GetCheckpointBytes(), minBlockBytes) ||
 		r.entries >= checkpointEntries ||
 		env.Height-r.latest.GetHeight() >= checkpointBlocks ||
 		age >= period ||
@@ -75,11 +84,11 @@ func (r *retention) released(settings *wire.Settings, groups *group.Groups) bool
 
 // mark notes that the block in hand is a checkpoint.
 func (r *retention) mark(env group.Env, lanes *LaneView) {
-	mark := &wire.RetentionMark{Number: r.latest.GetNumber() + 1, Height: env.Height, Time: env.Time, Bytes: r.bytes}
+	mark := &wire.RetentionMark{Number: r.latest.GetNumber() + 1, Height: env.Height, Time: retentionClock(env), Bytes: r.bytes}
 	for _, topic := range lanes.topics {
 		mark.Topics = append(mark.Topics, &wire.TopicEnds{Ends: topic.ends()})
 	}
-	r.latest, r.marks, r.entries = withoutEnds(mark), append(r.marks, mark), 0
+	r.latest, r.marks, r.entries, r.blockBytes = withoutEnds(mark), append(r.marks, mark), 0, 0
 	if len(r.marks) > maxMarks {
 		r.thin()
 	}
@@ -118,7 +127,7 @@ func (r *retention) oldestExpired(env group.Env) *wire.RetentionMark {
 		return nil
 	}
 	mark, settings := r.marks[0], env.Cluster.Config.GetSettings()
-	if env.Time-mark.GetTime() >= settings.GetRetentionAge() || r.bytes-mark.GetBytes() >= settings.GetRetentionBytes() {
+	if retentionClock(env)-mark.GetTime() >= settings.GetRetentionAge() || r.bytes-mark.GetBytes() >= settings.GetRetentionBytes() {
 		return mark
 	}
 	return nil

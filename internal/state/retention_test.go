@@ -138,3 +138,41 @@ func TestAQuietClusterDropsWhatAGroupHeldBackWithinASecond(t *testing.T) {
 		t.Errorf("the lane starts at %d after %d checkpoints, want one that keeps about 3 kB", start, len(ends))
 	}
 }
+
+func TestAStepOfTheClocksRemovesNothing(t *testing.T) {
+	l := newLog(noGroups, retain(time.Hour, 1<<30, 1000))
+	l.Append(event(0, kilobyte))
+	l.Advance(7 * 24 * time.Hour)
+	if start := idle(l, 2*time.Minute).Lanes.Start(laneID(0)); start != 0 {
+		t.Error("an event went after two minutes")
+	}
+}
+
+func TestBlocksCauseCheckpointsByTheirOwnBytes(t *testing.T) {
+	l := newLog(retain(24*time.Hour, 1<<30, 1<<20))
+	var since int
+	l.Executed = func(d *control.Decided, o *state.Outcome) {
+		if since += len(d.Block.Bytes); o.Checkpoint {
+			since = 0
+		} else if since >= 1<<20 {
+			t.Fatalf("%d bytes of blocks have no checkpoint", since)
+		}
+	}
+	for range 3000 {
+		l.Execute(nil)
+	}
+}
+
+func TestAgesStartAgainWhenTheFirstRulesEnd(t *testing.T) {
+	l := newLog(noGroups, retain(time.Minute, 1<<30, 1000), func(c *wire.Cluster) { c.Rules = 0 })
+	l.Append(event(0, kilobyte))
+	idle(l, 30*time.Second)
+	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = 2 })...)
+	restart(t, l)
+	if start := idle(l, 59*time.Second).Lanes.Start(laneID(0)); start != 0 {
+		t.Fatal("the event went early")
+	}
+	if start := idle(l, 20*time.Second).Lanes.Start(laneID(0)); start != 1 {
+		t.Error("the event stayed")
+	}
+}

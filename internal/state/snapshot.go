@@ -40,7 +40,7 @@ func (m *Machine) Snapshot() *Snapshot {
 	}
 	return &Snapshot{
 		rules: m.control.Cluster().Rules(), control: m.control.Snapshot(), groups: m.groups.Snapshot(), root: m.root, lanes: m.lanes,
-		retention: &wire.RetentionSnapshot{Bytes: r.bytes, Entries: r.entries, Floor: r.floor, Latest: r.latest, Marks: slices.Clone(r.marks)},
+		retention: &wire.RetentionSnapshot{Bytes: r.bytes, Entries: r.entries, BlockBytes: r.blockBytes, Floor: r.floor, Latest: r.latest, Marks: slices.Clone(r.marks)},
 		last:      m.producers.last, sessions: sessions, names: maps.Clone(m.producers.names),
 	}
 }
@@ -106,7 +106,7 @@ func Restore(genesis *identity.Cluster, encoded []byte) (*Machine, error) {
 		return nil, errMalformed
 	}
 	r := message.GetRetention()
-	m := &Machine{control: state, root: root, retention: retention{r.GetBytes(), r.GetEntries(), r.GetFloor(), r.GetLatest(), r.GetMarks()}}
+	m := &Machine{control: state, root: root, retention: retention{r.GetBytes(), r.GetEntries(), r.GetBlockBytes(), r.GetFloor(), r.GetLatest(), r.GetMarks()}}
 	if m.lanes, err = restoreLanes(state.Cluster(), message.GetTopics()); err != nil {
 		return nil, err
 	}

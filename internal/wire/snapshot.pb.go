@@ -694,7 +694,8 @@ type RetentionSnapshot struct {
 	Floor         *RetentionMark         `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`   // without ends, which are the topics' starts
 	Latest        *RetentionMark         `protobuf:"bytes,3,opt,name=latest,proto3" json:"latest,omitempty"` // without ends
 	Marks         []*RetentionMark       `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
-	Entries       uint64                 `protobuf:"varint,5,opt,name=entries,proto3" json:"entries,omitempty"` // weight of the index since the latest checkpoint
+	Entries       uint64                 `protobuf:"varint,5,opt,name=entries,proto3" json:"entries,omitempty"`                         // weight of the index since the latest checkpoint
+	BlockBytes    uint64                 `protobuf:"varint,6,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"` // of whole blocks since then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +761,13 @@ func (x *RetentionSnapshot) GetMarks() []*RetentionMark {
 func (x *RetentionSnapshot) GetEntries() uint64 {
 	if x != nil {
 		return x.Entries
+	}
+	return 0
+}
+
+func (x *RetentionSnapshot) GetBlockBytes() uint64 {
+	if x != nil {
+		return x.BlockBytes
 	}
 	return 0
 }
@@ -946,13 +954,15 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xd2\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xf3\x01\n" +
 	"\x11RetentionSnapshot\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12/\n" +
 	"\x06latest\x18\x03 \x01(\v2\x17.tallylog.RetentionMarkR\x06latest\x12-\n" +
 	"\x05marks\x18\x04 \x03(\v2\x17.tallylog.RetentionMarkR\x05marks\x12\x18\n" +
-	"\aentries\x18\x05 \x01(\x04R\aentries\"\x96\x01\n" +
+	"\aentries\x18\x05 \x01(\x04R\aentries\x12\x1f\n" +
+	"\vblock_bytes\x18\x06 \x01(\x04R\n" +
+	"blockBytes\"\x96\x01\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
