@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/decimal"
 )
 
 const (
@@ -37,6 +39,7 @@ func main() {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(demoCommand(), runCommand(), planCommand(), roleCommand(), judgeCommand(), simCommand(), auditCommand())
+	decimal.Flags(root)
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err == nil {

@@ -37,12 +37,12 @@ func (r *consumption) work(ctx context.Context) error {
 func (r *consumption) handler(working context.Context, stop context.CancelCauseFunc) tallylog.Handler {
 	var turn sync.Mutex
 	return func(owning context.Context, b tallylog.Batch) error {
-		text, err := r.format(b.Events, &b.Epoch)
 		turn.Lock()
 		defer turn.Unlock()
 		if err := cmp.Or(owning.Err(), working.Err()); err != nil {
 			return err
 		}
+		text, err := r.format(b.Events, &b.Epoch)
 		if err == nil {
 			_, err = r.out.Write(text)
 		}

@@ -133,7 +133,9 @@ func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, 
 	for i := range records {
 		record := &records[i]
 		if r.app.json {
-			if err := encoder.Encode(newRecordLine(record, epoch)); err != nil {
+			line := newRecordLine(record, epoch)
+			line.Pinned = record.Key != nil && record.Lane != tallylog.LaneOfKey(record.Key, len(r.ranges))
+			if err := encoder.Encode(line); err != nil {
 				return nil, err
 			}
 			continue

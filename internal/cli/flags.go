@@ -88,6 +88,31 @@ func (f *offsetFlag) in(l tallylog.LaneRange) (offset uint64, given bool) {
 	return l.Start, false
 }
 
+// laneOffsetsFlag is an offset for each of some lanes.
+type laneOffsetsFlag map[int]uint64
+
+func (f *laneOffsetsFlag) Set(text string) error {
+	if *f == nil {
+		*f = laneOffsetsFlag{}
+	}
+	for entry := range strings.SplitSeq(text, ",") {
+		laneText, offsetText, _ := strings.Cut(entry, "=")
+		lane, laneErr := strconv.ParseUint(laneText, 10, 31)
+		offset, offsetErr := strconv.ParseUint(offsetText, 10, 63)
+		if laneErr != nil || offsetErr != nil {
+			return fmt.Errorf("%q is not a lane and an offset, as in 3=120", entry)
+		}
+		if _, repeated := (*f)[int(lane)]; repeated {
+			return fmt.Errorf("lane %d is given twice", lane)
+		}
+		(*f)[int(lane)] = offset
+	}
+	return nil
+}
+
+func (*laneOffsetsFlag) String() string { return "" }
+func (*laneOffsetsFlag) Type() string   { return "offsets" }
+
 // timeFlag is an instant, given with its zone or as so long ago.
 type timeFlag struct{ time.Time }
 

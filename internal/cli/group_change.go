@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +21,7 @@ func groupFlags(cmd *cobra.Command, g *tallylog.GroupConfig) {
 type groupStart struct {
 	offset offsetFlag
 	since  timeFlag
-	lanes  map[string]int64
+	lanes  laneOffsetsFlag
 }
 
 func (a *app) groupCreate() *cobra.Command {
@@ -39,7 +38,7 @@ func (a *app) groupCreate() *cobra.Command {
 	groupFlags(cmd, &group)
 	require(cmd, "members")
 	startFlags(cmd, &start.offset, &start.since)
-	cmd.Flags().StringToInt64Var(&start.lanes, "lane-offsets", nil, "start some lanes elsewhere: `LANE=OFFSET`,...")
+	cmd.Flags().Var(&start.lanes, "lane-offsets", "start some lanes elsewhere: `LANE=OFFSET`,...")
 	return a.proposing(cmd, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
 		group.Name = args[0]
 		offsets, err := start.resolve(ctx, c, group.Topic)
@@ -65,8 +64,8 @@ func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic stri
 		if offset, ok := s.offset.in(l); ok {
 			offsets[i] = offset
 		}
-		if offset, ok := s.lanes[strconv.Itoa(l.Lane)]; ok && offset >= 0 {
-			offsets[i] = uint64(offset)
+		if offset, ok := s.lanes[l.Lane]; ok {
+			offsets[i] = offset
 			unused--
 		}
 		if offsets[i] < l.Start || offsets[i] > l.End {
@@ -74,7 +73,7 @@ func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic stri
 		}
 	}
 	if unused > 0 {
-		return nil, badInputf("--lane-offsets takes lanes from 0 to %d, and offsets from 0", len(ranges)-1)
+		return nil, badInputf("--lane-offsets takes lanes from 0 to %d", len(ranges)-1)
 	}
 	return offsets, nil
 }

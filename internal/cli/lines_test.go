@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/tallyway/tallylog"
 )
@@ -63,14 +64,14 @@ func FuzzProduceReadsWhatConsumePrints(f *testing.F) {
 	f.Add([]byte("key"), []byte{}, []byte{0xff})
 	f.Add([]byte("\xc3"), []byte("<\u2028\n\"\x00"), []byte("null"))
 	f.Fuzz(func(t *testing.T, key, value, header []byte) {
-		record := tallylog.Record{Key: key, Value: value, Headers: []tallylog.Header{{Name: "h", Value: header}, {Name: "none"}}}
+		record := tallylog.Record{Key: key, Value: value, Headers: []tallylog.Header{{Name: "h", Value: header}, {Name: "none"}}, Timestamp: time.Unix(1, 0)}
 		var text strings.Builder
 		var got tallylog.Event
 		err := newEncoder(&text).Encode(newRecordLine(&record, nil))
 		if err == nil {
 			err = parseEventLine([]byte(strings.TrimSpace(text.String())), &got)
 		}
-		if err != nil || !reflect.DeepEqual(tallylog.Record{Key: got.Key, Value: got.Value, Headers: got.Headers}, record) {
+		if err != nil || !reflect.DeepEqual(tallylog.Record{Key: got.Key, Value: got.Value, Headers: got.Headers, Timestamp: got.Timestamp.Local()}, record) {
 			t.Errorf("%s became %+v, error %v", &text, got, err)
 		}
 	})

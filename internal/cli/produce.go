@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +39,8 @@ With --resume, a second run on the same input goes on from exactly that place.`,
 		ValidArgsFunction: topics.complete(a),
 		PreRunE:           func(*cobra.Command, []string) error { return flags.check() },
 		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			// A reader that goes away, as head does, must not hide how far the input got.
+			signal.Ignore(syscall.SIGPIPE)
 			return a.runProduce(ctx, c, args[0], flags)
 		}),
 	}

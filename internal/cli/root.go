@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/decimal"
 )
 
 // Main runs the command that os.Args names, and returns the exit code.
@@ -65,6 +67,7 @@ written), 4 outcome unknown.`
 	helpSection(root, "Servers", a.dev(), a.broker(), a.relay(), a.kafka(), a.inspect())
 	helpSection(root, "Keys", a.setup(), a.cert())
 	root.AddCommand(a.version())
+	decimal.Flags(root)
 	return root
 }
 
