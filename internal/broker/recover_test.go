@@ -2,16 +2,20 @@ package broker_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/execute"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -68,13 +72,36 @@ func (l *loaded) expectWhole(id int) {
 	l.t.Helper()
 	height := l.status(0).Executed
 	l.Await("the history is whole", 2*time.Minute, func() bool { return l.status(id).Checkpoint > height && l.status(id).MissingBlocks == 0 })
-	// Idle relays send empty bundles, so only just after a checkpoint may none be loose.
+	// The disk says which bundles are loose only as of a checkpoint.
 	height = l.status(id).Checkpoint
 	l.Await("the next checkpoint", 2*time.Minute, func() bool { return l.status(id).Checkpoint > height && l.status(id).MissingBlocks == 0 })
 	found, err := store.Inspect(l.Nodes[id].Disk, func(_, _ int) error { return nil })
-	if err != nil || len(found.Problems) > 0 || found.Events != int64(l.acked) || found.Loose > 0 {
+	if err != nil || len(found.Problems) > 0 || found.Events != int64(l.acked) {
 		l.t.Errorf("after %d events: %+v, %v", l.acked, found, err)
 	}
+	if leaked := l.leaked(id); len(leaked) > 0 {
+		l.t.Errorf("these bundles are behind the checkpoint, and still loose: %v", leaked)
+	}
+}
+
+// leaked returns the loose bundles on a broker's disk that no block after its checkpoint can order.
+func (l *loaded) leaked(id int) []batch.Ref {
+	l.t.Helper()
+	scratch := simhost.NewDisk(0)
+	scratch.Restore(l.Nodes[id].Machine.Disk.Snapshot())
+	st, err := store.Open(scratch.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	_, encoded, readErr := st.LatestCheckpoint()
+	ordering, err := state.ControlOf(l.Keys.Cluster, encoded)
+	if err := errors.Join(readErr, err); err != nil {
+		l.t.Fatal(err)
+	}
+	return slices.DeleteFunc(st.Bundles.Loose(), func(ref batch.Ref) bool {
+		stream, open := ordering.Streams().Get(ref.Stream)
+		return open && ref.Number >= stream.Next
+	})
 }
 
 func keepAll() *wire.Settings {

@@ -31,7 +31,7 @@ func FuzzAnswers(f *testing.F) {
 			}
 		}
 		p := &poll{cluster: keys.Cluster}
-		if p.add(&peer{}, a.head.Offer); p.heard > 0 {
+		if p.add(&peer{}, a.head.Offer); len(p.claims) > 0 {
 			t.Error("an unsigned offer counted")
 		}
 	})

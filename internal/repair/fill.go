@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -22,6 +24,8 @@ const (
 	commitSteps = 32
 )
 
+var errNotSupplied = errors.New("no peer supplied it")
+
 // paced returns a function that calls next once so many bytes are paid for, from now.
 func (k *keeper) paced(bytes int64, next func()) func() {
 	rate := time.Duration(fillRate)
@@ -32,19 +36,20 @@ func (k *keeper) paced(bytes int64, next func()) func() {
 	return func() { k.cfg.Loop.After(max(due.Sub(k.cfg.Loop.Now()), 0), next) }
 }
 
-func (k *keeper) fillChapter(gap store.Gap, done func(bool)) {
+// fillChapter passes on the summary once the chapter is stored.
+func (k *keeper) fillChapter(gap store.Gap, done func(*chapter.Summary, error)) {
 	d := &summaryDownload{gap: gap}
 	fetch(k.cfg.Loop, d, k.peers, func(ok bool) {
 		if ok {
 			k.cfg.Log.Info("fetching a missing or damaged chapter from peers", "height", gap.Height, "bytes", d.summary.BodySize)
-			k.fillPieces(d.summary, d.body, 0, done)
+			k.fillPieces(d.summary, d.body, 0, func(err error) { done(d.summary, err) })
 		} else {
-			done(false)
+			done(nil, errNotSupplied)
 		}
 	})
 }
 
-func (k *keeper) fillPieces(summary *chapter.Summary, body []byte, first int, done func(bool)) {
+func (k *keeper) fillPieces(summary *chapter.Summary, body []byte, first int, done func(error)) {
 	var step []pieceDownload
 	for i := first; i < min(first+stepPieces, summary.Pieces()); i++ {
 		step = append(step, pieceDownload{summary, body, i})
@@ -59,7 +64,7 @@ func (k *keeper) fillPieces(summary *chapter.Summary, body []byte, first int, do
 		if ok {
 			goOn()
 		} else {
-			done(false)
+			done(errNotSupplied)
 		}
 	})
 }
@@ -111,20 +116,20 @@ type mending struct {
 	mender *store.Mender
 	wanted []store.Wanted // and not yet asked for
 	steps  int
-	whole  bool
-	done   func(bool)
+	failed error // why some stay wanted
+	done   func(error)
 }
 
-func (k *keeper) fillBundles(gap store.Gap, done func(bool)) {
-	m := &mending{keeper: k, height: gap.Height, whole: true, done: done}
+func (k *keeper) fillBundles(gap store.Gap, done func(error)) {
+	m := &mending{keeper: k, height: gap.Height, done: done}
 	k.onDisk(func() (err error) {
 		if m.mender, err = k.cfg.Store.Mend(gap.Height); err == nil {
 			m.wanted = m.mender.Wanted()
 		}
 		return err
-	}, func(ok bool) {
-		if !ok {
-			done(false)
+	}, func(err error) {
+		if err != nil {
+			done(err)
 			return
 		}
 		if len(m.wanted) > 0 {
@@ -151,13 +156,15 @@ func (m *mending) step() {
 	}
 	goOn := m.paced(bytes, m.step)
 	fetchAll(m.cfg.Loop, downloads, m.peers, func(ok bool) {
-		m.whole, m.steps = m.whole && ok, m.steps+1
-		m.onDisk(func() error { return m.put(downloads) }, func(stored bool) {
-			if stored {
+		if m.steps++; !ok {
+			m.failed = errNotSupplied
+		}
+		m.onDisk(func() error { return m.put(downloads) }, func(err error) {
+			if err == nil {
 				goOn()
 				return
 			}
-			m.whole = false
+			m.failed = err
 			m.finish()
 		})
 	})
@@ -179,7 +186,7 @@ func (m *mending) put(downloads []*bundlesDownload) error {
 }
 
 func (m *mending) finish() {
-	m.onDisk(m.mender.Commit, func(ok bool) { m.done(ok && m.whole) })
+	m.onDisk(m.mender.Commit, func(err error) { m.done(cmp.Or(err, m.failed)) })
 }
 
 // bundlesDownload keeps what each peer has, since several may each lack some.

@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/store/chapter"
 )
 
 const (
@@ -28,29 +26,27 @@ const (
 type keeper struct {
 	cfg   *Config
 	peers []*peer
-	// passed holds the streams as of a checkpoint that the broker did not execute up to
-	// in this run. Loose bundles behind them are kept for as long as a gap may want them.
-	passed *control.Streams
+	quiet map[string]time.Time // until when each warning is not repeated
 
 	retry, rest        time.Time
 	pause, scrubbedFor time.Duration
 }
 
 func startKeeper(cfg *Config, peers []*peer) *keeper {
-	k := &keeper{cfg: cfg, peers: peers, passed: &cfg.Streams}
+	k := &keeper{cfg: cfg, peers: peers, quiet: map[string]time.Time{}}
 	cfg.Loop.After(keepPeriod, k.round)
 	return k
 }
 
-// onDisk runs work off the loop, and then says whether it succeeded.
-func (k *keeper) onDisk(work func() error, then func(ok bool)) {
+// onDisk runs work off the loop. then gets no error but damage and want of space.
+func (k *keeper) onDisk(work func() error, then func(error)) {
 	var err error
 	k.cfg.Loop.Go(func() { err = work() }, func() {
 		if err != nil && !store.IsAbsent(err) && !errors.Is(err, store.ErrFull) {
 			k.cfg.Fatal(fmt.Errorf("repairing history: %w", err))
 			return
 		}
-		then(err == nil)
+		then(err)
 	})
 }
 
@@ -59,15 +55,11 @@ func (k *keeper) round() {
 		k.scrub()
 		return
 	}
-	passed := k.passed
 	k.fillBelow(math.MaxUint64, func(whole bool) {
-		switch {
-		case whole:
+		// On a full disk, room may come at any moment, and new bundles would soon take it.
+		if whole || k.cfg.Store.IsFull() {
 			k.pause = 0
-			k.sweep(passed)
-		case k.cfg.Store.IsFull():
-			k.pause = 0 // room may come at any moment, and new bundles would soon take it
-		default:
+		} else {
 			k.pause = loop.Backoff(k.pause, minRetry, maxRetry)
 			k.retry = k.cfg.Loop.Now().Add(k.pause)
 		}
@@ -92,40 +84,39 @@ func (k *keeper) fillBelow(height uint64, done func(whole bool)) {
 			return store.ErrFull
 		}
 		return err
-	}, func(ok bool) {
-		if !ok || !found {
-			done(ok && height == math.MaxUint64)
+	}, func(err error) {
+		if err != nil || !found {
+			k.warn(gap, err)
+			done(err == nil && height == math.MaxUint64)
 			return
 		}
-		fill := k.fillBundles
-		if gap.Absent {
-			fill = k.fillChapter
-		}
-		fill(gap, func(filled bool) {
-			if !filled {
-				why := "no peer has supplied it yet"
-				if k.cfg.Store.IsLow() {
-					why = "the disk has no room for it"
-				}
-				k.cfg.Log.Warn("part of this broker's history is missing, and "+why, "height", gap.Height)
+		next := func(err error) {
+			if k.warn(gap, err); err != nil {
 				height = gap.Height
 			}
 			k.fillBelow(height, done)
-		})
+		}
+		if gap.Absent {
+			k.fillChapter(gap, func(_ *chapter.Summary, err error) { next(err) })
+		} else {
+			k.fillBundles(gap, next)
+		}
 	})
 }
 
-// sweep discards the loose bundles that no block will order and no gap wanted.
-func (k *keeper) sweep(passed *control.Streams) {
-	if passed == nil || passed != k.passed {
+// warn says why a gap stays, but not the same cause again and again. Damage found on
+// the way is no cause: it is another gap, which is tried next.
+func (k *keeper) warn(gap store.Gap, err error) {
+	why := "no peer has supplied it yet"
+	if errors.Is(err, store.ErrFull) {
+		why = "the disk has no room for it"
+	} else if !errors.Is(err, errNotSupplied) {
 		return
 	}
-	k.passed = nil
-	bundles := k.cfg.Store.Bundles
-	bundles.Discard(slices.DeleteFunc(bundles.Loose(), func(ref batch.Ref) bool {
-		stream, open := passed.Get(ref.Stream)
-		return !passed.Closed(ref.Stream) && (!open || ref.Number >= stream.Next)
-	})...)
+	if now := k.cfg.Loop.Now(); !now.Before(k.quiet[why]) {
+		k.quiet[why] = now.Add(maxRetry)
+		k.cfg.Log.Warn("part of this broker's history is missing, and "+why, "height", gap.Height)
+	}
 }
 
 func (k *keeper) scrub() {
@@ -138,7 +129,7 @@ func (k *keeper) scrub() {
 	k.onDisk(func() (err error) {
 		finished, err = k.cfg.Store.Scrub(scrubStep)
 		return err
-	}, func(bool) {
+	}, func(error) {
 		k.scrubbedFor += keepPeriod
 		if finished {
 			k.rest, k.scrubbedFor = l.Now().Add(min(max(10*k.scrubbedFor, minRest), maxRest)), 0

@@ -67,6 +67,7 @@ type Repair struct {
 	cfg      Config
 	transfer *transfer
 	keeper   *keeper
+	skipped  *skipped
 }
 
 // New starts to serve peers, to fill gaps and to scrub.
@@ -79,6 +80,8 @@ func New(cfg Config) *Repair {
 		r.keeper.retrySoon()
 	})
 	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
+	r.transfer.keeper = r.keeper
+	r.skipped = startSkipped(&r.cfg)
 	serve(&r.cfg)
 	return r
 }
@@ -89,10 +92,11 @@ func (r *Repair) Behind(height uint64) {
 	r.cfg.Loop.Post(func() { r.transfer.start(height) })
 }
 
-// Installed gives the streams of a checkpoint that the broker has jumped to.
+// Installed gives the streams of a checkpoint that the broker has jumped to. Call it
+// once the writes of the bundles behind them are over.
 func (r *Repair) Installed(streams control.Streams) {
 	r.cfg.Loop.Post(func() {
-		r.keeper.passed = &streams
+		r.skipped.add(streams)
 		r.keeper.retrySoon()
 	})
 }

@@ -100,7 +100,7 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 	st := s.cfg.Store
 	switch m.Kind {
 	case wire.RepairAsk_OFFER:
-		offer := &wire.CheckpointOffer{}
+		offer := &wire.CheckpointOffer{Settled: st.Settled()}
 		for _, o := range st.Offers() {
 			offer.Checkpoints = append(offer.Checkpoints, &wire.OfferedCheckpoint{Height: o.Height, Hash: o.Hash[:], Size: o.Size})
 		}
@@ -112,7 +112,9 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 	case wire.RepairAsk_CHECKPOINT:
 		s.readCheckpoint(m, r)
 	case wire.RepairAsk_SUMMARY:
-		r.add(st.ReadSummary(m.Height))
+		if summary, err := st.Summary(m.Height); err == nil {
+			r.add(summary.Bytes, nil)
+		}
 	case wire.RepairAsk_PIECE:
 		r.add(st.ReadPiece(m.Height, int(m.Piece)))
 	case wire.RepairAsk_BUNDLES:

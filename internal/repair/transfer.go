@@ -1,10 +1,15 @@
 package repair
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/store/chapter"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -16,17 +21,21 @@ const maxOfferBytes = 1 << 10
 
 // transfer fetches a checkpoint, one attempt at a time.
 type transfer struct {
-	cfg   *Config
-	peers []*peer
-	busy  bool
+	cfg    *Config
+	peers  []*peer
+	keeper *keeper
+	busy   bool
 }
 
 // poll collects offers. A checkpoint is proved by f+1 of them, since one is honest. To
 // want 2f+1 would strand a broker that the others need for their quorum.
+//
+// But that one may have the only honest copy of its chapters, and a broker that has
+// jumped cannot make them by executing. So it first fetches those that are not settled.
 type poll struct {
 	cluster *identity.Cluster
 	need    uint64
-	heard   int
+	claims  []uint64 // of each peer heard, the height that it says is settled
 	offered []*candidate
 }
 
@@ -43,14 +52,14 @@ func (t *transfer) start(need uint64) {
 	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need}, len(t.peers)
 	for _, from := range t.peers {
 		t.askOffer(from, func(offer *wire.Signed) {
+			p.add(from, offer) // a late answer may still spare the fetching of chapters
 			if left == 0 {
 				return
 			}
 			left--
-			p.add(from, offer)
 			if best := p.best(); best != nil && !t.outdated(p) {
 				left = 0
-				t.fetch(best)
+				t.fetch(p, best)
 			} else if left == 0 {
 				t.busy = false
 			}
@@ -84,7 +93,7 @@ func (p *poll) add(from *peer, signed *wire.Signed) {
 	if wire.MemberID(signed.GetBroker()) != from.id || len(signed.GetBody()) > maxOfferBytes || p.cluster.Open(DomainOffer, signed, &offer) != nil {
 		return
 	}
-	p.heard++
+	p.claims = append(p.claims, offer.Settled)
 	for _, m := range offer.Checkpoints {
 		if hash, ok := proof.ToHash(m.Hash); ok && m.Height >= p.need {
 			p.count(from, store.Offer{Checkpoint: store.Checkpoint{Height: m.Height, Hash: hash}, Size: m.Size})
@@ -104,24 +113,68 @@ func (p *poll) count(from *peer, offer store.Offer) {
 	p.offered = append(p.offered, &candidate{offer, []*peer{from}})
 }
 
-// best returns the highest proven checkpoint, once this broker and those heard are a
-// quorum. Old keys could otherwise answer before anyone tells of their replacement.
-func (p *poll) best() (best *candidate) {
+// settled returns a height that an honest peer has said is settled.
+func (p *poll) settled() uint64 {
+	if len(p.claims) < p.cluster.Witnesses() {
+		return 0
+	}
+	return quorum.Reached(p.cluster.Witnesses(), p.claims)
+}
+
+// best returns the highest proven checkpoint that is settled, or if none is, the highest.
+// It waits until this broker and those heard are a quorum: old keys could otherwise
+// answer before anyone tells of their replacement.
+func (p *poll) best() *candidate {
+	if len(p.claims)+1 < p.cluster.Quorum() {
+		return nil
+	}
+	return cmp.Or(p.highest(p.settled()), p.highest(math.MaxUint64))
+}
+
+func (p *poll) highest(limit uint64) (best *candidate) {
 	for _, c := range p.offered {
-		if p.heard+1 >= p.cluster.Quorum() && len(c.holders) >= p.cluster.Witnesses() && (best == nil || c.Height > best.Height) {
+		if c.Height <= limit && len(c.holders) >= p.cluster.Witnesses() && (best == nil || c.Height > best.Height) {
 			best = c
 		}
 	}
 	return best
 }
 
-func (t *transfer) fetch(c *candidate) {
+func (t *transfer) fetch(p *poll, c *candidate) {
 	t.cfg.Log.Info("fetching a checkpoint, because this broker is far behind", "height", c.Height, "bytes", c.Size)
 	d := &checkpointDownload{offer: c.Offer}
 	fetch(t.cfg.Loop, d, c.holders, func(ok bool) {
-		t.busy = ok
-		if ok {
-			t.cfg.Fetched(d.snapshot, func() { t.cfg.Loop.Post(func() { t.busy = false }) })
+		if t.busy = ok; ok {
+			t.copyUnsettled(p, d.snapshot.LastChapter(), func() {
+				t.cfg.Fetched(d.snapshot, func() { t.cfg.Loop.Post(func() { t.busy = false }) })
+			})
+		}
+	})
+}
+
+// copyUnsettled stores a chapter and those before it, down to the settled ones or this
+// broker's own. If one cannot be had, the attempt ends, and the broker goes on executing.
+func (t *transfer) copyUnsettled(p *poll, gap store.Gap, copied func()) {
+	if gap.Height <= max(p.settled(), t.cfg.Store.Latest().Height) {
+		copied()
+		return
+	}
+	next := func(summary *chapter.Summary, err error) {
+		if t.busy = err == nil; err == nil {
+			t.copyUnsettled(p, store.Gap{Height: summary.After, Absent: true, Hash: summary.Previous}, copied)
+		} else {
+			t.keeper.warn(gap, err)
+		}
+	}
+	var held *chapter.Summary
+	t.keeper.onDisk(func() (err error) {
+		held, err = t.cfg.Store.Summary(gap.Height)
+		return err
+	}, func(err error) {
+		if err == nil && held.Hash == gap.Hash {
+			next(held, nil) // from an earlier attempt
+		} else {
+			t.keeper.fillChapter(gap, next)
 		}
 	})
 }

@@ -74,6 +74,10 @@ func (s *Store) Offers() (offers []Offer) {
 	return offers
 }
 
+// Settled returns the height at and below which chapters need no further copy: they are
+// under a stable checkpoint, or have expired. It does not block.
+func (s *Store) Settled() uint64 { return max(s.stable.Load(), s.History.Floor()) }
+
 // ParseSnapshot reads what Bytes returned on another broker, if it has a given hash.
 func ParseSnapshot(b []byte, hash proof.Hash) (*Snapshot, error) {
 	var content wire.CheckpointContent
@@ -98,6 +102,11 @@ func newSnapshot(content *wire.CheckpointContent) (*Snapshot, error) {
 
 func (s *Snapshot) content() *wire.CheckpointContent {
 	return &wire.CheckpointContent{State: s.State, Summary: s.summary.Bytes}
+}
+
+// LastChapter names the chapter that ends at the checkpoint.
+func (s *Snapshot) LastChapter() Gap {
+	return Gap{Height: s.Height, Absent: true, Hash: s.summary.Hash}
 }
 
 // Bytes encodes the snapshot for another broker.
@@ -203,7 +212,9 @@ func (s *Store) file(summary *chapter.Summary, body []byte, places []bundlelog.P
 }
 
 func (s *Store) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
-	stored := &wire.StoredCheckpoint{Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Scrubbed: s.scrub.done.Load()}
+	stored := &wire.StoredCheckpoint{
+		Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Scrubbed: s.scrub.done.Load(), Stable: s.stable.Load(),
+	}
 	if err := disk.WriteChecked(s.reserve, checkpointName(snapshot.Height), wire.Encode(stored), nil); err != nil {
 		return asFull(err)
 	}
@@ -234,7 +245,7 @@ func (s *Store) Install(snapshot *Snapshot) error {
 // removes old checkpoints. It does a little at a time, and nothing while a checkpoint
 // is being written, so that its caller can go on to Tend: call it again and again.
 func (s *Store) Trim(floor, stable uint64) error {
-	s.stable.Store(stable)
+	s.stable.Store(max(s.stable.Load(), stable))
 	if !s.checkpointing.TryLock() {
 		return nil
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/store/chapter"
 	"github.com/tallyway/tallylog/internal/store/storetest"
 )
 
@@ -88,9 +87,7 @@ func mendFrom(t *testing.T, st, sound *store.Store) (gaps int) {
 
 func copyChapter(t *testing.T, st, sound *store.Store, gap store.Gap) {
 	t.Helper()
-	b, err := sound.ReadSummary(gap.Height)
-	must(t, err)
-	summary, err := chapter.ParseSummary(b)
+	summary, err := sound.Summary(gap.Height)
 	if err != nil || summary.Hash != gap.Hash {
 		t.Fatalf("the gap at %d names another summary: %v", gap.Height, err)
 	}

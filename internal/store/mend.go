@@ -66,8 +66,22 @@ func (s *Store) NextGap(below uint64) (gap Gap, found bool, err error) {
 	return gap, found, err
 }
 
-// PutChapter stores a chapter whose summary and pieces the caller has checked.
+// WholeThrough returns the height at and below which no kept chapter lacks anything.
+// It does not block.
+func (s *Store) WholeThrough() uint64 {
+	height := s.Latest().Height
+	s.visitGaps(func(_, bottom uint64, _ bool, _ *key) bool {
+		height = min(height, bottom)
+		return true
+	})
+	return height
+}
+
+// PutChapter stores a chapter whose summary and pieces the caller has checked. It may
+// lie above the latest checkpoint.
 func (s *Store) PutChapter(summary *chapter.Summary, body []byte) error {
+	s.checkpointing.Lock() // execution may be writing the same one
+	defer s.checkpointing.Unlock()
 	return asFull(s.shelf.putChapter(summary, body))
 }
 
@@ -162,13 +176,13 @@ func (s *Store) volumeAt(height uint64) (*volume, error) {
 	return s.shelf.open(k)
 }
 
-// ReadSummary returns, for a peer, the summary of the chapter at a height.
-func (s *Store) ReadSummary(height uint64) ([]byte, error) {
+// Summary returns the summary of the stored chapter at a height.
+func (s *Store) Summary(height uint64) (*chapter.Summary, error) {
 	f, err := s.filedAt(height)
 	if err != nil {
 		return nil, err
 	}
-	return f.Bytes, nil
+	return f.Summary, nil
 }
 
 // ReadPiece returns, for a peer, one checked piece of the chapter at a height.

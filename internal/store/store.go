@@ -57,7 +57,7 @@ type Store struct {
 	checkpointing sync.Mutex             // held while checkpoints are written or removed
 	checkpoints   []uint64               // heights, rising
 	recent        atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
-	stable        atomic.Uint64          // as of the last Trim
+	stable        atomic.Uint64          // the highest that Trim has been given, in any run
 	scrub         scrubber
 }
 
@@ -129,17 +129,21 @@ func load(folder disk.FS, names []string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	top := max(s.Latest().Height, s.shelf.top())
 	log, err := bundlelog.Open(bundlelog.Config{
 		FS: folder, Names: names, Manifest: stored.GetManifest(),
-		Height: max(s.Latest().Height, s.shelf.top()), Fits: s.reserve.spares,
+		Height: top, Fits: s.reserve.spares,
 	})
 	if err != nil {
 		return nil, err
 	}
+	// A chapter that was mended since the checkpoint may have taken in any loose bundle.
+	log.File(log.Loose(), top)
 	s.Bundles = &Bundles{log, s.shelf, s.IsLow}
 	s.History = &History{bundles: log, shelf: s.shelf, open: chapter.NewDraft(summary)}
 	s.History.floor.Store(stored.GetFloor())
 	s.scrub.done.Store(stored.GetScrubbed())
+	s.stable.Store(stored.GetStable())
 	return s, nil
 }
 

@@ -216,8 +216,10 @@ func (x *RepairAnswer) GetChange() *MembersChange {
 
 // CheckpointOffer is a broker's statement of its latest checkpoints.
 type CheckpointOffer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoints []*OfferedCheckpoint   `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// Chapters at or below this height are under a stable checkpoint, or have expired.
+	Settled       uint64 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *CheckpointOffer) GetCheckpoints() []*OfferedCheckpoint {
 		return x.Checkpoints
 	}
 	return nil
+}
+
+func (x *CheckpointOffer) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
 }
 
 type OfferedCheckpoint struct {
@@ -340,9 +349,10 @@ const file_repair_proto_rawDesc = "" +
 	"\fRepairAnswer\x12&\n" +
 	"\x05offer\x18\x01 \x01(\v2\x10.tallylog.SignedR\x05offer\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12/\n" +
-	"\x06change\x18\x03 \x01(\v2\x17.tallylog.MembersChangeR\x06change\"P\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.tallylog.MembersChangeR\x06change\"j\n" +
 	"\x0fCheckpointOffer\x12=\n" +
-	"\vcheckpoints\x18\x01 \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\"S\n" +
+	"\vcheckpoints\x18\x01 \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12\x18\n" +
+	"\asettled\x18\x02 \x01(\x04R\asettled\"S\n" +
 	"\x11OfferedCheckpoint\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +

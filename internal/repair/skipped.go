@@ -1,0 +1,56 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/store"
+)
+
+// skipped frees the loose bundles behind checkpoints that the broker did not execute up
+// to in this run. Any gap below such a checkpoint may want them, so they stay until
+// those gaps are filled or have expired. Later gaps do not hold them.
+type skipped struct {
+	store *store.Store
+	jumps []jump // by rising height
+	known map[batch.Ref]bool
+}
+
+// jump is a checkpoint, and the loose bundles that it was the first to pass.
+type jump struct {
+	height uint64
+	passed []batch.Ref
+}
+
+func startSkipped(cfg *Config) *skipped {
+	s := &skipped{store: cfg.Store, known: map[batch.Ref]bool{}}
+	s.add(cfg.Streams)
+	loop.Every(cfg.Loop, keepPeriod, s.sweep)
+	return s
+}
+
+// add takes the streams of a checkpoint that is on disk.
+func (s *skipped) add(streams control.Streams) {
+	passed := slices.DeleteFunc(s.store.Bundles.Loose(), func(ref batch.Ref) bool {
+		stream, open := streams.Get(ref.Stream)
+		return s.known[ref] || !streams.Closed(ref.Stream) && (!open || ref.Number >= stream.Next)
+	})
+	for _, ref := range passed {
+		s.known[ref] = true
+	}
+	if len(passed) > 0 {
+		s.jumps = append(s.jumps, jump{s.store.Latest().Height, slices.Clone(passed)})
+	}
+}
+
+func (s *skipped) sweep() {
+	for len(s.jumps) > 0 && s.jumps[0].height <= s.store.WholeThrough() {
+		s.store.Bundles.Discard(s.jumps[0].passed...)
+		for _, ref := range s.jumps[0].passed {
+			delete(s.known, ref)
+		}
+		s.jumps = slices.Delete(s.jumps, 0, 1)
+	}
+}
