@@ -178,7 +178,7 @@ func (a Admin) Withdraw(ctx context.Context, id string) error {
 }
 
 // Revoke ends certificates of the member's own CA for good, by their serial numbers
-// in hexadecimal. It needs no vote.
+// in hexadecimal, and with them their earlier and later renewals. It needs no vote.
 func (a Admin) Revoke(ctx context.Context, serials ...string) error {
 	revoke := &wire.Revoke{}
 	for _, text := range serials {

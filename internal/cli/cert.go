@@ -2,14 +2,11 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/member"
@@ -26,18 +23,23 @@ type certificateView struct {
 	Serial   string    `json:"serial"`
 	Expires  time.Time `json:"expires"`
 	Expiring bool      `json:"expiring"`
+	Revoked  *bool     `json:"revoked,omitempty"` // nil unless the cluster was asked
 }
 
-func (a *app) printCertificates(peers ...identity.Peer) error {
+// printCertificates takes a nil revoked if that is not known.
+func (a *app) printCertificates(revoked func(identity.Peer) bool, peers ...identity.Peer) error {
 	views := make([]certificateView, len(peers))
 	for i, p := range peers {
 		expires := time.Unix(0, p.NotAfter).UTC()
-		views[i] = certificateView{p.Name, p.Roles.Names(), p.Serial.String(), expires, time.Until(expires) < config.ExpiryWarning}
+		views[i] = certificateView{p.Name, p.Roles.Names(), p.Serial.String(), expires, time.Until(expires) < config.ExpiryWarning, nil}
+		if revoked != nil {
+			views[i].Revoked = new(revoked(p))
+		}
 	}
 	return a.print(map[string]any{"certificates": views}, func(t *table) {
 		t.row("NAME", "ROLES", "SERIAL", "EXPIRES")
 		for _, v := range views {
-			t.row(v.Name, v.Roles, v.Serial, v.Expires, when(v.Expiring, "renew it now"))
+			t.row(v.Name, v.Roles, v.Serial, v.Expires, cmp.Or(when(v.Revoked != nil && *v.Revoked, "revoked"), when(v.Expiring, "renew it now")))
 		}
 	})
 }
@@ -76,7 +78,7 @@ those three files and cluster.toml, and must not be given ca.key.`,
 			return err
 		}
 		note("wrote %s", f.Path(args[0]+".toml"))
-		return a.printCertificates(peer)
+		return a.printCertificates(nil, peer)
 	})
 }
 
@@ -95,7 +97,7 @@ func holderSettings(id config.IdentityFile, roles identity.Roles, advertise stri
 func (a *app) certList() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "list --dir FOLDER",
-		Short:   "List the certificates in a member's folder, and when they expire",
+		Short:   "List the certificates in a member's folder, when they expire, and which are revoked",
 		Example: "  tallylog cert list --dir bank-a",
 		Args:    arguments(0),
 	}
@@ -104,7 +106,11 @@ func (a *app) certList() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.printCertificates(peers...)
+		revoked, err := askRevocations(cmd.Context(), f, min(a.timeout, revocationsTimeout))
+		if err != nil {
+			note("cannot tell which are revoked: %v", err)
+		}
+		return a.printCertificates(revoked, peers...)
 	})
 }
 
@@ -126,48 +132,7 @@ path that its settings name. It needs no restart and no vote.`,
 		if err != nil {
 			return err
 		}
-		return a.printCertificates(peer)
+		return a.printCertificates(nil, peer)
 	})
 }
 
-func (a *app) certRevoke() *cobra.Command {
-	return &cobra.Command{
-		Use:   "revoke CERTIFICATE|SERIAL",
-		Short: "End one of your member's certificates for good; it needs no vote",
-		Long: `End one of your member's certificates for good. It needs an admin's profile, and no vote.
-
-Brokers drop its connections and refuse its requests. Each renewal has a serial number
-of its own, so revoke every one that has not expired.`,
-		Example: "  tallylog cert revoke bank-a/outbox.crt --profile bank-a/ops.toml",
-		Args:    arguments(1),
-		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
-			serial, err := a.serialOf(args[0])
-			if err != nil {
-				return badInput(err)
-			}
-			if err := c.Admin().Revoke(ctx, serial); err != nil {
-				return err
-			}
-			return a.report("revoked", serial)
-		}),
-	}
-}
-
-// serialOf refuses another member's certificate, whose number would revoke nothing.
-func (a *app) serialOf(arg string) (string, error) {
-	if serialPattern.MatchString(arg) {
-		return arg, nil
-	}
-	der, derErr := config.ReadCertificate(arg)
-	profile, err := config.LoadProfile(a.profilePath())
-	if err := cmp.Or(derErr, err); err != nil {
-		return "", err
-	}
-	peer, err := profile.Cluster.Authenticate(profile.Credential.Member, der)
-	if err == nil && peer.Roles.Has(identity.Broker) {
-		err = errors.New("brokers' votes count by the key in the configuration: end that with member replace")
-	}
-	return peer.Serial.String(), err
-}
-
-var serialPattern = regexp.MustCompile(`^[0-9a-fA-F]{32}$`)

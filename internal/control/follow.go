@@ -34,8 +34,7 @@ func follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster,
 	}
 	members := map[wire.MemberID]bool{}
 	for _, r := range append(p.approvals, p.Request) {
-		revoked := slices.ContainsFunc(c.Member(r.Peer.Member).GetRevoked(), func(serial []byte) bool { return bytes.Equal(serial, r.Peer.Serial[:]) })
-		if r.Peer.Roles.Has(identity.Admin) && !revoked {
+		if r.Peer.Roles.Has(identity.Admin) && !c.Revoked(r.Peer) {
 			members[r.Peer.Member] = true
 		}
 	}

@@ -39,7 +39,8 @@ func NewAuthority(name string, signer crypto.Signer) (Authority, error) {
 	return Authority{der, signer}, err
 }
 
-// Issue certifies p's name, roles, key and dates, and returns the DER.
+// Issue certifies p's name, roles, key and dates, and returns the DER. If p has a serial
+// number, the new certificate is a renewal of that one, and is revoked along with it.
 func (a Authority) Issue(p Peer) ([]byte, error) {
 	if err := CheckName("certificate", p.Name); err != nil {
 		return nil, err
@@ -53,6 +54,9 @@ func (a Authority) Issue(p Peer) ([]byte, error) {
 	}
 	// Certificates that differ get different serial numbers, with no counter to keep.
 	serial := sha256.Sum256(wire.Encode(p.Wire()))
+	if p.Serial != (Serial{}) {
+		copy(serial[lineageStart:], p.Serial[lineageStart:])
+	}
 	return x509.CreateCertificate(nil, &x509.Certificate{
 		SerialNumber: new(big.Int).SetBytes(serial[:len(Serial{})]),
 		Subject:      pkix.Name{CommonName: p.Name, OrganizationalUnit: p.Roles.Names()},

@@ -35,6 +35,7 @@ type Cluster struct {
 type member struct {
 	ca, broker PublicKey
 	revoked    map[Serial]bool
+	lineages   map[lineage]bool // of those
 }
 
 // NewCluster fills in the defaults of a first configuration, and checks it.

@@ -111,7 +111,7 @@ func (c *Cluster) Admits(p Peer, now int64) error {
 	switch {
 	case m == nil || c.members[p.Member].ca != p.Issuer:
 		return fmt.Errorf("certificate %s is not from the current CA of member %d", p.Name, p.Member)
-	case c.members[p.Member].revoked[p.Serial]:
+	case c.Revoked(p):
 		return fmt.Errorf("certificate %s of member %s is revoked", p.Name, m.Name)
 	case m.Banned && !p.Roles.Has(Broker):
 		return fmt.Errorf("the clients and relays of member %s are banned", m.Name)

@@ -10,6 +10,27 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
+// lineage is the end of a serial number, which a renewal keeps. It is the end and not
+// the start, so that numbers which another tool counts up from 1 all differ in it.
+type lineage [10]byte
+
+const lineageStart = len(Serial{}) - len(lineage{})
+
+func (s Serial) lineage() lineage { return lineage(s[lineageStart:]) }
+
+// Serial is a number whose revocation ends every certificate for the key.
+func (k PublicKey) Serial() Serial { return Serial(k[:len(Serial{})]) }
+
+// Revoked reports whether the peer's member has revoked its certificate, an earlier or
+// later renewal of that, or its key. The first rules know only the certificate itself.
+func (c *Cluster) Revoked(p Peer) bool {
+	m := &c.members[p.Member]
+	if c.Rules() == FirstRules {
+		return m.revoked[p.Serial]
+	}
+	return m.lineages[p.Serial.lineage()] || m.lineages[p.Key.Serial().lineage()]
+}
+
 // Issuer returns the key of a member's CA.
 func (c *Cluster) Issuer(m wire.MemberID) PublicKey { return c.members[m].ca }
 

@@ -89,14 +89,14 @@ func parseMember(m *wire.Member) (member, error) {
 	if !ok {
 		return member{}, errors.New("the broker key must be 32 bytes")
 	}
-	revoked := make(map[Serial]bool)
+	revoked, lineages := make(map[Serial]bool), make(map[lineage]bool)
 	for _, serial := range m.Revoked {
 		if len(serial) != len(Serial{}) {
 			return member{}, errors.New("a revoked serial number must be 16 bytes")
 		}
-		revoked[Serial(serial)] = true
+		revoked[Serial(serial)], lineages[Serial(serial).lineage()] = true, true
 	}
-	return member{ca, broker, revoked}, cmp.Or(
+	return member{ca, broker, revoked, lineages}, cmp.Or(
 		CheckAddress(m.Address), within("revoked certificates", len(m.Revoked), 0, MaxRevoked))
 }
 
