@@ -35,6 +35,14 @@ var (
 	ErrClosed = client.ErrClosed
 )
 
+// refused returns nil for no cause.
+func refused(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrRefused, cause)
+}
+
 func invalid(err error) error { return fmt.Errorf("%w: %w: %w", ErrRefused, ErrInvalid, err) }
 
 // unasked is for a failed read before a write: whatever became of it, nothing was written.

@@ -96,6 +96,8 @@ type calls struct {
 	worker *Worker
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// granted has, for each lane, what closes once OnGrant has returned. It belongs to the loop.
+	granted map[uint32]<-chan struct{}
 
 	mu      sync.Mutex // so that no call starts once stop has begun to wait
 	running sync.WaitGroup
@@ -103,7 +105,7 @@ type calls struct {
 
 // newCalls keeps the values of ctx, but its end lets the calls in hand finish.
 func newCalls(ctx context.Context, w *Worker) *calls {
-	c := &calls{worker: w}
+	c := &calls{worker: w, granted: map[uint32]<-chan struct{}{}}
 	c.ctx, c.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	return c
 }
@@ -117,6 +119,7 @@ func (c *calls) start(call worker.Call, done func(error)) (lose func(wire.Cause)
 	}
 	fence := Fence{int(call.Lane), call.Epoch, call.Offset}
 	ctx, cancel := context.WithCancelCause(c.ctx)
+	told := c.mustFollow(call.Lane)
 	c.running.Go(func() {
 		// This stands if the handler ends its goroutine, as t.Fatal does.
 		err := errors.New("the handler did not return")
@@ -128,9 +131,26 @@ func (c *calls) start(call worker.Call, done func(error)) (lose func(wire.Cause)
 			cancel(nil)
 			done(err)
 		}()
+		if told != nil {
+			select {
+			case <-told:
+			case <-ctx.Done():
+			}
+		}
 		err = c.call(ctx, fence, call)
 	})
 	return func(cause wire.Cause) { cancel(Loss{fence, causeOf(cause)}) }
+}
+
+// maxUntold is how many callbacks may wait behind a slow one before the work that makes more pauses.
+const maxUntold = 1 << 16
+
+// mustFollow returns what closes once the callbacks that a lane's next call waits for have run, or nil.
+func (c *calls) mustFollow(lane uint32) <-chan struct{} {
+	if events := &c.worker.events; events.waiting() >= maxUntold {
+		return events.drained()
+	}
+	return c.granted[lane]
 }
 
 func (c *calls) call(ctx context.Context, fence Fence, call worker.Call) error {

@@ -11,8 +11,8 @@ import (
 	"github.com/tallyway/tallylog/internal/worker"
 )
 
-// HolderConfig says which group to join. All but Name is required. The functions hold
-// up the whole client, so they must not block.
+// HolderConfig says which group to join. All but Name is required. The functions are
+// called one at a time, and one call may stand for several changes.
 type HolderConfig struct {
 	Group string
 	// Name is shown to all who describe the group.
@@ -51,6 +51,8 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	if _, err := c.group(ctx, config.Group); err != nil {
 		return nil, err
 	}
+	queue := new(callbacks)
+	config.OnChange, config.OnEvents = queue.signal(config.OnChange), queue.signal(config.OnEvents)
 	h := &Holder{client: c, config: config, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
 	h.lanes.Store(new(map[int]*HeldLane))
 	return await(ctx, c, h.join)

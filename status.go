@@ -101,7 +101,8 @@ type BrokerLink struct {
 	RoundTrip Duration `json:"round_trip"`
 }
 
-// Status asks every broker about itself. It needs no quorum.
+// Status asks every broker about itself. It needs no quorum. It fails with ErrDenied if the
+// brokers refuse the client's certificate.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	answers, err := c.brokerStatuses(ctx)
 	if err != nil {
@@ -119,7 +120,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 
 func (c *Client) brokerStatuses(ctx context.Context) ([]*wire.BrokerStatus, error) {
 	return await(ctx, c, func(done func([]*wire.BrokerStatus, error)) func() {
-		c.core.Status(min(timeLeft(ctx), statusTimeout), func(s []*wire.BrokerStatus) { done(s, nil) })
+		c.core.Status(min(timeLeft(ctx), statusTimeout), func(s []*wire.BrokerStatus) { done(s, refused(c.core.Unwelcome())) })
 		return nil
 	})
 }

@@ -212,6 +212,9 @@ func TestBadWorkersAreRefused(t *testing.T) {
 			t.Errorf("%+v gave %v", config, err)
 		}
 	}
+	if _, result := runWorker(t, client, tallylog.WorkerConfig{Until: []uint64{1, 2}}, handler); !errors.Is(result(), tallylog.ErrInvalid) {
+		t.Errorf("an Until of another length than the lanes gave %v", result())
+	}
 	w, err := client.NewWorker(tallylog.WorkerConfig{Group: "unheard-of"}, handler)
 	if err != nil {
 		t.Fatal(err)

@@ -47,7 +47,7 @@ func (a *app) producer() *cobra.Command {
 
 func (a *app) producerForget() *cobra.Command {
 	return &cobra.Command{
-		Use: "forget NAME", Short: "Fence one of your member's producers, and drop its name and cursor",
+		Use: "forget NAME", Short: "Drop the name and cursor of one of your member's producers that has ended",
 		Example: "  tallylog producer forget monday", Args: arguments(1),
 		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			// The cluster would forget any name, and so hide a misspelt one.

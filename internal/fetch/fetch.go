@@ -105,7 +105,8 @@ func (f *Fetcher) Open(number uint32, epoch, from uint64) {
 
 // Take returns all of a lane's verified events that were not yet taken, and the
 // offset of the first. That gives their credit back to the sources. After a Take that
-// finds nothing, the caller must take what comes next as soon as it is ready.
+// finds nothing, the caller must take what comes next as soon as it has room: until
+// then, other lanes' oversized events may wait.
 func (f *Fetcher) Take(number uint32) (first uint64, events []Event) {
 	c := f.cursor(number)
 	if c == nil {
@@ -115,6 +116,12 @@ func (f *Fetcher) Take(number uint32) (first uint64, events []Event) {
 	c.repay()
 	c.grant()
 	return c.verified.End - uint64(len(events)), events
+}
+
+// Oversized reports whether Take would return more than the lane's share of memory.
+func (f *Fetcher) Oversized(number uint32) bool {
+	c := f.cursor(number)
+	return c != nil && c.readyCost > f.share()
 }
 
 // Committed says that no voucher will be needed below offset.

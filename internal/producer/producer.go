@@ -251,10 +251,10 @@ func (p *Producer) checkDrained() {
 }
 
 // Abandon stops at once. Batches in flight end unknown, and unsent ones refused.
-func (p *Producer) Abandon() {
-	cause := fmt.Errorf("the producer is %w", client.ErrClosed)
-	p.fail(unknown(cause), cause)
-}
+func (p *Producer) Abandon() { p.Stop(fmt.Errorf("the producer is %w", client.ErrClosed)) }
+
+// Stop is Abandon for a given cause.
+func (p *Producer) Stop(cause error) { p.fail(unknown(cause), cause) }
 
 // CloseRequest is the request that frees the session's place in the cluster.
 func (p *Producer) CloseRequest() *wire.Request {

@@ -104,6 +104,9 @@ func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProdu
 		}
 	}
 	if old := p.openSession(last.session); old != nil {
+		if op.GetUnlessOpen() {
+			return nil, wire.Refuse(wire.Refusal_CONFLICT, "producer %s is open: close it first, or wait %v after its process has died", key.name, SessionIdle)
+		}
 		p.end(env, old, wire.Refuse(wire.Refusal_FENCED, "producer %s was opened again", key.name))
 	} else if use.open >= maxProducers(env) {
 		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (max_producers)", maxProducers(env))

@@ -32,6 +32,22 @@ var (
 	ErrUnwelcome = fmt.Errorf("%w with this certificate", ErrDenied)
 )
 
+// Refusal is a server's verdict against a caller. It matches ErrDenied, and ErrUnwelcome
+// if the caller's certificate is to blame.
+type Refusal struct {
+	Reason    string // in the server's own words
+	Unwelcome bool
+}
+
+func (r Refusal) Error() string { return fmt.Sprintf("%v: the server says %q", r.Unwrap(), r.Reason) }
+
+func (r Refusal) Unwrap() error {
+	if r.Unwelcome {
+		return ErrUnwelcome
+	}
+	return ErrDenied
+}
+
 // CheckFrame returns ErrTooLarge for a frame past the limits.
 func (l Limits) CheckFrame(head, body int) error {
 	if head < 0 || head > l.Head || body < 0 || body > l.Body {

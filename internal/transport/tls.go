@@ -59,7 +59,7 @@ type TLS struct {
 func NewTLS(config TLSConfig) *TLS {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Dial == nil {
-		config.Dial = new(net.Dialer).DialContext
+		config.Dial = systemNames.dial
 	}
 	t := &TLS{config: config, services: map[string]*service{}, conns: map[*tlsConn]bool{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -118,7 +118,7 @@ func (t *TLS) Dial(l loop.Loop, ch Channel, to Target, open Opener, failed func(
 }
 
 func (t *TLS) dial(ch Channel, to Target) (*tlsConn, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, ConnectTimeout)
+	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout(to.Address))
 	defer cancel()
 	raw, err := t.config.Dial(ctx, "tcp", to.Address)
 	if err != nil {
@@ -191,11 +191,7 @@ func (c *tlsConn) readVerdict() error {
 	if err != nil {
 		return err
 	}
-	kind := ErrDenied
-	if body > 0 {
-		kind = ErrUnwelcome
-	}
-	return fmt.Errorf("%w: the server says %q", kind, reason.Head)
+	return Refusal{Reason: string(reason.Head), Unwelcome: body > 0}
 }
 
 func (t *TLS) admit(member wire.MemberID, state tls.ConnectionState, roles identity.Roles) (identity.Peer, error) {

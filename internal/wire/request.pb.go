@@ -626,7 +626,8 @@ func (*Ping) Descriptor() ([]byte, []int) {
 
 type OpenProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty for a producer that will not resume
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                                // empty for a producer that will not resume
+	UnlessOpen    bool                   `protobuf:"varint,2,opt,name=unless_open,json=unlessOpen,proto3" json:"unless_open,omitempty"` // be refused, rather than fence an open session of that name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +667,13 @@ func (x *OpenProducer) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *OpenProducer) GetUnlessOpen() bool {
+	if x != nil {
+		return x.UnlessOpen
+	}
+	return false
 }
 
 // RenewProducer puts a session under the certificate that signs this request, which
@@ -2023,9 +2031,11 @@ const file_request_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bembedded\x18\x03 \x01(\bR\bembedded\"\b\n" +
 	"\x06Rejoin\"\x06\n" +
-	"\x04Ping\"\"\n" +
+	"\x04Ping\"C\n" +
 	"\fOpenProducer\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vunless_open\x18\x02 \x01(\bR\n" +
+	"unlessOpen\")\n" +
 	"\rRenewProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\"J\n" +
 	"\rCloseProducer\x12\x18\n" +

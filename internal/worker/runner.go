@@ -1,8 +1,10 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/fetch"
@@ -15,6 +17,10 @@ const (
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 2 * time.Second
 )
+
+// maxOversized bounds the lanes that hold an event beyond their share of memory. With
+// the fetcher's own bounds, that bounds a worker's memory however many lanes it has.
+const maxOversized = 32
 
 // Call is one batch for a handler. It is immutable.
 type Call struct {
@@ -44,23 +50,28 @@ type Runner struct {
 	*Holder
 	// Until, if set as soon as Run returns, gives each lane an offset at which its calls stop.
 	Until []uint64
+	// MaxCalls, if set likewise, bounds the calls in hand.
+	MaxCalls int
 
-	loop     loop.Loop
-	handle   Handler
-	maxBatch int
-	runs     map[uint32]*run
+	loop             loop.Loop
+	handle           Handler
+	maxBatch         int
+	runs             map[uint32]*run
+	calls, oversized slots
 }
 
 // run is the handling of one lane number. It outlives an epoch while a call does, so
 // that the next epoch's calls wait for that one.
 type run struct {
-	lane     *Lane         // nil once lost
-	events   []fetch.Event // taken and unfinished, from lane.Next on
-	rejected map[uint64]string
-	calling  *Lane // the epoch of the call in hand, if any
-	cancel   func(wire.Cause)
-	retry    loop.Timer
-	pause    time.Duration
+	lane      *Lane         // nil once lost
+	events    []fetch.Event // taken and unfinished, from lane.Next on
+	rejected  map[uint64]string
+	calling   *Lane // the epoch of the call in hand, if any
+	cancel    func(wire.Cause)
+	retry     loop.Timer
+	pause     time.Duration
+	oversized bool // its events have one of the slots for that
+	pastUntil bool // it has taken events that no call will get, and takes no more
 }
 
 // Run joins a group, and passes handle at most maxBatch events a call.
@@ -90,7 +101,8 @@ func (r *Runner) Drop(l *Lane, cause wire.Cause) {
 	if u.cancel != nil {
 		u.cancel(cause)
 	}
-	*u = run{calling: u.calling}
+	*u = run{calling: u.calling, oversized: u.oversized}
+	r.loop.Post(func() { r.freeOversized(u) }) // once the other lanes know what is lost
 }
 
 // step does the next thing that the lane allows.
@@ -101,9 +113,35 @@ func (r *Runner) step(u *run) {
 	case l.Wanted():
 		l.Release()
 	case u.calling == nil && u.retry == nil && l.Leased():
-		if events := u.nextBatch(r.limit(l)); len(events) > 0 {
+		r.refill(u)
+		if events := u.nextBatch(r.limit(l)); len(events) > 0 && r.calls.take(u, cmp.Or(r.MaxCalls, math.MaxInt)) {
 			r.call(u, Call{Worker: l.Worker, Lane: l.Number, Epoch: l.Epoch, Offset: l.Next(), Events: events, LeaseEnd: l.LeaseEnd()})
 		}
+	}
+}
+
+// refill takes the lane's next events once the last are finished. Taking them lets the
+// sources send more, so oversized ones are left until there is room for them.
+func (r *Runner) refill(u *run) {
+	wanted := r.limit(u.lane) > 0
+	if len(u.events) == 0 && !u.pastUntil {
+		if wanted && !u.oversized && u.lane.session.fetcher.Oversized(u.lane.Number) {
+			if u.oversized = r.oversized.take(u, maxOversized); !u.oversized {
+				return
+			}
+		}
+		_, u.events = u.lane.Take()
+	}
+	if !wanted && len(u.events) > 0 {
+		u.events, u.pastUntil = nil, true
+	}
+	r.freeOversized(u)
+}
+
+func (r *Runner) freeOversized(u *run) {
+	if u.oversized && len(u.events) == 0 && u.calling == nil {
+		u.oversized = false
+		r.oversized.free(r.step)
 	}
 }
 
@@ -117,9 +155,6 @@ func (r *Runner) limit(l *Lane) int {
 
 // nextBatch returns the events from the lane's Next up to the first rejected one.
 func (u *run) nextBatch(limit int) []fetch.Event {
-	if len(u.events) == 0 {
-		_, u.events = u.lane.Take()
-	}
 	n := min(len(u.events), limit)
 	for offset := range u.rejected {
 		n = min(n, int(offset-u.lane.Next()))
@@ -136,6 +171,8 @@ func (r *Runner) call(u *run, call Call) {
 			if u.lane == l {
 				r.returned(u, call, err)
 			}
+			r.freeOversized(u)
+			r.calls.free(r.step)
 			r.step(u)
 		})
 	})

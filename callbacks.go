@@ -1,0 +1,68 @@
+package tallylog
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// callbacks runs a user's functions in order, away from the client's loop, so that they
+// may block or call the client. It has a goroutine only while it has work.
+type callbacks struct {
+	mu      sync.Mutex
+	queue   []func()
+	running bool
+}
+
+func (c *callbacks) add(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue = append(c.queue, f)
+	if !c.running {
+		c.running = true
+		go c.run()
+	}
+}
+
+func (c *callbacks) run() {
+	for f := c.next(); f != nil; f = c.next() {
+		f()
+	}
+}
+
+func (c *callbacks) next() (f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running = len(c.queue) > 0; c.running {
+		f, c.queue[0], c.queue = c.queue[0], nil, c.queue[1:]
+	}
+	return f
+}
+
+func (c *callbacks) waiting() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.queue)
+}
+
+// drained returns a channel that closes once all that was added so far has run.
+func (c *callbacks) drained() <-chan struct{} {
+	done := make(chan struct{})
+	c.add(func() { close(done) })
+	return done
+}
+
+// signal returns a function that has f run, unless a run of it is already waiting.
+func (c *callbacks) signal(f func()) func() {
+	var waiting atomic.Bool
+	run := func() {
+		waiting.Store(false)
+		f()
+	}
+	return func() {
+		if !waiting.Swap(true) {
+			c.add(run)
+		}
+	}
+}
+
+func tell[T any](c *callbacks, f func(T), value T) { c.add(func() { f(value) }) }

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+// Unwelcome returns ErrDenied, with a broker's reason, while 2f+1 brokers refuse the
+// client's certificate. Fewer might be liars and one that is behind.
+func (c *Client) Unwelcome() error {
+	reasons := map[string]int{}
+	var commonest string
+	refusals := 0
+	for _, b := range c.brokers {
+		if refusal, ok := errors.AsType[transport.Refusal](b.link.Err()); ok && refusal.Unwelcome {
+			refusals++
+			if reasons[refusal.Reason]++; reasons[refusal.Reason] > reasons[commonest] {
+				commonest = refusal.Reason
+			}
+		}
+	}
+	if refusals < c.Trust.Cluster().Quorum() {
+		return nil
+	}
+	return fmt.Errorf("%w: %d brokers refuse this client, and say %q", ErrDenied, refusals, commonest)
+}
+
+// WatchWelcome calls unwelcome again and again for as long as Unwelcome returns an error.
+func (c *Client) WatchWelcome(unwelcome func(error)) (cancel func()) {
+	c.watchers = append(c.watchers, &unwelcome)
+	return func() {
+		c.watchers = slices.DeleteFunc(c.watchers, func(w *func(error)) bool { return w == &unwelcome })
+	}
+}
+
+func (c *Client) failIfUnwelcome() {
+	err := c.Unwelcome()
+	if err == nil {
+		return
+	}
+	for _, k := range slices.Clone(c.calls) {
+		c.giveUp(k, err)
+	}
+	for _, watcher := range slices.Clone(c.watchers) {
+		(*watcher)(err)
+	}
+}
