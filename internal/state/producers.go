@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// SessionWindow bounds the results that a session keeps for repeats. A producer with
-	// more batches unacknowledged may never learn what became of the oldest.
-	SessionWindow = 1024
-	// MemberWindowBytes bounds all of one member's windows, but for each one's last result.
-	MemberWindowBytes = 8 << 20
 	// SessionIdle is the elapsed time without an append that ends a session.
 	SessionIdle = 10 * time.Minute
 
@@ -25,8 +20,6 @@ const (
 	endedWindowLife = time.Minute
 	// namesPerProducer times max_producers bounds a member's producer names.
 	namesPerProducer = 4
-	// resultOverhead is what keeping a result costs beyond its bytes.
-	resultOverhead = 48
 )
 
 // producers is every producer session and name.
@@ -180,7 +173,7 @@ func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 	use.ended = slices.Insert(use.ended, at, s)
 	for len(use.ended) > maxProducers(env) {
 		oldest := use.ended[0]
-		p.forgetResults(oldest)
+		p.forget(oldest, len(oldest.results))
 		delete(p.sessions, oldest.id)
 		use.ended = use.ended[1:]
 	}
@@ -192,24 +185,7 @@ func (p *producers) appended(env group.Env, s *session, b *batch.Batch, result [
 	if s.name != "" {
 		s.cursor = bytes.Clone(b.Cursor) // or it would keep the whole bundle alive
 	}
-	use := &p.members[s.holder.Member]
-	s.results = append(s.results, result)
-	use.windowBytes += len(result) + resultOverhead
-	for len(s.results) > 1 && (s.oldest() < b.Acked || len(s.results) > SessionWindow || use.windowBytes > MemberWindowBytes) {
-		p.forgetOldest(s)
-	}
-}
-
-func (p *producers) forgetOldest(s *session) {
-	p.members[s.holder.Member].windowBytes -= len(s.results[0]) + resultOverhead
-	s.results = s.results[1:]
-}
-
-func (p *producers) forgetResults(s *session) {
-	for len(s.results) > 0 {
-		p.forgetOldest(s)
-	}
-	s.results = nil
+	p.remember(env, s, result, b.Acked)
 }
 
 // sweep ends idle sessions and frees old windows. The order of visits changes nothing.
@@ -220,7 +196,10 @@ func (p *producers) sweep(env group.Env) {
 		case s.ended == nil && quiet >= SessionIdle:
 			p.end(env, s, wire.Refuse(wire.Refusal_NOT_FOUND, "the producer's session ended after %v without an append", SessionIdle))
 		case s.ended != nil && quiet >= endedWindowLife:
-			p.forgetResults(s)
+			p.forget(s, len(s.results))
 		}
+	}
+	for member := range p.members {
+		p.fitWindows(env, wire.MemberID(member))
 	}
 }

@@ -1,0 +1,67 @@
+package state_test
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/state/statetest"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// hoard has member 0 append so many of the fullest batches, each in the session that next returns.
+func hoard(l *statetest.Log, count int, next func() *statetest.Producer) {
+	full := l.OpenProducer(0, "").Next(slices.Repeat([]lane.Fields{event(0, "")}, batch.MaxEvents)...)
+	for range count {
+		p := next()
+		bundles := l.Bundles([]*batch.Batch{p.Next()})
+		bundles[0].Batches[0].Events = full.Events // which spares hashing them again
+		l.Execute(bundles)
+	}
+}
+
+func TestLastResultsAreCountedOnceTheFirstRulesEnd(t *testing.T) {
+	l := newLog(func(c *wire.Cluster) { c.Rules = 0 })
+	author := l.Keys.Credential(0, identity.Producer)
+	hoard(l, 800, func() *statetest.Producer { return l.OpenProducerAs(author, "") })
+	latest := l.OpenProducerAs(author, "").Next(event(1, "a"))
+	l.Send(latest)
+	idle(l, 2*time.Second)
+	if size := len(l.Machine.Snapshot().Encode()); size < state.MemberWindowBytes+1<<20 {
+		t.Fatalf("the first rules keep every last result, yet the snapshot has %d bytes", size)
+	}
+	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = uint32(identity.NewestRules) })...)
+	restart(t, l)
+	idle(l, 2*time.Second)
+	if size := len(l.Machine.Snapshot().Encode()); size > state.MemberWindowBytes {
+		t.Errorf("the snapshot still has %d bytes", size)
+	}
+	wantStatuses(t, l.Send(latest), appended)
+}
+
+func TestABusySessionDoesNotCostAQuietOneItsLastResult(t *testing.T) {
+	l := newLog()
+	quiet, busy := l.OpenProducer(0, "").Next(event(1, "a")), l.OpenProducer(0, "")
+	l.Send(quiet)
+	hoard(l, 800, func() *statetest.Producer { return busy })
+	wantStatuses(t, l.Send(quiet), appended)
+}
+
+// Each of a member's sessions could otherwise keep a whole window in every broker's memory.
+func TestAForgottenResultIsFreed(t *testing.T) {
+	l := newLog()
+	p := l.OpenProducer(0, "")
+	first := weak.Make(&l.Send(p.Next(), p.Next(), p.Next()).Results[0].Leaves[0][0])
+	p.Acked = p.Sequence
+	l.Send(p.Next())
+	if runtime.GC(); first.Value() != nil {
+		t.Error("it is still in memory")
+	}
+	runtime.KeepAlive(l)
+}
