@@ -66,7 +66,7 @@ func New(n int, seed uint64, edits ...func(*wire.Cluster)) *Keys {
 // Cheap swaps Ed25519 for a hash that anyone could forge, but that still fails under
 // the wrong key or for other bytes. Call it before using k.
 func (k *Keys) Cheap() *Keys {
-	k.Cluster = k.Cluster.WithScheme(cheapScheme{})
+	k.Cluster = k.Cluster.WithScheme(CheapScheme{})
 	return k
 }
 
@@ -123,14 +123,17 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-type cheapScheme struct{}
+// CheapScheme is the scheme that Cheap puts in place.
+type CheapScheme struct{}
 
-func (cheapScheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
+// Sign implements identity.Scheme.
+func (CheapScheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
 	key, err := identity.KeyOf(signer)
 	return cheapSignature(key, message), err
 }
 
-func (cheapScheme) Verify(claims ...identity.Claim) bool {
+// Verify implements identity.Scheme.
+func (CheapScheme) Verify(claims ...identity.Claim) bool {
 	return !slices.ContainsFunc(claims, func(c identity.Claim) bool {
 		return !bytes.Equal(c.Signature, cheapSignature(c.Key, c.Message))
 	})

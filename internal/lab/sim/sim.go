@@ -90,6 +90,7 @@ type run struct {
 	exported  *identity.Trust
 	outboxes  []*outbox
 	witness   *witness
+	meter     *meter
 	observer  *observer
 	registers *registers
 	delivered deliveries
@@ -126,6 +127,7 @@ func Run(seed uint64, log io.Writer) (result Result) {
 
 func (r *run) build() {
 	r.keys = r.plan.keys()
+	r.addMeter()
 	r.Latency, r.Scheduling, r.Work = r.plan.latency, r.plan.scheduling, r.plan.work
 	r.exported = identity.NewTrust(r.keys.Cluster)
 	r.witness = newWitness(r)

@@ -31,6 +31,7 @@ type conn struct {
 	peer    identity.Peer
 	roles   identity.Roles // of which the peer needs one
 	in, out transport.Limits
+	traffic *Traffic
 
 	judgedBy *identity.Cluster // the last to admit the peer
 	handler  transport.Handler
@@ -107,6 +108,7 @@ func (c *conn) Send(head []byte, body ...[]byte) {
 	} else if c.Queued()+len(head)+size > c.out.Queue {
 		c.abort(transport.ErrQueueFull)
 	} else {
+		c.traffic.Sent += len(head) + size
 		c.other.push(packet{frame: transport.Frame{Head: head, Body: bytes.Join(body, nil)}})
 	}
 }
@@ -244,7 +246,11 @@ func (c *conn) receive(f transport.Frame) error {
 	if err := c.admit(); err != nil || c.handler.Receive == nil {
 		return err
 	}
-	step, err := c.handler.Receive(f)
+	c.traffic.Frames++
+	c.traffic.Read += len(f.Head) + len(f.Body)
+	var step func()
+	var err error
+	c.network.world.as(Step{Process: c.network.process, traffic: c.traffic}, func() { step, err = c.handler.Receive(f) })
 	if err == nil && step != nil && !c.closed {
 		c.steps++
 		c.loop.Post(func() {

@@ -56,6 +56,8 @@ type World struct {
 	trace    uint64
 	machines []*Machine
 	cuts     map[route]bool
+	step     Step
+	steps    uint64
 }
 
 // New returns an empty world, with the delays of a healthy data centre.

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// BoundedCost holds when no member makes an honest process spend more than docs/costs.md allows.
+const BoundedCost check.Promise = "bounded-cost"
+
+// maxStepChecks is about 10 ms of a real loop's time, for which all else on it waits.
+const maxStepChecks = 256
+
+// meter is a signature scheme that counts its checks.
+type meter struct {
+	identity.Scheme
+	run     *run
+	checked map[signing]int
+	// The latest step to check anything, and how much it has.
+	step       simhost.Step
+	stepChecks int
+}
+
+// signing is one key's signatures for one purpose, as one process checks them.
+type signing struct {
+	process *simhost.Process
+	key     identity.PublicKey
+	domain  identity.Domain
+}
+
+// addMeter must come before anything keeps the cluster.
+func (r *run) addMeter() {
+	r.meter = &meter{Scheme: identitytest.CheapScheme{}, run: r, checked: map[signing]int{}}
+	r.keys.Cluster = r.keys.Cluster.WithScheme(r.meter)
+}
+
+func (m *meter) Verify(claims ...identity.Claim) bool {
+	step := m.run.Checked(len(claims))
+	if step != m.step {
+		m.step, m.stepChecks = step, 0
+	}
+	for _, c := range claims {
+		name, _, _ := bytes.Cut(c.Message, []byte{0})
+		domain := identity.Domain(name)
+		m.checked[signing{step.Process, c.Key, domain}]++
+		if step.OnLoop && !inBlocks(domain) {
+			m.countOnLoop(domain)
+		}
+	}
+	return m.Scheme.Verify(claims...)
+}
+
+// inBlocks is true of the signatures that make up a decided block. A broker that is
+// catching up may check those of many blocks in one step, and each moves it forward.
+func inBlocks(d identity.Domain) bool {
+	return slices.ContainsFunc([]string{"vote", "report", "request"}, func(kind string) bool {
+		return strings.HasPrefix(string(d), "tallylog/"+kind+"/")
+	})
+}
+
+func (m *meter) countOnLoop(domain identity.Domain) {
+	if m.stepChecks++; m.stepChecks != maxStepChecks+1 {
+		return
+	}
+	for _, b := range m.run.brokers {
+		if b.process == m.step.Process && b.character.honest() {
+			m.run.violate(BoundedCost, "%s checked over %d signatures in one step of a loop, the last of them for %s", b.Address, maxStepChecks, domain)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package simhost
+
+import "github.com/tallyway/tallylog/internal/wire"
+
+// Usage is what a process has spent since it started. Computing takes no simulated time,
+// so it is counted instead, and a seed always gives the same counts.
+type Usage struct {
+	// These count signature checks, of which the world learns through Checked.
+	ChecksOnLoops, ChecksOffLoops int
+
+	traffic map[Party]*Traffic
+}
+
+// Party is one member's end of a process's connections on one channel.
+type Party struct {
+	Channel string
+	Member  wire.MemberID
+	Calls   bool // the member dialled
+}
+
+// Traffic is what one party has cost a process.
+type Traffic struct {
+	Frames     int // that were read
+	Read, Sent int // bytes
+	Checks     int // of signatures, made while reading its frames
+}
+
+// With returns the counts for a party.
+func (u *Usage) With(p Party) *Traffic {
+	if u.traffic == nil {
+		u.traffic = map[Party]*Traffic{}
+	}
+	if u.traffic[p] == nil {
+		u.traffic[p] = &Traffic{}
+	}
+	return u.traffic[p]
+}
+
+// Step is one call of a function in a process.
+type Step struct {
+	Process *Process // nil for the caller's own code
+	OnLoop  bool
+	Number  uint64 // tells it from all others
+
+	traffic *Traffic // if it is reading a frame
+}
+
+func (w *World) as(s Step, f func()) {
+	w.steps++
+	s.Number = w.steps
+	w.step = s
+	f()
+	w.step = Step{}
+}
+
+// Checked charges signature checks to the step that is running, and returns that step.
+func (w *World) Checked(signatures int) Step {
+	switch s := w.step; {
+	case s.Process == nil:
+	case s.OnLoop:
+		s.Process.Usage.ChecksOnLoops += signatures
+	default:
+		s.Process.Usage.ChecksOffLoops += signatures
+		if s.traffic != nil {
+			s.traffic.Checks += signatures
+		}
+	}
+	return w.step
+}

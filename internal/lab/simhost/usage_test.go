@@ -1,0 +1,44 @@
+package simhost_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/transport"
+)
+
+func TestChecksAreChargedToWhereTheyRun(t *testing.T) {
+	w, keys := simhost.New(1), identitytest.New(4, 1)
+	server := w.Machine("server").Start(identity.NewTrust(keys.Cluster), keys.Credential(0, identity.Broker))
+	var last simhost.Step
+	server.Network.Serve(server.Loop, channel, func(c transport.Conn) transport.Handler {
+		return transport.Handler{Receive: func(transport.Frame) (func(), error) {
+			w.Checked(1)
+			return func() {
+				if step := w.Checked(10); step != w.Checked(10) || step == last || step.Process != server {
+					t.Errorf("the step is %+v, after %+v", step, last)
+				}
+				last = w.Checked(0)
+				server.Loop.Go(func() { w.Checked(100) }, func() { c.Send([]byte("a")) })
+			}, nil
+		}}
+	})
+	caller := w.Machine("caller").Start(identity.NewTrust(keys.Cluster), keys.Credential(2, identity.Worker))
+	caller.Network.Dial(caller.Loop, channel, transport.Target{Address: "server"}, func(c transport.Conn) transport.Handler {
+		c.Send([]byte("ab"), []byte("c"))
+		c.Send([]byte("d"))
+		return transport.Handler{}
+	}, func(err error) { t.Error(err) })
+	w.RunFor(time.Second)
+	w.Checked(1000)
+	if u := server.Usage; u.ChecksOnLoops != 40 || u.ChecksOffLoops != 202 {
+		t.Errorf("the server spent %+v", u)
+	}
+	got := *server.Usage.With(simhost.Party{Channel: channel.Name, Member: 2, Calls: true})
+	if want := (simhost.Traffic{Frames: 2, Read: 4, Sent: 2, Checks: 2}); got != want {
+		t.Errorf("the caller cost %+v, want %+v", got, want)
+	}
+}
