@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -86,6 +87,9 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 	}
 	checked, err := current.Next(next)
 	if err != nil {
+		return nil, err
+	}
+	if err := control.CheckOneMember(current, checked); err != nil {
 		return nil, err
 	}
 	if len(config.Differences(current.Config, checked.Config)) == 0 {

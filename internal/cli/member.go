@@ -56,7 +56,10 @@ func (a *app) memberReplace() *cobra.Command {
 
 Approvers must compare the proposal with a card that they got from that member itself.
 Once it is applied, the old CA's certificates stop working. Give the member the output
-of cluster export as its cluster.toml, and it can start its broker.`,
+of cluster export as its cluster.toml, and it can start its broker.
+
+A proposal changes one member. While f brokers have yet to start with their new keys,
+no other member's keys or address can be changed.`,
 		Example: "  tallylog member replace bank-6-card.toml",
 		Args:    arguments(1),
 	}, func(_ context.Context, _ *tallylog.Client, args []string) (tallylog.Change, error) {

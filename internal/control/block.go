@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/identity"
@@ -11,7 +12,7 @@ import (
 const (
 	// MaxBlockBytes bounds a block's bytes.
 	MaxBlockBytes = 8 << 20
-	// reportsPerBroker times the number of brokers bounds a block's reports.
+	// reportsPerBroker bounds one broker's reports in a block.
 	reportsPerBroker = 4
 )
 
@@ -27,6 +28,7 @@ type Block struct {
 
 	version uint64 // of the cluster that it names
 	opened  bool
+	padded  bool // its bytes are not the one encoding of its contents
 }
 
 // NewBlock encodes a block whose contents were checked with the keys of c.
@@ -66,6 +68,7 @@ func OpenBlock(c *identity.Cluster, encoded []byte, cache *Cache) (*Block, error
 		return nil, fmt.Errorf("block has too many reports (%d) or requests (%d)", len(body.GetReports()), len(body.GetRequests()))
 	}
 	b := newBlock(body, encoded)
+	b.padded = !bytes.Equal(wire.Encode(body), encoded)
 	if b.version != c.Version() {
 		return b, nil
 	}

@@ -131,7 +131,7 @@ func TestFastBlocksExpireNoRequest(t *testing.T) {
 	for range 10_000 {
 		c.State.Apply(c.Block(reports))
 	}
-	if err := c.State.Check(c.Block(reports, request)); err != nil {
+	if err := c.State.Check(c.Block(c.Reports(), request)); err != nil {
 		t.Error(err)
 	}
 }

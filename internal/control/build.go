@@ -34,11 +34,7 @@ func inTurn[T any](list []T, height uint64) []T {
 }
 
 // latest returns each broker's own latest report.
-func (p *Pool) latest(s *State) []*Report { return usable(s, p.reports) }
-
-func usable(s *State, reports []*Report) []*Report {
-	return slices.DeleteFunc(slices.Clone(reports), func(r *Report) bool { return r == nil || !r.current(s.cluster) })
-}
+func (p *Pool) latest(s *State) []*Report { return s.counting(p.reports) }
 
 // choose returns the reports for a block, and what they achieve.
 func (p *Pool) choose(s *State) ([]*Report, worth) {
@@ -48,30 +44,31 @@ func (p *Pool) choose(s *State) ([]*Report, worth) {
 		if len(e.reports) == 0 {
 			continue
 		}
-		more := slices.Concat(reports, usable(s, e.reports))
-		if len(more) > reportsPerBroker*s.cluster.Size() || reportBytes(more) > MaxBlockBytes/2 {
+		more := slices.Clone(reports)
+		for _, r := range s.counting(e.reports) {
+			if !hasReport(more, r) {
+				more = append(more, r)
+			}
+		}
+		if crowded(more) || reportBytes(more) > MaxBlockBytes/2 {
 			continue
 		}
 		if worth := s.worth(more); worth != best {
 			reports, best = more, worth
 		}
 	}
-	// A liar can pad its report, and the leader would send the padding to everyone.
+	// A liar can fill its report with false holdings, which the leader would send to everyone.
 	for _, r := range slices.SortedStableFunc(slices.Values(reports), largestFirst) {
-		if len(r.Signed.GetBody()) < smallReport {
+		if r.small() {
 			break
 		}
-		i := slices.Index(reports, r)
-		fewer := slices.Concat(reports[:i], reports[i+1:])
+		fewer := without(reports, slices.Index(reports, r))
 		if worth := s.worth(fewer); worth.nearly(best) {
 			reports = fewer
 		}
 	}
 	return reports, best
 }
-
-// smallReport is a size at which a report costs less to send than to try leaving out.
-const smallReport = 4 << 10
 
 func largestFirst(a, b *Report) int {
 	return cmp.Compare(len(b.Signed.GetBody()), len(a.Signed.GetBody()))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -17,6 +18,9 @@ import (
 // DomainConfirmation is the domain of a broker's signature on the wire.Approve of a
 // locked proposal.
 const DomainConfirmation identity.Domain = "tallylog/confirmation/1"
+
+// confirmationBytes is the size of that wire.Approve.
+const confirmationBytes = 2 + proof.Size
 
 // Confirmation returns what the broker's reports must carry now, which is usually nil.
 func (s *State) Confirmation(notary *identity.Notary) *wire.Signed {
@@ -72,6 +76,8 @@ func (s *State) enactConfirmed(reports []*Report) {
 	if confirmations := s.confirmedBy(reports); confirmations != nil {
 		change := s.locked.signed()
 		change.Confirmations = confirmations
-		s.cluster, s.changes, s.locked = s.after(s.locked), append(s.changes, change), nil
+		next := s.after(s.locked)
+		s.await(next)
+		s.cluster, s.changes, s.locked = next, append(s.changes, change), nil
 	}
 }

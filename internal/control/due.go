@@ -28,34 +28,44 @@ type Due struct {
 
 // Due returns what the leader owes this broker now, or nil if nothing.
 func (p *Pool) Due(s *State) *Due {
-	reports := p.latest(s)
+	var queues [][]*identity.Request
+	for _, q := range inTurn(p.queues, s.height) {
+		queues = append(queues, q.requests)
+	}
+	if due := s.due(p.latest(s), queues, s.height); due != nil && !due.Met(s) {
+		return due
+	}
+	return nil
+}
+
+// due returns what a next block could do with reports that count and the first few of
+// each queue of requests, or nil if the reports are too few.
+func (s *State) due(reports []*Report, queues [][]*identity.Request, since uint64) *Due {
 	now, ok := s.timeAfter(reports)
 	if !ok {
 		return nil
 	}
 	d := s.draft(now, reports)
-	for _, q := range inTurn(p.queues, s.height) {
-		d.addRequests(q.requests, DuePerMember)
+	for _, requests := range queues {
+		d.addRequests(requests, DuePerMember)
 	}
-	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), Requests: d.requests, height: s.height}
+	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), Requests: d.requests, height: since}
 	if now-s.time >= int64(IdleStep) {
 		due.Time = now
 	}
 	if s.confirmedBy(reports) != nil {
 		due.version = s.cluster.Version() + 1
 	}
-	if due.Met(s) {
-		return nil
-	}
 	return due
 }
 
 // Met reports whether all that was due has been ordered, or can no longer be. A member
-// that has since filled its share of a block is owed nothing more, and evidence signed
-// by a key since replaced proves nothing.
+// that has since filled its share of a block is owed nothing more.
 func (d *Due) Met(s *State) bool {
-	if slices.ContainsFunc(d.Reports, func(r *Report) bool { return !r.current(s.cluster) }) {
-		return true
+	// A liar can end its own report at will, so what the others prove is still owed.
+	if left := s.counting(d.Reports); len(left) < len(d.Reports) {
+		rest := s.due(left, slices.Collect(slices.Chunk(d.Requests, 1)), d.height)
+		return rest == nil || rest.Met(s)
 	}
 	if s.cluster.Version() < d.version {
 		return false

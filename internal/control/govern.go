@@ -28,6 +28,7 @@ type governance struct {
 	locked    *proposal             // carried, and waiting for brokers to confirm it
 	changes   []*wire.MembersChange // only ever appended to
 	paidAt    []int64               // elapsed time at which each member's changes stop counting
+	awaited   []uint32              // brokers that have not yet reported under their new keys
 }
 
 // proposal is named by the id of its request, which is also its first approval.
@@ -102,8 +103,12 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	if refusal := s.pace(r.Peer.Member); refusal != nil {
 		return nil, refusal
 	}
-	if _, err := succeed(s.cluster, op.GetNext()); err != nil {
+	next, err := succeed(s.cluster, op.GetNext())
+	if err != nil {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
+	}
+	if refusal := s.checkMembers(next); refusal != nil {
+		return nil, refusal
 	}
 	p := &proposal{Request: r}
 	s.proposals = append(s.proposals, p)
@@ -151,7 +156,7 @@ func (p *proposal) dropApproval(member wire.MemberID) (dropped bool) {
 // were for the same version, so they are void.
 func (s *State) carry(p *proposal) {
 	s.proposals = nil
-	if next := s.after(p); sameMembers(s.cluster, next) {
+	if next := s.after(p); len(changedMembers(s.cluster, next)) == 0 {
 		s.cluster = next
 	} else {
 		s.locked = p
@@ -165,13 +170,6 @@ func (s *State) after(p *proposal) *identity.Cluster {
 		panic("control: a proposal that was valid for this version no longer is: " + err.Error())
 	}
 	return next
-}
-
-// sameMembers reports whether two configurations have the same keys and addresses.
-func sameMembers(c, d *identity.Cluster) bool {
-	return slices.EqualFunc(c.Config.GetMembers(), d.Config.GetMembers(), func(a, b *wire.Member) bool {
-		return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) && a.GetAddress() == b.GetAddress()
-	})
 }
 
 // succeed returns the cluster that a proposed configuration makes of c. Revocations

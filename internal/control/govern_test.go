@@ -108,7 +108,7 @@ func TestRevocationNeedsNoVoteAndVoidsNoProposal(t *testing.T) {
 	if result := do(c, change[4]); !result.GetProposal().GetApplied() {
 		t.Fatalf("the last approval gave %v", result)
 	}
-	wantRefusal(t, do(c, c.Ping(reader)), wire.Refusal_DENIED)
+	wantUnwelcome(t, c, c.Ping(reader))
 }
 
 func TestAMemberRevokesOnlyItsOwnCertificates(t *testing.T) {
@@ -163,7 +163,7 @@ func TestABanStopsClientsAndRelaysButNotTheBroker(t *testing.T) {
 	if streams := c.Decide(nil, c.Change(ban(0))...).Streams; !streams.Closed(1) || !streams.Closed(2) {
 		t.Error("the member's streams stayed open")
 	}
-	wantRefusal(t, do(c, c.Ping(c.Keys.Credential(0, identity.Worker))), wire.Refusal_DENIED)
+	wantUnwelcome(t, c, c.Ping(c.Keys.Credential(0, identity.Worker)))
 	wantRefusal(t, do(c, c.OpenStream(broker, "broker-0:7400")), wire.Refusal_DENIED)
 	if decided := c.Decide(nil, c.Sign(broker, &wire.Request{Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}}})); len(decided.Rejoined) != 1 {
 		t.Errorf("the broker could not rejoin: %v", decided.Results[0])

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -37,6 +38,15 @@ func wantRefusal(t *testing.T, result *wire.Result, want wire.Refusal_Code) {
 	t.Helper()
 	if result.GetRefusal() == nil || result.Refusal.Code != want {
 		t.Fatalf("result is %v, want a refusal %v", result, want)
+	}
+}
+
+// wantUnwelcome checks that neither a pool nor a block takes a request.
+func wantUnwelcome(t *testing.T, c *controltest.Chain, r *identity.Request) {
+	t.Helper()
+	pooled, checked := poolOf(c.Reports()...).AddRequest(c.State, r), c.State.Check(c.Block(c.Reports(), r))
+	if !errors.Is(pooled, control.ErrUnwelcome) || !errors.Is(checked, control.ErrUnwelcome) {
+		t.Fatalf("a pool says %v, and a block %v", pooled, checked)
 	}
 }
 

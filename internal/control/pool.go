@@ -91,7 +91,7 @@ func (p *Pool) Prune(s *State) {
 	}
 	for i := range p.evidence {
 		e := &p.evidence[i]
-		e.requests = slices.DeleteFunc(e.requests, s.spent)
+		e.reports, e.requests = s.counting(e.reports), slices.DeleteFunc(e.requests, s.spent)
 		if len(e.reports) > 0 && !s.advancedBy(e.reports) {
 			e.reports = nil
 		}

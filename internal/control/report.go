@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	MaxHoldings = 512
 	// MaxReportBytes bounds a report's encoded body.
 	MaxReportBytes = MaxReportHashes*proof.Size + MaxHoldings*32 + 512
+	// ReportLife is for how many blocks after its signer's height a report counts.
+	ReportLife = 512
 )
 
 // Report is a broker's report with a checked signature. It is immutable.
@@ -29,6 +32,7 @@ type Report struct {
 	Signed *wire.Signed
 	Body   *wire.Report
 	key    identity.PublicKey // that signed it
+	padded bool               // it has bytes that say nothing
 }
 
 // OpenReport checks an untrusted report's form and signature.
@@ -46,7 +50,17 @@ func OpenReport(c *identity.Cluster, signed *wire.Signed) (*Report, error) {
 	if err := checkConfirmation(c, signed.GetBroker(), body.GetConfirmation()); err != nil {
 		return nil, err
 	}
-	return newReport(c, signed, body), nil
+	r := newReport(c, signed, body)
+	r.padded = padded(signed.GetBody(), body)
+	return r, nil
+}
+
+// padded reports whether a report's bytes are not the one encoding of its body, or have
+// a field that is longer than it can mean.
+func padded(encoded []byte, body *wire.Report) bool {
+	return !bytes.Equal(wire.Encode(body), encoded) ||
+		max(len(body.GetRoot()), len(body.GetCheckpointHash())) > proof.Size ||
+		len(body.GetConfirmation().GetBody()) > confirmationBytes
 }
 
 // SignReport makes the notary's own report, with as many of the body's holdings as fit.
@@ -58,7 +72,7 @@ func SignReport(c *identity.Cluster, notary *identity.Notary, body *wire.Report)
 
 func newReport(c *identity.Cluster, signed *wire.Signed, body *wire.Report) *Report {
 	key, _ := c.BrokerKey(wire.MemberID(signed.GetBroker()))
-	return &Report{signed, body, key}
+	return &Report{Signed: signed, Body: body, key: key}
 }
 
 // Broker returns who made the report.

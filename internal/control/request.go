@@ -32,6 +32,8 @@ var (
 	ErrTooLate = fmt.Errorf("request expires more than %v after block time", MaxLifetime)
 	ErrTooBig  = fmt.Errorf("request is over the limit of %d bytes", MaxRequestBytes)
 	ErrBusy    = errors.New("member has used its share of requests")
+
+	ErrUnwelcome = errors.New("request's author is not admitted")
 )
 
 // rolesFor returns the roles of which a request's author needs one. An operation that
@@ -123,6 +125,18 @@ func (s *State) pending(r *identity.Request, now int64) error {
 	case s.used.has(r):
 		return ErrUsed
 	}
+	return s.unwelcome(r, now)
+}
+
+// unwelcome says why a request's certificate keeps it out of a block of that time, if it
+// does. To order it and then refuse it would let a stolen key use up its member's share.
+func (s *State) unwelcome(r *identity.Request, now int64) error {
+	if s.firstRules() {
+		return nil
+	}
+	if err := s.cluster.Admits(r.Peer, now); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnwelcome, err)
+	}
 	return nil
 }
 
@@ -186,7 +200,7 @@ func (s *State) spend(requests []*identity.Request) {
 	}
 }
 
-// spent reports whether no later block can hold a request.
+// spent reports whether a request has executed or expired, or its author is not admitted.
 func (s *State) spent(r *identity.Request) bool {
-	return r.Body.GetExpires() <= s.time || s.used.has(r)
+	return r.Body.GetExpires() <= s.time || s.used.has(r) || s.unwelcome(r, s.time) != nil
 }

@@ -16,6 +16,9 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(),
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt),
 	}
+	if !s.firstRules() {
+		snapshot.ReportsFrom, snapshot.Awaited = slices.Clone(s.reportsFrom), slices.Clone(s.awaited)
+	}
 	if s.locked != nil {
 		snapshot.Locked = s.locked.signed()
 	}
@@ -42,6 +45,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 	}
 	s := New(cluster)
 	s.height, s.term, s.time, s.elapsed = snapshot.GetHeight(), snapshot.GetTerm(), snapshot.GetTime(), snapshot.GetElapsed()
+	copy(s.reportsFrom, snapshot.GetReportsFrom())
 	s.streams.last = wire.StreamID(snapshot.GetLastStream())
 	for _, stream := range snapshot.GetStreams() {
 		holder := identity.PeerFromWire(stream.GetHolder())
@@ -64,7 +68,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 }
 
 func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
-	s.changes = slices.Clip(snapshot.GetMembersChanges())
+	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
 	copy(s.paidAt, snapshot.GetChangesPaidAt())
 	for _, signed := range snapshot.GetProposals() {
 		p, err := openProposal(s.cluster, signed)

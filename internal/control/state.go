@@ -28,6 +28,7 @@ type State struct {
 	cluster       *identity.Cluster
 	streams       Streams
 	used          usedSet
+	reportsFrom   []uint64 // for each broker, the least height that its reports may name
 	governance
 	// sated is the last height at which each member had its full share of requests.
 	// Only timers read it, so snapshots leave it out.
@@ -58,7 +59,7 @@ type Decided struct {
 func New(genesis *identity.Cluster) *State {
 	members := genesis.Size()
 	return &State{
-		cluster: genesis, used: newUsedSet(members), sated: make([]uint64, members),
+		cluster: genesis, used: newUsedSet(members), sated: make([]uint64, members), reportsFrom: make([]uint64, members),
 		governance: governance{paidAt: make([]int64, members)},
 	}
 }
@@ -88,6 +89,12 @@ func (s *State) MembersChanges() []*wire.MembersChange { return slices.Clip(s.ch
 func (s *State) Check(b *Block) error {
 	b, err := s.open(b)
 	if err != nil {
+		return err
+	}
+	if b.padded {
+		return errors.New("block is not in the one encoding of its contents")
+	}
+	if err := s.checkReports(b.Reports); err != nil {
 		return err
 	}
 	now, ok := s.timeAfter(b.Reports)
@@ -135,6 +142,7 @@ func (s *State) Apply(b *Block) *Decided {
 
 	d := &Decided{Block: b, Height: b.Height, Time: now, Elapsed: s.elapsed, Bundles: s.bundlesIn(b.Reports)}
 	s.streams = s.streams.advanced(d.Bundles, s.elapsed)
+	s.heardFrom(b.Reports)
 	d.Results = make([]*wire.Result, len(b.Requests))
 	s.spend(b.Requests)
 	for i, r := range b.Requests {
@@ -166,6 +174,7 @@ func (s *State) execute(r *identity.Request, d *Decided) *wire.Result {
 		return &wire.Result{}
 	case *wire.Request_Rejoin:
 		d.Rejoined = append(d.Rejoined, r)
+		s.voidReports(r.Peer.Member)
 		return &wire.Result{}
 	case *wire.Request_DescribeCluster:
 		return &wire.Result{Value: &wire.Result_Cluster{Cluster: s.describe(op.DescribeCluster)}}

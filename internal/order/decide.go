@@ -193,6 +193,7 @@ func (o *Order) enterHeight() {
 	o.pool.Prune(o.state)
 	o.restoreVotes()
 	o.checkDue()
+	o.renewReport()
 	o.planReport()
 	o.catchUp.moved = o.clock.now()
 }

@@ -76,7 +76,7 @@ func (o *Order) signReport() {
 	r := &o.reporter
 	r.stale = false
 	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
-		Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root,
+		Height: o.state.Height(), Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root,
 		Confirmation: o.state.Confirmation(o.cfg.Notary),
 		Checkpoint:   r.checkpoint.Height, CheckpointHash: slices.Clone(r.checkpoint.Hash[:]),
 	})
@@ -94,6 +94,13 @@ func (o *Order) outgoingReport() *wire.Signed {
 }
 
 func (o *Order) report() { o.send(agree.Everyone, &wire.OrderFrame{Report: o.outgoingReport()}) }
+
+// renewReport replaces this broker's report at once if the last block ended it.
+func (o *Order) renewReport() {
+	if r := &o.reporter; r.latest != nil && !o.state.Counts(r.latest) && o.cfg.Notary.InForce(o.state.Cluster()) {
+		r.stale, r.unsent = true, true
+	}
+}
 
 func (o *Order) takeReport(r *control.Report) {
 	o.pool.AddReport(r)

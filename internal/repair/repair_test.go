@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/control/controltest"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
@@ -176,10 +177,14 @@ func TestACheckpointNeedsAQuorumHeardAndMoreThanFHolders(t *testing.T) {
 func TestReplacedKeysCannotProveACheckpoint(t *testing.T) {
 	c := newCluster(t, 100)
 	c.startAll(4, 5, 6) // with stolen keys, they answer first and tell of no change
-	chain, fresh := controltest.New(c.script.Keys), identitytest.New(7, 2).Cluster
-	for id := range 3 {
-		chain.Decide(nil, chain.Change(func(next *wire.Cluster) { next.Members[6-id].BrokerKey = fresh.Config.Members[6-id].BrokerKey })...)
+	chain, fresh := controltest.New(c.script.Keys), identitytest.New(7, 2)
+	var restarted []*control.Report
+	for id := wire.MemberID(6); id >= 4; id-- {
+		change := chain.Change(func(next *wire.Cluster) { next.Members[id].BrokerKey = fresh.Cluster.Member(id).BrokerKey })
+		chain.State.Apply(chain.Block(append(chain.Reports(), restarted...)))
+		chain.Decide(nil, change...)
 		chain.Decide(nil)
+		restarted = []*control.Report{control.SignReport(chain.State.Cluster(), fresh.Notary(id), &wire.Report{Height: chain.State.Height()})}
 	}
 	c.changes = chain.State.MembersChanges()
 	c.machines[1].Latency = 100 * time.Millisecond

@@ -1,10 +1,12 @@
 package state_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/proof"
@@ -172,7 +174,9 @@ func TestCertificatesAreJudgedByBlockTime(t *testing.T) {
 	}
 	idle(l, 4*time.Second)
 	wantStatuses(t, l.Send(lapsed.Next(event(0, "late")), renewed.Next(event(0, "in time"))), refused, appended)
-	wantRefusal(t, openProducer(l, old, "").Refusal, wire.Refusal_DENIED)
+	if err := l.State.Check(l.Block(l.Reports(), l.Ping(old))); !errors.Is(err, control.ErrUnwelcome) {
+		t.Errorf("a block with a request under the expired certificate: %v", err)
+	}
 }
 
 // until returns a certificate for the same key that expires after d.

@@ -113,7 +113,7 @@ func (w *world) actions() map[string]func(*rapid.T) {
 		"close or revoke": func(t *rapid.T) {
 			if p := rapid.SampledFrom(w.producers).Draw(t, "producer"); rapid.Bool().Draw(t, "revoke") {
 				w.Execute(nil, w.Revoke(p.Credential))
-			} else {
+			} else if w.State.Cluster().Admits(p.Credential.Peer, w.Now) == nil { // or no block can hold its request
 				closeProducer(w.Log, p, false)
 			}
 		},

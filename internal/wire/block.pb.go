@@ -22,7 +22,8 @@ const (
 )
 
 // Report is a broker's statement of all that it holds and is not yet ordered.
-// Each report replaces the last, so none has to be sent again.
+// Each report replaces the last, so none has to be sent again. A report with a field that a
+// broker does not know is padded, so a new field needs new rules.
 type Report struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Clock          int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -32,6 +33,7 @@ type Report struct {
 	Checkpoint     uint64                 `protobuf:"varint,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // height of the latest one written
 	CheckpointHash []byte                 `protobuf:"bytes,6,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
 	Confirmation   *Signed                `protobuf:"bytes,7,opt,name=confirmation,proto3" json:"confirmation,omitempty"` // of the locked proposal, while there is one
+	Height         uint64                 `protobuf:"varint,10,opt,name=height,proto3" json:"height,omitempty"`           // of the last block that its signer had decided
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *Report) GetConfirmation() *Signed {
 		return x.Confirmation
 	}
 	return nil
+}
+
+func (x *Report) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 // Holding is a run of consecutive synced bundles of one stream.
@@ -257,7 +266,7 @@ var File_block_proto protoreflect.FileDescriptor
 
 const file_block_proto_rawDesc = "" +
 	"\n" +
-	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xfc\x01\n" +
+	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x94\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12-\n" +
 	"\bholdings\x18\x02 \x03(\v2\x11.tallylog.HoldingR\bholdings\x12\x1a\n" +
@@ -267,7 +276,9 @@ const file_block_proto_rawDesc = "" +
 	"checkpoint\x18\x05 \x01(\x04R\n" +
 	"checkpoint\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x06 \x01(\fR\x0echeckpointHash\x124\n" +
-	"\fconfirmation\x18\a \x01(\v2\x10.tallylog.SignedR\fconfirmation\"O\n" +
+	"\fconfirmation\x18\a \x01(\v2\x10.tallylog.SignedR\fconfirmation\x12\x16\n" +
+	"\x06height\x18\n" +
+	" \x01(\x04R\x06height\"O\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +

@@ -129,6 +129,8 @@ type ControlSnapshot struct {
 	MembersChanges []*MembersChange       `protobuf:"bytes,10,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
 	ChangesPaidAt  []int64                `protobuf:"varint,11,rep,packed,name=changes_paid_at,json=changesPaidAt,proto3" json:"changes_paid_at,omitempty"` // for each member
 	Locked         *MembersChange         `protobuf:"bytes,12,opt,name=locked,proto3" json:"locked,omitempty"`
+	ReportsFrom    []uint64               `protobuf:"varint,20,rep,packed,name=reports_from,json=reportsFrom,proto3" json:"reports_from,omitempty"` // for each broker, the least height that its reports may name
+	Awaited        []uint32               `protobuf:"varint,21,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                            // brokers that have not yet reported under their new keys
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -243,6 +245,20 @@ func (x *ControlSnapshot) GetChangesPaidAt() []int64 {
 func (x *ControlSnapshot) GetLocked() *MembersChange {
 	if x != nil {
 		return x.Locked
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetReportsFrom() []uint64 {
+	if x != nil {
+		return x.ReportsFrom
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetAwaited() []uint32 {
+	if x != nil {
+		return x.Awaited
 	}
 	return nil
 }
@@ -905,7 +921,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xeb\x03\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xa8\x04\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -920,7 +936,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x0fmembers_changes\x18\n" +
 	" \x03(\v2\x17.tallylog.MembersChangeR\x0emembersChanges\x12&\n" +
 	"\x0fchanges_paid_at\x18\v \x03(\x03R\rchangesPaidAt\x12/\n" +
-	"\x06locked\x18\f \x01(\v2\x17.tallylog.MembersChangeR\x06locked\"\xc5\x01\n" +
+	"\x06locked\x18\f \x01(\v2\x17.tallylog.MembersChangeR\x06locked\x12!\n" +
+	"\freports_from\x18\x14 \x03(\x04R\vreportsFrom\x12\x18\n" +
+	"\aawaited\x18\x15 \x03(\rR\aawaited\"\xc5\x01\n" +
 	"\x0eStreamSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06holder\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x06holder\x12\x10\n" +

@@ -54,6 +54,9 @@ func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.
 // Report returns a broker's report that it holds those bundles now.
 func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report {
 	body := &wire.Report{Clock: c.Now, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
+	if c.State.Cluster().Rules() > identity.FirstRules { // or else as the release with those rules made it
+		body.Height = c.State.Height()
+	}
 	body.Confirmation = c.State.Confirmation(c.Keys.Notary(broker))
 	return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
 }
