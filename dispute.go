@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -16,15 +17,18 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// Finding is what a proof shows. Exactly one field is set.
+// Finding is what a proof shows. Exactly one of Event and Lie is set.
 type Finding struct {
 	Event *ProvenEvent
 	Lie   *ProvenLie
+	// Replaced names the members whose keys have been replaced since the proof's time, if the
+	// proof holds only with those old keys. It is sound unless f+1 keys of that time have leaked.
+	Replaced []string
 }
 
 // ProvenEvent is an event, its place, and what groups had done with it when the proof was made.
 type ProvenEvent struct {
-	// Topic is a name, or a number if the cluster file is older than the topic.
+	// Topic is a name. It is a number only if neither the proof nor the cluster file has the name.
 	Topic string
 	Record
 	// Height is that of the block that appended the event.
@@ -181,21 +185,48 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 	if err != nil {
 		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
 	}
-	finding, err := verify(known.Cluster, proof)
+	finding, err := verify(known.Cluster, known.Earlier, proof)
 	if err != nil {
 		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
 	}
 	return finding, nil
 }
 
-// Verify is like the function Verify, but checks against the keys that the client trusts.
-func (c *Client) Verify(proof []byte) (Finding, error) { return verify(c.core.Trust.Cluster(), proof) }
+// Verify is like the function Verify, but starts from the keys that the client trusts.
+func (c *Client) Verify(proof []byte) (Finding, error) {
+	return verify(c.core.Trust.Cluster(), append([]*identity.Cluster{c.profile.Cluster}, c.profile.Earlier...), proof)
+}
 
-func verify(cluster *identity.Cluster, file []byte) (Finding, error) {
+// verify takes the keys of one version at a time, so that keys stolen from different members
+// in different years never add up to f+1.
+func verify(latest *identity.Cluster, earlier []*identity.Cluster, file []byte) (Finding, error) {
 	p, e, err := dispute.Decode(file)
 	if err != nil {
 		return Finding{}, err
 	}
+	finding, err := verifyUnder(latest, latest, p, e)
+	if err == nil {
+		return finding, nil
+	}
+	for _, then := range earlier {
+		if finding, stale := verifyUnder(then, latest, p, e); stale == nil {
+			finding.Replaced = replacedSince(then, latest)
+			return finding, nil
+		}
+	}
+	return Finding{}, fmt.Errorf("%w; if it was made after members' keys were replaced, use a newer cluster file, from tallylog cluster export", err)
+}
+
+func replacedSince(then, now *identity.Cluster) (members []string) {
+	for id, m := range now.Config.GetMembers() {
+		if old := then.Member(wire.MemberID(id)); !bytes.Equal(old.BrokerKey, m.BrokerKey) || !bytes.Equal(old.Ca, m.Ca) {
+			members = append(members, m.Name)
+		}
+	}
+	return members
+}
+
+func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.Evidence) (Finding, error) {
 	if e != nil {
 		lie, err := evidence.Verify(cluster, e)
 		return Finding{Lie: &ProvenLie{int(e.Broker), cluster.Member(wire.MemberID(e.Broker)).GetName(), lie}}, err
@@ -204,13 +235,13 @@ func verify(cluster *identity.Cluster, file []byte) (Finding, error) {
 	if err != nil {
 		return Finding{}, err
 	}
-	return Finding{Event: newProvenEvent(cluster, event)}, nil
+	return Finding{Event: newProvenEvent(latest, event)}, nil
 }
 
 func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 	origin := lane.Origin{Member: wire.MemberID(e.Facts.Member), Time: e.Facts.Time}
 	p := &ProvenEvent{
-		Topic:  cmp.Or(cluster.Topic(e.Lane.Topic).GetName(), fmt.Sprint(e.Lane.Topic)),
+		Topic:  cmp.Or(cluster.Topic(e.Lane.Topic).GetName(), e.Facts.TopicName, fmt.Sprint(e.Lane.Topic)),
 		Record: newRecords(cluster, e.Lane.Number, e.Offset, []fetch.Event{{Event: e.Event, Origin: origin}})[0],
 		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session,
 	}

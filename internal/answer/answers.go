@@ -70,6 +70,7 @@ func (s *Server) event(peer identity.Peer, q *wire.EventQuery) (*wire.QueryAnswe
 	facts := &wire.EventFacts{
 		Event: entry.Event, Member: uint32(entry.Origin.Member), Height: source.Height, Time: entry.Origin.Time,
 		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(),
+		TopicName: s.cfg.Trust.Cluster().Topic(id.Topic).GetName(),
 	}
 	for i := range b.Events {
 		facts.Leaves = append(facts.Leaves, b.Events[i].Leaf[:]...)

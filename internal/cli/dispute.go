@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -68,19 +69,38 @@ func (a *app) verify() *cobra.Command {
 				return badInput(err)
 			}
 			finding, err := tallylog.Verify(clusterFile, proof)
-			switch {
-			case err != nil:
+			if err != nil {
 				return err
-			case finding.Lie != nil:
-				return a.print(finding.Lie, func(t *table) {
-					t.row(fmt.Sprintf("Broker %d of member %s %s.", finding.Lie.Broker, finding.Lie.Member, finding.Lie.Lie))
-				})
 			}
-			return a.print(newProvenView(finding.Event), func(t *table) { printProven(t, finding.Event) })
+			return a.printFinding(finding)
 		}),
 	}
 	requiredFlag(cmd, &clusterFile, "cluster", "the cluster `FILE`")
 	return cmd
+}
+
+func (a *app) printFinding(f tallylog.Finding) error {
+	replaced := append([]string{}, f.Replaced...)
+	caveat := func(t *table) {
+		if len(replaced) > 0 {
+			t.row("Keys", "those of its time; "+strings.Join(replaced, ", ")+" replaced theirs since")
+		}
+	}
+	if f.Lie != nil {
+		return a.print(lieView{f.Lie, replaced}, func(t *table) {
+			t.row(fmt.Sprintf("Broker %d of member %s %s.", f.Lie.Broker, f.Lie.Member, f.Lie.Lie))
+			caveat(t)
+		})
+	}
+	return a.print(newProvenView(f.Event, replaced), func(t *table) {
+		printProven(t, f.Event)
+		caveat(t)
+	})
+}
+
+type lieView struct {
+	*tallylog.ProvenLie
+	Replaced []string `json:"keys_replaced_since"`
 }
 
 type provenView struct {
@@ -91,11 +111,12 @@ type provenView struct {
 	Session     uint64                   `json:"session"`
 	Commits     []tallylog.ProvenCommit  `json:"commits"`
 	Rejections  []tallylog.RejectedEvent `json:"rejections"`
+	Replaced    []string                 `json:"keys_replaced_since"`
 }
 
-func newProvenView(e *tallylog.ProvenEvent) provenView {
+func newProvenView(e *tallylog.ProvenEvent, replaced []string) provenView {
 	return provenView{
-		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height,
+		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height, Replaced: replaced,
 		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session,
 		Commits: append([]tallylog.ProvenCommit{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),
 	}

@@ -99,6 +99,8 @@ type Known struct {
 	ClusterFile ClusterFile
 	// Genesis is version 1, and Cluster the latest version that the file proves.
 	Genesis, Cluster *identity.Cluster
+	// Earlier has the versions before Cluster that the file proves, newest first.
+	Earlier []*identity.Cluster
 }
 
 // LoadCluster reads a cluster file that every member has signed.
@@ -111,13 +113,16 @@ func LoadCluster(path string) (Known, error) {
 	if k.Genesis, err = k.ClusterFile.Sealed(); err != nil {
 		return k, in(path, err)
 	}
-	changes := make([]*wire.MembersChange, len(k.ClusterFile.Changes))
-	for i, change := range k.ClusterFile.Changes {
-		changes[i] = &wire.MembersChange{}
-		if err := wire.Decode(change.Proof, changes[i]); err != nil {
+	k.Cluster = k.Genesis
+	for _, change := range k.ClusterFile.Changes {
+		proof := &wire.MembersChange{}
+		if err := wire.Decode(change.Proof, proof); err != nil {
+			return k, in(path, err)
+		}
+		k.Earlier = slices.Insert(k.Earlier, 0, k.Cluster)
+		if k.Cluster, err = control.Follow(k.Cluster, proof); err != nil {
 			return k, in(path, err)
 		}
 	}
-	k.Cluster, err = control.Follow(k.Genesis, changes...)
-	return k, in(path, err)
+	return k, nil
 }

@@ -775,6 +775,7 @@ type EventFacts struct {
 	Cursor        []byte                 `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Leaves        []byte                 `protobuf:"bytes,10,opt,name=leaves,proto3" json:"leaves,omitempty"` // of all the batch's events
 	Signature     []byte                 `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
+	TopicName     string                 `protobuf:"bytes,12,opt,name=topic_name,json=topicName,proto3" json:"topic_name,omitempty"` // a cluster file knows only the topics of its time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +887,13 @@ func (x *EventFacts) GetSignature() []byte {
 	return nil
 }
 
+func (x *EventFacts) GetTopicName() string {
+	if x != nil {
+		return x.TopicName
+	}
+	return ""
+}
+
 var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
@@ -949,7 +957,7 @@ const file_query_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x03(\v2\x15.tallylog.GroupRecordR\arecords\x12*\n" +
 	"\x04next\x18\x05 \x01(\v2\x16.tallylog.RecordsPlaceR\x04next\x12*\n" +
 	"\x05event\x18\x06 \x01(\v2\x14.tallylog.EventFactsR\x05event\x12.\n" +
-	"\bevidence\x18\a \x01(\v2\x12.tallylog.EvidenceR\bevidence\"\x92\x02\n" +
+	"\bevidence\x18\a \x01(\v2\x12.tallylog.EvidenceR\bevidence\"\xb1\x02\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -963,7 +971,9 @@ const file_query_proto_rawDesc = "" +
 	"\x06cursor\x18\t \x01(\fR\x06cursor\x12\x16\n" +
 	"\x06leaves\x18\n" +
 	" \x01(\fR\x06leaves\x12\x1c\n" +
-	"\tsignature\x18\v \x01(\fR\tsignatureB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\tsignature\x18\v \x01(\fR\tsignature\x12\x1d\n" +
+	"\n" +
+	"topic_name\x18\f \x01(\tR\ttopicNameB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
