@@ -135,4 +135,3 @@ path that its settings name. It needs no restart and no vote.`,
 		return a.printCertificates(nil, peer)
 	})
 }
-

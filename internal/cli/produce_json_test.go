@@ -18,7 +18,7 @@ func TestJSONThatCannotBeKeptExactlyIsRefused(t *testing.T) {
 		`{"headers":{"h":"1","h":"2"}}`:        `"h" is given twice`,
 		`{"timestamp":"0001-01-01T00:00:00Z"}`: "1678",
 		`{"lane":1.5}`:                         "whole number",
-		`{"headers":[{"nmae":"h"}]}`:           `unknown field "nmae"`,
+		`{"headers":[{"title":"h"}]}`:          `unknown field "title"`,
 		`{"value_base64":"?"}`:                 "base64",
 	} {
 		if err := parseEventLine([]byte(line), &tallylog.Event{}); err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "Go ") {

@@ -22,13 +22,21 @@ func allowed(cluster *identity.Cluster, peer identity.Peer, hello *wire.FeedHell
 	return peer.Roles.Has(identity.Worker) && cluster.MayWork(peer.Member, hello.Group) && cluster.Group(hello.Group).GetTopic() == hello.Topic
 }
 
+// laneLimit is how many of its member's lanes may be open here when the consumer opens one more.
+func (c *consumer) laneLimit() int {
+	if c.started || c.hello.Group != "" {
+		return maxSubscriptions
+	}
+	return maxNewSubscriptions
+}
+
 // refusal is nil if the consumer may be sent events.
 func (c *consumer) refusal() *wire.Refusal {
 	switch {
 	case !allowed(c.feed.cfg.Trust.Cluster(), c.conn.Peer(), c.hello):
 		return wire.Refuse(wire.Refusal_DENIED, "the certificate's roles, or an access list, forbid reading that")
 	case c.feed.cfg.Loop.Now().Before(c.limitedUntil):
-		return wire.Refuse(wire.Refusal_LIMIT, "a member may have %d lanes open at one broker", maxSubscriptions)
+		return wire.Refuse(wire.Refusal_LIMIT, "a member may have %d lanes open at one broker", maxNewSubscriptions)
 	}
 	return nil
 }
@@ -72,5 +80,5 @@ func (c *consumer) sendStatus() {
 func (c *consumer) status() *wire.FeedStatus {
 	f := c.feed
 	c.toldAt = f.surveys
-	return &wire.FeedStatus{Load: f.pace.sent.rate, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version()}
+	return &wire.FeedStatus{Load: f.pace.sent.rate, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version(), Subscribed: len(c.subscriptions) > 0}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -37,8 +38,11 @@ const (
 	// laneCharge is added for each subscription in a call.
 	laneCharge = 256
 
-	// maxSubscriptions bounds the lanes that one member has open at one broker.
-	maxSubscriptions = 1 << 15
+	// A broker takes a member's new readers until it has maxNewSubscriptions of its lanes open.
+	maxNewSubscriptions = 1 << 15
+	// maxSubscriptions has room for all that the brokers have taken to move to any f+1 of
+	// them, which are over a third, and for every lane of every group.
+	maxSubscriptions = 3*maxNewSubscriptions + identity.MaxTotalLanes
 )
 
 // account is what one member's consumers use of the broker.

@@ -36,6 +36,7 @@ type consumer struct {
 	refused       bool            // the last status said so
 	toldAt        uint64          // the count of surveys at that status
 	limitedUntil  time.Time
+	started       bool // it says that it was reading before it came here
 	lastSent      time.Time
 	owner         bool        // it had lanes of its own then
 	turn          *loop.Alarm // for the next flush
@@ -69,6 +70,7 @@ func (f *Feed) accept(conn transport.Conn) transport.Handler {
 		voucher, err := c.vouch(hello, up.Receipts)
 		return func() {
 			c.account.chargeCall(up, size)
+			c.started = c.started || up.Started
 			c.serve(up.Subscriptions, voucher)
 		}, err
 	}
@@ -159,7 +161,7 @@ func (c *consumer) open(m *wire.FeedSubscription) (*subscription, error) {
 	if m.Lane >= f.cfg.Trust.Cluster().Topic(id.Topic).GetLanes() {
 		return nil, fmt.Errorf("topic %d has no lane %d", id.Topic, m.Lane)
 	}
-	if c.account.subscriptions >= maxSubscriptions {
+	if c.account.subscriptions >= c.laneLimit() {
 		return nil, errTooManyLanes
 	}
 	s := &subscription{consumer: c, lane: id, id: m.Id, epoch: m.Epoch, from: m.From, next: m.From}

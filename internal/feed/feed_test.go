@@ -215,7 +215,7 @@ func TestAMemberWithTooManyLanesOpenIsToldSoAndOthersAreNot(t *testing.T) {
 		p.subscribe(plenty, all...)
 		return p.status.Refusal
 	}
-	for range maxSubscriptions / lanes {
+	for range maxNewSubscriptions / lanes {
 		if refusal := open(1); refusal != nil {
 			t.Fatal(refusal)
 		}

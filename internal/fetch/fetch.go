@@ -30,7 +30,7 @@ type Config struct {
 	// Ready says that Take, which had nothing for the lane, now has something.
 	Ready func(lane uint32)
 	// Failed says that no more will come on the lane: it matches client.ErrTrimmed,
-	// ErrDenied or ErrLimit. What was ready can still be taken.
+	// ErrDenied or, for a reader that never started, ErrLimit. What was ready can still be taken.
 	Failed func(lane uint32, err error)
 }
 
@@ -54,6 +54,7 @@ type Fetcher struct {
 	vouchers       []*voucherRequest
 	choice         choice
 
+	started  bool // f+1 brokers have taken its lanes, so no limit ends it now
 	flushing bool
 	closed   bool
 }

@@ -121,7 +121,7 @@ func (s *source) flush() {
 // changes returns what the source has yet to hear, which the caller must send.
 func (s *source) changes() *wire.FeedUp {
 	slices.Sort(s.changed)
-	up := &wire.FeedUp{}
+	up := &wire.FeedUp{Started: s.fetcher.started}
 	for _, lane := range slices.Compact(s.changed) {
 		m := &wire.FeedSubscription{Lane: lane}
 		if t := s.fetcher.cursor(lane).trackOf(s); t != nil {
@@ -182,10 +182,14 @@ func (f *Fetcher) dismiss(s *source) {
 func (f *Fetcher) heardStatus(s *source) {
 	f.choice.tick = f.typicalTick()
 	if s.serving() {
+		f.started = f.started || quorum.Count(f.sources, func(other *source) bool { return other.status.GetSubscribed() }) >= f.witnesses()
 		f.fill()
 		return
 	}
 	f.dismiss(s)
+	if s.status.Refusal.Code == wire.Refusal_LIMIT && (f.started || f.cfg.Group != "") {
+		return // it has its place, and tries again when a broker has room
+	}
 	// A broker with an older configuration may not know of a permission yet.
 	refusals := quorum.Count(f.sources, func(other *source) bool {
 		return proto.Equal(other.status.GetRefusal(), s.status.Refusal) && other.status.Version >= f.cluster().Version()

@@ -27,6 +27,7 @@ type FeedUp struct {
 	Hello         *FeedHello             `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Subscriptions []*FeedSubscription    `protobuf:"bytes,2,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Receipts      *FeedReceipts          `protobuf:"bytes,3,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Started       bool                   `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"` // f+1 brokers have taken its lanes before, so it is moving and not arriving
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +81,13 @@ func (x *FeedUp) GetReceipts() *FeedReceipts {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *FeedUp) GetStarted() bool {
+	if x != nil {
+		return x.Started
+	}
+	return false
 }
 
 type FeedHello struct {
@@ -462,8 +470,9 @@ type FeedStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Load          uint64                 `protobuf:"varint,1,opt,name=load,proto3" json:"load,omitempty"` // bytes sent a second, to all consumers
 	Tick          int64                  `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // of the configuration
-	Refusal       *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`  // why this consumer gets nothing
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`       // of the configuration
+	Refusal       *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`        // why this consumer gets nothing
+	Subscribed    bool                   `protobuf:"varint,5,opt,name=subscribed,proto3" json:"subscribed,omitempty"` // it has lanes open here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +533,13 @@ func (x *FeedStatus) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *FeedStatus) GetSubscribed() bool {
+	if x != nil {
+		return x.Subscribed
+	}
+	return false
 }
 
 // FeedPart is a lane's next events, from the end of the last part up to a signed head.
@@ -807,11 +823,12 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xa9\x01\n" +
+	"feed.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xc3\x01\n" +
 	"\x06FeedUp\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.tallylog.FeedHelloR\x05hello\x12@\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1a.tallylog.FeedSubscriptionR\rsubscriptions\x122\n" +
-	"\breceipts\x18\x03 \x01(\v2\x16.tallylog.FeedReceiptsR\breceipts\"O\n" +
+	"\breceipts\x18\x03 \x01(\v2\x16.tallylog.FeedReceiptsR\breceipts\x12\x18\n" +
+	"\astarted\x18\x04 \x01(\bR\astarted\"O\n" +
 	"\tFeedHello\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -841,13 +858,16 @@ const file_feed_proto_rawDesc = "" +
 	"\ton_demand\x18\x04 \x01(\bR\bonDemand\x12(\n" +
 	"\x05parts\x18\x05 \x03(\v2\x12.tallylog.FeedPartR\x05parts\x12.\n" +
 	"\anotices\x18\x06 \x03(\v2\x14.tallylog.FeedNoticeR\anotices\x12/\n" +
-	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"{\n" +
+	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"\x9b\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x04R\x04load\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x03R\x04tick\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12+\n" +
-	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\"\xe8\x01\n" +
+	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x1e\n" +
+	"\n" +
+	"subscribed\x18\x05 \x01(\bR\n" +
+	"subscribed\"\xe8\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\x12\x16\n" +
