@@ -1,5 +1,15 @@
 package agree
 
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// maxLead is more terms than an honest broker is ever ahead by. Later complaints are
+// ignored, so that stolen keys can skip terms but cannot use them all up.
+const maxLead = 1 << 32
+
 // Complain asks for the end of the current term. The broker goes on voting in it.
 // A leader's own complaint is its resignation, and all others join it at once.
 func (c *Core) Complain() {
@@ -15,6 +25,35 @@ func (c *Core) complain(term uint64) {
 	if !c.complaints.reaches(self, term) {
 		c.complaints[self] = &Message{Vote: Sign(c.cfg.Notary, Claim{Kind: Complaint, Term: term})}
 		c.broadcast(c.complaints[self])
+	}
+}
+
+func (c *Core) takeComplaint(v *Vote) {
+	if v.Term <= c.term || v.Term-c.term <= maxLead {
+		c.count(c.complaints, &Message{Vote: v})
+	}
+}
+
+// followKeys forgets the complaints under keys that the last block replaced. They name no
+// height, so they would otherwise count for ever. It runs before any vote at a new height.
+func (c *Core) followKeys() {
+	before, now := c.keys, c.cfg.Cluster()
+	if before == now {
+		return
+	}
+	c.keys = now
+	replaced := func(broker wire.MemberID) bool {
+		old, _ := before.BrokerKey(broker)
+		key, _ := now.BrokerKey(broker)
+		return old != key
+	}
+	for id := range wire.MemberID(len(c.complaints)) {
+		if replaced(id) {
+			c.complaints[id] = nil
+		}
+	}
+	if c.skip != nil && slices.ContainsFunc(c.skip.Votes, func(v *Vote) bool { return replaced(v.Voter()) }) {
+		c.skip, c.term = nil, c.base
 	}
 }
 

@@ -43,6 +43,7 @@ type Core struct {
 	voting bool
 	out    Output
 
+	keys       *identity.Cluster // that the complaints were checked under
 	complaints tally
 	skip       *Certificate // the latest quorum of complaints, until a block names a later term
 
@@ -59,7 +60,7 @@ type Core struct {
 // New returns a core that follows from the block after the given one, and does not
 // vote yet. Height 0, term 0 is the start of a cluster.
 func New(cfg Config, decided, term uint64) *Core {
-	c := &Core{cfg: cfg, complaints: newTally(cfg.Cluster())}
+	c := &Core{cfg: cfg, keys: cfg.Cluster(), complaints: newTally(cfg.Cluster())}
 	c.Jump(decided, term)
 	return c
 }
@@ -67,12 +68,15 @@ func New(cfg Config, decided, term uint64) *Core {
 // Jump moves on to the height after a block that is known to be decided.
 func (c *Core) Jump(decided, term uint64) {
 	c.enter(decided, term)
-	c.advance()
+	c.Applied()
 }
 
 // Applied says that the caller has applied the last Decision, so that the core may
 // vote under the configuration that it brings.
-func (c *Core) Applied() { c.advance() }
+func (c *Core) Applied() {
+	c.followKeys()
+	c.advance()
+}
 
 func (c *Core) enter(decided, term uint64) {
 	c.height, c.base, c.term = decided+1, term, term
@@ -89,6 +93,7 @@ func (c *Core) enter(decided, term uint64) {
 
 // Restore takes back, oldest first, a record of the height being decided.
 func (c *Core) Restore(record *Message) {
+	c.followKeys()
 	v := record.Vote
 	if v == nil {
 		c.Step(record)
@@ -146,7 +151,7 @@ func (c *Core) Step(m *Message) {
 	case claim.Kind == Complaint && m.Vote == nil:
 		c.skipTerms(m.Certificate)
 	case claim.Kind == Complaint:
-		c.count(c.complaints, &Message{Vote: m.Vote})
+		c.takeComplaint(m.Vote)
 	case claim.Height != c.height:
 		return
 	case m.Vote == nil:

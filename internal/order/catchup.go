@@ -53,10 +53,19 @@ func (c *catchUp) keep(decision *agree.Message) {
 	c.first = decision.Block.Height + 1 - uint64(len(c.recent))
 }
 
-// trails reports whether an honest broker is more than that many heights ahead.
-func (o *Order) trails(by uint64) bool {
-	return quorum.Count(o.peers, func(p *peer) bool { return p.link != nil && p.height > o.height()+by }) >= o.state.Cluster().Witnesses()
+// peersHeight returns a height that an honest, connected peer is deciding or has passed.
+func (o *Order) peersHeight() uint64 {
+	heights := make([]uint64, len(o.peers))
+	for i, p := range o.peers {
+		if p.link != nil {
+			heights[i] = p.height
+		}
+	}
+	return quorum.Reached(o.state.Cluster().Witnesses(), heights)
 }
+
+// trails reports whether an honest broker is more than that many heights ahead.
+func (o *Order) trails(by uint64) bool { return o.peersHeight() > o.height()+by }
 
 func (o *Order) isBehind() bool { return o.trails(0) }
 

@@ -3,7 +3,6 @@ package order
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -34,13 +33,11 @@ func (o *Order) Shortage() time.Duration {
 
 func (o *Order) publishHealth() {
 	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.shortage(), MustRejoin: o.rejoin.lost}
-	deciding := make([]uint64, len(o.peers))
-	for i, p := range o.peers {
-		deciding[i] = p.height
+	for _, p := range o.peers {
 		if p.id != o.self && o.isLive(p) {
 			h.Links = append(h.Links, &wire.BrokerLink{Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip)})
 		}
 	}
-	h.Target = max(quorum.Reached(o.state.Cluster().Witnesses(), deciding), 1) - 1
+	h.Target = max(o.peersHeight(), 1) - 1
 	o.health.Store(h)
 }

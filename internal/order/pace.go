@@ -93,6 +93,7 @@ func (o *Order) ping() { o.send(agree.Everyone, o.pingFrame()) }
 
 func (o *Order) takePing(p *peer, ping *wire.OrderPing) {
 	p.voting = ping.GetVoting()
+	p.wasIdle = p.wasIdle || !p.voting
 	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime()), Lateness: int64(o.lateness.mean)}
 	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Pong{Pong: pong}})
 	o.noteHeight(p, ping.GetHeight())

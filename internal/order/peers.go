@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/fair"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -39,6 +40,7 @@ type peer struct {
 	height     uint64 // the one that it is deciding
 	checkpoint uint64
 	voting     bool
+	wasIdle    bool        // it has said in this run that it does not vote
 	answered   bool        // it has said hello in this run
 	newest     *agree.Vote // its own, perhaps unchecked
 	early      []opened    // for later heights
@@ -117,6 +119,11 @@ func (o *Order) closeSilent() {
 
 func (o *Order) isLive(p *peer) bool {
 	return p.id == o.self || p.link != nil && o.clock.now()-p.heard < deadAfter
+}
+
+// quorumSaysItVotes rests on peers' own word, so liars can make it wrong either way.
+func (o *Order) quorumSaysItVotes() bool {
+	return quorum.Count(o.peers, o.isVoting) >= o.state.Cluster().Quorum()
 }
 
 func (o *Order) isVoting(p *peer) bool {

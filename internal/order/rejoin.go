@@ -85,18 +85,19 @@ func (o *Order) mayTrustLog() bool {
 	if o.rejoin.lost || answered < cluster.Quorum() || o.height() < o.rejoin.past.reached || o.isBehind() {
 		return false
 	}
-	if answered == cluster.Size() && !o.othersSuffice() {
+	// It takes f+1 peers that have not been voting, so that liars alone cannot cut the wait short.
+	idle := quorum.Count(o.peers, func(p *peer) bool { return p.wasIdle })
+	if answered == cluster.Size() && (o.isFirstLeader() || !o.quorumSaysItVotes() && idle >= cluster.Witnesses()) {
 		return true
 	}
 	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.timeout()
 }
 
 // othersSuffice reports whether the brokers that vote could order this one's rejoin.
-// Before a cluster's first block, they are waiting for its first leader.
-func (o *Order) othersSuffice() bool {
-	first := o.height() == 1 && o.core.Leader() == o.self
-	return !first && quorum.Count(o.peers, o.isVoting) >= o.state.Cluster().Quorum()
-}
+func (o *Order) othersSuffice() bool { return !o.isFirstLeader() && o.quorumSaysItVotes() }
+
+// isFirstLeader reports whether the others are waiting for this broker's first block of a new cluster.
+func (o *Order) isFirstLeader() bool { return o.height() == 1 && o.core.Leader() == o.self }
 
 func (o *Order) startVoting(why string) {
 	o.cfg.Log.Info("voting", "height", o.height(), "because", why)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -37,7 +36,9 @@ const (
 type watch struct {
 	due      *control.Due // nil between samples
 	since    time.Duration
-	shared   bool // its evidence has gone to all
+	shared   bool   // its evidence has gone to all
+	passed   bool   // a block was decided without it
+	awaited  uint64 // the height that peers had reached when its time ran out
 	requests *rate.Limiter
 
 	strain   int
@@ -58,6 +59,14 @@ func (w *watch) restart(now time.Duration) {
 	w.windowStart, w.waited, w.slow = now, 0, 0
 }
 
+// hold keeps the sample, and does not let its time run.
+func (w *watch) hold(now time.Duration) {
+	if w.due != nil {
+		w.since = now
+	}
+	w.windowStart, w.waited, w.slow = now, 0, 0
+}
+
 func (w *watch) stretch(d time.Duration) time.Duration {
 	for range w.strain {
 		d += d / 2
@@ -75,8 +84,7 @@ func (o *Order) tendWatch() {
 	if w.strain > 0 && now-w.strained >= strainDecay {
 		w.strain, w.strained = w.strain-1, now
 	}
-	// The leader is not to blame while there is no quorum, or this broker is far behind.
-	if !o.voting || quorum.Count(o.peers, o.isVoting) < o.state.Cluster().Quorum() || o.isFarBehind() {
+	if !o.voting || o.isFarBehind() {
 		w.restart(now)
 		return
 	}
@@ -85,6 +93,12 @@ func (o *Order) tendWatch() {
 	}
 	if w.due == nil && now-w.since >= probePeriod {
 		o.probe()
+	}
+	// The leader is not to blame while there is no quorum. Liars may deny that they vote,
+	// but a block that passes the sample over proves one.
+	if !o.quorumSaysItVotes() && (w.due == nil || !w.passed) {
+		w.hold(now)
+		return
 	}
 	if w.due != nil {
 		o.judgeWait(now - w.since)
@@ -108,7 +122,8 @@ func (o *Order) probe() {
 		lighter.Requests, due = nil, &lighter
 	}
 	if !due.Met(o.state) {
-		w.due, w.since, w.shared = due, o.clock.now(), false
+		w.due, w.since = due, o.clock.now()
+		w.shared, w.passed, w.awaited = false, false, 0
 		o.sendDue(o.core.Leader())
 	}
 }
@@ -126,7 +141,9 @@ func (o *Order) sendDue(to wire.MemberID) {
 
 // checkDue ends the sample once blocks have met it.
 func (o *Order) checkDue() {
-	if w := &o.watch; w.due != nil && w.due.Met(o.state) {
+	w := &o.watch
+	w.passed = true
+	if w.due != nil && w.due.Met(o.state) {
 		wait := o.clock.now() - w.since
 		w.due = nil
 		w.waited += float64(wait) * float64(max(wait, probePeriod))
@@ -142,8 +159,12 @@ func (o *Order) judgeWait(wait time.Duration) {
 	// A live leader pings whatever else it waits for, so silence gets less time than lateness.
 	leader := o.peers[o.core.Leader()]
 	absent := leader.dropped || o.clock.now()-leader.heard >= w.stretch(baseTimeout+o.quorumDelay((*delays).worst)/2)
+	if w.awaited == 0 && wait >= timeout {
+		w.awaited = o.peersHeight()
+	}
 	switch {
-	case o.isBehind(): // the block may be on its way
+	// The block may be on its way. Later ones do not excuse it, or liars could keep this broker a step behind for ever.
+	case o.isBehind() && (w.awaited == 0 || o.height() < w.awaited):
 	case absent && wait > o.quorumDelay((*delays).typical):
 		o.complain("it is out of reach", false)
 	case wait >= timeout:

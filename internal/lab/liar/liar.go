@@ -51,6 +51,9 @@ var lies = map[string]func(l *liar, told func()){
 	"lead-slowly":       leadSlowly,
 	"starve":            starve,
 	"complain":          complain,
+	"complain-far":      complainFar,
+	"deny-voting":       denyVoting,
+	"misreport":         misreport,
 }
 
 // Names lists the lies.

@@ -25,7 +25,8 @@ type brokerNode struct {
 	id        wire.MemberID
 	character character
 	notary    *identity.Notary
-	broker    *broker.Broker // nil until it has started
+	stolen    *identity.Notary // the last of its keys that was
+	broker    *broker.Broker   // nil until it has started
 	backups   []simhost.Snapshot
 
 	dieAfterVote, syncMayFail bool
@@ -88,6 +89,7 @@ func (b *brokerNode) start(p *simhost.Process, trust *identity.Trust) {
 			Active: func() bool { return r.Elapsed() >= r.plan.honestFor },
 		})
 	}
+	b.exposeToTheft(&config)
 	var err error
 	if b.broker, err = broker.Start(config); err != nil {
 		b.stopped(p, err)

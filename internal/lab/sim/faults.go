@@ -32,6 +32,7 @@ var faults = []fault{
 	{"blackout", blackout},
 	{"kill-leader", killLeader},
 	{"reconfigure", reconfigure},
+	{"stolen-keys", stealKeys},
 
 	{"power-loss-mid-write", onBroker(func(b *brokerNode, _ time.Duration) { b.Disk.PowerLossAt(1 + b.run.rand.IntN(12)) })},
 	{"power-loss-after-vote", onBroker(func(b *brokerNode, _ time.Duration) { b.dieAfterVote = true })},

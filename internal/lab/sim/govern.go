@@ -18,12 +18,6 @@ const exportEvery = 300 * time.Millisecond
 // reconfigure has the members vote for new keys and addresses for some sound brokers.
 // One keeps its address, so that clients with the first cluster file have a way in.
 func reconfigure(r *run, _ time.Duration) string {
-	if r.admins == nil {
-		for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
-			r.admins = append(r.admins, r.steadyClient(fmt.Sprint("admin-", member), r.keys.Credential(member, identity.Admin)))
-		}
-		r.exportByRead()
-	}
 	next := r.nextConfig()
 	anchor := slices.Index(r.plan.characters, sound)
 	var changed []wire.MemberID
@@ -38,8 +32,18 @@ func reconfigure(r *run, _ time.Duration) string {
 		}
 		changed = append(changed, b.id)
 	}
-	r.admins[0].Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, r.approve)
+	r.propose(next)
 	return fmt.Sprint("brokers ", changed)
+}
+
+func (r *run) propose(next *wire.Cluster) {
+	if r.admins == nil {
+		for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
+			r.admins = append(r.admins, r.steadyClient(fmt.Sprint("admin-", member), r.keys.Credential(member, identity.Admin)))
+		}
+		r.exportByRead()
+	}
+	r.admins[0].Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, r.approve)
 }
 
 // nextConfig returns a proposal that changes nothing yet.
