@@ -12,7 +12,6 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/fair"
-	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/state"
@@ -151,7 +150,6 @@ func (f *Front) receive(c transport.Conn, call *wire.FrontCall) (func(), error) 
 	if peer := c.Peer(); request.Peer.Member != peer.Member || request.Peer.Key != peer.Key {
 		return nil, errors.New("request in another's name")
 	}
-	group.Precheck(f.config.Trust.Cluster(), request)
 	return func() { f.submit(c, request) }, nil
 }
 

@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/identity"
@@ -13,8 +14,6 @@ const (
 	MaxCommitLanes = 512
 	MaxRejections  = 256
 	MaxReasonBytes = 256 // of a rejection's reason, or a lane's trouble
-
-	vouchersPerBroker = 4
 )
 
 // Each commit costs every broker f+2 signature checks, so a group with more than
@@ -42,23 +41,28 @@ func (gs *Groups) commit(env Env, request *identity.Request, commit *wire.Commit
 		return nil, refusal
 	}
 	g := s.group
-	if commit.Leaving && !s.Leaving {
-		s.Leaving, g.unsettled = true, true
-	}
-	vouched := vouchers{cluster: env.Cluster, worker: s, signed: commit.Vouchers}
+	vouched := vouchers{env: env, worker: s, request: request}
 	result := &wire.GroupResult{CommitInterval: g.commitInterval(env)}
-	credited := false
 	for _, c := range commit.Lanes {
 		verdict := &wire.LaneVerdict{Code: g.judge(env, s, c, &vouched)}
 		if verdict.Code == wire.LaneVerdict_ACCEPTED {
 			verdict.From, verdict.To = g.Lanes[c.Lane].Committed, c.Offset
-			credited = credited || verdict.To > verdict.From
-			g.accept(env, s, request, c)
 		}
 		result.Lanes = append(result.Lanes, verdict)
 	}
+	if refusal := g.chargeSurplus(env, s, request, result.Lanes); refusal != nil {
+		return nil, refusal
+	}
+	if commit.Leaving && !s.Leaving {
+		s.Leaving, g.unsettled = true, true
+	}
+	for i, c := range commit.Lanes {
+		if result.Lanes[i].Code == wire.LaneVerdict_ACCEPTED {
+			g.accept(env, s, request, c)
+		}
+	}
 	// It is kept once, and not with each of its lanes, so that the worker's signature can be checked.
-	if credited {
+	if slices.ContainsFunc(result.Lanes, credits) {
 		g.record(env, &wire.GroupRecord{
 			Kind: wire.GroupRecord_REQUEST, Worker: s.Id, Member: s.Peer.Member, Request: request.ID[:], Signed: wire.Encode(request.Signed),
 		})
@@ -66,11 +70,17 @@ func (gs *Groups) commit(env Env, request *identity.Request, commit *wire.Commit
 	return result, nil
 }
 
+func credits(v *wire.LaneVerdict) bool { return v.To > v.From }
+
 func checkLimits(env Env, commit *wire.Commit) *wire.Refusal {
 	if len(commit.Lanes) > MaxCommitLanes {
 		return wire.Refuse(wire.Refusal_LIMIT, "a commit may name at most %d lanes", MaxCommitLanes)
 	}
-	if most := vouchersPerBroker * env.Cluster.Size(); len(commit.Vouchers) > most {
+	most := env.Cluster.MaxVouchers()
+	if env.firstRules() {
+		most = firstVouchersPerBroker * env.Cluster.Size()
+	}
+	if len(commit.Vouchers) > most {
 		return wire.Refuse(wire.Refusal_LIMIT, "a commit may carry at most %d vouchers", most)
 	}
 	rejections, longest := 0, 0

@@ -15,6 +15,9 @@ func (gs *Groups) configure(env Env) {
 	if gs.state.JoinsPaidAt == nil {
 		gs.state.JoinsPaidAt = make([]int64, env.Cluster.Size())
 	}
+	if gs.state.SurplusPaidAt == nil && !env.firstRules() {
+		gs.state.SurplusPaidAt = make([]int64, env.Cluster.Size())
+	}
 	previous := gs.groups
 	gs.groups, gs.state.Groups = nil, nil
 	for _, g := range previous {

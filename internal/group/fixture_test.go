@@ -74,9 +74,9 @@ func (f *fixture) wait(d time.Duration) {
 }
 
 func (f *fixture) execute(peer identity.Peer, op *wire.GroupRequest) (*wire.GroupResult, *wire.Refusal) {
-	return f.groups.Execute(f.env, &identity.Request{
-		Peer: peer, Body: &wire.Request{Op: &wire.Request_Group{Group: op}}, Signed: &wire.SignedRequest{Signature: []byte("signature")},
-	})
+	body := &wire.Request{Op: &wire.Request_Group{Group: op}}
+	signed := &wire.SignedRequest{Body: wire.Encode(body), Signature: []byte("signature")}
+	return f.groups.Execute(f.env, &identity.Request{Peer: peer, Body: body, Signed: signed})
 }
 
 // peer returns the one worker certificate that a member's workers share.

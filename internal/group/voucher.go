@@ -10,35 +10,47 @@ import (
 )
 
 // DomainVoucher is the domain of a source's signature on a wire.Voucher.
-const DomainVoucher identity.Domain = "tallylog/voucher/1"
+const DomainVoucher = identity.DomainVoucher
 
 // rangesPerLane bounds the ranges that count from one broker for one lane.
 const rangesPerLane = 8
 
-// vouchers are the ones that came with one commit. Their signatures are checked
-// only once some lane needs them.
+// vouchers are the ones that came with one commit. They are decoded only once some lane needs them.
 type vouchers struct {
-	cluster *identity.Cluster
+	env     Env
 	worker  *session
-	signed  []*wire.Signed
+	request *identity.Request
 	ranges  map[voucherKey][]*wire.VouchedRange
 }
 
 type voucherKey struct{ broker, lane uint32 }
 
-// open keeps the ranges that brokers vouched to this worker. A bad voucher spoils no other.
+// open reads the vouchers up to the first bad one. None needs more than a range for each lane.
 func (v *vouchers) open() {
 	v.ranges = map[voucherKey][]*wire.VouchedRange{}
-	for _, signed := range v.signed {
+	if v.env.firstRules() {
+		v.openUnderFirstRules()
+		return
+	}
+	const ownFields, fieldsPerRange = 3, 5
+	fields := ownFields + fieldsPerRange*len(v.request.Body.GetGroup().GetCommit().GetLanes())
+	for _, signed := range v.env.Cluster.SoundVouchers(v.request) {
 		var voucher wire.Voucher
-		if v.cluster.OpenPrechecked(DomainVoucher, signed, &voucher) != nil ||
-			voucher.Group != v.worker.group.Name || voucher.Worker != v.worker.Id || !bytes.Equal(voucher.WorkerKey, v.worker.Peer.Key) {
-			continue
+		if wire.DecodeAtMost(fields, signed.Body, &voucher) != nil {
+			return
 		}
-		for _, r := range voucher.Ranges {
-			if key := (voucherKey{signed.Broker, r.Lane}); len(v.ranges[key]) < rangesPerLane {
-				v.ranges[key] = append(v.ranges[key], r)
-			}
+		v.keep(signed.Broker, &voucher)
+	}
+}
+
+// keep notes a voucher's ranges, if it is for this worker.
+func (v *vouchers) keep(broker uint32, voucher *wire.Voucher) {
+	if voucher.Group != v.worker.group.Name || voucher.Worker != v.worker.Id || !bytes.Equal(voucher.WorkerKey, v.worker.Peer.Key) {
+		return
+	}
+	for _, r := range voucher.Ranges {
+		if key := (voucherKey{broker, r.Lane}); len(v.ranges[key]) < rangesPerLane {
+			v.ranges[key] = append(v.ranges[key], r)
 		}
 	}
 }
@@ -50,7 +62,7 @@ func (v *vouchers) cover(lane uint32, epoch, from, to uint64) bool {
 	}
 	for from < to {
 		// How far each broker vouches, from here on without a gap.
-		reach := slices.Repeat([]uint64{from}, v.cluster.Size())
+		reach := slices.Repeat([]uint64{from}, v.env.Cluster.Size())
 		for broker := range reach {
 			for _, r := range v.ranges[voucherKey{uint32(broker), lane}] {
 				if r.Epoch == epoch && r.From <= from {
@@ -58,20 +70,11 @@ func (v *vouchers) cover(lane uint32, epoch, from, to uint64) bool {
 				}
 			}
 		}
-		next := quorum.Reached(v.cluster.Witnesses(), reach)
+		next := quorum.Reached(v.env.Cluster.Witnesses(), reach)
 		if next == from {
 			return false
 		}
 		from = next
 	}
 	return true
-}
-
-// Precheck verifies the vouchers that an honest commit carries, off any loop. They are
-// otherwise a quarter of the time that executing a block takes.
-func Precheck(c *identity.Cluster, request *identity.Request) {
-	signed := request.Body.GetGroup().GetCommit().GetVouchers()
-	for _, voucher := range signed[:min(len(signed), c.Witnesses())] {
-		c.Precheck(DomainVoucher, voucher)
-	}
 }

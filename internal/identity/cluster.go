@@ -28,7 +28,6 @@ type Cluster struct {
 	members      []member
 	scheme       Scheme
 	certificates *lru.Cache[certificateKey, Peer]
-	prechecked   *lru.Cache[proof.Hash, struct{}]
 }
 
 // member is the parsed form of a wire.Member.
@@ -47,11 +46,7 @@ func NewCluster(genesis *wire.Cluster) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	prechecked, err := lru.New[proof.Hash, struct{}](maxPrechecked)
-	if err != nil {
-		return nil, err
-	}
-	c, err := Cluster{scheme: newEd25519(), certificates: certificates, prechecked: prechecked}.with(genesis)
+	c, err := Cluster{scheme: newEd25519(), certificates: certificates}.with(genesis)
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,8 @@ type Request struct {
 	Peer   Peer
 	Body   *wire.Request
 	Signed *wire.SignedRequest
+
+	vouchers checkedVouchers
 }
 
 // SignRequest signs body, in which the caller has set a fresh nonce and the expiry.
@@ -46,21 +48,22 @@ func (cr *Credential) SignRequest(c *Cluster, body *wire.Request) (*Request, err
 	if signed.Signature, err = c.Sign(cr.Signer, domainRequest, id[:]); err != nil {
 		return nil, err
 	}
-	return &Request{id, cr.Peer, body, signed}, nil
+	return &Request{ID: id, Peer: cr.Peer, Body: body, Signed: signed}, nil
 }
 
-// OpenRequest checks an untrusted request's certificate and signature, and decodes it.
+// OpenRequest checks an untrusted request's certificate and signature, decodes it, and checks its vouchers.
 func (c *Cluster) OpenRequest(s *wire.SignedRequest) (*Request, error) {
 	peer, err := c.Authenticate(wire.MemberID(s.GetMember()), s.GetCertificate())
 	if err != nil {
 		return nil, err
 	}
-	r := &Request{IDOf(s), peer, &wire.Request{}, s}
+	r := &Request{ID: IDOf(s), Peer: peer, Body: &wire.Request{}, Signed: s}
 	if !c.Verify(peer.Key, domainRequest, r.ID[:], s.Signature) {
 		return nil, fmt.Errorf("request of %s: %w", peer.Name, ErrSignature)
 	}
 	if err := wire.DecodeAtMost(maxRequestFields, s.Body, r.Body); err != nil {
 		return nil, err
 	}
+	r.vouchers = c.checkVouchers(r)
 	return r, nil
 }

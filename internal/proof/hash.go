@@ -36,7 +36,6 @@ const (
 	_
 	KindState
 	KindChapterPiece
-	KindClaim
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

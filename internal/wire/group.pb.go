@@ -1429,6 +1429,7 @@ type GroupsSnapshot struct {
 	Ended              []*Assignment          `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`                                          // the latest sessions to end, oldest first
 	JoinsPaidAt        []int64                `protobuf:"varint,5,rep,packed,name=joins_paid_at,json=joinsPaidAt,proto3" json:"joins_paid_at,omitempty"` // for each member, when its joins so far stop counting
 	ClusterRevocations uint64                 `protobuf:"varint,6,opt,name=cluster_revocations,json=clusterRevocations,proto3" json:"cluster_revocations,omitempty"`
+	SurplusPaidAt      []int64                `protobuf:"varint,7,rep,packed,name=surplus_paid_at,json=surplusPaidAt,proto3" json:"surplus_paid_at,omitempty"` // likewise, for what it added to history that no event needed
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1503,6 +1504,13 @@ func (x *GroupsSnapshot) GetClusterRevocations() uint64 {
 		return x.ClusterRevocations
 	}
 	return 0
+}
+
+func (x *GroupsSnapshot) GetSurplusPaidAt() []int64 {
+	if x != nil {
+		return x.SurplusPaidAt
+	}
+	return nil
 }
 
 type GroupState struct {
@@ -2230,7 +2238,7 @@ const file_group_proto_rawDesc = "" +
 	"\x06COMMIT\x10\x00\x12\r\n" +
 	"\tREJECTION\x10\x01\x12\b\n" +
 	"\x04MOVE\x10\x02\x12\v\n" +
-	"\aREQUEST\x10\x03\"\x89\x02\n" +
+	"\aREQUEST\x10\x03\"\xb1\x02\n" +
 	"\x0eGroupsSnapshot\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1f\n" +
 	"\vlast_worker\x18\x02 \x01(\x04R\n" +
@@ -2238,7 +2246,8 @@ const file_group_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x14.tallylog.GroupStateR\x06groups\x12*\n" +
 	"\x05ended\x18\x04 \x03(\v2\x14.tallylog.AssignmentR\x05ended\x12\"\n" +
 	"\rjoins_paid_at\x18\x05 \x03(\x03R\vjoinsPaidAt\x12/\n" +
-	"\x13cluster_revocations\x18\x06 \x01(\x04R\x12clusterRevocations\"\xfb\x02\n" +
+	"\x13cluster_revocations\x18\x06 \x01(\x04R\x12clusterRevocations\x12&\n" +
+	"\x0fsurplus_paid_at\x18\a \x03(\x03R\rsurplusPaidAt\"\xfb\x02\n" +
 	"\n" +
 	"GroupState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -33,9 +33,12 @@ func (s *session) commitNews() {
 	}
 	s.hurried = false
 	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool {
-		return l.released || l.done == l.committed && l.trouble == l.troubleKnown
+		return l.released || !l.advanced() && l.trouble == l.troubleKnown
 	})
-	for _, c := range pack(lanes) {
+	// History keeps a request that commits an event, so news of trouble alone goes apart.
+	stuck := slices.DeleteFunc(slices.Clone(lanes), (*Lane).advanced)
+	lanes = slices.DeleteFunc(lanes, func(l *Lane) bool { return !l.advanced() })
+	for _, c := range append(pack(lanes), pack(stuck)...) {
 		c.routine = true
 		s.routine++
 		s.vouch(c)

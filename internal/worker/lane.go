@@ -95,6 +95,8 @@ func (l *Lane) Release() {
 	}
 }
 
+func (l *Lane) advanced() bool { return l.done != l.committed }
+
 // entry is the lane's part of a commit, with as many rejections as one may carry.
 func (l *Lane) entry() *wire.LaneCommit {
 	c := &wire.LaneCommit{

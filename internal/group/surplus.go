@@ -1,0 +1,65 @@
+package group
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// History keeps a commit as it was signed, for as long as its events. These are more than
+// each part of an honest one takes.
+const (
+	envelopeBytes = 1024 // with the certificate
+	voucherBytes  = 192  // without its ranges
+	entryBytes    = 32   // of a lane, a range or a rejection, without its text
+	moveBytes     = 128  // of the record of a move
+)
+
+// An honest commit has some surplus when it races with another, or with the loss of a lane.
+// So a member may add surplusBytes to history in each surplusPeriod.
+const (
+	surplusBytes  = 1 << 20
+	surplusPeriod = 10 * time.Minute
+)
+
+// chargeSurplus refuses a commit that would add to history more than its events account
+// for, once its member's allowance for that is used up.
+func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) *wire.Refusal {
+	if env.firstRules() {
+		return nil
+	}
+	surplus := g.surplus(env, s, request, verdicts)
+	cost := time.Duration(surplus) * (surplusPeriod / surplusBytes)
+	if surplus > 0 && !control.Spend(&g.all.state.SurplusPaidAt[s.Peer.Member], env.Elapsed, cost, surplusPeriod) {
+		return wire.Refuse(wire.Refusal_LIMIT, "the commit would add %d bytes to history that no event needs, and member %d is at its limit for those", surplus, s.Peer.Member)
+	}
+	return nil
+}
+
+func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) (surplus int) {
+	commit, witnesses := request.Body.GetGroup().GetCommit(), env.Cluster.Witnesses()
+	needed := 0
+	for i, c := range commit.Lanes {
+		verdict := verdicts[i]
+		if verdict.Code == wire.LaneVerdict_ACCEPTED && c.Release && g.Lanes[c.Lane].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
+			surplus += moveBytes
+		}
+		if !credits(verdict) {
+			continue
+		}
+		needed += (1+witnesses)*entryBytes + len(c.Trouble)
+		for _, r := range c.Rejections {
+			if r.Offset >= verdict.From {
+				needed += entryBytes + len(r.Reason)
+			}
+		}
+	}
+	if needed == 0 { // it credits nothing, so it is not kept
+		return surplus
+	}
+	return surplus + max(0, proto.Size(request.Signed)-needed-envelopeBytes-witnesses*voucherBytes)
+}
