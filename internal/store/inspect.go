@@ -72,10 +72,10 @@ func (in *Inspection) readLabel(folder disk.FS) error {
 		return err
 	}
 	label, readable := parseLabel(data)
-	if readable && label.Format != Format {
-		return label.refuse(Label{Format: Format})
-	}
 	if readable {
+		if err := label.checkFormat(); err != nil {
+			return err
+		}
 		in.Label = &label
 	}
 	if !bytes.Equal(data, label.file()) {

@@ -3,7 +3,6 @@ package store_test
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"strings"
 	"testing"
 
@@ -53,14 +52,12 @@ func TestInspectFindsDamageToTheLastBundle(t *testing.T) {
 
 func TestANewerFormatIsRefusedUnchanged(t *testing.T) {
 	d := simhost.NewDisk(1)
-	text := fmt.Sprintf("tallylog format 2 cluster %s member 0", cluster)
-	line := fmt.Sprintf("%s crc %08x\n", text, crc32.Checksum([]byte(text), crc32.MakeTable(crc32.Castagnoli)))
-	must(t, disk.WriteFile(d.Mount(), "label", []byte(line+line)))
+	writeLabel(t, d, store.Format+1)
 	before := d.Changes()
 	_, opening := store.Open(d.Mount(), cluster, 0)
 	_, inspecting := store.Inspect(d.Mount(), nil)
 	for _, err := range []error{opening, inspecting} {
-		if !errors.Is(err, store.ErrForeign) || !strings.Contains(err.Error(), "format 2") || d.Changes() != before {
+		if !errors.Is(err, store.ErrForeign) || !strings.Contains(err.Error(), fmt.Sprint("format ", store.Format+1)) || d.Changes() != before {
 			t.Errorf("got %v, after %d changes", err, d.Changes()-before)
 		}
 	}

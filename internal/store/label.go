@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,13 +12,18 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// Format is the version of every file in a data folder.
-const Format = 1
+const (
+	// Format is the version of every file in a data folder.
+	Format = 2
+	// oldestFormat is the first whose files this build reads as they are. Open gives such a
+	// folder a new label, so that the build that made it does not misread what is added.
+	oldestFormat = 1
+)
 
 // The label is one line of text, written twice so that damage to one copy costs
 // nothing. The line's shape is the same in every format.
 //
-//	tallylog format 1 cluster HEX member 0 crc HEX
+//	tallylog format 2 cluster HEX member 0 crc HEX
 const (
 	labelName   = "label"
 	labelFormat = "tallylog format %d cluster %x member %d"
@@ -64,19 +70,25 @@ func checkLabel(folder disk.FS, want Label) (readable, exact bool, err error) {
 		return false, false, err
 	}
 	got, readable := parseLabel(data)
-	if readable && got != want {
-		return true, false, got.refuse(want)
+	if readable {
+		return true, bytes.Equal(data, want.file()), cmp.Or(got.checkFormat(), got.checkOwner(want))
 	}
-	return readable, bytes.Equal(data, want.file()), nil
+	return false, false, nil
 }
 
-// refuse says why a folder with this label is not the one wanted.
-func (l Label) refuse(want Label) error {
+func (l Label) checkFormat() error {
+	if l.Format < oldestFormat || l.Format > Format {
+		return fmt.Errorf("%w: it has format %d, and this version of tallylog reads formats %d to %d: upgrade tallylog", ErrForeign, l.Format, oldestFormat, Format)
+	}
+	return nil
+}
+
+func (l Label) checkOwner(want Label) error {
 	switch {
-	case l.Format != want.Format:
-		return fmt.Errorf("%w: it has format %d, and this version of tallylog reads format %d", ErrForeign, l.Format, want.Format)
 	case l.Cluster != want.Cluster:
 		return fmt.Errorf("%w: it belongs to another cluster, %s, not to %s", ErrForeign, l.Cluster, want.Cluster)
+	case l.Member != want.Member:
+		return fmt.Errorf("%w: it belongs to broker %d, not to broker %d", ErrForeign, l.Member, want.Member)
 	}
-	return fmt.Errorf("%w: it belongs to broker %d, not to broker %d", ErrForeign, l.Member, want.Member)
+	return nil
 }
