@@ -48,9 +48,9 @@ func (a Authority) Issue(p Peer) ([]byte, error) {
 	if _, err := ParseRoles(p.Roles.Names()); err != nil {
 		return nil, err
 	}
-	ca, _, err := parseCertificate(a.Certificate)
+	ca, err := x509.ParseCertificate(a.Certificate)
 	if err != nil {
-		return nil, err
+		return nil, errNotX509
 	}
 	// Certificates that differ get different serial numbers, with no counter to keep.
 	serial := sha256.Sum256(wire.Encode(p.Wire()))
@@ -68,6 +68,7 @@ func (a Authority) Issue(p Peer) ([]byte, error) {
 }
 
 type certificateKey struct {
+	rules  Rules
 	member wire.MemberID
 	ca     PublicKey
 	sum    [sha256.Size]byte
@@ -78,11 +79,11 @@ func (c *Cluster) Authenticate(m wire.MemberID, der []byte) (Peer, error) {
 	if c.Member(m) == nil {
 		return Peer{}, fmt.Errorf("there is no member %d", m)
 	}
-	key := certificateKey{m, c.members[m].ca, sha256.Sum256(der)}
+	key := certificateKey{c.Rules(), m, c.members[m].ca, sha256.Sum256(der)}
 	if peer, ok := c.certificates.Get(key); ok {
 		return peer, nil
 	}
-	peer, err := certifiedBy(key.ca, der)
+	peer, err := certifiedBy(key.rules, key.ca, der)
 	if err != nil {
 		return Peer{}, fmt.Errorf("member %s: %w", c.Member(m).Name, err)
 	}
@@ -97,52 +98,27 @@ func (a Authority) Issued(der []byte) (Peer, error) {
 	if err != nil {
 		return Peer{}, err
 	}
-	return certifiedBy(ca, der)
+	return certifiedBy(NewestRules, ca, der)
 }
 
-func certifiedBy(ca PublicKey, der []byte) (Peer, error) {
-	certificate, peer, err := parsePeer(der)
+func certifiedBy(rules Rules, ca PublicKey, der []byte) (Peer, error) {
+	c, err := readIssued(rules, der)
 	if err != nil {
 		return Peer{}, err
 	}
-	if !verifyOnce(ca, certificate.RawTBSCertificate, certificate.Signature) {
+	peer := Peer{Key: c.key, Name: c.name, Issuer: ca, NotBefore: wire.Time(c.notBefore), NotAfter: wire.Time(c.notAfter)}
+	if peer.Roles, err = ParseRoles(c.units); err != nil {
+		return Peer{}, err
+	}
+	if len(c.serial) > len(peer.Serial) {
+		return Peer{}, errors.New("a certificate's serial number must fit 16 bytes")
+	}
+	copy(peer.Serial[len(peer.Serial)-len(c.serial):], c.serial)
+	if err := CheckName("certificate", peer.Name); err != nil {
+		return Peer{}, err
+	}
+	if !verifyOnce(ca, c.signed, c.signature) {
 		return Peer{}, fmt.Errorf("certificate %s is not from the current CA", peer.Name)
 	}
-	peer.Issuer = ca
 	return peer, nil
-}
-
-func parsePeer(der []byte) (*x509.Certificate, Peer, error) {
-	certificate, key, err := parseCertificate(der)
-	if err != nil {
-		return nil, Peer{}, err
-	}
-	peer := Peer{
-		Key: key, Name: certificate.Subject.CommonName,
-		NotBefore: wire.Time(certificate.NotBefore), NotAfter: wire.Time(certificate.NotAfter),
-	}
-	if peer.Roles, err = ParseRoles(certificate.Subject.OrganizationalUnit); err != nil {
-		return nil, Peer{}, err
-	}
-	if n := certificate.SerialNumber; n.Sign() < 0 || n.BitLen() > 8*len(peer.Serial) {
-		return nil, Peer{}, errors.New("a certificate's serial number must fit 16 bytes")
-	}
-	certificate.SerialNumber.FillBytes(peer.Serial[:])
-	return certificate, peer, CheckName("certificate", peer.Name)
-}
-
-func parseCertificate(der []byte) (*x509.Certificate, PublicKey, error) {
-	if len(der) > MaxCertificate {
-		return nil, PublicKey{}, fmt.Errorf("a certificate may have %d bytes, not %d", MaxCertificate, len(der))
-	}
-	certificate, err := x509.ParseCertificate(der)
-	if err != nil {
-		// The library's text may change, and this one reaches refusals that roots cover.
-		return nil, PublicKey{}, errors.New("not a sound X.509 certificate")
-	}
-	key, ok := certificate.PublicKey.(ed25519.PublicKey)
-	if !ok || certificate.SignatureAlgorithm != x509.PureEd25519 {
-		return nil, PublicKey{}, errors.New("certificates must use Ed25519")
-	}
-	return certificate, PublicKey(key), nil
 }

@@ -42,6 +42,9 @@ func NewCluster(genesis *wire.Cluster) (*Cluster, error) {
 	if genesis.GetVersion() != 1 {
 		return nil, fmt.Errorf("a cluster starts at version 1, not %d", genesis.GetVersion())
 	}
+	if err := NewestRules.Cover(RulesOf(genesis)); err != nil {
+		return nil, err
+	}
 	certificates, err := lru.New[certificateKey, Peer](cachedKeys)
 	if err != nil {
 		return nil, err
@@ -73,7 +76,7 @@ func (c *Cluster) Next(config *wire.Cluster) (*Cluster, error) {
 func (c Cluster) with(config *wire.Cluster) (*Cluster, error) {
 	c.Config = withDefaults(config)
 	var err error
-	if c.members, err = parseMembers(c.Config.GetMembers()); err != nil {
+	if c.members, err = parseMembers(c.Rules(), c.Config.GetMembers()); err != nil {
 		return nil, err
 	}
 	if err := c.check(); err != nil {

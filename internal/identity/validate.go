@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"regexp"
 	"slices"
 	"strconv"
@@ -34,7 +33,8 @@ const (
 
 var (
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
+	// Blocks are judged by it, so it cannot rest on what net.SplitHostPort accepts in one release of Go.
+	addressPattern = regexp.MustCompile(`^(?:[A-Za-z0-9._%-]+|\[[A-Za-z0-9._:%-]+\]):([0-9]+)$`)
 )
 
 // CheckName accepts names that are safe in a file name, a table and a terminal.
@@ -47,15 +47,15 @@ func CheckName(what, name string) error {
 
 // CheckAddress accepts a host and port that others can dial.
 func CheckAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	number, portErr := strconv.ParseUint(port, 10, 16)
-	if err != nil || portErr != nil || number == 0 || len(address) > maxAddress || !hostPattern.MatchString(host) {
-		return fmt.Errorf("address %.80q must be HOST:PORT, with a port from 1 to 65535", address)
+	if len(address) <= maxAddress && addressPattern.MatchString(address) {
+		if port, err := strconv.ParseUint(addressPattern.FindStringSubmatch(address)[1], 10, 16); err == nil && port > 0 {
+			return nil
+		}
 	}
-	return nil
+	return fmt.Errorf("address %.80q must be HOST:PORT, with a port from 1 to 65535", address)
 }
 
-func parseMembers(members []*wire.Member) ([]member, error) {
+func parseMembers(rules Rules, members []*wire.Member) ([]member, error) {
 	if n := len(members); n%3 != 1 || n < MinMembers || n > MaxMembers {
 		return nil, fmt.Errorf("a cluster has 3f+1 members (4, 7, 10, ... %d), not %d", MaxMembers, n)
 	}
@@ -65,7 +65,7 @@ func parseMembers(members []*wire.Member) ([]member, error) {
 	parsed := make([]member, len(members))
 	for i, m := range members {
 		var err error
-		if parsed[i], err = parseMember(m); err != nil {
+		if parsed[i], err = parseMember(rules, m); err != nil {
 			return nil, fmt.Errorf("member %s: %w", m.Name, err)
 		}
 		for j, other := range parsed[:i] {
@@ -80,8 +80,8 @@ func parseMembers(members []*wire.Member) ([]member, error) {
 	return parsed, nil
 }
 
-func parseMember(m *wire.Member) (member, error) {
-	_, ca, err := parseCertificate(m.Ca)
+func parseMember(rules Rules, m *wire.Member) (member, error) {
+	ca, err := readCA(rules, m.Ca)
 	if err != nil {
 		return member{}, fmt.Errorf("CA: %w", err)
 	}
@@ -96,7 +96,7 @@ func parseMember(m *wire.Member) (member, error) {
 		}
 		revoked[Serial(serial)], lineages[Serial(serial).lineage()] = true, true
 	}
-	return member{ca, broker, revoked, lineages}, cmp.Or(
+	return member{ca.key, broker, revoked, lineages}, cmp.Or(
 		CheckAddress(m.Address), within("revoked certificates", len(m.Revoked), 0, MaxRevoked))
 }
 
@@ -187,6 +187,9 @@ func (c *Cluster) checkList(what string, members []uint32) error {
 func checkSuccession(old, next *Cluster) error {
 	if !next.after(old) {
 		return fmt.Errorf("version %d does not follow version %d", next.Version(), old.Version())
+	}
+	if next.Rules() < old.Rules() {
+		return fmt.Errorf("the rules cannot go back from version %d to %d", old.Rules(), next.Rules())
 	}
 	sameName := func(a, b *wire.Member) bool { return a.Name == b.Name }
 	if next.Config.Name != old.Config.Name || !slices.EqualFunc(old.Config.Members, next.Config.Members, sameName) {

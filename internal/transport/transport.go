@@ -85,7 +85,7 @@ type Network interface {
 }
 
 // Send encodes m and sends it as a frame's head.
-func Send(c Conn, m proto.Message, body ...[]byte) { c.Send(wire.Encode(m), body...) }
+func Send(c Conn, m proto.Message, body ...[]byte) { c.Send(wire.Marshal(m), body...) }
 
 // maxHeadFields bounds what a head decodes into. The fullest honest one, a window of
 // bundles' results, has half as many.

@@ -28,9 +28,7 @@ func fieldsLeft(left int, b []byte, message protoreflect.MessageDescriptor) int 
 		}
 		left--
 		if field := message.Fields().ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(b)
-			inner, _ := protowire.ConsumeBytes(b[tag:])
-			left = fieldsLeft(left, inner, field.Message())
+			left = fieldsLeft(left, contents(b), field.Message())
 		}
 		b = b[size:]
 	}

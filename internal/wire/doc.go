@@ -1,6 +1,6 @@
 // Package wire holds every control message that crosses a network or reaches a
 // disk. Signatures and hashes cover the bytes as sent, so signed messages travel
-// as bytes inside their envelopes. Messages that brokers hash have no map fields.
+// as bytes inside their envelopes. Whatever else is hashed goes through Encode.
 //
 // Times are Unix nanoseconds and durations are nanoseconds.
 package wire
@@ -13,18 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Encode returns the one encoding of m that every broker computes.
-func Encode(m proto.Message) []byte {
-	b, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
-	if err != nil {
-		// Only invalid UTF-8 in a string field fails, and Decode lets none in.
-		panic("wire: " + err.Error())
-	}
-	return b
-}
-
-// Decode parses untrusted bytes into m. Unknown fields are dropped, so that a
-// peer cannot smuggle bytes into replicated state.
+// Decode parses untrusted bytes into m. Unknown fields are dropped, so that a peer cannot
+// smuggle bytes into replicated state. Where one could change the meaning, ask Dropped.
 func Decode(b []byte, m proto.Message) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: 16}.Unmarshal(b, m)
 }
