@@ -22,6 +22,8 @@ const (
 	// Every query counts as at least queryCharge bytes, of maxWaiting for each member.
 	queryCharge = 16 << 10
 	maxWaiting  = 8 << 20
+	// bytesPerSecond covers a member's queries and their answers. Past it, its queries wait unread.
+	bytesPerSecond = 64 << 20
 	// decodedBytes is about the most memory that a byte of a query decodes into.
 	decodedBytes = 32
 	maxFields    = 5 * identity.MaxLanes
@@ -53,6 +55,7 @@ type Server struct {
 	executed atomic.Uint64
 	queue    *fair.Queue[job]
 	running  int
+	meters   []fair.Meter // by member
 }
 
 type job struct {
@@ -63,6 +66,9 @@ type job struct {
 // New answers the query channel.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, queue: fair.NewQueue[job](cfg.Trust.Cluster().Size())}
+	for range cfg.Trust.Cluster().Size() {
+		s.meters = append(s.meters, fair.NewMeter(cfg.Loop, bytesPerSecond, bytesPerSecond/4))
+	}
 	cfg.Network.Serve(cfg.Loop, query.Channel, s.accept)
 	return s
 }
@@ -71,11 +77,15 @@ func New(cfg Config) *Server {
 func (s *Server) Executed(height uint64) { s.executed.Store(height) }
 
 func (s *Server) accept(conn transport.Conn) transport.Handler {
-	return transport.Handler{Receive: func(f transport.Frame) (func(), error) {
-		call, charge := &wire.QueryCall{}, max(decodedBytes*len(f.Head), queryCharge)
-		return func() { s.enqueue(job{conn, call}, charge) }, wire.DecodeAtMost(maxFields, f.Head, call)
-	}}
+	meter := s.meters[conn.Peer().Member]
+	charge := func(queries, bytes int) { meter.Charge(chargeFor(queries, bytes)) }
+	return meter.Valve.Handle(conn, charge, transport.Handler{Receive: func(f transport.Frame) (func(), error) {
+		call, size := &wire.QueryCall{}, len(f.Head)
+		return func() { s.enqueue(job{conn, call}, chargeFor(1, size)) }, wire.DecodeAtMost(maxFields, f.Head, call)
+	}})
 }
+
+func chargeFor(queries, bytes int) int { return max(queries*queryCharge, bytes*decodedBytes) }
 
 func (s *Server) enqueue(j job, charge int) {
 	member := j.conn.Peer().Member
@@ -91,7 +101,12 @@ func (s *Server) start() {
 	for s.running < maxRunning && s.queue.Len() > 0 {
 		j := s.queue.Take(1, 0)[0]
 		s.running++
-		s.cfg.Loop.Go(func() { transport.Send(j.conn, s.reply(j)) }, func() {
+		var head []byte
+		s.cfg.Loop.Go(func() {
+			head = wire.Encode(s.reply(j))
+			j.conn.Send(head)
+		}, func() {
+			s.meters[j.conn.Peer().Member].Charge(len(head))
 			s.running--
 			s.start()
 		})

@@ -11,6 +11,10 @@ import (
 	"github.com/tallyway/tallylog/internal/transport"
 )
 
+// holdPerConn is the shortest hold for each connection. Holding and resuming visit them all,
+// so thousands of idle ones could otherwise make the smallest debt cost the loop a millisecond.
+const holdPerConn = 10 * time.Microsecond
+
 // Valve stops reading from a set of connections while their owner has too much
 // waiting, or has spent more than its rate allows. Nothing is dropped: the senders wait.
 type Valve struct {
@@ -39,6 +43,9 @@ func (v *Valve) Remove(c transport.Conn) {
 // Conns returns the connections, oldest first. The caller must not keep or change them.
 func (v *Valve) Conns() []transport.Conn { return v.conns }
 
+// InDebt reports whether the owner has spent more than its rate allows.
+func (v *Valve) InDebt() bool { return v.debt != nil }
+
 // SetFull holds the connections for as long as full is true.
 func (v *Valve) SetFull(full bool) {
 	v.full = full
@@ -55,6 +62,7 @@ func (v *Valve) Charge(allowance *rate.Limiter, cost int) {
 	if v.debt != nil {
 		v.debt.Stop()
 	}
+	wait = max(wait, time.Duration(len(v.conns))*holdPerConn)
 	v.until = now.Add(wait)
 	v.debt = v.loop.After(wait, func() {
 		v.debt = nil

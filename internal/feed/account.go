@@ -66,17 +66,29 @@ func newAccount(l loop.Loop) *account {
 	}
 }
 
-func (a *account) chargeCall(up *wire.FeedUp, bytes int) {
-	cost := max(bytes, callCharge) + laneCharge*len(up.Subscriptions)
+// chargeCall charges for what a call asks, beyond its bytes.
+func (a *account) chargeCall(up *wire.FeedUp) {
+	cost := laneCharge * len(up.Subscriptions)
 	if up.Receipts != nil {
 		cost += voucherCharge + laneCharge*len(up.Receipts.Lanes)
 	}
 	a.calls.Charge(cost)
 }
 
-func (a *account) chargeFrame(cost int) {
-	a.sending.ReserveN(a.loop.Now(), cost+frameCharge)
-	a.spent += cost + frameCharge
+func (a *account) chargeFrame(cost int) { a.spend(cost + frameCharge) }
+
+// chargeUnsent charges for events that were read from disk in vain, as if they had been sent.
+func (a *account) chargeUnsent(entries []lane.Entry) {
+	var cost uint64
+	for i := range entries {
+		cost += delivery.Cost(entries[i].Event)
+	}
+	a.spend(int(cost))
+}
+
+func (a *account) spend(cost int) {
+	fair.Spend(a.sending, a.loop.Now(), cost)
+	a.spent += cost
 }
 
 // debt is how long until the member may be sent paid frames again.

@@ -53,10 +53,9 @@ func (f *Feed) accept(conn transport.Conn) transport.Handler {
 	}
 	c.turn = loop.NewAlarm(f.cfg.Loop, c.flush)
 	f.consumers = append(f.consumers, c)
-	c.account.calls.Add(conn)
 	var hello *wire.FeedHello // the receiving side's own copy, as it runs off the loop
 	receive := func(frame transport.Frame) (func(), error) {
-		up, size := &wire.FeedUp{}, len(frame.Head)
+		up := &wire.FeedUp{}
 		if err := wire.DecodeAtMost(delivery.UpFields, frame.Head, up); err != nil {
 			return nil, err
 		}
@@ -69,12 +68,12 @@ func (f *Feed) accept(conn transport.Conn) transport.Handler {
 		}
 		voucher, err := c.vouch(hello, up.Receipts)
 		return func() {
-			c.account.chargeCall(up, size)
+			c.account.chargeCall(up)
 			c.started = c.started || up.Started
 			c.serve(up.Subscriptions, voucher)
 		}, err
 	}
-	return transport.Handler{Receive: receive, Closed: c.closed}
+	return c.account.calls.Handle(conn, callCharge, transport.Handler{Receive: receive, Closed: c.closed})
 }
 
 func checkHello(hello *wire.FeedHello) error {
@@ -173,7 +172,7 @@ func (c *consumer) open(m *wire.FeedSubscription) (*subscription, error) {
 		s.receipt = delivery.NewReceipt(c.hello, m.Lane, m.Epoch, m.From)
 	}
 	c.subscriptions[m.Lane] = s
-	f.subscribers[id] = append(f.subscribers[id], s)
+	s.place, f.subscribers[id] = len(f.subscribers[id]), append(f.subscribers[id], s)
 	c.account.subscriptions++
 	return s, nil
 }
@@ -187,12 +186,16 @@ func (c *consumer) drop(s *subscription) {
 		s.rest()
 	}
 	delete(c.subscriptions, s.lane.Number)
-	f.subscribers[s.lane] = slices.DeleteFunc(f.subscribers[s.lane], func(other *subscription) bool { return other == s })
+	// The last takes its place, since a search would cost more than a call is charged for it.
+	all := f.subscribers[s.lane]
+	last := len(all) - 1
+	all[s.place], all[last].place = all[last], s.place
+	f.subscribers[s.lane] = slices.Delete(all, last, last+1)
 }
 
 func (c *consumer) dropAll() {
-	for _, s := range c.subscriptions {
-		c.drop(s)
+	for _, number := range slices.Sorted(maps.Keys(c.subscriptions)) {
+		c.drop(c.subscriptions[number])
 	}
 	for _, s := range slices.Concat(c.due, c.cold, c.parked) {
 		s.rest()
@@ -209,7 +212,6 @@ func (c *consumer) wakeAll() {
 func (c *consumer) closed(error) {
 	c.dropAll()
 	c.turn.Stop()
-	c.account.calls.Remove(c.conn)
 	if id := wire.WorkerID(c.hello.GetWorker()); c.feed.workers[id] == c {
 		delete(c.feed.workers, id)
 	}

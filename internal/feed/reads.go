@@ -67,6 +67,7 @@ func (s *subscription) finishRead(run *lane.Run, err error) {
 	c.account.reads--
 	switch {
 	case s.dropped:
+		c.account.chargeUnsent(run.Entries)
 		s.rest()
 		if len(c.cold) > 0 {
 			c.flushSoon()

@@ -27,6 +27,7 @@ type subscription struct {
 	headsOnly       bool
 	dropped         bool
 	state           progress
+	place           int // among its lane's subscribers
 
 	next          uint64
 	spent, credit uint64
@@ -60,6 +61,7 @@ func (s *subscription) rest() {
 
 func (s *subscription) forgetStored() {
 	if s.stored != nil {
+		s.consumer.account.chargeUnsent(s.stored.Entries[s.next-s.stored.Before.End:])
 		s.stored = nil
 		s.consumer.stored--
 		s.consumer.account.reads--

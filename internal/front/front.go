@@ -7,8 +7,6 @@ import (
 	"maps"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/fair"
@@ -29,6 +27,9 @@ const (
 	// ignored until their clients send them again.
 	maxWaiting = 16384
 )
+
+// maxCallFields is more than the fullest call has, which is evidence with the most witnesses.
+const maxCallFields = 8 * identity.MaxMembers
 
 // tidyEvery is how often expired requests are forgotten.
 const tidyEvery = time.Second
@@ -119,28 +120,23 @@ func (f *Front) tidy() {
 
 func (f *Front) open(c transport.Conn) transport.Handler {
 	m := f.members[c.Peer().Member]
-	m.meter.Add(c)
 	f.reply(c, &wire.FrontReply{})
-	return transport.Handler{
-		Receive: transport.Decoding(func(call *wire.FrontCall, _ []byte) (func(), error) { return f.receive(c, call) }),
-		Closed:  func(error) { m.meter.Remove(c) },
-	}
+	return m.meter.Handle(c, minCallCost, transport.Handler{Receive: func(frame transport.Frame) (func(), error) {
+		call := new(wire.FrontCall)
+		if err := wire.DecodeAtMost(maxCallFields, frame.Head, call); err != nil {
+			return nil, err
+		}
+		return f.receive(c, call)
+	}})
 }
 
 func (f *Front) receive(c transport.Conn, call *wire.FrontCall) (func(), error) {
 	if e := call.GetAccuse(); e != nil {
-		size := proto.Size(e)
-		return func() {
-			f.charge(c, max(size, minCallCost))
-			f.config.Accused(c.Peer().Member, e)
-		}, nil
+		return func() { f.config.Accused(c.Peer().Member, e) }, nil
 	}
 	signed := call.GetSubmit()
 	if signed == nil {
-		return func() {
-			f.charge(c, minCallCost)
-			f.reply(c, f.answer(call))
-		}, nil
+		return func() { f.reply(c, f.answer(call)) }, nil
 	}
 	request, err := f.config.Trust.Cluster().OpenRequest(signed)
 	if err != nil {
@@ -168,7 +164,6 @@ func (f *Front) answer(call *wire.FrontCall) *wire.FrontReply {
 
 func (f *Front) submit(c transport.Conn, r *identity.Request) {
 	m := f.members[r.Peer.Member]
-	f.charge(c, max(len(r.Signed.Body), minCallCost))
 	if result := m.recent.results[r.ID]; result != nil {
 		f.reply(c, &wire.FrontReply{Result: result})
 		return
@@ -190,9 +185,5 @@ func (f *Front) reply(c transport.Conn, r *wire.FrontReply) {
 	r.Clock, r.Version = f.clock(), f.version
 	head := wire.Encode(r)
 	c.Send(head)
-	f.charge(c, len(head))
-}
-
-func (f *Front) charge(c transport.Conn, bytes int) {
-	f.members[c.Peer().Member].meter.Charge(bytes)
+	f.members[c.Peer().Member].meter.Charge(len(head))
 }

@@ -25,9 +25,10 @@ import (
 // rig is seven real fronts, and in place of agreement a list of what they were given.
 type rig struct {
 	*simhost.World
-	keys      *identitytest.Keys
-	brokers   []*broker
-	submitted []*identity.Request
+	keys        *identitytest.Keys
+	brokers     []*broker
+	submitted   []*identity.Request
+	accusations int
 }
 
 type broker struct {
@@ -51,7 +52,8 @@ func newRig() *rig {
 					seen[request.ID], r.submitted = true, append(r.submitted, request)
 				}
 			},
-			Status: func() *wire.BrokerStatus { return &wire.BrokerStatus{State: wire.BrokerStatus_VOTING, Broker: 99} },
+			Status:  func() *wire.BrokerStatus { return &wire.BrokerStatus{State: wire.BrokerStatus_VOTING, Broker: 99} },
+			Accused: func(wire.MemberID, *wire.Evidence) { r.accusations++ },
 		})
 		r.brokers = append(r.brokers, b)
 	}

@@ -29,8 +29,13 @@ var Channel = transport.Channel{
 	Down:    transport.Limits{Head: 256 << 10, Queue: 1 << 20},
 }
 
-// heartbeatsPerSecond is each member's allowance. Past it, its connections are not read.
-const heartbeatsPerSecond = 16384
+const (
+	// allowance is what each member may spend in a second. Past it, its connections are not read.
+	allowance     = 16384 * heartbeatCost
+	heartbeatCost = 256
+	// grantCost is for each lane of an assignment that a heartbeat asks for.
+	grantCost = 16
+)
 
 // Config is what a Presence runs with.
 type Config struct {
@@ -64,7 +69,7 @@ type caller struct {
 func New(config Config) *Presence {
 	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}}}
 	for range config.Trust.Cluster().Size() {
-		p.meters = append(p.meters, fair.NewMeter(config.Loop, heartbeatsPerSecond, heartbeatsPerSecond))
+		p.meters = append(p.meters, fair.NewMeter(config.Loop, allowance, allowance))
 	}
 	config.Network.Serve(config.Loop, Channel, p.open)
 	return p
@@ -90,24 +95,21 @@ func (p *Presence) Executed(block *state.Executed) {
 func (p *Presence) open(conn transport.Conn) transport.Handler {
 	c, meter := &caller{conn: conn}, p.meters[conn.Peer().Member]
 	p.callers = append(p.callers, c)
-	meter.Add(conn)
-	return transport.Handler{
+	return meter.Handle(conn, heartbeatCost, transport.Handler{
 		Receive: transport.Decoding(func(beat *wire.Heartbeat, _ []byte) (func(), error) {
 			return func() {
-				meter.Charge(1)
 				if id := wire.WorkerID(beat.Worker); id != c.worker {
 					c.worker, c.sent = id, 0
 				}
 				c.unanswered = beat
-				p.update(c)
+				meter.Charge(grantCost * p.update(c))
 			}, nil
 		}),
 		Closed: func(error) {
-			meter.Remove(conn)
 			p.callers = slices.DeleteFunc(p.callers, func(other *caller) bool { return other == c })
 			p.silence.hungUp(c, p.config.Loop.Now())
 		},
-	}
+	})
 }
 
 // refresh acts on a change of sessions.
@@ -119,8 +121,8 @@ func (p *Presence) refresh() {
 }
 
 // update sends a caller its assignment if that is new, and answers its heartbeat. One
-// for a session that this broker has yet to execute waits for it.
-func (p *Presence) update(c *caller) {
+// for a session that this broker has yet to execute waits for it. It returns how many grants it sent.
+func (p *Presence) update(c *caller) (grants int) {
 	var assignment *wire.Assignment
 	var answer *wire.Heartbeat
 	if w, live := p.workers.Get(c.worker); live && w.Is(c.conn.Peer()) {
@@ -135,9 +137,12 @@ func (p *Presence) update(c *caller) {
 	if assignment.GetVersion() > c.sent {
 		c.sent = assignment.Version
 		transport.Send(c.conn, &wire.PresenceUpdate{Assignment: assignment, Answer: answer})
-	} else if answer != nil {
+		return len(assignment.Grants)
+	}
+	if answer != nil {
 		transport.Send(c.conn, &wire.PresenceUpdate{Answer: answer})
 	}
+	return 0
 }
 
 // submit signs a statement of silence, and hands it to agreement.

@@ -32,8 +32,8 @@ type broker struct {
 	accused []uint64
 }
 
-func newBroker(t testing.TB) *broker {
-	b := &broker{t: t, world: simhost.New(1), keys: identitytest.New(4, 1).Cheap()}
+func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
+	b := &broker{t: t, world: simhost.New(1), keys: identitytest.New(4, 1, edits...).Cheap()}
 	b.log = statetest.New(b.keys)
 	trust, credential := identity.NewTrust(b.keys.Cluster), b.keys.Credential(0, identity.Broker)
 	process := b.world.Machine(b.keys.Cluster.Member(0).Address).Start(trust, credential)

@@ -1,0 +1,40 @@
+package answer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/query"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func TestAMembersQueriesAndAnswersHaveAnAllowance(t *testing.T) {
+	records := &wire.RecordsQuery{Group: identitytest.Group, Topic: uint32(identitytest.TopicID)}
+	for name, c := range map[string]struct {
+		query      *wire.Query
+		each, cost int
+	}{
+		"turned away": {&wire.Query{Height: height + 1}, 20, queryCharge},
+		"full pages":  {&wire.Query{Height: height, Question: &wire.Query_Records{Records: records}}, 1, pageBytes},
+	} {
+		r := newRig(slices.Repeat([]uint64{1}, 200)...)
+		trust, replies := identity.NewTrust(r.keys.Cluster), 0
+		p := r.Machine("client").Start(trust, r.keys.Credential(0, identity.Reader))
+		p.Network.Dial(p.Loop, query.Channel, transport.BrokerOf(r.keys.Cluster, 0), func(conn transport.Conn) transport.Handler {
+			loop.Every(p.Loop, time.Millisecond, func() {
+				for range c.each {
+					transport.Send(conn, &wire.QueryCall{Query: c.query})
+				}
+			})
+			return transport.Handler{Receive: func(transport.Frame) (func(), error) { return func() { replies++ }, nil }}
+		}, func(err error) { t.Error(err) })
+		if r.RunFor(time.Second); replies*c.cost < bytesPerSecond/2 || replies*c.cost > 2*bytesPerSecond {
+			t.Errorf("%s: %d replies in a second", name, replies)
+		}
+	}
+}

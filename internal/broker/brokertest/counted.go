@@ -1,0 +1,31 @@
+package brokertest
+
+import (
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// StartCounted is Start with cheap signatures, whose checks from then on show in each process's Usage.
+func StartCounted(t testing.TB, keys *identitytest.Keys, seed uint64) *Cluster {
+	t.Helper()
+	scheme := &counted{}
+	keys.Cluster = keys.Cluster.WithScheme(scheme)
+	c := Start(t, keys, seed)
+	scheme.world = c.World
+	return c
+}
+
+type counted struct {
+	identitytest.CheapScheme
+	world *simhost.World
+}
+
+func (s *counted) Verify(claims ...identity.Claim) bool {
+	if s.world != nil {
+		s.world.Checked(len(claims))
+	}
+	return s.CheapScheme.Verify(claims...)
+}
