@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"cmp"
+
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -9,8 +11,8 @@ import (
 // pullGaps asks peers for unordered bundles that they report and that a relay has
 // not brought here in time. Without it, liars that withhold their reports and one
 // broken link would keep a stream from its quorum.
-func (ss *streams) pullGaps(p *puller) {
-	now := ss.cfg.Loop.Now()
+func (in *Intake) pullGaps() {
+	ss, now := in.streams, in.cfg.Loop.Now()
 	for _, id := range ss.ids {
 		s := ss.open[id]
 		first := s.missing()
@@ -21,11 +23,39 @@ func (ss *streams) pullGaps(p *puller) {
 		if now.Sub(s.gapSince) < gapGrace {
 			continue
 		}
-		for n := first; n < first+maxPulls/4; n++ {
+		for n, end := first, first+in.pullRoom(s); n < end; n++ {
 			if ref, holders := ss.reported(id, n); holders != nil && s.slots[n] == nil {
-				p.offer(ref, holders)
+				in.puller.offer(s.Member, ref, holders)
 			}
 		}
+	}
+}
+
+// pullRoom returns how many of a stream's unordered bundles to pull at once. That is none
+// whenever its relay would not be read, and otherwise about a window of them.
+func (in *Intake) pullRoom(s *stream) uint64 {
+	if in.relays.shares.of[s.Member].valve.InDebt() || in.relays.pastWindow(s) {
+		return 0
+	}
+	return uint64(min(minWindow/cmp.Or(s.largest, batch.MaxBytes), maxGapPulls))
+}
+
+// pulled takes a verified bundle from a peer. An unordered one costs its stream's member what
+// it would from a relay. An ordered one was paid for at f+1 honest brokers, and charging for
+// it again would keep a broker that has just caught up from reading honest relays.
+func (in *Intake) pulled(b *batch.Bundle) {
+	s := in.streams.open[b.Stream]
+	if s == nil || b.Number < s.Next {
+		in.arrived(b)
+		return
+	}
+	share := in.relays.shares.of[s.Member]
+	share.spend(b)
+	s.largest = max(s.largest, len(b.Bytes))
+	if in.arrived(b) {
+		in.relays.window.add(s.Member, b, in.cfg.Loop.Now())
+	} else {
+		share.waste(len(b.Bytes))
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 func start(t *testing.T, edits ...func(*wire.Cluster)) *brokertest.Cluster {
-	return brokertest.Start(t, identitytest.New(7, 1, edits...).Cheap(), 1)
+	return brokertest.StartCounted(t, identitytest.New(7, 1, edits...), 1)
 }
 
 // rogue is a relay that sends whatever a test tells it to.

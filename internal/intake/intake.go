@@ -70,7 +70,7 @@ func New(cfg Config) *Intake {
 	in.writer = newWriter(&in.cfg, members, in.written)
 	shares := newShares(&in.cfg)
 	in.streams = newStreams(&in.cfg, members, in.writer, shares)
-	in.puller = newPuller(&in.cfg, in.arrived)
+	in.puller = newPuller(&in.cfg, in.pulled)
 	in.backlog = newBacklog(&in.cfg, in.puller, in.writer)
 	in.relays = newRelays(&in.cfg, in.streams, in.writer, shares, in.arrived)
 	servePulls(&in.cfg, in.writer)
@@ -78,7 +78,7 @@ func New(cfg Config) *Intake {
 		in.relays.tick()
 		in.delayed.Store(in.relays.window.delayed(cfg.Loop.Now()))
 		in.backlog.tick()
-		in.streams.pullGaps(in.puller)
+		in.pullGaps()
 		in.streams.rewrite()
 	})
 	return in

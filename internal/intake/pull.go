@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
@@ -13,6 +14,8 @@ import (
 
 const (
 	maxPulls = 128
+	// maxGapPulls bounds the pulls of one member's unordered bundles.
+	maxGapPulls = maxPulls / 4
 	// A peer that takes three times its usual delay is passed over for the next.
 	minHedge, maxHedge = 20 * time.Millisecond, 2 * time.Second
 	// retryRound is the pause after every peer has been tried.
@@ -36,7 +39,8 @@ func (h *holder) observe(delay time.Duration) { h.delay += (delay - h.delay) / 4
 // pull is the search for one bundle.
 type pull struct {
 	ref     batch.Ref
-	needed  bool // ordered, so the search never ends
+	needed  bool          // ordered, so the search never ends
+	member  wire.MemberID // of its stream, if it is not
 	untried []*holder
 	asked   *holder
 	askedAt time.Time
@@ -48,11 +52,14 @@ type puller struct {
 	cfg     *Config
 	holders []*holder
 	pulls   map[batch.Ref]*pull
-	arrived func(*batch.Bundle) bool
+	gaps    []int // pulls of unordered bundles, by member
+	arrived func(*batch.Bundle)
+	// sought has the keys of pulls, for connections to read.
+	sought sync.Map
 }
 
-func newPuller(cfg *Config, arrived func(*batch.Bundle) bool) *puller {
-	p := &puller{cfg: cfg, pulls: map[batch.Ref]*pull{}, arrived: arrived}
+func newPuller(cfg *Config, arrived func(*batch.Bundle)) *puller {
+	p := &puller{cfg: cfg, pulls: map[batch.Ref]*pull{}, gaps: make([]int, cfg.Trust.Cluster().Size()), arrived: arrived}
 	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
 		if id == cfg.Self {
 			continue
@@ -71,15 +78,17 @@ func (p *puller) need(ref batch.Ref) {
 }
 
 // offer asks each of the peers that report an unordered bundle once.
-func (p *puller) offer(ref batch.Ref, from []wire.MemberID) {
-	if p.pulls[ref] == nil && len(p.pulls) < maxPulls {
+func (p *puller) offer(member wire.MemberID, ref batch.Ref, from []wire.MemberID) {
+	if p.pulls[ref] == nil && p.gaps[member] < maxGapPulls {
 		untried := slices.DeleteFunc(slices.Clone(p.holders), func(h *holder) bool { return !slices.Contains(from, h.id) })
-		p.start(&pull{ref: ref, untried: untried})
+		p.gaps[member]++
+		p.start(&pull{ref: ref, member: member, untried: untried})
 	}
 }
 
 func (p *puller) start(pl *pull) {
 	p.pulls[pl.ref] = pl
+	p.sought.Store(pl.ref, nil)
 	p.ask(pl)
 }
 
@@ -87,6 +96,10 @@ func (p *puller) cancel(ref batch.Ref) {
 	if pl := p.pulls[ref]; pl != nil {
 		pl.timer.Stop()
 		delete(p.pulls, ref)
+		p.sought.Delete(ref)
+		if !pl.needed {
+			p.gaps[pl.member]--
+		}
 	}
 }
 
@@ -95,7 +108,7 @@ func (p *puller) ask(pl *pull) {
 	pl.untried = slices.DeleteFunc(pl.untried, func(h *holder) bool { return h.link.Conn() == nil || h.owed >= maxAsked })
 	if len(pl.untried) == 0 {
 		pl.timer = p.cfg.Loop.After(retryRound, func() {
-			delete(p.pulls, pl.ref)
+			p.cancel(pl.ref)
 			if pl.needed {
 				p.need(pl.ref)
 			}
@@ -123,7 +136,7 @@ func (p *puller) open(h *holder, c transport.Conn) transport.Handler {
 				return nil, err
 			}
 			var b *batch.Bundle
-			if len(body) > 0 {
+			if _, sought := p.sought.Load(ref); sought && len(body) > 0 {
 				if b, err = openBundle(p.cfg.Trust.Cluster(), body); err != nil {
 					return nil, err
 				} else if b.Ref != ref {

@@ -82,13 +82,17 @@ func (rs *relays) open(c transport.Conn) transport.Handler {
 	rs.limitConns(r.member)
 	return transport.Handler{
 		Receive: transport.Decoding(func(m *wire.ToIntake, body []byte) (func(), error) {
+			// Charges are posted apart from the step, which does not run if the connection is closed first.
 			if len(body) == 0 {
+				rs.cfg.Loop.Post(func() { share.waste(0) })
 				return func() { rs.subscribe(r, wire.StreamID(m.Stream)) }, nil
 			}
 			b, err := openBundle(rs.cfg.Trust.Cluster(), body)
 			if err != nil {
-				return func() { share.punish(); c.Close() }, nil //nolint:nilerr // the step closes it, and charges for the check
+				rs.cfg.Loop.Post(share.punish)
+				return nil, err
 			}
+			rs.cfg.Loop.Post(func() { share.spend(b) })
 			return func() { rs.receive(r, b) }, nil
 		}),
 		Closed: func(error) {
@@ -114,7 +118,6 @@ func (rs *relays) limitConns(member wire.MemberID) {
 }
 
 func (rs *relays) subscribe(r *relayConn, id wire.StreamID) {
-	rs.shares.of[r.member].waste(0)
 	r.stream, r.started, r.next = id, false, 0
 	rs.sendStatus(r)
 }
@@ -142,7 +145,6 @@ func (rs *relays) receive(r *relayConn, b *batch.Bundle) {
 		share.waste(len(b.Bytes))
 		return
 	}
-	share.spend(b)
 	r.heard = rs.cfg.Loop.Now()
 	repeat := b.Number < r.next
 	r.dropped = r.dropped || b.Number > r.next
@@ -183,11 +185,16 @@ func (rs *relays) throttleMember(member wire.MemberID) {
 	rs.shares.of[member].valve.SetFull(rs.writer.queue.Bytes(member) > maxUnwritten)
 }
 
-// fit holds a relay while its stream is past the window. It does so only if the stream
-// can move on unaided, and the relay owes no ordered bundle, which would be pulled.
+// pastWindow reports whether a stream has more than its share in flight, and can move on unaided.
+func (rs *relays) pastWindow(s *stream) bool {
+	return rs.window.exceeded(s.ID) && (s.Next > rs.executed[s.ID] || s.slots[s.Next] != nil)
+}
+
+// fit holds a relay while its stream is past the window, unless it owes an ordered bundle,
+// which would be pulled.
 func (rs *relays) fit(r *relayConn) {
 	s := rs.stream(r)
-	past := s != nil && rs.window.exceeded(s.ID) && r.next >= s.Next && (s.Next > rs.executed[s.ID] || s.slots[s.Next] != nil)
+	past := s != nil && rs.pastWindow(s) && r.next >= s.Next
 	if past != r.past {
 		r.past = past
 		r.Hold(r.shut)
@@ -230,6 +237,7 @@ func (rs *relays) sendStatus(r *relayConn) {
 func (rs *relays) takeStatus(r *relayConn) *wire.StreamStatus {
 	status := &wire.StreamStatus{
 		Executed: rs.executed[r.stream], Pace: int64(rs.shares.of[r.member].pace), Shortage: int64(rs.cfg.Shortage()),
+		Streams: rs.streams.count(r.member),
 	}
 	if s := rs.stream(r); s == nil {
 		status.Closed = r.stream != 0 && rs.streams.view.Closed(r.stream)

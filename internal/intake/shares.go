@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/relay"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -28,7 +29,7 @@ const (
 	abandonRate = 1 << 20
 )
 
-// share is one member's part of the signature budget, spent by its relays.
+// share is one member's part of the signature budget, spent by its relays and by pulls of their bundles.
 type share struct {
 	valve     *fair.Valve
 	checks    *rate.Limiter
@@ -106,8 +107,8 @@ func (ss *shares) tick() {
 	}
 	for i, pace := range paces(ss.budget(), busy) {
 		ss.of[i].pace = pace
-		// The slack covers bundles' own signatures, and producers that have just come.
-		ss.of[i].checks.SetLimitAt(now, rate.Limit(busy[i]/pace.Seconds()+ss.budget()/4))
+		// The spare part covers bundles' own signatures, guests, and producers that have just come.
+		ss.of[i].checks.SetLimitAt(now, rate.Limit(busy[i]/pace.Seconds()+ss.budget()/relay.SpareParts))
 	}
 }
 

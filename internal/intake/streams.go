@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -41,6 +42,7 @@ type stream struct {
 	slots    map[uint64]*held
 	gap      uint64 // the first number that it lacked at gapSince
 	gapSince time.Time
+	largest  int // bytes of a bundle that was pulled to fill a gap
 }
 
 // missing returns the first unordered number that this broker lacks.
@@ -201,6 +203,11 @@ func (ss *streams) admit(b *batch.Bundle) bool {
 	ss.unordered[s.Member] += h.size()
 	ss.writer.add(h)
 	return true
+}
+
+// count returns how many streams a member has open.
+func (ss *streams) count(member wire.MemberID) uint32 {
+	return uint32(quorum.Count(ss.ids, func(id wire.StreamID) bool { return ss.open[id].Member == member }))
 }
 
 // owner returns the member that a stream's writes are charged to.

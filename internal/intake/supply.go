@@ -41,14 +41,12 @@ func (s *supplier) open(c transport.Conn) transport.Handler {
 		s.conn.Close()
 	}
 	s.conn, s.asks = c, nil
-	s.meter.Add(c)
-	return transport.Handler{
+	return s.meter.Handle(c, askCost, transport.Handler{
 		Receive: transport.Decoding(func(m *wire.Pull, _ []byte) (func(), error) {
 			_, err := pulledRef(m)
 			return func() { s.ask(c, m) }, err
 		}),
-		Closed: func(error) { s.meter.Remove(c) },
-	}
+	})
 }
 
 func (s *supplier) ask(c transport.Conn, m *wire.Pull) {
@@ -90,5 +88,5 @@ func (s *supplier) read(c transport.Conn, m *wire.Pull, ref batch.Ref) {
 
 func (s *supplier) answer(c transport.Conn, m *wire.Pull, bytes []byte) {
 	transport.Send(c, m, bytes)
-	s.meter.Charge(askCost + len(bytes))
+	s.meter.Charge(len(bytes))
 }

@@ -18,7 +18,7 @@ import (
 )
 
 func start(t *testing.T) *brokertest.Cluster {
-	return brokertest.Start(t, identitytest.New(7, 1).Cheap(), 1)
+	return brokertest.StartCounted(t, identitytest.New(7, 1), 1)
 }
 
 // impersonate replaces a broker by a process that does nothing but greet relays.

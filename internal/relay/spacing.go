@@ -79,7 +79,7 @@ func (r *Relay) paceOf(p *producerConn) time.Duration {
 		pace = max(pace, time.Duration(p.member.newcomers)*spacingPerNewcomer)
 	}
 	if !p.member.own {
-		pace = max(pace, time.Duration(len(p.member.producers))*time.Second/guestBatches)
+		pace = max(pace, p.member.guestPace())
 	}
 	return pace
 }

@@ -266,6 +266,7 @@ type StreamStatus struct {
 	Resend        *uint64                `protobuf:"varint,3,opt,name=resend,proto3,oneof" json:"resend,omitempty"` // the first of the bundles that it dropped or never got
 	Pace          int64                  `protobuf:"varint,4,opt,name=pace,proto3" json:"pace,omitempty"`
 	Shortage      int64                  `protobuf:"varint,5,opt,name=shortage,proto3" json:"shortage,omitempty"` // the time between blocks that a want of processors calls for
+	Streams       uint32                 `protobuf:"varint,6,opt,name=streams,proto3" json:"streams,omitempty"`   // that the member has open, which share what it can spare for guests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +332,13 @@ func (x *StreamStatus) GetPace() int64 {
 func (x *StreamStatus) GetShortage() int64 {
 	if x != nil {
 		return x.Shortage
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetStreams() uint32 {
+	if x != nil {
+		return x.Streams
 	}
 	return 0
 }
@@ -417,13 +425,14 @@ const file_append_proto_rawDesc = "" +
 	"\rBundleOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\"\n" +
-	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\x9a\x01\n" +
+	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xb4\x01\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x1a\n" +
 	"\bexecuted\x18\x02 \x01(\x04R\bexecuted\x12\x1b\n" +
 	"\x06resend\x18\x03 \x01(\x04H\x00R\x06resend\x88\x01\x01\x12\x12\n" +
 	"\x04pace\x18\x04 \x01(\x03R\x04pace\x12\x1a\n" +
-	"\bshortage\x18\x05 \x01(\x03R\bshortageB\t\n" +
+	"\bshortage\x18\x05 \x01(\x03R\bshortage\x12\x18\n" +
+	"\astreams\x18\x06 \x01(\rR\astreamsB\t\n" +
 	"\a_resend\"J\n" +
 	"\x04Pull\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +

@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Guests are other members' producers. Brokers charge all that a relay sends to its
+// own member, so guests get only what that member can spare.
+const (
+	// SpareParts divides the cluster's budget of signatures into what each member may spend
+	// beyond its share.
+	SpareParts = 4
+	// A member's window is the bytes that it may have here without a result.
+	minGuestWindow     = 256 << 10
+	restingGuestWindow = 2 << 20
+	maxGuestWindow     = windowBytes / 2
+	// windowsPerSecond makes the window a rate too. One batch can be many times the least window.
+	windowsPerSecond = 10
+)
+
+// member is all of one member's producers at this relay.
+type member struct {
+	own            bool
+	valve          *fair.Valve
+	batches, bytes *rate.Limiter // as guests
+	producers      []*producerConn
+	newcomers      int
+	outstanding    int // bytes in the stream
+	window         int
+	paused         bool
+}
+
+func newMember(l loop.Loop, own bool, batches rate.Limit) *member {
+	return &member{
+		own: own, valve: fair.NewValve(l), window: restingGuestWindow,
+		batches: rate.NewLimiter(batches, 1+int(batches/2)),
+		bytes:   rate.NewLimiter(windowsPerSecond*restingGuestWindow, restingGuestWindow),
+	}
+}
+
+// guestBatches returns how many batches a second one member's guests may send, when the host
+// has so many streams. Then f members at all of its relays take half of what it can spare,
+// which leaves room for a bundle's own signature beside each batch.
+func guestBatches(c *identity.Cluster, streams uint32) rate.Limit {
+	return rate.Limit(c.Config.GetSettings().GetBatchesPerSecond()) / rate.Limit(2*SpareParts*c.Faulty()*int(streams))
+}
+
+func (m *member) charge(batches, bytes int) {
+	if !m.own {
+		m.valve.Charge(m.batches, batches)
+		m.valve.Charge(m.bytes, bytes)
+	}
+}
+
+// adjust narrows a guest's window while bundles are slow to be ordered, and otherwise widens it as needed.
+func (m *member) adjust(now time.Time, congested bool, batches rate.Limit) {
+	switch {
+	case congested:
+		m.window = max(m.window*3/4, minGuestWindow)
+	case m.window < restingGuestWindow || m.outstanding > m.window/2 || m.bytes.TokensAt(now) < 0:
+		m.window = min(m.window*5/4, maxGuestWindow)
+	}
+	m.bytes.SetLimitAt(now, rate.Limit(windowsPerSecond*m.window))
+	m.batches.SetLimitAt(now, batches)
+	m.batches.SetBurstAt(now, 1+int(batches/2))
+}
+
+// guestPace is the time between one guest's batches that leaves half of its member's allowance unused.
+func (m *member) guestPace() time.Duration {
+	return time.Duration(2 * float64(len(m.producers)) / float64(m.batches.Limit()) * float64(time.Second))
+}
+
+// admitGuests pauses the guests whose windows are full, and reports whether any batch may be sent.
+func (r *Relay) admitGuests() bool {
+	// A cluster that is slow for everyone raises the host's bytes too, and so its guests'.
+	host := r.members[r.Client.Credential.Member].outstanding
+	for id, m := range r.members {
+		m.paused = !m.own && m.outstanding > max(m.window, host/2)
+		r.waiting.Pause(wire.MemberID(id), m.paused)
+	}
+	return r.waiting.Len() > 0
+}
