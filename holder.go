@@ -183,8 +183,21 @@ func (l *HeldLane) Wanted() bool { return l.wanted.Load() }
 
 // Commit starts to commit every event below an offset, but none that the stream has yet
 // to receive. Committed shows when that is done.
-func (l *HeldLane) Commit(offset uint64) {
+func (l *HeldLane) Commit(offset uint64) { l.CommitPast(offset, nil, "") }
+
+// Gap is the offsets [From, To) of events that were passed over.
+type Gap struct{ From, To uint64 }
+
+// CommitPast is Commit for a caller that passed over some events. Those below the offset
+// are listed as rejected, with the reason. The gaps must be in order.
+func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
 	l.client.loop.Post(func() {
+		for _, gap := range gaps {
+			l.core.Finish(min(gap.From, offset))
+			for range min(gap.To, offset) - min(max(gap.From, l.core.Next()), gap.To, offset) {
+				l.core.Reject(reason)
+			}
+		}
 		l.core.Finish(offset)
 		l.core.Hurry()
 	})

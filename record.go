@@ -22,6 +22,8 @@ type Record struct {
 	Headers    []Header
 	// Member is the name of the member whose producer signed the event.
 	Member string
+	// Session is that producer's, as [Producer.Session] gives it.
+	Session uint64
 	// Timestamp is what the producer said. Appended is the time of the block that
 	// ordered the event, which no f brokers can set.
 	Timestamp, Appended time.Time
@@ -34,7 +36,7 @@ func newRecords(c *identity.Cluster, laneNumber uint32, first uint64, events []f
 		records[i] = Record{
 			Lane: int(laneNumber), Offset: first + uint64(i),
 			Key: key, Value: value, Headers: slices.Collect(e.Event.Headers()),
-			Member:    c.Member(e.Origin.Member).GetName(),
+			Member: c.Member(e.Origin.Member).GetName(), Session: uint64(e.Origin.Producer),
 			Timestamp: time.Unix(0, e.Event.Timestamp()), Appended: time.Unix(0, e.Origin.Time),
 		}
 	}
