@@ -20,7 +20,8 @@ func list(t *testing.T, args ...string) []string {
 
 func TestNothingThatShipsLinksTheLab(t *testing.T) {
 	for _, dependency := range list(t, "-deps", ".", "./cmd/tallylog") {
-		if strings.HasPrefix(dependency, module+"internal/lab") || strings.Contains(dependency, "nats-io") {
+		forTests := []string{module + "internal/lab", "nats-io", "IBM/sarama", "segmentio/kafka-go"}
+		if slices.ContainsFunc(forTests, func(name string) bool { return strings.Contains(dependency, name) }) {
 			t.Errorf("the product links %s", dependency)
 		}
 	}

@@ -23,8 +23,8 @@ func (a *app) kafka() *cobra.Command {
 		Short: "Let Kafka clients produce and consume, through a verifying gateway",
 		Long: `Let Kafka clients produce and consume, through a verifying gateway.
 
-Whoever reaches the gateway acts as the profile's member, so it listens on loopback,
-and elsewhere only with mutual TLS. It prints a line that starts with "ready".`,
+Its clients act as the profile's member. So it admits only programs of its own user, on
+loopback, unless it is given files for mutual TLS. It prints a line that starts with "ready".`,
 		Example: `  tallylog kafka --listen 127.0.0.1:9092 &
   echo 'acct-1:pay 10' | kcat -b 127.0.0.1:9092 -P -t payments -K : -X partitioner=murmur2_random
   kcat -b 127.0.0.1:9092 -G settlement payments`,

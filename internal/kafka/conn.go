@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tallyway/tallylog/internal/kafka/account"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 )
 
@@ -81,19 +81,20 @@ func (g *Gateway) serve(ctx context.Context, socket net.Conn) {
 	c.answerRequests(hangUp)
 }
 
-// greet learns who the client is, and where it should find the gateway.
+// greet admits the client, and learns who it is and where it should find the gateway.
 func (c *conn) greet() error {
+	ctx, cancel := context.WithTimeout(c.link, transferTimeout)
+	defer cancel()
 	c.origin, _, _ = net.SplitHostPort(c.socket.RemoteAddr().String())
 	reached, _ := parseAddress(c.socket.LocalAddr().String())
-	if secure, ok := c.socket.(*tls.Conn); ok {
-		ctx, cancel := context.WithTimeout(c.link, transferTimeout)
-		defer cancel()
+	if secure, ok := c.socket.(secureConn); ok {
 		if err := secure.HandshakeContext(ctx); err != nil {
 			return err
 		}
-		state := secure.ConnectionState()
-		c.origin += " " + state.PeerCertificates[0].Subject.String()
-		reached.host = cmp.Or(state.ServerName, reached.host)
+		c.origin += " " + secure.ConnectionState().PeerCertificates[0].Subject.String()
+		reached.host = secure.hostFor(reached.host)
+	} else if err := account.Check(ctx, c.socket); err != nil {
+		return err
 	}
 	c.self = cmp.Or(c.advertised, reached)
 	return nil

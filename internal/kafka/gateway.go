@@ -2,7 +2,7 @@
 // uses the public client toward the cluster. To a Kafka client it is a cluster of one
 // broker. Each family of requests has a file.
 //
-// Whoever reaches the listener acts as the member, so callers get it from Listen.
+// Whoever is let in acts as the member, so callers get the listener from Listen.
 package kafka
 
 import (

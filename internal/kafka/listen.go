@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/config"
 )
@@ -21,7 +22,11 @@ func Listen(address string, files TLSFiles) (net.Listener, error) {
 		if err != nil {
 			return nil, err
 		}
-		return tls.Listen("tcp", address, secure)
+		listener, err := tls.Listen("tcp", address, secure)
+		if err != nil {
+			return nil, err
+		}
+		return secureListener{listener, secure.Certificates[0].Leaf}, nil
 	}
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
@@ -53,6 +58,40 @@ func (f TLSFiles) load() (*tls.Config, error) {
 		Certificates: []tls.Certificate{own}, ClientCAs: pool,
 		ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS13,
 	}, nil
+}
+
+// secureListener's connections know the gateway's certificate.
+type secureListener struct {
+	net.Listener
+	own *x509.Certificate
+}
+
+type secureConn struct {
+	*tls.Conn
+	own *x509.Certificate
+}
+
+func (l secureListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return secureConn{socket.(*tls.Conn), l.own}, nil
+}
+
+// hostFor returns the host to advertise to a client that reached an IP address. It must
+// be one that the certificate names, or the client could not dial it.
+func (c secureConn) hostFor(ip string) string {
+	if named := c.ConnectionState().ServerName; named != "" || c.own.VerifyHostname(ip) == nil {
+		return cmp.Or(named, ip)
+	}
+	// Java names a host only if it has a dot, so this one had none.
+	for _, name := range c.own.DNSNames {
+		if !strings.Contains(name, ".") && (name != "localhost" || net.ParseIP(ip).IsLoopback()) {
+			return name
+		}
+	}
+	return ip
 }
 
 // address is as Kafka's answers give it.

@@ -34,9 +34,12 @@ func TestOnlyLoopbackWorksWithoutTLS(t *testing.T) {
 }
 
 // selfSigned returns the files of a certificate that is its own CA.
-func selfSigned(t *testing.T) (kafka.TLSFiles, tls.Certificate) {
+func selfSigned(t *testing.T, names ...string) (kafka.TLSFiles, tls.Certificate) {
 	public, private, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), DNSNames: names}
+	if len(names) == 0 {
+		template.IPAddresses = []net.IP{net.IPv4(127, 0, 0, 1)}
+	}
 	write := func(kind string, der []byte) string {
 		path := filepath.Join(t.TempDir(), "file.pem")
 		must(0, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600))(t)
@@ -62,6 +65,20 @@ func TestTLSAdmitsOnlyCertifiedClients(t *testing.T) {
 	certified := r.franz(kgo.DialTLSConfig(&tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}}))
 	must(0, certified.ProduceSync(t.Context(), kgo.StringRecord("a")).FirstErr())(t)
 	r.wantStored("a")
+}
+
+// Java sends no server name for a host with no dot.
+func TestTLSAdvertisesAHostThatTheCertificateNames(t *testing.T) {
+	t.Parallel()
+	files, own := selfSigned(t, "*.bank.example", "gateway.bank.example", "gateway")
+	r := newRig(t, tallytest.Config{}, func(r *rig) { r.tls = files })
+	for sent, want := range map[string]string{"": "gateway", "gateway.bank.example": "gateway.bank.example"} {
+		w := r.dial("c")
+		w.Conn = tls.Client(w.Conn, &tls.Config{ServerName: sent, InsecureSkipVerify: true, Certificates: []tls.Certificate{own}})
+		if got := ask[*kmsg.MetadataResponse](w, &kmsg.MetadataRequest{Version: 12}).Brokers[0].Host; got != want {
+			t.Errorf("a client that named %q is told to dial %q, want %q", sent, got, want)
+		}
+	}
 }
 
 func TestTLSFilesSavedOnWindowsLoad(t *testing.T) {

@@ -44,35 +44,47 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 	if err := readProduce(q, body); err != nil {
 		return nil, err
 	}
+	if q.Acks == 0 {
+		return c.produceUnanswered(ctx, q), nil
+	}
 	c.spacing.begin()
 	began := time.Now()
 	deadline := began.Add(min(max(time.Duration(q.TimeoutMillis)*time.Millisecond, minProduceWait), c.Timeout))
-	r, acks := q.ResponseKind().(*kmsg.ProduceResponse), q.Acks
-	batches := c.startAppends(ctx, deadline, q, r)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	r, batches := c.startAppends(ctx, q)
 	// It waits apart from the connection's earlier answers, so as to time the appends alone.
 	took := make(chan time.Duration, 1)
 	go func() {
 		ctx, cancel := context.WithDeadline(c.link, deadline)
 		defer cancel()
 		for _, b := range batches {
-			if err := c.conclude(ctx, b); err != nil && acks == 0 && c.link.Err() == nil {
-				c.drop(err)
-			}
+			_ = c.conclude(ctx, b) // the answer has the error
 		}
 		took <- time.Since(began)
 	}()
 	return func(context.Context) kmsg.Response {
 		c.spacing.end(<-took)
-		if acks == 0 {
-			return nil
-		}
 		return r
 	}, nil
 }
 
-func (c call) startAppends(ctx context.Context, deadline time.Time, q *kmsg.ProduceRequest, r *kmsg.ProduceResponse) (batches []appending) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+// produceUnanswered is produce for acks=0. The client will not try again, so the gateway
+// waits out any outage, and reads no more from it meanwhile.
+func (c call) produceUnanswered(ctx context.Context, q *kmsg.ProduceRequest) func(context.Context) kmsg.Response {
+	_, batches := c.startAppends(ctx, q)
+	return func(context.Context) kmsg.Response {
+		for _, b := range batches {
+			if err := c.conclude(c.link, b); err != nil && c.link.Err() == nil {
+				c.drop(err)
+			}
+		}
+		return nil
+	}
+}
+
+func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg.ProduceResponse, batches []appending) {
+	r = q.ResponseKind().(*kmsg.ProduceResponse)
 	refusal := checkProduce(q)
 	if refusal == nil {
 		if refusal = c.producing.Acquire(ctx, 1); refusal == nil {
@@ -88,12 +100,12 @@ func (c call) startAppends(ctx context.Context, deadline time.Time, q *kmsg.Prod
 			answers[i].Partition = p.Partition
 			b := appending{answer: &answers[i], err: refusal}
 			if refusal == nil {
-				b.receipt, b.err = c.startAppend(ctx, &decoder, t.Topic, p)
+				b.receipt, b.err = c.startAppend(ctx, &decoder, t.Topic, p, q.Acks)
 			}
 			batches = append(batches, b)
 		}
 	}
-	return batches
+	return r, batches
 }
 
 func checkProduce(q *kmsg.ProduceRequest) error {
@@ -106,13 +118,18 @@ func checkProduce(q *kmsg.ProduceRequest) error {
 	return checkOffered(q)
 }
 
-func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name string, p kmsg.ProduceRequestTopicPartition) (appender.Receipt, error) {
+func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name string, p kmsg.ProduceRequestTopicPartition, acks int16) (appender.Receipt, error) {
 	t, err := c.catalog.lane(ctx, name, p.Partition)
 	if err != nil {
 		return appender.Receipt{}, err
 	}
 	batch, err := decoder.Decode(p.Records, name, int(p.Partition))
-	if err == nil && !c.AnyLane {
+	switch {
+	case err != nil || c.AnyLane:
+	case acks == 0 && batch.ProducerID < 0:
+		// The client would never hear of a refusal, nor does it hear of the lane.
+		moveToKeysLanes(batch.Events)
+	default:
 		err = checkKeys(batch.Events, t.lanes)
 	}
 	if err != nil {
@@ -121,11 +138,20 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 	return c.appender.Append(ctx, batch)
 }
 
+func moveToKeysLanes(events []tallylog.Event) {
+	for i := range events {
+		if events[i].Key != nil {
+			events[i].Lane = nil
+		}
+	}
+}
+
 func checkKeys(events []tallylog.Event, lanes int) error {
 	for i := range events {
 		if e := &events[i]; e.Key != nil && tallylog.LaneOfKey(e.Key, lanes) != *e.Lane {
 			return fmt.Errorf("a key of partition %d was sent to partition %d, which would break its order: "+
-				"set partitioner=murmur2_random (librdkafka, kcat), or use the Java client's default partitioner: %w",
+				"set partitioner=murmur2_random (librdkafka, kcat, confluent-kafka), sarama.NewMurmur2Partitioner (sarama) or "+
+				"kafka.Murmur2Balancer (kafka-go), or keep the default partitioner (Java, franz-go, KafkaJS, kafka-python): %w",
 				tallylog.LaneOfKey(e.Key, lanes), *e.Lane, kerr.InvalidRecord)
 		}
 	}

@@ -183,6 +183,7 @@ func TestBatchWithoutAcknowledgementOutlivesItsConnection(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	w, request := r.dial("p"), produceRequest(-1, 0, -1, "a")
 	request.Acks = 0
+	w.greet()
 	w.send(request)
 	must(0, w.Close())(t)
 	eventually(t, "it is stored", func() bool { return len(r.stored()) == 1 })

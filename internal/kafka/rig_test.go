@@ -145,6 +145,9 @@ func (r *rig) dial(clientID string) *wire {
 
 func (w *wire) send(request kmsg.Request) { must(w.Write(w.format.AppendRequest(nil, request, 1)))(w) }
 
+// greet does what every client does first.
+func (w *wire) greet() { ask[*kmsg.ApiVersionsResponse](w, &kmsg.ApiVersionsRequest{Version: 3}) }
+
 // frame returns the next answer, less its size.
 func (w *wire) frame() ([]byte, error) {
 	_ = w.SetReadDeadline(time.Now().Add(patience))

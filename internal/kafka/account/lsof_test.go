@@ -1,0 +1,39 @@
+//go:build kafkaclients
+
+package account
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+)
+
+func TestLsofFindsOnlyThisUsersSockets(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }()
+	users := map[int]bool{os.Geteuid(): true}
+	if os.Geteuid() == 0 {
+		users[54321] = false
+	}
+	for uid, want := range users {
+		_, port, _ := net.SplitHostPort(listener.Addr().String())
+		client := exec.CommandContext(t.Context(), "bash", "-c", "read </dev/tcp/127.0.0.1/"+port)
+		client.Dir, client.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(uid), Gid: uint32(os.Getegid()), NoSetGroups: true}}
+		if err := client.Start(); err != nil {
+			t.Fatal(err)
+		}
+		conn, err := listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := checkListed(t.Context(), "lsof", endOf(conn.RemoteAddr()), endOf(conn.LocalAddr())); (err == nil) != want {
+			t.Errorf("user %d got %v", uid, err)
+		}
+		_, _ = conn.Close(), client.Wait()
+	}
+}
