@@ -18,6 +18,7 @@ const (
 
 // job puts one checkpoint on disk.
 type job struct {
+	after uint64       // the height of the last block that must be synced first
 	write func() error // blocks
 	done  func()
 }
@@ -40,6 +41,7 @@ func startCheckpoints(cfg *Config, written func()) *checkpoints {
 
 func (cs *checkpoints) noteLatest() error {
 	latest := cs.cfg.Store.Latest()
+	cs.cfg.Checkpointed(latest)
 	return cs.hashes.own(latest.Height, latest.Hash[:])
 }
 
@@ -48,14 +50,15 @@ func (cs *checkpoints) backedUp() bool { return len(cs.unwritten) >= maxUnwritte
 // take queues a checkpoint of the block just executed.
 func (cs *checkpoints) take() {
 	snapshot, chapter := cs.cfg.Machine.Snapshot(), cs.cfg.Store.History.Cut()
-	cs.add(job{func() error {
+	cs.add(job{chapter.Height, func() error {
 		_, err := cs.cfg.Store.WriteCheckpoint(chapter, snapshot.Encode())
 		return err
 	}, func() {}})
 }
 
+// install waits for no block, so that a jump can free a vote log that is full.
 func (cs *checkpoints) install(snapshot *store.Snapshot, done func()) {
-	cs.add(job{func() error { return cs.cfg.Store.Install(snapshot) }, done})
+	cs.add(job{0, func() error { return cs.cfg.Store.Install(snapshot) }, done})
 }
 
 func (cs *checkpoints) add(j job) {
@@ -67,7 +70,7 @@ func (cs *checkpoints) add(j job) {
 func (cs *checkpoints) write() {
 	l, j := cs.cfg.Loop, cs.unwritten[0]
 	var err error
-	cs.cfg.Flush(func() {
+	cs.cfg.Flush(j.after, func() {
 		l.Post(func() { l.Go(func() { err = j.write() }, func() { cs.finish(j, err) }) })
 	})
 }
@@ -101,7 +104,7 @@ func (cs *checkpoints) finish(j job, err error) {
 func (cs *checkpoints) tend() {
 	st, stable := cs.cfg.Store, cs.hashes.stable()
 	kept := uint64(blocksKept)
-	if st.IsLow() {
+	if !st.MayKeepOldBlocks() {
 		kept = 0
 	}
 	cs.cfg.Stable(stable - min(stable, kept))

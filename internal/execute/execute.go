@@ -28,8 +28,11 @@ type Config struct {
 	Executed func(*state.Executed)
 	// Skipped gets the bundles of a block that an installed checkpoint covers.
 	Skipped func([]*batch.Bundle)
-	// Flush calls back, on any loop, once all blocks and bundles executed so far are written.
-	Flush func(done func())
+	// Flush calls back, on any loop, once the blocks up to a height, and all bundles
+	// executed so far, are written.
+	Flush func(height uint64, done func())
+	// Checkpointed gets the checkpoint that the broker starts from, and each that it writes.
+	Checkpointed func(store.Checkpoint)
 	// Behind says, again and again, that a checkpoint at or past height is the quickest way on.
 	Behind func(height uint64)
 	// Stable gets a height that no broker needs earlier blocks to start from.

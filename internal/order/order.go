@@ -178,11 +178,11 @@ func (o *Order) Install(state *control.State) {
 	})
 }
 
-// Flush calls done once every block decided so far is synced. A checkpoint must wait for
+// Flush calls done once the blocks decided up to a height are synced. A checkpoint must wait for
 // it: a broker that restarts above a block can no longer vote for it, so must be able to prove it.
-func (o *Order) Flush(done func()) {
+func (o *Order) Flush(height uint64, done func()) {
 	o.cfg.Loop.Post(func() {
-		o.log.afterSync(done)
+		o.log.afterDecision(height, done)
 		o.settle()
 	})
 }

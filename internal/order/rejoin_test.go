@@ -1,6 +1,7 @@
 package order_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -112,7 +113,7 @@ func TestOnlyBrokerWithACheckpointOfABlockCanProveIt(t *testing.T) {
 			b.PowerLoss()
 		}
 	}
-	first.order.Flush(func() { first.checkpoint = next })
+	first.order.Flush(math.MaxUint64, func() { first.checkpoint = next })
 	c.await(time.Second, "the flush", func() bool { return first.checkpoint == next })
 	first.PowerLoss()
 	c.start(c.brokers[:3]...)

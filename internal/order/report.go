@@ -64,11 +64,15 @@ func (o *Order) planReport() {
 	}
 }
 
-// Progress sets what later reports say of execution and checkpoints.
-func (o *Order) Progress(executed uint64, root proof.Hash, checkpoint store.Checkpoint) {
-	o.cfg.Loop.Post(func() {
-		o.reporter.executed, o.reporter.root, o.reporter.checkpoint = executed, root[:], checkpoint
-	})
+// Progress sets what later reports say of execution.
+func (o *Order) Progress(executed uint64, root proof.Hash) {
+	o.cfg.Loop.Post(func() { o.reporter.executed, o.reporter.root = executed, root[:] })
+}
+
+// Checkpointed sets what later reports say of checkpoints. It does not wait for a block
+// to be executed: there may be no room for one until the checkpoint is stable.
+func (o *Order) Checkpointed(checkpoint store.Checkpoint) {
+	o.cfg.Loop.Post(func() { o.reporter.checkpoint = checkpoint })
 }
 
 // signReport makes a new report, and counts it here.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/agree"
@@ -40,9 +41,18 @@ type voteLog struct {
 	hurried   bool
 	lastBlock proof.Hash
 
+	decided, durable uint64 // heights of the latest decisions added and synced
+	flushes          []flush
+
 	busy         bool
 	began, ended time.Time // of the latest sync
 	typical      time.Duration
+}
+
+// flush waits for the decision at a height to be synced.
+type flush struct {
+	height uint64
+	done   func()
 }
 
 // add queues a record. A skip names no height, so it is filed under the current one.
@@ -59,11 +69,26 @@ func (l *voteLog) add(m *agree.Message, current uint64) {
 		height = current
 	}
 	data := wire.Encode(w)
-	l.queue, l.bytes = append(l.queue, store.VoteRecord{Height: height, Data: data}), l.bytes+len(data)
+	record := store.VoteRecord{Height: height, Data: data, Decides: entry{claim: m.Claim(), record: w}.isDecision()}
+	if record.Decides {
+		l.decided = height
+	}
+	l.queue, l.bytes = append(l.queue, record), l.bytes+len(data)
 }
 
 // afterSync runs f, within a later flush, once all records added so far are durable.
 func (l *voteLog) afterSync(f func()) { l.waiting = append(l.waiting, f) }
+
+// afterDecision runs f once the decisions added so far, up to a height, are durable. Later
+// records do not hold it up: there may be no room for them until f has led to a checkpoint.
+func (l *voteLog) afterDecision(height uint64, f func()) {
+	if height = min(height, l.decided); height <= l.durable {
+		f()
+		return
+	}
+	l.flushes = append(l.flushes, flush{height, f})
+	l.hurry()
+}
 
 // hurry makes the next flush sync even if nothing waits for it.
 func (l *voteLog) hurry() { l.hurried = len(l.queue) > 0 }
@@ -80,29 +105,56 @@ func (l *voteLog) flush() {
 		l.release(waiting)
 		return
 	}
-	l.write(records, waiting)
+	l.write(records, len(records), waiting)
 }
 
-// write leaves busy set until the records are durable, so nothing is sent meanwhile.
-func (l *voteLog) write(records []store.VoteRecord, waiting []func()) {
+// write appends the first count records, and then the rest. It leaves busy set until all
+// are durable, so nothing is sent meanwhile.
+func (l *voteLog) write(records []store.VoteRecord, count int, waiting []func()) {
 	var err error
-	l.loop.Go(func() { err = l.votes.Append(records) }, func() {
+	l.loop.Go(func() { err = l.votes.Append(records[:count]) }, func() {
 		switch {
 		case errors.Is(err, store.ErrFull):
-			l.logger.Error("the disk has no room for votes; free some space")
-			l.loop.After(fullRetry, func() {
-				l.began = l.loop.Now()
-				l.write(records, waiting)
-			})
+			l.writeLess(records, count, waiting)
 		case err != nil:
 			l.fatal(fmt.Errorf("storing votes: %w", err))
+		case count < len(records):
+			l.noteDurable(records[:count])
+			l.write(records[count:], len(records)-count, waiting)
 		default:
 			l.typical = l.faded()
 			l.ended = l.loop.Now()
 			l.typical += (l.ended.Sub(l.began) - l.typical) / 8
+			l.noteDurable(records)
 			l.release(waiting)
 		}
 	})
+}
+
+// writeLess tries the records up to the first decision by themselves, or else waits for room.
+func (l *voteLog) writeLess(records []store.VoteRecord, tried int, waiting []func()) {
+	if first := slices.IndexFunc(records[:tried-1], func(r store.VoteRecord) bool { return r.Decides }); first >= 0 {
+		l.write(records, first+1, waiting)
+		return
+	}
+	l.logger.Error("the disk has no room for votes; free some space")
+	l.loop.After(fullRetry, func() {
+		l.began = l.loop.Now()
+		l.write(records, len(records), waiting)
+	})
+}
+
+func (l *voteLog) noteDurable(records []store.VoteRecord) {
+	for _, r := range records {
+		if r.Decides {
+			l.durable = r.Height
+		}
+	}
+	for len(l.flushes) > 0 && l.flushes[0].height <= l.durable {
+		done := l.flushes[0].done
+		l.flushes = l.flushes[1:]
+		done()
+	}
 }
 
 func (l *voteLog) release(waiting []func()) {

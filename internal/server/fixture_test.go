@@ -114,7 +114,7 @@ func writeFixture(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(string(dir), contentsFile), []byte(c.contents()), 0o600))
 	c.stop()
 
-	for _, ballast := range glob(t, string(dir), "*/data/ballast") {
+	for _, ballast := range glob(t, string(dir), "*/data/ballast*") {
 		check(t, os.Remove(ballast))
 	}
 	var packed bytes.Buffer

@@ -27,6 +27,8 @@ const (
 	// Vote logs hold whole blocks until a checkpoint, so those count too. An idle cluster
 	// still makes blocks, so fewer bytes than this never cause one.
 	minBlockBytes = 1 << 20
+	// MaxBlockBytesPerCheckpoint always cause one, so that votes need a reserve of known size.
+	MaxBlockBytesPerCheckpoint = 24 << 20
 	// maxMarks bounds the checkpoints that the floor may later move to. Each holds every
 	// lane's end, and history is dropped in steps of about 2/maxMarks of what is kept.
 	maxMarks = 48
@@ -69,7 +71,7 @@ func (r *retention) due(env group.Env, groups *group.Groups) bool {
 	bytes, age := r.bytes-r.latest.GetBytes(), retentionClock(env)-r.latest.GetTime()
 	return bytes >= settings.GetCheckpointBytes() ||
 		bytes > settings.GetCheckpointBytes()/busyShare && age >= int64(busyPeriod) ||
-		r.blockBytes >= max(settings.GetCheckpointBytes(), minBlockBytes) ||
+		r.blockBytes >= min(max(settings.GetCheckpointBytes(), minBlockBytes), MaxBlockBytesPerCheckpoint) ||
 		r.entries >= checkpointEntries ||
 		env.Height-r.latest.GetHeight() >= checkpointBlocks ||
 		age >= period ||

@@ -61,15 +61,6 @@ type Store struct {
 	scrub         scrubber
 }
 
-// Tend makes the next files ready, so that no append waits for one, and keeps the
-// reserve of space. A broker must stop if it fails.
-func (s *Store) Tend() error {
-	used, _ := s.Bundles.Bytes()
-	// The ballast must last until the next checkpoint: its chapter, and the votes up to it.
-	ballast := used/16 + 2*s.Votes.Bytes()
-	return errors.Join(s.Votes.Tend(), s.Bundles.Tend(), s.reserve.tend(ballast, s.Bundles.Shed))
-}
-
 // Create lays out the folder of a broker in a new cluster. It is the only way to get
 // a vote log that may be trusted without a rejoin, and refuses a folder in use.
 func Create(folder disk.FS, cluster proof.Hash, member wire.MemberID) error {
@@ -105,7 +96,7 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store, err
 	if err := s.Bundles.Resync(); err != nil {
 		return nil, err
 	}
-	if s.Votes, err = votelog.Open(s.reserve, names); err != nil {
+	if s.Votes, err = votelog.Open(s.reserve.votes, names); err != nil {
 		return nil, err
 	}
 	if !readable {
@@ -123,7 +114,7 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store, err
 
 // load reads all but the vote log. It changes no file.
 func load(folder disk.FS, names []string) (*Store, error) {
-	s := &Store{reserve: &reserve{FS: folder}}
+	s := &Store{reserve: newReserve(folder)}
 	s.shelf = newShelf(s.reserve, names)
 	stored, summary, err := s.findCheckpoints(names)
 	if err != nil {

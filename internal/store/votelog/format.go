@@ -17,6 +17,9 @@ import (
 // Once a frame is synced, a seal is written after it, unsynced, for the next frame
 // to overwrite. Any frame or seal thus proves that all lower numbers were synced:
 // a bad frame before one is damage, and a bad frame before none is a torn tail.
+//
+// Frames may be missing up to the one with the latest decision. Blocks lost there can be
+// had from peers, and the broker never votes at those heights again.
 const (
 	headerSize     = 25
 	recordOverhead = 12
@@ -29,6 +32,9 @@ var le = binary.LittleEndian
 type Record struct {
 	Height uint64
 	Data   []byte
+	// Decides says that the record proves its height decided, so that no vote at or below
+	// that height matters any more. It is not stored.
+	Decides bool
 }
 
 type header struct {
@@ -64,7 +70,7 @@ func decode(body []byte) (h header, records []Record, ok bool) {
 			return header{}, nil, false
 		}
 		end := recordOverhead + int(le.Uint32(rest[8:]))
-		records = append(records, Record{le.Uint64(rest), rest[recordOverhead:end:end]})
+		records = append(records, Record{Height: le.Uint64(rest), Data: rest[recordOverhead:end:end]})
 		rest = rest[end:]
 	}
 	return h, records, true

@@ -4,6 +4,7 @@
 package votelog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,9 +21,11 @@ import (
 const MarkName = "must-rejoin"
 
 const (
-	minSegment  = 256 << 10
-	maxSegment  = 16 << 20
-	stopSpacing = 128 << 10
+	minSegment = 256 << 10
+	maxSegment = 4 << 20
+	// Votes get an eighth of a small disk, and whole files are freed, so that must hold many.
+	fewestSegments = 128
+	stopSpacing    = 128 << 10
 )
 
 // Log is safe for concurrent use. Its calls block.
@@ -33,7 +36,7 @@ type Log struct {
 
 	appending sync.Mutex
 	next      uint64 // sequence number
-	wholeFrom uint64
+	wholeFrom uint64 // as in the last synced frame
 	failed    error
 
 	mu        sync.Mutex // never held during a disk call
@@ -95,49 +98,89 @@ func (l *Log) Append(records []Record) error {
 }
 
 func (l *Log) append(records []Record, body []byte) error {
-	tail, expired := l.survey()
+	l.releaseExpired()
+	tail, expired, top := l.survey()
+	h := header{sequence: l.next, wholeFrom: l.wholeFrom}
 	if len(expired) > 0 {
-		l.wholeFrom = max(l.wholeFrom, expired[len(expired)-1].lastSequence+1)
+		h.wholeFrom = max(h.wholeFrom, expired[len(expired)-1].lastSequence+1)
 	}
-	if need := int64(2*sealSize + len(body)); tail.closed || tail.end+need > tail.Size {
-		seg, err := l.series.Advance(need)
-		if disk.IsFull(err) {
-			return disk.ErrFull
-		} else if err != nil {
+	// A broker that fetches lost blocks again writes decisions below its latest votes.
+	if slices.ContainsFunc(records, func(r Record) bool { return r.Decides && r.Height >= top }) {
+		h.wholeFrom = h.sequence
+	}
+	need := int64(2*sealSize + len(body))
+	fresh := tail.closed || tail.end+need > tail.Size
+	if fresh {
+		seg, err := l.advance(need)
+		if err != nil {
 			return err
 		}
 		tail = file{Segment: seg}
 	}
-	h := header{sequence: l.next, wholeFrom: l.wholeFrom, newestSegment: l.series.Newest()}
+	h.newestSegment = l.series.Newest()
 	frame := tail.AppendFrame(make([]byte, 0, sealSize+len(body)), h.encode(), body)
 	if err := l.write(tail, frame, h); err != nil {
 		return err
 	}
 	tail.note(l.next, records, tail.end+int64(len(frame)))
-	l.next++
+	l.next, l.wholeFrom = l.next+1, h.wholeFrom
 
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	// Only now does a synced frame say that the expired files may be missing.
-	for _, f := range expired {
-		l.series.Release(f.Number)
+	if fresh {
+		l.files = append(l.files, tail)
+		l.releaseUnused()
 	}
-	l.files = slices.DeleteFunc(l.files[len(expired):], func(f file) bool { return f.Number == tail.Number })
-	l.files = append(l.files, tail)
+	l.files[len(l.files)-1] = tail
+	l.mu.Unlock()
+	l.releaseExpired()
 	return nil
 }
 
-// survey returns the last file, and the first files that Trim has made needless.
-func (l *Log) survey() (tail file, expired []file) {
+// advance removes released files for room, if none is large enough to be used again.
+func (l *Log) advance(need int64) (segment.Segment, error) {
+	for {
+		seg, err := l.series.Advance(need)
+		if !disk.IsFull(err) {
+			return seg, err
+		}
+		if shed, err := l.series.Shed(); err != nil || !shed {
+			return seg, cmp.Or(err, disk.ErrFull)
+		}
+	}
+}
+
+// survey returns the last file, the first files that Trim has made needless, and the highest height.
+func (l *Log) survey() (tail file, expired []file, top uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, f := range l.files {
-		tail = f
+		tail, top = f, max(top, f.topHeight)
 		if i == len(expired) && i < len(l.files)-1 && f.topHeight < l.trimBelow {
 			expired = append(expired, f)
 		}
 	}
-	return tail, expired
+	return tail, expired, top
+}
+
+// releaseExpired gives up the needless files that a synced frame says may be missing.
+// It needs no room, so a log that has filled its disk can still be trimmed.
+func (l *Log) releaseExpired() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.files) > 1 && l.files[0].topHeight < l.trimBelow && l.files[0].lastSequence < l.wholeFrom {
+		l.series.Release(l.files[0].Number)
+		l.files = l.files[1:]
+	}
+}
+
+// releaseUnused gives up the files that were made ready, and then passed over as too small.
+func (l *Log) releaseUnused() {
+	for _, seg := range l.series.All() {
+		_, used := slices.BinarySearchFunc(l.files, seg.Number, func(f file, number uint64) int { return cmp.Compare(f.Number, number) })
+		if !used {
+			l.series.Release(seg.Number) // which spares those after the tail
+		}
+	}
 }
 
 func (l *Log) write(tail file, frame []byte, h header) error {
@@ -208,11 +251,12 @@ func (l *Log) Trim(below uint64) {
 // Tend makes the next file ready, so that Append need not.
 func (l *Log) Tend() error { return l.series.Tend() }
 
-// Bytes returns the size of the log's files. It does not block.
-func (l *Log) Bytes() int64 {
-	used, released := l.series.Bytes()
-	return used + released
-}
+// Shed removes one released file, and reports whether there was one.
+func (l *Log) Shed() (bool, error) { return l.series.Shed() }
+
+// Bytes returns the size of the files in use, and of those that wait to be used again.
+// It does not block.
+func (l *Log) Bytes() (used, released int64) { return l.series.Bytes() }
 
 // MustRejoin reports whether the log may lack votes that were sent. It does not block.
 func (l *Log) MustRejoin() bool { return l.marked.Load() }

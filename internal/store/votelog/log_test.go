@@ -38,7 +38,7 @@ func create(t *testing.T, d *simhost.Disk) *Log {
 }
 
 func vote(height uint64, size int) []Record {
-	return []Record{{height, bytes.Repeat([]byte{byte(height)}, size)}}
+	return []Record{{Height: height, Data: bytes.Repeat([]byte{byte(height)}, size)}}
 }
 
 func heights(t *testing.T, l *Log, from uint64) (found []uint64) {

@@ -9,20 +9,33 @@ import (
 
 // Create starts the log of a broker that has never voted, in a folder that has none.
 func Create(folder disk.FS) error {
-	return newLog(folder, nil).Append(nil)
+	l, err := newLog(folder, nil)
+	if err != nil {
+		return err
+	}
+	return l.Append(nil)
 }
 
-func newLog(folder disk.FS, names []string) *Log {
-	cfg := segment.Config{FS: folder, Kind: "votes", MinSize: minSegment, MaxSize: maxSegment, Shape: segment.Prewrite}
+func newLog(folder disk.FS, names []string) (*Log, error) {
+	_, diskSize, err := folder.Space()
+	if err != nil {
+		return nil, err
+	}
+	largest := min(max(disk.RoundUp(diskSize/fewestSegments), minSegment), maxSegment)
+	cfg := segment.Config{FS: folder, Kind: "votes", MinSize: minSegment, MaxSize: largest, Shape: segment.Prewrite}
 	l := &Log{fs: folder, series: segment.Open(cfg, names), next: 1, wholeFrom: 1}
 	l.marked.Store(slices.Contains(names, MarkName))
-	return l
+	return l, nil
 }
 
 // Open reads the log among a folder's names. It drops a torn tail, and sets the
-// must-rejoin mark if there is no log, or any sign that synced frames were lost.
+// must-rejoin mark if there is no log, or any sign that synced frames were lost
+// since the latest decision.
 func Open(folder disk.FS, names []string) (*Log, error) {
-	l := newLog(folder, names)
+	l, err := newLog(folder, names)
+	if err != nil {
+		return nil, err
+	}
 	lost, err := l.load()
 	if err != nil {
 		return nil, err
@@ -33,7 +46,7 @@ func Open(folder disk.FS, names []string) (*Log, error) {
 		}
 		l.wholeFrom = l.next
 	}
-	if tail, _ := l.survey(); tail.Number > 0 {
+	if tail, _, _ := l.survey(); tail.Number > 0 {
 		if err := disk.Resync(folder, tail.Name(), disk.Cached, tail.lastStart, tail.end); err != nil {
 			return nil, err
 		}
@@ -49,7 +62,10 @@ type Condition struct {
 
 // Check reads the log among a folder's names, and changes nothing.
 func Check(folder disk.FS, names []string) (c Condition, err error) {
-	l := newLog(folder, names)
+	l, err := newLog(folder, names)
+	if err != nil {
+		return c, err
+	}
 	c.Marked = l.MustRejoin()
 	c.Lost, err = l.load()
 	for _, f := range l.files {
