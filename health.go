@@ -24,9 +24,10 @@ const (
 // ProblemKind is a stable name for scripts.
 type ProblemKind string
 
-// The first three are the cluster's, and the rest one broker's.
+// The first four are the cluster's, and the rest one broker's.
 const (
 	ProblemQuorum      ProblemKind = "quorum"
+	ProblemRecovery    ProblemKind = "recovery"
 	ProblemLeader      ProblemKind = "leader"
 	ProblemRetention   ProblemKind = "retention"
 	ProblemLied        ProblemKind = "lied"
@@ -112,10 +113,28 @@ func (s *Status) clusterProblems() []Problem {
 	case s.Leader == nil:
 		add(ProblemLeader, "the brokers do not agree on a leader")
 	}
+	if advice := s.recoveryAdvice(); advice != "" {
+		add(ProblemRecovery, "%s", advice)
+	}
 	for _, group := range s.HeldBy {
 		add(ProblemRetention, "group %s keeps expired events on the disks: run its workers, or delete it", group)
 	}
 	return problems
+}
+
+// recoveryAdvice says what to do if brokers wait to rejoin and too few others are there to let them.
+func (s *Status) recoveryAdvice() string {
+	marked := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.MustRejoin })
+	down := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.State == Unreachable })
+	others := len(s.Brokers) - marked - down
+	if marked == 0 || others >= s.Quorum {
+		return ""
+	}
+	what := fmt.Sprintf("the disks of %d of the brokers are new or restored, and their return takes %d others, of which %d answer", marked, s.Quorum, others)
+	if others+down >= s.Quorum {
+		return what + ": start those that are down or, if they cannot run, see tallylog recover --help"
+	}
+	return what + ": leave every broker and data folder as it is, and run tallylog recover plan"
 }
 
 func (s *Status) complain(kind ProblemKind, member, format string, args ...any) {

@@ -32,7 +32,7 @@ func TestSimulatedCodeDoesNotReachTheMachine(t *testing.T) {
 	cores := []string{"agree", "control", "state", "group", "quorum"}
 	parts := []string{
 		"answer", "broker", "client", "evidence", "execute", "fair", "feed", "fetch", "front", "intake", "order",
-		"presence", "producer", "query", "relay", "repair", "worker",
+		"presence", "producer", "query", "recovery", "relay", "repair", "worker",
 	}
 	for _, name := range slices.Concat(cores, parts) {
 		banned := []string{"os", "net", "crypto/rand", "context"}

@@ -54,6 +54,8 @@ type BrokerStatus struct {
 	State   BrokerState `json:"state"`
 	// Problem is why it is unreachable, or what it is recovering from.
 	Problem string `json:"problem,omitempty"`
+	// MustRejoin says that its disk is new, restored or damaged, so that it votes only once a quorum lets it.
+	MustRejoin bool `json:"must_rejoin"`
 	// Lied is not the broker's own word: there is signed evidence, which ProveLie fetches.
 	Lied bool `json:"lied"`
 	// Sound says that it votes, keeps up, has room and has not lied, as far as can be told.
@@ -155,7 +157,7 @@ func newBrokerStatus(cluster *identity.Cluster, id int, a *wire.BrokerStatus) Br
 	b.DiskLow, b.DiskFullIn = a.DiskLow, nanoseconds(a.DiskFullIn)
 	b.MissingBlocks, b.Scrubbed, b.ScrubPasses = a.MissingBlocks, a.Scrubbed, a.ScrubPasses
 	b.SyncTime, b.CertificateExpires = nanoseconds(a.SyncTime), time.Unix(0, a.CertificateExpires).UTC()
-	b.Uptime = nanoseconds(a.Uptime)
+	b.Uptime, b.MustRejoin = nanoseconds(a.Uptime), a.MustRejoin && b.State == Recovering
 	b.RoundTrip, b.ClockAhead = nanoseconds(a.RoundTrip), nanoseconds(a.ClockAhead)
 	for peer := range cluster.Size() {
 		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == peer }); i >= 0 && peer != id {

@@ -109,7 +109,7 @@ func (c *Core) takeChange(m *Message) {
 	switch {
 	case !v.NamesBlock():
 		c.count(c.changes, &Message{Vote: v})
-	case m.certifies(Write, c.height) && m.Certificate.Block == v.Block && m.Certificate.Term == v.LockTerm:
+	case c.locks(m) && m.Certificate.Block == v.Block && m.Certificate.Term == v.LockTerm:
 		c.count(c.changes, m)
 	}
 }
@@ -148,7 +148,7 @@ func (c *Core) justified(p *Message) bool {
 	if term == c.base {
 		return p.Block.Term == term
 	}
-	again := p.certifies(Write, c.height) && p.Certificate.Term < term
+	again := c.locks(p) && p.Certificate.Term < term
 	if !again && p.Block.Term != term {
 		return false
 	}

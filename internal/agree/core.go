@@ -51,9 +51,12 @@ type Core struct {
 	base   uint64 // the term of the last block, and so of this height's first round
 	term   uint64
 
+	floor   uint64 // the first term that counts, after a Resume
+	resumed uint64 // the height of that
+
 	changes, writes, accepts tally
 	proposal                 *Message   // of the latest round that had a good one
-	lock                     *Message   // the record of the latest ACCEPT cast at this height
+	lock                     *Message   // the record of the latest ACCEPT cast at this height, or a Resume's lock
 	cast                     []*Message // own votes of the latest round voted in, as sent
 }
 
@@ -132,7 +135,7 @@ func (c *Core) Take() Output {
 
 // Stage returns how far the core has come.
 func (c *Core) Stage() Stage {
-	return Stage{Height: c.height, Term: c.term, Locked: c.lock != nil && c.lock.Vote.Term == c.term}
+	return Stage{Height: c.height, Term: c.term, Locked: c.lock != nil && c.lock.Certificate.Term == c.term}
 }
 
 // Leader returns the leader of the current term.
@@ -152,7 +155,7 @@ func (c *Core) Step(m *Message) {
 		c.skipTerms(m.Certificate)
 	case claim.Kind == Complaint:
 		c.takeComplaint(m.Vote)
-	case claim.Height != c.height:
+	case claim.Height != c.height || claim.Term < max(c.base, c.floor): // a liar may have kept what a recovery gave up
 		return
 	case m.Vote == nil:
 		if m.certifies(Accept, c.height) {
@@ -200,7 +203,7 @@ func (c *Core) decide(accepted *Certificate, block *Block) {
 // mayCast is the rule that keeps a broker from voting twice or in a round that it left.
 func (c *Core) mayCast(kind wire.Vote_Kind) bool {
 	next := Claim{Kind: kind, Height: c.height, Term: c.term}
-	return c.Voting() && (len(c.cast) == 0 || next.Compare(c.cast[len(c.cast)-1].Vote.Claim) > 0)
+	return c.Voting() && c.term >= c.floor && (len(c.cast) == 0 || next.Compare(c.cast[len(c.cast)-1].Vote.Claim) > 0)
 }
 
 // vote signs a claim in the current round, and has it stored with its grounds and sent.

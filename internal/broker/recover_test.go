@@ -29,7 +29,11 @@ type loaded struct {
 }
 
 func startLoaded(t *testing.T, n int, settings *wire.Settings) *loaded {
-	keys := identitytest.New(n, 1, func(c *wire.Cluster) { c.Groups, c.Settings = nil, settings })
+	return startLoadedWith(t, n, func(c *wire.Cluster) { c.Settings = settings })
+}
+
+func startLoadedWith(t *testing.T, n int, edit func(*wire.Cluster)) *loaded {
+	keys := identitytest.New(n, 1, func(c *wire.Cluster) { c.Groups = nil }, edit)
 	l := &loaded{Cluster: brokertest.Start(t, keys.Cheap(), 1), t: t}
 	core, _ := l.Client(0, identity.Producer)
 	producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { l.producer = p })

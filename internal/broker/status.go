@@ -25,6 +25,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 	}
 	known := cmp.Or(health, &order.Health{})
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)
+	status.MustRejoin = known.MustRejoin && !voting
 	if o := b.outlook.Load(); o != nil {
 		status.DiskFullIn = int64(o.fullIn(usage, b.cfg.Trust.Cluster().Config.GetSettings()))
 		for _, g := range o.latest.Groups {

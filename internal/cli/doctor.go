@@ -22,8 +22,8 @@ func (a *app) doctor() *cobra.Command {
 	var folder string
 	cmd := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check links, relays, clocks, certificates and sync speed",
-		Long: `Check links, relays, clocks, certificates and sync speed, and exit with 1 if any check fails.
+		Short: "Check the quorum, links, relays, clocks, certificates and sync speed",
+		Long: `Check the quorum, links, relays, clocks, certificates and sync speed, and exit with 1 if any check fails.
 
 It needs no quorum. What is shown for a broker is that broker's own word, so confirm
 a dead link at its other end. With --disk it needs no cluster: it times synced writes
@@ -89,7 +89,7 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 }
 
 func examine(status tallylog.Status) []checkup {
-	var all []checkup
+	all := []checkup{checkQuorum(status)}
 	var slowest time.Duration
 	for _, b := range status.Brokers {
 		reach := checkup{Check: "reach", Subject: b.Member, Found: b.Problem}

@@ -31,6 +31,18 @@ func (c checkup) passes(ok bool, fix string) checkup {
 	return c
 }
 
+// checkQuorum fails whenever writes cannot go on, however well each broker's machine does.
+func checkQuorum(status tallylog.Status) checkup {
+	c := checkup{Check: "quorum", Subject: "(cluster)", Found: fmt.Sprintf("%d brokers are sound, and writes need %d", status.Spare+status.Quorum, status.Quorum)}
+	fix := "tallylog status says what each broker lacks"
+	for _, p := range status.Problems {
+		if p.Kind == tallylog.ProblemRecovery {
+			fix = p.Text
+		}
+	}
+	return c.passes(status.Spare >= 0, fix)
+}
+
 // checkLinks leaves out the brokers that are down for all, which have a row of their own.
 func checkLinks(status tallylog.Status, b tallylog.BrokerStatus) checkup {
 	var faults []string

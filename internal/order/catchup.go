@@ -96,7 +96,7 @@ func (o *Order) tendCatchUp() {
 	}
 	height := o.height()
 	cannotHelp := quorum.Count(o.peers, func(p *peer) bool { return p.gone == height || p.checkpoint > height+checkpointLead })
-	if cannotHelp >= o.state.Cluster().Witnesses() && now >= c.nextCall {
+	if (cannotHelp >= o.state.Cluster().Witnesses() || o.awaitsCheckpoint()) && now >= c.nextCall {
 		c.nextCall = now + behindPeriod
 		o.cfg.Behind(height)
 	}

@@ -56,7 +56,7 @@ func TestACensorIsReplacedByBrokersThatAreAlwaysAStepBehind(t *testing.T) {
 	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
 		// Broker 1's word stands for that of an honest peer whom the liar serves first.
 		if ping := frame.GetPing(); ping != nil && from <= 1 {
-			ping.Height += 8
+			ping.Height += 15
 		}
 	}
 	c.RunFor(200 * time.Millisecond)

@@ -30,6 +30,8 @@ type rejoin struct {
 	next    time.Duration // when to ask again
 	lost    bool          // the log may lack votes that were sent
 	marking bool          // a write of the must-rejoin mark is under way
+
+	resumption *Resumption // that waits for this broker to catch up
 }
 
 func (o *Order) beginRejoin() {
@@ -40,9 +42,13 @@ func (o *Order) beginRejoin() {
 	}
 }
 
+// hasRejoined is false for a marked broker that votes by leave of a recovery plan.
+func (o *Order) hasRejoined() bool { return o.voting && !o.rejoin.lost }
+
 func (o *Order) tendRejoin() {
+	o.tendResumption()
 	switch {
-	case o.voting:
+	case o.hasRejoined():
 	case o.mayTrustLog():
 		o.startVoting("the others cannot decide without it, and its vote log is intact")
 	case o.clock.now() >= o.rejoin.next && quorum.Count(o.peers, o.isLive) >= o.state.Cluster().Quorum():
@@ -69,10 +75,12 @@ func (o *Order) askToRejoin() {
 
 func (o *Order) noteRejoins(decided *control.Decided) {
 	for _, r := range decided.Rejoined {
-		if o.voting || o.rejoin.nonce == nil || !bytes.Equal(r.Body.GetNonce(), o.rejoin.nonce) {
+		if o.hasRejoined() || o.rejoin.nonce == nil || !bytes.Equal(r.Body.GetNonce(), o.rejoin.nonce) {
 			continue
 		}
-		o.startVoting("its rejoin was ordered")
+		if !o.voting {
+			o.startVoting("its rejoin was ordered")
+		}
 		// The log is whole again once it shows that all its lost heights are decided.
 		o.rejoin.lost = false
 		o.log.afterSync(o.storeMark)

@@ -92,6 +92,9 @@ func (r *Repair) Behind(height uint64) {
 	r.cfg.Loop.Post(func() { r.transfer.start(height) })
 }
 
+// Proven names a checkpoint that a recovery plan proves, so that one holder is enough.
+func (r *Repair) Proven(offer store.Offer) { r.cfg.Loop.Post(func() { r.transfer.proven = offer }) }
+
 // Installed gives the streams of a checkpoint that the broker has jumped to. Call it
 // once the writes of the bundles behind them are over.
 func (r *Repair) Installed(streams control.Streams) {

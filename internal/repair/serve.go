@@ -102,7 +102,7 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 	case wire.RepairAsk_OFFER:
 		offer := &wire.CheckpointOffer{Settled: st.Settled()}
 		for _, o := range st.Offers() {
-			offer.Checkpoints = append(offer.Checkpoints, &wire.OfferedCheckpoint{Height: o.Height, Hash: o.Hash[:], Size: o.Size})
+			offer.Checkpoints = append(offer.Checkpoints, o.Wire())
 		}
 		r.head.Offer = s.cfg.Notary.Sign(DomainOffer, offer)
 		changes := s.cfg.MembersChanges()

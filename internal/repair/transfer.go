@@ -25,6 +25,7 @@ type transfer struct {
 	peers  []*peer
 	keeper *keeper
 	busy   bool
+	proven store.Offer // by a recovery plan
 }
 
 // poll collects offers. A checkpoint is proved by f+1 of them, since one is honest. To
@@ -35,6 +36,7 @@ type transfer struct {
 type poll struct {
 	cluster *identity.Cluster
 	need    uint64
+	proven  store.Offer
 	claims  []uint64 // of each peer heard, the height that it says is settled
 	offered []*candidate
 }
@@ -49,7 +51,7 @@ func (t *transfer) start(need uint64) {
 		return
 	}
 	t.busy = true
-	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need}, len(t.peers)
+	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need, proven: t.proven}, len(t.peers)
 	for _, from := range t.peers {
 		t.askOffer(from, func(offer *wire.Signed) {
 			p.add(from, offer) // a late answer may still spare the fetching of chapters
@@ -113,12 +115,13 @@ func (p *poll) count(from *peer, offer store.Offer) {
 	p.offered = append(p.offered, &candidate{offer, []*peer{from}})
 }
 
-// settled returns a height that an honest peer has said is settled.
+// settled returns a height that an honest peer has said is settled, or that of a recovery
+// plan's checkpoint: too few peers may be left to say which older chapters have expired.
 func (p *poll) settled() uint64 {
 	if len(p.claims) < p.cluster.Witnesses() {
-		return 0
+		return p.proven.Height
 	}
-	return quorum.Reached(p.cluster.Witnesses(), p.claims)
+	return max(p.proven.Height, quorum.Reached(p.cluster.Witnesses(), p.claims))
 }
 
 // best returns the highest proven checkpoint that is settled, or if none is, the highest.
@@ -133,7 +136,7 @@ func (p *poll) best() *candidate {
 
 func (p *poll) highest(limit uint64) (best *candidate) {
 	for _, c := range p.offered {
-		if c.Height <= limit && len(c.holders) >= p.cluster.Witnesses() && (best == nil || c.Height > best.Height) {
+		if c.Height <= limit && (len(c.holders) >= p.cluster.Witnesses() || c.Offer == p.proven) && (best == nil || c.Height > best.Height) {
 			best = c
 		}
 	}

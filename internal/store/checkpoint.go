@@ -44,6 +44,11 @@ type Offer struct {
 	Size uint64 // of Snapshot.Bytes
 }
 
+// Wire returns the offer as it is sent.
+func (o Offer) Wire() *wire.OfferedCheckpoint {
+	return &wire.OfferedCheckpoint{Height: o.Height, Hash: o.Hash[:], Size: o.Size}
+}
+
 // mark is a written checkpoint, and the hash of the chapter that ends there.
 type mark struct {
 	Offer

@@ -345,6 +345,7 @@ type BrokerStatus struct {
 	DiskFullIn         int64                  `protobuf:"varint,36,opt,name=disk_full_in,json=diskFullIn,proto3" json:"disk_full_in,omitempty"` // 0 if it is not filling
 	HeldBy             []string               `protobuf:"bytes,37,rep,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`                // the groups that keep retention from removing history
 	Uptime             int64                  `protobuf:"varint,38,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	MustRejoin         bool                   `protobuf:"varint,18,opt,name=must_rejoin,json=mustRejoin,proto3" json:"must_rejoin,omitempty"` // it cannot vote until others order its rejoin
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -564,6 +565,13 @@ func (x *BrokerStatus) GetUptime() int64 {
 	return 0
 }
 
+func (x *BrokerStatus) GetMustRejoin() bool {
+	if x != nil {
+		return x.MustRejoin
+	}
+	return false
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -658,7 +666,7 @@ const file_front_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
 	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\x9d\a\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xbe\a\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -690,7 +698,9 @@ const file_front_proto_rawDesc = "" +
 	"\fdisk_full_in\x18$ \x01(\x03R\n" +
 	"diskFullIn\x12\x17\n" +
 	"\aheld_by\x18% \x03(\tR\x06heldBy\x12\x16\n" +
-	"\x06uptime\x18& \x01(\x03R\x06uptime\x12\x1d\n" +
+	"\x06uptime\x18& \x01(\x03R\x06uptime\x12\x1f\n" +
+	"\vmust_rejoin\x18\x12 \x01(\bR\n" +
+	"mustRejoin\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +

@@ -33,6 +33,8 @@ var faults = []fault{
 	{"kill-leader", killLeader},
 	{"reconfigure", reconfigure},
 	{"stolen-keys", stealKeys},
+	{"restart-under-liar", restartUnderLiar},
+	{"disaster", disaster},
 
 	{"power-loss-mid-write", onBroker(func(b *brokerNode, _ time.Duration) { b.Disk.PowerLossAt(1 + b.run.rand.IntN(12)) })},
 	{"power-loss-after-vote", onBroker(func(b *brokerNode, _ time.Duration) { b.dieAfterVote = true })},

@@ -1,0 +1,14 @@
+package broker
+
+import (
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/recovery"
+)
+
+// serveRecovery lets admins bring back a cluster that has lost more than f disks.
+func (b *Broker) serveRecovery(l loop.Loop) {
+	recovery.Serve(recovery.Config{
+		Loop: l, Network: b.cfg.Network, Trust: b.cfg.Trust, Notary: b.cfg.Notary,
+		Order: b.order, Store: b.store, Executed: b.executed.Load, Proven: b.repair.Proven,
+	})
+}

@@ -1,0 +1,182 @@
+package broker_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/recovery"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func (l *loaded) wipe(ids ...wire.MemberID) {
+	for _, id := range ids {
+		l.Nodes[id].Machine.Disk.Wipe()
+	}
+	for _, id := range ids {
+		l.Restart(id)
+	}
+	l.RunFor(2 * time.Second)
+}
+
+// plan gathers a plan, and has the admins of the first so many members sign its file one after another.
+func (l *loaded) plan(signers int) *recovery.Plan {
+	l.t.Helper()
+	admin, _ := l.Client(0, identity.Admin)
+	var plan *recovery.Plan
+	recovery.Gather(admin, l.Keys.Cluster, time.Second, func(p *recovery.Plan, _ []error, err error) {
+		if plan = p; err != nil {
+			l.t.Fatal(err)
+		}
+	})
+	l.Await("there is a plan", 5*time.Second, func() bool { return plan != nil })
+	for member := range wire.MemberID(signers) {
+		var err error
+		if plan, err = recovery.ParseFile(l.Keys.Cluster, plan.File()); err == nil {
+			err = plan.Sign(l.Keys.Credential(member, identity.Admin), l.Now())
+		}
+		if err != nil {
+			l.t.Fatal(err)
+		}
+	}
+	return plan
+}
+
+func (l *loaded) apply(plan *recovery.Plan) (refusals []error) {
+	l.t.Helper()
+	admin, _ := l.Client(1, identity.Admin)
+	recovery.Deliver(admin, plan, time.Second, func(all []error) { refusals = all })
+	l.Await("the brokers answer", 5*time.Second, func() bool { return refusals != nil })
+	return refusals
+}
+
+func (l *loaded) expectRecovered(ids ...wire.MemberID) {
+	l.t.Helper()
+	l.Await("every broker votes", 20*time.Second, l.AllVoting)
+	if l.acked++; !l.append(2000, 20*time.Second) {
+		l.t.Fatal("nothing is acknowledged after the recovery")
+	}
+	l.appendMany(20, 2000)
+	for _, id := range ids {
+		if names, err := l.Nodes[id].Disk.List(); err != nil || slices.Contains(names, "must-rejoin") {
+			l.t.Errorf("broker %d is still marked (error %v)", id, err)
+		}
+	}
+	l.expectWhole(int(ids[0]))
+}
+
+func TestThreeLostDisksAreRecoveredFromUnderEitherRules(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []uint32{0, 2} {
+		l := startLoadedWith(t, 7, func(c *wire.Cluster) { c.Settings, c.Rules = keepAll(), rules })
+		l.appendMany(30, 2000)
+		l.wipe(0, 3, 6)
+		if s := l.status(3); !s.MustRejoin || s.State == wire.BrokerStatus_VOTING {
+			t.Fatalf("a wiped broker is %v", s)
+		}
+		plan := l.plan(5)
+		if got := plan.Marked(); !slices.Equal(got, []wire.MemberID{0, 3, 6}) || plan.LiarsToLose() != 2 || len(plan.Executed()) < 4 {
+			t.Errorf("marked %v, executed %v, and a loss takes %d liars", got, plan.Executed(), plan.LiarsToLose())
+		}
+		l.apply(plan)
+		l.expectRecovered(0, 3, 6)
+	}
+}
+
+func TestMarkedBackupsAreRecoveredFromWithAMemberOutOfReach(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 7, keepAll())
+	l.appendMany(10, 2000)
+	var backups []simhost.Snapshot
+	for _, n := range l.Nodes[:3] {
+		backups = append(backups, n.Machine.Disk.Snapshot())
+	}
+	l.appendMany(30, 2000)
+	l.Nodes[6].Kill()
+	for id := range wire.MemberID(3) {
+		disk := l.Nodes[id].Machine.Disk
+		disk.Restore(backups[id])
+		folder, err := store.Open(disk.Mount(), l.Keys.Cluster.ID, id)
+		if err != nil || folder.Votes.SetMustRejoin(true) != nil {
+			t.Fatal("cannot mark the folder: ", err)
+		}
+		l.Restart(id)
+	}
+	l.RunFor(2 * time.Second)
+	plan := l.plan(5)
+	if !slices.Equal(plan.Unheard(), []wire.MemberID{6}) || plan.LiarsToLose() != 1 {
+		t.Errorf("unheard %v, and a loss takes %d liars", plan.Unheard(), plan.LiarsToLose())
+	}
+	l.apply(plan)
+	l.RunFor(time.Second)
+	l.Restart(6)
+	l.expectRecovered(1, 0, 2)
+}
+
+func TestEmptyDisksTakeAProvenCheckpointFromItsOnlyHolder(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, keepAll())
+	l.appendMany(30, 2000)
+	for l.status(3).Checkpoint < 2200 { // until the first blocks are gone
+		l.appendMany(20, 1)
+	}
+	l.RunFor(time.Second)
+	l.wipe(0, 1, 2)
+	if height := l.status(0).Height; height > 0 {
+		t.Fatalf("a wiped broker reached height %d by blocks alone", height)
+	}
+	plan := l.plan(3)
+	if plan.LiarsToLose() != 0 {
+		t.Errorf("three of four disks are lost, and the plan says that a loss takes %d liars", plan.LiarsToLose())
+	}
+	l.apply(plan)
+	l.expectRecovered(1, 0, 2)
+}
+
+func expectRefusal(t *testing.T, refusal error, want string) {
+	t.Helper()
+	if refusal == nil || !strings.Contains(refusal.Error(), want) {
+		t.Errorf("got the refusal %v, want one with %q", refusal, want)
+	}
+}
+
+func TestAPlanNeedsAQuorumOfAdminsAndServesOnlyOnce(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, keepAll())
+	l.appendMany(5, 2000)
+	l.wipe(0, 1)
+	expectRefusal(t, l.apply(l.plan(2))[0], "signatures of 2 members")
+
+	plan := l.plan(3)
+	l.wipe(0, 1)
+	expectRefusal(t, l.apply(plan)[0], "not for this run")
+	if l.RunFor(2 * time.Second); !l.status(0).MustRejoin || l.status(2).Height > plan.Statement.GetHeight() {
+		t.Fatalf("a plan for other runs moved the cluster: %v", l.status(0))
+	}
+
+	second := l.plan(3)
+	l.apply(second)
+	l.expectRecovered(0, 1)
+	l.wipe(0, 1)
+	expectRefusal(t, l.apply(second)[1], "not for this run")
+	l.apply(l.plan(3))
+	l.expectRecovered(0, 1)
+}
+
+func TestAPlanIsRefusedByAClusterThatHasMovedOn(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, keepAll())
+	l.Nodes[3].Kill()
+	l.wipe(0)
+	plan := l.plan(3)
+	l.Restart(3)
+	l.Await("every broker votes", 10*time.Second, l.AllVoting)
+	for _, refusal := range l.apply(plan)[:3] {
+		expectRefusal(t, refusal, "has decided blocks above")
+	}
+	l.appendMany(5, 10)
+}

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/recovery"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const rescueEvery = time.Second
+
+// disaster wipes, once a run, every disk but those of f+1 sound brokers. That is the most
+// that a recovery can make up for with no loss, so every promise must still hold.
+func disaster(r *run, lasts time.Duration) string {
+	// Gaps in the survivors' history could be filled only from the lost disks.
+	survivors := slices.DeleteFunc(slices.Clone(r.brokers), func(b *brokerNode) bool {
+		return b.character != sound || !b.alive() || b.broker.Status().MissingBlocks > 0 || b.broker.Status().DiskLow
+	})
+	keep := r.keys.Cluster.Witnesses()
+	if r.result.Fired["disaster"] > 0 || len(survivors) < keep {
+		return ""
+	}
+	r.rand.Shuffle(len(survivors), func(i, j int) { survivors[i], survivors[j] = survivors[j], survivors[i] })
+	survivors = survivors[:keep]
+	var names []string
+	wipe := func() {
+		for _, b := range r.brokers {
+			if !slices.Contains(survivors, b) {
+				b.Disk.Wipe()
+				b.keepDown(between(r.rand, time.Millisecond, lasts))
+			}
+		}
+	}
+	for _, b := range survivors {
+		names = append(names, b.Address)
+	}
+	if r.rand.IntN(2) == 0 {
+		wipe()
+	} else {
+		r.witness.onDecision = wipe // when the survivors may hold no more than a lock
+	}
+	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin)), survivors: survivors}).watch()
+	return "all but " + strings.Join(names, " ")
+}
+
+// rescuer plays the admins, who plan, sign and apply a recovery whenever the cluster stands still.
+type rescuer struct {
+	run       *run
+	admin     *client.Client
+	survivors []*brokerNode
+	signed    []*recovery.Plan
+}
+
+func (s *rescuer) watch() {
+	r := s.run
+	height := r.witness.height
+	s.admin.Loop.After(rescueEvery, func() {
+		s.admin.Trust.Set(r.exported.Cluster())
+		switch {
+		case r.witness.height == height:
+			recovery.Gather(s.admin, r.keys.Cluster, 4*rescueEvery, s.planned)
+		case len(s.signed) > 0 && !r.calm:
+			s.deliver(pick(r.rand, s.signed)) // anyone who has seen a plan can replay it
+		default:
+			s.watch()
+		}
+	})
+}
+
+func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
+	r := s.run
+	if err != nil || len(plan.Marked()) == 0 || slices.ContainsFunc(s.survivors, func(b *brokerNode) bool { return !slices.Contains(plan.Whole(), b.id) }) {
+		s.watch()
+		return
+	}
+	for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
+		if err := plan.Sign(r.keys.Credential(member, identity.Admin), s.admin.Loop.Wall()); err != nil {
+			r.violate(StaysUp, "signing a recovery plan: %v", err)
+		}
+	}
+	r.result.Fired["recovery-plan"]++
+	r.log.Warn("recovering", "height", plan.Statement.GetHeight(), "marked", plan.Marked(), "unheard", plan.Unheard(), "locked", plan.Statement.GetLock() != nil)
+	s.signed = append(s.signed, plan)
+	s.deliver(plan)
+}
+
+func (s *rescuer) deliver(plan *recovery.Plan) {
+	recovery.Deliver(s.admin, plan, 4*rescueEvery, func([]error) { s.watch() })
+}

@@ -1,0 +1,117 @@
+package order
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Resumption is the members' leave to vote above a block without an ordered rejoin.
+type Resumption struct {
+	*wire.RecoveryStatement
+	// Authorised returns nil if enough admins of that configuration signed the statement.
+	Authorised func(*identity.Cluster) error
+}
+
+// Account calls done with agreement's part of the broker's account, and with every change
+// of members that it has decided. The account is nil until the vote log is replayed.
+func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange)) {
+	o.cfg.Loop.Post(func() {
+		if o.rejoin.nonce == nil {
+			done(nil, nil)
+			return
+		}
+		account := &wire.RecoveryAccount{
+			Nonce: o.rejoin.nonce, Height: o.state.Height(), Whole: !o.rejoin.lost && o.height() >= o.rejoin.past.reached,
+		}
+		lock, skip := o.core.Proofs()
+		if lock != nil {
+			account.Lock = lock.Wire()
+		}
+		if skip != nil {
+			account.Skip = skip.Wire()
+		}
+		changes := o.state.MembersChanges()
+		var last answer
+		o.log.afterSync(func() {
+			o.cfg.Loop.Go(func() { last.read(o.cfg.Votes, account.Height) }, func() {
+				if len(last.decisions) > 0 {
+					account.Decision = last.decisions[0]
+				}
+				done(account, changes)
+			})
+		})
+		o.settle()
+	})
+}
+
+// Resume calls done with nil if the broker will act on r once it has caught up, or has done so.
+// It keeps r in memory alone: a statement names one run, which remembers all that it votes.
+func (o *Order) Resume(r Resumption, done func(error)) {
+	o.cfg.Loop.Post(func() {
+		nonces := r.GetNonces()
+		switch {
+		case o.rejoin.nonce == nil || int(o.self) >= len(nonces) || !bytes.Equal(nonces[o.self], o.rejoin.nonce):
+			done(errors.New("the plan is not for this run of the broker, which has started since or was not heard"))
+		case !o.hasPassed(r):
+			o.rejoin.resumption = &r
+			o.tendResumption()
+			o.settle()
+			done(nil)
+		case o.core.Stage().Term < r.GetTerm():
+			done(fmt.Errorf("the cluster has decided blocks above the plan's height %d", r.GetHeight()))
+		default:
+			done(nil)
+		}
+	})
+}
+
+// hasPassed reports whether an honest broker has decided a block above the statement's.
+func (o *Order) hasPassed(r Resumption) bool {
+	return max(o.height(), o.peersHeight()) > r.GetHeight()+1
+}
+
+func (o *Order) tendResumption() {
+	r := o.rejoin.resumption
+	switch {
+	case r == nil:
+	case o.hasPassed(*r):
+		o.rejoin.resumption = nil
+	case o.state.Height() == r.GetHeight() && o.height() >= o.rejoin.past.reached:
+		o.rejoin.resumption = nil
+		if err := o.resumeAbove(*r); err != nil {
+			o.cfg.Log.Error("cannot act on the recovery plan", "error", err)
+		}
+	}
+}
+
+// resumeAbove leaves the must-rejoin mark in place. The rejoin that the broker goes on asking for clears it.
+func (o *Order) resumeAbove(r Resumption) error {
+	// Only now is the configuration known with all its revocations.
+	if err := r.Authorised(o.state.Cluster()); err != nil {
+		return err
+	}
+	var lock *agree.Message
+	if r.GetLock() != nil {
+		m, err := o.open(o.state.Cluster(), r.GetLock())
+		if err != nil {
+			return fmt.Errorf("its locked block: %w", err)
+		}
+		lock = m.message
+	}
+	o.cfg.Log.Warn("the members' admins have let the cluster go on", "above", r.GetHeight(), "term", r.GetTerm())
+	o.core.Resume(r.GetTerm(), lock)
+	if !o.voting {
+		o.startVoting("a recovery plan lets it")
+	}
+	return nil
+}
+
+// awaitsCheckpoint reports whether a statement names a checkpoint that this broker has yet to reach.
+func (o *Order) awaitsCheckpoint() bool {
+	return o.rejoin.resumption != nil && o.rejoin.resumption.GetCheckpoint().GetHeight() >= o.height()
+}

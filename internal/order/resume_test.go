@@ -1,0 +1,101 @@
+package order_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/recovery"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// recover plans from the accounts of some brokers, and has them resume.
+func (c *cluster) recover(brokers ...*broker) *wire.RecoveryStatement {
+	var answers []*wire.RecoveryAnswer
+	for _, b := range brokers {
+		b.order.Account(func(account *wire.RecoveryAccount, changes []*wire.MembersChange) {
+			answers = append(answers, &wire.RecoveryAnswer{Account: c.keys.Notary(b.id).Sign(recovery.DomainAccount, account), Changes: changes})
+		})
+	}
+	c.await(time.Second, "accounts", func() bool { return len(answers) == len(brokers) })
+	plan, err := recovery.NewPlan(c.keys.Cluster, answers)
+	c.must(err)
+	for _, b := range brokers {
+		b.order.Resume(order.Resumption{RecoveryStatement: plan.Statement, Authorised: func(*identity.Cluster) error { return nil }}, c.must)
+	}
+	return plan.Statement
+}
+
+// withhold turns the frames of agreement that lose picks into harmless ones.
+func (c *cluster) withhold(lose func(from, to wire.MemberID, claim agree.Claim) bool) {
+	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+		if claim, err := agree.Peek(frame.GetAgreement()); err == nil && lose(from, to, claim) {
+			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+		}
+	}
+}
+
+// Brokers 0 to 2 decide a block and lose their disks. Only 3 and 4 have locked it, and
+// their CHANGEs never arrive, so the marked ones and the two that know nothing are the quorum.
+func TestRecoveryKeepsABlockThatOnlyLostBrokersKnewDecided(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	last := uint64(len(c.chain)) + 3
+	c.withhold(func(_, to wire.MemberID, claim agree.Claim) bool {
+		return claim.Height >= last && (to >= 5 || to >= 3 && claim.Kind == agree.Accept)
+	})
+	c.await(time.Second, "the last block", func() bool { return len(c.chain) == int(last) })
+	for _, b := range c.brokers[:3] {
+		b.Disk.Wipe()
+	}
+	c.withhold(func(from, _ wire.MemberID, claim agree.Claim) bool {
+		return claim.Height == last && (from == 3 || from == 4)
+	})
+	c.start(c.brokers[:3]...)
+	c.RunFor(3 * time.Second)
+	if s := c.recover(c.brokers...); s.Height != last-1 || s.Lock == nil {
+		t.Fatalf("the plan names height %d, want %d and a lock", s.Height, last-1)
+	}
+	c.awaitProgress(5*time.Second, c.brokers...) // which fails on a fork
+}
+
+// Brokers 5 and 6 lie. They decide blocks with 0 to 2, which then lose their disks, and show
+// those blocks only once the others have recovered without them.
+func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.Partition(c.brokers[3].Machine, c.brokers[4].Machine)
+	c.RunFor(300 * time.Millisecond)
+	liars, honest := c.brokers[5:], c.brokers[:5]
+	for _, b := range liars {
+		b.process.Kill()
+	}
+	for _, b := range c.brokers[:3] {
+		b.Disk.Wipe()
+	}
+	c.Heal()
+	c.start(c.brokers[:3]...)
+	c.RunFor(3 * time.Second)
+
+	// No new block is decided until the liars have shown theirs.
+	c.withhold(func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Kind == agree.Accept })
+	s := c.recover(honest...)
+	if int(s.Height)+5 > len(c.chain) {
+		t.Fatalf("the plan gives up only the blocks from %d to %d", s.Height, len(c.chain))
+	}
+	c.RunFor(100 * time.Millisecond)
+	c.start(liars...)
+	c.RunFor(2 * time.Second)
+	for _, b := range honest {
+		if b.height != s.Height {
+			t.Fatalf("broker %d went on from block %d to %d of the old history", b.id, s.Height, b.height)
+		}
+	}
+	for _, b := range liars {
+		b.process.Kill()
+	}
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(20*time.Second, honest...)
+}

@@ -1,0 +1,116 @@
+package recovery
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// maxAsk holds a statement with a full block, and maxAnswer an account with two.
+	maxAsk    = control.MaxBlockBytes + 1<<20
+	maxAnswer = 2*control.MaxBlockBytes + 4<<20
+	// A call may read and hash whole blocks, so each member gets few.
+	callsPerSecond, callBurst = 0.5, 8
+)
+
+// Channel carries one wire.RecoveryAsk up and one wire.RecoveryAnswer down.
+var Channel = transport.Channel{
+	Name: "tallylog/recovery/1", Callers: identity.Admin, Server: identity.Broker, Conns: 2,
+	Up:   transport.Limits{Head: maxAsk, Queue: 2 * maxAsk},
+	Down: transport.Limits{Head: maxAnswer, Queue: 2 * maxAnswer},
+}
+
+// Config is the broker that Serve answers for.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Notary  *identity.Notary
+	Order   *order.Order
+	Store   *store.Store
+	// Executed returns the height of the last executed block, from any goroutine.
+	Executed func() uint64
+	// Proven gets a checkpoint that the broker may fetch from any one peer.
+	Proven func(store.Offer)
+}
+
+// Serve gives admins the broker's account, and takes their signed statements.
+func Serve(cfg Config) {
+	meters := make([]fair.Meter, cfg.Trust.Cluster().Size())
+	for i := range meters {
+		meters[i] = fair.NewMeter(cfg.Loop, callsPerSecond, callBurst)
+	}
+	cfg.Network.Serve(cfg.Loop, Channel, func(conn transport.Conn) transport.Handler {
+		meter, asked := meters[conn.Peer().Member], false
+		meter.Add(conn)
+		meter.Charge(1) // now, so that hanging up does not dodge it
+		return transport.Handler{
+			Closed: func(error) { meter.Remove(conn) },
+			Receive: transport.Decoding(func(ask *wire.RecoveryAsk, _ []byte) (func(), error) {
+				if asked || len(ask.GetChallenge()) > identity.NonceSize {
+					return nil, errors.New("a second call, or too long a challenge")
+				}
+				asked = true
+				if ask.GetRecovery() == nil {
+					cfg.account(conn, ask.GetChallenge())
+				} else {
+					cfg.resume(conn, ask.GetRecovery())
+				}
+				return nil, nil
+			}),
+		}
+	})
+}
+
+func (cfg *Config) account(conn transport.Conn, challenge []byte) {
+	cfg.Order.Account(func(account *wire.RecoveryAccount, changes []*wire.MembersChange) {
+		if account == nil {
+			reply(conn, errors.New("it is still replaying its vote log"))
+			return
+		}
+		cfg.Loop.Post(func() {
+			account.Challenge, account.Clock, account.Executed = challenge, cfg.Loop.Wall().UnixNano(), cfg.Executed()
+			for _, o := range cfg.Store.Offers() {
+				account.Checkpoints = append(account.Checkpoints, o.Wire())
+			}
+			transport.Send(conn, &wire.RecoveryAnswer{Account: cfg.Notary.Sign(DomainAccount, account), Changes: changes})
+		})
+	})
+}
+
+func (cfg *Config) resume(conn transport.Conn, signed *wire.SignedRecovery) {
+	now, statement := cfg.Loop.Wall(), new(wire.RecoveryStatement)
+	authorised := func(c *identity.Cluster) error { return Authorised(c, signed, now) }
+	err := authorised(cfg.Trust.Cluster())
+	if err == nil {
+		err = wire.Decode(signed.GetStatement(), statement)
+	}
+	if err != nil {
+		reply(conn, err)
+		return
+	}
+	cfg.Order.Resume(order.Resumption{RecoveryStatement: statement, Authorised: authorised}, func(err error) {
+		c := statement.GetCheckpoint()
+		if hash, ok := proof.ToHash(c.GetHash()); ok && err == nil {
+			cfg.Proven(store.Offer{Checkpoint: store.Checkpoint{Height: c.GetHeight(), Hash: hash}, Size: c.GetSize()})
+		}
+		reply(conn, err)
+	})
+}
+
+func reply(conn transport.Conn, refusal error) {
+	answer := &wire.RecoveryAnswer{}
+	if refusal != nil {
+		answer.Refusal = refusal.Error()
+	}
+	transport.Send(conn, answer)
+}
