@@ -333,7 +333,7 @@ func franzConsume(j *journal, name string, options []kgo.Opt) (leave, kill func(
 
 func skipIfShort(t *testing.T) {
 	if testing.Short() {
-		t.Skip("seven brokers are slow under the race detector; the cooperative test stands for this one")
+		t.Skip("this is slow under the race detector, and a lighter test runs the same code")
 	}
 }
 

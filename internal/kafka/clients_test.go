@@ -1,12 +1,13 @@
 //go:build kafkaclients
 
-// These tests need kcat and node on PATH, and KafkaJS on NODE_PATH.
+// These tests need kcat and node on PATH, KafkaJS on NODE_PATH, and Debian's python3-confluent-kafka.
 
 package kafka_test
 
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -173,4 +174,36 @@ func TestKcatIsRefusedWithItsDefaultPartitioner(t *testing.T) {
 			t.Errorf("%s is stored in lane %d", e.Key, e.Lane)
 		}
 	}
+}
+
+// librdkafkaSender uses Python, since kcat does not say which record an offset is of.
+func librdkafkaSender(settings ...string) sender {
+	return func(r *rig, payments <-chan payment, report report) {
+		type outcome struct {
+			payment
+			Lane   int32
+			Offset int64
+			Error  string
+		}
+		cmd := exec.CommandContext(r.Context(), "/usr/bin/python3", append([]string{"testdata/librdkafka.py", topic, "bootstrap.servers=" + r.address}, settings...)...)
+		p := launch(r, cmd, func(o outcome) {
+			var err error
+			if o.Error != "" {
+				err = errors.New(o.Error)
+			}
+			report(o.payment, o.Lane, o.Offset, err)
+		})
+		for payment := range payments {
+			_ = json.NewEncoder(p.input).Encode(payment) // finish reports a client that died
+		}
+		p.finish(r)
+	}
+}
+
+func TestLibrdkafkaIsToldTrueOffsetsThroughKills(t *testing.T) {
+	throughKills(t, promise{once: true, noErrors: true}, librdkafkaSender("enable.idempotence=true", "partitioner=murmur2_random"))
+}
+
+func TestLibrdkafkaWithDefaultsIsToldTrueOffsetsThroughKills(t *testing.T) {
+	throughKills(t, promise{}, withoutKeys(librdkafkaSender()))
 }

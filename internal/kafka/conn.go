@@ -43,7 +43,10 @@ type conn struct {
 	turns   chan turn
 	spacing spacing
 
-	in      []byte   // belongs to the reading goroutine
+	// These two belong to the reading goroutine.
+	in       []byte
+	producer int64 // the id in the last idempotent batch, or negative
+
 	fetches *fetches // belongs to the answering one
 }
 
@@ -63,7 +66,7 @@ func (g *Gateway) serve(ctx context.Context, socket net.Conn) {
 	link, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(link, func() { _ = socket.Close() })
-	c := &conn{Gateway: g, socket: socket, link: link, turns: make(chan turn, maxPipelined)}
+	c := &conn{Gateway: g, socket: socket, link: link, turns: make(chan turn, maxPipelined), producer: -1}
 	if err := c.greet(); err != nil {
 		g.warn("refused a connection", "from", socket.RemoteAddr(), "error", err)
 		return
@@ -79,6 +82,9 @@ func (g *Gateway) serve(ctx context.Context, socket net.Conn) {
 	c.fetches = newFetches(g.Clients)
 	defer c.fetches.close()
 	c.answerRequests(hangUp)
+	if c.producer >= 0 {
+		g.appender.Rest(c.producer)
+	}
 }
 
 // greet admits the client, and learns who it is and where it should find the gateway.

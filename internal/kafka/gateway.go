@@ -38,7 +38,7 @@ const (
 type Config struct {
 	Clients *pool.Pool
 	// Name sets the gateway apart from the member's others. One that starts with the name
-	// of an earlier one knows what that one stored.
+	// of an earlier one reuses that one's producer names.
 	Name string
 	// Advertise is the HOST:PORT that clients are told to dial. If it is empty, each
 	// is told the one that it reached.

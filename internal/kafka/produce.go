@@ -3,7 +3,6 @@ package kafka
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -24,11 +23,11 @@ const (
 	minProduceWait = time.Second
 )
 
-func (call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
+func (c call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
 	if q.TransactionalID != nil {
 		return errTransactions
 	}
-	r.ProducerID, r.ProducerEpoch = rand.Int64(), 0
+	r.ProducerID, r.ProducerEpoch = c.appender.NewProducer(), 0
 	return nil
 }
 
@@ -59,7 +58,7 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 		ctx, cancel := context.WithDeadline(c.link, deadline)
 		defer cancel()
 		for _, b := range batches {
-			_ = c.conclude(ctx, b) // the answer has the error
+			c.conclude(ctx, b)
 		}
 		took <- time.Since(began)
 	}()
@@ -75,8 +74,11 @@ func (c call) produceUnanswered(ctx context.Context, q *kmsg.ProduceRequest) fun
 	_, batches := c.startAppends(ctx, q)
 	return func(context.Context) kmsg.Response {
 		for _, b := range batches {
-			if err := c.conclude(c.link, b); err != nil && c.link.Err() == nil {
-				c.drop(err)
+			if b.err == nil {
+				b.err = b.receipt.Stored(c.link)
+			}
+			if b.err != nil && c.link.Err() == nil {
+				c.drop(b.err)
 			}
 		}
 		return nil
@@ -124,9 +126,14 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 		return appender.Receipt{}, err
 	}
 	batch, err := decoder.Decode(p.Records, name, int(p.Partition))
+	if acks == 0 {
+		batch.ProducerID = -1 // with no answer there is no retry
+	} else if batch.ProducerID >= 0 {
+		c.producer = batch.ProducerID
+	}
 	switch {
 	case err != nil || c.AnyLane:
-	case acks == 0 && batch.ProducerID < 0:
+	case acks == 0:
 		// The client would never hear of a refusal, nor does it hear of the lane.
 		moveToKeysLanes(batch.Events)
 	default:
@@ -159,7 +166,7 @@ func checkKeys(events []tallylog.Event, lanes int) error {
 }
 
 // conclude waits for a batch's outcome, and puts it in the answer.
-func (c call) conclude(ctx context.Context, b appending) error {
+func (c call) conclude(ctx context.Context, b appending) {
 	// Java retries an unknown producer id for ever unless it is given some start offset.
 	b.answer.BaseOffset, b.answer.LogStartOffset = -1, 0
 	if b.err == nil {
@@ -168,7 +175,6 @@ func (c call) conclude(ctx context.Context, b appending) error {
 	if b.err != nil {
 		b.answer.ErrorCode, b.answer.ErrorMessage = c.code(ofAppends, b.err), new(b.err.Error())
 	}
-	return b.err
 }
 
 // readProduce stands in for kmsg, which would size slices by counts that only the size

@@ -29,6 +29,15 @@ func (r *rig) wantStored(want ...string) {
 	}
 }
 
+func (r *rig) wantKeysInTheirLanes(lanes int) {
+	r.Helper()
+	for _, e := range r.stored() {
+		if e.Key != nil && e.Lane != tallylog.LaneOfKey(e.Key, lanes) {
+			r.Errorf("%s is stored in lane %d", e.Key, e.Lane)
+		}
+	}
+}
+
 func wantOffset(t testing.TB, got kmsg.ProduceResponseTopicPartition, want int64) {
 	t.Helper()
 	if wantCode(t, got.ErrorCode, nil); got.BaseOffset != want {
@@ -75,14 +84,14 @@ func TestRetryIsStoredOnce(t *testing.T) {
 
 	r.crash()
 	w = r.dial("p")
-	wantOffset(t, w.produce(7, 0, 2, "c"), -1)
-	wantOffset(t, w.produce(7, 127, 0, "d"), -1)
+	wantOffset(t, w.produce(7, 0, 2, "c"), 2)
+	wantOffset(t, w.produce(7, 127, 0, "d"), 0)
 	wantOffset(t, w.produce(7, 0, 3, "f"), 4)
 
 	r.stop()
 	r.start()
 	w = r.dial("p")
-	wantOffset(t, w.produce(8, 0, 0, "e"), -1)
+	wantOffset(t, w.produce(8, 0, 0, "e"), 3)
 	wantCode(t, w.produce(7, 0, 5, "gap").ErrorCode, kerr.OutOfOrderSequenceNumber)
 	r.wantStored("a", "b", "c", "d", "e", "f")
 }
@@ -104,8 +113,8 @@ func TestBatchesOnTheirWayAtACrashAreStoredOnce(t *testing.T) {
 		time.Sleep(time.Duration(producer*producer) * time.Millisecond) // to strike at different stages
 		r.crash()
 		w = r.dial("p")
-		for _, request := range requests {
-			wantCode(t, ask[*kmsg.ProduceResponse](w, request).Topics[0].Partitions[0].ErrorCode, nil)
+		for i, request := range requests {
+			wantOffset(t, ask[*kmsg.ProduceResponse](w, request).Topics[0].Partitions[0], 5*producer+int64(i))
 		}
 	}
 	r.wantStored(want...)
@@ -137,7 +146,7 @@ func TestBatchOfManySendsIsFinishedByItsRetry(t *testing.T) {
 	}
 	wantOffset(t, r.dial("p").produce(7, 0, 0, values[:5000]...), 0)
 	r.crash()
-	wantOffset(t, r.dial("p").produce(7, 0, 0, values...), -1)
+	wantOffset(t, r.dial("p").produce(7, 0, 0, values...), 0)
 	r.wantStored(values...)
 }
 
@@ -187,4 +196,21 @@ func TestBatchWithoutAcknowledgementOutlivesItsConnection(t *testing.T) {
 	w.send(request)
 	must(0, w.Close())(t)
 	eventually(t, "it is stored", func() bool { return len(r.stored()) == 1 })
+}
+
+func TestBatchesWithoutAcknowledgementWaitOutAnOutage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	w := r.dial("p")
+	w.greet()
+	must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
+	for _, value := range []string{"a", "b"} {
+		request := produceRequest(-1, 0, -1, value)
+		request.Acks, request.TimeoutMillis = 0, 1
+		w.send(request)
+	}
+	time.Sleep(1500 * time.Millisecond) // longer than a client that wants an answer would be kept waiting
+	r.cluster.StartBroker(2)
+	r.cluster.StartBroker(3)
+	eventually(t, "both are stored", func() bool { return len(r.stored()) == 2 })
 }

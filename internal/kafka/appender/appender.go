@@ -1,7 +1,8 @@
-// Package appender appends Kafka producers' batches, and stores an idempotent
-// producer's retry once, whichever gateway of the same name took the first try.
+// Package appender appends Kafka producers' batches. It stores an idempotent producer's
+// retry once and answers it with the true offset, whichever of the member's gateways took
+// the first try. Where it cannot be sure of either, it refuses.
 //
-// It keeps no state of its own. Each stripe of lanes that a Kafka producer writes has a
+// It keeps nothing on disk. Each stripe of lanes that a Kafka producer writes has a
 // named Tallylog producer, whose cursor holds the stripe's next sequences. The cluster
 // stores the cursor with the events or not at all, and opening the name again settles both.
 //
@@ -10,6 +11,8 @@ package appender
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,96 +23,144 @@ import (
 )
 
 const (
+	namePrefix = "kafka."
 	// maxSlots bounds the names used, since the cluster keeps each for good.
 	maxSlots = 2048
-	// idleAfter is when a slot's session closes. From then on its name may be reused.
+	// idleAfter is when a slot's session closes.
 	idleAfter = 2 * time.Minute
-	// settleAtOnce is how many of an earlier gateway's sessions are fenced at a time.
-	settleAtOnce = 64
 )
+
+// errClaimLost means that the slot went to another owner first.
+var errClaimLost = errors.New("the producer name has another owner")
 
 // Appender is safe for concurrent use.
 type Appender struct {
-	clients *pool.Pool
-	prefix  string
-	plain   *slot // shared by all producers that are not idempotent
-	closing sync.WaitGroup
+	clients  *pool.Pool
+	prefix   string
+	maxSlots int
+	plain    *slot // shared by all producers that are not idempotent
+	finder   *finder
+	closing  sync.WaitGroup
 
-	loading *semaphore.Weighted // a lock that can be waited for with a context
-	mu      sync.Mutex
-	owners  map[owner]*slot // nil until loaded
-	slots   []*slot
+	loading         *semaphore.Weighted // a lock that can be waited for with a context
+	mu              sync.Mutex
+	owners          map[owner]*slot // nil until loaded
+	slots, borrowed []*slot
+	memory          *memory
 }
 
 // New returns the appender of the gateway with that name. The caller must Run it.
 func New(clients *pool.Pool, gateway string) *Appender {
-	return &Appender{clients: clients, prefix: "kafka." + gateway + ".", plain: newSlot(""), loading: semaphore.NewWeighted(1)}
+	return &Appender{
+		clients: clients, prefix: namePrefix + gateway + ".", maxSlots: maxSlots, plain: newSlot(""),
+		finder: newFinder(clients), loading: semaphore.NewWeighted(1), memory: newMemory(maxRetired),
+	}
 }
 
-// Append copies a batch to be sent. It blocks only while the buffer is full or a session opens.
+// NewProducer returns the id for an idempotent producer.
+func (a *Appender) NewProducer() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.memory.nextID++
+	return a.memory.nextID - 1
+}
+
+// Append copies a batch to be sent. It blocks only while the buffer is full, a session
+// opens, or the start of a half-stored batch is looked for.
 func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error) {
-	s, o := a.plain, owner{}
-	if b.ProducerID >= 0 {
-		o = ownerOf(b)
-		var err error
-		if s, err = a.use(ctx, o, b.Sequence); err != nil {
-			return Receipt{}, err
-		}
-		defer a.done(s)
+	if b.ProducerID < 0 {
+		return a.appendPlain(ctx, b)
 	}
+	for {
+		if r, err := a.appendOnce(ctx, b); !errors.Is(err, errClaimLost) {
+			return r, err
+		}
+	}
+}
+
+func (a *Appender) appendPlain(ctx context.Context, b records.Batch) (Receipt, error) {
+	s := a.plain
 	if err := s.turn.Acquire(ctx, 1); err != nil {
 		return Receipt{}, err
 	}
 	defer s.turn.Release(1)
-	if err := a.open(ctx, s, o); err != nil {
-		return Receipt{}, err
+	if !s.session.working() {
+		a.close(s.session)
+		p, err := a.clients.Next().OpenProducer(ctx, "")
+		if err != nil {
+			return Receipt{}, err
+		}
+		s.session = &session{producer: p}
 	}
-	if s == a.plain {
-		return s.session.send(ctx, b.Events, false)
-	}
-	return s.session.appendOnce(ctx, b)
+	return s.session.send(ctx, b.Events, nil)
 }
 
-// open makes sure that the slot has a working session for an owner.
-func (a *Appender) open(ctx context.Context, s *slot, o owner) error {
-	if s.session != nil && !s.session.failed.Load() && s.session.cursor.owner() == o {
-		return nil
+func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (Receipt, error) {
+	s, err := a.use(ctx, b)
+	if err != nil {
+		return Receipt{}, err
 	}
-	a.close(s)
+	defer a.done(s)
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return Receipt{}, err
+	}
+	defer s.turn.Release(1)
+	o := ownerOf(b)
+	if !a.claims(s, o) {
+		return Receipt{}, errClaimLost
+	}
+	if !s.session.working() || s.session.cursor.owner != o {
+		if err := a.open(ctx, s, b); err != nil {
+			return Receipt{}, err
+		}
+	}
+	return s.session.appendOnce(ctx, b, a.finder)
+}
+
+// open gives the slot a session for a batch's owner.
+func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
+	a.close(s.session)
 	p, err := a.clients.Next().OpenProducer(ctx, s.name)
 	if err != nil {
 		return err
 	}
-	s.session = &session{producer: p, cursor: parseCursor(p.Cursor()), recent: map[int]*history{}}
-	if s.session.cursor.owner() != o {
-		s.session.cursor = cursor{}
-		copy(s.session.cursor[:], o[:])
+	next := &session{producer: p}
+	c, err := a.takeOver(s, p.Cursor(), b)
+	if err != nil {
+		a.close(next)
+		return err
 	}
+	next.resume(c, s.session)
+	s.session = next
 	return nil
 }
 
-func (a *Appender) close(s *slot) {
-	if s.session != nil {
-		a.closing.Go(s.session.close)
-		s.session = nil
+func (a *Appender) close(s *session) {
+	if s != nil && !s.closed {
+		s.closed = true
+		a.closing.Go(s.close)
 	}
 }
 
-// Run closes idle sessions until ctx ends, and then all. Append must not be running by then.
+// Rest closes the sessions of a producer that has hung up, so that they do not count
+// against the member's limit. It may still come back.
+func (a *Appender) Rest(producer int64) {
+	a.closeIf(func(s *slot) bool {
+		return slices.ContainsFunc(s.claims, func(o owner) bool { return o.producer == producer }) && s.quiet()
+	})
+}
+
+// Run closes idle sessions until ctx ends, and then all. No other method may be running by then.
 func (a *Appender) Run(ctx context.Context) {
+	a.closing.Go(func() { a.finder.run(ctx) })
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-time.After(idleAfter):
+			a.closeIf(func(s *slot) bool { return s.quiet() && time.Since(s.lastUsed) >= idleAfter })
 		}
-		a.mu.Lock()
-		for _, s := range a.slots {
-			if s.idle() || ctx.Err() != nil {
-				a.close(s)
-			}
-		}
-		a.mu.Unlock()
 	}
-	a.close(a.plain)
+	a.closeIf(func(*slot) bool { return true })
+	a.close(a.plain.session)
 	a.closing.Wait()
 }

@@ -17,7 +17,7 @@ const (
 	// One send stays within the producer's limits, even with a largest event at its end.
 	sendEvents = 4096
 	sendBytes  = 2 << 20
-	// remembered is how many of a lane's batches a retry can learn the offset of, as in Kafka.
+	// remembered is how many of a lane's batches can be retried with no search, as many as in Kafka.
 	remembered = 5
 )
 
@@ -25,92 +25,119 @@ const (
 type session struct {
 	producer *tallylog.Producer
 	failed   atomic.Bool // a send did, so cursor may be ahead of the cluster's
-	cursor   cursor
-	last     *tallylog.Pending // if it succeeds, all earlier sends have
-	recent   map[int]*history  // by lane
+	closed   bool
+	last     tallylog.Pending // if it succeeds, all earlier sends have
+	sent     bool
+
+	cursor  cursor
+	earlier sessionIDs       // the cursor's, before this one stored anything
+	lanes   map[int]*history // by lane
+	encoded []byte           // scratch space
 }
 
+// history is one lane's last batches.
 type history struct {
-	batches [remembered]struct {
-		sequence int32
-		receipt  Receipt
-	}
-	count int
+	last    *tallylog.Pending // the lane's last send, if that is known
+	batches [remembered]attempt
+	count   int
 }
 
-func (h *history) add(sequence int32, r Receipt) {
-	b := &h.batches[h.count%remembered]
-	b.sequence, b.receipt = sequence, r
+type attempt struct {
+	sequence int32
+	digest   digest
+	receipt  Receipt
+}
+
+func (h *history) add(a attempt) {
+	h.batches[h.count%remembered] = a
 	h.count++
 }
 
-// Receipt is the outcome of one batch, to come.
-type Receipt struct {
-	session     *session
-	first, last *tallylog.Pending // first is nil if the batch's offset is not known
+// find returns the latest batch that began at a sequence, or nil.
+func (h *history) find(sequence int32) *attempt {
+	for i := h.count - 1; i >= max(h.count-remembered, 0); i-- {
+		if a := &h.batches[i%remembered]; a.sequence == sequence {
+			return a
+		}
+	}
+	return nil
 }
 
-// Wait returns the offset of the batch's first record once all of it is stored. That is
-// -1 for the retry of a batch that is too old, or that an earlier gateway took.
-func (r Receipt) Wait(ctx context.Context) (int64, error) {
-	if r.last == nil {
-		return -1, nil
+func (s *session) working() bool { return s != nil && !s.closed && !s.failed.Load() }
+
+// settled reports whether every send has its outcome.
+func (s *session) settled() bool { return s.last.Ready() }
+
+// resume starts from a cursor, and keeps the receipts of the name's last session if they still hold.
+func (s *session) resume(c cursor, old *session) {
+	s.cursor, s.earlier, s.lanes = c, c.sessions, map[int]*history{}
+	if old != nil && old.settled() && !old.failed.Load() && !old.lastFailed() &&
+		old.cursor.owner == c.owner && old.cursor.sessions == c.sessions && old.cursor.next == c.next {
+		s.lanes = old.lanes
 	}
-	var room [16]tallylog.Position
-	positions, err := r.last.AppendTo(ctx, room[:0])
-	if err != nil && ctx.Err() == nil {
-		r.session.failed.Store(true)
-	}
-	if err == nil && r.first != nil && r.first != r.last {
-		positions, err = r.first.Wait(ctx)
-	}
-	if err != nil || r.first == nil {
-		return -1, err
-	}
-	return int64(positions[0].Offset), nil
 }
 
 // appendOnce sends those of a batch's records that were not sent before.
-func (s *session) appendOnce(ctx context.Context, b records.Batch) (Receipt, error) {
+func (s *session) appendOnce(ctx context.Context, b records.Batch, f *finder) (r Receipt, err error) {
 	lane := *b.Events[0].Lane
 	stored, ok := s.cursor.stored(lane, b.Sequence)
 	if !ok {
-		return Receipt{}, fmt.Errorf("sequence %d came where %d is next: %w", b.Sequence, s.cursor.next(lane), kerr.OutOfOrderSequenceNumber)
+		return r, fmt.Errorf("sequence %d leaves a gap: %w", b.Sequence, kerr.OutOfOrderSequenceNumber)
 	}
-	if s.recent[lane] == nil {
-		s.recent[lane] = &history{}
+	if s.lanes[lane] == nil {
+		s.lanes[lane] = &history{}
 	}
-	h := s.recent[lane]
+	h, this := s.lanes[lane], attempt{sequence: b.Sequence, digest: digestOf(b.Events)}
+	var earlier *search
+	if stored > 0 {
+		switch known := h.find(b.Sequence); {
+		case known == nil:
+		case known.digest == this.digest && stored >= len(b.Events) && !known.receipt.earlier.interrupted():
+			return known.receipt, nil
+		case known.digest != this.digest && known.receipt.earlier.gaveUp():
+			return r, errOtherRecords
+		}
+		earlier = f.start(s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h))
+	}
 	if stored < len(b.Events) {
-		r, err := s.send(ctx, b.Events[stored:], true)
-		if stored > 0 {
-			r.first = nil
-		}
-		if err == nil {
-			h.add(b.Sequence, r)
-		}
-		return r, err
-	}
-	r := Receipt{session: s, last: s.last}
-	for _, earlier := range h.batches[:min(h.count, remembered)] {
-		if earlier.sequence == b.Sequence {
-			r.first = earlier.receipt.first
+		// The rest may follow only if the start is what was stored.
+		if err = earlier.wait(ctx); err == nil || errors.Is(err, errScattered) {
+			r, err = s.send(ctx, b.Events[stored:], h)
 		}
 	}
-	return r, nil
+	if r.earlier = earlier; err == nil || earlier.gaveUp() {
+		this.receipt = r
+		h.add(this)
+	}
+	return r, err
 }
 
-// send appends one lane's events. If counted, the cursor moves past them in the same step.
-func (s *session) send(ctx context.Context, events []tallylog.Event, counted bool) (Receipt, error) {
+// searchFor describes some events, of which the first is so far behind the lane's next sequence.
+func (s *session) searchFor(events []tallylog.Event, behind int, h *history) *search {
+	wanted := &search{
+		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), digest: digestOf(events),
+		behind: behind, sessions: s.earlier, last: h.last,
+	}
+	if h.last != nil {
+		wanted.sessions = s.cursor.sessions
+	}
+	return wanted
+}
+
+// send appends events. If they have a history they are of its lane, and the cursor moves past them in the same step.
+func (s *session) send(ctx context.Context, events []tallylog.Event, h *history) (Receipt, error) {
 	r := Receipt{session: s}
 	for len(events) > 0 {
-		n, next := fit(events), s.cursor
-		var stored []byte
-		if counted {
-			next.advance(*events[0].Lane, n)
-			stored = next[:]
+		part, next := events[:fit(events)], s.cursor
+		if h != nil {
+			next.sign(s.producer.Session())
+			next.advance(*part[0].Lane, len(part))
+			for i := range part {
+				next.newest = max(next.newest, part[i].Timestamp.UnixMilli())
+			}
+			s.encoded = next.appendTo(s.encoded[:0])
 		}
-		pending, err := s.producer.Send(ctx, stored, events[:n]...)
+		pending, err := s.producer.Send(ctx, s.encoded, part...)
 		if err != nil {
 			// Unless the fault is this send's own, the session has ended.
 			if ctx.Err() == nil && !errors.Is(err, tallylog.ErrDenied) || s.lastFailed() {
@@ -118,16 +145,17 @@ func (s *session) send(ctx context.Context, events []tallylog.Event, counted boo
 			}
 			return Receipt{}, err
 		}
-		s.cursor, s.last, r.last, events = next, &pending, &pending, events[n:]
-		if r.first == nil {
-			r.first = r.last
+		s.cursor, s.last, s.sent = next, pending, true
+		r.parts, events = append(r.parts, pending), events[len(part):]
+		if h != nil {
+			h.last = &r.parts[len(r.parts)-1]
 		}
 	}
 	return r, nil
 }
 
 func (s *session) lastFailed() bool {
-	if s.last == nil || !s.last.Ready() {
+	if !s.sent || !s.settled() {
 		return false
 	}
 	_, err := s.last.Wait(context.Background())

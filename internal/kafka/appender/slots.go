@@ -5,49 +5,50 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/records"
 )
 
 // slot is one producer name.
 type slot struct {
 	name string
+	// borrowed is set for another gateway's name, which serves only the owner that it has.
+	borrowed bool
+	// listed is the name's last session when the gateway started.
+	listed uint64
+
 	// These are under Appender.mu.
-	owner    owner
+	claims   []owner // the last to open the name, and any who are about to take it over
 	users    int
 	lastUsed time.Time
 
-	turn    *semaphore.Weighted // guards session
-	session *session            // nil while closed
+	turn    *semaphore.Weighted // guards session while there are users
+	session *session            // nil until it is first opened
 }
 
-func newSlot(name string) *slot {
-	return &slot{name: name, lastUsed: time.Now(), turn: semaphore.NewWeighted(1)}
-}
+func newSlot(name string) *slot { return &slot{name: name, turn: semaphore.NewWeighted(1)} }
 
-// use returns an owner's slot, which stays its own until done is called.
-func (a *Appender) use(ctx context.Context, o owner, sequence int32) (*slot, error) {
+// use returns the slot that a batch's owner has a claim to. The caller must call done.
+func (a *Appender) use(ctx context.Context, b records.Batch) (*slot, error) {
 	if err := a.load(ctx); err != nil {
 		return nil, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	o := ownerOf(b)
 	s := a.owners[o]
 	if s == nil {
-		if sequence != 0 {
-			return nil, fmt.Errorf("sequence %d is of a producer that this gateway does not know: %w", sequence, kerr.UnknownProducerID)
+		if _, err := a.memory.recall(b); err != nil {
+			return nil, err
 		}
 		if s = a.spare(); s == nil {
-			return nil, fmt.Errorf("all %d of the gateway's producer names are busy: %w", maxSlots, kerr.NotEnoughReplicas)
+			return nil, fmt.Errorf("all %d of the gateway's producer names have batches on their way: %w", a.maxSlots, kerr.NotEnoughReplicas)
 		}
-		delete(a.owners, s.owner)
-		s.owner, a.owners[o] = o, s
+		a.claim(s, o)
 	}
 	s.users++
 	return s, nil
@@ -60,15 +61,61 @@ func (a *Appender) done(s *slot) {
 	s.lastUsed = time.Now()
 }
 
-func (s *slot) idle() bool { return s.users == 0 && time.Since(s.lastUsed) >= idleAfter }
+func (a *Appender) claim(s *slot, o owner) { s.claims, a.owners[o] = append(s.claims, o), s }
 
-// spare returns a new slot or, when there are no more, the one that has been idle longest.
+func (a *Appender) claims(s *slot, o owner) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.owners[o] == s
+}
+
+func (a *Appender) dropClaims(s *slot) {
+	for _, o := range s.claims {
+		if a.owners[o] == s {
+			delete(a.owners, o)
+		}
+	}
+	s.claims = nil
+}
+
+// takeOver gives a slot to a batch's owner, once its name has been opened and so its cursor is final.
+// It returns the cursor to go on from. Only now may an earlier owner look for another name.
+func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.dropClaims(s)
+	o := ownerOf(b)
+	switch found, ok := parseCursor(stored, s.listed); {
+	case ok && found.owner == o:
+		if c, _ = a.memory.retired.Peek(o); !c.after(&found) {
+			c = found
+		}
+	case s.borrowed:
+		a.memory.inherit(found.forgotten)
+		return c, errClaimLost
+	default:
+		if ok {
+			a.memory.retire(found)
+		}
+		if c, err = a.memory.recall(b); err != nil {
+			return c, err
+		}
+	}
+	a.claim(s, o)
+	c.forgotten.extend(a.memory.nameless)
+	return c, nil
+}
+
+// quiet reports whether closing the slot's session would cut nothing short.
+func (s *slot) quiet() bool { return s.users == 0 && (s.session == nil || s.session.settled()) }
+
+// spare returns a new slot or, when there are no more, the quiet one that was used longest ago.
 func (a *Appender) spare() (oldest *slot) {
-	if len(a.slots) < maxSlots {
+	if len(a.slots) < a.maxSlots {
 		return a.slot(len(a.slots))
 	}
 	for _, s := range a.slots {
-		if s.idle() && (oldest == nil || s.lastUsed.Before(oldest.lastUsed)) {
+		if (oldest == nil || s.lastUsed.Before(oldest.lastUsed)) && s.quiet() {
 			oldest = s
 		}
 	}
@@ -82,70 +129,13 @@ func (a *Appender) slot(number int) *slot {
 	return a.slots[number]
 }
 
-func (a *Appender) loaded() bool {
+// closeIf closes the sessions of some slots.
+func (a *Appender) closeIf(due func(*slot) bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.owners != nil
-}
-
-// load learns, once, whose sequences the names hold.
-func (a *Appender) load(ctx context.Context) error {
-	if a.loaded() {
-		return nil
-	}
-	if err := a.loading.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer a.loading.Release(1)
-	if a.loaded() {
-		return nil
-	}
-	names, err := a.settle(ctx)
-	if err != nil {
-		return err
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.owners = map[owner]*slot{}
-	for _, p := range names {
-		s, c := a.slot(a.number(p.Name)), parseCursor(p.Cursor)
-		s.owner, s.lastUsed = c.owner(), time.Now()
-		a.owners[s.owner] = s
-	}
-	return nil
-}
-
-// settle lists the gateway's names, oldest first. It fences those that are still open,
-// since a batch of theirs that is on its way could yet give one a new owner.
-func (a *Appender) settle(ctx context.Context) ([]tallylog.ProducerInfo, error) {
-	client := a.clients.Next()
-	names, err := client.Producers(ctx, client.Member())
-	if err != nil {
-		return nil, err
-	}
-	names = slices.DeleteFunc(names, func(p tallylog.ProducerInfo) bool { return a.number(p.Name) < 0 })
-	var fencing errgroup.Group
-	fencing.SetLimit(settleAtOnce)
-	for i := range names {
-		if name := &names[i]; name.Open {
-			fencing.Go(func() error {
-				p, err := client.OpenProducer(ctx, name.Name)
-				if err != nil {
-					return err
-				}
-				name.Cursor = p.Cursor()
-				return p.Close(ctx)
-			})
+	for _, s := range slices.Concat(a.slots, a.borrowed) {
+		if due(s) {
+			a.close(s.session)
 		}
 	}
-	return names, fencing.Wait()
-}
-
-// number returns that of the slot with a name, or -1.
-func (a *Appender) number(name string) int {
-	digits, ours := strings.CutPrefix(name, a.prefix)
-	if n, err := strconv.Atoi(digits); ours && err == nil && n < maxSlots {
-		return n
-	}
-	return -1
 }

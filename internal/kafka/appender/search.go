@@ -1,0 +1,151 @@
+package appender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog"
+)
+
+// maxSearched bounds how many of a lane's events are read for one batch.
+const maxSearched = 1 << 20
+
+var (
+	errOtherRecords = fmt.Errorf("other records are stored under these sequences: %w", kerr.OutOfOrderSequenceNumber)
+	errNotFound     = fmt.Errorf("the batch, or its start, was stored before, but the gateway cannot read at which offset: %w", kerr.UnknownServerError)
+)
+
+// digest tells a retry from other records that a client has given the same sequences.
+type digest uint64
+
+func (d digest) then(next digest) digest { return d*0x9e3779b97f4a7c15 + next }
+
+func digestOfOne(key, value []byte) digest {
+	return digest(xxhash.Sum64(key)).then(digest(xxhash.Sum64(value)))
+}
+
+func digestOf(events []tallylog.Event) (d digest) {
+	for i := range events {
+		d = d.then(digestOfOne(events[i].Key, events[i].Value))
+	}
+	return d
+}
+
+// search looks in the log for records that were stored before. An owner's events in a
+// lane are in the order of its sequences, so counting them backward is exact.
+// Its methods that only ask take a nil search for one that has succeeded.
+type search struct {
+	topic    string
+	lane     int
+	count    int
+	digest   digest
+	sessions sessionIDs
+	// The first record is so many of the sessions' events before the end of the last
+	// send or, without one, of the lane.
+	behind int
+	last   *tallylog.Pending
+
+	// These belong to the finder until done closes.
+	from, to uint64    // the offsets to read next
+	searched uint64    // how many have been read
+	round    []sighted // the sessions' events in the present read
+	later    []sighted // and in those before it
+	offset   uint64
+	err      error
+	done     chan struct{}
+}
+
+type sighted struct {
+	offset uint64
+	digest digest
+}
+
+func (s *search) wait(ctx context.Context) error {
+	if s == nil {
+		return nil
+	}
+	select {
+	case <-s.done:
+		return s.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *search) over() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// gaveUp reports whether the records cannot be found.
+func (s *search) gaveUp() bool { return s != nil && s.over() && errors.Is(s.err, errNotFound) }
+
+// interrupted reports whether it ended by trouble that may pass.
+func (s *search) interrupted() bool {
+	return s != nil && s.over() && s.err != nil && !errors.As(s.err, new(*kerr.Error))
+}
+
+func (s *search) finish(err error) {
+	if errors.Is(err, tallylog.ErrDenied) {
+		err = fmt.Errorf("%w: %w", errNotFound, err)
+	}
+	s.err, s.round, s.later = err, nil, nil
+	close(s.done)
+}
+
+// begin sets where the reading starts.
+func (s *search) begin(ctx context.Context, kept tallylog.LaneRange) {
+	if s.from = kept.End; s.last != nil {
+		positions, err := s.last.Wait(ctx)
+		if err != nil {
+			s.finish(err)
+			return
+		}
+		s.from = positions[len(positions)-1].Offset + 1
+	}
+	s.step(kept)
+}
+
+func (s *search) see(r *tallylog.Record) {
+	if s.from <= r.Offset && r.Offset < s.to && slices.Contains(s.sessions[:], r.Session) {
+		s.round = append(s.round, sighted{r.Offset, digestOfOne(r.Key, r.Value)})
+	}
+}
+
+// step ends the search, or moves it to an earlier and longer range.
+func (s *search) step(kept tallylog.LaneRange) {
+	const fewest = 16
+	s.later, s.round = append(s.round, s.later...), nil
+	switch {
+	case len(s.later) >= s.behind:
+		s.finish(s.judge(s.later[len(s.later)-s.behind:][:s.count]))
+	case s.from <= kept.Start || s.searched >= maxSearched:
+		s.finish(errNotFound)
+	default:
+		length := min(max(fewest, uint64(s.behind), 3*s.searched), s.from-kept.Start)
+		s.from, s.to, s.searched = s.from-length, s.from, s.searched+length
+	}
+}
+
+func (s *search) judge(found []sighted) error {
+	var d digest
+	for _, e := range found {
+		d = d.then(e.digest)
+	}
+	switch s.offset = found[0].offset; {
+	case d != s.digest:
+		return errOtherRecords
+	case found[s.count-1].offset != s.offset+uint64(s.count-1):
+		return errScattered
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package kafka_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	kafkago "github.com/segmentio/kafka-go"
+
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func TestKafkaGoDefaultWriterStoresEveryKeyInItsLane(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{})
+	writer := &kafkago.Writer{Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport()}
+	var messages []kafkago.Message
+	var want []string
+	for i := range 1600 { // two full batches for each lane
+		want = append(want, fmt.Sprint(i))
+		messages = append(messages, kafkago.Message{Key: fmt.Append(nil, "account-", i%101), Value: []byte(want[i])})
+	}
+	must(0, errors.Join(writer.WriteMessages(t.Context(), messages...), writer.Close()))(t)
+	eventually(t, "all are stored", func() bool { return len(r.stored()) >= len(want) })
+	r.wantStored(want...)
+	r.wantKeysInTheirLanes(8)
+}
+
+// kafkaGoTransport is like the default, which tests would share.
+func (r *rig) kafkaGoTransport() *kafkago.Transport {
+	transport := new(kafkago.Transport)
+	r.Cleanup(transport.CloseIdleConnections)
+	return transport
+}
+
+func TestKafkaGoIsToldTrueOffsetsThroughKills(t *testing.T) {
+	throughKills(t, promise{}, func(r *rig, payments <-chan payment, report report) {
+		writer := &kafkago.Writer{
+			Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport(),
+			Balancer: kafkago.Murmur2Balancer{}, RequiredAcks: kafkago.RequireAll, Async: true, BatchTimeout: 50 * time.Millisecond,
+			Completion: func(messages []kafkago.Message, err error) {
+				for _, m := range messages {
+					report(payment{string(m.Key), string(m.Value)}, int32(m.Partition), m.Offset, err)
+				}
+			},
+		}
+		for p := range payments {
+			if err := writer.WriteMessages(r.Context(), kafkago.Message{Key: []byte(p.Key), Value: []byte(p.Value)}); err != nil {
+				report(p, 0, 0, err)
+			}
+		}
+		_ = writer.Close() // it never fails
+	})
+}

@@ -1,0 +1,152 @@
+package kafka_test
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// mutable is a listener whose answers can be lost, as those of a gateway that is being killed are.
+type mutable struct {
+	net.Listener
+	muted atomic.Bool
+	lost  atomic.Int64
+}
+
+type mutableConn struct {
+	net.Conn
+	listener *mutable
+}
+
+func (l *mutable) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return mutableConn{conn, l}, err
+}
+
+func (c mutableConn) Write(b []byte) (int, error) {
+	if c.listener.muted.Load() {
+		c.listener.lost.Add(1)
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+// report takes what a client says of a payment.
+type report func(p payment, lane int32, offset int64, err error)
+
+// sender sends payments, and returns once it has reported each.
+type sender func(r *rig, payments <-chan payment, report report)
+
+// withoutKeys is for a client whose default partitioner would have keys refused.
+func withoutKeys(send sender) sender {
+	return func(r *rig, payments <-chan payment, report report) {
+		keyless := make(chan payment)
+		go func() {
+			defer close(keyless)
+			for p := range payments {
+				keyless <- payment{Value: p.Value}
+			}
+		}()
+		send(r, keyless, report)
+	}
+}
+
+// promise is what a client's settings promise beyond true offsets.
+type promise struct{ once, noErrors bool }
+
+// throughKills kills the gateway three times, each as it answers, and compares every
+// acknowledged offset with the log.
+func throughKills(t *testing.T, want promise, send sender) {
+	t.Parallel()
+	const lanes = 64
+	r := newRig(t, tallytest.Config{Lanes: lanes}, quietly)
+	var mu sync.Mutex
+	var failures []error
+	acknowledged := map[string]tallylog.Position{}
+	payments, stop := make(chan payment), make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() {
+		send(r, payments, func(p payment, lane int32, offset int64, err error) {
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures = append(failures, err)
+			} else {
+				acknowledged[p.Value] = tallylog.Position{Lane: int(lane), Offset: uint64(offset)}
+			}
+		})
+	})
+	rival := must(r.client.OpenProducer(t.Context(), ""))(t)
+	running.Go(func() {
+		defer close(payments)
+		for n := 0; ; n++ {
+			select {
+			case payments <- payment{fmt.Sprint("account-", n/3%101), strconv.Itoa(n)}:
+				if n%8 == 0 {
+					_, _ = rival.Send(t.Context(), nil, tallylog.Event{Topic: topic, Key: []byte("account-0")}) // Close has any error
+					time.Sleep(4 * time.Millisecond)
+				}
+			case <-stop:
+				return
+			}
+		}
+	})
+	count := func() int {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(acknowledged)
+	}
+	for kills := 0; ; kills++ {
+		before := count()
+		eventually(t, "more are acknowledged", func() bool { return count() >= before+20 })
+		if kills == 3 {
+			break
+		}
+		r.answers.muted.Store(true)
+		eventually(t, "an answer is lost", func() bool { return r.answers.lost.Load() > 0 })
+		r.crash()
+	}
+	close(stop)
+	running.Wait()
+	must(0, rival.Close(t.Context()))(t)
+
+	log, copies := map[tallylog.Position]string{}, map[string]int{}
+	for _, e := range r.stored() {
+		log[tallylog.Position{Lane: e.Lane, Offset: e.Offset}] = string(e.Value)
+		if copies[string(e.Value)]++; want.once && e.Value != nil && copies[string(e.Value)] > 1 {
+			t.Errorf("payment %s is stored again", e.Value)
+		}
+	}
+	wrong := 0
+	for value, at := range acknowledged {
+		if log[at] != value {
+			wrong++
+		}
+	}
+	if t.Logf("%d were acknowledged, and %d failed", len(acknowledged), len(failures)); wrong > 0 {
+		t.Errorf("%d offsets are wrong", wrong)
+	}
+	if want.noErrors && len(failures) > 0 {
+		t.Error(failures[0])
+	}
+	r.wantKeysInTheirLanes(lanes)
+}
+
+func TestFranzIsToldTrueOffsetsThroughKills(t *testing.T) {
+	throughKills(t, promise{once: true, noErrors: true}, func(r *rig, payments <-chan payment, report report) {
+		client := r.franz()
+		for p := range payments {
+			client.Produce(r.Context(), kgo.KeyStringRecord(p.Key, p.Value), func(sent *kgo.Record, err error) { report(p, sent.Partition, sent.Offset, err) })
+		}
+		_ = client.Flush(r.Context()) // it fails only if the test has
+	})
+}
