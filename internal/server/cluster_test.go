@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -32,11 +31,8 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// address is a broker's in the cluster file. It is signed, so it cannot hold a port
-// that is free only in one run.
-func address(m int) string { return fmt.Sprintf("%s.invalid:7400", devnet.MemberName(m)) }
-
-// routes lead from each address to the port where its broker listens in this run.
+// routes lead from each address in the cluster file, which is signed, to the port where its
+// broker listens in this run.
 type routes map[string]string
 
 func (r routes) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -69,15 +65,15 @@ func start(t *testing.T, dir devnet.Dir) *cluster {
 		running.Wait()
 	}}
 	routes := routes{}
+	var brokers []*config.Broker
 	for m, local := range devnet.Loopback(devnettest.Ports(t), members) {
-		routes[address(m)] = local.Address
+		settings, err := config.LoadBroker(dir.Broker(m))
+		check(t, err)
+		routes[settings.Advertise], settings.Listen, brokers = local.Address, local.Address, append(brokers, settings)
 	}
 	t.Cleanup(c.stop)
 	log := slog.New(slog.NewTextHandler(t.Output(), nil))
-	for m := range members {
-		settings, err := config.LoadBroker(dir.Broker(m))
-		check(t, err)
-		settings.Listen = routes[address(m)]
+	for _, settings := range brokers {
 		running.Go(func() {
 			if err := server.RunBroker(ctx, settings, log, func(h *server.Host) { h.Network = routedNetwork{h.Network, routes} }); err != nil {
 				t.Error(err)

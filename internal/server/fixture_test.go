@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"flag"
 	"fmt"
 	"iter"
 	"os"
@@ -15,44 +14,32 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/member"
-	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/store"
 )
 
-// The fixture is a stopped cluster of four, with keys that guard nothing else. Beside
-// the brokers' folders, contentsFile has what a client read from it before it stopped.
+// The fixture is a cluster of four that the first release stopped in good order, with keys that
+// guard nothing else. Beside the brokers' folders, contentsFile has what a client read from it.
 const (
 	fixture      = "testdata/format-1.zip"
 	contentsFile = "contents.txt"
 	producerName = "outbox"
 	// round is how many events are sent at a time.
-	round           = 12
-	checkpointBytes = 64 << 10
-	century         = 100 * 365 * 24 * time.Hour
+	round = 12
 )
 
-var rewrite = flag.Bool("rewrite", false, "write "+fixture+" anew, before opening it")
-
 func TestDataFoldersOfAnEarlierBuildOpenWhole(t *testing.T) {
-	if *rewrite {
-		writeFixture(t)
-	}
-	dir := unpackFixture(t)
+	dir := unpackFixture(t, fixture)
 	for m := range members {
 		wantWhole(t, filepath.Join(dir.Member(m), member.DataFolder))
 	}
 
 	c := start(t, dir)
-	want, err := os.ReadFile(filepath.Join(string(dir), contentsFile))
-	check(t, err)
-	if got := c.contents(); got != string(want) {
+	if got, want := c.contents(), c.readFile(dir, contentsFile); got != string(want) {
 		t.Fatalf("the cluster holds\n%s\nbut held\n%s", got, want)
 	}
 	if cursor := c.produce("new", 10); cursor != "uncommitted" {
@@ -75,8 +62,8 @@ func wantWhole(t *testing.T, data string) {
 
 // unpackFixture renews the certificates, so that the fixture outlives them. They last
 // long enough to cover its block time even on a machine whose clock is years before that.
-func unpackFixture(t *testing.T) devnet.Dir {
-	archive, err := zip.OpenReader(fixture)
+func unpackFixture(t *testing.T, path string) devnet.Dir {
+	archive, err := zip.OpenReader(path)
 	check(t, err)
 	dir := devnet.Dir(t.TempDir())
 	check(t, errors.Join(os.CopyFS(string(dir), archive), archive.Close()))
@@ -98,45 +85,6 @@ func glob(t *testing.T, dir, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(dir, pattern))
 	check(t, err)
 	return paths
-}
-
-// writeFixture leaves events and commits on both sides of a checkpoint.
-func writeFixture(t *testing.T) {
-	dir := layFixture(t)
-	c := start(t, dir)
-	c.produce("early", 10)
-	c.work()
-	c.produce("large", checkpointBytes/round+1)
-	c.awaitBrokers(func(b tallylog.BrokerStatus) bool { return b.Checkpoint > 0 })
-	c.produce("late", 10)
-	c.work()
-	c.produce("uncommitted", 10)
-	check(t, os.WriteFile(filepath.Join(string(dir), contentsFile), []byte(c.contents()), 0o600))
-	c.stop()
-
-	for _, ballast := range glob(t, string(dir), "*/data/ballast*") {
-		check(t, os.Remove(ballast))
-	}
-	var packed bytes.Buffer
-	archive := zip.NewWriter(&packed)
-	check(t, errors.Join(archive.AddFS(os.DirFS(string(dir))), archive.Close()))
-	check(t, os.WriteFile(fixture, packed.Bytes(), 0o644))
-}
-
-func layFixture(t *testing.T) devnet.Dir {
-	spec := devnet.Spec{Terms: devnet.DefaultTerms(4), CacheBytes: 16 << 20}
-	spec.Terms.Settings.RetentionAge.Duration, spec.Terms.Settings.CheckpointBytes = century, checkpointBytes
-	for m := range members {
-		spec.Brokers = append(spec.Brokers, devnet.Server{Address: address(m)})
-	}
-	dir := devnet.Dir(t.TempDir())
-	check(t, dir.Lay(spec))
-	for m := range members {
-		settings, err := config.LoadBroker(dir.Broker(m))
-		check(t, err)
-		check(t, server.CreateData(settings))
-	}
-	return dir
 }
 
 // produce appends a round of events under a cursor, and returns the cursor before it.
