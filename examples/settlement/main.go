@@ -4,12 +4,14 @@ package main
 
 import (
 	"context"
-	"database/sql"
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
@@ -33,20 +35,20 @@ func command() *cobra.Command {
 	root := &cobra.Command{Use: "settlement", Short: "Settle payments exactly once", SilenceUsage: true}
 	profile := root.PersistentFlags().String("profile", os.Getenv("TALLYLOG_PROFILE"), "the client's profile")
 
-	// add makes a command whose first argument is a database.
-	add := func(use, short string, args int, run func(context.Context, *sql.DB, []string) error) {
+	// add makes a command whose first argument is a PostgreSQL connection string.
+	add := func(use, short string, args int, run func(context.Context, *pgxpool.Pool, []string) error) {
 		root.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args), RunE: func(cmd *cobra.Command, args []string) error {
 			db, err := open(cmd.Context(), args[0])
 			if err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
+				return err
 			}
-			defer func() { _ = db.Close() }()
+			defer db.Close()
 			return run(cmd.Context(), db, args[1:])
 		}})
 	}
 	// connect is add for a command that uses the cluster.
-	connect := func(use, short string, args int, run func(context.Context, *tallylog.Client, *sql.DB, []string) error) {
-		add(use, short, args, func(ctx context.Context, db *sql.DB, args []string) error {
+	connect := func(use, short string, args int, run func(context.Context, *tallylog.Client, *pgxpool.Pool, []string) error) {
+		add(use, short, args, func(ctx context.Context, db *pgxpool.Pool, args []string) error {
 			client, err := tallylog.Dial(ctx, *profile)
 			if err != nil {
 				return err
@@ -56,17 +58,26 @@ func command() *cobra.Command {
 		})
 	}
 
-	add("pay DB PAYER PAYEE CENTS", "Put a payment in an outbox", 4, pay)
-	add("balances DB", "Print what the books say", 1, func(ctx context.Context, db *sql.DB, _ []string) error {
+	add("init DB", "Create the tables", 1, func(ctx context.Context, db *pgxpool.Pool, _ []string) error {
+		return createTables(ctx, db)
+	})
+	add("pay DB PAYER PAYEE CENTS", "Put a payment in an outbox", 4, func(ctx context.Context, db *pgxpool.Pool, args []string) error {
+		cents, err := strconv.ParseInt(args[2], 10, 64)
+		if err != nil {
+			return fmt.Errorf("%q is not a whole number of cents", args[2])
+		}
+		return pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error { return pay(ctx, tx, payment{Payer: args[0], Payee: args[1], Cents: cents}) })
+	})
+	add("balances DB", "Print what the books say", 1, func(ctx context.Context, db *pgxpool.Pool, _ []string) error {
 		return printBalances(ctx, db, os.Stdout)
 	})
-	connect("produce DB NAME", "Send an outbox's payments, as they come", 2, func(ctx context.Context, c *tallylog.Client, db *sql.DB, args []string) error {
+	connect("produce DB NAME", "Send an outbox's payments, as they come", 2, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, args []string) error {
 		return produce(ctx, c, db, args[0])
 	})
-	connect("work-shared DB", "Settle into the one database that all workers share", 1, func(ctx context.Context, c *tallylog.Client, db *sql.DB, _ []string) error {
+	connect("work-shared DB", "Settle into the one database that all workers share", 1, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
 		return workShared(ctx, c, db)
 	})
-	connect("work-separate DB", "Settle into a bank's own database, by the commit ledger", 1, func(ctx context.Context, c *tallylog.Client, db *sql.DB, _ []string) error {
+	connect("work-separate DB", "Settle into a bank's own database, by the commit ledger", 1, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
 		return workSeparate(ctx, c, db)
 	})
 	return root

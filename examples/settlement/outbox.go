@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
-	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
 	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tallyway/tallylog"
 )
@@ -17,25 +19,38 @@ const (
 	pollPeriod = 50 * time.Millisecond
 )
 
-// pay adds a row to the outbox. A bank would do that in the transaction that accepts
-// the customer's order.
-func pay(ctx context.Context, db *sql.DB, args []string) error {
-	cents, err := strconv.ParseInt(args[2], 10, 64)
-	if err != nil {
-		return fmt.Errorf("cents: %w", err)
-	}
-	p := payment{Payer: args[0], Payee: args[1], Cents: cents}
+// pay adds a row to the outbox, in the transaction that accepts the customer's order.
+func pay(ctx context.Context, tx pgx.Tx, p payment) error {
 	if err := p.check(); err != nil {
 		return err
 	}
-	_, err = db.ExecContext(ctx, `INSERT INTO outbox (payer, payee, cents) VALUES (?, ?, ?)`, p.Payer, p.Payee, p.Cents)
+	_, err := tx.Exec(ctx, `INSERT INTO outbox (payer, payee, cents) VALUES ($1, $2, $3)`, p.Payer, p.Payee, p.Cents)
 	return err
 }
 
+// number gives the next positions to rows that have committed. The lock lets one process
+// at a time do so, so no row can later appear below a position that has been read.
+func number(ctx context.Context, db *pgxpool.Pool) error {
+	return pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
+		var end int64
+		if err := tx.QueryRow(ctx, `SELECT position FROM outbox_end FOR UPDATE`).Scan(&end); err != nil {
+			return err
+		}
+		numbered, err := tx.Exec(ctx, `
+			UPDATE outbox SET position = $1 + page.rank
+			FROM (SELECT id, row_number() OVER (ORDER BY id) AS rank FROM outbox WHERE position IS NULL ORDER BY id LIMIT $2) AS page
+			WHERE outbox.id = page.id`, end, pageRows)
+		if err == nil && numbered.RowsAffected() > 0 {
+			_, err = tx.Exec(ctx, `UPDATE outbox_end SET position = $1`, end+numbered.RowsAffected())
+		}
+		return err
+	})
+}
+
 // produce sends the outbox's rows in order until ctx ends. It never marks a row as
-// sent: the cluster stores the last row's number together with the events, and opening
-// the name again both returns that number and fences any earlier process.
-func produce(ctx context.Context, client *tallylog.Client, db *sql.DB, name string) error {
+// sent: the cluster stores the last row's position together with the events, and opening
+// the name again both returns that position and fences any earlier process.
+func produce(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, name string) error {
 	producer, err := client.OpenProducer(ctx, name)
 	if err != nil {
 		return err
@@ -55,13 +70,17 @@ func produce(ctx context.Context, client *tallylog.Client, db *sql.DB, name stri
 
 // sendPage sends some rows after sent, or waits a little if there are none. It returns
 // the last row that is now appended.
-func sendPage(ctx context.Context, producer *tallylog.Producer, db *sql.DB, name string, sent int64) (int64, error) {
-	type row struct {
-		number int64
-		payment
+func sendPage(ctx context.Context, producer *tallylog.Producer, db *pgxpool.Pool, name string, sent int64) (int64, error) {
+	if err := number(ctx, db); err != nil {
+		return sent, err
 	}
-	fields := func(r *row) []any { return []any{&r.number, &r.Payer, &r.Payee, &r.Cents} }
-	rows, err := collect(ctx, db, fields, `SELECT row, payer, payee, cents FROM outbox WHERE row > ? ORDER BY row LIMIT ?`, sent, pageRows)
+	type row struct {
+		Position     int64
+		ID           int64
+		Payer, Payee string
+		Cents        int64
+	}
+	rows, err := collect[row](ctx, db, `SELECT position, id, payer, payee, cents FROM outbox WHERE position > $1 ORDER BY position LIMIT $2`, sent, pageRows)
 	if err != nil {
 		return sent, err
 	}
@@ -70,15 +89,14 @@ func sendPage(ctx context.Context, producer *tallylog.Producer, db *sql.DB, name
 	}
 	events := make([]tallylog.Event, len(rows))
 	for i, r := range rows {
-		r.ID = fmt.Sprint(name, "/", r.number)
-		value, err := json.Marshal(r.payment)
+		value, err := json.Marshal(payment{fmt.Sprint(name, "/", r.ID), r.Payer, r.Payee, r.Cents})
 		if err != nil {
 			return sent, err
 		}
 		// One key means one lane, so each payer's payments keep their order.
 		events[i] = tallylog.Event{Topic: topic, Key: []byte(r.Payer), Value: value}
 	}
-	last := rows[len(rows)-1].number
+	last := rows[len(rows)-1].Position
 	pending, err := producer.Send(ctx, strconv.AppendInt(nil, last, 10), events...)
 	if err == nil {
 		_, err = pending.Wait(ctx)

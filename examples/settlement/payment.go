@@ -2,7 +2,10 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/tallyway/tallylog"
 )
@@ -22,6 +25,10 @@ type payment struct {
 func (p payment) check() error {
 	if min(len(p.Payer), len(p.Payee)) == 0 || max(len(p.Payer), len(p.Payee)) > maxAccount || p.Cents < 1 || p.Cents > maxCents {
 		return fmt.Errorf("a payment needs a payer and a payee of up to %d bytes, and from 1 to %d cents", maxAccount, int64(maxCents))
+	}
+	// PostgreSQL's text cannot hold these, and a payment that it refused would be retried for ever.
+	if text := p.ID + p.Payer + p.Payee; strings.Contains(text, "\x00") || !utf8.ValidString(text) {
+		return errors.New("a payment's text must be UTF-8, with no NUL")
 	}
 	return nil
 }

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
-	"database/sql"
 	"errors"
 	"fmt"
 	"log/slog"
 	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tallyway/tallylog"
 )
@@ -20,7 +22,7 @@ const (
 // fence in common. A payment may be staged at several of them, but the commit ledger
 // credits each offset to one epoch, and only the bank that staged it in that epoch
 // applies it.
-func workSeparate(ctx context.Context, client *tallylog.Client, db *sql.DB) error {
+func workSeparate(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) error {
 	worked := make(chan error, 1)
 	go func() { worked <- work(ctx, client, db, stage) }()
 	for {
@@ -39,34 +41,31 @@ func workSeparate(ctx context.Context, client *tallylog.Client, db *sql.DB) erro
 
 // stage stores payments without applying them. They are on disk before the handler
 // returns, and so before any commit can cover them.
-func stage(ctx context.Context, tx *sql.Tx, batch tallylog.Batch, payments []payment) error {
-	for i, p := range payments {
-		event := batch.Events[i]
-		if _, err := tx.ExecContext(ctx, `INSERT OR IGNORE INTO staged VALUES (?, ?, ?, ?, ?, ?, ?, ?)`,
-			batch.Lane, batch.Epoch, event.Offset, event.Appended.UnixNano(), p.ID, p.Payer, p.Payee, p.Cents); err != nil {
-			return err
-		}
-	}
-	return nil
+func stage(ctx context.Context, tx pgx.Tx, batch tallylog.Batch, payments []payment) error {
+	_, err := tx.Exec(ctx, `
+		INSERT INTO staged
+		SELECT $1, $2, $3 + ordinality - 1, $4, id, payer, payee, cents
+		FROM ROWS FROM (json_to_recordset($5) AS (id text, payer text, payee text, cents bigint)) WITH ORDINALITY
+		ON CONFLICT DO NOTHING`, batch.Lane, batch.Epoch, batch.Offset, batch.Events[0].Appended.UnixNano(), payments)
+	return err
 }
 
 // finalise resolves every staged payment that a commit covers by now. It keeps no place
 // in the ledger, so any number of processes may run it, and die at any point.
-func finalise(ctx context.Context, client *tallylog.Client, db *sql.DB) error {
+func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) error {
 	type oldest struct {
-		lane     int
-		offset   uint64
-		appended int64
+		Lane     int
+		Offset   uint64
+		Appended int64
 	}
-	fields := func(o *oldest) []any { return []any{&o.lane, &o.offset, &o.appended} }
-	lanes, err := collect(ctx, db, fields, `SELECT lane, min(at), min(appended) FROM staged GROUP BY lane ORDER BY 3`)
+	lanes, err := collect[oldest](ctx, db, `SELECT lane, min(at), min(appended) FROM staged GROUP BY lane ORDER BY 3`)
 	if err != nil || len(lanes) == 0 {
 		return err
 	}
 	// No commit is older than the events that it covers.
-	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, Since: time.Unix(0, lanes[0].appended)}) {
+	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, Since: time.Unix(0, lanes[0].Appended)}) {
 		if err == nil {
-			err = transact(ctx, db, func(tx *sql.Tx) error { return resolve(ctx, tx, entry) })
+			err = resolve(ctx, db, entry)
 		}
 		if err != nil {
 			return err
@@ -77,21 +76,19 @@ func finalise(ctx context.Context, client *tallylog.Client, db *sql.DB) error {
 		return err
 	}
 	for _, o := range lanes {
-		if o.lane >= len(kept) || o.offset < kept[o.lane].Start {
-			return fmt.Errorf("lane %d has payments staged from offset %d, whose commits may have left the ledger: %w", o.lane, o.offset, tallylog.ErrTrimmed)
+		if o.Lane >= len(kept) || o.Offset < kept[o.Lane].Start {
+			return fmt.Errorf("lane %d has payments staged from offset %d, whose commits may have left the ledger: %w", o.Lane, o.Offset, tallylog.ErrTrimmed)
 		}
 	}
 	return nil
 }
 
 // resolve applies what was staged in a commit's own epoch, and drops every staged copy
-// of its offsets.
-func resolve(ctx context.Context, tx *sql.Tx, commit tallylog.LedgerEntry) error {
-	if _, err := tx.ExecContext(ctx,
-		`INSERT INTO journal SELECT id, payer, payee, cents FROM staged WHERE lane = ? AND epoch = ? AND at >= ? AND at < ? ORDER BY at`,
-		commit.Lane, commit.Epoch, commit.From, commit.To); err != nil {
-		return err
-	}
-	_, err := tx.ExecContext(ctx, `DELETE FROM staged WHERE lane = ? AND at >= ? AND at < ?`, commit.Lane, commit.From, commit.To)
+// of its offsets. Only the process that deletes a row applies it.
+func resolve(ctx context.Context, db *pgxpool.Pool, commit tallylog.LedgerEntry) error {
+	_, err := db.Exec(ctx, `
+		WITH resolved AS (DELETE FROM staged WHERE lane = $1 AND at >= $2 AND at < $3 RETURNING *)
+		INSERT INTO journal (id, payer, payee, cents)
+		SELECT id, payer, payee, cents FROM resolved WHERE epoch = $4 ORDER BY at`, commit.Lane, commit.From, commit.To, commit.Epoch)
 	return err
 }

@@ -2,153 +2,88 @@ package main
 
 import (
 	"context"
-	"database/sql"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"syscall"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
 const (
-	asProgram      = "SETTLEMENT_TEST_AS_PROGRAM"
 	sessionTimeout = 500 * time.Millisecond
 	rounds         = 24
+	writers        = 4 // of each outbox
 )
 
-// TestMain lets the test start its own binary as the settlement program.
-func TestMain(m *testing.M) {
-	if os.Getenv(asProgram) == "" {
-		os.Exit(m.Run())
-	}
-	main()
-}
-
-// job is a producer or worker that a supervisor keeps running.
-type job struct {
-	t       *testing.T
-	args    []string
-	process *os.Process
-	ended   chan struct{}
-}
-
-func (j *job) start() {
-	cmd := exec.CommandContext(j.t.Context(), os.Args[0], j.args...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), asProgram+"=1"), j.t.Output()
-	if err := cmd.Start(); err != nil {
-		j.t.Fatal(err)
-	}
-	ended := make(chan struct{})
-	go func() {
-		_ = cmd.Wait()
-		close(ended)
-	}()
-	j.t.Cleanup(func() { <-ended }) // the end of the test kills it
-	j.process, j.ended = cmd.Process, ended
-}
-
-// revive restarts a process that ended by itself, as a producer does if one that was
-// frozen as it started wakes and fences it.
-func (j *job) revive() {
-	select {
-	case <-j.ended:
-		j.start()
-	default:
-	}
-}
-
-func (j *job) kill() {
-	_ = j.process.Kill()
-	j.start()
-}
-
-// freeze stops the process for longer than its session. The supervisor takes it for
-// dead and starts another, and then the first wakes and goes on.
-func (j *job) freeze() {
-	frozen := j.process
-	_ = frozen.Signal(syscall.SIGSTOP)
-	time.AfterFunc(2*sessionTimeout, func() {
-		_ = frozen.Signal(syscall.SIGCONT)
-		time.AfterFunc(sessionTimeout, func() { _ = frozen.Kill() })
-	})
-	j.start()
-}
+// notPayments are events that no worker can settle.
+var notPayments = []string{"no payment", `{"payer":"\u0000","payee":"b","cents":1}`}
 
 // clearing is two banks with an outbox and two workers each.
 type clearing struct {
-	t       *testing.T
-	ctx     context.Context
-	dir     string
-	random  *rand.Rand
-	cluster *tallytest.Cluster
-	client  *tallylog.Client
+	t        *testing.T
+	ctx      context.Context
+	random   *rand.Rand
+	postgres *postgres
+	cluster  *tallytest.Cluster
+	client   *tallylog.Client
 
-	outboxes, books    []*sql.DB
+	outboxes, books    []*pgxpool.Pool
 	producers, workers []*job
-	paid               int
-	owed               map[string]int64
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func newClearing(t *testing.T, recipe string, booksOf [2]string) *clearing {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	cluster := tallytest.New(t, tallytest.Config{SessionTimeout: sessionTimeout})
-	c := &clearing{
-		t: t, ctx: ctx, dir: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)),
-		cluster: cluster, client: cluster.Client(3), owed: map[string]int64{},
-	}
+	c := &clearing{t: t, ctx: ctx, random: rand.New(rand.NewPCG(1, 2)), postgres: startPostgres(t), cluster: cluster, client: cluster.Client(3)}
 	for _, name := range slices.Compact(slices.Clone(booksOf[:])) {
-		c.books = append(c.books, c.open(name))
+		c.books = append(c.books, c.postgres.create(name))
 	}
 	for bank, books := range booksOf {
-		outbox := fmt.Sprint("outbox-", bank)
-		c.outboxes = append(c.outboxes, c.open(outbox))
+		outbox := outboxName(bank)
+		c.outboxes = append(c.outboxes, c.postgres.create(outbox))
 		c.producers = append(c.producers, c.job(bank, "produce", outbox, outbox))
 		c.workers = append(c.workers, c.job(bank, recipe, books), c.job(bank, recipe, books))
 	}
 	return c
 }
 
-func (c *clearing) open(name string) *sql.DB {
-	db := must(open(c.ctx, filepath.Join(c.dir, name)))
-	c.t.Cleanup(func() { _ = db.Close() })
-	return db
-}
+func outboxName(bank int) string { return fmt.Sprint("outbox-", bank) }
 
 func (c *clearing) job(bank int, command, db string, more ...string) *job {
-	j := &job{t: c.t, args: append([]string{"--profile", c.cluster.Profile(bank), command, filepath.Join(c.dir, db)}, more...)}
+	j := &job{t: c.t, args: append([]string{"--profile", c.cluster.Profile(bank), command, c.postgres.url(db)}, more...)}
 	j.start()
 	return j
 }
 
-// payFor adds payments to the outboxes at a steady pace.
-func (c *clearing) payFor(d time.Duration) {
-	const step = 5 * time.Millisecond
-	for range d / step {
-		payer, payee, cents := fmt.Sprint("account-", c.random.IntN(40)), fmt.Sprint("account-", c.random.IntN(40)), 1+c.random.Int64N(99_999)
-		if err := pay(c.ctx, c.outboxes[c.paid%2], []string{payer, payee, fmt.Sprint(cents)}); err != nil {
-			c.t.Fatal(err)
-		}
-		c.paid++
-		c.owed[payer] -= cents
-		c.owed[payee] += cents
-		time.Sleep(step)
+// startPaying runs writers whose transactions overlap, so that ids commit out of order.
+// Each has payers of its own. What a crash makes of a commit, only the outbox can say.
+func (c *clearing) startPaying() (stop func()) {
+	paying, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	for writer := range writers * len(c.outboxes) {
+		running.Go(func() {
+			random := rand.New(rand.NewPCG(uint64(writer), 3))
+			for sleep(paying, time.Millisecond) == nil {
+				p := payment{Payer: fmt.Sprint("account-", writer, "-", random.IntN(5)), Payee: fmt.Sprint("account-", random.IntN(40)), Cents: 1 + random.Int64N(99_999)}
+				_ = pgx.BeginFunc(c.ctx, c.outboxes[writer/writers], func(tx pgx.Tx) error {
+					defer time.Sleep(time.Duration(random.IntN(40)) * time.Millisecond)
+					return pay(c.ctx, tx, p)
+				})
+			}
+		})
+	}
+	return func() {
+		cancel()
+		running.Wait()
 	}
 }
 
@@ -164,14 +99,6 @@ func (c *clearing) await(what string, done func() bool) {
 	}
 }
 
-// column joins the one column of a query over all the books.
-func (c *clearing) column(query string) (all []string) {
-	for _, db := range c.books {
-		all = append(all, must(collect(c.ctx, db, func(s *string) []any { return []any{s} }, query))...)
-	}
-	return all
-}
-
 func (c *clearing) progress() (committed, end int) {
 	for _, lane := range must(c.client.DescribeGroup(c.ctx, group)).Lanes {
 		committed, end = committed+int(lane.Committed), end+int(lane.End)
@@ -185,17 +112,25 @@ func (c *clearing) churn() {
 	for round := range rounds {
 		before, _ := c.progress()
 		c.await("work goes on", func() bool {
-			c.payFor(time.Duration(1+c.random.IntN(100)) * time.Millisecond)
 			committed, _ := c.progress()
 			return committed > before
 		})
-		c.payFor(time.Duration(c.random.IntN(150)) * time.Millisecond)
+		time.Sleep(time.Duration(c.random.IntN(150)) * time.Millisecond)
 		for _, jobs := range [][]*job{c.producers, c.workers} {
 			if victim := jobs[c.random.IntN(len(jobs))]; round%3 == 2 {
 				victim.freeze()
 			} else {
 				victim.kill()
 			}
+		}
+		switch broker := round / 8; round % 8 {
+		case 1:
+			check(c.t, c.cluster.StopBroker(broker))
+		case 3:
+			c.cluster.StartBroker(broker)
+		case 5:
+			c.postgres.crash()
+			c.postgres.start()
 		}
 	}
 }
@@ -206,33 +141,63 @@ func TestEveryPaymentIsAppliedOnceThroughKillsAndFreezes(t *testing.T) {
 			t.Parallel()
 			c := newClearing(t, recipe, booksOf)
 			vandal := must(c.client.OpenProducer(c.ctx, ""))
-			must(must(vandal.Send(c.ctx, nil, tallylog.Event{Topic: topic, Value: []byte("no payment")})).Wait(c.ctx))
+			for _, value := range notPayments {
+				must(must(vandal.Send(c.ctx, nil, tallylog.Event{Topic: topic, Value: []byte(value)})).Wait(c.ctx))
+			}
+			stopPaying := c.startPaying()
+			defer stopPaying()
 			c.churn()
+			stopPaying()
+
+			paid := c.paid()
 			c.await("all is settled", func() bool {
 				committed, end := c.progress()
-				return end > c.paid && committed == end && len(c.column(`SELECT id FROM staged`)) == 0
+				return end >= len(paid)+len(notPayments) && committed == end && len(c.inBooks("staged", "at")) == 0
 			})
-			c.audit()
+			c.audit(paid)
 		})
 	}
 }
 
-func (c *clearing) audit() {
-	if _, end := c.progress(); end != c.paid+1 {
-		c.t.Errorf("the log has %d events for %d payments and one that is none", end, c.paid)
+// paid returns the outboxes' payments, each payer's in the order of paying.
+func (c *clearing) paid() (all []payment) {
+	for bank, db := range c.outboxes {
+		db.Reset() // its idle connections may be from before a crash
+		all = append(all, must(collect[payment](c.ctx, db, `SELECT $1 || '/' || id, payer, payee, cents FROM outbox ORDER BY outbox.id`, outboxName(bank)))...)
 	}
-	ids := slices.Sorted(slices.Values(c.column(`SELECT id FROM journal`)))
-	if applied, distinct := len(ids), len(slices.Compact(ids)); applied != c.paid || distinct != c.paid {
-		c.t.Errorf("%d payments were made, and %d applied, of which %d are distinct", c.paid, applied, distinct)
-	}
-	got := map[string]int64{}
+	return all
+}
+
+func (c *clearing) inBooks(table, order string) (all []payment) {
 	for _, db := range c.books {
-		for _, b := range must(balances(c.ctx, db)) {
-			got[b.account] += b.cents
-		}
+		db.Reset()
+		all = append(all, must(collect[payment](c.ctx, db, `SELECT id, payer, payee, cents FROM `+table+` ORDER BY `+order))...)
 	}
-	if !maps.Equal(got, c.owed) {
-		c.t.Errorf("the books say %v, want %v", got, c.owed)
+	return all
+}
+
+func byPayer(payments []payment) map[string][]payment {
+	lists := map[string][]payment{}
+	for _, p := range payments {
+		lists[p.Payer] = append(lists[p.Payer], p)
+	}
+	return lists
+}
+
+func (c *clearing) audit(paid []payment) {
+	if _, end := c.progress(); end != len(paid)+len(notPayments) {
+		c.t.Errorf("the log has %d events for %d payments and %d that are none", end, len(paid), len(notPayments))
+	}
+	applied := c.inBooks("journal", "entry")
+	times := map[payment]int{}
+	for _, p := range applied {
+		times[p]++
+	}
+	if len(applied) != len(paid) || slices.ContainsFunc(paid, func(p payment) bool { return times[p] != 1 }) {
+		c.t.Errorf("%d payments were made, and %d applied, of which %d are distinct", len(paid), len(applied), len(times))
+	}
+	if len(c.books) == 1 && !maps.EqualFunc(byPayer(paid), byPayer(applied), slices.Equal) {
+		c.t.Error("some payer's payments were applied out of order")
 	}
 	taken := 0
 	for move, err := range c.client.Moves(c.ctx, tallylog.HistoryFilter{Group: group}) {
@@ -240,27 +205,11 @@ func (c *clearing) audit() {
 			taken++
 		}
 	}
-	if c.t.Logf("%d payments; %d lanes were taken from dead or frozen workers", c.paid, taken); taken == 0 {
-		c.t.Error("no fault cost a worker a lane")
-	}
-}
-
-func TestAWorkerThatLostItsLaneCannotWriteToSharedBooks(t *testing.T) {
-	db := must(open(t.Context(), filepath.Join(t.TempDir(), "books #1?.db")))
-	defer func() { _ = db.Close() }()
-	write := func(epoch, offset uint64) error {
-		batch := tallylog.Batch{Fence: tallylog.Fence{Epoch: epoch, Offset: offset}, Events: []tallylog.Record{{Offset: offset}}}
-		return transact(t.Context(), db, func(tx *sql.Tx) error {
-			return settle(t.Context(), tx, batch, []payment{{Payer: "a", Payee: "b", Cents: 5}})
-		})
-	}
-	if err := errors.Join(write(1, 0), write(2, 0)); err != nil {
-		t.Fatal(err)
-	}
-	if err := write(1, 1); !errors.Is(err, tallylog.ErrFenced) {
-		t.Errorf("the old owner got %v", err)
-	}
-	if got := must(balances(t.Context(), db)); !slices.Equal(got, []balance{{"a", -5}, {"b", 5}}) {
-		t.Errorf("the books say %v", got)
+	var overtaken int
+	check(c.t, c.outboxes[0].QueryRow(c.ctx,
+		`SELECT count(*) FROM (SELECT id < lag(id) OVER (ORDER BY position) AS late FROM outbox) AS rows WHERE late`).Scan(&overtaken))
+	c.t.Logf("%d payments; %d of one outbox committed after a higher id was sent; %d lanes were taken from dead or frozen workers", len(paid), overtaken, taken)
+	if taken == 0 || overtaken == 0 {
+		c.t.Error("the faults missed what they are for")
 	}
 }

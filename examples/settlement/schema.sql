@@ -1,0 +1,31 @@
+-- Any number of transactions may write to the outbox at once. Their ids do not commit in
+-- order, so the producer goes by position, which a row gets only once it has committed.
+CREATE TABLE outbox (
+	id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+	position bigint UNIQUE,
+	payer text NOT NULL, payee text NOT NULL, cents bigint NOT NULL
+);
+CREATE INDEX ON outbox (id) WHERE position IS NULL;
+CREATE TABLE outbox_end (position bigint NOT NULL);
+INSERT INTO outbox_end VALUES (0);
+
+-- The journal has no unique key on purpose: nothing but the recipes keeps a payment from
+-- being applied twice.
+CREATE TABLE journal (
+	entry bigint GENERATED ALWAYS AS IDENTITY,
+	id text NOT NULL, payer text NOT NULL, payee text NOT NULL, cents bigint NOT NULL
+);
+CREATE VIEW balances AS
+	SELECT account, sum(cents) AS cents
+	FROM (SELECT payee AS account, cents FROM journal UNION ALL SELECT payer, -cents FROM journal) AS legs
+	GROUP BY account;
+
+-- For a shared database.
+CREATE TABLE fences (lane integer PRIMARY KEY, epoch bigint NOT NULL, next bigint NOT NULL);
+
+-- For separate databases.
+CREATE TABLE staged (
+	lane integer, epoch bigint, at bigint, appended bigint NOT NULL,
+	id text NOT NULL, payer text NOT NULL, payee text NOT NULL, cents bigint NOT NULL,
+	PRIMARY KEY (lane, at, epoch)
+);
