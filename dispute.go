@@ -96,10 +96,18 @@ func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, of
 // event's rejection, if there are any.
 func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group string) error {
 	event := p.Event.Query.GetEvent()
+	described, err := c.describeGroup(ctx, group)
+	if err != nil {
+		return err
+	}
+	present := &wire.RecordsQuery{Group: group, Topic: event.Topic, From: &wire.RecordsPlace{Height: p.Event.Answer.Event.Height}}
+	if _, err := c.keepToPresentGroup(ctx, described, present); err != nil {
+		return err
+	}
 	covering := func(kind wire.GroupRecord_Kind) *wire.RecordsQuery {
 		return &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: kind, Lane: &event.Lane, Offset: &event.Offset}
 	}
-	commits, err := c.firstRecords(ctx, covering(wire.GroupRecord_COMMIT), p.Event.Answer.Event.Height, p.Event.Query.Height)
+	commits, err := c.firstRecords(ctx, covering(wire.GroupRecord_COMMIT), present.From.Height, p.Event.Query.Height)
 	if commits == nil {
 		return err
 	}

@@ -9,7 +9,9 @@ import (
 
 // GroupInfo is a group as of one block.
 type GroupInfo struct {
-	// Version rises whenever a worker joins or a lane changes hands.
+	// ID tells the group from any that had its name before. It is 0 for those of the cluster file.
+	ID uint64
+	// Version rises whenever the workers change, or a lane's Owner, Epoch or Moving.
 	Version   uint64
 	Lanes     []GroupLane
 	Workers   []GroupWorker
@@ -39,29 +41,27 @@ type GroupWorker struct {
 	Leaving bool
 }
 
-// Penalty says that a member gains a group's lanes only one at a time, with a wait
-// that doubles with each strike. With no strike, it gains none while a lane that it stalled is tried elsewhere.
+// Penalty says that a member is held back: it gains no lane past a limit, which rises with time.
 type Penalty struct {
-	Member  string
+	Member string
+	Lanes  int           // its limit now
+	Wait   time.Duration // until the penalty ends
+	Reason string
+	// Strikes is set only in a cluster that has not been upgraded from the first rules.
+	// Lanes is then 0, and Wait is until the member's next lane.
 	Strikes int
-	Wait    time.Duration // until it may gain the next
-	Reason  string
 }
 
 // DescribeGroup returns a group's lanes, workers and penalties. The answer is ordered
 // with all other requests, so it shows every commit accepted before the call.
 func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, error) {
-	if _, err := c.group(ctx, name); err != nil {
-		return nil, err
-	}
-	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: name}}}
-	result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: describe}})
+	result, err := c.describeGroup(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	info, cluster := result.GetGroup().GetInfo(), c.core.Trust.Cluster()
 	memberName := func(id uint32) string { return cluster.Member(wire.MemberID(id)).GetName() }
-	g := &GroupInfo{Version: info.GetVersion()}
+	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion()}
 	for number, l := range info.GetLanes() {
 		g.Lanes = append(g.Lanes, GroupLane{
 			Lane: number, Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: l.End,
@@ -72,7 +72,24 @@ func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, er
 		g.Workers = append(g.Workers, GroupWorker{ID: w.Id, Member: memberName(w.Member), Name: w.Name, Leaving: w.Leaving})
 	}
 	for _, p := range info.GetPenalties() {
-		g.Penalties = append(g.Penalties, Penalty{Member: memberName(p.Member), Strikes: int(p.Strikes), Wait: time.Duration(p.Wait), Reason: p.Reason})
+		g.Penalties = append(g.Penalties, Penalty{Member: memberName(p.Member), Lanes: int(p.Lanes), Strikes: int(p.Strikes), Wait: time.Duration(p.Wait), Reason: p.Reason})
 	}
 	return g, nil
+}
+
+func (c *Client) describeGroup(ctx context.Context, name string) (*wire.Result, error) {
+	if _, err := c.group(ctx, name); err != nil {
+		return nil, err
+	}
+	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: name}}}
+	return c.submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: describe}})
+}
+
+// expectedTopic returns 0 for no name.
+func (c *Client) expectedTopic(ctx context.Context, name string) (wire.TopicID, error) {
+	if name == "" {
+		return 0, nil
+	}
+	topic, err := c.topic(ctx, name)
+	return wire.TopicID(topic.GetId()), err
 }

@@ -11,10 +11,12 @@ import (
 	"github.com/tallyway/tallylog/internal/worker"
 )
 
-// HolderConfig says which group to join. All but Name is required. The functions are
+// HolderConfig says which group to join. All but Topic and Name is required. The functions are
 // called one at a time, and one call may stand for several changes.
 type HolderConfig struct {
 	Group string
+	// Topic, if set, must be the group's, or Hold fails with ErrNotFound.
+	Topic string
 	// Name is shown to all who describe the group.
 	Name string
 	// OnChange says that a lane was granted, wanted back, committed or lost, or that the holder stopped.
@@ -29,6 +31,7 @@ type HolderConfig struct {
 type Holder struct {
 	client  *Client
 	config  HolderConfig
+	topic   wire.TopicID
 	lanes   atomic.Pointer[map[int]*HeldLane]
 	stopped chan struct{}
 	err     error // set before stopped closes
@@ -51,16 +54,20 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	if _, err := c.group(ctx, config.Group); err != nil {
 		return nil, err
 	}
+	topic, err := c.expectedTopic(ctx, config.Topic)
+	if err != nil {
+		return nil, err
+	}
 	queue := new(callbacks)
 	config.OnChange, config.OnEvents = queue.signal(config.OnChange), queue.signal(config.OnEvents)
-	h := &Holder{client: c, config: config, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
+	h := &Holder{client: c, config: config, topic: topic, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
 	h.lanes.Store(new(map[int]*HeldLane))
 	return await(ctx, c, h.join)
 }
 
 func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 	var answer sync.Once
-	h.core = worker.Hold(worker.Config{Client: h.client.core, Group: h.config.Group, Name: h.config.Name, Observer: worker.Observer{
+	h.core = worker.Hold(worker.Config{Client: h.client.core, Group: h.config.Group, Topic: h.topic, Name: h.config.Name, Observer: worker.Observer{
 		Joined: func(wire.WorkerID) { answer.Do(func() { done(h, nil) }) },
 		Stopped: func(err error) {
 			h.err = err

@@ -3,6 +3,7 @@ package tallylog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -16,7 +17,10 @@ import (
 // HistoryFilter picks entries of a group's history. Only Group must be set.
 type HistoryFilter struct {
 	Group string
-	Lane  *int
+	// GroupID picks an earlier group of the same name and topic. Without it, entries are those of
+	// the present one, and a FromHeight from the time of an earlier one is ErrNotFound.
+	GroupID *uint64
+	Lane    *int
 	// Offset keeps the commit or rejection that covers it. Use it with Lane.
 	Offset *uint64
 	Worker uint64
@@ -30,16 +34,17 @@ type HistoryFilter struct {
 
 // HistoryEntry is what every entry of a group's history has.
 type HistoryEntry struct {
-	Group  string    `json:"group"`
-	Height uint64    `json:"height"`
-	Time   time.Time `json:"time"`
-	Lane   int       `json:"lane"`
-	Epoch  uint64    `json:"epoch"`
-	Worker uint64    `json:"worker"`
-	Member string    `json:"member"` // of the worker
+	Group   string    `json:"group"`
+	GroupID uint64    `json:"group_id"` // as in GroupInfo
+	Height  uint64    `json:"height"`
+	Time    time.Time `json:"time"`
+	Lane    int       `json:"lane"`
+	Epoch   uint64    `json:"epoch"`
+	Worker  uint64    `json:"worker"`
+	Member  string    `json:"member"` // of the worker
 }
 
-// LedgerEntry credits a worker with the offsets [From, To). Each committed offset is in exactly one.
+// LedgerEntry credits a worker with the offsets [From, To). Each committed offset is in exactly one of its group's.
 type LedgerEntry struct {
 	HistoryEntry
 	From uint64 `json:"from"`
@@ -83,7 +88,7 @@ func (c *Client) Moves(ctx context.Context, filter HistoryFilter) iter.Seq2[Lane
 }
 
 func newHistoryEntry(cluster *identity.Cluster, r *wire.GroupRecord) HistoryEntry {
-	entry := HistoryEntry{Group: r.Group, Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker}
+	entry := HistoryEntry{Group: r.Group, GroupID: r.GroupId, Height: r.Height, Time: time.Unix(0, r.Time), Lane: int(r.Lane), Epoch: r.Epoch, Worker: r.Worker}
 	if r.Worker != 0 {
 		entry.Member = cluster.Member(wire.MemberID(r.Member)).GetName()
 	}
@@ -116,31 +121,61 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 
 // scanRecords visits the matching records until visit returns false.
 func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
-	if _, err := c.group(ctx, filter.Group); err != nil {
-		return err
-	}
-	question, err := filter.query(c.core.Trust.Cluster(), kind)
-	if err != nil {
-		return err
-	}
 	for {
-		now, err := c.submit(ctx, &wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}})
-		if err != nil {
-			return err
-		}
-		if filter.FromHeight == 0 {
-			question.From.Height = now.Floor + 1
-		}
 		var begun bool
-		err = c.scanPages(ctx, &wire.Query{Height: now.Height, Question: &wire.Query_Records{Records: question}}, func(page *wire.Attested) bool {
-			begun = begun || len(page.Answer.Records) > 0
-			return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(r) })
-		})
-		// Retention may have moved since the ping. Before the first record, starting again leaves no gap.
+		q, err := c.recordsQuery(ctx, filter, kind)
+		if err == nil {
+			err = c.scanPages(ctx, q, func(page *wire.Attested) bool {
+				begun = begun || len(page.Answer.Records) > 0
+				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool {
+					return (filter.GroupID == nil || r.GroupId == *filter.GroupID) && !visit(r)
+				})
+			})
+		}
+		// Retention may have moved since the query was made. Before the first record, starting again leaves no gap.
 		if !errors.Is(err, ErrTrimmed) || filter.FromHeight != 0 || begun {
 			return err
 		}
 	}
+}
+
+// recordsQuery asks for the filter's records, up to the present height.
+func (c *Client) recordsQuery(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind) (*wire.Query, error) {
+	now, err := c.describeGroup(ctx, filter.Group)
+	if err != nil {
+		return nil, err
+	}
+	// The name may have passed to a group of another topic.
+	if _, err := c.describe(ctx); err != nil {
+		return nil, err
+	}
+	q, err := filter.query(c.core.Trust.Cluster(), kind)
+	if err != nil {
+		return nil, err
+	}
+	if filter.FromHeight == 0 {
+		q.From.Height = now.Floor + 1
+	}
+	query := &wire.Query{Height: now.Height, Question: &wire.Query_Records{Records: q}}
+	if filter.GroupID != nil {
+		return query, nil
+	}
+	follows, err := c.keepToPresentGroup(ctx, now, q)
+	if err == nil && filter.FromHeight != 0 && follows != 0 && filter.FromHeight <= follows+1 {
+		return nil, fmt.Errorf("%w: the group %q of height %d %w: the present one has a ledger of its own", ErrRefused, filter.Group, filter.FromHeight, ErrNotFound)
+	}
+	return query, err
+}
+
+// keepToPresentGroup makes q pass over the records of earlier groups of the name, given a
+// description of the present one. It returns the last height that may be such a group's, or 0.
+func (c *Client) keepToPresentGroup(ctx context.Context, described *wire.Result, q *wire.RecordsQuery) (follows uint64, err error) {
+	identity := described.GetGroup().GetInfo().GetIdentity()
+	if identity.GetId() == 0 {
+		return c.keepToPresentGroupOfFirstRules(ctx, described, q)
+	}
+	q.From.Height = max(q.From.Height, identity.Id+1)
+	return identity.Follows, nil
 }
 
 // scanPages visits the pages of a query for records until visit returns false.

@@ -53,11 +53,13 @@ func (h history[T]) command(a *app, name, short, example string) *cobra.Command 
 	}
 	f := cmd.Flags()
 	lane, offset := f.Int("lane", 0, "only this `LANE`"), f.Uint64("offset", 0, "only the entry that covers this `OFFSET`")
+	id := f.Uint64("group-id", 0, "the earlier group of this name with this `ID`, in place of the present one")
 	f.Uint64Var(&filter.Worker, "worker", 0, "only this worker's `ID`")
 	f.StringVar(&filter.Member, "member", "", "only this `MEMBER`'s workers")
 	f.Var(&since, "since", "only from this "+timeUsage)
 	cmd.RunE = a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		filter.Group, filter.Since = args[0], since.Time
+		given(cmd, "group-id", &filter.GroupID, id)
 		given(cmd, "lane", &filter.Lane, lane)
 		given(cmd, "offset", &filter.Offset, offset)
 		ctx, watchdog := a.watch(ctx)

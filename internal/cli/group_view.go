@@ -9,6 +9,7 @@ import (
 )
 
 type groupView struct {
+	ID      uint64 `json:"id"`
 	Version uint64 `json:"version"`
 	lagView
 	Lanes     []groupLaneView `json:"lanes"`
@@ -58,13 +59,14 @@ type workerView struct {
 
 type penaltyView struct {
 	Member  string  `json:"member"`
-	Strikes int     `json:"strikes"`
+	Lanes   int     `json:"lanes"`
+	Strikes int     `json:"strikes"` // only under the first rules
 	Wait    seconds `json:"wait_seconds"`
 	Reason  string  `json:"reason"`
 }
 
 func newGroupView(info *tallylog.GroupInfo) groupView {
-	v := groupView{Version: info.Version, Workers: make([]workerView, len(info.Workers)), Penalties: []penaltyView{}}
+	v := groupView{ID: info.ID, Version: info.Version, Workers: make([]workerView, len(info.Workers)), Penalties: []penaltyView{}}
 	workers := make(map[uint64]*workerView)
 	for i, w := range info.Workers {
 		v.Workers[i] = workerView{ID: w.ID, Member: w.Member, Name: w.Name, Leaving: w.Leaving}
@@ -81,7 +83,7 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 		v.Lanes = append(v.Lanes, lane)
 	}
 	for _, p := range info.Penalties {
-		v.Penalties = append(v.Penalties, penaltyView{p.Member, p.Strikes, seconds(p.Wait), p.Reason})
+		v.Penalties = append(v.Penalties, penaltyView{p.Member, p.Lanes, p.Strikes, seconds(p.Wait), p.Reason})
 	}
 	return v
 }
@@ -104,9 +106,9 @@ func (v groupView) print(t *table) {
 	}
 	for i, p := range v.Penalties {
 		if i == 0 {
-			t.section("PENALISED", "STRIKES", "NEXT LANE IN", "REASON")
+			t.section("PENALISED", "MOST LANES", "FOR", "REASON")
 		}
-		t.row(p.Member, p.Strikes, p.Wait, p.Reason)
+		t.row(p.Member, p.Lanes, p.Wait, p.Reason)
 	}
 	t.section("VERSION", "WORKERS", "LAG", "OLDEST")
 	t.row(v.Version, len(v.Workers), v.Lag, v.LagSeconds)

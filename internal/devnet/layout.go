@@ -30,6 +30,8 @@ type Server struct{ Address, Listen string }
 
 // Spec describes a cluster to lay out. Member N is named bank-N.
 type Spec struct {
+	// Rules, if set, are those that the cluster is founded with, in place of the newest.
+	Rules   identity.Rules
 	Terms   config.Terms
 	Brokers []Server
 	// Relays are standalone. Relay N belongs to member RelayOwners[N], or by default to
@@ -109,7 +111,7 @@ func (d Dir) Lay(spec Spec) error {
 			return err
 		}
 	}
-	if err := d.layCluster(spec.Terms, folders); err != nil {
+	if err := d.layCluster(spec, folders); err != nil {
 		return err
 	}
 	for i, relay := range spec.Relays {
@@ -142,12 +144,16 @@ func (d Dir) layMember(m int, broker Server, spec Spec) (*member.Folder, error) 
 	return f, cmp.Or(err, config.Replace(d.Broker(m), config.Encode(file), config.Public))
 }
 
-func (d Dir) layCluster(terms config.Terms, folders []*member.Folder) error {
+func (d Dir) layCluster(spec Spec, folders []*member.Folder) error {
 	var cards []config.Card
 	for _, f := range folders {
 		cards = append(cards, f.Card)
 	}
-	file, cluster, err := config.NewClusterFile(terms, cards)
+	file, cluster, err := config.NewClusterFile(spec.Terms, cards)
+	if err == nil && spec.Rules != 0 {
+		file.Rules = spec.Rules
+		cluster, err = file.Draft()
+	}
 	if err != nil {
 		return err
 	}

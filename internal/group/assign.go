@@ -16,7 +16,7 @@ const (
 type problem struct {
 	lanes   []planLane
 	members []int // of each worker
-	// allowances says how many more lanes each member may take. Some worker's is unlimited.
+	// allowances says how many more lanes each member may take. There is room for every lane.
 	allowances []int
 }
 
@@ -66,7 +66,7 @@ func (p *problem) solve() (changed []int) {
 func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 	givers := newQueue(shares, richer)
 	var held map[int][]int
-	for givers.first().count > p.nextTaker(takers).count+1 {
+	for p.findTaker(takers) && givers.first().count > takers.first().count+1 {
 		if held == nil {
 			held = p.lanesOfWorkersAbove(takers.first().count+1, shares)
 		}
@@ -119,16 +119,17 @@ func (p *problem) evenest(lanes []int, giver, taker uint64) int {
 	return i
 }
 
-// nextTaker drops takers until the first is one whose member may take a lane.
-func (p *problem) nextTaker(takers *queue) share {
-	for p.allowances[p.members[takers.first().worker]] == 0 {
+// findTaker drops takers until the first is one whose member may take a lane, or none is left.
+func (p *problem) findTaker(takers *queue) bool {
+	for takers.Len() > 0 && p.allowances[p.members[takers.first().worker]] == 0 {
 		heap.Pop(takers)
 	}
-	return takers.first()
+	return takers.Len() > 0
 }
 
 func (p *problem) give(number int, takers *queue, shares []share) {
-	taker := &shares[p.nextTaker(takers).worker]
+	p.findTaker(takers)
+	taker := &shares[takers.first().worker]
 	p.lanes[number].worker = taker.worker
 	p.allowances[p.members[taker.worker]]--
 	taker.add(p.lanes[number], 1)

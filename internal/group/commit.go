@@ -54,7 +54,8 @@ func (gs *Groups) commit(env Env, request *identity.Request, commit *wire.Commit
 		return nil, refusal
 	}
 	if commit.Leaving && !s.Leaving {
-		s.Leaving, g.unsettled = true, true
+		s.Leaving = true
+		g.noteWorkersChanged(env)
 	}
 	for i, c := range commit.Lanes {
 		if result.Lanes[i].Code == wire.LaneVerdict_ACCEPTED {
@@ -140,8 +141,11 @@ func (g *group) accept(env Env, s *session, request *identity.Request, c *wire.L
 				record(wire.GroupRecord_REJECTION, r.Offset, r.Offset+1, r.Reason)
 			}
 		}
-		l.Committed = c.Offset
-		g.noteAdvance(env, l)
+		l.Committed, l.Stalls = c.Offset, 0
+		dropCommittedMarks(l)
+		if env.firstRules() {
+			g.confirmSuspicion(env, l)
+		}
 	}
 	l.Trouble = c.Trouble
 	if c.Release {

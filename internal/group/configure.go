@@ -11,24 +11,30 @@ func (gs *Groups) configure(env Env) {
 	if gs.state.ClusterVersion == config.Version && gs.state.ClusterRevocations == env.Cluster.Revocations() {
 		return
 	}
-	gs.state.ClusterVersion, gs.state.ClusterRevocations = config.Version, env.Cluster.Revocations()
-	if gs.state.JoinsPaidAt == nil {
+	founding := gs.state.ClusterVersion == 0
+	if founding {
 		gs.state.JoinsPaidAt = make([]int64, env.Cluster.Size())
 	}
 	if gs.state.SurplusPaidAt == nil && !env.firstRules() {
 		gs.state.SurplusPaidAt = make([]int64, env.Cluster.Size())
+		gs.leaveFirstRules(env)
 	}
+	gs.state.ClusterVersion, gs.state.ClusterRevocations = config.Version, env.Cluster.Revocations()
 	previous := gs.groups
 	gs.groups, gs.state.Groups = nil, nil
 	for _, g := range previous {
 		g.endOutdatedSessions(env)
 		if g.exists(env) {
 			gs.groups, gs.state.Groups = append(gs.groups, g), append(gs.state.Groups, g.GroupState)
+		} else if !env.firstRules() {
+			gs.noteDeleted(env, g)
 		}
 	}
 	for _, wanted := range config.Groups {
 		if gs.named(wanted.Name) == nil {
-			gs.create(env, wanted)
+			if g := gs.create(env, wanted); !founding && !env.firstRules() {
+				g.succeed(env)
+			}
 		}
 	}
 }
@@ -48,7 +54,7 @@ func (g *group) endOutdatedSessions(env Env) {
 	}
 }
 
-func (gs *Groups) create(env Env, config *wire.Group) {
+func (gs *Groups) create(env Env, config *wire.Group) *group {
 	g := gs.index(&wire.GroupState{
 		Name: config.Name, Topic: config.Topic, Copies: config.Copies, SessionTimeout: config.SessionTimeout, ReviewedAt: env.Elapsed,
 	})
@@ -64,6 +70,7 @@ func (gs *Groups) create(env Env, config *wire.Group) {
 		}
 		g.Lanes = append(g.Lanes, &wire.GroupLaneState{Committed: start, ReviewedCommitted: start, ReviewedEnd: start})
 	}
+	return g
 }
 
 func (g *group) config(env Env) *wire.Group { return env.Cluster.Group(g.Name) }

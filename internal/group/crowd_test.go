@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -94,6 +95,25 @@ func (c *crowd) timely() float64 {
 		}
 	}
 	return float64(timely) / float64(len(c.ends))
+}
+
+// held counts the lanes of some members.
+func (c *crowd) held(members ...uint32) int {
+	return quorum.Count(c.lanes(), func(l *wire.GroupLaneState) bool { return l.Owner != 0 && slices.Contains(members, l.Member) })
+}
+
+// of lists the workers of some members.
+func (c *crowd) of(members ...wire.MemberID) []*actor {
+	return slices.DeleteFunc(slices.Clone(c.actors), func(a *actor) bool { return !slices.Contains(members, a.peer.Member) })
+}
+
+// replace starts a new worker for each of the old, and has that leave, as in a deploy.
+func (c *crowd) replace(old []*actor) {
+	for _, a := range old {
+		c.add(a.peer.Member, honest)
+		a.leaving = true
+		c.step()
+	}
 }
 
 func (c *crowd) setHabit(h habit) {

@@ -1,8 +1,6 @@
 package group
 
 import (
-	"cmp"
-
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -15,7 +13,11 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	if !env.Cluster.MayRead(peer.Member, wire.TopicID(g.Topic)) || !peer.Roles.Has(identity.Worker|identity.Reader|identity.Admin) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "only a worker, reader or admin who may read its topic may see group %q", g.Name)
 	}
-	info := &wire.GroupInfo{Version: g.Version}
+	// Earlier requests of the block may have begun a change, and a version names a whole one.
+	if g.unsettled && !env.firstRules() {
+		g.settle(env)
+	}
+	info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity}
 	for number, l := range g.Lanes {
 		lane := &wire.GroupLaneInfo{
 			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: env.Lanes.End(g.laneID(number)),
@@ -29,13 +31,6 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	for _, w := range g.Workers {
 		info.Workers = append(info.Workers, &wire.GroupWorkerInfo{Id: w.Id, Member: w.Peer.Member, Name: w.Name, Leaving: w.Leaving})
 	}
-	for member, s := range g.Standings {
-		if !goodStanding(s) {
-			info.Penalties = append(info.Penalties, &wire.GroupPenaltyInfo{
-				Member: uint32(member), Strikes: s.Strikes, Wait: max(0, s.NextLaneAt-env.Elapsed),
-				Reason: cmp.Or(s.Reason, "it stalled a lane, which another member is to try"),
-			})
-		}
-	}
+	info.Penalties = g.penalties(env)
 	return &wire.GroupResult{Info: info}, nil
 }

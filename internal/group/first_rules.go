@@ -22,3 +22,27 @@ func (v *vouchers) openUnderFirstRules() {
 		}
 	}
 }
+
+// leaveFirstRules forgives all strikes. The first rules forgot deleted groups, but an epoch
+// or a version rose at most once a block, so the height is above them all.
+func (gs *Groups) leaveFirstRules(env Env) {
+	// It took a change of the configuration to delete a group, and another to leave these rules.
+	reused := gs.state.ClusterVersion > 0 && env.Cluster.Version() > 2
+	if reused {
+		gs.state.Deleted = []*wire.DeletedGroup{{Height: env.Height, Epoch: env.Height, Version: env.Height}}
+	}
+	for _, g := range gs.groups {
+		if reused && g.Lanes[0].Epoch == 0 && len(g.Workers) == 0 { // it has no history, and no worker knows it
+			g.succeed(env)
+		} else if reused {
+			g.Identity = &wire.GroupIdentity{Follows: env.Height}
+		}
+		for member := range g.Standings {
+			g.Standings[member] = &wire.GroupStanding{}
+		}
+		for _, l := range g.Lanes {
+			l.Suspicion = nil
+		}
+		g.unsettled = true
+	}
+}

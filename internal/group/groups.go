@@ -5,6 +5,9 @@
 // For each block, the caller passes every authentic group request to Execute, once
 // and in order, and then calls EndBlock, all with that block's Env. Execute checks
 // roles and access lists itself.
+//
+// Who gets which lane is in share.go and assign.go, when a lane is taken in stall.go, and
+// what that costs its member in penalty.go.
 package group
 
 import (
@@ -57,6 +60,7 @@ type group struct {
 	all *Groups
 
 	unsettled bool                         // workers, owners or standings changed in this block
+	changed   bool                         // the version must rise
 	moves     map[uint32]*wire.GroupRecord // of the lanes that lost their owner in this block
 	touched   map[wire.WorkerID]bool       // workers whose assignment changed in this block
 }
@@ -176,6 +180,9 @@ func (g *group) laneID(number int) lane.ID {
 // record adds an entry to the block's history.
 func (g *group) record(env Env, r *wire.GroupRecord) *wire.GroupRecord {
 	r.Group, r.Height, r.Time = g.Name, env.Height, env.Time
+	if !env.firstRules() {
+		r.GroupId, r.Topic = g.Identity.GetId(), g.Topic
+	}
 	g.all.records = append(g.all.records, r)
 	return r
 }

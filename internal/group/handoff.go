@@ -9,7 +9,12 @@ import (
 // touch notes that a worker's assignment changes in this block.
 func (g *group) touch(worker uint64) {
 	g.touched[wire.WorkerID(worker)] = true
-	g.unsettled = true
+	g.unsettled, g.changed = true, true
+}
+
+// noteWorkersChanged is for a change that shows in a description, and in no assignment.
+func (g *group) noteWorkersChanged(env Env) {
+	g.unsettled, g.changed = true, g.changed || !env.firstRules()
 }
 
 // askToGiveUp starts a handoff. One that has started is never called off, because
@@ -25,7 +30,9 @@ func (g *group) askToGiveUp(env Env, l *wire.GroupLaneState, cause wire.Cause) {
 // vacate takes a lane from its owner. The end of the block grants it again.
 func (g *group) vacate(env Env, number int, cause wire.Cause) {
 	l := g.Lanes[number]
-	g.noteVacating(env, l, cause)
+	if env.firstRules() {
+		g.noteVacating(env, l, cause)
+	}
 	g.moves[uint32(number)] = g.recordMove(env, number, cause)
 	g.touch(l.Owner)
 	l.Owner, l.Moving, l.MovingSince, l.Trouble = 0, wire.Cause_CAUSE_NONE, 0, ""
@@ -83,7 +90,7 @@ func (g *group) settle(env Env) {
 			g.end(env, s, wire.Cause_CAUSE_LEAVE)
 		}
 	}
-	if len(g.touched) > 0 {
+	if g.changed {
 		g.Version++
 	}
 	for id := range g.touched {
@@ -92,7 +99,7 @@ func (g *group) settle(env Env) {
 		}
 	}
 	clear(g.moves)
-	g.unsettled = false
+	g.unsettled, g.changed = false, false
 }
 
 // retarget runs the assignor over the workers that are staying.
@@ -113,9 +120,10 @@ func (g *group) retarget(env Env) {
 		}
 		p.lanes[number] = planLane{worker: worker, load: l.Load, loose: l.Owner == 0 || l.Moving != wire.Cause_CAUSE_NONE}
 	}
-	p.allowances = g.allowances(env)
-	for _, number := range p.solve() {
-		g.noteGain(env, p.members[p.lanes[number].worker])
+	if env.firstRules() {
+		g.planUnderFirstRules(env, &p)
+	} else {
+		p.share(g.limits(env), env.Cluster.Faulty())
 	}
 	for number, l := range g.Lanes {
 		l.Target = 0

@@ -32,8 +32,13 @@ func (g *group) review(env Env) {
 			g.vacate(env, number, wire.Cause_CAUSE_DEADLINE)
 		}
 	}
+	if env.firstRules() {
+		g.takeStalledLanesUnderFirstRules(env, advanced)
+		g.reviewStandings(env)
+		return
+	}
 	g.takeStalledLanes(env, advanced)
-	g.reviewStandings(env)
+	g.reviewPenalties(env)
 }
 
 // deadline is how long an owner has to give up a lane. One that stalled has had time already.

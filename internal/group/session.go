@@ -73,7 +73,7 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	})
 	g.Workers = append(g.Workers, s.GroupWorkerState)
 	g.touch(s.Id)
-	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), CommitInterval: g.commitInterval(env)}, nil
+	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), GroupId: g.Identity.GetId(), CommitInterval: g.commitInterval(env)}, nil
 }
 
 func unknownGroup(name string) *wire.Refusal {
@@ -122,7 +122,7 @@ func (g *group) end(env Env, s *session, cause wire.Cause) {
 		g.noteDeparture(env, s)
 	}
 	g.Workers = slices.DeleteFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w == s.GroupWorkerState })
-	g.unsettled = true
+	g.noteWorkersChanged(env)
 
 	gs := g.all
 	delete(gs.sessions, s.id())

@@ -83,7 +83,7 @@ func TestWorkersJoinAgainOnlyForSettingsThatTheyTookOnJoining(t *testing.T) {
 		{func(g *wire.Group) { g.StallAge, g.HandoffDeadline = 2*g.StallAge, 2*g.HandoffDeadline }, wire.Cause_CAUSE_NONE},
 	} {
 		f := newFixture(t, 4)
-		for range 2 * flapsPerMinute {
+		for range 60 {
 			f.join(0)
 		}
 		f.block()

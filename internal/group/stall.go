@@ -1,17 +1,19 @@
 package group
 
 import (
-	"slices"
-
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const (
 	// From outside, a slow handler and a hostile one look alike, but a hostile member
-	// gains little from a few lanes. So a member with no strike, and with at most one
-	// late lane for each fewLanes of the group's, has patience times the stall age.
+	// gains little from a few lanes. So a member with at most one late lane for each
+	// fewLanes of the group's has patience times the stall age.
 	fewLanes = 64
 	patience = 8
+	// floodPatience is for a late lane whose owner commits more than the usual pace. Anyone who
+	// can write to a lane can make it so, its owner too, so it does not last for ever.
+	floodPatience = 16
 	// maxStalls bounds the doubling of a lane's age limit.
 	maxStalls = 10
 	// A group that commits one event in slowPace is only slow. A lane that is as much slower
@@ -23,164 +25,79 @@ const (
 // most lanes are late before the first is stalled.
 func onTime(env Env, l *wire.GroupLaneState, stallAge int64) bool { return age(env, l) < stallAge/2 }
 
-// census counts, for each member, its lanes and those of them that are late.
-type census struct {
-	present        []bool
-	lanes, late    []int
-	load, progress []uint64 // of all its lanes
-}
+func (g *group) few() int { return max(1, len(g.Lanes)/fewLanes) }
 
-func (g *group) takeCensus(env Env, stallAge int64) census {
-	n := len(g.Standings)
-	c := census{make([]bool, n), make([]int, n), make([]int, n), make([]uint64, n), make([]uint64, n)}
-	for _, w := range g.Workers {
-		c.present[w.Peer.Member] = c.present[w.Peer.Member] || !w.Leaving
-	}
-	for _, l := range g.Lanes {
-		if l.Owner != 0 {
-			c.lanes[l.Member]++
-			c.load[l.Member] += l.Load
-			c.progress[l.Member] += l.Progress
-			if !onTime(env, l, stallAge) {
-				c.late[l.Member]++
-			}
-		}
-	}
-	return c
-}
-
-// healthy reports whether lateness is the exception, by lanes or by members. Members
-// count too because a few of them, with many workers, can hold most lanes.
-func (c census) healthy() bool {
-	laneMargin, memberMargin := 0, 0
-	for member, present := range c.present {
-		margin := c.lanes[member] - 2*c.late[member]
-		laneMargin += margin
-		if margin < 0 {
-			memberMargin--
-		} else if present {
-			memberMargin++
-		}
-	}
-	return laneMargin > 0 || memberMargin > 0
-}
-
-// pace is the progress of a lane at a typical member. It is 0 if most members have all but stopped.
-func (c census) pace() uint64 {
-	var paces []uint64
-	for member, lanes := range c.lanes {
-		switch {
-		case lanes == 0:
-		case c.progress[member] < c.load[member]/slowPace:
-			paces = append(paces, 0)
-		default:
-			paces = append(paces, c.progress[member]/uint64(lanes))
-		}
-	}
-	if len(paces) == 0 {
-		return 0
-	}
-	return median(paces)
-}
-
-// most reports whether something is true of over half the members that have lanes.
-func (c census) most(holds []bool) bool {
-	margin := 0
-	for member, lanes := range c.lanes {
-		if lanes > 0 && holds[member] {
-			margin++
-		} else if lanes > 0 {
-			margin--
-		}
-	}
-	return margin > 0
-}
-
-// takeStalledLanes starts handoffs of the lanes that their owners let fall behind.
-// advanced says which members have committed anything since the last review.
+// takeStalledLanes asks for the lanes that their owners let fall behind, and holds those members
+// back. advanced says which members have committed anything since the last review.
 func (g *group) takeStalledLanes(env Env, advanced []bool) {
 	stallAge := g.config(env).StallAge
 	c := g.takeCensus(env, stallAge)
-	g.Healthy = c.healthy()
-	pace, working := c.pace(), c.most(advanced)
-	var stalled []*wire.GroupLaneState
+	healthy, pace, working := c.healthy(), c.pace(upperMedian), c.margin(advanced) >= 0
+	flooded := func(l *wire.GroupLaneState) bool { return pace > 0 && l.Progress > pace && !onTime(env, l, stallAge) }
+	swamped := map[uint64]bool{} // the owners of flooded lanes, whose other lanes may suffer too
+	for _, l := range g.Lanes {
+		if flooded(l) {
+			swamped[l.Owner] = true
+		}
+	}
+	verdicts := make([]verdict, len(g.Standings))
 	for _, l := range g.Lanes {
 		if l.Owner == 0 || l.Moving == wire.Cause_CAUSE_STALL {
 			continue
 		}
-		// Trouble that all share is nobody's fault, and each gets time to recover from it.
-		// But it is no cover for one who does next to nothing while the others work.
-		switch neglected := l.Progress < min(l.Load/2, pace)/slowPace; {
-		case g.Healthy:
-		case !neglected:
-			l.MemberSince = env.Elapsed
-		case !working: // the pace shows an outage only seconds later, so the lane's clock stands still
-			l.MemberSince = min(max(l.MemberSince, env.Elapsed-age(env, l))+reviewPeriod, env.Elapsed)
+		if !healthy {
+			excuse(env, l, pace, working)
 		}
-		limit := stallAge << l.Stalls
-		if g.Standings[l.Member].Strikes == 0 && c.late[l.Member] <= max(1, len(g.Lanes)/fewLanes) {
+		v, limit, few := &verdicts[l.Member], stallAge<<l.Stalls, c.late[l.Member] <= g.few()
+		// A lone lane that the last member could not advance either may be stuck for all.
+		innocent := swamped[l.Owner] && l.Progress > pace/2 || few && l.Stalls > 0
+		if healthy && !innocent && age(env, l) >= limit && age(env, l) >= l.BaselineAge {
+			v.overdue++
+		}
+		if flooded(l) {
+			limit *= floodPatience
+		} else if few && !g.heldBack(env, l.Member) {
 			limit *= patience
 		}
-		if fallingBehind(env, l, stallAge) && min(age(env, l), env.Elapsed-l.MemberSince) >= limit {
-			stalled = append(stalled, l)
+		if stalledFor(env, l, stallAge, limit) && c.othersPresent(l.Member) {
+			g.askBack(env, l)
+			v.lost, v.blamed = true, v.blamed || !innocent
 		}
 	}
-	if len(stalled) > 0 {
-		g.take(env, slices.DeleteFunc(stalled, g.overloaded()), c)
+	for member, v := range verdicts {
+		g.penalise(env, uint32(member), v)
 	}
 }
 
-// fallingBehind reports whether a lane has been late, and got no younger, for half the
-// stall age. It moves the lane's baseline when that is not so.
-func fallingBehind(env Env, l *wire.GroupLaneState, stallAge int64) bool {
-	if now := age(env, l); onTime(env, l, stallAge) || now < l.BaselineAge-reviewPeriod {
+func (c census) othersPresent(than uint32) bool {
+	present := quorum.Count(c.present, func(p bool) bool { return p })
+	return present > 1 || present == 1 && !c.present[than]
+}
+
+// excuse restarts a lane's clock while most are behind, since trouble that all share is nobody's
+// fault. But that is no cover for one who does next to nothing while the others work.
+func excuse(env Env, l *wire.GroupLaneState, pace uint64, othersWork bool) {
+	if neglected := l.Progress < min(l.Load/2, pace)/slowPace; !neglected {
+		l.MemberSince = env.Elapsed
+	} else if !othersWork { // the pace shows an outage only seconds later, so the clock stands still
+		l.MemberSince = min(max(l.MemberSince, env.Elapsed-age(env, l))+reviewPeriod, env.Elapsed)
+	}
+}
+
+// stalledFor reports whether a lane has waited for limit at its present member, and has been late
+// and got no younger for half the stall age. It moves the lane's baseline when that is not so.
+func stalledFor(env Env, l *wire.GroupLaneState, stallAge, limit int64) bool {
+	now := age(env, l)
+	if onTime(env, l, stallAge) || now < l.BaselineAge-reviewPeriod {
 		l.BaselineAt, l.BaselineAge = env.Elapsed, now
 	}
-	return env.Elapsed-l.BaselineAt >= stallAge/2
+	return env.Elapsed-l.BaselineAt >= stallAge/2 && min(now, env.Elapsed-l.MemberSince) >= limit
 }
 
-// overloaded returns a test for lanes that are late although their owner commits more
-// than most and does not neglect them. Anyone who can write to a lane can make it so.
-func (g *group) overloaded() func(*wire.GroupLaneState) bool {
-	byOwner := map[uint64]uint64{}
-	var lanes, owners []uint64
-	for _, l := range g.Lanes {
-		if l.Owner != 0 {
-			byOwner[l.Owner] += l.Progress
-			lanes = append(lanes, l.Progress)
-		}
-	}
-	for _, progress := range byOwner {
-		owners = append(owners, progress)
-	}
-	usualLane, usualOwner := median(lanes), median(owners)
-	return func(l *wire.GroupLaneState) bool { return byOwner[l.Owner] > usualOwner && l.Progress > usualLane/2 }
-}
-
-func median(values []uint64) uint64 {
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
-}
-
-// take asks for stalled lanes back, if some other member can have them.
-func (g *group) take(env Env, stalled []*wire.GroupLaneState, c census) {
-	for _, l := range stalled {
-		if !g.hasOtherTaker(c, l.Member) {
-			continue
-		}
-		g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
-		g.Standings[l.Member].Suspected = true
-		l.Target = 0
-		// If the lane is slow for everyone, someone must be left to finish it.
-		l.Stalls = min(l.Stalls+1, maxStalls)
-	}
-}
-
-func (g *group) hasOtherTaker(c census, than uint32) bool {
-	for member, present := range c.present {
-		if present && uint32(member) != than && goodStanding(g.Standings[member]) {
-			return true
-		}
-	}
-	return false
+// askBack starts the handoff of a stalled lane.
+func (g *group) askBack(env Env, l *wire.GroupLaneState) {
+	g.askToGiveUp(env, l, wire.Cause_CAUSE_STALL)
+	l.Target = 0
+	// If the lane is slow for everyone, someone must be left to finish it.
+	l.Stalls = min(l.Stalls+1, maxStalls)
 }

@@ -80,6 +80,7 @@ func TestLanesAreOnTimeWithin30sOfAnAttackAndStaySo(t *testing.T) {
 		"slow flapping":                flap(2, 25*time.Second, idle),
 		"flapping under the limit":     trickle(),
 		"passing lanes back and forth": relay,
+		"at half pace":                 occupy(12, atMost(usualRate)),
 		"one lane kept, one not": occupy(12, func(lane uint32, committed, end uint64) (uint64, bool) {
 			return []uint64{committed, end}[lane%2], false
 		}),
@@ -147,13 +148,13 @@ func TestAnOwnerThatCatchesUpNowAndThenKeepsItsLanesOnlyWithinTheStallAge(t *tes
 	}
 }
 
-func TestAMemberThatIsHeldBackShowsEvenBeforeItsFirstStrike(t *testing.T) {
+func TestAMemberThatIsHeldBackShows(t *testing.T) {
 	c := newCrowd(newFixture(t, 16), 3, 3)
 	c.add(6, idle)
 	for c.moves(wire.Cause_CAUSE_DEADLINE) == 0 {
 		c.step()
 	}
-	if penalties := c.describe().Penalties; len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Strikes != 0 || penalties[0].Reason == "" {
+	if penalties := c.describe().Penalties; len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Reason == "" {
 		t.Errorf("penalties are %v", penalties)
 	}
 }
@@ -162,6 +163,7 @@ func TestALoneMembersWorkersShareEvenlyWhateverItsStanding(t *testing.T) {
 	c := newCrowd(newFixture(t, 16), 1, 1)
 	for range 2 * flapsPerMinute {
 		c.expire(c.join(0))
+		c.run(time.Second)
 	}
 	second := c.add(0, honest)
 	if c.run(time.Second); len(c.describe().Penalties) != 1 || len(c.grants(second.client)) != 8 {
@@ -169,16 +171,16 @@ func TestALoneMembersWorkersShareEvenlyWhateverItsStanding(t *testing.T) {
 	}
 }
 
-func TestAStallersWaitGrowsShowsAndFades(t *testing.T) {
+func TestAStallerStaysHeldBackUntilAMinuteAfterItMendsItsWays(t *testing.T) {
 	c := newCrowd(newFixture(t, 16), 4, 4)
 	staller := c.add(6, idle)
-	c.run(time.Minute)
+	c.run(3 * time.Minute)
 	penalties := c.describe().Penalties
-	if len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Strikes < 2 || penalties[0].Reason == "" {
+	if len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Lanes > 1 || penalties[0].Reason == "" {
 		t.Fatalf("penalties are %v", penalties)
 	}
 	staller.habit = honest
-	c.run(time.Duration(int64(penalties[0].Strikes+1) * forgiveAfter))
+	c.run(61 * time.Second)
 	if penalties, held := c.describe().Penalties, len(c.grants(staller.client)); len(penalties) > 0 || held < 3 {
 		t.Errorf("after mending its ways it holds %d lanes, with penalties %v", held, penalties)
 	}
@@ -226,15 +228,11 @@ func TestHonestTroubleIsNotPunished(t *testing.T) {
 	for name, trouble := range map[string]func(*crowd){
 		"a rolling replacement": func(c *crowd) {
 			c.run(time.Duration(shortSession))
-			for _, old := range slices.Clone(c.actors) {
-				c.add(old.peer.Member, honest)
-				old.leaving = true
-				c.step()
-			}
+			c.replace(slices.Clone(c.actors))
 		},
 		"a machine with all of a member's workers goes silent": func(c *crowd) {
 			c.run(time.Duration(shortSession))
-			lost := slices.DeleteFunc(slices.Clone(c.actors), func(a *actor) bool { return a.peer.Member != 0 })
+			lost := c.of(0)
 			for _, a := range lost {
 				a.habit = idle
 			}

@@ -205,7 +205,7 @@ func (x GroupRecord_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupRecord_Kind.Descriptor instead.
 func (GroupRecord_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{15, 0}
+	return file_group_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // GroupRequest is any request that the group core executes.
@@ -329,7 +329,8 @@ type GroupResult struct {
 	Lanes          []*LaneVerdict         `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`                                          // answers a commit, in its order
 	CommitInterval int64                  `protobuf:"varint,3,opt,name=commit_interval,json=commitInterval,proto3" json:"commit_interval,omitempty"` // how often the group's workers should commit
 	Info           *GroupInfo             `protobuf:"bytes,4,opt,name=info,proto3" json:"info,omitempty"`
-	Config         *Group                 `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"` // answers a join
+	Config         *Group                 `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`                   // answers a join
+	GroupId        uint64                 `protobuf:"varint,6,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"` // answers a join; see GroupIdentity
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -397,6 +398,13 @@ func (x *GroupResult) GetConfig() *Group {
 		return x.Config
 	}
 	return nil
+}
+
+func (x *GroupResult) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
 }
 
 type Join struct {
@@ -964,6 +972,7 @@ type GroupInfo struct {
 	Lanes         []*GroupLaneInfo       `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	Workers       []*GroupWorkerInfo     `protobuf:"bytes,3,rep,name=workers,proto3" json:"workers,omitempty"`
 	Penalties     []*GroupPenaltyInfo    `protobuf:"bytes,4,rep,name=penalties,proto3" json:"penalties,omitempty"`
+	Identity      *GroupIdentity         `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1035,66 @@ func (x *GroupInfo) GetPenalties() []*GroupPenaltyInfo {
 	return nil
 }
 
+func (x *GroupInfo) GetIdentity() *GroupIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+// GroupIdentity tells a group from the others that have had its name.
+type GroupIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`           // the height that made it; 0 for a group of the cluster file or of the first rules
+	Follows       uint64                 `protobuf:"varint,2,opt,name=follows,proto3" json:"follows,omitempty"` // the last height at which another group may have had the name, or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupIdentity) Reset() {
+	*x = GroupIdentity{}
+	mi := &file_group_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupIdentity) ProtoMessage() {}
+
+func (x *GroupIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupIdentity.ProtoReflect.Descriptor instead.
+func (*GroupIdentity) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GroupIdentity) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GroupIdentity) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
 type GroupLaneInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"` // 0 for none
@@ -1041,7 +1110,7 @@ type GroupLaneInfo struct {
 
 func (x *GroupLaneInfo) Reset() {
 	*x = GroupLaneInfo{}
-	mi := &file_group_proto_msgTypes[12]
+	mi := &file_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1122,7 @@ func (x *GroupLaneInfo) String() string {
 func (*GroupLaneInfo) ProtoMessage() {}
 
 func (x *GroupLaneInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[12]
+	mi := &file_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1135,7 @@ func (x *GroupLaneInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLaneInfo.ProtoReflect.Descriptor instead.
 func (*GroupLaneInfo) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{12}
+	return file_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupLaneInfo) GetOwner() uint64 {
@@ -1130,7 +1199,7 @@ type GroupWorkerInfo struct {
 
 func (x *GroupWorkerInfo) Reset() {
 	*x = GroupWorkerInfo{}
-	mi := &file_group_proto_msgTypes[13]
+	mi := &file_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1211,7 @@ func (x *GroupWorkerInfo) String() string {
 func (*GroupWorkerInfo) ProtoMessage() {}
 
 func (x *GroupWorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[13]
+	mi := &file_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1224,7 @@ func (x *GroupWorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupWorkerInfo.ProtoReflect.Descriptor instead.
 func (*GroupWorkerInfo) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{13}
+	return file_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupWorkerInfo) GetId() uint64 {
@@ -1189,16 +1258,17 @@ func (x *GroupWorkerInfo) GetLeaving() bool {
 type GroupPenaltyInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Strikes       uint32                 `protobuf:"varint,2,opt,name=strikes,proto3" json:"strikes,omitempty"`
-	Wait          int64                  `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"` // until its next lane
+	Strikes       uint32                 `protobuf:"varint,2,opt,name=strikes,proto3" json:"strikes,omitempty"` // only under the first rules
+	Wait          int64                  `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`       // until it ends; under the first rules, until the member's next lane
 	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Lanes         uint32                 `protobuf:"varint,5,opt,name=lanes,proto3" json:"lanes,omitempty"` // that the member may have now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupPenaltyInfo) Reset() {
 	*x = GroupPenaltyInfo{}
-	mi := &file_group_proto_msgTypes[14]
+	mi := &file_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1280,7 @@ func (x *GroupPenaltyInfo) String() string {
 func (*GroupPenaltyInfo) ProtoMessage() {}
 
 func (x *GroupPenaltyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[14]
+	mi := &file_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1293,7 @@ func (x *GroupPenaltyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPenaltyInfo.ProtoReflect.Descriptor instead.
 func (*GroupPenaltyInfo) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{14}
+	return file_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupPenaltyInfo) GetMember() uint32 {
@@ -1254,6 +1324,13 @@ func (x *GroupPenaltyInfo) GetReason() string {
 	return ""
 }
 
+func (x *GroupPenaltyInfo) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return 0
+}
+
 // GroupRecord is one entry of a group's history.
 type GroupRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1273,13 +1350,15 @@ type GroupRecord struct {
 	Previous      uint64                 `protobuf:"varint,14,opt,name=previous,proto3" json:"previous,omitempty"`
 	Cause         Cause                  `protobuf:"varint,15,opt,name=cause,proto3,enum=tallylog.Cause" json:"cause,omitempty"`
 	Signed        []byte                 `protobuf:"bytes,16,opt,name=signed,proto3" json:"signed,omitempty"` // a SignedRequest
+	GroupId       uint64                 `protobuf:"varint,17,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Topic         uint32                 `protobuf:"varint,18,opt,name=topic,proto3" json:"topic,omitempty"` // 0 under the first rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_group_proto_msgTypes[15]
+	mi := &file_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1370,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[15]
+	mi := &file_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1383,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{15}
+	return file_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupRecord) GetGroup() string {
@@ -1419,6 +1498,20 @@ func (x *GroupRecord) GetSigned() []byte {
 	return nil
 }
 
+func (x *GroupRecord) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
 // GroupsSnapshot is the replicated state of all groups. Its instants count
 // elapsed time, which stands still during an outage.
 type GroupsSnapshot struct {
@@ -1430,13 +1523,14 @@ type GroupsSnapshot struct {
 	JoinsPaidAt        []int64                `protobuf:"varint,5,rep,packed,name=joins_paid_at,json=joinsPaidAt,proto3" json:"joins_paid_at,omitempty"` // for each member, when its joins so far stop counting
 	ClusterRevocations uint64                 `protobuf:"varint,6,opt,name=cluster_revocations,json=clusterRevocations,proto3" json:"cluster_revocations,omitempty"`
 	SurplusPaidAt      []int64                `protobuf:"varint,7,rep,packed,name=surplus_paid_at,json=surplusPaidAt,proto3" json:"surplus_paid_at,omitempty"` // likewise, for what it added to history that no event needed
+	Deleted            []*DeletedGroup        `protobuf:"bytes,8,rep,name=deleted,proto3" json:"deleted,omitempty"`                                            // the last group of each name that no group has now
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupsSnapshot) Reset() {
 	*x = GroupsSnapshot{}
-	mi := &file_group_proto_msgTypes[16]
+	mi := &file_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1542,7 @@ func (x *GroupsSnapshot) String() string {
 func (*GroupsSnapshot) ProtoMessage() {}
 
 func (x *GroupsSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[16]
+	mi := &file_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1555,7 @@ func (x *GroupsSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupsSnapshot) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{16}
+	return file_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupsSnapshot) GetClusterVersion() uint64 {
@@ -1513,6 +1607,82 @@ func (x *GroupsSnapshot) GetSurplusPaidAt() []int64 {
 	return nil
 }
 
+func (x *GroupsSnapshot) GetDeleted() []*DeletedGroup {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
+// DeletedGroup is what the next group of a name must go on from.
+type DeletedGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty for all groups that the first rules deleted
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"` // the highest of any lane
+	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletedGroup) Reset() {
+	*x = DeletedGroup{}
+	mi := &file_group_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedGroup) ProtoMessage() {}
+
+func (x *DeletedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedGroup.ProtoReflect.Descriptor instead.
+func (*DeletedGroup) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeletedGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeletedGroup) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *DeletedGroup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DeletedGroup) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type GroupState struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1522,16 +1692,17 @@ type GroupState struct {
 	Workers        []*GroupWorkerState    `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty"`     // by rising id
 	Standings      []*GroupStanding       `protobuf:"bytes,6,rep,name=standings,proto3" json:"standings,omitempty"` // for each member
 	ReviewedAt     int64                  `protobuf:"varint,7,opt,name=reviewed_at,json=reviewedAt,proto3" json:"reviewed_at,omitempty"`
-	Healthy        bool                   `protobuf:"varint,8,opt,name=healthy,proto3" json:"healthy,omitempty"`                    // whether lateness was the exception then
+	Healthy        bool                   `protobuf:"varint,8,opt,name=healthy,proto3" json:"healthy,omitempty"`                    // whether lateness was the exception then; only under the first rules
 	Copies         Copies                 `protobuf:"varint,9,opt,name=copies,proto3,enum=tallylog.Copies" json:"copies,omitempty"` // what its sessions joined under
 	SessionTimeout int64                  `protobuf:"varint,10,opt,name=session_timeout,json=sessionTimeout,proto3" json:"session_timeout,omitempty"`
+	Identity       *GroupIdentity         `protobuf:"bytes,11,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_group_proto_msgTypes[17]
+	mi := &file_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1714,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[17]
+	mi := &file_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1727,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{17}
+	return file_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupState) GetName() string {
@@ -1629,6 +1800,13 @@ func (x *GroupState) GetSessionTimeout() int64 {
 	return 0
 }
 
+func (x *GroupState) GetIdentity() *GroupIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
 type GroupLaneState struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Owner             uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1648,15 +1826,15 @@ type GroupLaneState struct {
 	MemberSince       int64                  `protobuf:"varint,15,opt,name=member_since,json=memberSince,proto3" json:"member_since,omitempty"`
 	BaselineAt        int64                  `protobuf:"varint,16,opt,name=baseline_at,json=baselineAt,proto3" json:"baseline_at,omitempty"` // when the lane was last on time or getting younger
 	BaselineAge       int64                  `protobuf:"varint,17,opt,name=baseline_age,json=baselineAge,proto3" json:"baseline_age,omitempty"`
-	Stalls            uint32                 `protobuf:"varint,18,opt,name=stalls,proto3" json:"stalls,omitempty"` // moves for stalling since it last advanced
-	Suspicion         *GroupSuspicion        `protobuf:"bytes,19,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	Stalls            uint32                 `protobuf:"varint,18,opt,name=stalls,proto3" json:"stalls,omitempty"`      // moves for stalling since it last advanced
+	Suspicion         *GroupSuspicion        `protobuf:"bytes,19,opt,name=suspicion,proto3" json:"suspicion,omitempty"` // only under the first rules
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupLaneState) Reset() {
 	*x = GroupLaneState{}
-	mi := &file_group_proto_msgTypes[18]
+	mi := &file_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1846,7 @@ func (x *GroupLaneState) String() string {
 func (*GroupLaneState) ProtoMessage() {}
 
 func (x *GroupLaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[18]
+	mi := &file_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1859,7 @@ func (x *GroupLaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLaneState.ProtoReflect.Descriptor instead.
 func (*GroupLaneState) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{18}
+	return file_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupLaneState) GetOwner() uint64 {
@@ -1829,7 +2007,7 @@ type GroupLaneMark struct {
 
 func (x *GroupLaneMark) Reset() {
 	*x = GroupLaneMark{}
-	mi := &file_group_proto_msgTypes[19]
+	mi := &file_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +2019,7 @@ func (x *GroupLaneMark) String() string {
 func (*GroupLaneMark) ProtoMessage() {}
 
 func (x *GroupLaneMark) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[19]
+	mi := &file_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2032,7 @@ func (x *GroupLaneMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLaneMark.ProtoReflect.Descriptor instead.
 func (*GroupLaneMark) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{19}
+	return file_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupLaneMark) GetEnd() uint64 {
@@ -1890,7 +2068,7 @@ type GroupSuspicion struct {
 
 func (x *GroupSuspicion) Reset() {
 	*x = GroupSuspicion{}
-	mi := &file_group_proto_msgTypes[20]
+	mi := &file_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2080,7 @@ func (x *GroupSuspicion) String() string {
 func (*GroupSuspicion) ProtoMessage() {}
 
 func (x *GroupSuspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[20]
+	mi := &file_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2093,7 @@ func (x *GroupSuspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSuspicion.ProtoReflect.Descriptor instead.
 func (*GroupSuspicion) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{20}
+	return file_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupSuspicion) GetMember() uint32 {
@@ -1941,7 +2119,7 @@ type GroupWorkerState struct {
 	Leaving       bool                   `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
 	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, the block time at which its statement goes stale
-	LeftLate      bool                   `protobuf:"varint,8,opt,name=left_late,json=leftLate,proto3" json:"left_late,omitempty"`                 // it has left a late lane behind
+	LeftLate      bool                   `protobuf:"varint,8,opt,name=left_late,json=leftLate,proto3" json:"left_late,omitempty"`                 // it has left a late lane behind; only under the first rules
 	Taken         uint64                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`                                       // as in Assignment
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1949,7 +2127,7 @@ type GroupWorkerState struct {
 
 func (x *GroupWorkerState) Reset() {
 	*x = GroupWorkerState{}
-	mi := &file_group_proto_msgTypes[21]
+	mi := &file_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2139,7 @@ func (x *GroupWorkerState) String() string {
 func (*GroupWorkerState) ProtoMessage() {}
 
 func (x *GroupWorkerState) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[21]
+	mi := &file_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2152,7 @@ func (x *GroupWorkerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupWorkerState.ProtoReflect.Descriptor instead.
 func (*GroupWorkerState) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{21}
+	return file_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupWorkerState) GetId() uint64 {
@@ -2042,20 +2220,27 @@ func (x *GroupWorkerState) GetTaken() uint64 {
 
 // GroupStanding is what a group holds against a member.
 type GroupStanding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Strikes       uint32                 `protobuf:"varint,1,opt,name=strikes,proto3" json:"strikes,omitempty"`
-	StruckAt      int64                  `protobuf:"varint,2,opt,name=struck_at,json=struckAt,proto3" json:"struck_at,omitempty"` // or when a strike was last forgiven
-	NextLaneAt    int64                  `protobuf:"varint,3,opt,name=next_lane_at,json=nextLaneAt,proto3" json:"next_lane_at,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	FlapsPaidAt   int64                  `protobuf:"varint,5,opt,name=flaps_paid_at,json=flapsPaidAt,proto3" json:"flaps_paid_at,omitempty"`
-	Suspected     bool                   `protobuf:"varint,6,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	FlapsPaidAt int64                  `protobuf:"varint,5,opt,name=flaps_paid_at,json=flapsPaidAt,proto3" json:"flaps_paid_at,omitempty"`
+	FlappedAt   int64                  `protobuf:"varint,7,opt,name=flapped_at,json=flappedAt,proto3" json:"flapped_at,omitempty"`
+	Overdue     int64                  `protobuf:"varint,8,opt,name=overdue,proto3" json:"overdue,omitempty"` // how long it has lately held many overdue lanes
+	// It is held back from held_since to held_until, starting at limit lanes.
+	Limit     uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	HeldSince int64  `protobuf:"varint,10,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
+	HeldUntil int64  `protobuf:"varint,11,opt,name=held_until,json=heldUntil,proto3" json:"held_until,omitempty"`
+	// Only under the first rules.
+	Strikes       uint32 `protobuf:"varint,1,opt,name=strikes,proto3" json:"strikes,omitempty"`
+	StruckAt      int64  `protobuf:"varint,2,opt,name=struck_at,json=struckAt,proto3" json:"struck_at,omitempty"` // or when a strike was last forgiven
+	NextLaneAt    int64  `protobuf:"varint,3,opt,name=next_lane_at,json=nextLaneAt,proto3" json:"next_lane_at,omitempty"`
+	Suspected     bool   `protobuf:"varint,6,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStanding) Reset() {
 	*x = GroupStanding{}
-	mi := &file_group_proto_msgTypes[22]
+	mi := &file_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2252,7 @@ func (x *GroupStanding) String() string {
 func (*GroupStanding) ProtoMessage() {}
 
 func (x *GroupStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_group_proto_msgTypes[22]
+	mi := &file_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2265,56 @@ func (x *GroupStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStanding.ProtoReflect.Descriptor instead.
 func (*GroupStanding) Descriptor() ([]byte, []int) {
-	return file_group_proto_rawDescGZIP(), []int{22}
+	return file_group_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GroupStanding) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *GroupStanding) GetFlapsPaidAt() int64 {
+	if x != nil {
+		return x.FlapsPaidAt
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetFlappedAt() int64 {
+	if x != nil {
+		return x.FlappedAt
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetOverdue() int64 {
+	if x != nil {
+		return x.Overdue
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetHeldSince() int64 {
+	if x != nil {
+		return x.HeldSince
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetHeldUntil() int64 {
+	if x != nil {
+		return x.HeldUntil
+	}
+	return 0
 }
 
 func (x *GroupStanding) GetStrikes() uint32 {
@@ -2104,20 +2338,6 @@ func (x *GroupStanding) GetNextLaneAt() int64 {
 	return 0
 }
 
-func (x *GroupStanding) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *GroupStanding) GetFlapsPaidAt() int64 {
-	if x != nil {
-		return x.FlapsPaidAt
-	}
-	return 0
-}
-
 func (x *GroupStanding) GetSuspected() bool {
 	if x != nil {
 		return x.Suspected
@@ -2135,13 +2355,14 @@ const file_group_proto_rawDesc = "" +
 	"\x06commit\x18\x02 \x01(\v2\x10.tallylog.CommitH\x00R\x06commit\x12-\n" +
 	"\asilence\x18\x03 \x01(\v2\x11.tallylog.SilenceH\x00R\asilence\x125\n" +
 	"\bdescribe\x18\x04 \x01(\v2\x17.tallylog.DescribeGroupH\x00R\bdescribeB\x04\n" +
-	"\x02op\"\xcd\x01\n" +
+	"\x02op\"\xe8\x01\n" +
 	"\vGroupResult\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12+\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x15.tallylog.LaneVerdictR\x05lanes\x12'\n" +
 	"\x0fcommit_interval\x18\x03 \x01(\x03R\x0ecommitInterval\x12'\n" +
 	"\x04info\x18\x04 \x01(\v2\x13.tallylog.GroupInfoR\x04info\x12'\n" +
-	"\x06config\x18\x05 \x01(\v2\x0f.tallylog.GroupR\x06config\"0\n" +
+	"\x06config\x18\x05 \x01(\v2\x0f.tallylog.GroupR\x06config\x12\x19\n" +
+	"\bgroup_id\x18\x06 \x01(\x04R\agroupId\"0\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x94\x01\n" +
@@ -2191,12 +2412,16 @@ const file_group_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12(\n" +
 	"\agive_up\x18\x04 \x01(\x0e2\x0f.tallylog.CauseR\x06giveUp\"%\n" +
 	"\rDescribeGroup\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"\xc3\x01\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"\xf8\x01\n" +
 	"\tGroupInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x17.tallylog.GroupLaneInfoR\x05lanes\x123\n" +
 	"\aworkers\x18\x03 \x03(\v2\x19.tallylog.GroupWorkerInfoR\aworkers\x128\n" +
-	"\tpenalties\x18\x04 \x03(\v2\x1a.tallylog.GroupPenaltyInfoR\tpenalties\"\xc0\x01\n" +
+	"\tpenalties\x18\x04 \x03(\v2\x1a.tallylog.GroupPenaltyInfoR\tpenalties\x123\n" +
+	"\bidentity\x18\x05 \x01(\v2\x17.tallylog.GroupIdentityR\bidentity\"9\n" +
+	"\rGroupIdentity\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\afollows\x18\x02 \x01(\x04R\afollows\"\xc0\x01\n" +
 	"\rGroupLaneInfo\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -2209,12 +2434,13 @@ const file_group_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"p\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\x86\x01\n" +
 	"\x10GroupPenaltyInfo\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\astrikes\x18\x02 \x01(\rR\astrikes\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\x03R\x04wait\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xe2\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05lanes\x18\x05 \x01(\rR\x05lanes\"\x93\x04\n" +
 	"\vGroupRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -2232,13 +2458,15 @@ const file_group_proto_rawDesc = "" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x12\x1a\n" +
 	"\bprevious\x18\x0e \x01(\x04R\bprevious\x12%\n" +
 	"\x05cause\x18\x0f \x01(\x0e2\x0f.tallylog.CauseR\x05cause\x12\x16\n" +
-	"\x06signed\x18\x10 \x01(\fR\x06signed\"8\n" +
+	"\x06signed\x18\x10 \x01(\fR\x06signed\x12\x19\n" +
+	"\bgroup_id\x18\x11 \x01(\x04R\agroupId\x12\x14\n" +
+	"\x05topic\x18\x12 \x01(\rR\x05topic\"8\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x00\x12\r\n" +
 	"\tREJECTION\x10\x01\x12\b\n" +
 	"\x04MOVE\x10\x02\x12\v\n" +
-	"\aREQUEST\x10\x03\"\xb1\x02\n" +
+	"\aREQUEST\x10\x03\"\xe3\x02\n" +
 	"\x0eGroupsSnapshot\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\x04R\x0eclusterVersion\x12\x1f\n" +
 	"\vlast_worker\x18\x02 \x01(\x04R\n" +
@@ -2247,7 +2475,13 @@ const file_group_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x03(\v2\x14.tallylog.AssignmentR\x05ended\x12\"\n" +
 	"\rjoins_paid_at\x18\x05 \x03(\x03R\vjoinsPaidAt\x12/\n" +
 	"\x13cluster_revocations\x18\x06 \x01(\x04R\x12clusterRevocations\x12&\n" +
-	"\x0fsurplus_paid_at\x18\a \x03(\x03R\rsurplusPaidAt\"\xfb\x02\n" +
+	"\x0fsurplus_paid_at\x18\a \x03(\x03R\rsurplusPaidAt\x120\n" +
+	"\adeleted\x18\b \x03(\v2\x16.tallylog.DeletedGroupR\adeleted\"j\n" +
+	"\fDeletedGroup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xb0\x03\n" +
 	"\n" +
 	"GroupState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -2261,7 +2495,8 @@ const file_group_proto_rawDesc = "" +
 	"\ahealthy\x18\b \x01(\bR\ahealthy\x12(\n" +
 	"\x06copies\x18\t \x01(\x0e2\x10.tallylog.CopiesR\x06copies\x12'\n" +
 	"\x0fsession_timeout\x18\n" +
-	" \x01(\x03R\x0esessionTimeout\"\xfb\x04\n" +
+	" \x01(\x03R\x0esessionTimeout\x123\n" +
+	"\bidentity\x18\v \x01(\v2\x17.tallylog.GroupIdentityR\bidentity\"\xfb\x04\n" +
 	"\x0eGroupLaneState\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -2300,14 +2535,23 @@ const file_group_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
 	"\fsilent_until\x18\a \x03(\x03R\vsilentUntil\x12\x1b\n" +
 	"\tleft_late\x18\b \x01(\bR\bleftLate\x12\x14\n" +
-	"\x05taken\x18\t \x01(\x04R\x05taken\"\xc2\x01\n" +
-	"\rGroupStanding\x12\x18\n" +
+	"\x05taken\x18\t \x01(\x04R\x05taken\"\xcf\x02\n" +
+	"\rGroupStanding\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\"\n" +
+	"\rflaps_paid_at\x18\x05 \x01(\x03R\vflapsPaidAt\x12\x1d\n" +
+	"\n" +
+	"flapped_at\x18\a \x01(\x03R\tflappedAt\x12\x18\n" +
+	"\aoverdue\x18\b \x01(\x03R\aoverdue\x12\x14\n" +
+	"\x05limit\x18\t \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"held_since\x18\n" +
+	" \x01(\x03R\theldSince\x12\x1d\n" +
+	"\n" +
+	"held_until\x18\v \x01(\x03R\theldUntil\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\rR\astrikes\x12\x1b\n" +
 	"\tstruck_at\x18\x02 \x01(\x03R\bstruckAt\x12 \n" +
 	"\fnext_lane_at\x18\x03 \x01(\x03R\n" +
-	"nextLaneAt\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\"\n" +
-	"\rflaps_paid_at\x18\x05 \x01(\x03R\vflapsPaidAt\x12\x1c\n" +
+	"nextLaneAt\x12\x1c\n" +
 	"\tsuspected\x18\x06 \x01(\bR\tsuspected*\xd3\x01\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\n" +
@@ -2337,7 +2581,7 @@ func file_group_proto_rawDescGZIP() []byte {
 }
 
 var file_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_group_proto_goTypes = []any{
 	(Cause)(0),               // 0: tallylog.Cause
 	(LaneVerdict_Code)(0),    // 1: tallylog.LaneVerdict.Code
@@ -2354,21 +2598,23 @@ var file_group_proto_goTypes = []any{
 	(*Grant)(nil),            // 12: tallylog.Grant
 	(*DescribeGroup)(nil),    // 13: tallylog.DescribeGroup
 	(*GroupInfo)(nil),        // 14: tallylog.GroupInfo
-	(*GroupLaneInfo)(nil),    // 15: tallylog.GroupLaneInfo
-	(*GroupWorkerInfo)(nil),  // 16: tallylog.GroupWorkerInfo
-	(*GroupPenaltyInfo)(nil), // 17: tallylog.GroupPenaltyInfo
-	(*GroupRecord)(nil),      // 18: tallylog.GroupRecord
-	(*GroupsSnapshot)(nil),   // 19: tallylog.GroupsSnapshot
-	(*GroupState)(nil),       // 20: tallylog.GroupState
-	(*GroupLaneState)(nil),   // 21: tallylog.GroupLaneState
-	(*GroupLaneMark)(nil),    // 22: tallylog.GroupLaneMark
-	(*GroupSuspicion)(nil),   // 23: tallylog.GroupSuspicion
-	(*GroupWorkerState)(nil), // 24: tallylog.GroupWorkerState
-	(*GroupStanding)(nil),    // 25: tallylog.GroupStanding
-	(*Group)(nil),            // 26: tallylog.Group
-	(*Signed)(nil),           // 27: tallylog.Signed
-	(Copies)(0),              // 28: tallylog.Copies
-	(*CertifiedPeer)(nil),    // 29: tallylog.CertifiedPeer
+	(*GroupIdentity)(nil),    // 15: tallylog.GroupIdentity
+	(*GroupLaneInfo)(nil),    // 16: tallylog.GroupLaneInfo
+	(*GroupWorkerInfo)(nil),  // 17: tallylog.GroupWorkerInfo
+	(*GroupPenaltyInfo)(nil), // 18: tallylog.GroupPenaltyInfo
+	(*GroupRecord)(nil),      // 19: tallylog.GroupRecord
+	(*GroupsSnapshot)(nil),   // 20: tallylog.GroupsSnapshot
+	(*DeletedGroup)(nil),     // 21: tallylog.DeletedGroup
+	(*GroupState)(nil),       // 22: tallylog.GroupState
+	(*GroupLaneState)(nil),   // 23: tallylog.GroupLaneState
+	(*GroupLaneMark)(nil),    // 24: tallylog.GroupLaneMark
+	(*GroupSuspicion)(nil),   // 25: tallylog.GroupSuspicion
+	(*GroupWorkerState)(nil), // 26: tallylog.GroupWorkerState
+	(*GroupStanding)(nil),    // 27: tallylog.GroupStanding
+	(*Group)(nil),            // 28: tallylog.Group
+	(*Signed)(nil),           // 29: tallylog.Signed
+	(Copies)(0),              // 30: tallylog.Copies
+	(*CertifiedPeer)(nil),    // 31: tallylog.CertifiedPeer
 }
 var file_group_proto_depIdxs = []int32{
 	5,  // 0: tallylog.GroupRequest.join:type_name -> tallylog.Join
@@ -2377,35 +2623,38 @@ var file_group_proto_depIdxs = []int32{
 	13, // 3: tallylog.GroupRequest.describe:type_name -> tallylog.DescribeGroup
 	9,  // 4: tallylog.GroupResult.lanes:type_name -> tallylog.LaneVerdict
 	14, // 5: tallylog.GroupResult.info:type_name -> tallylog.GroupInfo
-	26, // 6: tallylog.GroupResult.config:type_name -> tallylog.Group
+	28, // 6: tallylog.GroupResult.config:type_name -> tallylog.Group
 	7,  // 7: tallylog.Commit.lanes:type_name -> tallylog.LaneCommit
-	27, // 8: tallylog.Commit.vouchers:type_name -> tallylog.Signed
+	29, // 8: tallylog.Commit.vouchers:type_name -> tallylog.Signed
 	8,  // 9: tallylog.LaneCommit.rejections:type_name -> tallylog.Rejection
 	1,  // 10: tallylog.LaneVerdict.code:type_name -> tallylog.LaneVerdict.Code
 	12, // 11: tallylog.Assignment.grants:type_name -> tallylog.Grant
 	0,  // 12: tallylog.Assignment.ended:type_name -> tallylog.Cause
 	0,  // 13: tallylog.Grant.give_up:type_name -> tallylog.Cause
-	15, // 14: tallylog.GroupInfo.lanes:type_name -> tallylog.GroupLaneInfo
-	16, // 15: tallylog.GroupInfo.workers:type_name -> tallylog.GroupWorkerInfo
-	17, // 16: tallylog.GroupInfo.penalties:type_name -> tallylog.GroupPenaltyInfo
-	0,  // 17: tallylog.GroupLaneInfo.moving:type_name -> tallylog.Cause
-	2,  // 18: tallylog.GroupRecord.kind:type_name -> tallylog.GroupRecord.Kind
-	0,  // 19: tallylog.GroupRecord.cause:type_name -> tallylog.Cause
-	20, // 20: tallylog.GroupsSnapshot.groups:type_name -> tallylog.GroupState
-	11, // 21: tallylog.GroupsSnapshot.ended:type_name -> tallylog.Assignment
-	21, // 22: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
-	24, // 23: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
-	25, // 24: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
-	28, // 25: tallylog.GroupState.copies:type_name -> tallylog.Copies
-	0,  // 26: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
-	22, // 27: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
-	23, // 28: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
-	29, // 29: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	16, // 14: tallylog.GroupInfo.lanes:type_name -> tallylog.GroupLaneInfo
+	17, // 15: tallylog.GroupInfo.workers:type_name -> tallylog.GroupWorkerInfo
+	18, // 16: tallylog.GroupInfo.penalties:type_name -> tallylog.GroupPenaltyInfo
+	15, // 17: tallylog.GroupInfo.identity:type_name -> tallylog.GroupIdentity
+	0,  // 18: tallylog.GroupLaneInfo.moving:type_name -> tallylog.Cause
+	2,  // 19: tallylog.GroupRecord.kind:type_name -> tallylog.GroupRecord.Kind
+	0,  // 20: tallylog.GroupRecord.cause:type_name -> tallylog.Cause
+	22, // 21: tallylog.GroupsSnapshot.groups:type_name -> tallylog.GroupState
+	11, // 22: tallylog.GroupsSnapshot.ended:type_name -> tallylog.Assignment
+	21, // 23: tallylog.GroupsSnapshot.deleted:type_name -> tallylog.DeletedGroup
+	23, // 24: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
+	26, // 25: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
+	27, // 26: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
+	30, // 27: tallylog.GroupState.copies:type_name -> tallylog.Copies
+	15, // 28: tallylog.GroupState.identity:type_name -> tallylog.GroupIdentity
+	0,  // 29: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
+	24, // 30: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
+	25, // 31: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
+	31, // 32: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_group_proto_init() }
@@ -2427,7 +2676,7 @@ func file_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_group_proto_rawDesc), len(file_group_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,9 +35,9 @@ type cluster struct {
 	gap      [lanes]time.Duration // the longest between calls
 }
 
-func start(t *testing.T, brokers int, period time.Duration) *cluster {
+func start(t *testing.T, brokers int, period time.Duration, edits ...func(*wire.Cluster)) *cluster {
 	t.Parallel()
-	keys := identitytest.New(brokers, 1, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes }).Cheap()
+	keys := identitytest.New(brokers, 1, append(edits, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })...).Cheap()
 	c := &cluster{Cluster: brokertest.Start(t, keys, 1), t: t}
 	c.reader, _ = c.Client(0, identity.Reader)
 	core, _ := c.Client(0, identity.Producer)

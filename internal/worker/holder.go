@@ -23,7 +23,9 @@ const (
 type Config struct {
 	Client      *client.Client
 	Group, Name string
-	Observer    Observer
+	// Topic, unless it is 0, must be that of the group.
+	Topic    wire.TopicID
+	Observer Observer
 }
 
 // Observer is told what happens to a worker. Any field may be nil.
@@ -57,6 +59,7 @@ type Holder struct {
 
 	session          *session // nil between sessions
 	everJoined       bool
+	groupID          uint64 // of the group that it first joined
 	leaving, stopped bool
 	cancelJoin       func() // set while a join is on its way
 	commitsOnTheWay  int
@@ -116,8 +119,10 @@ func (h *Holder) join() {
 	h.cancelJoin = h.submit(join, func(result *wire.GroupResult, err error) {
 		h.cancelJoin = nil
 		switch {
+		case err == nil && !h.sameGroup(result):
+			h.Stop(fmt.Errorf("%w: group %q %w: the group that now has its name is another, or of another topic", client.ErrRefused, h.Group, client.ErrNotFound))
 		case err == nil:
-			h.everJoined = true
+			h.everJoined, h.Topic, h.groupID = true, wire.TopicID(result.Config.Topic), result.GroupId
 			h.session = newSession(h, result)
 		case h.final(err):
 			h.Stop(fmt.Errorf("joining group %q: %w", h.Group, err))
@@ -125,6 +130,11 @@ func (h *Holder) join() {
 			h.joinLater()
 		}
 	})
+}
+
+// sameGroup is false if the name has passed to a group that the user did not mean.
+func (h *Holder) sameGroup(joined *wire.GroupResult) bool {
+	return (h.Topic == 0 || h.Topic == wire.TopicID(joined.Config.Topic)) && (!h.everJoined || h.groupID == joined.GroupId)
 }
 
 // final reports whether a join failed for good. A limit is final only for a newcomer:

@@ -77,7 +77,7 @@ func (r *Registry) Join(ctx context.Context, spec Spec) (*Consumer, error) {
 	}
 	c := &Consumer{Spec: spec, registry: r, beat: usualBeat}
 	name := strings.ToValidUTF8(spec.ClientID[:min(len(spec.ClientID), tallylog.MaxWorkerName)], "?")
-	holder, err := r.clients.Next().Hold(ctx, tallylog.HolderConfig{Group: spec.Group, Name: name, OnChange: c.changed, OnEvents: c.bell.ring})
+	holder, err := r.clients.Next().Hold(ctx, tallylog.HolderConfig{Group: spec.Group, Topic: spec.Topic, Name: name, OnChange: c.changed, OnEvents: c.bell.ring})
 	if err == nil {
 		c.start(holder)
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,31 +11,30 @@ import (
 const (
 	maxStrikes = 6
 	// forgiveAfter is how long a member must go without a new strike to lose one.
-	forgiveAfter = int64(2 * time.Minute)
-	// A session that ends within shortSession is a flap. A rolling deploy makes none.
-	shortSession   = int64(20 * time.Second)
-	flapsPerMinute = 30
+	forgiveAfter        = int64(2 * time.Minute)
+	firstFlapsPerMinute = 30
 	// A session that leaves a late lane behind uses up more of the same allowance.
 	lateLeavesPerMinute = 3
 )
 
 func goodStanding(s *wire.GroupStanding) bool { return !s.Suspected && s.Strikes == 0 }
 
-// allowances returns how many lanes each member may gain now. Members are held back only
-// in favour of another, so none is unless some worker's member is in good standing.
-func (g *group) allowances(env Env) []int {
+// planUnderFirstRules holds members back only in favour of one in good standing.
+func (g *group) planUnderFirstRules(env Env, p *problem) {
 	favoured := slices.ContainsFunc(g.Workers, func(w *wire.GroupWorkerState) bool {
 		return !w.Leaving && goodStanding(g.Standings[w.Peer.Member])
 	})
-	allowances := make([]int, len(g.Standings))
+	p.allowances = make([]int, len(g.Standings))
 	for member, s := range g.Standings {
 		if !favoured || goodStanding(s) {
-			allowances[member] = unlimited
+			p.allowances[member] = unlimited
 		} else if !s.Suspected && env.Elapsed >= s.NextLaneAt {
-			allowances[member] = 1
+			p.allowances[member] = 1
 		}
 	}
-	return allowances
+	for _, number := range p.solve() {
+		g.noteGain(env, p.members[p.lanes[number].worker])
+	}
 }
 
 // noteGain makes a member with strikes wait again after each lane that it gains.
@@ -68,24 +68,21 @@ func (g *group) noteVacating(env Env, l *wire.GroupLaneState, cause wire.Cause) 
 	}
 }
 
-// noteAdvance is called when a lane's committed offset has risen.
-func (g *group) noteAdvance(env Env, l *wire.GroupLaneState) {
-	dropCommittedMarks(l)
+// confirmSuspicion is called when a lane's committed offset has risen.
+func (g *group) confirmSuspicion(env Env, l *wire.GroupLaneState) {
 	if l.Suspicion != nil && l.Suspicion.Member != l.Member {
 		g.strike(env, l.Suspicion.Member, "it stalled a lane that another member then advanced")
 	}
-	l.Suspicion, l.Stalls = nil, 0
+	l.Suspicion = nil
 }
 
-func (s *session) short(env Env) bool { return env.Elapsed-s.JoinedAt < shortSession }
-
-// noteDeparture counts a session that was short, or left a late lane, against its member.
-func (g *group) noteDeparture(env Env, s *session) {
+// strikeDeparture counts a session that was short, or left a late lane, against its member.
+func (g *group) strikeDeparture(env Env, s *session) {
 	paidAt := &g.Standings[s.Peer.Member].FlapsPaidAt
 	switch {
 	case s.LeftLate && !spend(paidAt, env.Elapsed, lateLeavesPerMinute):
 		g.strike(env, s.Peer.Member, "its workers keep leaving late lanes behind")
-	case !s.LeftLate && s.short(env) && !spend(paidAt, env.Elapsed, flapsPerMinute):
+	case !s.LeftLate && s.short(env) && !spend(paidAt, env.Elapsed, firstFlapsPerMinute):
 		g.strike(env, s.Peer.Member, "its workers keep leaving soon after they join")
 	}
 }
@@ -115,4 +112,16 @@ func (g *group) reviewStandings(env Env) {
 			s.NextLaneAt, s.Reason = 0, ""
 		}
 	}
+}
+
+func (g *group) penaltiesUnderFirstRules(env Env) (penalties []*wire.GroupPenaltyInfo) {
+	for member, s := range g.Standings {
+		if !goodStanding(s) {
+			penalties = append(penalties, &wire.GroupPenaltyInfo{
+				Member: uint32(member), Strikes: s.Strikes, Wait: max(0, s.NextLaneAt-env.Elapsed),
+				Reason: cmp.Or(s.Reason, "it stalled a lane, which another member is to try"),
+			})
+		}
+	}
+	return penalties
 }

@@ -1,0 +1,156 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+const (
+	// Sessions cost nothing, so a member's ceiling is ceilingRatio times the others' average.
+	ceilingRatio = 3
+	// A small member may be honest too, so the ceiling yields before it would
+	// give a worker more than one lane in fewestWorkers.
+	fewestWorkers = 32
+)
+
+// Ceiling returns the most lanes that one member may have, given the number of workers of
+// each member that has any.
+func Ceiling(lanes int, workers []int) int {
+	all := 0
+	for _, n := range workers {
+		all += n
+	}
+	perWorker := divideUp(lanes, max(1, min(all, fewestWorkers)))
+	enough := sort.Search(lanes, func(ceiling int) bool {
+		room := 0
+		for _, n := range workers {
+			room += min(ceiling, n*perWorker)
+		}
+		return room >= lanes
+	})
+	return max(enough, divideUp(ceilingRatio*lanes, ceilingRatio+len(workers)-1))
+}
+
+func divideUp(a, b int) int { return (a + b - 1) / b }
+
+// share solves the problem so that no member is above the ceiling, and none gains a lane past
+// its limit while there is other room. Where neither binds, the plan is that of solve alone.
+func (p *problem) share(limits []int, faulty int) {
+	if len(p.members) == 0 {
+		return
+	}
+	ceiling, caps := p.caps(limits, faulty)
+	start := slices.Clone(p.lanes)
+	confined := make([]bool, len(caps))
+	for {
+		p.solveWithin(caps, confined)
+		over := slices.IndexFunc(p.held(len(caps)), func(held int) bool { return held > ceiling })
+		if over < 0 {
+			return
+		}
+		caps[over], confined[over] = ceiling, true
+		copy(p.lanes, start)
+	}
+}
+
+// caps sets aside the f members with the lowest limits, since all of those may be hostile. Of
+// any more, one is honest, so the rest count toward the ceiling and take what the others cannot.
+func (p *problem) caps(limits []int, faulty int) (ceiling int, caps []int) {
+	workers, held := make([]int, len(limits)), p.held(len(limits))
+	for _, member := range p.members {
+		workers[member]++
+	}
+	var counted, sizes []int
+	for member := range limits {
+		if workers[member] > 0 {
+			counted = append(counted, member)
+		}
+	}
+	slices.SortStableFunc(counted, func(a, b int) int { return cmp.Compare(limits[a], limits[b]) })
+	for aside := 0; aside < faulty && len(counted) > 1 && limits[counted[0]] != unlimited; aside++ {
+		counted = counted[1:]
+	}
+	for _, member := range counted {
+		sizes = append(sizes, workers[member])
+	}
+	ceiling = Ceiling(len(p.lanes), sizes)
+
+	caps = slices.Clone(limits)
+	short := len(p.lanes)
+	for member := range caps {
+		if caps[member] != unlimited {
+			caps[member] = min(max(caps[member], held[member]), ceiling)
+		}
+		if workers[member] > 0 {
+			short -= min(caps[member], ceiling)
+		}
+	}
+	for ; short > 0; short-- {
+		caps[slices.MinFunc(counted, func(a, b int) int { return cmp.Compare(caps[a], caps[b]) })]++
+	}
+	if workers[counted[0]] == len(p.members) { // a limit is only ever in favour of another member
+		caps[counted[0]] = unlimited
+	}
+	return ceiling, caps
+}
+
+// held counts each member's lanes.
+func (p *problem) held(members int) []int {
+	held := make([]int, members)
+	for _, l := range p.lanes {
+		if l.worker != nobody {
+			held[p.members[l.worker]]++
+		}
+	}
+	return held
+}
+
+// solveWithin keeps members within their caps. At its cap, only a confined member moves lanes
+// among its own workers: those of one that is held back may be about to end again.
+func (p *problem) solveWithin(caps []int, confined []bool) {
+	p.allowances = make([]int, len(caps))
+	for member, held := range p.held(len(caps)) {
+		if confined[member] {
+			p.confine(member, caps[member])
+		}
+		p.allowances[member] = max(caps[member]-held, 0)
+	}
+	p.solve()
+}
+
+// confine frees a member's lanes above the ceiling, and evens out the rest among its own workers.
+func (p *problem) confine(member, ceiling int) {
+	own := problem{allowances: []int{unlimited}}
+	var workers, numbers []int
+	index := make([]int, len(p.members))
+	for worker, m := range p.members {
+		if m == member {
+			index[worker] = len(workers)
+			workers, own.members = append(workers, worker), append(own.members, 0)
+		}
+	}
+	// A lane's rank is its place among its worker's, so the highest are those of the richest.
+	ranks, counts := make([]int, len(p.lanes)), make([]int, len(workers))
+	for _, loose := range []bool{false, true} {
+		for number, l := range p.lanes {
+			if l.worker != nobody && p.members[l.worker] == member && l.loose == loose {
+				counts[index[l.worker]]++
+				ranks[number], numbers = counts[index[l.worker]], append(numbers, number)
+			}
+		}
+	}
+	slices.SortStableFunc(numbers, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
+	for _, number := range numbers[:min(len(numbers), ceiling)] {
+		l := p.lanes[number]
+		l.worker = index[l.worker]
+		own.lanes = append(own.lanes, l)
+	}
+	own.solve()
+	for i, number := range numbers {
+		p.lanes[number].worker = nobody
+		if i < len(own.lanes) {
+			p.lanes[number].worker = workers[own.lanes[i].worker]
+		}
+	}
+}
