@@ -3,6 +3,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -12,6 +13,9 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/tallytest"
 )
 
 // tab is a page in a real Chromium, which must be on PATH.
@@ -97,6 +101,39 @@ func TestThePageInABrowser(t *testing.T) {
 
 	server.Close()
 	b.shows("#verdict", "The console is not answering")
+}
+
+func TestAgesInABrowser(t *testing.T) {
+	server := httptest.NewServer(New(nil).Handler())
+	defer server.Close()
+	b := newTab(t)
+	b.do(chromedp.Navigate(server.URL))
+	const want = "0 s, 250 ms, 59 s, 4.08 min, 2.5 h, 3 d"
+	if got := b.evaluate(`import("./format.js").then(({ age }) => [0, 0.25, 59, 245, 9000, 259200].map(age).join(", "))`); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestManyMovesInABrowser(t *testing.T) {
+	cluster := tallytest.New(t, tallytest.Config{Lanes: maxRecent, SessionTimeout: mustHappen})
+	server := httptest.NewServer(watch(t, cluster).Handler())
+	defer server.Close()
+	b := newTab(t)
+	b.do(chromedp.Navigate(server.URL))
+	work := func(ctx context.Context, member int) error {
+		worker, err := cluster.Client(member).NewWorker(tallylog.WorkerConfig{Group: tallytest.Group}, func(context.Context, tallylog.Batch) error { return nil })
+		return cmp.Or(err, worker.Run(ctx))
+	}
+	first, leave := context.WithCancel(t.Context())
+	defer leave()
+	background(t, func(context.Context) error { return work(first, 1) })
+	b.shows("#moves", "vacant")
+	background(t, func(ctx context.Context) error { return work(ctx, 2) })
+	b.shows("#moves", "balance")
+	leave()
+	b.shows("#moves", "The newest 1,024")
+	b.shows("#moves tbody tr:first-child td:nth-child(5)", "leave")
+	b.shows("#moves tbody tr:first-child td:nth-child(3)", "bank-1 #1")
 }
 
 func TestAnotherSiteGetsNothingInABrowser(t *testing.T) {

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type group struct {
 	Samples  []sample                       `json:"samples"`
 	Moves    recent[tallylog.LaneMove]      `json:"moves"`
 	Rejected recent[tallylog.RejectedEvent] `json:"rejected"`
+	// Members has the member of each worker that is known, since a move names only its new owner's.
+	Members map[uint64]string `json:"worker_members"`
 }
 
 type assignment struct {
@@ -95,7 +98,7 @@ func withSample(samples []sample, info *tallylog.GroupInfo, now time.Time) []sam
 
 func (c *Console) askHistory(ctx context.Context, g *group) {
 	c.mu.Lock()
-	moves, rejected, now := g.Moves, g.Rejected, time.Now()
+	moves, rejected, present, now := g.Moves, g.Rejected, g.Lanes.Value, time.Now()
 	if status := c.status.Value; status != nil {
 		now = now.Add(status.ClockAhead()) // entries bear the brokers' time
 	}
@@ -104,5 +107,17 @@ func (c *Console) askHistory(ctx context.Context, g *group) {
 	rejected = rejected.update(ctx, g.Name, now, c.client.Rejected, func(r tallylog.RejectedEvent) time.Time { return r.Time })
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	g.Moves, g.Rejected = moves, rejected
+	g.Moves, g.Rejected, g.Members = moves, rejected, workersMembers(g.Members, present, moves.Entries)
+}
+
+// workersMembers remembers a worker that has gone for as long as a listed move names it.
+func workersMembers(known map[uint64]string, present *assignment, moves []tallylog.LaneMove) map[uint64]string {
+	members := map[uint64]string{}
+	for _, m := range moves {
+		members[m.Previous], members[m.Worker] = cmp.Or(members[m.Previous], known[m.Previous]), m.Member
+	}
+	for _, w := range cmp.Or(present, &assignment{}).Workers {
+		members[w.ID] = w.Member
+	}
+	return members
 }

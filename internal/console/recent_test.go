@@ -53,8 +53,9 @@ func TestRecentEntriesAreListedOnceHoweverReadsFail(t *testing.T) {
 			}
 			update(rapid.IntRange(0, maxRecent).Draw(r, "limit"))
 		}
-		if update(len(all)); !slices.Equal(list.Entries, newest(all)) || list.Problem != "" {
-			r.Fatalf("listed %v (%s), want %v", list.Entries, list.Problem, newest(all))
+		want := all[max(len(all)-maxRecent, 0):]
+		if update(len(all)); !slices.Equal(list.Entries, want) || list.Problem != "" || list.Cut != (len(want) < len(all)) {
+			r.Fatalf("listed %v (%s, cut: %v), want %v", list.Entries, list.Problem, list.Cut, want)
 		}
 	})
 }

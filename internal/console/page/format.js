@@ -13,7 +13,7 @@ function scaled(value, units) {
 
 export const bytes = (n) => scaled(n, [[2 ** 20, "MiB"], [2 ** 30, "GiB"], [2 ** 40, "TiB"]]);
 
-export const age = (seconds) => (seconds ? scaled(seconds, [[0.001, "ms"], [1, "s"], [120, "min"], [7200, "h"]]) : "0 s");
+export const age = (seconds) => (seconds ? scaled(seconds, [[0.001, "ms"], [1, "s"], [60, "min"], [3600, "h"], [86400, "d"]]) : "0 s");
 
 // clock is in UTC, as the command line and the other members' consoles are.
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);

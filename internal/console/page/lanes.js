@@ -18,7 +18,7 @@ const ownerOf = (lane) => workers.get(lane.owner);
 // workerName begins with what the cluster vouches for, since a worker may call itself anything.
 function workerName(id, member = workers.get(id)?.member) {
   if (!id) return "nobody";
-  return html("span", {}, `${member ?? "worker"} #${id} `, html("span", { class: "quiet" }, chosen(workers.get(id)?.name ?? "")));
+  return html("span", {}, `${member || "worker"} #${id} `, html("span", { class: "quiet" }, chosen(workers.get(id)?.name ?? "")));
 }
 
 function swatch(member, members) {
@@ -74,18 +74,20 @@ function behindRow(lane) {
   return [lane.lane, count(lane.lag), html("span", { "data-lag": lagLevel(lane) }, age(lane.oldest)), owner];
 }
 
-const moveRow = (m) => [
-  clock(m.time), m.lane, m.previous ? `#${m.previous}` : "nobody", m.worker ? `${m.member} #${m.worker}` : "nobody",
+const moveRow = (members) => (m) => [
+  clock(m.time), m.lane, workerName(m.previous, members[m.previous]), workerName(m.worker, m.member),
   html("span", { class: orderly.has(m.cause) ? "" : "trouble" }, m.cause),
 ];
 
 const rejectedRow = (r) => [clock(r.time), r.lane, r.offset, r.member, chosen(r.reason)];
 
-function showRecent(list, { entries, problem }, columns, row) {
-  show(list, problem && html("p", { class: "trouble" }, chosen(`Not up to date: ${problem}`)), table(columns, (entries ?? []).toReversed().map(row), "None."));
+function showRecent(list, { entries, cut, problem }, columns, row) {
+  show(list, problem && html("p", { class: "trouble" }, chosen(`Not up to date: ${problem}`)),
+    cut && html("p", { class: "quiet" }, `The newest ${count(entries.length)}. See tallylog group ${list.id} for the rest.`),
+    table(columns, (entries ?? []).toReversed().map(row), "None."));
 }
 
-export function showLanes({ assignment, moves, rejected }, members) {
+export function showLanes({ assignment, moves, rejected, worker_members: workersMembers }, members) {
   lanes = assignment.value.lanes;
   workers = new Map(assignment.value.workers.map((w) => [w.id, w]));
   showMap($("by-owner"), (lane) => swatch(ownerOf(lane)?.member, members));
@@ -94,8 +96,9 @@ export function showLanes({ assignment, moves, rejected }, members) {
 
   show($("members"), table({ Member: "wide", Workers: "figure", Lanes: "figure", Lag: "figure", Oldest: "figure" },
     members.map((m) => memberRow(m, members, assignment.value.penalties))));
-  const behind = lanes.filter((lane) => lane.lag).sort((a, b) => b.oldest - a.oldest || b.lag - a.lag).slice(0, longestList);
-  show($("behind"), table({ Lane: "figure", Lag: "figure", Oldest: "figure", Worker: "wide" }, behind.map(behindRow), "Every event is committed."));
-  showRecent($("moves"), moves, { Time: "quiet", Lane: "figure", From: "", To: "wide", Cause: "" }, moveRow);
+  const behind = lanes.filter((lane) => lane.lag).sort((a, b) => b.oldest - a.oldest || b.lag - a.lag);
+  show($("behind"), behind.length > longestList && html("p", { class: "quiet" }, `The first ${longestList} of ${count(behind.length)}.`),
+    table({ Lane: "figure", Lag: "figure", Oldest: "figure", Worker: "wide" }, behind.slice(0, longestList).map(behindRow), "Every event is committed."));
+  showRecent($("moves"), moves, { Time: "quiet", Lane: "figure", From: "wide half", To: "wide half", Cause: "" }, moveRow(workersMembers ?? {}));
   showRecent($("rejected"), rejected, { Time: "quiet", Lane: "figure", Offset: "figure", Member: "", Reason: "wide" }, rejectedRow);
 }
