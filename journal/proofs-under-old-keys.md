@@ -1,0 +1,15 @@
+# Proofs made before a change of keys
+
+A proof has f+1 brokers' signatures, and was checked against the newest keys in the cluster file. After one of its signers replaced its key, a true proof failed with the
+same words as a forged one.
+
+| Option | Why not |
+|---|---|
+| Gather 2f+1 signatures, and count only present keys | It survives only f replacements, cannot be made with brokers down, and does nothing for proofs that exist |
+| Accept any key that a member ever had | Keys stolen from different members in different years would add up to f+1 |
+| Use the keys in force at the proof's height | The forger chooses the height, so it is no stronger than trying each version, and the file has no heights |
+
+So `verify` tries the versions that the exported file proves, newest first, one at a time. That still trusts that no f+1 keys *of one version* have leaked, which gets weaker as
+replaced keys pile up. No offline check can date a signature, so the finding names the members whose keys were replaced since, and leaves the weighing to its reader.
+
+The topic's name is now among the facts that brokers sign. A cluster file knows only the topics that existed when it was founded or its keys last changed.
