@@ -29,16 +29,16 @@ type history struct {
 	err     error
 }
 
-func (h *history) Records(above uint64) ([]*wire.GroupRecord, uint64, error) {
+func (h *history) Records(_ wire.TopicID, above uint64) ([]*wire.GroupRecord, uint64, error) {
 	if above < h.floor {
 		return nil, 0, store.ErrTrimmed
 	}
 	return slices.DeleteFunc(slices.Clone(h.records), func(r *wire.GroupRecord) bool { return r.Height != above+1 }), above + 1, h.err
 }
 
-func (h *history) Floor() uint64                         { return h.floor }
-func (h *history) HeightBefore(int64) (uint64, error)    { return h.floor, nil }
-func (*history) OffsetAt(lane.ID, int64) (uint64, error) { return 7, nil }
+func (h *history) FloorOf(wire.TopicID) uint64                      { return h.floor }
+func (h *history) HeightBefore(wire.TopicID, int64) (uint64, error) { return h.floor, nil }
+func (*history) OffsetAt(lane.ID, int64) (uint64, error)            { return 7, nil }
 
 func (*history) SourceOf(lane.ID, uint64) (store.Source, error) {
 	return store.Source{}, store.ErrMissing

@@ -79,7 +79,8 @@ func (s *Server) event(peer identity.Peer, q *wire.EventQuery) (*wire.QueryAnswe
 }
 
 func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery) (*wire.QueryAnswer, error) {
-	if denial := s.deny(peer, wire.TopicID(q.Topic), historyRoles); denial != nil {
+	topic := wire.TopicID(q.Topic)
+	if denial := s.deny(peer, topic, historyRoles); denial != nil {
 		return denial, nil
 	}
 	if s.cfg.Trust.Cluster().Group(q.Group).GetTopic() != q.Topic {
@@ -87,12 +88,12 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 	}
 	above := max(q.From.GetHeight(), 1) - 1
 	if q.Since > 0 {
-		before, err := s.cfg.History.HeightBefore(q.Since)
+		before, err := s.cfg.History.HeightBefore(topic, q.Since)
 		if err != nil {
 			return nil, err
 		}
 		// At the floor, it may stand for older blocks that were wanted and are gone.
-		if before > s.cfg.History.Floor() {
+		if before > s.cfg.History.FloorOf(topic) {
 			above = max(above, before)
 		}
 	}
@@ -102,7 +103,7 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 			p.answer.Next = &wire.RecordsPlace{Height: above + 1}
 			break
 		}
-		records, through, err := s.cfg.History.Records(above)
+		records, through, err := s.cfg.History.Records(topic, above)
 		if err != nil {
 			return nil, err
 		}

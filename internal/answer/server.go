@@ -31,9 +31,9 @@ const (
 
 // History is the part of a store.History that queries read. Its calls block.
 type History interface {
-	Floor() uint64
-	HeightBefore(time int64) (uint64, error)
-	Records(above uint64) (records []*wire.GroupRecord, through uint64, err error)
+	FloorOf(topic wire.TopicID) uint64
+	HeightBefore(topic wire.TopicID, time int64) (uint64, error)
+	Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error)
 	OffsetAt(id lane.ID, time int64) (uint64, error)
 	ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error)
 	SourceOf(id lane.ID, offset uint64) (store.Source, error)

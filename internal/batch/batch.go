@@ -116,6 +116,25 @@ func measure(b []byte) (size, events int, ok bool) {
 
 // parse fills in a measured batch, with leaves as scratch space.
 func (b *Batch) parse(leaves []byte) ([]byte, error) {
+	end := b.parseTerms()
+	rest := b.Bytes[headerSize:end]
+	for i := range b.Events {
+		item := &b.Events[i]
+		var err error
+		if rest, err = item.cut(rest, b.At+uint32(end-len(rest))); err != nil {
+			return nil, err
+		}
+		leaves = append(leaves, item.Leaf[:]...)
+	}
+	if len(rest) > 0 {
+		return nil, ErrMalformed
+	}
+	b.Hash = b.Sum(leaves)
+	return leaves, nil
+}
+
+// parseTerms fills in the terms, and returns where the cursor starts.
+func (b *Batch) parseTerms() int {
 	numbers := b.Bytes[termsAt+keySize:]
 	end := len(b.Bytes) - int(le.Uint32(b.Bytes[headerSize-4:]))
 	b.Terms = Terms{
@@ -125,23 +144,17 @@ func (b *Batch) parse(leaves []byte) ([]byte, error) {
 		Acked:    le.Uint64(numbers[16:]),
 		Cursor:   b.Bytes[end:],
 	}
-	rest := b.Bytes[headerSize:end]
-	for i := range b.Events {
-		item := &b.Events[i]
-		item.At = b.At + uint32(end-len(rest))
-		var err error
-		if item.Event, rest, err = lane.CutEvent(rest); err != nil {
-			return nil, ErrMalformed
-		}
-		item.Lane, item.Digest = item.Event.Lane(), item.Event.Digest()
-		item.Leaf = lane.Leaf(&item.Digest)
-		leaves = append(leaves, item.Leaf[:]...)
-	}
-	if len(rest) > 0 {
+	return end
+}
+
+// cut fills in the item from the event at the start of b, and returns what follows it.
+func (item *Item) cut(b []byte, at uint32) (rest []byte, err error) {
+	if item.Event, rest, err = lane.CutEvent(b); err != nil {
 		return nil, ErrMalformed
 	}
-	b.Hash = b.Sum(leaves)
-	return leaves, nil
+	item.At, item.Lane, item.Digest = at, item.Event.Lane(), item.Event.Digest()
+	item.Leaf = lane.Leaf(&item.Digest)
+	return rest, nil
 }
 
 func (t *Terms) append(b []byte, events int) []byte {

@@ -36,6 +36,7 @@ func startCheckpoints(cfg *Config, written func()) *checkpoints {
 	cs := &checkpoints{cfg: cfg, written: written, hashes: newComparison("checkpoint", cfg.Trust.Cluster(), cfg.Notary.Broker)}
 	_ = cs.noteLatest() // no peer has been heard, so none can differ
 	cs.tend()
+	cs.extract()
 	return cs
 }
 
@@ -117,5 +118,22 @@ func (cs *checkpoints) tend() {
 			return
 		}
 		cs.cfg.Loop.After(store.TendPeriod, cs.tend)
+	})
+}
+
+// extract copies out of old chapters what some topics still keep, for as long as the broker
+// runs. One chapter can take seconds, so it does not share a turn with tend.
+func (cs *checkpoints) extract() {
+	var more bool
+	var err error
+	cs.cfg.Loop.Go(func() { more, err = cs.cfg.Store.Extract() }, func() {
+		switch {
+		case err != nil:
+			cs.cfg.Fatal(fmt.Errorf("keeping a topic's part of a chapter: %w", err))
+		case more:
+			cs.extract()
+		default:
+			cs.cfg.Loop.After(store.TendPeriod, cs.extract)
+		}
 	})
 }

@@ -103,7 +103,7 @@ func parseMember(rules Rules, m *wire.Member) (member, error) {
 func (c *Cluster) check() error {
 	config := c.Config
 	if err := cmp.Or(
-		CheckName("cluster", config.Name), checkSettings(config.Settings),
+		CheckName("cluster", config.Name), checkSettings(config.Settings), c.checkRetention(),
 		within("topics", len(config.Topics), 0, MaxTopics), checkNames("topic", config.Topics),
 		within("groups", len(config.Groups), 0, MaxGroups), checkNames("group", config.Groups),
 	); err != nil {

@@ -36,6 +36,9 @@ const (
 	_
 	KindState
 	KindChapterPiece
+	KindExtract
+	KindExtractBatch
+	KindExtractRecord
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

@@ -35,6 +35,7 @@ type keeper struct {
 func startKeeper(cfg *Config, peers []*peer) *keeper {
 	k := &keeper{cfg: cfg, peers: peers, quiet: map[string]time.Time{}}
 	cfg.Loop.After(keepPeriod, k.round)
+	cfg.Loop.After(keepPeriod, func() { k.keepExtracts(0) })
 	return k
 }
 

@@ -112,11 +112,11 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 	case wire.RepairAsk_CHECKPOINT:
 		s.readCheckpoint(m, r)
 	case wire.RepairAsk_SUMMARY:
-		if summary, err := st.Summary(m.Height); err == nil {
+		if summary, err := st.Summary(wire.TopicID(m.Topic), m.Height); err == nil {
 			r.add(summary.Bytes, nil)
 		}
 	case wire.RepairAsk_PIECE:
-		r.add(st.ReadPiece(m.Height, int(m.Piece)))
+		r.add(st.ReadPiece(wire.TopicID(m.Topic), m.Height, int(m.Piece)))
 	case wire.RepairAsk_BUNDLES:
 		for i, size := 0, 0; i < len(m.Bundles) && size < pieceSize; i++ {
 			n := r.add(st.ReadBundle(m.Height, int(m.Bundles[i])))

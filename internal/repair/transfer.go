@@ -171,7 +171,7 @@ func (t *transfer) copyUnsettled(p *poll, gap store.Gap, copied func()) {
 	}
 	var held *chapter.Summary
 	t.keeper.onDisk(func() (err error) {
-		held, err = t.cfg.Store.Summary(gap.Height)
+		held, err = t.cfg.Store.Summary(0, gap.Height)
 		return err
 	}, func(err error) {
 		if err == nil && held.Hash == gap.Hash {

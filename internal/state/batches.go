@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -19,6 +20,10 @@ func (m *Machine) executeBundles(env group.Env, out *Outcome) {
 			leaves[j] = m.executeBatch(env, &bundle.Batches[j], uint32(i))
 		}
 		out.Results[i] = BundleResults{Ref: bundle.Ref, Leaves: leaves}
+	}
+	if env.Cluster.Rules() != identity.FirstRules {
+		m.retention.addTopics(env.Cluster)
+		m.retention.chargeBundles(env, out.Bundles, m.appender.accepted)
 	}
 	out.Runs = m.appender.finish(&m.lanes, env.Time)
 	m.lanes = m.lanes.withRuns(out.Runs)

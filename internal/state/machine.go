@@ -63,30 +63,22 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 
 	env.Cluster = d.Cluster
 	m.lanes = m.lanes.withTopics(d.Cluster.Config.GetTopics())
-	if cluster.Rules() == identity.FirstRules && d.Cluster.Rules() != identity.FirstRules {
-		m.retention.leaveFirstRules(env)
-	}
 	changes := m.groups.EndBlock(env)
 	out.Workers, out.Records = changes.Workers, changes.Records
+	m.retention.count(d.Block, out)
+	if cluster.Rules() == identity.FirstRules {
+		m.retainByFirstRules(env, out)
+	} else {
+		m.retention.addTopics(d.Cluster)
+		m.retention.chargeRecords(cluster, d.Cluster, out.Records)
+		m.retain(env, d.Block, out)
+	}
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {
 		m.producers.sweep(env)
 		out.Figures = m.figures(env)
 	}
-	m.retain(env, d.Block, out)
 	m.seal(d.Block, out)
 	return out
-}
-
-// retain says whether the block is a checkpoint, and if so lets old history go.
-func (m *Machine) retain(env group.Env, block *control.Block, out *Outcome) {
-	m.retention.count(env, block, out)
-	if out.Checkpoint = m.retention.due(env, m.groups); out.Checkpoint {
-		if mark := m.retention.raise(env, m.groups); mark != nil {
-			m.lanes = m.lanes.withStarts(mark)
-		}
-		m.retention.mark(env, &m.lanes)
-	}
-	out.Floor = m.retention.floor.GetHeight()
 }
 
 // seal builds the block's tree, and gives everything in the outcome its path. The

@@ -30,8 +30,13 @@ type Outcome struct {
 
 	// Checkpoint is set when every broker takes a snapshot after this block.
 	Checkpoint bool
-	// Floor is the height of a checkpoint. History at or below it may be dropped.
+	// Floor is the height of a checkpoint. All history at or below it may be dropped.
 	Floor uint64
+	// Floors says more of that. It is nil under the first rules.
+	Floors *wire.Floors
+	// Seals has one for each topic, and Removed what retention took. Both are of a checkpoint.
+	Seals   []*wire.ExtractSeal
+	Removed []Removal
 	// Figures is set about once a second.
 	Figures *Figures
 }

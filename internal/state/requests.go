@@ -19,7 +19,7 @@ func (m *Machine) executeRequests(env group.Env, d *control.Decided) []Answer {
 			}
 			result.Request = r.ID[:]
 		}
-		result.Height, result.Floor = d.Height, m.retention.floor.GetHeight()
+		result.Height, result.Floor = d.Height, m.retention.floorOf(wire.TopicID(r.Body.GetDescribeTopic().GetTopic()))
 		answers[i] = Answer{Request: r.ID, Member: r.Peer.Member, Leaf: wire.Encode(result)}
 	}
 	return answers
@@ -57,5 +57,5 @@ func (m *Machine) describeTopic(env group.Env, member wire.MemberID, id wire.Top
 		return nil, wire.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
 	}
 	topic := &m.lanes.topics[id-1]
-	return &wire.TopicInfo{Starts: topic.starts, Ends: topic.ends()}, nil
+	return &wire.TopicInfo{Starts: topic.starts, Ends: topic.ends(), Retention: m.retention.describe(env, m.groups, id)}, nil
 }

@@ -59,10 +59,19 @@ func TestASlowLoadIsCheckpointedAtAQuarterOfTheBytes(t *testing.T) {
 }
 
 func TestHistoryPastTheSizeGoesInSmallStepsWithFewMarks(t *testing.T) {
+	first := newLog(noGroups, retain(time.Hour, 1<<30, 1000))
+	first.Append(event(0, kilobyte))
+	o := first.Append(event(0, kilobyte))
+	t.Run("by the disk", func(t *testing.T) { expectSmallSteps(t, o.Seals[0].Disk, func(*wire.Cluster) {}) })
+	t.Run("first rules", func(t *testing.T) { expectSmallSteps(t, uint64(len(o.Bundles[0].Bytes)), firstRules) })
+}
+
+func firstRules(c *wire.Cluster) { c.Rules = 0 }
+
+// expectSmallSteps is given what one block counts for.
+func expectSmallSteps(t *testing.T, size uint64, rules func(*wire.Cluster)) {
 	const kept = 500 // blocks, each a checkpoint
-	l := newLog(noGroups)
-	size := uint64(len(l.Append(event(0, kilobyte)).Bundles[0].Bytes))
-	l = newLog(noGroups, retain(time.Hour, kept*size, size))
+	l := newLog(noGroups, rules, retain(time.Hour, kept*size, 1000))
 	ends := checkpoints(l)
 	for i := range 4 * kept {
 		o := l.Append(event(0, kilobyte))
@@ -164,7 +173,7 @@ func TestBlocksCauseCheckpointsByTheirOwnBytes(t *testing.T) {
 }
 
 func TestAgesStartAgainWhenTheFirstRulesEnd(t *testing.T) {
-	l := newLog(noGroups, retain(time.Minute, 1<<30, 1000), func(c *wire.Cluster) { c.Rules = 0 })
+	l := newLog(noGroups, retain(time.Minute, 1<<30, 1000), firstRules)
 	l.Append(event(0, kilobyte))
 	idle(l, 30*time.Second)
 	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = 2 })...)

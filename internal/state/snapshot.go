@@ -33,14 +33,13 @@ type Snapshot struct {
 
 // Snapshot returns the state as of the last executed block.
 func (m *Machine) Snapshot() *Snapshot {
-	r := &m.retention
 	sessions := make([]session, 0, len(m.producers.sessions))
 	for _, s := range m.producers.sessions {
 		sessions = append(sessions, *s)
 	}
 	return &Snapshot{
 		rules: m.control.Cluster().Rules(), control: m.control.Snapshot(), groups: m.groups.Snapshot(), root: m.root, lanes: m.lanes,
-		retention: &wire.RetentionSnapshot{Bytes: r.bytes, Entries: r.entries, BlockBytes: r.blockBytes, Floor: r.floor, Latest: r.latest, Marks: slices.Clone(r.marks)},
+		retention: m.retention.snapshot(),
 		last:      m.producers.last, sessions: sessions, names: maps.Clone(m.producers.names),
 	}
 }
@@ -105,8 +104,7 @@ func Restore(genesis *identity.Cluster, encoded []byte) (*Machine, error) {
 	if !ok {
 		return nil, errMalformed
 	}
-	r := message.GetRetention()
-	m := &Machine{control: state, root: root, retention: retention{r.GetBytes(), r.GetEntries(), r.GetBlockBytes(), r.GetFloor(), r.GetLatest(), r.GetMarks()}}
+	m := &Machine{control: state, root: root, retention: restoreRetention(message.GetRetention())}
 	if m.lanes, err = restoreLanes(state.Cluster(), message.GetTopics()); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/extract"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -72,11 +73,7 @@ func (t *topicView) ends() []uint64 {
 func topicID(index int) wire.TopicID { return wire.TopicID(index + 1) }
 
 func newTopicView(id wire.TopicID, heads []lane.Head, starts []uint64) topicView {
-	leaves := make([]proof.Hash, len(heads))
-	for number, head := range heads {
-		leaves[number] = head.Leaf(lane.ID{Topic: id, Number: uint32(number)})
-	}
-	return topicView{heads, starts, proof.NewTree(leaves)}
+	return topicView{heads, starts, extract.HeadsTree(id, heads)}
 }
 
 func newLaneView(topics []topicView) LaneView {
@@ -125,11 +122,9 @@ func (v LaneView) withRuns(runs []lane.Run) LaneView {
 	return v
 }
 
-// withStarts returns the view with each lane starting at its end in a mark.
-func (v LaneView) withStarts(mark *wire.RetentionMark) LaneView {
+// withStarts returns the view in which the lanes of the topic at an index start at some offsets.
+func (v LaneView) withStarts(index int, starts []uint64) LaneView {
 	v.topics = slices.Clone(v.topics)
-	for i, topic := range mark.GetTopics() {
-		v.topics[i].starts = topic.GetEnds()
-	}
+	v.topics[index].starts = starts
 	return v
 }

@@ -246,8 +246,8 @@ func (s *Store) Install(snapshot *Snapshot) error {
 	return nil
 }
 
-// Trim removes history at or below floor, but none above the stable checkpoint, and
-// removes old checkpoints. It does a little at a time, and nothing while a checkpoint
+// Trim removes chapters at or below floor and expired extracts, but none above the stable
+// checkpoint, and removes old checkpoints. It does a little at a time, and nothing while a checkpoint
 // is being written, so that its caller can go on to Tend: call it again and again.
 func (s *Store) Trim(floor, stable uint64) error {
 	s.stable.Store(max(s.stable.Load(), stable))
@@ -258,7 +258,7 @@ func (s *Store) Trim(floor, stable uint64) error {
 	latest := s.Latest().Height
 	floor = min(floor, stable, latest)
 	s.Bundles.Trim(floor)
-	err := s.shelf.trim(floor)
+	err := errors.Join(s.shelf.trim(floor), s.History.extracts.trim(min(stable, latest)))
 
 	upToLatest, _ := slices.BinarySearch(s.checkpoints, latest+1)
 	oldestKept := uint64(0)

@@ -87,11 +87,11 @@ func mendFrom(t *testing.T, st, sound *store.Store) (gaps int) {
 
 func copyChapter(t *testing.T, st, sound *store.Store, gap store.Gap) {
 	t.Helper()
-	summary, err := sound.Summary(gap.Height)
+	summary, err := sound.Summary(0, gap.Height)
 	if err != nil || summary.Hash != gap.Hash {
 		t.Fatalf("the gap at %d names another summary: %v", gap.Height, err)
 	}
-	body, err := sound.ReadPiece(gap.Height, 0)
+	body, err := sound.ReadPiece(0, gap.Height, 0)
 	must(t, err)
 	must(t, st.PutChapter(summary, body))
 }

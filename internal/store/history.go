@@ -18,9 +18,10 @@ type Chapter = chapter.Draft
 
 // History is every executed event and group record that is still kept.
 type History struct {
-	bundles *bundlelog.Log
-	shelf   *shelf
-	floor   atomic.Uint64
+	bundles  *bundlelog.Log
+	shelf    *shelf
+	extracts *extracts
+	floor    atomic.Uint64 // of the chapters here; raised with mu held
 
 	mu   sync.Mutex // never held during a disk call
 	cut  []*Chapter
@@ -31,8 +32,25 @@ type History struct {
 func (h *History) Add(o *state.Outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.open.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records})
-	h.floor.Store(max(h.floor.Load(), o.Floor))
+	h.open.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors})
+	h.follow(o.Floor, o.Floors)
+}
+
+// follow takes the agreed floors. Chapters up to the first need no extracts, so may go at once.
+func (h *History) follow(all uint64, floors *wire.Floors) {
+	h.extracts.floors.Store(floors)
+	h.floor.Store(max(h.floor.Load(), all))
+}
+
+// raiseFloor reports whether the floor was below a height.
+func (h *History) raiseFloor(height uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	below := h.floor.Load() < height
+	if below {
+		h.floor.Store(height)
+	}
+	return below
 }
 
 // Cut ends the chapter at the last block added. The chapter stays in memory until it
@@ -45,8 +63,16 @@ func (h *History) Cut() *Chapter {
 	return c
 }
 
-// Floor returns the height at and below which history may be gone. It does not block.
+// Floor returns the height at and below which chapters may be gone. It does not block.
 func (h *History) Floor() uint64 { return h.floor.Load() }
+
+// FloorOf returns the height at and below which a topic's history may be gone. It does not block.
+func (h *History) FloorOf(topic wire.TopicID) uint64 {
+	if floor, ok := h.extracts.floor(topic); ok {
+		return floor
+	}
+	return h.Floor()
+}
 
 func (h *History) written(c *Chapter) {
 	h.mu.Lock()
@@ -59,6 +85,7 @@ func (h *History) restart(summary *chapter.Summary) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.cut, h.open = nil, chapter.NewDraft(summary)
+	h.follow(summary.Floors.GetAll(), summary.Floors)
 }
 
 // inMemory visits, with the lock held, the first chapter in memory that matches, or else the last.
@@ -72,11 +99,11 @@ func (h *History) inMemory(match func(*chapter.Draft) bool, visit func(*chapter.
 	}
 }
 
-// Records returns the group records of all blocks above a height and up to through, in
-// order. That is about 128 KiB of them at most, or none. Call again with through for
-// more: it stops rising at the last block executed.
-func (h *History) Records(above uint64) (records []*wire.GroupRecord, through uint64, err error) {
-	span, through, err := h.recordsAbove(above)
+// Records returns a topic's group records of all blocks above a height and up to through, in
+// order, perhaps among other topics'. That is about 128 KiB of them at most, or none. Call
+// again with through for more: it stops rising at the last block executed.
+func (h *History) Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error) {
+	span, through, err := h.recordsAbove(topic, above)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -86,8 +113,8 @@ func (h *History) Records(above uint64) (records []*wire.GroupRecord, through ui
 	return slices.DeleteFunc(records, func(r *wire.GroupRecord) bool { return r.Height <= above }), max(through, above), nil
 }
 
-func (h *History) recordsAbove(height uint64) (span chapter.Records, through uint64, err error) {
-	if height < h.Floor() {
+func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.Records, through uint64, err error) {
+	if height < h.FloorOf(topic) {
 		return nil, 0, ErrTrimmed
 	}
 	found := false
@@ -99,12 +126,18 @@ func (h *History) recordsAbove(height uint64) (span chapter.Records, through uin
 	if found {
 		return span, through, nil
 	}
-	present := h.shelf.present()
-	i := present.above(height)
-	if i == len(present) || present[i].after > height {
+	floor, from, among := h.Floor(), h.shelf, h.shelf.present()
+	if height < floor {
+		if h.extracts.noneBetween(topic, height, floor) {
+			return nil, floor, nil
+		}
+		from, among = h.extracts.shelf(topic), h.extracts.kept(topic)
+	}
+	i := among.above(height)
+	if i == len(among) || among[i].after > height {
 		return nil, 0, ErrMissing
 	}
-	f, err := h.shelf.summary(present[i])
+	f, err := from.summary(among[i])
 	if err != nil {
 		return nil, 0, err
 	}
@@ -117,12 +150,12 @@ func (h *History) recordsAbove(height uint64) (span chapter.Records, through uin
 	return nil, f.Height, nil
 }
 
-// HeightBefore returns a height at or below which every kept block is older than a
-// time. It is the start of a chapter, so some older blocks may follow it.
-func (h *History) HeightBefore(time int64) (uint64, error) {
-	p, err := h.find(lane.ID{}, since(time))
+// HeightBefore returns a height at or below which every block that a topic keeps is older
+// than a time. It is the start of a chapter or extract, so some older blocks may follow it.
+func (h *History) HeightBefore(topic wire.TopicID, time int64) (uint64, error) {
+	p, err := h.find(lane.ID{Topic: topic}, since(time))
 	if errors.Is(err, ErrTrimmed) {
 		err = nil
 	}
-	return max(p.After, h.Floor()), err
+	return max(p.After, h.FloorOf(topic)), err
 }

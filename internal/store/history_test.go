@@ -47,13 +47,13 @@ func TestEveryOffsetCanBeReadAndFoundByTime(t *testing.T) {
 func TestRecordsComeOnceAndInOrder(t *testing.T) {
 	script, st := newScript(23, 10), create(t, simhost.NewDisk(1).Mount())
 	must(t, script.Play(st, 0, 23))
-	start, err := st.History.HeightBefore(script.Blocks[7].Time)
+	start, err := st.History.HeightBefore(1, script.Blocks[7].Time)
 	if err != nil || start != 5 {
 		t.Fatalf("height 8 is in the chapter after %d, %v; want 5", start, err)
 	}
 	next := uint64(8)
 	for above := uint64(7); above < 23; {
-		records, through, err := st.History.Records(above)
+		records, through, err := st.History.Records(1, above)
 		must(t, err)
 		for _, r := range records {
 			if r.Height != next {
@@ -108,7 +108,7 @@ func TestRetentionBoundsTheDiskAndNeverJumps(t *testing.T) {
 	if _, err := st.History.ReadLane(storetest.Lane(0), start-1, 1); !errors.Is(err, store.ErrTrimmed) {
 		t.Errorf("a read below the start gave %v", err)
 	}
-	if _, _, err := st.History.Records(369); !errors.Is(err, store.ErrTrimmed) {
+	if _, _, err := st.History.Records(1, 369); !errors.Is(err, store.ErrTrimmed) {
 		t.Errorf("records below the floor gave %v", err)
 	}
 	if got, err := st.History.OffsetAt(storetest.Lane(0), 0); err != nil || got != start {

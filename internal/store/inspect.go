@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/store/chapter"
 	"github.com/tallyway/tallylog/internal/store/votelog"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // Inspection is what a data folder holds, and what is wrong with it.
@@ -21,6 +22,8 @@ type Inspection struct {
 	// Chapters, Events and Bundles count the history between Floor and Checkpoint.
 	Chapters, Events, Bundles int64
 	Loose                     int
+	// Extracts counts what topics keep at or below Floor, and ExtractedEvents their events.
+	Extracts, ExtractedEvents int64
 	// Problems is empty for a folder that is sound and whole.
 	Problems []string
 }
@@ -49,8 +52,14 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 	if err != nil {
 		return nil, err
 	}
+	// Chapters may have gone since the checkpoint that names the floor.
+	if oldest, _, err := s.oldestChapter(s.History.Floor()); oldest != nil {
+		s.passAbsent(oldest)
+	} else if err != nil && !IsAbsent(err) {
+		return nil, err
+	}
 	in.Checkpoint, in.Floor = s.Latest(), s.History.Floor()
-	if err := errors.Join(in.checkCheckpoints(s), in.checkLoose(s), in.checkChapters(s, progress)); err != nil {
+	if err := errors.Join(in.checkCheckpoints(s), in.checkLoose(s), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
 		return nil, err
 	}
 	s.visitGaps(func(top, bottom uint64, absent bool, _ *key) bool {
@@ -133,6 +142,23 @@ func (in *Inspection) checkChapters(s *Store, progress func(done, total int) err
 		in.Chapters, in.Events, in.Bundles = in.Chapters+1, in.Events+summary.Events(), in.Bundles+int64(summary.Bundles())
 		newer = summary
 	}
+	return nil
+}
+
+func (in *Inspection) checkExtracts(s *Store) error {
+	x := s.History.extracts
+	for _, topic := range x.topics() {
+		for _, k := range x.kept(topic) {
+			if summary, err := s.scrubChapter(k); err != nil && !IsAbsent(err) {
+				return err
+			} else if err == nil && k.height <= in.Floor {
+				in.Extracts, in.ExtractedEvents = in.Extracts+1, in.ExtractedEvents+summary.Events()
+			}
+		}
+	}
+	x.visitGaps(func(topic wire.TopicID, top, bottom uint64) {
+		in.problem("what topic %d keeps of blocks %d to %d is missing or damaged", topic, bottom+1, top)
+	})
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/store/bundlelog"
 	"github.com/tallyway/tallylog/internal/store/chapter"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // Gap is a chapter that is absent, or that lacks some of its bundles.
@@ -22,12 +23,15 @@ type Gap struct {
 // false. Consecutive absent chapters are one gap, from top down to bottom, and newer
 // is the chapter that follows them, if there is one.
 func (s *Store) visitGaps(visit func(top, bottom uint64, absent bool, newer *key) bool) {
-	floor, top := s.History.Floor(), s.Latest().Height
+	s.shelf.visitGaps(s.History.Floor(), s.Latest().Height, visit)
+}
+
+func (s *shelf) visitGaps(floor, top uint64, visit func(top, bottom uint64, absent bool, newer *key) bool) {
 	var sound, incomplete keys
-	s.shelf.locked(func() { sound, incomplete = s.shelf.sound, s.shelf.incomplete })
+	s.locked(func() { sound, incomplete = s.sound, s.incomplete })
 	var newer *key
 	for i := sound.above(top) - 1; top > floor; i-- {
-		k := key{floor, floor}
+		k := key{after: floor, height: floor}
 		if i >= 0 && sound[i].height > floor {
 			k = sound[i]
 		}
@@ -45,23 +49,28 @@ func (s *Store) visitGaps(visit func(top, bottom uint64, absent bool, newer *key
 // chapters can be named, since each is proved by the one after it.
 func (s *Store) NextGap(below uint64) (gap Gap, found bool, err error) {
 	latest := s.latest()
-	s.visitGaps(func(top, _ uint64, absent bool, newer *key) bool {
+	return s.shelf.nextGap(s.History.Floor(), Gap{Height: latest.Height, Hash: latest.chapter}, below)
+}
+
+// nextGap is given the height and hash of the newest that the shelf should have.
+func (s *shelf) nextGap(floor uint64, latest Gap, below uint64) (gap Gap, found bool, err error) {
+	s.visitGaps(floor, latest.Height, func(top, _ uint64, absent bool, newer *key) bool {
 		if top >= below || absent && newer == nil && top != latest.Height {
 			return true
 		}
 		gap, found = Gap{Height: top, Absent: absent}, true
 		if absent && newer == nil {
-			gap.Hash = latest.chapter
+			gap.Hash = latest.Hash
 		} else if absent {
 			var f *filed
-			if f, err = s.shelf.summary(*newer); err == nil {
+			if f, err = s.summary(*newer); err == nil {
 				gap.Hash = f.Previous
 			}
 		}
 		return false
 	})
 	if errors.Is(err, ErrDamaged) {
-		return s.NextGap(below) // the newer chapter has just become a gap itself
+		return s.nextGap(floor, latest, below) // the newer chapter has just become a gap itself
 	}
 	return gap, found, err
 }
@@ -160,7 +169,10 @@ func (m *Mender) Commit() error {
 	return nil
 }
 
-func (s *Store) filedAt(height uint64) (*filed, error) {
+func (s *Store) filedAt(topic wire.TopicID, height uint64) (*filed, error) {
+	if topic != 0 {
+		return s.History.extracts.filedAt(topic, height)
+	}
 	k, ok := s.shelf.present().at(height)
 	if !ok {
 		return nil, ErrMissing
@@ -176,24 +188,22 @@ func (s *Store) volumeAt(height uint64) (*volume, error) {
 	return s.shelf.open(k)
 }
 
-// Summary returns the summary of the stored chapter at a height.
-func (s *Store) Summary(height uint64) (*chapter.Summary, error) {
-	f, err := s.filedAt(height)
+// Summary returns the summary of the stored chapter at a height, or with a topic, of its extract.
+func (s *Store) Summary(topic wire.TopicID, height uint64) (*chapter.Summary, error) {
+	f, err := s.filedAt(topic, height)
 	if err != nil {
 		return nil, err
 	}
 	return f.Summary, nil
 }
 
-// ReadPiece returns, for a peer, one checked piece of the chapter at a height.
-func (s *Store) ReadPiece(height uint64, piece int) ([]byte, error) {
-	f, err := s.filedAt(height)
+// ReadPiece returns, for a peer, one checked piece of what Summary describes.
+func (s *Store) ReadPiece(topic wire.TopicID, height uint64, piece int) ([]byte, error) {
+	f, err := s.filedAt(topic, height)
 	if err != nil {
 		return nil, err
-	} else if piece < 0 || piece >= f.Pieces() {
-		return nil, ErrMissing
 	}
-	return f.readChecked(f.Piece(piece))
+	return f.readPiece(piece)
 }
 
 // ReadBundle returns, for a peer, one checked bundle of the chapter at a height.

@@ -44,14 +44,11 @@ func (h *History) find(id lane.ID, met goal) (p passage, err error) {
 	if found != nil {
 		p.Extent, p.rowsAt = found.Lane(id)
 	}
-	switch {
-	case met.holds(p.Extent):
+	if met.holds(p.Extent) {
 		p.volume, err = h.shelf.open(keyOf(found.Summary))
 		return p, err
-	case p.After <= floor:
-		return p, ErrTrimmed
 	}
-	return passage{}, ErrMissing
+	return h.extracts.find(id, met, p, floor)
 }
 
 // search returns the first of some chapters by whose end a goal is met, or nil.

@@ -78,7 +78,7 @@ func (h *History) readEntries(p *passage, head lane.Head, rows chapter.Rows, max
 		size += int(row.Size)
 		origin := lane.Origin{Member: row.Member, Producer: row.Producer, Time: b.Time}
 		entries = append(entries, lane.Entry{Origin: origin, Chain: row.Chain})
-		excerpts = append(excerpts, bundlelog.Excerpt{Place: p.place(h.bundles, int(row.Bundle)), At: row.At})
+		excerpts = append(excerpts, bundlelog.Excerpt{At: row.At})
 	}
 	buffer := make([]byte, size)
 	for i := range excerpts {
@@ -86,7 +86,7 @@ func (h *History) readEntries(p *passage, head lane.Head, rows chapter.Rows, max
 		excerpts[i].Into, buffer = buffer[:n:n], buffer[n:]
 	}
 
-	read, err := h.bundles.ReadExcerpts(excerpts)
+	read, err := p.readExcerpts(h.bundles, rows, excerpts)
 	for i := range read {
 		e := &entries[i]
 		e.Event = excerpts[i].Into
@@ -105,7 +105,7 @@ func (h *History) diagnose(p *passage, offset uint64, cause error) error {
 	if cause != nil && !IsAbsent(cause) {
 		return cause
 	}
-	if _, rows, err := p.rows(offset, offset+1); err == nil {
+	if _, rows, err := p.rows(offset, offset+1); err == nil && !p.isExtract() {
 		// Many readers may come to a gap, so one that is known must be cheap.
 		row := rows.At(0)
 		if _, ok := p.bundleOf(&row); ok {
@@ -140,9 +140,9 @@ func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
 
 // Source is the signed batch in which an event came.
 type Source struct {
-	Height uint64 // of the block that appended the event
-	Batch  *batch.Batch
-	Index  int // in Batch.Events
+	Height uint64       // of the block that appended the event
+	Batch  *batch.Batch // may have only the leaves of other topics' events
+	Index  int          // in Batch.Events
 }
 
 // SourceOf returns the batch around the event at an offset. Errors are as for ReadLane.
@@ -157,13 +157,9 @@ func (h *History) SourceOf(id lane.ID, offset uint64) (Source, error) {
 	if err != nil {
 		return Source{}, err
 	}
-	b, err := p.readBundle(h.bundles, int(row.Bundle))
+	bundle, err := p.parseBundle(h.bundles, int(row.Bundle))
 	if err != nil {
 		return Source{}, err
-	}
-	bundle, err := batch.ParseBundle(b)
-	if err != nil {
-		return Source{}, errors.Join(ErrDamaged, err)
 	}
 	for i := range bundle.Batches {
 		for j, item := range bundle.Batches[i].Events {

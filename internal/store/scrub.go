@@ -6,10 +6,12 @@ import (
 )
 
 // scrubber is how far the scrub has come. It goes through the chapters from the oldest
-// to the newest, and through each one's pieces and then its bundles.
+// to the newest, and through each one's pieces and then its bundles. Then it does the
+// extracts, topic by topic.
 type scrubber struct {
 	done    atomic.Uint64 // height of the last chapter finished in this pass
 	passes  atomic.Uint64
+	extract key // the last one begun in this pass
 	current *volume
 	next    int // piece, or past the pieces, bundle
 }
@@ -23,15 +25,15 @@ const minScrubCost = 16 << 10
 func (s *Store) Scrub(budget int64) (passed bool, err error) {
 	for budget > 0 {
 		if s.scrub.current == nil {
-			present := s.shelf.present()
-			i := present.above(max(s.scrub.done.Load(), s.History.Floor()))
-			if i == len(present) || present[i].height > s.Latest().Height {
+			k, found := s.nextToScrub()
+			if !found {
+				s.scrub.extract = key{}
 				s.scrub.done.Store(0)
 				s.scrub.passes.Add(1)
 				return true, nil
 			}
 			budget -= minScrubCost
-			err = s.scrubOpen(present[i])
+			err = s.scrubOpen(k)
 		} else {
 			var cost int64
 			cost, err = s.scrubStep()
@@ -44,11 +46,33 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 	return false, nil
 }
 
-// scrubOpen reads a chapter's summary and places afresh.
+func (s *Store) nextToScrub() (key, bool) {
+	present, last := s.shelf.present(), s.scrub.extract
+	if i := present.above(max(s.scrub.done.Load(), s.History.Floor())); last.topic == 0 && i < len(present) && present[i].height <= s.Latest().Height {
+		return present[i], true
+	}
+	for _, topic := range s.History.extracts.topics() {
+		kept := s.History.extracts.kept(topic)
+		if topic == last.topic {
+			kept = kept[kept.above(last.height):]
+		}
+		if topic >= last.topic && len(kept) > 0 {
+			s.scrub.extract = kept[0]
+			return kept[0], true
+		}
+	}
+	return key{}, false
+}
+
+// scrubOpen reads a chapter's summary and places afresh, or an extract's summary.
 func (s *Store) scrubOpen(k key) (err error) {
-	s.shelf.summaries.Remove(k)
-	s.shelf.volumes.Remove(k)
-	s.scrub.current, err = s.shelf.readVolume(k)
+	from := s.shelf
+	if k.topic != 0 {
+		from = s.History.extracts.shelf(k.topic)
+	}
+	from.summaries.Remove(k)
+	from.volumes.Remove(k)
+	s.scrub.current, err = from.readVolume(k)
 	s.scrub.next = 0
 	return err
 }
@@ -57,16 +81,18 @@ func (s *Store) scrubStep() (cost int64, err error) {
 	v, step := s.scrub.current, s.scrub.next
 	s.scrub.next++
 	switch index := step - v.filed.Pieces(); {
-	case v.filed.Height <= s.History.Floor():
+	case v.filed.Height <= s.History.FloorOf(v.filed.Topic):
 	case index < 0:
 		if _, err = v.filed.readChecked(v.filed.Piece(step)); !errors.Is(err, ErrDamaged) {
 			return v.filed.Piece(step).Length, err
 		}
-	case index < v.table.Len():
+	case index < v.table.Len() && !v.isExtract():
 		_, err = v.readBundle(s.Bundles.Log, index)
 		return int64(v.table.At(index).Size), err
 	}
-	s.scrub.done.Store(v.filed.Height)
+	if !v.isExtract() {
+		s.scrub.done.Store(v.filed.Height)
+	}
 	s.scrub.current = nil
 	return 0, nil
 }

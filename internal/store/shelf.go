@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/store/bundlelog"
 	"github.com/tallyway/tallylog/internal/store/chapter"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // A chapter has up to three files, each named KIND-AFTER-HEIGHT. So a listing of the
@@ -24,6 +25,10 @@ const (
 	kindIncomplete = "incomplete" // empty: some of the places are nowhere
 
 	keyFormat = "-%016d-%016d"
+
+	// An extract is one checked file, like that of a chapter.
+	extractPrefix = "extract"
+	extractFormat = extractPrefix + "-%d" + keyFormat
 )
 
 const (
@@ -36,10 +41,26 @@ const (
 	trimStep = 4
 )
 
-// key names the chapter of the blocks above after, up to height.
-type key struct{ after, height uint64 }
+// key names the chapter of the blocks above after, up to height, or with a topic, an extract.
+type key struct {
+	after, height uint64
+	topic         wire.TopicID
+}
 
-func (k key) name(kind string) string { return kind + fmt.Sprintf(keyFormat, k.after, k.height) }
+func (k key) name(kind string) string {
+	if k.topic != 0 {
+		return fmt.Sprintf(extractFormat, k.topic, k.after, k.height)
+	}
+	return kind + fmt.Sprintf(keyFormat, k.after, k.height)
+}
+
+func parseExtractKey(name string) (k key, ok bool) {
+	if !strings.HasPrefix(name, extractPrefix) {
+		return k, false
+	}
+	_, err := fmt.Sscanf(name, extractFormat, &k.topic, &k.after, &k.height)
+	return k, err == nil && k.name(kindChapter) == name && k.after < k.height
+}
 
 func parseKey(name, kind string) (k key, ok bool) {
 	if !strings.HasPrefix(name, kind) { // much quicker than a scan that fails
@@ -83,8 +104,8 @@ func (ks keys) with(k key) keys {
 	return slices.Concat(ks[:i], keys{k}, ks[i:])
 }
 
-// shelf is the chapters on disk. Damage that a read finds is noted only in memory,
-// so reads never write; after a restart it is found again.
+// shelf is the chapters on disk, or one topic's extracts. Damage that a read finds is noted
+// only in memory, so reads never write; after a restart it is found again.
 type shelf struct {
 	fs        disk.FS
 	summaries *lru.Cache[key, *filed]
@@ -182,14 +203,16 @@ func (s *shelf) putChapter(summary *chapter.Summary, body []byte) error {
 	}
 	s.locked(func() {
 		if _, ok := s.known.at(k.height); !ok {
-			s.known, s.incomplete = s.known.with(k), s.incomplete.with(k)
+			if s.known = s.known.with(k); k.topic == 0 {
+				s.incomplete = s.incomplete.with(k)
+			}
 		}
 		s.sound = s.sound.with(k)
 	})
 	return nil
 }
 
-func keyOf(summary *chapter.Summary) key { return key{summary.After, summary.Height} }
+func keyOf(summary *chapter.Summary) key { return key{summary.After, summary.Height, summary.Topic} }
 
 // putPlaces records where a chapter's bundles are.
 func (s *shelf) putPlaces(k key, places []bundlelog.Place) error {

@@ -1,7 +1,7 @@
 // Package store keeps a broker's votes, bundles, history and checkpoints in one
 // folder. Its calls are safe for concurrent use and, unless they say otherwise,
 // block: make them off any loop. It starts no goroutine, so the caller must call
-// Tend every TendPeriod.
+// Tend and Extract every TendPeriod.
 package store
 
 import (
@@ -59,6 +59,7 @@ type Store struct {
 	recent        atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
 	stable        atomic.Uint64          // the highest that Trim has been given, in any run
 	scrub         scrubber
+	extracting    extracting
 }
 
 // Create lays out the folder of a broker in a new cluster. It is the only way to get
@@ -131,8 +132,11 @@ func load(folder disk.FS, names []string) (*Store, error) {
 	// A chapter that was mended since the checkpoint may have taken in any loose bundle.
 	log.File(log.Loose(), top)
 	s.Bundles = &Bundles{log, s.shelf, s.IsLow}
-	s.History = &History{bundles: log, shelf: s.shelf, open: chapter.NewDraft(summary)}
+	s.History = &History{bundles: log, shelf: s.shelf, extracts: newExtracts(s.shelf, names), open: chapter.NewDraft(summary)}
 	s.History.floor.Store(stored.GetFloor())
+	if summary != nil {
+		s.History.follow(summary.Floors.GetAll(), summary.Floors)
+	}
 	s.scrub.done.Store(stored.GetScrubbed())
 	s.stable.Store(stored.GetStable())
 	return s, nil

@@ -1,6 +1,9 @@
 package store
 
-import "github.com/tallyway/tallylog/internal/store/bundlelog"
+import (
+	"github.com/tallyway/tallylog/internal/store/bundlelog"
+	"github.com/tallyway/tallylog/internal/wire"
+)
 
 // Usage is the state of a data folder, for operators.
 type Usage struct {
@@ -10,7 +13,7 @@ type Usage struct {
 	Room, Bundles int64
 	// Low is set while new bundles are refused.
 	Low bool
-	// MissingBlocks counts the blocks of kept history whose chapters lack anything.
+	// MissingBlocks counts the blocks of kept history whose chapters or extracts lack anything.
 	MissingBlocks uint64
 	// Scrubbed is the height that the scrub has reached, and ScrubPasses counts the
 	// times that it has checked everything since the start.
@@ -33,6 +36,7 @@ func (s *Store) missingBlocks() (blocks uint64) {
 		blocks += top - bottom
 		return true
 	})
+	s.History.extracts.visitGaps(func(_ wire.TopicID, top, bottom uint64) { blocks += top - bottom })
 	return blocks
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/store/bundlelog"
 	"github.com/tallyway/tallylog/internal/store/chapter"
@@ -81,13 +82,23 @@ func (f *filed) readChecked(span chapter.Span) (b []byte, err error) {
 	return b, err
 }
 
-// volume is a chapter's bundles and their places. It is immutable.
-type volume struct {
-	table  chapter.Table
-	places []bundlelog.Place    // nil for a chapter in memory, whose bundles are loose
-	filed  *filed               // nil likewise
-	index  func() chapter.Index // nil likewise
+func (f *filed) readPiece(piece int) ([]byte, error) {
+	if piece < 0 || piece >= f.Pieces() {
+		return nil, ErrMissing
+	}
+	return f.readChecked(f.Piece(piece))
 }
+
+// volume is a chapter's bundles and their places, or an extract's batches. It is immutable.
+type volume struct {
+	table   chapter.Table
+	places  []bundlelog.Place    // nil for a chapter in memory, whose bundles are loose
+	filed   *filed               // nil likewise
+	index   func() chapter.Index // nil likewise
+	batches []chapter.Span       // in the body of an extract
+}
+
+func (v *volume) isExtract() bool { return v.filed != nil && v.filed.Topic != 0 }
 
 func (s *shelf) open(k key) (*volume, error) {
 	if v, ok := s.volumes.Get(k); ok {
@@ -113,6 +124,9 @@ func (s *shelf) readVolume(k key) (*volume, error) {
 	if err != nil {
 		return nil, err
 	}
+	if k.topic != 0 {
+		return &volume{table: table, filed: f, batches: chapter.Table(table).Batches()}, nil
+	}
 	section, _, err := disk.ReadChecked(s.fs, k.name(kindPlaces))
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return nil, err
@@ -122,7 +136,7 @@ func (s *shelf) readVolume(k key) (*volume, error) {
 		places = make([]bundlelog.Place, f.Bundles())
 		s.noteLost(k, bundlelog.Place{})
 	}
-	return &volume{table, places, f, sync.OnceValue(chapter.Table(table).Index)}, nil
+	return &volume{table, places, f, sync.OnceValue(chapter.Table(table).Index), nil}, nil
 }
 
 func encodePlaces(places []bundlelog.Place) []byte {
@@ -158,10 +172,54 @@ func (v *volume) place(log *bundlelog.Log, index int) bundlelog.Place {
 
 // readBundle returns one checked bundle, and notes a gap if it should be there and is not.
 func (v *volume) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
+	if v.isExtract() {
+		return v.filed.readChecked(v.batches[index])
+	}
 	p := v.place(log, index)
 	b, err := log.ReadAt(v.table.At(index).Ref, p)
 	if v.filed != nil && IsAbsent(err) {
 		v.filed.shelf.noteLost(keyOf(v.filed.Summary), p)
 	}
 	return b, err
+}
+
+// parseBundle is like readBundle. For an extract, the bundle has only the one batch.
+func (v *volume) parseBundle(log *bundlelog.Log, index int) (*batch.Bundle, error) {
+	stored, err := v.readBundle(log, index)
+	if err != nil {
+		return nil, err
+	}
+	if v.isExtract() {
+		b, err := chapter.ParseBatch(v.table.At(index), stored)
+		if err != nil {
+			return nil, errors.Join(ErrDamaged, err)
+		}
+		return &batch.Bundle{Batches: []batch.Batch{*b.Batch}}, nil
+	}
+	bundle, err := batch.ParseBundle(stored)
+	if err != nil {
+		return nil, errors.Join(ErrDamaged, err)
+	}
+	return bundle, nil
+}
+
+// readExcerpts fills in the excerpt of each of the first rows, unchecked, and returns how
+// many it filled before any error.
+func (v *volume) readExcerpts(log *bundlelog.Log, rows chapter.Rows, excerpts []bundlelog.Excerpt) (done int, err error) {
+	if !v.isExtract() {
+		for i := range excerpts {
+			excerpts[i].Place = v.place(log, int(rows.At(i).Bundle))
+		}
+		return log.ReadExcerpts(excerpts)
+	}
+	err = v.filed.use(func(file disk.File) error {
+		for ; done < len(excerpts); done++ {
+			at := v.filed.bodyAt + v.batches[rows.At(done).Bundle].Offset + int64(excerpts[done].At)
+			if err := disk.ReadFull(file, excerpts[done].Into, at); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return done, err
 }

@@ -245,14 +245,16 @@ func (x *Member) GetRevoked() [][]byte {
 }
 
 type Topic struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Lanes         uint32                 `protobuf:"varint,3,opt,name=lanes,proto3" json:"lanes,omitempty"`
-	Writers       []uint32               `protobuf:"varint,4,rep,packed,name=writers,proto3" json:"writers,omitempty"` // members
-	Readers       []uint32               `protobuf:"varint,5,rep,packed,name=readers,proto3" json:"readers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Lanes          uint32                 `protobuf:"varint,3,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Writers        []uint32               `protobuf:"varint,4,rep,packed,name=writers,proto3" json:"writers,omitempty"` // members
+	Readers        []uint32               `protobuf:"varint,5,rep,packed,name=readers,proto3" json:"readers,omitempty"`
+	RetentionAge   int64                  `protobuf:"varint,6,opt,name=retention_age,json=retentionAge,proto3" json:"retention_age,omitempty"`       // 0 for the cluster's
+	RetentionBytes uint64                 `protobuf:"varint,7,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"` // 0 to share what other topics do not reserve
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topic) Reset() {
@@ -318,6 +320,20 @@ func (x *Topic) GetReaders() []uint32 {
 		return x.Readers
 	}
 	return nil
+}
+
+func (x *Topic) GetRetentionAge() int64 {
+	if x != nil {
+		return x.RetentionAge
+	}
+	return 0
+}
+
+func (x *Topic) GetRetentionBytes() uint64 {
+	if x != nil {
+		return x.RetentionBytes
+	}
+	return 0
 }
 
 type Group struct {
@@ -641,13 +657,15 @@ const file_cluster_proto_rawDesc = "" +
 	"broker_key\x18\x03 \x01(\fR\tbrokerKey\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06banned\x18\x05 \x01(\bR\x06banned\x12\x18\n" +
-	"\arevoked\x18\x06 \x03(\fR\arevoked\"u\n" +
+	"\arevoked\x18\x06 \x03(\fR\arevoked\"\xc3\x01\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05lanes\x18\x03 \x01(\rR\x05lanes\x12\x18\n" +
 	"\awriters\x18\x04 \x03(\rR\awriters\x12\x18\n" +
-	"\areaders\x18\x05 \x03(\rR\areaders\"\xfc\x01\n" +
+	"\areaders\x18\x05 \x03(\rR\areaders\x12#\n" +
+	"\rretention_age\x18\x06 \x01(\x03R\fretentionAge\x12'\n" +
+	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\"\xfc\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +

@@ -84,6 +84,7 @@ type RepairAsk struct {
 	Piece         uint32                 `protobuf:"varint,3,opt,name=piece,proto3" json:"piece,omitempty"`
 	Bundles       []uint32               `protobuf:"varint,4,rep,packed,name=bundles,proto3" json:"bundles,omitempty"` // positions in the chapter
 	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`        // of the configuration that the asker knows
+	Topic         uint32                 `protobuf:"varint,6,opt,name=topic,proto3" json:"topic,omitempty"`            // for a summary or piece of that topic's extract of the chapter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *RepairAsk) GetBundles() []uint32 {
 func (x *RepairAsk) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *RepairAsk) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
 	}
 	return 0
 }
@@ -332,13 +340,14 @@ var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xe3\x01\n" +
+	"\frepair.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xf9\x01\n" +
 	"\tRepairAsk\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tallylog.RepairAsk.KindR\x04kind\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\rR\x05piece\x12\x18\n" +
 	"\abundles\x18\x04 \x03(\rR\abundles\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"F\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05topic\x18\x06 \x01(\rR\x05topic\"F\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05OFFER\x10\x00\x12\x0e\n" +
 	"\n" +

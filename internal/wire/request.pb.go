@@ -1189,7 +1189,7 @@ type Result struct {
 	Request []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"` // its id
 	Refusal *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Height  uint64                 `protobuf:"varint,14,opt,name=height,proto3" json:"height,omitempty"` // of the block that executed it
-	Floor   uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`   // history above this height was then kept
+	Floor   uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`   // history above this height was then kept: of the topic described, or else of all
 	// Types that are valid to be assigned to Value:
 	//
 	//	*Result_Stream
@@ -1868,6 +1868,7 @@ type TopicInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Starts        []uint64               `protobuf:"varint,1,rep,packed,name=starts,proto3" json:"starts,omitempty"` // oldest kept offset of each lane
 	Ends          []uint64               `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
+	Retention     *TopicRetention        `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1912,6 +1913,13 @@ func (x *TopicInfo) GetStarts() []uint64 {
 func (x *TopicInfo) GetEnds() []uint64 {
 	if x != nil {
 		return x.Ends
+	}
+	return nil
+}
+
+func (x *TopicInfo) GetRetention() *TopicRetention {
+	if x != nil {
+		return x.Retention
 	}
 	return nil
 }
@@ -1999,7 +2007,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\x1a\fsigned.proto\"{\n" +
+	"\rrequest.proto\x12\btallylog\x1a\x0fretention.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\fsigned.proto\"{\n" +
 	"\rSignedRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
@@ -2122,10 +2130,11 @@ const file_request_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x16\n" +
 	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x18\n" +
 	"\abatches\x18\x06 \x01(\x04R\abatches\x12\x12\n" +
-	"\x04idle\x18\a \x01(\x03R\x04idle\"7\n" +
+	"\x04idle\x18\a \x01(\x03R\x04idle\"o\n" +
 	"\tTopicInfo\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xfd\x01\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +
+	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\"\xfd\x01\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +
@@ -2185,6 +2194,7 @@ var file_request_proto_goTypes = []any{
 	(*Cluster)(nil),         // 29: tallylog.Cluster
 	(*Signed)(nil),          // 30: tallylog.Signed
 	(*GroupResult)(nil),     // 31: tallylog.GroupResult
+	(*TopicRetention)(nil),  // 32: tallylog.TopicRetention
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
@@ -2220,13 +2230,14 @@ var file_request_proto_depIdxs = []int32{
 	15, // 30: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
 	29, // 31: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
 	25, // 32: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	1,  // 33: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	19, // 34: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	32, // 33: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	1,  // 34: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	19, // 35: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2234,6 +2245,7 @@ func file_request_proto_init() {
 	if File_request_proto != nil {
 		return
 	}
+	file_retention_proto_init()
 	file_cluster_proto_init()
 	file_group_proto_init()
 	file_signed_proto_init()

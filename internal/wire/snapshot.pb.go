@@ -705,15 +705,18 @@ func (x *ProducerName) GetCursor() []byte {
 }
 
 type RetentionSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`  // ordered since the first block
-	Floor         *RetentionMark         `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`   // without ends, which are the topics' starts
-	Latest        *RetentionMark         `protobuf:"bytes,3,opt,name=latest,proto3" json:"latest,omitempty"` // without ends
-	Marks         []*RetentionMark       `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
-	Entries       uint64                 `protobuf:"varint,5,opt,name=entries,proto3" json:"entries,omitempty"`                         // weight of the index since the latest checkpoint
-	BlockBytes    uint64                 `protobuf:"varint,6,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"` // of whole blocks since then
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Bytes           uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`  // ordered since the first block
+	Floor           *RetentionMark         `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`   // without ends, which are the topics' starts
+	Latest          *RetentionMark         `protobuf:"bytes,3,opt,name=latest,proto3" json:"latest,omitempty"` // without ends
+	Marks           []*RetentionMark       `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
+	Entries         uint64                 `protobuf:"varint,5,opt,name=entries,proto3" json:"entries,omitempty"`                         // weight of the index since the latest checkpoint
+	BlockBytes      uint64                 `protobuf:"varint,6,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"` // of whole blocks since then
+	Disk            uint64                 `protobuf:"varint,7,opt,name=disk,proto3" json:"disk,omitempty"`                               // what all history since the first block has counted for
+	Topics          []*TopicHistory        `protobuf:"bytes,8,rep,name=topics,proto3" json:"topics,omitempty"`
+	FirstRulesMarks []*RetentionMark       `protobuf:"bytes,9,rep,name=first_rules_marks,json=firstRulesMarks,proto3" json:"first_rules_marks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RetentionSnapshot) Reset() {
@@ -788,6 +791,27 @@ func (x *RetentionSnapshot) GetBlockBytes() uint64 {
 	return 0
 }
 
+func (x *RetentionSnapshot) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *RetentionSnapshot) GetTopics() []*TopicHistory {
+	if x != nil {
+		return x.Topics
+	}
+	return nil
+}
+
+func (x *RetentionSnapshot) GetFirstRulesMarks() []*RetentionMark {
+	if x != nil {
+		return x.FirstRulesMarks
+	}
+	return nil
+}
+
 // RetentionMark is a checkpoint up to which history may one day be dropped.
 type RetentionMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -795,7 +819,10 @@ type RetentionMark struct {
 	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Topics        []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"` // topic 1 first
+	Topics        []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`                                   // topic 1 first
+	Disk          uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                      // that all history, or that of the mark's one topic, had counted for
+	TopicDisks    []uint64               `protobuf:"varint,7,rep,packed,name=topic_disks,json=topicDisks,proto3" json:"topic_disks,omitempty"` // in a mark of all topics
+	Ends          []uint64               `protobuf:"varint,8,rep,packed,name=ends,proto3" json:"ends,omitempty"`                               // in a mark of one topic
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +892,104 @@ func (x *RetentionMark) GetTopics() []*TopicEnds {
 	return nil
 }
 
+func (x *RetentionMark) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *RetentionMark) GetTopicDisks() []uint64 {
+	if x != nil {
+		return x.TopicDisks
+	}
+	return nil
+}
+
+func (x *RetentionMark) GetEnds() []uint64 {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+// TopicHistory is what retention knows of one topic.
+type TopicHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disk          uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Floor         *RetentionMark         `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"` // without ends, which are the lanes' starts
+	Marks         []*RetentionMark       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	Open          *ExtractSeal           `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"` // of what it has got since the latest checkpoint
+	RemovedBy     RetentionLimit         `protobuf:"varint,5,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopicHistory) Reset() {
+	*x = TopicHistory{}
+	mi := &file_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopicHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopicHistory) ProtoMessage() {}
+
+func (x *TopicHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopicHistory.ProtoReflect.Descriptor instead.
+func (*TopicHistory) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TopicHistory) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *TopicHistory) GetFloor() *RetentionMark {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *TopicHistory) GetMarks() []*RetentionMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *TopicHistory) GetOpen() *ExtractSeal {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *TopicHistory) GetRemovedBy() RetentionLimit {
+	if x != nil {
+		return x.RemovedBy
+	}
+	return RetentionLimit_RETENTION_LIMIT_NONE
+}
+
 type TopicEnds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ends          []uint64               `protobuf:"varint,1,rep,packed,name=ends,proto3" json:"ends,omitempty"`
@@ -874,7 +999,7 @@ type TopicEnds struct {
 
 func (x *TopicEnds) Reset() {
 	*x = TopicEnds{}
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1011,7 @@ func (x *TopicEnds) String() string {
 func (*TopicEnds) ProtoMessage() {}
 
 func (x *TopicEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1024,7 @@ func (x *TopicEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicEnds.ProtoReflect.Descriptor instead.
 func (*TopicEnds) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TopicEnds) GetEnds() []uint64 {
@@ -913,7 +1038,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\x1a\rrequest.proto\"\xc7\x02\n" +
+	"\x0esnapshot.proto\x12\btallylog\x1a\x0fretention.proto\x1a\rcluster.proto\x1a\vgroup.proto\x1a\rrequest.proto\"\xc7\x02\n" +
 	"\rStateSnapshot\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x123\n" +
 	"\acontrol\x18\x02 \x01(\v2\x19.tallylog.ControlSnapshotR\acontrol\x12\x12\n" +
@@ -972,7 +1097,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xf3\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xfc\x02\n" +
 	"\x11RetentionSnapshot\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12/\n" +
@@ -980,13 +1105,27 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x05marks\x18\x04 \x03(\v2\x17.tallylog.RetentionMarkR\x05marks\x12\x18\n" +
 	"\aentries\x18\x05 \x01(\x04R\aentries\x12\x1f\n" +
 	"\vblock_bytes\x18\x06 \x01(\x04R\n" +
-	"blockBytes\"\x96\x01\n" +
+	"blockBytes\x12\x12\n" +
+	"\x04disk\x18\a \x01(\x04R\x04disk\x12.\n" +
+	"\x06topics\x18\b \x03(\v2\x16.tallylog.TopicHistoryR\x06topics\x12C\n" +
+	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\"\xdf\x01\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12+\n" +
-	"\x06topics\x18\x05 \x03(\v2\x13.tallylog.TopicEndsR\x06topics\"\x1f\n" +
+	"\x06topics\x18\x05 \x03(\v2\x13.tallylog.TopicEndsR\x06topics\x12\x12\n" +
+	"\x04disk\x18\x06 \x01(\x04R\x04disk\x12\x1f\n" +
+	"\vtopic_disks\x18\a \x03(\x04R\n" +
+	"topicDisks\x12\x12\n" +
+	"\x04ends\x18\b \x03(\x04R\x04ends\"\xe4\x01\n" +
+	"\fTopicHistory\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
+	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
+	"\x05marks\x18\x03 \x03(\v2\x17.tallylog.RetentionMarkR\x05marks\x12)\n" +
+	"\x04open\x18\x04 \x01(\v2\x15.tallylog.ExtractSealR\x04open\x127\n" +
+	"\n" +
+	"removed_by\x18\x05 \x01(\x0e2\x18.tallylog.RetentionLimitR\tremovedBy\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
@@ -1002,7 +1141,7 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 	return file_snapshot_proto_rawDescData
 }
 
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_snapshot_proto_goTypes = []any{
 	(*StateSnapshot)(nil),     // 0: tallylog.StateSnapshot
 	(*ControlSnapshot)(nil),   // 1: tallylog.ControlSnapshot
@@ -1014,39 +1153,48 @@ var file_snapshot_proto_goTypes = []any{
 	(*ProducerName)(nil),      // 7: tallylog.ProducerName
 	(*RetentionSnapshot)(nil), // 8: tallylog.RetentionSnapshot
 	(*RetentionMark)(nil),     // 9: tallylog.RetentionMark
-	(*TopicEnds)(nil),         // 10: tallylog.TopicEnds
-	(*GroupsSnapshot)(nil),    // 11: tallylog.GroupsSnapshot
-	(*Cluster)(nil),           // 12: tallylog.Cluster
-	(*MembersChange)(nil),     // 13: tallylog.MembersChange
-	(*CertifiedPeer)(nil),     // 14: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 15: tallylog.Refusal
+	(*TopicHistory)(nil),      // 10: tallylog.TopicHistory
+	(*TopicEnds)(nil),         // 11: tallylog.TopicEnds
+	(*GroupsSnapshot)(nil),    // 12: tallylog.GroupsSnapshot
+	(*Cluster)(nil),           // 13: tallylog.Cluster
+	(*MembersChange)(nil),     // 14: tallylog.MembersChange
+	(*CertifiedPeer)(nil),     // 15: tallylog.CertifiedPeer
+	(*Refusal)(nil),           // 16: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 17: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 18: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
 	4,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
 	5,  // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
 	8,  // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
-	11, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
-	12, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
+	12, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
+	13, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
 	2,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
 	3,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
-	13, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
-	13, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
-	13, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
-	14, // 11: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	14, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
+	14, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
+	14, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
+	15, // 11: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
 	6,  // 12: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
 	7,  // 13: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	14, // 14: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	15, // 15: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	15, // 14: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	16, // 15: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
 	9,  // 16: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
 	9,  // 17: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
 	9,  // 18: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	10, // 19: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 19: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	9,  // 20: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	11, // 21: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	9,  // 22: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	9,  // 23: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	17, // 24: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	18, // 25: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1054,6 +1202,7 @@ func file_snapshot_proto_init() {
 	if File_snapshot_proto != nil {
 		return
 	}
+	file_retention_proto_init()
 	file_cluster_proto_init()
 	file_group_proto_init()
 	file_request_proto_init()
@@ -1063,7 +1212,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

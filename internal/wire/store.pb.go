@@ -24,16 +24,21 @@ const (
 // ChapterSummary describes the history between two checkpoints. It is the same on
 // every broker, and its hash proves the chapter's body and all earlier chapters.
 type ChapterSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`      // height of the previous checkpoint
-	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`    // of the last block
-	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`        // of the last block
-	Previous      []byte                 `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"` // hash of the previous summary; empty for the first
-	Bundles       uint32                 `protobuf:"varint,5,opt,name=bundles,proto3" json:"bundles,omitempty"`
-	Records       []*ChapterRecords      `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
-	Lanes         []*ChapterLane         `protobuf:"bytes,7,rep,name=lanes,proto3" json:"lanes,omitempty"`   // all that ever had an event, in order
-	Pieces        []byte                 `protobuf:"bytes,8,opt,name=pieces,proto3" json:"pieces,omitempty"` // a hash for each MiB of the body
-	Since         int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`  // time of the previous checkpoint
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	After    uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`      // height of the previous checkpoint
+	Height   uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`    // of the last block
+	Time     int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`        // of the last block
+	Previous []byte                 `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"` // hash of the previous summary; empty for the first
+	Bundles  uint32                 `protobuf:"varint,5,opt,name=bundles,proto3" json:"bundles,omitempty"`
+	Records  []*ChapterRecords      `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
+	Lanes    []*ChapterLane         `protobuf:"bytes,7,rep,name=lanes,proto3" json:"lanes,omitempty"`   // all that ever had an event, in order
+	Pieces   []byte                 `protobuf:"bytes,8,opt,name=pieces,proto3" json:"pieces,omitempty"` // a hash for each MiB of the body
+	Since    int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`  // time of the previous checkpoint
+	// A chapter has a seal for every topic, and an extract has its own.
+	Seals         []*ExtractSeal `protobuf:"bytes,10,rep,name=seals,proto3" json:"seals,omitempty"`
+	Floors        *Floors        `protobuf:"bytes,11,opt,name=floors,proto3" json:"floors,omitempty"`    // as of the last block; not in an extract
+	Batches       uint64         `protobuf:"varint,12,opt,name=batches,proto3" json:"batches,omitempty"` // bytes with which an extract's body starts
+	Topic         uint32         `protobuf:"varint,13,opt,name=topic,proto3" json:"topic,omitempty"`     // of an extract
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +132,34 @@ func (x *ChapterSummary) GetPieces() []byte {
 func (x *ChapterSummary) GetSince() int64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *ChapterSummary) GetSeals() []*ExtractSeal {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *ChapterSummary) GetFloors() *Floors {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+func (x *ChapterSummary) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *ChapterSummary) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
 	}
 	return 0
 }
@@ -609,7 +642,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\btallylog\"\x97\x02\n" +
+	"\vstore.proto\x12\btallylog\x1a\x0fretention.proto\"\x9e\x03\n" +
 	"\x0eChapterSummary\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -619,7 +652,12 @@ const file_store_proto_rawDesc = "" +
 	"\arecords\x18\x06 \x03(\v2\x18.tallylog.ChapterRecordsR\arecords\x12+\n" +
 	"\x05lanes\x18\a \x03(\v2\x15.tallylog.ChapterLaneR\x05lanes\x12\x16\n" +
 	"\x06pieces\x18\b \x01(\fR\x06pieces\x12\x14\n" +
-	"\x05since\x18\t \x01(\x03R\x05since\">\n" +
+	"\x05since\x18\t \x01(\x03R\x05since\x12+\n" +
+	"\x05seals\x18\n" +
+	" \x03(\v2\x15.tallylog.ExtractSealR\x05seals\x12(\n" +
+	"\x06floors\x18\v \x01(\v2\x10.tallylog.FloorsR\x06floors\x12\x18\n" +
+	"\abatches\x18\f \x01(\x04R\abatches\x12\x14\n" +
+	"\x05topic\x18\r \x01(\rR\x05topic\">\n" +
 	"\x0eChapterRecords\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"\xa2\x01\n" +
@@ -679,18 +717,22 @@ var file_store_proto_goTypes = []any{
 	(*StoredCheckpoint)(nil),  // 5: tallylog.StoredCheckpoint
 	(*BundleManifest)(nil),    // 6: tallylog.BundleManifest
 	(*LooseBundle)(nil),       // 7: tallylog.LooseBundle
+	(*ExtractSeal)(nil),       // 8: tallylog.ExtractSeal
+	(*Floors)(nil),            // 9: tallylog.Floors
 }
 var file_store_proto_depIdxs = []int32{
 	1, // 0: tallylog.ChapterSummary.records:type_name -> tallylog.ChapterRecords
 	2, // 1: tallylog.ChapterSummary.lanes:type_name -> tallylog.ChapterLane
-	4, // 2: tallylog.StoredCheckpoint.content:type_name -> tallylog.CheckpointContent
-	6, // 3: tallylog.StoredCheckpoint.manifest:type_name -> tallylog.BundleManifest
-	7, // 4: tallylog.BundleManifest.loose:type_name -> tallylog.LooseBundle
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 2: tallylog.ChapterSummary.seals:type_name -> tallylog.ExtractSeal
+	9, // 3: tallylog.ChapterSummary.floors:type_name -> tallylog.Floors
+	4, // 4: tallylog.StoredCheckpoint.content:type_name -> tallylog.CheckpointContent
+	6, // 5: tallylog.StoredCheckpoint.manifest:type_name -> tallylog.BundleManifest
+	7, // 6: tallylog.BundleManifest.loose:type_name -> tallylog.LooseBundle
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -698,6 +740,7 @@ func file_store_proto_init() {
 	if File_store_proto != nil {
 		return
 	}
+	file_retention_proto_init()
 	file_store_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -87,7 +87,7 @@ func (l *Log) claim(bundles []*batch.Bundle) (write, error) {
 		length, count = length+frameSize(bundles[count]), count+1
 	}
 	w := write{l.active, Place{Segment: l.active.Number, Offset: uint32(l.end)}, disk.RoundUp(length), bundles[:count]}
-	l.end += w.length
+	l.end, l.pace.written = l.end+w.length, l.pace.written+w.length
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

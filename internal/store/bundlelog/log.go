@@ -59,6 +59,7 @@ type Log struct {
 	placing sync.Mutex // held while room is claimed, which may mean making a segment
 	active  segment.Segment
 	end     int64
+	pace    pace
 
 	mu      sync.Mutex // never held during a disk call
 	loose   map[batch.Ref]Place
@@ -169,9 +170,6 @@ func (l *Log) settled() Place {
 	}
 	return l.tail
 }
-
-// Tend makes the next segment ready, so that Append need not.
-func (l *Log) Tend() error { return l.series.Tend() }
 
 // Shed removes one released segment, and reports whether there was one.
 func (l *Log) Shed() (bool, error) { return l.series.Shed() }

@@ -56,7 +56,7 @@ func FuzzParseSummary(f *testing.F) {
 }
 
 func FuzzRecords(f *testing.F) {
-	f.Add([]byte(Records(nil).with(&wire.GroupRecord{Group: "g"})))
+	f.Add([]byte(Records(nil).with(wire.Encode(&wire.GroupRecord{Group: "g"}))))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if records, err := Records(b).Decode(); err == nil && len(records) > len(b)/4 {
 			t.Errorf("%d records in %d bytes", len(records), len(b))

@@ -26,6 +26,9 @@ type Block struct {
 	Bundles []*batch.Bundle
 	Runs    []lane.Run
 	Records []*wire.GroupRecord
+	// Seals and Floors count only in the last block of a chapter.
+	Seals  []*wire.ExtractSeal
+	Floors *wire.Floors
 }
 
 // Draft is a chapter in memory. It is not safe for concurrent use, but it only
@@ -35,6 +38,8 @@ type Draft struct {
 	Table   Table
 	records []draftRecords
 	lanes   map[lane.ID]*DraftLane
+	seals   []*wire.ExtractSeal
+	floors  *wire.Floors
 }
 
 type draftRecords struct {
@@ -71,36 +76,43 @@ func (d *Draft) Next() *Draft {
 
 // Add appends the next block.
 func (d *Draft) Add(b Block) {
-	d.Height, d.Time = b.Height, b.Time
+	d.Height, d.Time, d.seals, d.floors = b.Height, b.Time, b.Seals, b.Floors
 	firstBundle := uint32(d.Table.Len())
 	for _, bundle := range b.Bundles {
 		d.Table = d.Table.with(Bundle{bundle.Ref, b.Height, b.Time, uint32(len(bundle.Bytes))})
 	}
 	for i := range b.Runs {
-		l := d.lanes[b.Runs[i].Lane]
-		if l == nil {
-			l = &DraftLane{}
-			d.lanes[b.Runs[i].Lane] = l
-		}
-		l.add(&b.Runs[i], firstBundle)
+		d.lane(b.Runs[i].Lane).add(&b.Runs[i], firstBundle)
 	}
-	if len(b.Records) > 0 {
-		d.addRecords(b)
+	for _, record := range b.Records {
+		d.addRecord(b.Height, wire.Encode(record))
 	}
+}
+
+func (d *Draft) lane(id lane.ID) *DraftLane {
+	l := d.lanes[id]
+	if l == nil {
+		l = &DraftLane{}
+		d.lanes[id] = l
+	}
+	return l
 }
 
 func (l *DraftLane) add(run *lane.Run, firstBundle uint32) {
 	count := l.count()
 	for i := range run.Entries {
-		if count%chunkRows == 0 {
-			l.chunks = append(l.chunks, new(chunk))
-		}
 		e := &run.Entries[i]
-		row := Row{firstBundle + e.Bundle, e.At, uint32(len(e.Event)), e.Origin.Member, e.Origin.Producer, e.Chain}
-		row.put(l.chunks[count/chunkRows][count%chunkRows*RowSize:])
-		count++
+		l.addRow(count+i, Row{firstBundle + e.Bundle, e.At, uint32(len(e.Event)), e.Origin.Member, e.Origin.Producer, e.Chain})
 	}
 	l.end = run.After()
+}
+
+// addRow appends a row to the count that the lane has.
+func (l *DraftLane) addRow(count int, row Row) {
+	if count%chunkRows == 0 {
+		l.chunks = append(l.chunks, new(chunk))
+	}
+	row.put(l.chunks[count/chunkRows][count%chunkRows*RowSize:])
 }
 
 func (l *DraftLane) count() int { return int(l.end.End - l.start.End) }
@@ -116,15 +128,12 @@ func (l *DraftLane) AppendRows(b []byte, first, count int) []byte {
 	return b
 }
 
-func (d *Draft) addRecords(b Block) {
-	if n := len(d.records); n == 0 || len(d.records[n-1].Records) >= recordsSpanSize {
+func (d *Draft) addRecord(height uint64, encoded []byte) {
+	if n := len(d.records); n == 0 || len(d.records[n-1].Records) >= recordsSpanSize && d.records[n-1].through != height {
 		d.records = append(d.records, draftRecords{})
 	}
 	span := &d.records[len(d.records)-1]
-	for _, record := range b.Records {
-		span.Records = span.with(record)
-	}
-	span.through = b.Height
+	span.Records, span.through = span.with(encoded), height
 }
 
 // Lane returns a lane as it is now.
@@ -148,12 +157,18 @@ func (d *Draft) RecordsAbove(height uint64) (Records, uint64) {
 }
 
 // Encode returns the finished chapter, given the hash of the one before.
-func (d *Draft) Encode(previous proof.Hash) (summary, body []byte) {
-	m := &wire.ChapterSummary{After: d.After, Height: d.Height, Since: d.Since, Time: d.Time, Bundles: uint32(d.Table.Len())}
+func (d *Draft) Encode(previous proof.Hash) (summary, body []byte) { return d.encode(previous, nil, 0) }
+
+// encode makes an extract if it is given a topic, and adds the rest of the body to its batches.
+func (d *Draft) encode(previous proof.Hash, batches []byte, topic uint32) (summary, body []byte) {
+	m := &wire.ChapterSummary{
+		After: d.After, Height: d.Height, Since: d.Since, Time: d.Time, Bundles: uint32(d.Table.Len()),
+		Seals: d.seals, Floors: d.floors, Batches: uint64(len(batches)), Topic: topic,
+	}
 	if d.After > 0 {
 		m.Previous = previous[:]
 	}
-	body = append(make([]byte, 0, d.bodySize()), d.Table...)
+	body = append(slices.Grow(batches, d.bodySize()), d.Table...)
 	for _, span := range d.records {
 		m.Records = append(m.Records, &wire.ChapterRecords{Through: span.through, Size: uint32(len(span.Records))})
 		body = append(body, span.Records...)

@@ -134,23 +134,29 @@ func (r Rows) At(i int) Row {
 // Records is the encoded group records of some whole blocks.
 type Records []byte
 
-func (r Records) with(record *wire.GroupRecord) Records {
-	b := wire.Encode(record)
-	return append(le.AppendUint32(r, uint32(len(b))), b...)
+func (r Records) with(encoded []byte) Records {
+	return append(le.AppendUint32(r, uint32(len(encoded))), encoded...)
 }
 
 // Decode returns the records.
-func (r Records) Decode() ([]*wire.GroupRecord, error) {
-	var records []*wire.GroupRecord
+func (r Records) Decode() (records []*wire.GroupRecord, err error) {
+	if err := r.each(func(record *wire.GroupRecord, _ []byte) { records = append(records, record) }); err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+func (r Records) each(visit func(record *wire.GroupRecord, encoded []byte)) error {
 	for len(r) > 0 {
 		if len(r) < 4 || int64(le.Uint32(r)) > int64(len(r)-4) {
-			return nil, ErrMalformed
+			return ErrMalformed
 		}
 		end, record := 4+int(le.Uint32(r)), &wire.GroupRecord{}
 		if err := wire.Decode(r[4:end], record); err != nil {
-			return nil, ErrMalformed
+			return ErrMalformed
 		}
-		records, r = append(records, record), r[end:]
+		visit(record, r[4:end])
+		r = r[end:]
 	}
-	return records, nil
+	return nil
 }

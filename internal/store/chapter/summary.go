@@ -46,6 +46,10 @@ type Summary struct {
 	Table          Span
 	Records        []RecordsSpan
 	BodySize       int64
+	// Topic is 0 for a chapter, which has a seal for every topic. An extract has its own.
+	Topic  wire.TopicID
+	Seals  []*wire.ExtractSeal
+	Floors *wire.Floors
 
 	lanes  []laneSummary
 	pieces []byte
@@ -63,10 +67,11 @@ func Hash(summary []byte) proof.Hash { return proof.Sum(proof.KindChapter, summa
 // ParseSummary reads a summary. Check the hash of a peer's first: parsed, it may be far larger.
 func ParseSummary(b []byte) (*Summary, error) {
 	var m wire.ChapterSummary
-	if err := wire.Decode(b, &m); err != nil || m.After >= m.Height {
+	if err := wire.Decode(b, &m); err != nil || m.After >= m.Height || m.Batches > maxBody || m.Topic != 0 && len(m.Seals) != 1 {
 		return nil, ErrMalformed
 	}
 	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), pieces: m.Pieces}
+	s.Topic, s.Seals, s.Floors, s.BodySize = wire.TopicID(m.Topic), m.Seals, m.Floors, int64(m.Batches)
 	copy(s.Previous[:], m.Previous)
 	s.Table = s.extend(int64(m.Bundles) * bundleSize)
 	for _, r := range m.Records {
@@ -112,12 +117,14 @@ func (s *Summary) Events() (events int64) {
 
 // Lane returns a lane's extent, and where its rows start in the body.
 func (s *Summary) Lane(id lane.ID) (extent Extent, rowsAt int64) {
-	i, ok := slices.BinarySearchFunc(s.lanes, id, func(l laneSummary, id lane.ID) int { return l.id.Compare(id) })
+	i, ok := slices.BinarySearchFunc(s.lanes, id, compareLane)
 	if !ok {
 		return Extent{Bounds: s.Bounds}, 0
 	}
 	return Extent{s.Bounds, s.lanes[i].start, s.lanes[i].end}, s.lanes[i].rowsAt
 }
+
+func compareLane(l laneSummary, id lane.ID) int { return l.id.Compare(id) }
 
 // Pieces returns the number of pieces in the body.
 func (s *Summary) Pieces() int { return int((s.BodySize + PieceSize - 1) / PieceSize) }

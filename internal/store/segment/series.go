@@ -90,6 +90,14 @@ func (s *Series) All() []Segment {
 	return slices.Clone(s.files)
 }
 
+// IsOldest reports whether every file before a number is released.
+func (s *Series) IsOldest(number uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i, _ := s.search(number)
+	return i == 0
+}
+
 // Newest returns the highest number that a file has had.
 func (s *Series) Newest() uint64 {
 	s.mu.Lock()

@@ -127,3 +127,30 @@ func Prewrite(f disk.File, size int64) error {
 	}
 	return err
 }
+
+// SlowTo says that files of a size would now last long enough, and returns the size above
+// which one is wasteful.
+func (s *Series) SlowTo(size int64) (wasteful int64) {
+	s.mu.Lock()
+	s.paced = min(s.paced, max(1<<bits.Len64(uint64(size)), s.cfg.MinSize))
+	s.mu.Unlock()
+	return 4 * max(s.wantedSize(), size)
+}
+
+// ReleaseReady gives up the empty files above a size. It must not overlap with Advance.
+func (s *Series) ReleaseReady(above int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files = slices.DeleteFunc(s.files, func(seg Segment) bool {
+		large := seg.Number > s.active && seg.Size > above
+		if large {
+			s.released, s.used = append(s.released, seg), s.used-seg.Size
+		}
+		return large
+	})
+}
+
+// ShedAbove removes one released file above a size, and reports whether there was one.
+func (s *Series) ShedAbove(size int64) (bool, error) {
+	return s.shed(func(seg Segment) bool { return seg.Size > size })
+}

@@ -39,6 +39,7 @@ func NewScript(keys *identitytest.Keys, blocks, chapterBlocks, eventSize int) *S
 	log := statetest.New(keys)
 	log.Executed = func(_ *control.Decided, executed *state.Outcome) {
 		o := *executed
+		o.Seals, o.Floors = nil, nil // they go with the machine's own checkpoints
 		o.Records = []*wire.GroupRecord{{Height: o.Height, Time: o.Time}}
 		if o.Checkpoint = o.Height%uint64(chapterBlocks) == 0; o.Checkpoint {
 			s.States[o.Height] = log.Machine.Snapshot().Encode()
