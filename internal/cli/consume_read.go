@@ -133,9 +133,7 @@ func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, 
 	for i := range records {
 		record := &records[i]
 		if r.app.json {
-			line := newRecordLine(record, epoch)
-			line.Pinned = record.Key != nil && record.Lane != tallylog.LaneOfKey(record.Key, len(r.ranges))
-			if err := encoder.Encode(line); err != nil {
+			if err := encoder.Encode(newTopicLine(record, epoch, len(r.ranges))); err != nil {
 				return nil, err
 			}
 			continue

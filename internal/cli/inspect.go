@@ -36,11 +36,16 @@ A broker repairs such problems from its peers once it is started.`,
 	}
 }
 
-func inspectFolder(ctx context.Context, path string) (found *store.Inspection, err error) {
+// openFolder locks a data folder, and does not make one that is missing.
+func openFolder(path string) (*disk.Dir, error) {
 	if _, err := os.Stat(path + "/."); err != nil {
 		return nil, badInputf("%s: %w", path, errors.Unwrap(err))
 	}
-	folder, err := disk.OpenDir(path)
+	return disk.OpenDir(path)
+}
+
+func inspectFolder(ctx context.Context, path string) (found *store.Inspection, err error) {
+	folder, err := openFolder(path)
 	if err != nil {
 		return nil, err
 	}

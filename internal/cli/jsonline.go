@@ -46,6 +46,13 @@ func newRecordLine(r *tallylog.Record, epoch *uint64) *recordLine {
 	return line
 }
 
+// newTopicLine is newRecordLine for an event of a topic with so many lanes.
+func newTopicLine(r *tallylog.Record, epoch *uint64, lanes int) *recordLine {
+	line := newRecordLine(r, epoch)
+	line.Pinned = r.Key != nil && r.Lane != tallylog.LaneOfKey(r.Key, lanes)
+	return line
+}
+
 func textOrBinary(b []byte) (text any, binary []byte) {
 	switch {
 	case b == nil:

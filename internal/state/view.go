@@ -128,3 +128,9 @@ func (v LaneView) withStarts(index int, starts []uint64) LaneView {
 	v.topics[index].starts = starts
 	return v
 }
+
+// Lanes returns every lane as of the last executed block.
+func (m *Machine) Lanes() *LaneView {
+	view := m.lanes
+	return &view
+}

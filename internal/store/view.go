@@ -1,0 +1,38 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/store/votelog"
+)
+
+// View is a stopped broker's folder, opened for reading alone.
+type View struct {
+	*Store
+	Label Label
+}
+
+// OpenView changes no file, and nor may its caller.
+func OpenView(folder disk.FS) (*View, error) {
+	var in Inspection
+	if err := in.readLabel(folder); err != nil {
+		return nil, err
+	} else if in.Label == nil {
+		return nil, fmt.Errorf("%w: its %s is damaged, so whose it is cannot be told", ErrForeign, labelName)
+	}
+	names, err := folder.List()
+	if err != nil {
+		return nil, err
+	}
+	s, err := load(folder, names)
+	if err != nil {
+		return nil, err
+	}
+	s.Votes, err = votelog.OpenView(folder, names)
+	return &View{s, *in.Label}, err
+}
+
+// Checkpoints returns the heights that ReadCheckpoint may have, rising.
+func (v *View) Checkpoints() []uint64 { return slices.Clone(v.checkpoints) }
