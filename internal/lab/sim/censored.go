@@ -5,24 +5,23 @@ import (
 	"time"
 )
 
-// restartUnderLiar has leaders resign until a liar leads, and then restarts a sound broker,
-// whose rejoin is so at that liar's mercy.
-func restartUnderLiar(r *run, _ time.Duration) string {
-	if len(r.plan.gang()) == 0 {
-		return ""
+// restartUnderLiar ends a storm in which liars censor. Leaders are killed until a liar leads, and
+// then a sound broker restarts. No later fault can do the honest brokers' work of replacing that liar.
+func (r *run) restartUnderLiar() {
+	if len(r.plan.gang()) == 0 || !slices.Contains(r.plan.lies, "deny-voting") && !slices.Contains(r.plan.lies, "censor") {
+		return
 	}
-	var step func(left int)
-	step = func(left int) {
-		leader := r.brokers[r.witness.term%uint64(r.keys.Cluster.Size())]
-		switch {
-		case r.calm || left == 0:
-		case leader.character == lying:
-			pick(r.rand, slices.DeleteFunc(slices.Clone(r.brokers), func(b *brokerNode) bool { return b.character != sound })).kill()
-		default:
-			leader.resign(superviseEvery)
-			r.After(8*superviseEvery, func() { step(left - 1) })
+	for _, b := range r.brokers {
+		b.keepDown(0)
+	}
+	for range r.keys.Cluster.Size() {
+		r.runUntil(time.Second, func() bool { return false })
+		if leader := r.leader(); leader.character != lying {
+			leader.kill()
+			continue
 		}
+		pick(r.rand, slices.DeleteFunc(slices.Clone(r.brokers), func(b *brokerNode) bool { return b.character != sound })).kill()
+		r.result.Fired["restart-under-liar"]++
+		return
 	}
-	step(r.keys.Cluster.Size())
-	return "each leader up to a liar"
 }

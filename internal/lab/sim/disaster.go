@@ -3,8 +3,10 @@ package sim
 import (
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/recovery"
@@ -27,24 +29,43 @@ func disaster(r *run, lasts time.Duration) string {
 	r.rand.Shuffle(len(survivors), func(i, j int) { survivors[i], survivors[j] = survivors[j], survivors[i] })
 	survivors = survivors[:keep]
 	var names []string
-	wipe := func() {
-		for _, b := range r.brokers {
-			if !slices.Contains(survivors, b) {
-				b.Disk.Wipe()
-				b.keepDown(between(r.rand, time.Millisecond, lasts))
-			}
-		}
-	}
 	for _, b := range survivors {
 		names = append(names, b.Address)
 	}
-	if r.rand.IntN(2) == 0 {
+	lost := slices.DeleteFunc(slices.Clone(r.brokers), func(b *brokerNode) bool { return slices.Contains(survivors, b) })
+	wipe := func() {
+		for _, b := range lost {
+			b.Disk.Wipe()
+			b.keepDown(between(r.rand, time.Millisecond, lasts))
+		}
+	}
+	if r.rand.IntN(3) == 0 {
 		wipe()
 	} else {
-		r.witness.onDecision = wipe // when the survivors may hold no more than a lock
+		r.afterPrivateDecision(lost, survivors[1:], wipe)
 	}
 	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin)), survivors: survivors}).watch()
 	return "all but " + strings.Join(names, " ")
+}
+
+// afterPrivateDecision acts once a block is decided that only some brokers know to be so. Those
+// that are cut off do not even lock it.
+func (r *run) afterPrivateDecision(knowing, cutOff []*brokerNode, act func()) {
+	w := r.witness
+	w.losing, w.spared = map[wire.Vote_Kind]bool{agree.Accept: true}, 0
+	for _, b := range knowing {
+		w.spared |= 1 << b.id
+	}
+	for _, b := range cutOff {
+		r.Partition(b.Machine)
+	}
+	once := sync.OnceFunc(func() {
+		w.losing = nil
+		act()
+		r.Heal()
+	})
+	w.onDecision = once
+	r.undoAfter(time.Second, once)
 }
 
 // rescuer plays the admins, who plan, sign and apply a recovery whenever the cluster stands still.

@@ -33,7 +33,6 @@ var faults = []fault{
 	{"kill-leader", killLeader},
 	{"reconfigure", reconfigure},
 	{"stolen-keys", stealKeys},
-	{"restart-under-liar", restartUnderLiar},
 	{"disaster", disaster},
 
 	{"power-loss-mid-write", onBroker(func(b *brokerNode, _ time.Duration) { b.Disk.PowerLossAt(1 + b.run.rand.IntN(12)) })},
@@ -57,7 +56,7 @@ var faults = []fault{
 func (r *run) storm() {
 	var strike func()
 	strike = func() {
-		if r.calm || len(r.plan.faults) == 0 {
+		if r.calm || r.Elapsed() >= r.plan.storm || len(r.plan.faults) == 0 {
 			return
 		}
 		f, lasts := pick(r.rand, r.plan.faults), between(r.rand, 30*time.Millisecond, r.plan.longest)
@@ -69,6 +68,7 @@ func (r *run) storm() {
 	}
 	r.After(between(r.rand, 100*time.Millisecond, time.Second), strike)
 	r.runUntil(r.plan.storm, func() bool { return false })
+	r.restartUnderLiar()
 }
 
 // undoAfter ends a fault when its time is up, or else when the storm ends.
@@ -206,8 +206,10 @@ func blackout(r *run, lasts time.Duration) string {
 	return "all brokers"
 }
 
+func (r *run) leader() *brokerNode { return r.brokers[r.witness.term%uint64(r.keys.Cluster.Size())] }
+
 func killLeader(r *run, lasts time.Duration) string {
-	b := r.brokers[r.witness.term%uint64(r.keys.Cluster.Size())]
+	b := r.leader()
 	b.kill()
 	b.keepDown(lasts)
 	return b.Address
