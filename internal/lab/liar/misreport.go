@@ -2,6 +2,7 @@ package liar
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/agree"
@@ -31,7 +32,10 @@ func denyVoting(l *liar, told func()) {
 		peerVotes := false // only agreement's loop touches it
 		return tap{
 			in: func(f transport.Frame, receive receiver) (func(), error) {
-				ping := orderFrameIn(f).GetPing()
+				frame := orderFrameIn(f)
+				dropRejoins(frame)
+				ping := frame.GetPing()
+				f.Head = wire.Encode(frame)
 				step, err := receive(f)
 				if ping == nil || step == nil {
 					return step, err
@@ -48,19 +52,19 @@ func denyVoting(l *liar, told func()) {
 			},
 		}
 	})
-	l.tapVotes(func(b ballot) {
-		l.editBlock(b, func(block *wire.Block) {
-			kept := block.Requests[:0]
-			for _, signed := range block.Requests {
-				var r wire.Request
-				if wire.Decode(signed.Body, &r) != nil || r.GetRejoin() == nil {
-					kept = append(kept, signed)
-				}
-			}
-			block.Requests = kept
-		})
-		b.send()
-	})
+}
+
+// dropRejoins takes them out of a frame, so that the honest broker inside proposes and votes as if there were none.
+func dropRejoins(frame *wire.OrderFrame) {
+	isRejoin := func(signed *wire.SignedRequest) bool {
+		var r wire.Request
+		return wire.Decode(signed.GetBody(), &r) == nil && r.GetRejoin() != nil
+	}
+	if isRejoin(frame.GetRequest()) {
+		frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+	} else if due := frame.GetDue(); due != nil {
+		due.Requests = slices.DeleteFunc(due.Requests, isRejoin)
+	}
 }
 
 // misreport tells half of the brokers that it is far ahead, distant, slow and short of
