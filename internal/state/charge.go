@@ -1,8 +1,6 @@
 package state
 
 import (
-	"cmp"
-
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/extract"
 	"github.com/tallyway/tallylog/internal/group"
@@ -74,17 +72,13 @@ func (r *retention) chargeBatch(b extract.Appended, stored uint64) (charged uint
 	return charged
 }
 
-// chargeRecords files each record under its group's topic, by the configuration before or after the block.
-func (r *retention) chargeRecords(before, after *identity.Cluster, records []*wire.GroupRecord) {
+// chargeRecords counts each record against its group's topic.
+func (r *retention) chargeRecords(records []*wire.GroupRecord) {
 	for _, record := range records {
-		record.Topic = cmp.Or(before.Group(record.Group), after.Group(record.Group)).GetTopic()
 		encoded := wire.Encode(record)
-		disk := uint64(len(encoded)) + recordDisk
-		if r.disk += disk; record.Topic != 0 {
-			t := &r.topics[record.Topic-1]
-			t.charge(disk)
-			extract.AddRecord(t.open, encoded)
-		}
+		t := &r.topics[record.Topic-1]
+		r.disk += t.charge(uint64(len(encoded)) + recordDisk)
+		extract.AddRecord(t.open, encoded)
 	}
 }
 

@@ -70,7 +70,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 		m.retainByFirstRules(env, out)
 	} else {
 		m.retention.addTopics(d.Cluster)
-		m.retention.chargeRecords(cluster, d.Cluster, out.Records)
+		m.retention.chargeRecords(out.Records)
 		m.retain(env, d.Block, out)
 	}
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {

@@ -19,10 +19,18 @@ func (m *Machine) executeRequests(env group.Env, d *control.Decided) []Answer {
 			}
 			result.Request = r.ID[:]
 		}
-		result.Height, result.Floor = d.Height, m.retention.floorOf(wire.TopicID(r.Body.GetDescribeTopic().GetTopic()))
+		result.Height, result.Floor = d.Height, m.retention.floorOf(describedTopic(env.Cluster, r.Body))
 		answers[i] = Answer{Request: r.ID, Member: r.Peer.Member, Leaf: wire.Encode(result)}
 	}
 	return answers
+}
+
+// describedTopic returns the topic that a request describes, or whose group it does, or else 0.
+func describedTopic(c *identity.Cluster, r *wire.Request) wire.TopicID {
+	if describe := r.GetGroup().GetDescribe(); describe != nil {
+		return wire.TopicID(c.Group(describe.GetGroup()).GetTopic())
+	}
+	return wire.TopicID(r.GetDescribeTopic().GetTopic())
 }
 
 // executeRequest runs a request whose certificate and role control has accepted.

@@ -1189,7 +1189,7 @@ type Result struct {
 	Request []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"` // its id
 	Refusal *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Height  uint64                 `protobuf:"varint,14,opt,name=height,proto3" json:"height,omitempty"` // of the block that executed it
-	Floor   uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`   // history above this height was then kept: of the topic described, or else of all
+	Floor   uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`   // history above this height was then kept: of the topic or group described, or else of all
 	// Types that are valid to be assigned to Value:
 	//
 	//	*Result_Stream
