@@ -21,7 +21,7 @@ func CreateTopic(topic TopicConfig) Change {
 	}}
 }
 
-// UpdateTopic changes a topic's access lists.
+// UpdateTopic changes a topic's access lists or retention.
 func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) (err error) {
 		topic := config.TopicOf(c, c.Topics[i])

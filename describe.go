@@ -13,7 +13,7 @@ import (
 type (
 	// Settings are those of the whole cluster.
 	Settings = config.Settings
-	// TopicConfig is a topic's lanes and access lists.
+	// TopicConfig is a topic's lanes, access lists and retention.
 	TopicConfig = config.Topic
 	// GroupConfig is a group's topic, access list and timeouts.
 	GroupConfig = config.Group

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
@@ -23,13 +25,29 @@ func printTopics(t *table, all ...tallylog.TopicConfig) {
 type topicView struct {
 	tallylog.TopicConfig
 	// Events counts those that are kept.
-	Events uint64               `json:"events"`
-	Ranges []tallylog.LaneRange `json:"ranges"`
+	Events    uint64                   `json:"events"`
+	Ranges    []tallylog.LaneRange     `json:"ranges"`
+	Retention *tallylog.TopicRetention `json:"retention"`
+}
+
+func (v topicView) printRetention(t *table) {
+	r, whose := v.Retention, "its present share of the cluster's size"
+	if v.RetentionBytes > 0 {
+		whose = "its own size"
+	}
+	t.section("kept", fmt.Sprintf("%s of %s, %s", humanize.IBytes(r.KeptBytes), humanize.IBytes(r.LimitBytes), whose))
+	t.row("age limit", r.Age)
+	if r.RemovedBy != "" {
+		t.row("last removed by", r.RemovedBy)
+	}
+	if r.HeldLane != nil {
+		t.row("held", fmt.Sprintf("lane %d has expired events that a group has not committed; tallylog status names the group", *r.HeldLane))
+	}
 }
 
 func (a *app) topicDescribe() *cobra.Command {
 	return &cobra.Command{
-		Use: "describe TOPIC", Short: "Show the offsets that each lane keeps", Example: "  tallylog topic describe payments",
+		Use: "describe TOPIC", Short: "Show the offsets that each lane keeps, and the topic's retention", Example: "  tallylog topic describe payments",
 		Args: arguments(1), ValidArgsFunction: topics.complete(a),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) (err error) {
 			var v topicView
@@ -37,6 +55,9 @@ func (a *app) topicDescribe() *cobra.Command {
 				return err
 			}
 			if v.Ranges, err = c.DescribeTopic(ctx, v.Name); err != nil {
+				return err
+			}
+			if v.Retention, err = c.Retention(ctx, v.Name); err != nil {
 				return err
 			}
 			for _, l := range v.Ranges {
@@ -50,14 +71,20 @@ func (a *app) topicDescribe() *cobra.Command {
 				t.row("all", "", "", v.Events)
 				t.row()
 				printTopics(t, v.TopicConfig)
+				if v.Retention != nil {
+					v.printRetention(t)
+				}
 			})
 		}),
 	}
 }
 
-func accessFlags(cmd *cobra.Command, topic *tallylog.TopicConfig) {
+func topicFlags(cmd *cobra.Command, topic *tallylog.TopicConfig) {
 	cmd.Flags().StringSliceVar(&topic.Writers, "writers", nil, "the `MEMBERS` that may write, or '*' for all")
 	cmd.Flags().StringSliceVar(&topic.Readers, "readers", nil, "the `MEMBERS` that may read, or '*' for all")
+	cmd.Flags().DurationVar(&topic.RetentionAge.Duration, "retention-age", 0, "how long its events are kept; 0 for the cluster's age")
+	cmd.Flags().TextVar(&topic.RetentionBytes, "retention-bytes", tallylog.Size(0), "the `SIZE` of the cluster's that is for this topic alone; 0 to share the rest")
+	cmd.Flags().Lookup("retention-bytes").DefValue = ""
 }
 
 func (a *app) topicCreate() *cobra.Command {
@@ -69,7 +96,7 @@ func (a *app) topicCreate() *cobra.Command {
 		Args:    arguments(1),
 	}
 	cmd.Flags().Uint32Var(&topic.Lanes, "lanes", 0, "the number of lanes, which can never change")
-	accessFlags(cmd, &topic)
+	topicFlags(cmd, &topic)
 	require(cmd, "lanes", "writers", "readers")
 	return a.proposing(cmd, offline(func(args []string) tallylog.Change {
 		topic.Name = args[0]
@@ -80,15 +107,17 @@ func (a *app) topicCreate() *cobra.Command {
 func (a *app) topicUpdate() *cobra.Command {
 	var flags tallylog.TopicConfig
 	cmd := &cobra.Command{
-		Use: "update TOPIC", Short: "Propose other access lists for a topic",
+		Use: "update TOPIC", Short: "Propose other access lists or retention for a topic",
 		Example: "  tallylog topic update refunds --writers bank-0,bank-1,bank-2",
 		Args:    arguments(1), ValidArgsFunction: topics.complete(a),
 	}
-	accessFlags(cmd, &flags)
+	topicFlags(cmd, &flags)
 	return a.proposing(cmd, offline(func(args []string) tallylog.Change {
 		return tallylog.UpdateTopic(args[0], func(topic *tallylog.TopicConfig) {
 			given(cmd, "writers", &topic.Writers, flags.Writers)
 			given(cmd, "readers", &topic.Readers, flags.Readers)
+			given(cmd, "retention-age", &topic.RetentionAge, flags.RetentionAge)
+			given(cmd, "retention-bytes", &topic.RetentionBytes, flags.RetentionBytes)
 		})
 	}))
 }

@@ -48,6 +48,10 @@ type Topic struct {
 	Lanes   uint32   `toml:"lanes" json:"lanes"`
 	Writers []string `toml:"writers" json:"writers"`
 	Readers []string `toml:"readers" json:"readers"`
+	// RetentionAge is the cluster's if it is zero. RetentionBytes is reserved out of the
+	// cluster's, and the topics for which it is zero share the rest.
+	RetentionAge   Duration `toml:"retention_age,omitempty" json:"retention_age,omitzero"`
+	RetentionBytes Size     `toml:"retention_bytes,omitempty" json:"retention_bytes,omitzero"`
 }
 
 // Group lists the members that may work in it. Zero means the default.
@@ -116,7 +120,7 @@ func SettingsOf(s *wire.Settings) Settings {
 
 // TopicOf undoes Topic.Wire.
 func TopicOf(c *wire.Cluster, t *wire.Topic) Topic {
-	return Topic{t.Name, t.Lanes, MemberNames(c, t.Writers), MemberNames(c, t.Readers)}
+	return Topic{t.Name, t.Lanes, MemberNames(c, t.Writers), MemberNames(c, t.Readers), duration(t.RetentionAge), Size(t.RetentionBytes)}
 }
 
 // GroupOf undoes Group.Wire.
@@ -144,7 +148,10 @@ func (t Topic) Wire(c *wire.Cluster, id uint32) (*wire.Topic, error) {
 	if err := cmp.Or(writersErr, readersErr); err != nil {
 		return nil, fmt.Errorf("topic %q: %w", t.Name, err)
 	}
-	return &wire.Topic{Id: id, Name: t.Name, Lanes: t.Lanes, Writers: writers, Readers: readers}, nil
+	return &wire.Topic{
+		Id: id, Name: t.Name, Lanes: t.Lanes, Writers: writers, Readers: readers,
+		RetentionAge: t.RetentionAge.Nanoseconds(), RetentionBytes: uint64(t.RetentionBytes),
+	}, nil
 }
 
 // Wire resolves the group's names in c.

@@ -45,6 +45,7 @@ type Executor struct {
 	roots       *comparison
 	checkpoints *checkpoints
 	lag         *lag
+	retention   retentionLog
 	// Blocks wait while a checkpoint is installed, or while the disk is far behind.
 	waiting    []readyBlock
 	installing bool
@@ -57,7 +58,7 @@ type readyBlock struct {
 
 // New returns an executor that waits for the block after Machine's.
 func New(cfg Config) *Executor {
-	e := &Executor{cfg: cfg}
+	e := &Executor{cfg: cfg, retention: retentionLog{log: cfg.Log}}
 	e.roots = newComparison("root", cfg.Trust.Cluster(), cfg.Notary.Broker)
 	e.checkpoints = startCheckpoints(&e.cfg, e.run)
 	e.lag = newLag(&e.cfg)
@@ -93,6 +94,7 @@ func (e *Executor) execute(b readyBlock) error {
 	}
 	e.cfg.Store.History.Add(outcome)
 	e.cfg.Executed(&state.Executed{Outcome: outcome, Signed: e.cfg.Notary.Sign(identity.DomainRoot, outcome.Root)})
+	e.retention.note(e.cfg.Loop.Now(), outcome)
 	if outcome.Checkpoint {
 		e.checkpoints.take()
 	}

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -34,18 +35,27 @@ func (c call) describeConfigs(ctx context.Context, q *kmsg.DescribeConfigsReques
 		case c.catalog.known(asked.ResourceName) == nil:
 			a.ErrorCode = kerr.UnknownTopicOrPartition.Code
 		default:
-			a.Configs = topicConfigs(info.Settings, asked.ConfigNames)
+			a.Configs = topicConfigs(retentionAge(info, asked.ResourceName), asked.ConfigNames)
 		}
 		r.Resources = append(r.Resources, a)
 	}
 	return nil
 }
 
-func topicConfigs(settings tallylog.Settings, names []string) (configs []kmsg.DescribeConfigsResponseResourceConfig) {
+func retentionAge(info *tallylog.ClusterInfo, name string) tallylog.Duration {
+	for _, topic := range info.Topics {
+		if topic.Name == name {
+			return cmp.Or(topic.RetentionAge, info.Settings.RetentionAge)
+		}
+	}
+	return info.Settings.RetentionAge
+}
+
+func topicConfigs(age tallylog.Duration, names []string) (configs []kmsg.DescribeConfigsResponseResourceConfig) {
 	for _, s := range []struct{ name, value string }{
 		{"cleanup.policy", "delete"},
 		{"max.message.bytes", strconv.Itoa(tallylog.MaxEventSize)},
-		{"retention.ms", strconv.FormatInt(settings.RetentionAge.Milliseconds(), 10)},
+		{"retention.ms", strconv.FormatInt(age.Milliseconds(), 10)},
 	} {
 		if len(names) == 0 || slices.Contains(names, s.name) {
 			configs = append(configs, kmsg.DescribeConfigsResponseResourceConfig{Name: s.name, Value: &s.value, ReadOnly: true, Source: kmsg.ConfigSourceStaticBrokerConfig})
