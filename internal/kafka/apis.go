@@ -75,6 +75,9 @@ func (c call) decode(request kmsg.Request, body []byte) error {
 }
 
 func (c call) answer(ctx context.Context, request kmsg.Request) kmsg.Response {
+	if key := kmsg.Key(request.Key()); key != kmsg.ListOffsets && key != kmsg.Fetch && key != kmsg.Heartbeat {
+		c.walk.end()
+	}
 	response := request.ResponseKind()
 	err := checkOffered(request)
 	if err == nil {

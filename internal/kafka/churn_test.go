@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -296,17 +295,35 @@ func franzProduce(j *journal, payments <-chan payment) {
 	_ = client.Flush(j.Context()) // it fails only if the test has
 }
 
+// mortal dials connections that all close when it ends, as a killed process's do.
+type mortal struct{ alive context.Context }
+
+func (m mortal) Dial(network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(m.alive, network, address)
+	if err == nil {
+		context.AfterFunc(m.alive, func() { _ = conn.Close() })
+	}
+	return conn, err
+}
+
+func (m mortal) dialContext(_ context.Context, network, address string) (net.Conn, error) {
+	return m.Dial(network, address)
+}
+
+// withHeader takes in one of a record's headers.
+func (d *delivery) withHeader(name string, value []byte) {
+	switch name {
+	case epochHeader:
+		d.Epoch += string(value)
+	case records.MemberHeader:
+		d.Member += string(value)
+	}
+}
+
 func franzConsume(j *journal, name string, options []kgo.Opt) (leave, kill func()) {
 	alive, die := context.WithCancel(j.Context())
-	dial := func(_ context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(alive, network, address)
-		if err == nil {
-			context.AfterFunc(alive, func() { _ = conn.Close() })
-		}
-		return conn, err
-	}
 	client := j.franz(append([]kgo.Opt{
-		kgo.ClientID(name), kgo.Dialer(dial), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.RequestRetries(2),
+		kgo.ClientID(name), kgo.Dialer(mortal{alive}.dialContext), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic), kgo.RequestRetries(2),
 		kgo.HeartbeatInterval(200 * time.Millisecond), kgo.AutoCommitInterval(200 * time.Millisecond), kgo.AutoCommitMarks(),
 		kgo.FetchMaxWait(200 * time.Millisecond),
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()), // so that a reset would skip events
@@ -316,10 +333,11 @@ func franzConsume(j *journal, name string, options []kgo.Opt) (leave, kill func(
 	running.Go(func() {
 		for polling.Err() == nil {
 			client.PollFetches(polling).EachRecord(func(r *kgo.Record) {
-				j.delivered(name, delivery{
-					payment{string(r.Key), string(r.Value)}, uint32(r.Partition), uint64(r.Offset),
-					strings.Join(header(r, epochHeader), ""), strings.Join(header(r, records.MemberHeader), ""),
-				})
+				d := delivery{payment: payment{string(r.Key), string(r.Value)}, Lane: uint32(r.Partition), Offset: uint64(r.Offset)}
+				for _, h := range r.Headers {
+					d.withHeader(h.Key, h.Value)
+				}
+				j.delivered(name, d)
 				client.MarkCommitRecords(r)
 			})
 		}
@@ -344,6 +362,11 @@ func TestFranzEagerKeepsEveryPromise(t *testing.T) {
 
 func TestFranzCooperativeKeepsEveryPromise(t *testing.T) {
 	churn(t, franzFamily(kgo.Balancers(kgo.CooperativeStickyBalancer())))
+}
+
+func TestFranzWithOneClientIDKeepsEveryPromise(t *testing.T) {
+	skipIfShort(t)
+	churn(t, franzFamily(kgo.ClientID("kgo")))
 }
 
 func TestFranzKIP848KeepsEveryPromise(t *testing.T) {

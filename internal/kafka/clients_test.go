@@ -92,10 +92,15 @@ func (l kcatLine) header(name string) string {
 	return ""
 }
 
-func kcatFamily(assignor string) family {
+// kcatFamily gives each consumer the default client id, unless it is to be named.
+func kcatFamily(assignor string, named bool) family {
 	// kcat drops a message that it polls as SIGTERM arrives, after librdkafka has stored its offset.
 	return family{dropsOne: true, produce: kcatProduce, consume: func(j *journal, name string) (leave, kill func()) {
-		cmd := j.kcat("-E", "-q", "-u", "-J", "-X", "client.id="+name, "-X", "partition.assignment.strategy="+assignor,
+		id := "rdkafka"
+		if named {
+			id = name
+		}
+		cmd := j.kcat("-E", "-q", "-u", "-J", "-X", "client.id="+id, "-X", "partition.assignment.strategy="+assignor,
 			"-X", "heartbeat.interval.ms=200", "-X", "auto.commit.interval.ms=200", "-G", group, topic)
 		return launch(j, cmd, func(l kcatLine) {
 			j.delivered(name, delivery{payment{l.Key, l.Payload}, l.Partition, l.Offset, l.header(epochHeader), l.header(records.MemberHeader)})
@@ -103,9 +108,13 @@ func kcatFamily(assignor string) family {
 	}}
 }
 
-func TestKcatEagerKeepsEveryPromise(t *testing.T) { churn(t, kcatFamily("range")) }
+func TestKcatEagerKeepsEveryPromise(t *testing.T) { churn(t, kcatFamily("range", true)) }
 
-func TestKcatCooperativeKeepsEveryPromise(t *testing.T) { churn(t, kcatFamily("cooperative-sticky")) }
+func TestKcatCooperativeKeepsEveryPromise(t *testing.T) {
+	churn(t, kcatFamily("cooperative-sticky", true))
+}
+
+func TestKcatWithOneClientIDKeepsEveryPromise(t *testing.T) { churn(t, kcatFamily("range", false)) }
 
 func kafkaJSProduce(j *journal, payments <-chan payment) {
 	type sent struct {

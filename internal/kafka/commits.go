@@ -35,8 +35,8 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 	// The client's heartbeats queue behind this request, so the wait must not expire it.
 	ctx, cancel := context.WithTimeout(ctx, member.Timeout/2)
 	defer cancel()
-	member.Heard(c.link)
-	defer member.Heard(c.link)
+	member.Heard(c.peer)
+	defer member.Heard(c.peer)
 	for a, wait := range waits {
 		a.ErrorCode = c.code(ofGroups, wait(ctx))
 	}
@@ -45,18 +45,14 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 
 func (c call) offsetFetch(ctx context.Context, q *kmsg.OffsetFetchRequest, r *kmsg.OffsetFetchResponse) error {
 	const firstWithManyGroups = 8
-	info, err := c.catalog.cluster(ctx)
-	if err != nil {
-		return err
-	}
 	if q.Version < firstWithManyGroups {
-		return c.offsetFetchOfOne(ctx, info, q, r)
+		return c.offsetFetchOfOne(ctx, q, r)
 	}
 	seen := map[string]bool{}
 	for _, asked := range q.Groups {
 		if !seen[asked.Group] {
 			seen[asked.Group] = true
-			topics, err := c.committed(ctx, info, asked)
+			topics, err := c.committed(ctx, asked)
 			r.Groups = append(r.Groups, kmsg.OffsetFetchResponseGroup{Group: asked.Group, Topics: topics, ErrorCode: c.code(ofGroups, err)})
 		}
 	}
@@ -64,12 +60,12 @@ func (c call) offsetFetch(ctx context.Context, q *kmsg.OffsetFetchRequest, r *km
 }
 
 // offsetFetchOfOne converts to and from the newer form.
-func (c call) offsetFetchOfOne(ctx context.Context, info *tallylog.ClusterInfo, q *kmsg.OffsetFetchRequest, r *kmsg.OffsetFetchResponse) error {
+func (c call) offsetFetchOfOne(ctx context.Context, q *kmsg.OffsetFetchRequest, r *kmsg.OffsetFetchResponse) error {
 	asked := kmsg.OffsetFetchRequestGroup{Group: q.Group}
 	for _, t := range q.Topics {
 		asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: t.Topic, Partitions: t.Partitions})
 	}
-	topics, err := c.committed(ctx, info, asked)
+	topics, err := c.committed(ctx, asked)
 	for _, t := range topics {
 		answers := kmsg.OffsetFetchResponseTopic{Topic: t.Topic}
 		for _, p := range t.Partitions {
@@ -81,8 +77,8 @@ func (c call) offsetFetchOfOne(ctx context.Context, info *tallylog.ClusterInfo, 
 }
 
 // committed gives every lane an offset or an error, since "no offset" makes a client reset.
-func (c call) committed(ctx context.Context, info *tallylog.ClusterInfo, asked kmsg.OffsetFetchRequestGroup) (topics []kmsg.OffsetFetchResponseGroupTopic, err error) {
-	own, group, err := c.describeGroup(ctx, info, asked.Group)
+func (c call) committed(ctx context.Context, asked kmsg.OffsetFetchRequestGroup) (topics []kmsg.OffsetFetchResponseGroupTopic, err error) {
+	own, offsets, err := c.groupOffsets(ctx, asked)
 	if err != nil {
 		return nil, err
 	}
@@ -96,8 +92,8 @@ func (c call) committed(ctx context.Context, info *tallylog.ClusterInfo, asked k
 		answers := kmsg.OffsetFetchResponseGroupTopic{Topic: t.Topic}
 		for _, lane := range t.Partitions {
 			a := kmsg.OffsetFetchResponseGroupTopicPartition{Partition: lane, Offset: -1, LeaderEpoch: -1, Metadata: new("")}
-			if t.Topic == own.name && lane >= 0 && int(lane) < len(group.Lanes) {
-				a.Offset = int64(group.Lanes[lane].Committed)
+			if offset, ok := offsets[lane]; ok && t.Topic == own.name {
+				a.Offset = int64(offset)
 			} else {
 				a.ErrorCode = kerr.UnknownTopicOrPartition.Code
 			}
@@ -106,6 +102,30 @@ func (c call) committed(ctx context.Context, info *tallylog.ClusterInfo, asked k
 		topics = append(topics, answers)
 	}
 	return topics, nil
+}
+
+// groupOffsets returns a group's topic, and by lane the offsets that were asked for, or more.
+func (c call) groupOffsets(ctx context.Context, asked kmsg.OffsetFetchRequestGroup) (*topic, map[int32]uint64, error) {
+	// An owner knows them, which matters since sarama asks for one lane at a time.
+	if len(asked.Topics) == 1 {
+		t := asked.Topics[0]
+		if offsets, ok := c.peer.Committed(asked.Group, t.Topic, t.Partitions); ok {
+			return c.catalog.known(t.Topic), offsets, nil
+		}
+	}
+	info, err := c.catalog.cluster(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	t, group, err := c.describeGroup(ctx, info, asked.Group)
+	if err != nil {
+		return nil, nil, err
+	}
+	offsets := map[int32]uint64{}
+	for _, l := range group.Lanes {
+		offsets[int32(l.Lane)] = l.Committed
+	}
+	return t, offsets, nil
 }
 
 func (c call) describeGroup(ctx context.Context, info *tallylog.ClusterInfo, name string) (*topic, *tallylog.GroupInfo, error) {

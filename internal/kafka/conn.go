@@ -47,7 +47,10 @@ type conn struct {
 	in       []byte
 	producer int64 // the id in the last idempotent batch, or negative
 
-	fetches *fetches // belongs to the answering one
+	// These belong to the answering one.
+	peer    *consumer.Link
+	fetches *fetches
+	walk    walk
 }
 
 // call is one request's context.
@@ -79,7 +82,9 @@ func (g *Gateway) serve(ctx context.Context, socket net.Conn) {
 			c.drop(err)
 		}
 	}()
-	c.fetches = newFetches(g.Clients)
+	c.peer = g.consumers.NewLink(link)
+	defer c.peer.Close()
+	c.fetches = newFetches(g.Clients, c.peer.Signal)
 	defer c.fetches.close()
 	c.answerRequests(hangUp)
 	if c.producer >= 0 {
@@ -178,6 +183,7 @@ func (c *conn) answerRequests(hangUp func()) {
 		if c.link.Err() != nil {
 			continue
 		}
+		c.walk.resume()
 		ctx, cancel := context.WithTimeout(c.link, c.Timeout)
 		response := t.answer(ctx)
 		cancel()
@@ -189,6 +195,7 @@ func (c *conn) answerRequests(hangUp func()) {
 		if _, err := c.socket.Write(out); err != nil {
 			hangUp()
 		}
+		c.walk.answered = time.Now()
 		if cap(out) > keptBuffer {
 			out = nil
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -19,6 +20,10 @@ const (
 	maxFetchBytes = keptBuffer / 2
 	// rangesMaxAge is how stale the lanes' ends in a fetch's answer may get.
 	rangesMaxAge = 500 * time.Millisecond
+	// failurePause is how long an answer with nothing but errors is held back.
+	failurePause = 500 * time.Millisecond
+	// doubtPause is the time between looks at a lane that may be the caller's own.
+	doubtPause = 50 * time.Millisecond
 	// firstFetchOfBatches is the first version whose clients read record batches.
 	firstFetchOfBatches = 4
 )
@@ -32,7 +37,7 @@ type wanted struct {
 	answer *kmsg.FetchResponseTopicPartition
 }
 
-// fetch answers as soon as any lane has events or an error.
+// fetch answers as soon as any lane has events.
 func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResponse) error {
 	switch {
 	case q.Version < firstFetchOfBatches:
@@ -41,18 +46,50 @@ func (c call) fetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.FetchResp
 		r.ErrorCode = kerr.FetchSessionIDNotFound.Code
 		return nil
 	}
-	waiting, stop := context.WithTimeout(ctx, time.Duration(q.MaxWaitMillis)*time.Millisecond)
+	wait := time.Duration(q.MaxWaitMillis) * time.Millisecond
+	if c.walk.underWay() {
+		wait = 0
+	}
+	waiting, stop := context.WithTimeout(ctx, wait)
 	defer stop()
+	c.peer.BeginFetch(c.caller, lanesOf(q))
 	lanes, failed := c.planFetch(ctx, q, r)
 	defer c.fetches.tidy(time.Now())
-	for !c.gather(ctx, lanes, min(int(q.MaxBytes), maxFetchBytes)) && !failed {
+	for {
+		found := c.gather(ctx, lanes, min(int(q.MaxBytes), maxFetchBytes))
+		var again <-chan time.Time
+		switch {
+		case found.events || c.peer.Nudged():
+			return nil
+		case found.failure || failed:
+			// Clients ask again at once, so they would report it thousands of times.
+			select {
+			case <-time.After(failurePause):
+			case <-waiting.Done():
+			}
+			return nil
+		case found.doubt:
+			again = time.After(doubtPause)
+		}
 		select {
-		case <-c.fetches.wake:
+		case <-c.peer.Wake:
+		case <-again:
 		case <-waiting.Done():
 			return nil
 		}
 	}
-	return nil
+}
+
+func lanesOf(q *kmsg.FetchRequest) map[string][]int {
+	lanes := map[string][]int{}
+	for _, t := range q.Topics {
+		numbers := slices.Grow(lanes[t.Topic], len(t.Partitions))
+		for _, p := range t.Partitions {
+			numbers = append(numbers, int(p.Partition))
+		}
+		lanes[t.Topic] = numbers
+	}
+	return lanes
 }
 
 // planFetch gives each lane an empty answer, and returns those that can be read.
@@ -71,7 +108,7 @@ func (c call) planFetch(ctx context.Context, q *kmsg.FetchRequest, r *kmsg.Fetch
 				ranges, rangesErr = c.fetches.ranges(ctx, t)
 			}
 			if err == nil && p.FetchOffset < 0 {
-				err = fmt.Errorf("offset %d: %w", p.FetchOffset, kerr.PolicyViolation)
+				err = fmt.Errorf("offset %d: %w", p.FetchOffset, unreadable)
 			}
 			if err = cmp.Or(err, rangesErr); err != nil {
 				a.ErrorCode, failed = c.code(ofTopics, err), true
@@ -91,14 +128,22 @@ func raiseEnd(a *kmsg.FetchResponseTopicPartition, end uint64) {
 	a.LastStableOffset = a.HighWatermark
 }
 
-// gather puts what is at hand in the answers, and reports whether there is any news.
-func (c call) gather(ctx context.Context, lanes []wanted, limit int) (news bool) {
+// findings is what one look at a fetch's lanes came to.
+type findings struct{ events, failure, doubt bool }
+
+// gather puts what is at hand in the answers.
+func (c call) gather(ctx context.Context, lanes []wanted, limit int) (found findings) {
 	f := c.fetches
 	f.batches = f.batches[:0]
 	for _, w := range lanes {
-		events, grants, err := c.eventsFor(ctx, w)
+		g, standing := c.peer.Claim(w.topic.name, w.lane)
+		if standing == consumer.Lapsed || standing == consumer.Doubtful {
+			found.doubt = found.doubt || standing == consumer.Doubtful
+			continue
+		}
+		events, err := c.eventsFor(ctx, w, g)
 		if err != nil {
-			w.answer.ErrorCode, news = c.code(ofTopics, err), true
+			w.answer.ErrorCode, found.failure = c.code(ofTopics, err), true
 		}
 		if len(events) == 0 {
 			continue
@@ -108,46 +153,31 @@ func (c call) gather(ctx context.Context, lanes []wanted, limit int) (news bool)
 		if start > 0 && start >= limit {
 			continue
 		}
-		f.stamps = f.stamps[:0]
-		for _, g := range grants {
-			f.stamps = append(f.stamps, g.Stamp)
+		var stamps []tallylog.Header
+		if g != nil {
+			stamps = []tallylog.Header{g.Stamp}
 		}
 		var count int
-		f.batches, count = records.Append(f.batches, events, f.stamps, min(w.limit, limit-start))
-		w.answer.RecordBatches, news = f.batches[start:], true
-		for _, g := range grants {
-			g.Serve(w.offset + uint64(count))
+		f.batches, count = records.Append(f.batches, events, stamps, min(w.limit, limit-start))
+		w.answer.RecordBatches, found.events = f.batches[start:], true
+		if g != nil {
+			g.Serve(w.offset, w.offset+uint64(count))
 		}
 	}
-	return news
+	return found
 }
 
-// eventsFor returns a lane's events at hand, and the grants under which they would be served.
-// They come from a consumer's own worker if possible, and otherwise from a reader.
-func (c call) eventsFor(ctx context.Context, w wanted) (events []tallylog.Record, under []*consumer.Grant, err error) {
-	f, grants := c.fetches, c.consumers.Grants(c.caller, w.topic.name, w.lane)
-	under = f.grants[:0]
-	live := false
-	for _, g := range grants {
-		g.Notify(f.wake) // first, so that no change is missed
-		if !g.Live() {
-			continue
+// eventsFor returns a lane's events at hand. They come from the worker of a grant, if there
+// is one and it still has them, and otherwise from a reader.
+func (c call) eventsFor(ctx context.Context, w wanted, g *consumer.Grant) ([]tallylog.Record, error) {
+	if g != nil {
+		if ok, err := g.Seek(w.offset, uint64(w.answer.HighWatermark)); !ok {
+			return nil, err
 		}
-		live = true
-		if g.Reaches(w.offset) {
-			under = append(under, g)
-		}
-	}
-	f.grants = under
-	if len(grants) > 0 && !live {
-		return nil, nil, nil // the client has lost the lane, or may have, and does not know yet
-	}
-	for _, g := range under {
 		raiseEnd(w.answer, w.offset) // it was served up to there
 		if events, ok := g.Peek(w.offset); ok {
-			return events, under, nil
+			return events, nil
 		}
 	}
-	events, err = f.read(ctx, w)
-	return events, under, err
+	return c.fetches.read(ctx, w)
 }

@@ -51,6 +51,15 @@ func (r *rig) join(clientID, group string) *classic {
 	return c
 }
 
+// joinBriefly returns a consumer that expires in a second.
+func (r *rig) joinBriefly(clientID string) *classic {
+	w, request := r.dial(clientID), joinRequest(group, "", topic, nil)
+	request.SessionTimeoutMillis = 1000
+	joined := ask[*kmsg.JoinGroupResponse](w, request)
+	wantCode(r, joined.ErrorCode, nil)
+	return &classic{wire: w, group: group, id: joined.MemberID}
+}
+
 func (c *classic) awaitLanes() {
 	eventually(c, "it has a lane", func() bool {
 		c.rejoin()
@@ -101,7 +110,6 @@ func TestCommitNeverPassesWhatWasServed(t *testing.T) {
 	wantEpoch(t, c.one(1), "1")
 
 	wantEpoch(t, r.dial("someone else").one(2))
-	wantEpoch(t, c.one(5))
 	for _, offset := range []int64{3, 6, 10, 1 << 40, -1} {
 		wantCode(t, c.commit(offset), kerr.PolicyViolation)
 	}
@@ -203,12 +211,8 @@ func TestJoinThatCannotWorkIsRefused(t *testing.T) {
 func TestSilentConsumerIsExpired(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
-	w, request := r.dial("frozen"), joinRequest(group, "", topic, nil)
-	request.SessionTimeoutMillis = 1000
-	joined := ask[*kmsg.JoinGroupResponse](w, request)
-	wantCode(t, joined.ErrorCode, nil)
+	frozen := r.joinBriefly("frozen")
 	r.join("next", group)
-	frozen := classic{wire: w, group: group, id: joined.MemberID}
 	wantCode(t, frozen.heartbeat(), kerr.UnknownMemberID)
 	wantCode(t, frozen.commit(0), kerr.UnknownMemberID)
 }

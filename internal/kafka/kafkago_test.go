@@ -1,8 +1,10 @@
 package kafka_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,4 +54,37 @@ func TestKafkaGoIsToldTrueOffsetsThroughKills(t *testing.T) {
 		}
 		_ = writer.Close() // it never fails
 	})
+}
+
+// kafka-go has no idempotent producer, so franz-go stands in for one.
+func TestKafkaGoWithOneClientIDKeepsEveryPromise(t *testing.T) {
+	skipIfShort(t)
+	churn(t, family{produce: franzProduce, consume: func(j *journal, name string) (leave, kill func()) {
+		const often = 200 * time.Millisecond
+		alive, die := context.WithCancel(j.Context())
+		reader := kafkago.NewReader(kafkago.ReaderConfig{
+			Brokers: []string{j.address}, GroupID: group, Topic: topic, Dialer: &kafkago.Dialer{DialFunc: mortal{alive}.dialContext},
+			HeartbeatInterval: often, CommitInterval: often, JoinGroupBackoff: often, MaxWait: time.Second,
+		})
+		reading, stop := context.WithCancel(alive)
+		var running sync.WaitGroup
+		running.Go(func() {
+			for reading.Err() == nil {
+				if m, err := reader.FetchMessage(reading); err == nil {
+					d := delivery{payment: payment{string(m.Key), string(m.Value)}, Lane: uint32(m.Partition), Offset: uint64(m.Offset)}
+					for _, h := range m.Headers {
+						d.withHeader(h.Key, h.Value)
+					}
+					j.delivered(name, d)
+					_ = reader.CommitMessages(alive, m) // it only queues
+				}
+			}
+			_ = reader.Close() // it never fails
+		})
+		j.Cleanup(running.Wait)
+		return func() {
+			stop()
+			running.Wait()
+		}, die
+	}})
 }

@@ -26,7 +26,7 @@ func (c call) consumerGroupHeartbeat(ctx context.Context, q *kmsg.ConsumerGroupH
 	if err != nil {
 		return err
 	}
-	member.Beat(c.link)
+	member.Beat(c.peer)
 	t := c.catalog.known(member.Topic)
 	lanes, generation := member.Reconcile(t.ownedIn(q.Topics))
 	r.MemberID, r.MemberEpoch, r.HeartbeatIntervalMillis = &member.ID, generation, int32(heartbeatInterval.Milliseconds())

@@ -17,66 +17,97 @@ const (
 	earliest = -2
 )
 
-func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *kmsg.ListOffsetsResponse) error {
-	search := offsetSearch{client: c.catalog.client, began: time.Now(), found: map[topicTime]offsetsFound{}}
-	for _, asked := range q.Topics {
-		answers := kmsg.ListOffsetsResponseTopic{Topic: asked.Topic}
-		for _, p := range asked.Partitions {
-			a := kmsg.NewListOffsetsResponseTopicPartition()
-			t, err := c.catalog.lane(ctx, asked.Topic, p.Partition)
-			if err == nil {
-				found := search.find(ctx, topicTime{t, p.Timestamp})
-				if err = found.err; err == nil {
-					a.Offset, a.Timestamp = int64(found.offsets[p.Partition]), max(p.Timestamp, -1)
-					a.OldStyleOffsets = []int64{a.Offset}
-				}
-			}
-			a.Partition, a.ErrorCode = p.Partition, c.code(ofTopics, err)
-			answers.Partitions = append(answers.Partitions, a)
-		}
-		r.Topics = append(r.Topics, answers)
-	}
-	return nil
-}
-
 type topicTime struct {
 	topic  *topic
 	millis int64
 }
 
-type offsetsFound struct {
-	offsets []uint64 // by lane
-	err     error
-}
+type offsetAnswers []*kmsg.ListOffsetsResponseTopicPartition
 
-// offsetSearch asks the cluster once for each topic and time in a request.
-type offsetSearch struct {
-	client *tallylog.Client
-	began  time.Time
-	found  map[topicTime]offsetsFound
-}
-
-func (s offsetSearch) find(ctx context.Context, at topicTime) offsetsFound {
+// listOffsets asks the cluster once for each topic and time in a request.
+func (c call) listOffsets(ctx context.Context, q *kmsg.ListOffsetsRequest, r *kmsg.ListOffsetsResponse) error {
 	const maxTimes = 512
-	found, ok := s.found[at]
-	switch {
-	case ok:
-		return found
-	case at.millis < earliest || len(s.found) == maxTimes:
-		return offsetsFound{err: fmt.Errorf("a request may name %d times, none below %d: %w", maxTimes, earliest, kerr.InvalidRequest)}
-	case at.millis >= 0:
-		found.offsets, found.err = s.client.OffsetsAt(ctx, at.topic.name, time.UnixMilli(at.millis))
-	default:
-		var ranges []tallylog.LaneRange
-		ranges, found.err = at.topic.ranges.since(ctx, s.began)
-		for _, r := range ranges {
-			offset := r.Start
-			if at.millis == latest {
-				offset = r.End
+	oldest := time.Now()
+	if len(q.Topics) == 1 && len(q.Topics[0].Partitions) == 1 {
+		p := q.Topics[0].Partitions[0]
+		oldest = c.walk.oldest(question{c.catalog.known(q.Topics[0].Topic), p.Partition, p.Timestamp})
+	}
+	wanted := map[topicTime]offsetAnswers{}
+	for _, asked := range q.Topics {
+		answers := make([]kmsg.ListOffsetsResponseTopicPartition, len(asked.Partitions))
+		r.Topics = append(r.Topics, kmsg.ListOffsetsResponseTopic{Topic: asked.Topic, Partitions: answers})
+		for i, p := range asked.Partitions {
+			answers[i].Default()
+			t, err := c.catalog.lane(ctx, asked.Topic, p.Partition)
+			at := topicTime{t, p.Timestamp}
+			if err == nil && (at.millis < earliest || wanted[at] == nil && len(wanted) == maxTimes) {
+				err = fmt.Errorf("a request may name %d times, none below %d: %w", maxTimes, earliest, kerr.InvalidRequest)
 			}
-			found.offsets = append(found.offsets, offset)
+			if answers[i].Partition, answers[i].ErrorCode = p.Partition, c.code(ofTopics, err); err == nil {
+				wanted[at] = append(wanted[at], &answers[i])
+			}
 		}
 	}
-	s.found[at] = found
-	return found
+	for at, answers := range wanted {
+		code := c.code(ofTopics, c.findOffsets(ctx, at, oldest, answers))
+		for _, a := range answers {
+			if a.ErrorCode = code; a.Offset >= 0 {
+				a.OldStyleOffsets = []int64{a.Offset}
+			}
+		}
+	}
+	return nil
+}
+
+func (c call) findOffsets(ctx context.Context, at topicTime, oldest time.Time, answers offsetAnswers) error {
+	if at.millis >= 0 {
+		return c.findRecords(ctx, at, answers)
+	}
+	ranges, err := at.topic.ranges.since(ctx, oldest)
+	if err != nil {
+		return err
+	}
+	for _, a := range answers {
+		if a.Offset = int64(ranges[a.Partition].Start); at.millis == latest {
+			a.Offset = int64(ranges[a.Partition].End)
+		}
+	}
+	return nil
+}
+
+// findRecords gives the offset and timestamp of each lane's first record that was appended
+// at or after a time. A lane with none keeps -1 for both, which clients take for null.
+func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswers) error {
+	client := c.catalog.client
+	// Asked for first, so that what is appended meanwhile, and perhaps before the time, is left out.
+	ranges, err := at.topic.ranges.since(ctx, time.Now())
+	if err != nil {
+		return err
+	}
+	offsets, err := client.OffsetsAt(ctx, at.topic.name, time.UnixMilli(at.millis))
+	if err != nil {
+		return err
+	}
+	span := tallylog.Span{Topic: at.topic.name, From: map[int]uint64{}, To: map[int]uint64{}}
+	for _, a := range answers {
+		if lane := int(a.Partition); offsets[lane] < ranges[lane].End {
+			span.Lanes, span.From[lane], span.To[lane] = append(span.Lanes, lane), offsets[lane], offsets[lane]+1
+		}
+	}
+	if span.Lanes == nil {
+		return nil
+	}
+	timestamps := map[int]int64{}
+	for record, err := range client.Read(ctx, span) {
+		if err != nil {
+			return err
+		}
+		timestamps[record.Lane] = record.Timestamp.UnixMilli()
+	}
+	for _, a := range answers {
+		if millis, ok := timestamps[int(a.Partition)]; ok {
+			a.Offset, a.Timestamp = int64(offsets[a.Partition]), millis
+		}
+	}
+	return nil
 }

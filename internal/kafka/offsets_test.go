@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
@@ -54,6 +55,41 @@ func TestOffsetsAreFoundByTimeOfAppending(t *testing.T) {
 	}
 }
 
+func (w *wire) listOffset(lane int32, millis int64) kmsg.ListOffsetsResponseTopicPartition {
+	answer := ask[*kmsg.ListOffsetsResponse](w, &kmsg.ListOffsetsRequest{Version: 6, Topics: []kmsg.ListOffsetsRequestTopic{
+		{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: lane, Timestamp: millis}}},
+	}}).Topics[0].Partitions[0]
+	wantCode(w, answer.ErrorCode, nil)
+	return answer
+}
+
+func TestOffsetForATimeComesWithItsRecordsTimeOrIsNull(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 2})
+	r.fill(0, tallylog.Event{Timestamp: time.UnixMilli(1234)})
+	w := r.dial("c")
+	if got := w.listOffset(0, 5); got.Offset != 0 || got.Timestamp != 1234 {
+		t.Errorf("before the record: %+v", got)
+	}
+	for lane, millis := range []int64{time.Now().Add(time.Hour).UnixMilli(), 5} {
+		if got := w.listOffset(int32(lane), millis); got.Offset != -1 || got.Timestamp != -1 {
+			t.Errorf("past the end of lane %d: %+v", lane, got)
+		}
+	}
+}
+
+func TestEndCoversWhatWasJustAppended(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 16})
+	w, p := r.dial("c"), r.dial("p")
+	for lane := range int32(16) {
+		wantOffset(t, p.produce(-1, lane, -1, "a"), 0)
+		if got := w.listOffset(lane, -1).Offset; got != 1 {
+			t.Errorf("lane %d ends at %d", lane, got)
+		}
+	}
+}
+
 func TestFetchOutsideTheLaneNeverAsksForAReset(t *testing.T) {
 	t.Parallel()
 	all := []string{"*"}
@@ -71,7 +107,7 @@ func TestFetchOutsideTheLaneNeverAsksForAReset(t *testing.T) {
 	})
 	for _, offset := range []int64{0, -1} {
 		_, code := r.dial("c").fetch(offset, 1, patience)
-		wantCode(t, code, kerr.PolicyViolation)
+		wantCode(t, code, kerr.TopicAuthorizationFailed)
 	}
 }
 

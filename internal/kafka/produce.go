@@ -64,6 +64,7 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 	}()
 	return func(context.Context) kmsg.Response {
 		c.spacing.end(<-took)
+		c.walk.end()
 		return r
 	}, nil
 }

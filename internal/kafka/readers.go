@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 )
 
@@ -15,14 +14,11 @@ const streamIdle = 5 * time.Second
 // fetches is what one connection keeps between fetches.
 type fetches struct {
 	clients *pool.Pool
-	wake    chan struct{}
+	wake    func()
 	began   map[*topic]time.Time // of the first fetch
 	readers map[*topic]*reader
 
-	// These are scratch space.
-	batches []byte
-	stamps  []tallylog.Header
-	grants  []*consumer.Grant
+	batches []byte // scratch space
 }
 
 // reader serves the lanes that no consumer's worker does.
@@ -37,8 +33,8 @@ type stream struct {
 	lastUsed time.Time
 }
 
-func newFetches(clients *pool.Pool) *fetches {
-	return &fetches{clients: clients, wake: make(chan struct{}, 1), began: map[*topic]time.Time{}, readers: map[*topic]*reader{}}
+func newFetches(clients *pool.Pool, wake func()) *fetches {
+	return &fetches{clients: clients, wake: wake, began: map[*topic]time.Time{}, readers: map[*topic]*reader{}}
 }
 
 // ranges waits only the first time, so that a client that reads to the end gets all
@@ -55,7 +51,7 @@ func (f *fetches) ranges(ctx context.Context, t *topic) ([]tallylog.LaneRange, e
 func (f *fetches) read(ctx context.Context, w wanted) ([]tallylog.Record, error) {
 	r := f.readers[w.topic]
 	if r == nil {
-		opened, err := f.clients.Next().OpenReader(ctx, w.topic.name, func() { consumer.Wake(f.wake) })
+		opened, err := f.clients.Next().OpenReader(ctx, w.topic.name, f.wake)
 		if err != nil {
 			return nil, err
 		}

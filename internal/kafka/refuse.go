@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/kafka/consumer"
 )
 
 // translation gives Kafka's errors for one family of requests. Trouble with the cluster
@@ -21,6 +22,10 @@ var (
 	ofAppends = translation{kerr.TopicAuthorizationFailed, kerr.UnknownTopicOrPartition, kerr.RequestTimedOut}
 )
 
+// unreadable is for an offset that will never be served. It is the one error of a fetch
+// that every client knows and shows: OFFSET_OUT_OF_RANGE would make it jump in silence.
+var unreadable = kerr.TopicAuthorizationFailed
+
 func (t translation) of(err error) *kerr.Error {
 	if exact, ok := errors.AsType[*kerr.Error](err); ok {
 		return exact
@@ -30,8 +35,8 @@ func (t translation) of(err error) *kerr.Error {
 		return t.denied
 	case errors.Is(err, tallylog.ErrNotFound):
 		return t.notFound
-	case errors.Is(err, tallylog.ErrTrimmed):
-		return kerr.PolicyViolation // OFFSET_OUT_OF_RANGE would make the client jump
+	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, consumer.ErrTooFar):
+		return unreadable
 	}
 	return t.trouble
 }

@@ -1,15 +1,18 @@
 package kafka_test
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/IBM/sarama"
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -87,4 +90,87 @@ func TestSaramaIsToldTrueOffsetsThroughKills(t *testing.T) {
 
 func TestSaramaWithDefaultsIsToldTrueOffsetsThroughKills(t *testing.T) {
 	throughKills(t, promise{}, withoutKeys(saramaSender(sarama.NewConfig())))
+}
+
+// saramaHandler gets each message before it is marked.
+type saramaHandler func(*sarama.ConsumerMessage)
+
+func (saramaHandler) Setup(sarama.ConsumerGroupSession) error   { return nil }
+func (saramaHandler) Cleanup(sarama.ConsumerGroupSession) error { return nil }
+
+func (h saramaHandler) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.ConsumerGroupClaim) error {
+	for m := range claim.Messages() {
+		h(m)
+		session.MarkMessage(m, "")
+	}
+	return nil
+}
+
+func (r *rig) saramaConsume(config *sarama.Config, handle saramaHandler) (leave, kill func()) {
+	alive, die := context.WithCancel(r.Context())
+	config.Net.Proxy.Enable, config.Net.Proxy.Dialer = true, mortal{alive}
+	consumer := must(sarama.NewConsumerGroup([]string{r.address}, group, config))(r)
+	consuming, stop := context.WithCancel(alive)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for consuming.Err() == nil {
+			if consumer.Consume(consuming, []string{topic}, handle) != nil {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		_ = consumer.Close() // it cannot leave the group if it was killed
+	})
+	r.Cleanup(running.Wait)
+	return func() {
+		stop()
+		running.Wait()
+	}, die
+}
+
+func TestSaramaWithOneClientIDKeepsEveryPromise(t *testing.T) {
+	skipIfShort(t)
+	churn(t, family{
+		produce: func(j *journal, payments <-chan payment) {
+			saramaSender(saramaIdempotent())(j.rig, payments, func(p payment, lane int32, offset int64, err error) {
+				if err != nil {
+					j.Error(err)
+				}
+				j.acknowledged(p, lane, offset)
+			})
+		},
+		consume: func(j *journal, name string) (leave, kill func()) {
+			const often = 200 * time.Millisecond
+			config := sarama.NewConfig()
+			config.Consumer.Group.Heartbeat.Interval, config.Consumer.Offsets.AutoCommit.Interval = often, often
+			config.Consumer.Group.Rebalance.Retry.Backoff, config.Consumer.Retry.Backoff = often, often
+			return j.saramaConsume(config, func(m *sarama.ConsumerMessage) {
+				d := delivery{payment: payment{string(m.Key), string(m.Value)}, Lane: uint32(m.Partition), Offset: uint64(m.Offset)}
+				for _, h := range m.Headers {
+					d.withHeader(string(h.Key), h.Value)
+				}
+				j.delivered(name, d)
+			})
+		},
+	})
+}
+
+// BenchmarkSaramaStart times a consumer with the defaults until it has an event of each of 512 lanes.
+func BenchmarkSaramaStart(b *testing.B) {
+	const lanes = 512
+	r := newRig(b, tallytest.Config{Lanes: lanes})
+	events := make([]tallylog.Event, lanes)
+	for lane := range events {
+		events[lane] = tallylog.Event{Topic: topic, Lane: &lane}
+	}
+	p := must(r.client.OpenProducer(b.Context(), ""))(b)
+	for b.Loop() {
+		must(p.Send(b.Context(), nil, events...))(b)
+		var missing sync.WaitGroup
+		missing.Add(lanes)
+		leave, _ := r.saramaConsume(sarama.NewConfig(), func(*sarama.ConsumerMessage) { missing.Done() })
+		missing.Wait()
+		b.StopTimer()
+		leave()
+		b.StartTimer()
+	}
 }

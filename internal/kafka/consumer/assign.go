@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog"
 )
@@ -36,14 +37,30 @@ func (c *Consumer) keepOnly(lanes []int32) {
 		if g := old[int(number)]; g != nil {
 			c.grants[int(number)] = g
 			delete(old, int(number))
-		} else if c.grants[int(number)] == nil && !c.left {
+		} else if c.grants[int(number)] == nil && !c.left.Load() {
 			c.grant(int(number), nil)
 		}
 	}
+	if len(old) > 0 {
+		c.letGo.Add(1)
+	}
+	disputed := false
 	for _, g := range old {
 		c.registry.removeGrant(g)
+		disputed = disputed || g.disputed.Load()
+	}
+	if disputed {
+		c.hush()
 	}
 	c.releaseUnclaimed()
+}
+
+// hush keeps new lanes from the client for a moment, if there are links that could be taken for its own.
+func (c *Consumer) hush() {
+	if c.registry.nudgeLinks(c.Caller) {
+		c.hushed = time.Now().Add(hushTime)
+		time.AfterFunc(hushTime, c.bell.ring)
+	}
 }
 
 func (c *Consumer) grant(number int, l *tallylog.HeldLane) {
@@ -55,10 +72,10 @@ func (c *Consumer) grant(number int, l *tallylog.HeldLane) {
 // epoch is left out until the client has let go of the old one, so that it starts again
 // from the committed offset.
 func (c *Consumer) target() map[int]*tallylog.HeldLane {
-	lanes := maps.Clone(c.holder.Lanes())
+	lanes, hushed := maps.Clone(c.holder.Lanes()), time.Now().Before(c.hushed)
 	maps.DeleteFunc(lanes, func(number int, l *tallylog.HeldLane) bool {
 		g := c.grants[number]
-		return c.left || l.Wanted() || g != nil && g.lane != l
+		return c.left.Load() || l.Wanted() || g == nil && hushed || g != nil && g.lane != l
 	})
 	return lanes
 }
@@ -86,7 +103,7 @@ func (c *Consumer) AwaitFirstLanes(ctx context.Context) {
 	_ = c.bell.await(ctx, func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return c.assigned != nil || len(c.holder.Lanes()) > 0
+		return !time.Now().Before(c.hushed) && (c.assigned != nil || len(c.holder.Lanes()) > 0)
 	})
 }
 

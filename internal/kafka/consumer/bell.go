@@ -34,16 +34,16 @@ func (b *bell) ring() {
 }
 
 func (b *bell) wakeAll() {
-	for _, wake := range b.waiting {
-		Wake(wake)
+	for _, waiter := range b.waiting {
+		wake(waiter)
 	}
 	b.waiting = b.waiting[:0]
 }
 
-// Wake sends on a channel with room for one, unless it is full.
-func Wake(wake chan<- struct{}) {
+// wake sends on a channel with room for one, unless it is full.
+func wake(waiter chan<- struct{}) {
 	select {
-	case wake <- struct{}{}:
+	case waiter <- struct{}{}:
 	default:
 	}
 }

@@ -3,6 +3,7 @@ package consumer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -21,17 +22,22 @@ type Consumer struct {
 	registry *Registry
 	bell     bell
 
+	// Links read these. All but trial are set under mu.
+	left  atomic.Bool
+	link  atomic.Pointer[Link] // that it was last heard on
+	letGo atomic.Int32         // how often it has let go of lanes
+	trial atomic.Int32         // how often the wrong link was ruled out
+
 	mu     sync.Mutex
 	holder *tallylog.Holder // set before any caller has the consumer
-	left   bool
 	// grants has every lane that the client may think is its own.
 	grants map[int]*Grant
 	// assigned is the last assignment that it was sent, and owned the last that it reported.
 	assigned, owned []int32
 	generation      int32
+	hushed          time.Time // until then it is given no new lane
 
 	expiry   *time.Timer
-	link     context.Context // of the connection that it was last heard on
 	unwatch  func() bool
 	lastBeat time.Time
 	beat     time.Duration
@@ -45,32 +51,33 @@ func (c *Consumer) start(holder *tallylog.Holder) {
 	c.releaseUnclaimed()
 }
 
-// Heard notes a sign of life, on a connection that closes when link ends. A killed
-// client's lanes then move after one missed heartbeat, and not the whole timeout.
-func (c *Consumer) Heard(link context.Context) {
+// Heard notes a sign of life. If the link closes, a killed client's lanes
+// move after one missed heartbeat, and not the whole timeout.
+func (c *Consumer) Heard(link *Link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.left {
+	if c.left.Load() {
 		return
 	}
 	c.expiry.Reset(c.Timeout)
-	if link == c.link && link.Err() == nil {
+	link.member = c
+	if c.link.Swap(link) == link && link.isOpen() {
 		return
 	}
 	if c.unwatch != nil {
 		c.unwatch()
 	}
-	c.link, c.unwatch = link, context.AfterFunc(link, func() {
+	c.unwatch = context.AfterFunc(link.open, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.link == link && !c.left {
+		if c.link.Load() == link && !c.left.Load() {
 			c.expiry.Reset(min(c.Timeout, c.beat+redialGrace))
 		}
 	})
 }
 
 // Beat is Heard for a heartbeat.
-func (c *Consumer) Beat(link context.Context) {
+func (c *Consumer) Beat(link *Link) {
 	c.Heard(link)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -85,10 +92,10 @@ func (c *Consumer) Beat(link context.Context) {
 func (c *Consumer) Leave() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.left {
+	if c.left.Load() {
 		return
 	}
-	c.left = true
+	c.left.Store(true)
 	c.expiry.Stop()
 	if c.unwatch != nil {
 		c.unwatch()

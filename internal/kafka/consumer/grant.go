@@ -3,6 +3,7 @@ package consumer
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -11,6 +12,15 @@ import (
 	"github.com/tallyway/tallylog/internal/kafka/records"
 )
 
+const (
+	// maxPassed bounds the events of a lane that a seek may pass, since each goes into the ledger.
+	maxPassed    = 16384
+	passedReason = "a Kafka consumer sought past it; it may have handled it before"
+)
+
+// ErrTooFar is for a seek past more events than can be listed.
+var ErrTooFar = fmt.Errorf("a consumer may seek past at most %d uncommitted events of a lane", maxPassed)
+
 // Grant is a lane that a client has been told is its own.
 type Grant struct {
 	// Stamp is the header that gives the lane's epoch.
@@ -18,64 +28,128 @@ type Grant struct {
 
 	consumer *Consumer
 	place    place
-	lane     *tallylog.HeldLane // nil if the grant is void
-	served   atomic.Uint64      // every event from the epoch's start up to here has been
+	lane     *tallylog.HeldLane   // nil if the grant is void
+	holder   atomic.Pointer[Link] // the one link that is served under it; set under mu
+	bypassed atomic.Bool          // while it had no holder, a link was served as an outsider
+	disputed atomic.Bool
+	ended    atomic.Bool
+
+	mu     sync.Mutex
+	served served
+	// own is where the events begin that only the present holder was served, once it has asked.
+	own *uint64
 }
 
 func newGrant(c *Consumer, number int, l *tallylog.HeldLane) *Grant {
 	g := &Grant{consumer: c, place: place{c.Caller, c.Topic, number}, lane: l}
 	if l != nil {
-		g.Stamp = records.Stamp(c.Group, l.Epoch)
-		g.served.Store(l.Committed())
+		g.Stamp, g.served.end = records.Stamp(c.Group, l.Epoch), l.Committed()
 	}
 	return g
 }
 
-// Notify sends on wake, without blocking, when the grant may next have changed or have more events.
-func (g *Grant) Notify(wake chan<- struct{}) { g.consumer.bell.notify(wake) }
+// live reports whether the client may be given the lane's events now.
+func (g *Grant) live() bool { return g.lane != nil && !g.disputed.Load() && g.lane.Leased() }
 
-// Live reports whether the client may be given the lane's events now.
-func (g *Grant) Live() bool { return g.lane != nil && g.lane.Leased() }
+// bind makes a link the holder, unless another is.
+func (g *Grant) bind(l *Link) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.holder.Load().isOpen() {
+		return false
+	}
+	g.own = nil
+	g.holder.Store(l)
+	return true
+}
 
-// Reaches reports whether serving from an offset would skip nothing.
-func (g *Grant) Reaches(offset uint64) bool { return offset <= g.served.Load() }
+// dispute ends an epoch whose holder may not be the consumer's. The client is then told
+// to let go of the lane, and any link that still asks for it is ruled out.
+func (g *Grant) dispute() {
+	if g.lane != nil && !g.disputed.Swap(true) {
+		g.lane.Release()
+	}
+}
 
-// Peek returns the events at hand in a live grant. It is not ok if the lane's stream has passed the offset.
+// Seek notes that the holder wants the events from an offset on. It is not ok, for now,
+// if the lane is not known to have got that far.
+func (g *Grant) Seek(offset, laneEnd uint64) (ok bool, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if offset > g.served.end {
+		if offset > laneEnd {
+			return false, nil
+		}
+		if g.served.forget(g.lane.Committed()); g.served.passed(offset) > maxPassed {
+			return false, fmt.Errorf("lane %d has been served up to %d, not %d: %w", g.place.lane, g.served.end, offset, ErrTooFar)
+		}
+		g.served.add(offset, offset)
+	}
+	if g.own == nil {
+		g.own = new(g.served.end)
+	}
+	return true, nil
+}
+
+// Peek returns the events at hand. It is not ok if the lane's stream has passed the offset.
 func (g *Grant) Peek(offset uint64) (events []tallylog.Record, ok bool) {
 	events, err := g.lane.Peek(offset)
 	return events, err == nil || g.lane.Lost()
 }
 
-// Serve notes that the client is being sent the events from an offset that the grant reaches, up to end.
-func (g *Grant) Serve(end uint64) {
-	for old := g.served.Load(); end > old && !g.served.CompareAndSwap(old, end); {
-		old = g.served.Load()
-	}
+// Serve notes that the holder is being sent the events [from, to).
+func (g *Grant) Serve(from, to uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.served.add(from, to)
 }
 
 // errLost makes a client join again without taking any other lane for lost.
 var errLost = fmt.Errorf("the lane is not this consumer's: %w", kerr.RebalanceInProgress)
 
-// Commit starts to commit a lane's offset. The function that it returns waits until
-// the group has accepted that offset or a higher one.
+// admit checks an offset that the consumer would commit, and returns the gaps in what it was served.
+func (g *Grant) admit(offset int64) ([]tallylog.Gap, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	holder := g.holder.Load()
+	switch to := uint64(offset); {
+	case to <= g.served.end:
+		if g.own != nil && to > *g.own {
+			holder.proved.Store(g.consumer)
+		}
+		g.served.forget(g.lane.Committed())
+		return g.served.gaps, nil
+	case g.bypassed.Load() && !holder.isOpen():
+		// The link that was ruled out must have been the consumer's after all.
+		g.consumer.trial.Add(1)
+		g.dispute()
+		return nil, errLost
+	}
+	return nil, fmt.Errorf("offset %d would skip events: lane %d has been served up to %d: %w", offset, g.place.lane, g.served.end, kerr.PolicyViolation)
+}
+
+// Commit starts to commit a lane's offset, and to reject the events below it that the
+// client sought past. The function that it returns waits until the group has accepted
+// that offset or a higher one.
 func (c *Consumer) Commit(number int, offset int64) (wait func(context.Context) error, err error) {
 	c.mu.Lock()
 	g := c.grants[number]
 	c.mu.Unlock()
-	to := uint64(offset)
-	switch {
-	case g == nil || g.lane == nil:
+	if g == nil || g.lane == nil || g.disputed.Load() {
 		return nil, errLost
-	case !g.Reaches(to):
-		return nil, fmt.Errorf("offset %d would skip events: lane %d has been served up to %d: %w", offset, number, g.served.Load(), kerr.PolicyViolation)
 	}
+	gaps, err := g.admit(offset)
+	if err != nil {
+		return nil, err
+	}
+	to := uint64(offset)
 	over := func() bool {
 		if g.lane.Committed() >= to || g.lane.Lost() {
 			return true
 		}
 		// If the client was served from elsewhere, the worker's own stream has to catch up.
 		_, _ = g.lane.Peek(to)
-		g.lane.Commit(to)
+		g.lane.CommitPast(to, gaps, passedReason)
 		return false
 	}
 	over()

@@ -1,8 +1,9 @@
 // Package consumer makes each Kafka consumer one Tallylog worker. To its client, a
 // consumer is alone in its group; the cluster decides its lanes.
 //
-// A lane is released only once the client has shown that it let go, and a commit never
-// passes what was served under the lane's epoch. Everything is safe for concurrent use.
+// A lane is handed over only once the client has shown that it let go. Each event that a
+// commit passes was served under the lane's epoch, or is listed as rejected. All but a
+// Link is safe for concurrent use.
 package consumer
 
 import (
@@ -26,19 +27,6 @@ const (
 	leaveTimeout = 5 * time.Second
 )
 
-// Caller is all that a fetch says about who sent it.
-type Caller struct {
-	// Origin is the remote host and, with TLS, its certificate.
-	Origin   string
-	ClientID string
-}
-
-type place struct {
-	caller Caller
-	topic  string
-	lane   int
-}
-
 type consumerKey struct{ group, id string }
 
 // Registry holds a gateway's consumers.
@@ -50,11 +38,12 @@ type Registry struct {
 	consumers map[consumerKey]*Consumer
 	joining   int
 	grants    map[place][]*Grant // the slices are immutable
+	callers   map[Caller]*alike
 }
 
 // NewRegistry returns an empty registry.
 func NewRegistry(clients *pool.Pool) *Registry {
-	return &Registry{clients: clients, consumers: map[consumerKey]*Consumer{}, grants: map[place][]*Grant{}}
+	return &Registry{clients: clients, consumers: map[consumerKey]*Consumer{}, grants: map[place][]*Grant{}, callers: map[Caller]*alike{}}
 }
 
 // Spec describes a consumer.
@@ -88,6 +77,7 @@ func (r *Registry) Join(ctx context.Context, spec Spec) (*Consumer, error) {
 	replaced := r.consumers[key]
 	if err == nil {
 		r.consumers[key] = c
+		r.change(c.Caller, func(a *alike) { a.consumers = append(slices.Clip(a.consumers), c) })
 	}
 	r.mu.Unlock()
 	if err != nil {
@@ -96,6 +86,9 @@ func (r *Registry) Join(ctx context.Context, spec Spec) (*Consumer, error) {
 	if replaced != nil {
 		replaced.Leave()
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hush()
 	return c, nil
 }
 
@@ -124,29 +117,6 @@ func (r *Registry) Find(group, id string) (*Consumer, error) {
 	return c, nil
 }
 
-// Grants returns the grants of a lane to the consumers that a fetch may be from. There
-// are several only if consumers share a client id.
-func (r *Registry) Grants(caller Caller, topic string, lane int) []*Grant {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.grants[place{caller, topic, lane}]
-}
-
-func (r *Registry) addGrant(g *Grant) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.grants[g.place] = append(slices.Clip(r.grants[g.place]), g)
-}
-
-func (r *Registry) removeGrant(g *Grant) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.grants[g.place] = slices.DeleteFunc(slices.Clone(r.grants[g.place]), func(other *Grant) bool { return other == g })
-	if len(r.grants[g.place]) == 0 {
-		delete(r.grants, g.place)
-	}
-}
-
 // remove forgets a consumer, and hands its lanes over in the background.
 func (r *Registry) remove(c *Consumer) {
 	r.leaving.Go(func() {
@@ -156,6 +126,7 @@ func (r *Registry) remove(c *Consumer) {
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.change(c.Caller, func(a *alike) { a.consumers = without(a.consumers, c) })
 	if key := (consumerKey{c.Group, c.ID}); r.consumers[key] == c {
 		delete(r.consumers, key)
 	}

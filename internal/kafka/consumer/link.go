@@ -1,0 +1,136 @@
+package consumer
+
+import (
+	"context"
+	"maps"
+	"sync/atomic"
+	"time"
+)
+
+// Link is one connection. A fetch names no consumer, and most clients send it on another
+// connection than their heartbeats, so whose a link is must be told from what it asks for.
+// Its methods are for the one goroutine that answers its requests.
+type Link struct {
+	// Wake gets a value when a waiting fetch should look again.
+	Wake chan struct{}
+
+	registry *Registry
+	open     context.Context // ends with the connection
+	// Other links use these.
+	asked  atomic.Pointer[time.Time] // when its last fetch began
+	nudged atomic.Bool
+	proved atomic.Pointer[Consumer] // has committed events that only this link was served
+
+	caller   *Caller   // of its last fetch
+	member   *Consumer // whose group requests it has carried
+	reader   *Consumer // whose grants it holds
+	records  map[*Consumer]record
+	contests map[*Grant]time.Time // since when it has wanted what another link holds
+}
+
+// record is the evidence that a link is not some consumer's.
+type record struct {
+	trial   int32     // the consumer's; evidence from an earlier one is void
+	letGo   int32     // the consumer's, when it last strayed
+	strayed time.Time // when the last fetch began that named a lane which the consumer lacks
+	foreign bool
+}
+
+// NewLink returns the link of a connection that closes when open ends. The caller must Close it.
+func (r *Registry) NewLink(open context.Context) *Link {
+	l := &Link{Wake: make(chan struct{}, 1), registry: r, open: open, records: map[*Consumer]record{}, contests: map[*Grant]time.Time{}}
+	l.asked.Store(new(time.Time))
+	return l
+}
+
+// Close forgets the link.
+func (l *Link) Close() { l.registry.moveLink(l, nil) }
+
+func (l *Link) isOpen() bool { return l != nil && l.open.Err() == nil }
+
+// nudge has a waiting fetch answered at once, so that its client shows what it wants now.
+func (l *Link) nudge() {
+	l.nudged.Store(true)
+	l.Signal()
+}
+
+// Signal sends on Wake, unless that is full. Any goroutine may call it.
+func (l *Link) Signal() { wake(l.Wake) }
+
+// Nudged reports whether the present fetch should be answered now, even if it is empty.
+func (l *Link) Nudged() bool { return l.nudged.Load() }
+
+// BeginFetch takes note of a fetch, and of the lanes that it names in each topic.
+func (l *Link) BeginFetch(caller Caller, lanes map[string][]int) {
+	if l.caller == nil || *l.caller != caller {
+		l.registry.moveLink(l, &caller)
+	}
+	l.nudged.Store(false)
+	l.asked.Store(new(time.Now()))
+	maps.DeleteFunc(l.records, func(c *Consumer, _ record) bool { return c.left.Load() })
+	maps.DeleteFunc(l.contests, func(g *Grant, _ time.Time) bool { return g.ended.Load() })
+	for _, c := range l.registry.consumersOf(caller) {
+		if c != l.member && !l.recordOf(c).foreign && !l.registry.hasAll(c, lanes[c.Topic]) {
+			l.stray(c)
+		}
+	}
+}
+
+// stray notes a fetch of a lane that a consumer lacks. Its own client may send one such
+// just as it lets go of the lane, but not a second.
+func (l *Link) stray(c *Consumer) {
+	r, letGo := l.recordOf(c), c.letGo.Load()
+	if !r.strayed.IsZero() && r.letGo == letGo {
+		l.ruleOut(c)
+		return
+	}
+	r.strayed, r.letGo = *l.asked.Load(), letGo
+	l.records[c] = r
+	if l.member == nil {
+		l.nudged.Store(true)
+	}
+}
+
+func (l *Link) ruleOut(c *Consumer) {
+	l.records[c] = record{trial: c.trial.Load(), foreign: true}
+	if l.reader == c {
+		l.reader = nil
+	}
+}
+
+func (l *Link) recordOf(c *Consumer) record {
+	if r := l.records[c]; r.trial == c.trial.Load() {
+		return r
+	}
+	return record{trial: c.trial.Load()}
+}
+
+// mayBe reports whether the link could be a consumer's.
+func (l *Link) mayBe(c *Consumer) bool {
+	switch {
+	case l.member == c:
+		return true
+	case l.member != nil && (!l.member.left.Load() || c.trial.Load() == 0), l.recordOf(c).foreign:
+		return false
+	}
+	return l.reader == nil || l.reader == c || l.reader.left.Load()
+}
+
+// Committed returns the group's offsets for some lanes, if the consumer that uses this link owns them all.
+func (l *Link) Committed(group, topic string, lanes []int32) (offsets map[int32]uint64, ok bool) {
+	c := l.member
+	if c == nil || c.Group != group || c.Topic != topic {
+		return nil, false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	offsets = map[int32]uint64{}
+	for _, lane := range lanes {
+		g := c.grants[int(lane)]
+		if g == nil || !g.live() {
+			return nil, false
+		}
+		offsets[lane] = g.lane.Committed()
+	}
+	return offsets, true
+}

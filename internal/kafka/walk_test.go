@@ -1,0 +1,34 @@
+package kafka
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyAWalkSharesAnAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w walk
+		fresh := func(lane int32, pause time.Duration) bool {
+			time.Sleep(pause)
+			w.resume()
+			defer func() { w.answered = time.Now() }()
+			return w.oldest(question{lane: lane}).Equal(time.Now())
+		}
+		asked := 0
+		for lane := range int32(512) {
+			if fresh(lane, 100*time.Microsecond) {
+				asked++
+			}
+		}
+		if asked > walkAfter || !w.underWay() {
+			t.Errorf("the cluster was asked %d times", asked)
+		}
+		if !fresh(512, 2*walkPause) {
+			t.Error("an answer was used again after a pause")
+		}
+		if !fresh(0, time.Microsecond) || w.underWay() {
+			t.Error("a repeated question got its old answer")
+		}
+	})
+}
