@@ -102,10 +102,7 @@ func (l *loaded) leaked(id int) []batch.Ref {
 	if err := errors.Join(readErr, err); err != nil {
 		l.t.Fatal(err)
 	}
-	return slices.DeleteFunc(st.Bundles.Loose(), func(ref batch.Ref) bool {
-		stream, open := ordering.Streams().Get(ref.Stream)
-		return open && ref.Number >= stream.Next
-	})
+	return slices.DeleteFunc(st.Bundles.Loose(), func(ref batch.Ref) bool { return !ordering.Streams().Passed(ref) })
 }
 
 func keepAll() *wire.Settings {

@@ -33,10 +33,7 @@ func startSkipped(cfg *Config) *skipped {
 
 // add takes the streams of a checkpoint that is on disk.
 func (s *skipped) add(streams control.Streams) {
-	passed := slices.DeleteFunc(s.store.Bundles.Loose(), func(ref batch.Ref) bool {
-		stream, open := streams.Get(ref.Stream)
-		return s.known[ref] || !streams.Closed(ref.Stream) && (!open || ref.Number >= stream.Next)
-	})
+	passed := slices.DeleteFunc(s.store.Bundles.Loose(), func(ref batch.Ref) bool { return s.known[ref] || !streams.Passed(ref) })
 	for _, ref := range passed {
 		s.known[ref] = true
 	}

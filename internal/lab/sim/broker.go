@@ -30,6 +30,9 @@ type brokerNode struct {
 	backups   []simhost.Snapshot
 
 	dieAfterVote, syncMayFail bool
+
+	jumps   jumpFaults
+	custody custody
 }
 
 func (r *run) addBrokers() {
@@ -90,6 +93,7 @@ func (b *brokerNode) start(p *simhost.Process, trust *identity.Trust) {
 		})
 	}
 	b.exposeToTheft(&config)
+	b.exposeToJumps(&config)
 	var err error
 	if b.broker, err = broker.Start(config); err != nil {
 		b.stopped(p, err)

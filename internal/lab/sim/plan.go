@@ -42,6 +42,7 @@ type plan struct {
 	storm      time.Duration
 	faultGap   time.Duration
 	longest    time.Duration // of one fault
+	jumps      bool          // the faults are aimed at checkpoint jumps and refills
 
 	latency, scheduling, work simhost.Delay
 	syncTime                  time.Duration
@@ -84,6 +85,9 @@ func drawPlan(r *rand.Rand) plan {
 		rowGap:          between(r, 100*time.Millisecond, 600*time.Millisecond),
 		rowsAtOnce:      6,
 		sizeBits:        12,
+	}
+	if p.aimAtJumps(r); p.jumps {
+		return p
 	}
 	// A few seeds cost much more, to reach the limits that the rest cannot.
 	switch r.IntN(120) {

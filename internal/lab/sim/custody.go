@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// These are checked on sound brokers, in the seeds that are about jumps.
+const (
+	// EnoughCopies: no more than f brokers go past a chapter without ever having had it.
+	EnoughCopies check.Promise = "enough-copies"
+	// KnowsItsGaps: a broker whose disk is undamaged loses nothing that it says it has.
+	KnowsItsGaps check.Promise = "knows-its-gaps"
+	// FreesSpace: bundles that a checkpoint passed over go once retention has passed that.
+	FreesSpace check.Promise = "frees-space"
+)
+
+const (
+	// A gap may be filled again within moments, so a broker is asked often. Its disk is slow to read.
+	statusEvery = 40 * time.Millisecond
+	sightEvery  = 500 * time.Millisecond
+)
+
+// custody is what a broker has ever written of history.
+type custody struct {
+	chapters   []uint64 // heights
+	checkpoint uint64
+}
+
+// watchedDisk follows a broker by the files that get their names.
+type watchedDisk struct {
+	disk.FS
+	broker *brokerNode
+}
+
+func (d watchedDisk) Rename(from, to string) error {
+	if err := d.FS.Rename(from, to); err != nil {
+		return err
+	}
+	b, c := d.broker, &d.broker.custody
+	var after, height uint64
+	named := func(format string, numbers ...any) bool {
+		_, err := fmt.Sscanf(to+"\n", format+"\n", numbers...)
+		return err == nil
+	}
+	switch {
+	case named("chapter-%d-%d", &after, &height):
+		c.chapters = append(c.chapters, height)
+	case named("checkpoint-%d", &height) && height > c.checkpoint:
+		c.checkpoint = height
+		b.run.countCopies()
+	case named("places-%d-%d", &after, &height) && height <= c.checkpoint:
+		b.onceWhole(func() { b.reach(refillEnded) })
+	case strings.HasPrefix(from, "bundles-") && !strings.HasSuffix(from, disk.TempSuffix) && b.run.plan.retention == ampleRetention:
+		b.onceWhole(b.checkWhole) // a segment was freed
+	}
+	return nil
+}
+
+// onceWhole runs f after the disk call in hand, if the broker then says that it lacks nothing.
+func (b *brokerNode) onceWhole(f func()) {
+	b.run.After(0, func() {
+		if b.alive() && b.broker.Status().MissingBlocks == 0 {
+			f()
+		}
+	})
+}
+
+// countCopies takes it that every faulty broker has every chapter, which is the most that
+// the others may assume. A broker that has yet to pass a chapter can still make it.
+func (r *run) countCopies() {
+	if r.plan.retention != ampleRetention {
+		return
+	}
+	brokers := r.soundBrokers()
+	for _, holder := range brokers {
+		for _, height := range holder.custody.chapters {
+			without := 0
+			for _, b := range brokers {
+				if b.custody.checkpoint >= height && !slices.Contains(b.custody.chapters, height) {
+					without++
+				}
+			}
+			if without > r.keys.Cluster.Faulty() {
+				r.violate(EnoughCopies, "%d sound brokers have gone past the chapter at height %d without a copy", without, height)
+				return
+			}
+		}
+	}
+}
+
+// sighting is a broker's disk at one of its checkpoints.
+type sighting struct {
+	height, floor uint64
+	passed        []batch.Ref // loose, and behind the checkpoint
+}
+
+// watchCustody checks a broker for as long as a process of its runs.
+func (b *brokerNode) watchCustody(p *simhost.Process) {
+	every, look := statusEvery, b.gapWatcher()
+	if b.run.plan.retention != ampleRetention {
+		every, look = sightEvery, b.spaceWatcher()
+	}
+	var again func()
+	again = func() {
+		if p.Alive() && !b.jumps.damaged {
+			look(b.broker.Status())
+			b.run.After(every, again)
+		}
+	}
+	b.run.After(0, again)
+}
+
+// gapWatcher knows that only a new checkpoint can leave a gap.
+func (b *brokerNode) gapWatcher() func(*wire.BrokerStatus) {
+	var last *wire.BrokerStatus
+	return func(s *wire.BrokerStatus) {
+		switch {
+		case last == nil:
+		case s.Checkpoint == last.Checkpoint && s.MissingBlocks > last.MissingBlocks:
+			b.run.violate(KnowsItsGaps, "%s lacked %d blocks, and now lacks %d", b.Address, last.MissingBlocks, s.MissingBlocks)
+		case s.MissingBlocks == 0 && last.MissingBlocks > 0:
+			b.checkWhole()
+		}
+		last = s
+	}
+}
+
+func (b *brokerNode) spaceWatcher() func(*wire.BrokerStatus) {
+	var seen []sighting
+	var checkpoint uint64
+	return func(s *wire.BrokerStatus) {
+		if s.Checkpoint > checkpoint {
+			seen, checkpoint = append(seen, b.sight()), s.Checkpoint
+			b.checkFreed(seen)
+		}
+	}
+}
+
+// checkWhole reads all history from a copy of the disk.
+func (b *brokerNode) checkWhole() {
+	if b.jumps.damaged {
+		return
+	}
+	s, err := b.openCopy(b.Disk.Snapshot())
+	for passes := 0; passes < 2 && err == nil; passes++ { // the first may start in the middle
+		_, err = s.Scrub(math.MaxInt64)
+	}
+	if err != nil || s.Usage().MissingBlocks > 0 {
+		b.run.violate(KnowsItsGaps, "%s says that it lacks nothing, and not all of its history can be read (error: %v)", b.Address, err)
+	}
+}
+
+func (b *brokerNode) sight() sighting {
+	s, err := b.openCopy(b.Disk.Snapshot())
+	if err != nil {
+		b.run.violate(StaysUp, "%s could not start again: %v", b.Address, err)
+		return sighting{}
+	}
+	return sighting{s.Latest().Height, s.History.Floor(), b.passedOver(s)}
+}
+
+func (b *brokerNode) passedOver(s *store.Store) []batch.Ref {
+	_, encoded, readErr := s.LatestCheckpoint()
+	ordering, err := state.ControlOf(b.run.keys.Cluster, encoded)
+	if err := errors.Join(readErr, err); err != nil {
+		b.run.violate(StaysUp, "%s could not start again: %v", b.Address, err)
+		return nil
+	}
+	return slices.DeleteFunc(s.Bundles.Loose(), func(ref batch.Ref) bool { return !ordering.Streams().Passed(ref) })
+}
+
+// checkFreed gives the broker two more checkpoints after the one whose floor lets bundles go,
+// since the disk says which are loose only as of a checkpoint.
+func (b *brokerNode) checkFreed(seen []sighting) {
+	if len(seen) < 4 {
+		return
+	}
+	now, floor := seen[len(seen)-1], seen[len(seen)-3].floor
+	for _, old := range seen {
+		if i := slices.IndexFunc(old.passed, func(ref batch.Ref) bool { return slices.Contains(now.passed, ref) }); i >= 0 && old.height <= floor {
+			b.run.violate(FreesSpace, "%s still keeps bundle %d of stream %d, from below height %d, and its floor is %d",
+				b.Address, old.passed[i].Number, old.passed[i].Stream, old.height, now.floor)
+			return
+		}
+	}
+}
