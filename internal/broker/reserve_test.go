@@ -88,14 +88,15 @@ func TestTheReserveForVotesHoldsTheLargestBlocks(t *testing.T) {
 	}
 }
 
-// lateCheckpoints is a disk that takes no checkpoint for as long as a test says.
-type lateCheckpoints struct {
+// refusing is a disk that has no room for one kind of file, for as long as a test says.
+type refusing struct {
 	disk.FS
-	late *bool
+	prefix string
+	full   *bool
 }
 
-func (d lateCheckpoints) Rename(from, to string) error {
-	if *d.late && strings.HasPrefix(to, "checkpoint-") {
+func (d refusing) Rename(from, to string) error {
+	if *d.full && strings.HasPrefix(to, d.prefix) {
 		return syscall.ENOSPC
 	}
 	return d.FS.Rename(from, to)
@@ -108,7 +109,7 @@ func TestAClusterGoesOnAfterVotesHaveTakenAllTheirRoom(t *testing.T) {
 	for id, n := range l.Nodes {
 		n.Kill()
 		n.Machine.Disk.SetCapacity(64 << 20)
-		l.Restart(wire.MemberID(id), func(cfg *broker.Config) { cfg.Disk = lateCheckpoints{cfg.Disk, &late} })
+		l.Restart(wire.MemberID(id), func(cfg *broker.Config) { cfg.Disk = refusing{cfg.Disk, "checkpoint-", &late} })
 	}
 	l.Await("all vote", 5*time.Second, l.AllVoting)
 	l.leave(16 << 20)
@@ -131,5 +132,24 @@ func TestLargeOldBlocksDoNotTakeTheRoomOfPayloads(t *testing.T) {
 	l.flood(48 << 20)
 	if taken := before - l.status(0).DiskRoom; taken > 24<<20 {
 		t.Errorf("48 MiB of blocks under stable checkpoints take %d MiB", taken>>20)
+	}
+}
+
+// Only a later floor can make room, and the broker cannot execute up to one.
+func TestABrokerWithNoRoomForAChapterJumpsAndFreesWhatHasExpired(t *testing.T) {
+	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 2 << 20, CheckpointBytes: 20_000})
+	full := false
+	l.Nodes[3].Kill()
+	l.Nodes[3].Machine.Disk.SetCapacity(64 << 20)
+	l.Restart(3, func(cfg *broker.Config) { cfg.Disk = refusing{cfg.Disk, "chapter-", &full} })
+	l.Await("all vote", 5*time.Second, l.AllVoting)
+	l.Nodes[3].Machine.Latency = 20 * time.Millisecond // so its checkpoints are never its peers' latest
+	full = true
+	for range 1000 {
+		l.appendMany(1, 50_000)
+		l.RunFor(20 * time.Millisecond)
+	}
+	if s := l.status(3); s.DiskLow || s.StoredBytes > 30<<20 {
+		t.Errorf("of 50 MB, it holds %d MiB, at checkpoint %d of %d", s.StoredBytes>>20, s.Checkpoint, l.status(0).Checkpoint)
 	}
 }

@@ -20,15 +20,17 @@ const (
 type job struct {
 	after uint64       // the height of the last block that must be synced first
 	write func() error // blocks
-	done  func()
+	// jumped is set for a peer's checkpoint, and runs once that is written.
+	jumped func()
 }
 
 // checkpoints writes checkpoints one at a time, and frees what a stable one covers.
 type checkpoints struct {
 	cfg       *Config
 	hashes    *comparison
-	unwritten []job
+	unwritten []*job
 	written   func()
+	writing   bool // the first of them, now
 	stalled   bool // for want of space
 }
 
@@ -51,39 +53,55 @@ func (cs *checkpoints) backedUp() bool { return len(cs.unwritten) >= maxUnwritte
 // take queues a checkpoint of the block just executed.
 func (cs *checkpoints) take() {
 	snapshot, chapter := cs.cfg.Machine.Snapshot(), cs.cfg.Store.History.Cut()
-	cs.add(job{chapter.Height, func() error {
+	cs.add(&job{after: chapter.Height, write: func() error {
 		_, err := cs.cfg.Store.WriteCheckpoint(chapter, snapshot.Encode())
 		return err
-	}, func() {}})
+	}})
 }
 
-// install waits for no block, so that a jump can free a vote log that is full.
+// install waits for no block, and takes the place of the checkpoints that are waiting. Those
+// may be waiting for room that only the jump can make.
 func (cs *checkpoints) install(snapshot *store.Snapshot, done func()) {
-	cs.add(job{0, func() error { return cs.cfg.Store.Install(snapshot) }, done})
+	if cs.writing {
+		cs.unwritten = slices.Clone(cs.unwritten[:1])
+	} else {
+		cs.unwritten = nil
+	}
+	cs.add(&job{write: func() error { return cs.cfg.Store.Install(snapshot) }, jumped: done})
 }
 
-func (cs *checkpoints) add(j job) {
+func (cs *checkpoints) add(j *job) {
 	if cs.unwritten = append(cs.unwritten, j); len(cs.unwritten) == 1 {
-		cs.write()
+		cs.write(j)
 	}
 }
 
-func (cs *checkpoints) write() {
-	l, j := cs.cfg.Loop, cs.unwritten[0]
+// write does a job once what it rests on is synced, unless a jump has replaced it by then.
+func (cs *checkpoints) write(j *job) {
+	l := cs.cfg.Loop
 	var err error
 	cs.cfg.Flush(j.after, func() {
-		l.Post(func() { l.Go(func() { err = j.write() }, func() { cs.finish(j, err) }) })
+		l.Post(func() {
+			if slices.Contains(cs.unwritten, j) {
+				cs.writing = true
+				l.Go(func() { err = j.write() }, func() { cs.finish(j, err) })
+			}
+		})
 	})
 }
 
-func (cs *checkpoints) finish(j job, err error) {
+func (cs *checkpoints) finish(j *job, err error) {
 	full := errors.Is(err, store.ErrFull)
 	if full && !cs.stalled {
 		cs.cfg.Log.Error("the disk has no room for a checkpoint; free some space")
 	}
-	cs.stalled = full
-	if full {
-		cs.cfg.Loop.After(10*store.TendPeriod, cs.write)
+	cs.writing, cs.stalled = false, full
+	if last := cs.unwritten[len(cs.unwritten)-1]; full && last != j && last.jumped != nil {
+		cs.unwritten = []*job{last}
+		cs.write(last)
+		return
+	} else if full {
+		cs.cfg.Loop.After(10*store.TendPeriod, func() { cs.write(j) })
 		return
 	}
 	if err != nil {
@@ -95,15 +113,18 @@ func (cs *checkpoints) finish(j job, err error) {
 		return
 	}
 	if cs.unwritten = slices.Delete(cs.unwritten, 0, 1); len(cs.unwritten) > 0 {
-		cs.write()
+		cs.write(cs.unwritten[0])
 	}
-	j.done()
+	if j.jumped != nil {
+		j.jumped()
+	}
 	cs.written()
 }
 
 // tend prepares the next files and removes old ones, for as long as the broker runs.
 func (cs *checkpoints) tend() {
-	st, stable := cs.cfg.Store, cs.hashes.stable()
+	st := cs.cfg.Store
+	stable := max(cs.hashes.stable(), st.Stable())
 	kept := uint64(blocksKept)
 	if !st.MayKeepOldBlocks() {
 		kept = 0

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
@@ -115,14 +116,17 @@ func (p *poll) count(from *peer, offer store.Offer) {
 	p.offered = append(p.offered, &candidate{offer, []*peer{from}})
 }
 
-// settled returns a height that an honest peer has said is settled, or that of a recovery
-// plan's checkpoint: too few peers may be left to say which older chapters have expired.
-func (p *poll) settled() uint64 {
+// stable returns a height that an honest peer has said is settled.
+func (p *poll) stable() uint64 {
 	if len(p.claims) < p.cluster.Witnesses() {
-		return p.proven.Height
+		return 0
 	}
-	return max(p.proven.Height, quorum.Reached(p.cluster.Witnesses(), p.claims))
+	return quorum.Reached(p.cluster.Witnesses(), p.claims)
 }
+
+// settled also counts a recovery plan's checkpoint: too few peers may be left to say which
+// older chapters have expired.
+func (p *poll) settled() uint64 { return max(p.stable(), p.proven.Height) }
 
 // best returns the highest proven checkpoint that is settled, or if none is, the highest.
 // It waits until this broker and those heard are a quorum: old keys could otherwise
@@ -146,13 +150,34 @@ func (p *poll) highest(limit uint64) (best *candidate) {
 func (t *transfer) fetch(p *poll, c *candidate) {
 	t.cfg.Log.Info("fetching a checkpoint, because this broker is far behind", "height", c.Height, "bytes", c.Size)
 	d := &checkpointDownload{offer: c.Offer}
-	fetch(t.cfg.Loop, d, c.holders, func(ok bool) {
+	t.download(d, c.holders, func(ok bool) {
 		if t.busy = ok; ok {
 			t.copyUnsettled(p, d.snapshot.LastChapter(), func() {
-				t.cfg.Fetched(d.snapshot, func() { t.cfg.Loop.Post(func() { t.busy = false }) })
+				t.cfg.Fetched(d.snapshot, func() { t.cfg.Loop.Post(func() { t.installed(p, c) }) })
 			})
 		}
 	})
+}
+
+// download also tries the peers that had not offered the checkpoint when it was picked. The
+// quickest f+1 may be liars and one whose copy is damaged, at every attempt.
+func (t *transfer) download(d download, holders []*peer, done func(ok bool)) {
+	others := slices.DeleteFunc(slices.Clone(t.peers), func(p *peer) bool { return slices.Contains(holders, p) })
+	fetch(t.cfg.Loop, d, holders, func(ok bool) {
+		if ok {
+			done(true)
+		} else {
+			fetch(t.cfg.Loop, d, others, done)
+		}
+	})
+}
+
+// installed lets the store free what the checkpoint covers. A broker that goes from jump to
+// jump would not otherwise see that one is stable, since its peers report only their latest.
+func (t *transfer) installed(p *poll, c *candidate) {
+	if t.busy = false; c.Height <= p.stable() {
+		t.cfg.Store.NoteStable(c.Height)
+	}
 }
 
 // copyUnsettled stores a chapter and those before it, down to the settled ones or this

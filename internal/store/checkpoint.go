@@ -72,16 +72,34 @@ func (s *Store) Offers() (offers []Offer) {
 		return whole
 	})
 	for _, m := range recent {
-		if m.Height > 0 && (whole || m.Height <= s.stable.Load()) {
+		if m.Height > 0 && (whole || m.Height <= s.Stable()) {
 			offers = append(offers, m.Offer)
 		}
 	}
 	return offers
 }
 
-// Settled returns the height at and below which chapters need no further copy: they are
-// under a stable checkpoint, or have expired. It does not block.
-func (s *Store) Settled() uint64 { return max(s.stable.Load(), s.History.Floor()) }
+// Stable returns the highest of this broker's checkpoints that is known to be stable, or to
+// lie below a stable one. It does not block.
+func (s *Store) Stable() uint64 { return s.stable.Load() }
+
+// NoteStable raises Stable to a checkpoint, if that is written. It does not block.
+func (s *Store) NoteStable(height uint64) {
+	for old := s.Stable(); old < height && height <= s.Latest().Height && !s.stable.CompareAndSwap(old, height); {
+		old = s.Stable()
+	}
+}
+
+// Settled returns the height at and below which chapters need no further copy. Chapters that
+// have been removed count, since a restart may forget the stable checkpoint that let them go.
+// It does not block.
+func (s *Store) Settled() uint64 {
+	removed := min(s.History.Floor(), s.Latest().Height)
+	if present := s.shelf.present(); len(present) > 0 {
+		removed = min(removed, present[0].after)
+	}
+	return max(s.Stable(), removed)
+}
 
 // ParseSnapshot reads what Bytes returned on another broker, if it has a given hash.
 func ParseSnapshot(b []byte, hash proof.Hash) (*Snapshot, error) {
@@ -218,7 +236,9 @@ func (s *Store) file(summary *chapter.Summary, body []byte, places []bundlelog.P
 
 func (s *Store) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
 	stored := &wire.StoredCheckpoint{
-		Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Scrubbed: s.scrub.done.Load(), Stable: s.stable.Load(),
+		Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Stable: s.Stable(),
+		// Damage is noted only in memory, so after a restart the scrub must come to it again.
+		Scrubbed: min(s.scrub.done.Load(), s.WholeThrough()),
 	}
 	if err := disk.WriteChecked(s.reserve, checkpointName(snapshot.Height), wire.Encode(stored), nil); err != nil {
 		return asFull(err)
@@ -250,7 +270,7 @@ func (s *Store) Install(snapshot *Snapshot) error {
 // checkpoint, and removes old checkpoints. It does a little at a time, and nothing while a checkpoint
 // is being written, so that its caller can go on to Tend: call it again and again.
 func (s *Store) Trim(floor, stable uint64) error {
-	s.stable.Store(max(s.stable.Load(), stable))
+	s.NoteStable(stable)
 	if !s.checkpointing.TryLock() {
 		return nil
 	}

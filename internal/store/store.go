@@ -57,7 +57,7 @@ type Store struct {
 	checkpointing sync.Mutex             // held while checkpoints are written or removed
 	checkpoints   []uint64               // heights, rising
 	recent        atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
-	stable        atomic.Uint64          // the highest that Trim has been given, in any run
+	stable        atomic.Uint64          // kept in each checkpoint
 	scrub         scrubber
 	extracting    extracting
 }

@@ -83,3 +83,27 @@ func TestFilesThatLargeBlocksPassOverAreFreed(t *testing.T) {
 		t.Error("the freed files are taken for loss")
 	}
 }
+
+func TestALogOpensWithNoRoomForAnotherFrame(t *testing.T) {
+	d := simhost.NewDisk(1)
+	l := create(t, d)
+	d.SetCapacity(0)
+	must(t, l.Append(vote(1, int(minSegment-l.files[0].end-2*sealSize-recordOverhead))))
+	if l = open(t, d.Mount()); l.MustRejoin() || !slices.Equal(heights(t, l, 0), span(1, 1)) {
+		t.Errorf("found %v, marked %v", heights(t, l, 0), l.MustRejoin())
+	}
+}
+
+func TestTheHighestVotesOutliveAJump(t *testing.T) {
+	d := simhost.NewDisk(1)
+	l := create(t, d)
+	must(t, l.Append(vote(7, int(minSegment-l.files[0].end-2*sealSize-recordOverhead))))
+	for range 3 { // each start writes an empty frame, and these are in the next file
+		l = open(t, d.Mount())
+		l.Trim(100)
+		must(t, l.Append(nil))
+	}
+	if got := heights(t, l, 0); !slices.Equal(got, span(7, 7)) {
+		t.Errorf("found %v", got)
+	}
+}

@@ -153,9 +153,12 @@ func (l *Log) advance(need int64) (segment.Segment, error) {
 func (l *Log) survey() (tail file, expired []file, top uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i, f := range l.files {
+	for _, f := range l.files {
 		tail, top = f, max(top, f.topHeight)
-		if i == len(expired) && i < len(l.files)-1 && f.topHeight < l.trimBelow {
+	}
+	// The highest records stay, in case the checkpoint that covers them is damaged.
+	for i, f := range l.files {
+		if i == len(expired) && f.Number != tail.Number && f.topHeight < min(l.trimBelow, top) {
 			expired = append(expired, f)
 		}
 	}

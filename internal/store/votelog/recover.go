@@ -1,6 +1,7 @@
 package votelog
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/disk"
@@ -51,7 +52,11 @@ func Open(folder disk.FS, names []string) (*Log, error) {
 			return nil, err
 		}
 	}
-	return l, l.Append(nil)
+	// A broker that could not start on a full disk could not free any of it.
+	if err := l.Append(nil); !errors.Is(err, disk.ErrFull) {
+		return l, err
+	}
+	return l, nil
 }
 
 // Condition is what Open would find.
