@@ -58,7 +58,7 @@ func newPeer(l loop.Loop, id wire.MemberID) *peer {
 
 func (o *Order) connect() {
 	o.cfg.Network.Serve(o.cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
-		if c.Peer().Member <= o.self {
+		if c.Peer().Member <= o.self || o.peers[c.Peer().Member].meter.InDebt() {
 			c.Close()
 			return transport.Handler{}
 		}
@@ -91,6 +91,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 
 	return transport.Handler{Receive: l.receive, Closed: func(err error) {
 		p.meter.Remove(c)
+		p.meter.Charge(linkWork + int(l.unpaid.Load()))
 		if p.link == l {
 			o.cfg.Log.Debug("lost a broker", "peer", p.id, "error", err)
 			p.link, p.dropped = nil, true

@@ -20,6 +20,8 @@ const (
 	frameWork     = 10
 	signatureWork = 40
 	bytesPerWork  = 50
+	// linkWork is for a new connection, which is sent all that it may have missed.
+	linkWork = 4000
 )
 
 // link is one connection to a peer.
@@ -31,6 +33,7 @@ type link struct {
 	askedFor uint64
 	delays   delays
 	lateness time.Duration // as the peer last said
+	unpaid   atomic.Int64  // the work of frames whose steps have not run
 }
 
 // arrival is a frame that has been parsed and checked.
@@ -43,12 +46,12 @@ type arrival struct {
 // receive runs off the loop. A bad signature costs the peer work but not its link,
 // because a broker that is behind may not know that peer's new key yet.
 func (l *link) receive(f transport.Frame) (func(), error) {
-	frame := new(wire.OrderFrame)
+	frame, a := new(wire.OrderFrame), &arrival{work: frameWork + len(f.Head)/bytesPerWork}
+	defer func() { l.unpaid.Add(int64(a.work)) }()
 	if err := wire.DecodeAtMost(maxFields, f.Head, frame); err != nil {
 		return nil, err
 	}
 	o, p := l.order, l.peer
-	a := &arrival{work: frameWork + len(f.Head)/bytesPerWork}
 	if err := l.check(frame, o.view.Load(), a); err != nil {
 		return nil, err
 	}
@@ -57,6 +60,7 @@ func (l *link) receive(f transport.Frame) (func(), error) {
 		if p.link != l {
 			return
 		}
+		l.unpaid.Add(-int64(a.work))
 		p.heard = o.clock.now()
 		if a.report != nil {
 			o.takeReport(a.report)
