@@ -84,57 +84,75 @@ func (c *tlsConn) abort(reason error) {
 }
 
 func (c *tlsConn) read(h Handler) {
-	err := c.receive(h)
+	kept, err := c.receive(h)
 	for err == nil {
-		err = c.receive(h)
+		kept, err = c.receive(h)
 	}
 	if c.ctx.Err() == nil {
 		c.abort(err)
 	}
-	if h.Closed != nil {
-		c.loop.Post(func() { h.Closed(context.Cause(c.ctx)) })
-	}
+	c.loop.Post(func() {
+		if h.Closed != nil {
+			h.Closed(context.Cause(c.ctx))
+		}
+		c.account.reading.Release(kept)
+	})
 }
 
-// receive reads one frame, and posts its step.
-func (c *tlsConn) receive(h Handler) error {
+// receive reads one frame, and posts its step. A frame that fails keeps its part of the
+// account, for the caller to release once the handler has had its chance to charge for it.
+func (c *tlsConn) receive(h Handler) (kept int64, err error) {
 	head, body, err := c.readSizes(c.in)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	c.awaitResume()
-	cost := c.account.cost(head + body)
-	if err := c.account.reading.Acquire(c.ctx, cost); err != nil {
-		return err
+	cost := int64(c.in.ReadCost(head + body))
+	if err := c.awaitTurn(cost); err != nil {
+		return 0, err
 	}
 	var step func()
 	frame, err := c.readFrame(head, body)
 	if err == nil && h.Receive != nil {
 		step, err = h.Receive(frame)
 	}
-	if err != nil || step == nil {
+	switch {
+	case err != nil:
+		return cost, err
+	case step == nil:
 		c.account.reading.Release(cost)
-		return err
+	default:
+		c.loop.Post(func() {
+			if !c.dropSteps.Load() {
+				step()
+			}
+			c.account.reading.Release(cost)
+		})
 	}
-	c.loop.Post(func() {
-		if !c.dropSteps.Load() {
-			step()
-		}
-		c.account.reading.Release(cost)
-	})
-	return nil
+	return 0, nil
 }
 
-func (c *tlsConn) awaitResume() {
-	c.mu.Lock()
-	resume := c.resume
-	c.mu.Unlock()
-	if resume != nil {
-		select {
-		case <-resume:
-		case <-c.ctx.Done():
+// awaitTurn takes cost from the account at a moment when the connection is not held. Thousands
+// of connections may be waiting for the account when the hold begins.
+func (c *tlsConn) awaitTurn(cost int64) error {
+	for {
+		if resume := c.resumption(); resume != nil {
+			select {
+			case <-resume:
+			case <-c.ctx.Done():
+			}
 		}
+		if err := c.account.reading.Acquire(c.ctx, cost); err != nil || c.resumption() == nil {
+			return err
+		}
+		c.account.reading.Release(cost)
 	}
+}
+
+// resumption is nil unless the connection is held.
+func (c *tlsConn) resumption() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.resume
 }
 
 func appendSizes(b []byte, head, body int) []byte {

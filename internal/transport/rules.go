@@ -56,6 +56,13 @@ func (l Limits) CheckFrame(head, body int) error {
 	return nil
 }
 
+// ReadBudget bounds the frames that were read and are not yet handled, of one dialled
+// connection or of all of a member's callers on a channel.
+func (l Limits) ReadBudget() int { return max(32<<20, 4*(l.Head+l.Body)) }
+
+// ReadCost is what a frame takes of ReadBudget, so that fewer than 256 wait for the loop.
+func (l Limits) ReadCost(frameSize int) int { return frameSize + l.ReadBudget()/256 }
+
 // CheckConns returns an error if a member with so many connections may have no more.
 func (ch Channel) CheckConns(open int) error {
 	if limit := cmp.Or(ch.Conns, DefaultConns); open >= limit {

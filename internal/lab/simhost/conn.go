@@ -32,6 +32,7 @@ type conn struct {
 	roles   identity.Roles // of which the peer needs one
 	in, out transport.Limits
 	traffic *Traffic
+	account *account
 
 	judgedBy *identity.Cluster // the last to admit the peer
 	handler  transport.Handler
@@ -40,7 +41,6 @@ type conn struct {
 	next     *event // the pending call of deliver
 	watchdog *event // pending while the peer gets nothing through
 
-	steps        int // waiting for the loop
 	opened, held bool
 	closed       bool
 	halfOpen     bool // its peer has vanished, and nothing is looking
@@ -191,11 +191,26 @@ func (c *conn) push(p packet) {
 
 func (c *conn) isCut() bool { return c.network.world.isCut(c.other.machine(), c.machine()) }
 
-// maxSteps waiting for the loop pause reading, as they do on a real connection.
-const maxSteps = 256
+// account is the frames that wait for the loop, of all connections that share one ReadBudget.
+type account struct{ cost int }
+
+func (c *conn) accountFull() bool { return c.account.cost >= c.in.ReadBudget() }
+
+// release gives back a frame's cost, and wakes the connections that were waiting for room.
+func (c *conn) release(cost int) {
+	full := c.accountFull()
+	if c.account.cost -= cost; !full || c.accountFull() {
+		return
+	}
+	for _, other := range c.network.conns {
+		if other.account == c.account {
+			other.wake()
+		}
+	}
+}
 
 func (c *conn) reading() bool {
-	return c.opened && !c.held && c.steps < maxSteps && !c.network.process.frozen
+	return c.opened && !c.held && !c.accountFull() && !c.network.process.frozen
 }
 
 // wake arranges for whatever this end should do next.
@@ -251,16 +266,19 @@ func (c *conn) receive(f transport.Frame) error {
 	var step func()
 	var err error
 	c.network.world.as(Step{Process: c.network.process, traffic: c.traffic}, func() { step, err = c.handler.Receive(f) })
-	if err == nil && step != nil && !c.closed {
-		c.steps++
-		c.loop.Post(func() {
-			if !c.dropSteps {
-				step()
-			}
-			if c.steps--; c.steps == maxSteps-1 {
-				c.wake()
-			}
-		})
+	if err == nil && step == nil {
+		return nil
 	}
-	return err
+	if err != nil {
+		c.abort(err) // first, so that the handler can charge for the frame before its cost is released
+	}
+	cost, live := c.in.ReadCost(len(f.Head)+len(f.Body)), !c.closed
+	c.account.cost += cost
+	c.loop.Post(func() {
+		if live && !c.dropSteps {
+			step()
+		}
+		c.release(cost)
+	})
+	return nil
 }
