@@ -31,10 +31,12 @@ func (in *Intake) pullGaps() {
 	}
 }
 
+func (in *Intake) payer(s *stream) *share { return in.relays.shares.of[s.Member] }
+
 // pullRoom returns how many of a stream's unordered bundles to pull at once. That is none
 // whenever its relay would not be read, and otherwise about a window of them.
 func (in *Intake) pullRoom(s *stream) uint64 {
-	if in.relays.shares.of[s.Member].valve.InDebt() || in.relays.pastWindow(s) {
+	if in.payer(s).valve.InDebt() || in.relays.pastWindow(s) {
 		return 0
 	}
 	return uint64(min(minWindow/cmp.Or(s.largest, batch.MaxBytes), maxGapPulls))
@@ -49,7 +51,7 @@ func (in *Intake) pulled(b *batch.Bundle) {
 		in.arrived(b)
 		return
 	}
-	share := in.relays.shares.of[s.Member]
+	share := in.payer(s)
 	share.spend(b)
 	s.largest = max(s.largest, len(b.Bytes))
 	if in.arrived(b) {

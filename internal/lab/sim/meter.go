@@ -27,17 +27,17 @@ type meter struct {
 	stepChecks int
 }
 
-// signing is one key's signatures for one purpose, as one process checks them.
+// signing is one key's signatures, as one process checks them.
 type signing struct {
 	process *simhost.Process
 	key     identity.PublicKey
-	domain  identity.Domain
 }
 
-// addMeter must come before anything keeps the cluster.
+// addMeter must come before anything keeps the cluster. Any flood begins before the first broker starts.
 func (r *run) addMeter() {
 	r.meter = &meter{Scheme: identitytest.CheapScheme{}, run: r, checked: map[signing]int{}}
 	r.keys.Cluster = r.keys.Cluster.WithScheme(r.meter)
+	r.After(0, r.addFlooder)
 }
 
 func (m *meter) Verify(claims ...identity.Claim) bool {
@@ -48,7 +48,7 @@ func (m *meter) Verify(claims ...identity.Claim) bool {
 	for _, c := range claims {
 		name, _, _ := bytes.Cut(c.Message, []byte{0})
 		domain := identity.Domain(name)
-		m.checked[signing{step.Process, c.Key, domain}]++
+		m.checked[signing{step.Process, c.Key}]++
 		if step.OnLoop && !inBlocks(domain) {
 			m.countOnLoop(domain)
 		}

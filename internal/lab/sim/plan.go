@@ -39,6 +39,7 @@ type plan struct {
 	lies       []string
 	honestFor  time.Duration // before the lies begin
 	faults     []fault
+	flood      *flood // nil in most plans
 	storm      time.Duration
 	faultGap   time.Duration
 	longest    time.Duration // of one fault
@@ -86,6 +87,9 @@ func drawPlan(r *rand.Rand) plan {
 		rowsAtOnce:      6,
 		sizeBits:        12,
 	}
+	if p.drawFlood(r); p.flood != nil {
+		return p
+	}
 	if p.aimAtJumps(r); p.jumps {
 		return p
 	}
@@ -130,13 +134,16 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, addSandbox)
+	}, addSandbox, p.floodSettings)
 }
 
 func (p *plan) String() string {
 	var names []string
 	for _, f := range p.faults {
 		names = append(names, f.name)
+	}
+	if p.flood != nil {
+		names = append(names, p.flood.name)
 	}
 	return fmt.Sprintf("brokers %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
 		p.characters, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),

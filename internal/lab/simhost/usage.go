@@ -36,6 +36,16 @@ func (u *Usage) With(p Party) *Traffic {
 	return u.traffic[p]
 }
 
+// ReadFrom returns the bytes that were read from a member, on all channels.
+func (u *Usage) ReadFrom(member wire.MemberID) (bytes int) {
+	for party, t := range u.traffic {
+		if party.Member == member {
+			bytes += t.Read
+		}
+	}
+	return bytes
+}
+
 // Step is one call of a function in a process.
 type Step struct {
 	Process *Process // nil for the caller's own code

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 func TestChecksAreChargedToWhereTheyRun(t *testing.T) {
@@ -40,5 +41,14 @@ func TestChecksAreChargedToWhereTheyRun(t *testing.T) {
 	got := *server.Usage.With(simhost.Party{Channel: channel.Name, Member: 2, Calls: true})
 	if want := (simhost.Traffic{Frames: 2, Read: 4, Sent: 2, Checks: 2}); got != want {
 		t.Errorf("the caller cost %+v, want %+v", got, want)
+	}
+}
+
+func TestHeldCountsSharedMemoryOnceAndLeavesOutTheHost(t *testing.T) {
+	buffer, w := make([]byte, 1<<20), simhost.New(1)
+	w.Machine(string(make([]byte, 1<<20)))
+	signed := &wire.Signed{Body: buffer[10:20], Signature: make([]byte, 1<<10)}
+	if held := simhost.Held(map[int]any{0: buffer, 1: signed, 2: signed, 3: w}); held < 1<<20+1<<10 || held > 1<<20+2<<10 {
+		t.Errorf("it counts %d bytes", held)
 	}
 }

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/state"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	floodOneIn = 10
+	// Passing a member's window of results takes millions of events, so few seeds try.
+	hoardOneIn = 250
+)
+
+// What a flood may leave at any honest broker. Each has room for the honest load too.
+const (
+	maxHeld     = 64 << 20 // beside bundles
+	maxSnapshot = state.MemberWindowBytes + 1<<20
+	// The disk may grow by keptPerByte times what the member sent, and by one file of each kind.
+	keptPerByte = 8
+	keptAnyway  = 64 << 20
+)
+
+// flood is a way for one member to make others spend as much as it can.
+type flood struct {
+	name string
+	// settings, if any, bring the flood's bound within reach of a short storm.
+	settings func(*wire.Cluster)
+	// start begins it, and returns the check of its own bound, for the end of the storm.
+	start func(*flooder) (judge func())
+	// asBroker says that it uses its member's broker's key, in that broker's place.
+	asBroker bool
+}
+
+var floods = []flood{
+	{name: "flood-withheld-bundles", settings: budget(250), start: withholdBundles},
+	{name: "flood-stray-bundles", settings: budget(200), start: strayBundles},
+	{name: "flood-as-guest", settings: budget(1600), start: crowdRelays},
+	{name: "flood-requests", start: submitRequests},
+	{name: "flood-commits", start: submitCommits},
+	{name: "flood-padded-calls", start: padCalls},
+	{name: "flood-forged-calls", start: forgeCalls},
+	{name: "flood-queries", start: padQueries},
+	{name: "flood-heartbeats", settings: wideSandbox, start: reaskAssignments},
+	{name: "flood-hellos", start: padHellos},
+	{name: "flood-agreement", start: breakAgreementLinks, asBroker: true},
+	{name: "flood-results", start: padResults, asBroker: true},
+}
+
+var hoard = flood{name: "flood-last-results", settings: rareCheckpoints, start: hoardResults}
+
+func budget(batchesPerSecond uint32) func(*wire.Cluster) {
+	return func(c *wire.Cluster) { c.Settings.BatchesPerSecond = batchesPerSecond }
+}
+
+func wideSandbox(c *wire.Cluster) { c.Topics[sandboxTopic-1].Lanes = 2048 }
+
+func rareCheckpoints(c *wire.Cluster) {
+	c.Settings.CheckpointBytes, c.Settings.RetentionBytes = 8<<20, ampleRetention
+}
+
+// drawFlood turns some plans into a flood by the last of four members. It is then the only
+// trouble, since every restart renews a broker's allowances and would blur the bounds.
+func (p *plan) drawFlood(r *rand.Rand) {
+	switch {
+	case r.IntN(hoardOneIn) == 0:
+		p.flood, p.storm = &hoard, 10*time.Second
+		p.latency, p.scheduling, p.work, p.syncTime = simhost.Delay{Max: time.Millisecond}, simhost.Delay{}, simhost.Delay{}, 0
+	case r.IntN(floodOneIn) == 0:
+		p.flood, p.storm = &floods[r.IntN(len(floods))], between(r, 4*time.Second, 6*time.Second)
+	default:
+		return
+	}
+	p.characters, p.lies, p.faults, p.vandal = slices.Repeat([]character{sound}, 4), nil, nil, false
+}
+
+func (p *plan) floodSettings(c *wire.Cluster) {
+	if p.flood != nil && p.flood.settings != nil {
+		p.flood.settings(c)
+	}
+}
+
+// flooder is the hostile member's process.
+type flooder struct {
+	*client.Client
+	run     *run
+	process *simhost.Process
+	member  wire.MemberID
+	victim  *brokerNode // of the floods that need only one
+}
+
+func (r *run) addFlooder() {
+	if r.plan.flood == nil {
+		return
+	}
+	own := r.brokers[len(r.brokers)-1]
+	machine, credential := r.Machine("flooder"), r.keys.Credential(own.id, identity.Clients|identity.Relay)
+	if r.plan.flood.asBroker {
+		machine, credential = own.Machine, own.credential
+	}
+	own.gone = r.plan.flood.asBroker || r.plan.flood == &hoard // which then costs a quarter less
+	trust := identity.NewTrust(r.keys.Cluster)
+	p := machine.Start(trust, credential)
+	f := &flooder{
+		Client: client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential}),
+		run:    r, process: p, member: own.id, victim: r.brokers[0],
+	}
+	judge := r.plan.flood.start(f)
+	r.After(r.plan.storm, func() {
+		r.result.Fired[r.plan.flood.name]++
+		judge()
+		f.judgeWhatIsKept()
+		p.Kill()
+	})
+}
+
+// mustCostAtMost fails the run if the flood has cost more than a rate allows, after a burst.
+func (f *flooder) mustCostAtMost(perSecond float64, burst, cost int, what string) {
+	bound := int(perSecond*f.run.Elapsed().Seconds()) + burst
+	f.run.log.Info("metered", "what", what, "cost", cost, "bound", bound)
+	if cost > bound {
+		f.run.violate(BoundedCost, "%s cost %d %s, and the bound is %d", f.run.plan.flood.name, cost, what, bound)
+	}
+}
+
+func (f *flooder) judgeWhatIsKept() {
+	b, folder := f.victim, f.victim.Disk.Mount()
+	free, total, _ := folder.Space()
+	f.mustCostAtMost(0, keptAnyway+keptPerByte*b.process.Usage.ReadFrom(f.member), int(total-free), "bytes of disk")
+	f.mustCostAtMost(0, maxSnapshot, largestCheckpoint(folder), "bytes in a snapshot")
+	if f.run.plan.flood != &hoard {
+		f.mustCostAtMost(0, maxHeld, simhost.Held(b.broker), "bytes of memory")
+	}
+}
+
+func largestCheckpoint(folder disk.FS) (largest int) {
+	names, _ := folder.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, "checkpoint-") {
+			content, _ := disk.ReadFile(folder, name)
+			largest = max(largest, len(content))
+		}
+	}
+	return largest
+}
+
+// submit calls done only if the request succeeds.
+func (f *flooder) submit(request *wire.Request, done func(*wire.Result)) {
+	f.Submit(request, f.run.plan.storm, func(result *wire.Result, err error) {
+		if err == nil {
+			done(result)
+		}
+	})
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/presence"
+	"github.com/tallyway/tallylog/internal/query"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// The rates in this file are stated again, so that a wrong one in the product shows.
+
+const (
+	mib       = 1 << 20
+	pumpEvery = time.Millisecond
+	padding   = 200 << 10
+)
+
+// pump sends the frames again and again, whenever the connection has room.
+func (f *flooder) pump(conn func() transport.Conn, frames ...transport.Frame) {
+	loop.Every(f.Loop, pumpEvery, func() {
+		if c := conn(); c != nil && c.Queued() == 0 {
+			for _, frame := range frames {
+				c.Send(frame.Head, frame.Body)
+			}
+		}
+	})
+}
+
+// keep keeps a connection to a broker, which it greets with any heads, and whose answers it ignores.
+func (f *flooder) keep(ch transport.Channel, to wire.MemberID, greeting ...[]byte) func() transport.Conn {
+	return f.Keep(ch, to, func(c transport.Conn) transport.Handler {
+		for _, head := range greeting {
+			c.Send(head)
+		}
+		return transport.Handler{}
+	}).Conn
+}
+
+// redial sends one head on each of a stream of new connections.
+func (f *flooder) redial(ch transport.Channel, head []byte) {
+	loop.Every(f.Loop, 2*pumpEvery, func() {
+		f.Network.Dial(f.Loop, ch, f.Target(f.victim.id), func(c transport.Conn) transport.Handler {
+			c.Send(head)
+			return transport.Handler{}
+		}, func(error) {})
+	})
+}
+
+func (f *flooder) traffic(b *brokerNode, ch transport.Channel) *simhost.Traffic {
+	return b.process.Usage.With(simhost.Party{Channel: ch.Name, Member: f.member, Calls: ch.Name != relay.StreamChannel.Name})
+}
+
+// bytesAtMost returns a check of what the victim reads and sends. It may save up a second's
+// worth, and may read a budget's worth before it knows the cost.
+func (f *flooder) bytesAtMost(ch transport.Channel, perSecond int) func() {
+	return func() {
+		t := f.traffic(f.victim, ch)
+		f.mustCostAtMost(float64(perSecond), perSecond+ch.Up.ReadBudget(), t.Read+t.Sent, "bytes on "+ch.Name)
+	}
+}
+
+func forgedCall() []byte {
+	return wire.Encode(&wire.FrontCall{Call: &wire.FrontCall_Submit{Submit: &wire.SignedRequest{Body: make([]byte, padding)}}})
+}
+
+func padCalls(f *flooder) func() {
+	// The last of a message's alternatives counts.
+	head := slices.Concat(forgedCall(), wire.Encode(&wire.FrontCall{Call: &wire.FrontCall_Status{Status: 1}}))
+	f.pump(f.keep(client.Channel, f.victim.id), transport.Frame{Head: head})
+	return f.bytesAtMost(client.Channel, 16*mib)
+}
+
+func forgeCalls(f *flooder) func() {
+	f.redial(client.Channel, forgedCall())
+	return f.bytesAtMost(client.Channel, 16*mib)
+}
+
+func padQueries(f *flooder) func() {
+	records := &wire.RecordsQuery{Group: sandbox, Topic: uint32(sandboxTopic), Request: make([]byte, padding)}
+	call := &wire.QueryCall{Query: &wire.Query{Attest: true, Question: &wire.Query_Records{Records: records}}}
+	f.pump(f.keep(query.Channel, f.victim.id), transport.Frame{Head: wire.Encode(call)})
+	return f.bytesAtMost(query.Channel, 64*mib)
+}
+
+func padHellos(f *flooder) func() {
+	ignored := &wire.FeedReceipts{Lanes: []*wire.FeedReceipt{{Hash: make([]byte, 2*padding)}}}
+	f.redial(delivery.Channel, wire.Encode(&wire.FeedUp{Hello: &wire.FeedHello{Topic: uint32(sandboxTopic)}, Receipts: ignored}))
+	return f.bytesAtMost(delivery.Channel, 64*mib)
+}
+
+func reaskAssignments(f *flooder) func() {
+	f.submit(f.author().Requests()["join"](), func(result *wire.Result) {
+		own := transport.Frame{Head: wire.Encode(&wire.Heartbeat{Worker: result.GetGroup().GetWorker()})}
+		other := transport.Frame{Head: wire.Encode(&wire.Heartbeat{Worker: 1 << 40})}
+		f.pump(f.keep(presence.Channel, f.victim.id), slices.Repeat([]transport.Frame{own, other}, 4)...)
+		for _, b := range f.run.brokers[1:] {
+			conn := f.keep(presence.Channel, b.id, own.Head)
+			loop.Every(f.Loop, 100*pumpEvery, func() {
+				if c := conn(); c != nil {
+					c.Send(own.Head)
+				}
+			})
+		}
+	})
+	return f.bytesAtMost(presence.Channel, 4*mib)
+}
+
+func breakAgreementLinks(f *flooder) func() {
+	f.redial(order.Channel, make([]byte, 2*padding))
+	return f.bytesAtMost(order.Channel, 20*mib)
+}
+
+// padResults answers every relay that calls with frames about no stream of its own.
+func padResults(f *flooder) func() {
+	frame := transport.Frame{Head: wire.Encode(&wire.ToRelay{Root: &wire.Signed{Body: make([]byte, padding)}})}
+	f.Network.Serve(f.Loop, relay.StreamChannel, func(c transport.Conn) transport.Handler {
+		f.pump(func() transport.Conn { return c }, frame)
+		return transport.Handler{}
+	})
+	return f.bytesAtMost(relay.StreamChannel, 16*mib)
+}
