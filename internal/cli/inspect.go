@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog/internal/disk"
@@ -68,17 +69,20 @@ type folderLabel struct {
 }
 
 type folderReport struct {
-	*folderLabel            // nil if the label is unreadable
-	MustRejoin     bool     `json:"must_rejoin"`
-	LastVote       uint64   `json:"last_vote_height"`
-	Checkpoint     uint64   `json:"checkpoint"`
-	CheckpointHash string   `json:"checkpoint_hash"`
-	Floor          uint64   `json:"floor"`
-	Chapters       int64    `json:"chapters"`
-	Events         int64    `json:"events"`
-	Bundles        int64    `json:"bundles"`
-	LooseBundles   int      `json:"loose_bundles"`
-	Problems       []string `json:"problems"`
+	*folderLabel             // nil if the label is unreadable
+	MustRejoin      bool     `json:"must_rejoin"`
+	LastVote        uint64   `json:"last_vote_height"`
+	Checkpoint      uint64   `json:"checkpoint"`
+	CheckpointHash  string   `json:"checkpoint_hash"`
+	Floor           uint64   `json:"floor"`
+	Chapters        int64    `json:"chapters"`
+	Events          int64    `json:"events"`
+	Bundles         int64    `json:"bundles"`
+	Extracts        int64    `json:"extracts"`
+	ExtractedEvents int64    `json:"extracted_events"`
+	Bytes           int64    `json:"history_bytes"`
+	LooseBundles    int      `json:"loose_bundles"`
+	Problems        []string `json:"problems"`
 }
 
 func newFolderReport(in *store.Inspection) folderReport {
@@ -91,6 +95,7 @@ func newFolderReport(in *store.Inspection) folderReport {
 		MustRejoin:  in.Votes.Marked || in.Votes.Lost, LastVote: in.Votes.Height,
 		Checkpoint: in.Checkpoint.Height, CheckpointHash: when(in.Checkpoint.Height > 0, in.Checkpoint.Hash.String()), Floor: in.Floor,
 		Chapters: in.Chapters, Events: in.Events, Bundles: in.Bundles, LooseBundles: in.Loose,
+		Extracts: in.Extracts, ExtractedEvents: in.ExtractedEvents, Bytes: in.Bytes,
 		Problems: append([]string{}, in.Problems...),
 	}
 }
@@ -105,6 +110,8 @@ func (r folderReport) print(t *table) {
 	if r.Checkpoint > 0 {
 		t.row("checkpoint", fmt.Sprintf("height %d, hash %s", r.Checkpoint, r.CheckpointHash))
 		t.row("history", fmt.Sprintf("%d events in %d bundles and %d chapters, above height %d", r.Events, r.Bundles, r.Chapters, r.Floor))
+		t.row("older history", fmt.Sprintf("%d events in %d extracts", r.ExtractedEvents, r.Extracts))
+		t.row("on disk", humanize.IBytes(uint64(r.Bytes)))
 	}
 	t.row("newer bundles", r.LooseBundles)
 	for _, problem := range r.Problems {

@@ -24,6 +24,8 @@ type Inspection struct {
 	Loose                     int
 	// Extracts counts what topics keep at or below Floor, and ExtractedEvents their events.
 	Extracts, ExtractedEvents int64
+	// Bytes is the pages that all of that history takes, in its own files and in segments.
+	Bytes int64
 	// Problems is empty for a folder that is sound and whole.
 	Problems []string
 }
@@ -130,7 +132,7 @@ func (in *Inspection) checkChapters(s *Store, progress func(done, total int) err
 		if err := progress(len(kept)-1-i, len(kept)); err != nil {
 			return err
 		}
-		summary, err := s.scrubChapter(k)
+		summary, err := in.scrub(s, k)
 		if IsAbsent(err) {
 			continue
 		} else if err != nil {
@@ -149,7 +151,7 @@ func (in *Inspection) checkExtracts(s *Store) error {
 	x := s.History.extracts
 	for _, topic := range x.topics() {
 		for _, k := range x.kept(topic) {
-			if summary, err := s.scrubChapter(k); err != nil && !IsAbsent(err) {
+			if summary, err := in.scrub(s, k); err != nil && !IsAbsent(err) {
 				return err
 			} else if err == nil && k.height <= in.Floor {
 				in.Extracts, in.ExtractedEvents = in.Extracts+1, in.ExtractedEvents+summary.Events()
@@ -162,11 +164,13 @@ func (in *Inspection) checkExtracts(s *Store) error {
 	return nil
 }
 
-func (s *Store) scrubChapter(k key) (*chapter.Summary, error) {
+// scrub checks a chapter or extract, and counts its bytes.
+func (in *Inspection) scrub(s *Store, k key) (*chapter.Summary, error) {
 	if err := s.scrubOpen(k); err != nil {
 		return nil, err
 	}
 	summary := s.scrub.current.filed.Summary
+	in.Bytes += s.scrub.current.bytes()
 	for s.scrub.current != nil {
 		if _, err := s.scrubStep(); err != nil && !IsAbsent(err) {
 			return nil, err

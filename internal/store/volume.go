@@ -223,3 +223,12 @@ func (v *volume) readExcerpts(log *bundlelog.Log, rows chapter.Rows, excerpts []
 	})
 	return done, err
 }
+
+// bytes returns the pages that a volume on disk takes, with its bundles.
+func (v *volume) bytes() int64 {
+	bytes := disk.RoundUp(v.filed.bodyAt + v.filed.BodySize)
+	if v.isExtract() {
+		return bytes
+	}
+	return bytes + disk.RoundUp(int64(len(encodePlaces(v.places)))) + bundlelog.Occupied(v.places)
+}

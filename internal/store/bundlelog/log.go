@@ -46,6 +46,17 @@ type Place struct {
 // Exists reports whether p is somewhere.
 func (p Place) Exists() bool { return p.Segment != 0 }
 
+// Occupied returns the bytes of the pages that some places lie in.
+func Occupied(places []Place) int64 {
+	pages := map[Place]bool{}
+	for _, p := range places {
+		for at := p.Offset - p.Offset%disk.Align; p.Exists() && at < p.Offset+frameOverhead+p.Size; at += disk.Align {
+			pages[Place{Segment: p.Segment, Offset: at}] = true
+		}
+	}
+	return int64(len(pages)) * disk.Align
+}
+
 // Log is safe for concurrent use.
 type Log struct {
 	fs      disk.FS

@@ -102,17 +102,18 @@ func (l *DraftLane) add(run *lane.Run, firstBundle uint32) {
 	count := l.count()
 	for i := range run.Entries {
 		e := &run.Entries[i]
-		l.addRow(count+i, Row{firstBundle + e.Bundle, e.At, uint32(len(e.Event)), e.Origin.Member, e.Origin.Producer, e.Chain})
+		row := Row{firstBundle + e.Bundle, e.At, uint32(len(e.Event)), e.Origin.Member, e.Origin.Producer, e.Chain}
+		row.put(l.grow(count + i))
 	}
 	l.end = run.After()
 }
 
-// addRow appends a row to the count that the lane has.
-func (l *DraftLane) addRow(count int, row Row) {
+// grow returns room for a row after the count that the lane has.
+func (l *DraftLane) grow(count int) []byte {
 	if count%chunkRows == 0 {
 		l.chunks = append(l.chunks, new(chunk))
 	}
-	row.put(l.chunks[count/chunkRows][count%chunkRows*RowSize:])
+	return l.chunks[count/chunkRows][count%chunkRows*RowSize:]
 }
 
 func (l *DraftLane) count() int { return int(l.end.End - l.start.End) }

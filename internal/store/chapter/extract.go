@@ -54,7 +54,8 @@ func (x *Extractor) AddBatch(b extract.Appended) {
 		if x.broken = x.broken || item.Lane.Number >= x.want.Lanes; !x.broken {
 			l := d.lane(item.Lane)
 			head := l.end.Next(origin, &item.Leaf)
-			l.addRow(l.count(), Row{uint32(d.Table.Len()), uint32(at - start), uint32(len(item.Event)), b.Member, b.Session, head.Chain})
+			row := Row{uint32(d.Table.Len()), uint32(at - start), uint32(len(item.Event)), b.Member, b.Session, head.Chain}
+			row.put(l.grow(l.count()))
 			l.end = head
 		}
 	})
