@@ -92,7 +92,10 @@ func (k *keeper) fillBelow(height uint64, done func(whole bool)) {
 			return
 		}
 		next := func(err error) {
-			if k.warn(gap, err); err != nil {
+			if k.cfg.Store.History.Wanted(gap.Height) {
+				k.warn(gap, err)
+			}
+			if err != nil {
 				height = gap.Height
 			}
 			k.fillBelow(height, done)

@@ -66,6 +66,10 @@ func (h *History) Cut() *Chapter {
 // Floor returns the height at and below which chapters may be gone. It does not block.
 func (h *History) Floor() uint64 { return h.floor.Load() }
 
+// Wanted reports whether peers must still have the chapter at a height. If not, Floor passes
+// it once the extracts are here. It does not block.
+func (h *History) Wanted(height uint64) bool { return height > h.extracts.floors.Load().GetChapters() }
+
 // FloorOf returns the height at and below which a topic's history may be gone. It does not block.
 func (h *History) FloorOf(topic wire.TopicID) uint64 {
 	if floor, ok := h.extracts.floor(topic); ok {
