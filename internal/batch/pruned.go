@@ -8,7 +8,7 @@ import (
 // A pruned batch keeps one topic's events, and only the leaves of the others, so it has
 // the hash and the signature of the whole batch.
 //
-//	the header of the whole batch
+//	the header of the whole batch, with 0 for its size, which no hash covers
 //	for each event: u8 1 and the event, or u8 0 and its leaf [32]
 //	cursor
 const (
@@ -25,7 +25,7 @@ func (b *Batch) PrunedSize(events, bytes int) int {
 // AppendPruned adds to out the batch, pruned to a topic. It calls kept with each of
 // that topic's events and where in out it starts.
 func (b *Batch) AppendPruned(out []byte, topic wire.TopicID, kept func(item *Item, at int)) []byte {
-	out = append(out, b.Bytes[:headerSize]...)
+	out = append(le.AppendUint32(append(out, b.Signature()...), 0), b.Bytes[termsAt:headerSize]...)
 	for i := range b.Events {
 		if item := &b.Events[i]; item.Lane.Topic == topic {
 			kept(item, len(out)+1)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -137,7 +136,7 @@ func (s *Store) buildExtract(f *filed, seal *wire.ExtractSeal) error {
 	}
 	summary, body, err := x.Finish()
 	if err != nil {
-		return fmt.Errorf("topic %d of %s: %w", seal.Topic, keyOf(f.Summary).name(kindChapter), err)
+		return errors.Join(ErrDamaged, err) // so the chapter stays, and peers are asked
 	}
 	return s.PutExtract(summary, body)
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/extract"
 	"github.com/tallyway/tallylog/internal/identity"
@@ -18,6 +16,9 @@ import (
 //
 //	for each batch that added to the topic: u32 member, the batch pruned to the topic
 const memberSize = 4
+
+// maxSummaryFields is far above those of an extract's summary: seven a lane, and three a span of records.
+const maxSummaryFields = 64 * identity.MaxLanes
 
 // ErrUnsealed means that an extract's contents are not those that its seal names.
 var ErrUnsealed = errors.New("the extract does not match its seal")
@@ -33,8 +34,11 @@ type Extractor struct {
 
 // NewExtractor takes a true seal, and a summary that says where the topic's lanes start.
 func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
-	x := &Extractor{want: seal, got: proto.CloneOf(seal), draft: NewDraft(nil), batches: make([]byte, 0, seal.Disk)}
-	x.got.Batches, x.got.Records = nil, nil
+	previous := extract.Before(seal).Hash
+	x := &Extractor{want: seal, draft: NewDraft(nil), batches: make([]byte, 0, seal.Disk), got: &wire.ExtractSeal{
+		Topic: seal.Topic, Lanes: seal.Lanes, Disk: seal.Disk, Previous: previous[:],
+		After: seal.After, Height: seal.Height, Since: seal.Since, Time: seal.Time,
+	}}
 	for number := range seal.Lanes {
 		id := lane.ID{Topic: wire.TopicID(seal.Topic), Number: number}
 		if extent, _ := starts.Lane(id); extent.Start.End > 0 {
@@ -92,8 +96,7 @@ func (x *Extractor) Finish() (*Summary, []byte, error) {
 // ParseExtractSummary reads a peer's summary of the extract that a link names. Only its
 // seal is then known to be true, and that its body is not too large. See CheckExtract.
 func ParseExtractSummary(b []byte, topic wire.TopicID, link extract.Link) (*Summary, error) {
-	const fieldsEach = 7 // of a lane; the other fields need fewer than there are records in a chapter
-	if err := wire.DecodeAtMost(2*fieldsEach*identity.MaxTotalLanes, b, &wire.ChapterSummary{}); err != nil {
+	if err := wire.DecodeAtMost(maxSummaryFields, b, &wire.ChapterSummary{}); err != nil {
 		return nil, ErrMalformed
 	}
 	s, err := ParseSummary(b)
