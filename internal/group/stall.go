@@ -59,7 +59,8 @@ func (g *group) takeStalledLanes(env Env, advanced []bool) {
 		} else if few && !g.heldBack(env, l.Member) {
 			limit *= patience
 		}
-		if stalledFor(env, l, stallAge, limit) && c.othersPresent(l.Member) {
+		// It takes a second review, so that a worker that commits once a stall age may be a little late.
+		if stalledFor(env, l, stallAge, limit+reviewPeriod) && c.othersPresent(l.Member) {
 			g.askBack(env, l)
 			v.lost, v.blamed = true, v.blamed || !innocent
 		}
