@@ -14,23 +14,55 @@ These were weighed on paper; only the last was built.
 | **One named producer for each stripe of 57 lanes** | Chosen |
 
 The cluster stores a cursor with its events or not at all, and opening the name fences the old session, so the answer is exact and needs no clock, disk or
-reading. The price is nine sessions for a producer that writes to 512 lanes, each with its own signatures, and that a retry after a restart learns no offset.
+reading. The price is nine sessions for a producer that writes to 512 lanes, each with its own signatures.
 
 Three details came from thinking the crashes through:
 
 - Names are kept for good, so they cannot contain the producer id. They are numbered, and the cursor says whose they are.
 - Listing the names at start is not enough. A dead gateway's first batch under a name may still be in a relay, and would give that name an owner after the list was
-  read. So every name still open is fenced first.
+  read. So every open name that has stored nothing yet is fenced first.
 - librdkafka sends up to 10,000 records in a batch, and one send takes 4,096. Sequences count records, so a retry of a half-stored batch sends just the rest.
 
 The tests kill the gateway with five requests in flight, at eight different delays, and send all again.
 
 ## The offset of such a retry
 
-It is -1. I looked again for a way to give the true one, and found none that is exact.
+At first it was -1, on the guess that clients take that for "not known". They count up from it. With three crashes that each lost an answer, librdkafka reported 219 wrong
+offsets of 6,602, sarama 38 of 3,117 and franz-go 1,667 of 2,449. The test of the time skipped any offset below zero.
+
+These ways to the true offset had been turned down, and still are:
 
 - The cluster keeps a session's results only until a later batch says that they arrived. The gateway may have had the result, and died
   before the Kafka client did. Nor does a result say which lane or sequence it was for.
-- Searching the lane for the same bytes finds the wrong place when a producer sends equal records in one millisecond. A wrong offset
-  is worse than none.
+- Searching the lane for the same bytes finds the wrong place when a producer sends equal records in one millisecond.
 - Keeping five offsets for each lane of each name would put Kafka's bookkeeping into every broker's execution and checkpoints.
+
+What I had missed is that every event carries its producer's session id, under the brokers' signatures. One session serves one Kafka producer, so the record with sequence
+s is the (next - s)th of that producer's events from the lane's end. The cursor now lists its last five sessions; sequences shrank to 24 bits to make room, since a retry is
+never more than five batches behind. The bytes are compared too, but only as a check that a client has not given a used sequence to other records.
+All searches of a topic share their reads, because after a crash every lane may have some. No offset was wrong in the same tests afterwards.
+
+A gateway that may not read has to refuse. Errors that clients retry would loop, and the others deny that the batch is stored, which leaves `UNKNOWN_SERVER_ERROR`.
+
+## Batches too long for one send
+
+I expected parts that are sent back to back to land side by side. Beside a producer that appends to the lane in every block, 1 of 4 batches of 10,000 records did, and in
+another run 0 of 4. Kafka's answer has only the first offset, so such a batch is now refused although it is stored. Refusing every long batch beforehand would be cleaner,
+but librdkafka makes them by default and does not split them, so a bulk load with kcat would fail even in a quiet lane. The real cure is a larger limit on a Tallylog batch.
+
+## Running out of names
+
+228 producers on 512 lanes take all 2,048 names. A name was reused only after two idle minutes, which a restart began anew, so new producers waited. And reuse forgot the cursor.
+
+| Option | Verdict |
+|---|---|
+| Denser cursors, or more names | On paper: a constant factor, and the member's other producers need names too |
+| Forget a producer that hung up after its last answer | On paper: one that timed out, or whose answer a proxy lost, looks the same |
+| Refuse every unknown producer older than the last one forgotten | On paper: safe, but it breaks a quiet, long-lived producer for good |
+| **Reuse at once, keep the old cursor in memory, and record a horizon** | Chosen |
+
+The horizon is the highest producer id and the latest record timestamp among all that lost a name. It is in every cursor, so it is stored in the same step that overwrites
+the old one. A batch beyond it cannot be a retry, as long as a retry repeats its timestamps, and so it is safe to have its client start afresh. A batch within it is refused.
+
+A gateway in a container may come back under another name, and would then have stored a retry again. It now reads the cursors of all the member's gateways, and goes on under
+the old name for a producer that it finds there.

@@ -8,14 +8,36 @@ connection than the heartbeats.
 | Count whatever the gateway served to anyone | A tool that reads the topic would let a consumer commit events that it never fetched, and a frozen consumer would get its successor's epoch |
 | Advertise a port of its own to each client | Exact, but the ports vanish at a restart, and no firewall rule can name them |
 | Hide a token in the leader epoch | It comes from Metadata, which names no member either, and KafkaJS does not send it back |
-| **Client id, host and certificate** | Chosen. Exact if each consumer has its own id |
+| The process that owns the socket | Only on loopback, blind to two consumers in one program, and wrong behind a proxy that forks |
+| Refuse a second consumer with the same client id | Every library's default would fail, and a plain reader never joins |
+| **Client id, host and certificate, and then what the connection asks for** | Chosen. The first part is exact if each consumer has its own id |
 
-Default ids are shared ("rdkafka", "kgo"), so the ambiguous case had to be correct too, if weaker. A fetch counts for every grant that it could be from, and
-carries a header for each, which is why the header's name includes the group. Bytes come from whichever worker has them at hand, or else from a plain reader;
-a worker whose consumer was served from elsewhere catches up when the commit comes, since it needs its own vouchers.
+## Shared client ids
 
-Seeking forward was the hard choice. Kafka allows it, and then commits past the gap. Here that would skip events with no trace, so the fetch is served without an
-epoch and the commit is refused.
+Default ids are shared ("rdkafka", "kgo"). At first a fetch counted for every grant that it could be from, and carried a header for each. So after a restart a consumer that had
+not yet heard of it got its successor's epochs, and so did a plain reader. In a test with two groups and a reader, all three got both groups' epochs on every record.
+
+Now a grant is bound to one connection. Binding it to the first that asks is not enough: if that is the wrong one, the owner gets records with no epoch, passes over them as it
+should, and commits them, since they were served. So a connection that may be the owner's gets the epoch or nothing. The evidence that rules one out is:
+
+- It carries another consumer's heartbeats.
+- It twice asks for a lane that the consumer lacks. Once is not enough, since a fetch may be on its way as the client lets go. A newcomer is given no lanes for 200 ms, and waiting
+  fetches are answered, so that whoever reads already shows this.
+- The consumer has committed events that only the holder was served, and the holder is still asking.
+
+If none settles it in 2 s, the lane is released. The consumer is made to let go, and whoever still asks is ruled out. Ending the epoch whenever the holder's connection closes would
+close the last gap, but clients may reconnect at any time, and each time would cost a rebalance.
+
+With three librdkafka consumers and a reader, all with default settings, on 512 lanes through two SIGKILLs of the gateway, none of 1,536 epochs reached two programs, the reader got
+none, and each of 134,998 events came with an epoch.
+
+## Seeking forward
+
+Kafka allows it, and then commits past the gap. At first the fetch was served without an epoch and the commit refused. But a client that commits by itself only logs that, so the
+lane never committed again. Failing every such fetch would rule out keeping offsets in a database. So the gap's events are rejected with the commit, which lists them for all
+members. Each is an entry in the ledger, so a gap is bounded, and a longer one fails the fetch.
+
+## Other details
 
 A worker's events are kept only from its latest fetch on. Keeping all that is uncommitted would be 500 MB at 100,000 events/s and Kafka's commit period of 5 s.
 An eager consumer that goes back after a rebalance is served by the reader until it has caught up.
