@@ -70,4 +70,5 @@ and two runs one after the other differed by a third, so each pair ran at the sa
 | 2 | 102 / 410 | 111 / 394 | 58.2 | 57.2 |
 | 3 | 63 / 123 | 61 / 125 | 72.9 | 75.3 |
 
-Full load was not measured.
+One pair of runs of `faults/relay`, where a member's producers become guests, had a p50 / p99 of 415 / 891 ms before and 405 / 922 after, under a load of 140.
+Its worst second, while a relay was frozen, went from 2.0 to 2.6 s. Full load was not measured.
