@@ -162,6 +162,8 @@ func (c call) gather(ctx context.Context, lanes []wanted, limit int) (found find
 		w.answer.RecordBatches, found.events = f.batches[start:], true
 		if g != nil {
 			g.Serve(w.offset, w.offset+uint64(count))
+		} else {
+			c.peer.ServeOutside(w.topic.name, w.lane)
 		}
 	}
 	return found
@@ -171,7 +173,7 @@ func (c call) gather(ctx context.Context, lanes []wanted, limit int) (found find
 // is one and it still has them, and otherwise from a reader.
 func (c call) eventsFor(ctx context.Context, w wanted, g *consumer.Grant) ([]tallylog.Record, error) {
 	if g != nil {
-		if ok, err := g.Seek(w.offset, uint64(w.answer.HighWatermark)); !ok {
+		if ok, err := g.Seek(c.peer, w.offset, uint64(w.answer.HighWatermark)); !ok {
 			return nil, err
 		}
 		raiseEnd(w.answer, w.offset) // it was served up to there

@@ -145,3 +145,38 @@ func TestEachEpochReachesOnlyItsOwnConsumer(t *testing.T) {
 		}
 	}
 }
+
+// kafka-python keeps its position in any lane that two assignments in a row have.
+func TestConsumerThatReadWithoutEpochsIsMadeToStartAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 2)...)
+	c := &classic{wire: r.dial("c"), group: group}
+	wantEpoch(t, c.one(0))
+	c.awaitLanes()
+	if records, _ := c.fetch(1, 1, 100*time.Millisecond); len(records) > 0 {
+		t.Fatal("it went on past an event that it had only without an epoch")
+	}
+	eventually(t, "the lane has a new epoch", func() bool { return r.group().Lanes[0].Epoch == 2 })
+	c.lanes = nil
+	if c.rejoin(); len(c.lanes) > 0 {
+		t.Fatal("it kept the lane, and so its position")
+	}
+	c.awaitLanes()
+	wantEpoch(t, c.one(0), "2")
+}
+
+func TestEagerRebalanceRejectsNothingThatWasServed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 2)...)
+	c := r.join("c", group)
+	c.one(0)
+	c.lanes = nil
+	c.rejoin()
+	wantEpoch(t, c.one(1), "1")
+	wantCode(t, c.commit(2), nil)
+	for e, err := range r.client.Rejected(t.Context(), tallylog.HistoryFilter{Group: group}) {
+		t.Errorf("%+v is rejected (%v)", e, err)
+	}
+}

@@ -45,7 +45,8 @@ func (c *Consumer) keepOnly(lanes []int32) {
 		c.letGo.Add(1)
 	}
 	disputed := false
-	for _, g := range old {
+	for number, g := range old {
+		c.dropped[number] = g
 		c.registry.removeGrant(g)
 		disputed = disputed || g.disputed.Load()
 	}
@@ -75,7 +76,10 @@ func (c *Consumer) target() map[int]*tallylog.HeldLane {
 	lanes, hushed := maps.Clone(c.holder.Lanes()), time.Now().Before(c.hushed)
 	maps.DeleteFunc(lanes, func(number int, l *tallylog.HeldLane) bool {
 		g := c.grants[number]
-		return c.left.Load() || l.Wanted() || g == nil && hushed || g != nil && g.lane != l
+		if g == nil && (hushed || c.dropped[number].barsLane(l)) {
+			return true
+		}
+		return c.left.Load() || l.Wanted() || g != nil && g.lane != l
 	})
 	return lanes
 }
@@ -123,6 +127,10 @@ func (c *Consumer) assign() []int32 {
 		}
 	}
 	slices.Sort(c.assigned)
+	maps.DeleteFunc(c.dropped, func(_ int, g *Grant) bool {
+		g.missed = true
+		return !g.disputed.Load() || g.lane.Lost()
+	})
 	return c.assigned
 }
 

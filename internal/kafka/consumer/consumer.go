@@ -32,6 +32,8 @@ type Consumer struct {
 	holder *tallylog.Holder // set before any caller has the consumer
 	// grants has every lane that the client may think is its own.
 	grants map[int]*Grant
+	// dropped has those that it has let go of since its last assignment, or whose disputed epoch has yet to end.
+	dropped map[int]*Grant
 	// assigned is the last assignment that it was sent, and owned the last that it reported.
 	assigned, owned []int32
 	generation      int32
@@ -46,7 +48,7 @@ type Consumer struct {
 func (c *Consumer) start(holder *tallylog.Holder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.holder, c.grants, c.generation = holder, map[int]*Grant{}, 1
+	c.holder, c.grants, c.dropped, c.generation = holder, map[int]*Grant{}, map[int]*Grant{}, 1
 	c.expiry = time.AfterFunc(c.Timeout, c.Leave)
 	c.releaseUnclaimed()
 }

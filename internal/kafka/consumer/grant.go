@@ -33,6 +33,7 @@ type Grant struct {
 	bypassed atomic.Bool          // while it had no holder, a link was served as an outsider
 	disputed atomic.Bool
 	ended    atomic.Bool
+	missed   bool // an assignment has been made since it ended; under the consumer's lock
 
 	mu     sync.Mutex
 	served served
@@ -44,6 +45,12 @@ func newGrant(c *Consumer, number int, l *tallylog.HeldLane) *Grant {
 	g := &Grant{consumer: c, place: place{c.Caller, c.Topic, number}, lane: l}
 	if l != nil {
 		g.Stamp, g.served.end = records.Stamp(c.Group, l.Epoch), l.Committed()
+	}
+	// An eager client lets go of every lane, and gets most back in the same epoch.
+	if last := c.dropped[number]; last != nil && l != nil && last.lane == l {
+		last.mu.Lock()
+		defer last.mu.Unlock()
+		g.served = last.served
 	}
 	return g
 }
@@ -63,19 +70,32 @@ func (g *Grant) bind(l *Link) bool {
 	return true
 }
 
-// dispute ends an epoch whose holder may not be the consumer's. The client is then told
-// to let go of the lane, and any link that still asks for it is ruled out.
+// dispute ends the epoch. The client then goes without the lane for one assignment, so it
+// drops its position, and any link that still asks for the lane is ruled out.
 func (g *Grant) dispute() {
 	if g.lane != nil && !g.disputed.Swap(true) {
 		g.lane.Release()
 	}
 }
 
-// Seek notes that the holder wants the events from an offset on. It is not ok, for now,
-// if the lane is not known to have got that far.
-func (g *Grant) Seek(offset, laneEnd uint64) (ok bool, err error) {
+// barsLane reports whether a dropped grant, which may be nil, keeps its consumer from getting the lane back yet.
+func (g *Grant) barsLane(l *tallylog.HeldLane) bool {
+	return g != nil && g.disputed.Load() && (!g.missed || g.lane == l)
+}
+
+// Seek notes that its holder wants the events from an offset on. It is not ok if they
+// cannot be served yet, as when the lane is not known to have got that far.
+func (g *Grant) Seek(holder *Link, offset, laneEnd uint64) (ok bool, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.own == nil && holder.outside[g.place] {
+		delete(holder.outside, g.place)
+		// This is no seek: the client has kept its position from when it had no epoch.
+		if offset > g.served.end {
+			g.dispute()
+			return false, nil
+		}
+	}
 	if offset > g.served.end {
 		if offset > laneEnd {
 			return false, nil

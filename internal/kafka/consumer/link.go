@@ -26,6 +26,7 @@ type Link struct {
 	reader   *Consumer // whose grants it holds
 	records  map[*Consumer]record
 	contests map[*Grant]time.Time // since when it has wanted what another link holds
+	outside  map[place]bool       // the lanes whose last events it got with no epoch
 }
 
 // record is the evidence that a link is not some consumer's.
@@ -38,7 +39,10 @@ type record struct {
 
 // NewLink returns the link of a connection that closes when open ends. The caller must Close it.
 func (r *Registry) NewLink(open context.Context) *Link {
-	l := &Link{Wake: make(chan struct{}, 1), registry: r, open: open, records: map[*Consumer]record{}, contests: map[*Grant]time.Time{}}
+	l := &Link{
+		Wake: make(chan struct{}, 1), registry: r, open: open,
+		records: map[*Consumer]record{}, contests: map[*Grant]time.Time{}, outside: map[place]bool{},
+	}
 	l.asked.Store(new(time.Time))
 	return l
 }
@@ -75,6 +79,9 @@ func (l *Link) BeginFetch(caller Caller, lanes map[string][]int) {
 		}
 	}
 }
+
+// ServeOutside notes that the link is being sent some of a lane's events with no epoch.
+func (l *Link) ServeOutside(topic string, lane int) { l.outside[place{*l.caller, topic, lane}] = true }
 
 // stray notes a fetch of a lane that a consumer lacks. Its own client may send one such
 // just as it lets go of the lane, but not a second.
