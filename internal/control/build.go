@@ -89,7 +89,7 @@ func (w worth) nearly(best worth) bool {
 
 func (s *State) worth(reports []*Report) worth {
 	now, ok := s.timeAfter(reports)
-	return worth{ok, now, len(s.bundlesIn(reports)), s.confirmedBy(reports) != nil}
+	return worth{ok, now, len(s.bundlesIn(reports)), s.enacts(reports)}
 }
 
 // framing is more than the bytes around a report or request in a block.

@@ -78,6 +78,7 @@ func (s *State) enactConfirmed(reports []*Report) {
 		change.Confirmations = confirmations
 		next := s.after(s.locked)
 		s.await(next)
-		s.cluster, s.changes, s.locked = next, append(s.changes, change), nil
+		s.enact(s.locked, next)
+		s.changes, s.locked = append(s.changes, change), nil
 	}
 }

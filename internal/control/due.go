@@ -53,7 +53,7 @@ func (s *State) due(reports []*Report, queues [][]*identity.Request, since uint6
 	if now-s.time >= int64(IdleStep) {
 		due.Time = now
 	}
-	if s.confirmedBy(reports) != nil {
+	if s.enacts(reports) {
 		due.version = s.cluster.Version() + 1
 	}
 	return due
@@ -67,7 +67,7 @@ func (d *Due) Met(s *State) bool {
 		rest := s.due(left, slices.Collect(slices.Chunk(d.Requests, 1)), d.height)
 		return rest == nil || rest.Met(s)
 	}
-	if s.cluster.Version() < d.version {
+	if s.cluster.Version() < d.version && s.enacts(d.Reports) {
 		return false
 	}
 	unordered := func(ref batch.Ref) bool {

@@ -27,6 +27,7 @@ type governance struct {
 	proposals []*proposal           // oldest first; all follow the version in force
 	locked    *proposal             // carried, and waiting for brokers to confirm it
 	changes   []*wire.MembersChange // only ever appended to
+	history   []*wire.AppliedChange // likewise
 	paidAt    []int64               // elapsed time at which each member's changes stop counting
 	awaited   []uint32              // brokers that have not yet reported under their new keys
 }
@@ -60,7 +61,8 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 		return &wire.Result{Refusal: refusal}
 	}
 	info := p.info()
-	if info.Applied = len(info.Approvers) >= s.cluster.Quorum(); info.Applied {
+	_, waits := s.raises(p.Body.GetPropose())
+	if info.Applied = len(info.Approvers) >= s.cluster.Quorum() && !waits; info.Applied {
 		s.carry(p)
 	}
 	return &wire.Result{Value: &wire.Result_Proposal{Proposal: info}}
@@ -68,12 +70,13 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 
 // lapse drops the proposals and approvals whose certificates are no longer admitted.
 func (s *State) lapse() {
-	lapsed := func(r *identity.Request) bool { return s.cluster.Admits(r.Peer, s.time) != nil }
-	s.proposals = slices.DeleteFunc(s.proposals, func(p *proposal) bool { return lapsed(p.Request) })
+	s.proposals = slices.DeleteFunc(s.proposals, func(p *proposal) bool { return s.lapsed(p.Request) })
 	for _, p := range s.proposals {
-		p.approvals = slices.DeleteFunc(p.approvals, lapsed)
+		p.approvals = slices.DeleteFunc(p.approvals, s.lapsed)
 	}
 }
+
+func (s *State) lapsed(r *identity.Request) bool { return s.cluster.Admits(r.Peer, s.time) != nil }
 
 // pace counts one costly change against a member.
 func (s *State) pace(member wire.MemberID) *wire.Refusal {
@@ -101,6 +104,9 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has %d open proposals; withdraw one", MaxProposals)
 	}
 	if refusal := s.pace(r.Peer.Member); refusal != nil {
+		return nil, refusal
+	}
+	if refusal := s.checkRules(op); refusal != nil {
 		return nil, refusal
 	}
 	next, err := succeed(s.cluster, op.GetNext())
@@ -157,7 +163,7 @@ func (p *proposal) dropApproval(member wire.MemberID) (dropped bool) {
 func (s *State) carry(p *proposal) {
 	s.proposals = nil
 	if next := s.after(p); len(changedMembers(s.cluster, next)) == 0 {
-		s.cluster = next
+		s.enact(p, next)
 	} else {
 		s.locked = p
 	}
@@ -225,6 +231,7 @@ func (s *State) revoke(member wire.MemberID, serials [][]byte) *wire.Refusal {
 
 func (p *proposal) info() *wire.ProposalInfo {
 	info := &wire.ProposalInfo{Id: p.ID[:], Proposer: uint32(p.Peer.Member), Approvers: []uint32{uint32(p.Peer.Member)}}
+	info.Without = p.Body.GetPropose().GetWithout()
 	for _, r := range p.approvals {
 		info.Approvers = append(info.Approvers, uint32(r.Peer.Member))
 	}

@@ -99,7 +99,7 @@ func (p *Pool) Prune(s *State) {
 }
 
 // advancedBy reports whether a block with these reports would order a bundle, move time
-// or put a locked proposal in force.
+// or put a waiting proposal in force.
 func (s *State) advancedBy(reports []*Report) bool {
 	worth := s.worth(reports)
 	return worth.time > s.time || worth.bundles > 0 || worth.enacts

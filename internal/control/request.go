@@ -64,6 +64,9 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 	if roles == 0 {
 		return wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
 	}
+	if r.Unknown && c.Rules() > identity.FirstRules {
+		return wire.Refuse(wire.Refusal_INVALID, "the request has a field that version %d of the rules does not know: the cluster needs an upgrade", c.Rules())
+	}
 	if !r.Peer.Roles.Has(roles) {
 		return wire.Refuse(wire.Refusal_DENIED, "this operation needs a certificate with the role %v", roles)
 	}
@@ -97,7 +100,7 @@ func footprint(r *identity.Request) int {
 func (s *State) weight(r *identity.Request) int {
 	switch op := r.Body.GetOp().(type) {
 	case *wire.Request_DescribeCluster:
-		if op.DescribeCluster.GetProposals() || op.DescribeCluster.GetMembersChanges() {
+		if op.DescribeCluster.GetProposals() || op.DescribeCluster.GetMembersChanges() || op.DescribeCluster.GetHistoryFrom() > 0 {
 			return shareWeight
 		}
 		return requestSize(r) + proto.Size(s.cluster.Config)

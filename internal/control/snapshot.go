@@ -14,7 +14,7 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 	snapshot := &wire.ControlSnapshot{
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
 		LastStream: uint64(s.streams.last), Used: s.used.snapshot(),
-		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt),
+		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt), History: slices.Clip(s.history),
 	}
 	if !s.firstRules() {
 		snapshot.ReportsFrom, snapshot.Awaited = slices.Clone(s.reportsFrom), slices.Clone(s.awaited)
@@ -69,6 +69,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 
 func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
 	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
+	s.history = slices.Clip(snapshot.GetHistory())
 	copy(s.paidAt, snapshot.GetChangesPaidAt())
 	for _, signed := range snapshot.GetProposals() {
 		p, err := openProposal(s.cluster, signed)

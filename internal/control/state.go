@@ -156,6 +156,7 @@ func (s *State) Apply(b *Block) *Decided {
 		}
 	}
 	s.enactConfirmed(b.Reports)
+	s.enactUpgrade(b.Reports)
 	s.closeStreams()
 	d.Cluster, d.Streams, d.MembersChanges = s.cluster, s.streams, s.MembersChanges()
 	return d
@@ -194,6 +195,9 @@ func (s *State) describe(op *wire.DescribeCluster) *wire.ClusterInfo {
 	}
 	if op.GetMembersChanges() {
 		info.MembersChanges = s.MembersChanges()
+	}
+	if op.GetHistoryFrom() > 0 {
+		info.History = s.historyFrom(op.GetHistoryFrom())
 	}
 	return info
 }

@@ -35,6 +35,8 @@ type Request struct {
 	Peer   Peer
 	Body   *wire.Request
 	Signed *wire.SignedRequest
+	// Unknown says that the signed body has a field that Body lacks.
+	Unknown bool
 
 	vouchers checkedVouchers
 }
@@ -64,6 +66,7 @@ func (c *Cluster) OpenRequest(s *wire.SignedRequest) (*Request, error) {
 	if err := wire.DecodeAtMost(maxRequestFields, s.Body, r.Body); err != nil {
 		return nil, err
 	}
+	r.Unknown = wire.Dropped(s.Body, r.Body)
 	r.vouchers = c.checkVouchers(r)
 	return r, nil
 }

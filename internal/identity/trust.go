@@ -3,11 +3,16 @@ package identity
 import "sync/atomic"
 
 // Trust holds the newest configuration that a process knows. It is safe for concurrent use.
-type Trust struct{ cluster atomic.Pointer[Cluster] }
+type Trust struct {
+	// NewestRules are those of the process's build. A test may set others before it starts.
+	NewestRules Rules
+
+	cluster atomic.Pointer[Cluster]
+}
 
 // NewTrust starts from c.
 func NewTrust(c *Cluster) *Trust {
-	t := &Trust{}
+	t := &Trust{NewestRules: NewestRules}
 	t.cluster.Store(c)
 	return t
 }

@@ -81,8 +81,8 @@ func (o *Order) signReport() {
 	r.stale = false
 	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
 		Height: o.state.Height(), Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root,
-		Confirmation: o.state.Confirmation(o.cfg.Notary),
-		Checkpoint:   r.checkpoint.Height, CheckpointHash: slices.Clone(r.checkpoint.Hash[:]),
+		Confirmation: o.state.Confirmation(o.cfg.Notary), NewestRules: uint32(o.cfg.Trust.NewestRules),
+		Checkpoint: r.checkpoint.Height, CheckpointHash: slices.Clone(r.checkpoint.Hash[:]),
 	})
 	o.cache.AddReport(r.latest)
 	o.pool.AddReport(r.latest)

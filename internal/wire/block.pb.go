@@ -32,8 +32,9 @@ type Report struct {
 	Root           []byte                 `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`              // of that height
 	Checkpoint     uint64                 `protobuf:"varint,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // height of the latest one written
 	CheckpointHash []byte                 `protobuf:"bytes,6,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
-	Confirmation   *Signed                `protobuf:"bytes,7,opt,name=confirmation,proto3" json:"confirmation,omitempty"` // of the locked proposal, while there is one
-	Height         uint64                 `protobuf:"varint,10,opt,name=height,proto3" json:"height,omitempty"`           // of the last block that its signer had decided
+	Confirmation   *Signed                `protobuf:"bytes,7,opt,name=confirmation,proto3" json:"confirmation,omitempty"`                    // of the locked proposal, while there is one
+	Height         uint64                 `protobuf:"varint,10,opt,name=height,proto3" json:"height,omitempty"`                              // of the last block that its signer had decided
+	NewestRules    uint32                 `protobuf:"varint,15,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"` // that its signer's build has
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -120,6 +121,13 @@ func (x *Report) GetConfirmation() *Signed {
 func (x *Report) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *Report) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
 	}
 	return 0
 }
@@ -266,7 +274,7 @@ var File_block_proto protoreflect.FileDescriptor
 
 const file_block_proto_rawDesc = "" +
 	"\n" +
-	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x94\x02\n" +
+	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xb7\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12-\n" +
 	"\bholdings\x18\x02 \x03(\v2\x11.tallylog.HoldingR\bholdings\x12\x1a\n" +
@@ -278,7 +286,8 @@ const file_block_proto_rawDesc = "" +
 	"\x0fcheckpoint_hash\x18\x06 \x01(\fR\x0echeckpointHash\x124\n" +
 	"\fconfirmation\x18\a \x01(\v2\x10.tallylog.SignedR\fconfirmation\x12\x16\n" +
 	"\x06height\x18\n" +
-	" \x01(\x04R\x06height\"O\n" +
+	" \x01(\x04R\x06height\x12!\n" +
+	"\fnewest_rules\x18\x0f \x01(\rR\vnewestRules\"O\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +

@@ -128,7 +128,7 @@ func (x BatchResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchResult_Status.Descriptor instead.
 func (BatchResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25, 0}
+	return file_request_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // SignedRequest is a request with its author's certificate and signature.
@@ -834,6 +834,7 @@ type Propose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Next          *Cluster               `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // with no revoked certificates
 	Note          string                 `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	Without       []uint32               `protobuf:"varint,3,rep,packed,name=without,proto3" json:"without,omitempty"` // brokers that need not have the rules that it raises
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +881,13 @@ func (x *Propose) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *Propose) GetWithout() []uint32 {
+	if x != nil {
+		return x.Without
+	}
+	return nil
 }
 
 type Approve struct {
@@ -1091,6 +1099,7 @@ type DescribeCluster struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Proposals      bool                   `protobuf:"varint,1,opt,name=proposals,proto3" json:"proposals,omitempty"`
 	MembersChanges bool                   `protobuf:"varint,2,opt,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
+	HistoryFrom    uint64                 `protobuf:"varint,10,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"` // a version above 0, to ask for a page of changes from that one on
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1137,6 +1146,13 @@ func (x *DescribeCluster) GetMembersChanges() bool {
 		return x.MembersChanges
 	}
 	return false
+}
+
+func (x *DescribeCluster) GetHistoryFrom() uint64 {
+	if x != nil {
+		return x.HistoryFrom
+	}
+	return 0
 }
 
 type DescribeTopic struct {
@@ -1573,6 +1589,7 @@ type ClusterInfo struct {
 	Streams        []*StreamInfo          `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	Proposals      []*ProposalInfo        `protobuf:"bytes,3,rep,name=proposals,proto3" json:"proposals,omitempty"`                                 // if asked for
 	MembersChanges []*MembersChange       `protobuf:"bytes,4,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"` // if asked for
+	History        []*AppliedChange       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`                                    // if asked for
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1635,6 +1652,99 @@ func (x *ClusterInfo) GetMembersChanges() []*MembersChange {
 	return nil
 }
 
+func (x *ClusterInfo) GetHistory() []*AppliedChange {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// AppliedChange is a proposal that took force.
+type AppliedChange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Time     int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Proposal *ProposalInfo          `protobuf:"bytes,3,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Note     string                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	// These have only the members, topics and groups that differ.
+	Before        *Cluster `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`
+	After         *Cluster `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedChange) Reset() {
+	*x = AppliedChange{}
+	mi := &file_request_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedChange) ProtoMessage() {}
+
+func (x *AppliedChange) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedChange.ProtoReflect.Descriptor instead.
+func (*AppliedChange) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AppliedChange) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *AppliedChange) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *AppliedChange) GetProposal() *ProposalInfo {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *AppliedChange) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *AppliedChange) GetBefore() *Cluster {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *AppliedChange) GetAfter() *Cluster {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type ProposalInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1643,13 +1753,14 @@ type ProposalInfo struct {
 	Applied       bool                   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`            // for good; a change of keys or addresses takes force a block or two later
 	Next          *Cluster               `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                   // only in ClusterInfo, as is the note
 	Note          string                 `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	Without       []uint32               `protobuf:"varint,7,rep,packed,name=without,proto3" json:"without,omitempty"` // as in Propose
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposalInfo) Reset() {
 	*x = ProposalInfo{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1772,7 @@ func (x *ProposalInfo) String() string {
 func (*ProposalInfo) ProtoMessage() {}
 
 func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1785,7 @@ func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalInfo.ProtoReflect.Descriptor instead.
 func (*ProposalInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProposalInfo) GetId() []byte {
@@ -1719,6 +1830,13 @@ func (x *ProposalInfo) GetNote() string {
 	return ""
 }
 
+func (x *ProposalInfo) GetWithout() []uint32 {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
 type ProducerList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Producers     []*ProducerInfo        `protobuf:"bytes,1,rep,name=producers,proto3" json:"producers,omitempty"` // by rising session
@@ -1729,7 +1847,7 @@ type ProducerList struct {
 
 func (x *ProducerList) Reset() {
 	*x = ProducerList{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1859,7 @@ func (x *ProducerList) String() string {
 func (*ProducerList) ProtoMessage() {}
 
 func (x *ProducerList) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1872,7 @@ func (x *ProducerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerList.ProtoReflect.Descriptor instead.
 func (*ProducerList) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProducerList) GetProducers() []*ProducerInfo {
@@ -1787,7 +1905,7 @@ type ProducerInfo struct {
 
 func (x *ProducerInfo) Reset() {
 	*x = ProducerInfo{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1917,7 @@ func (x *ProducerInfo) String() string {
 func (*ProducerInfo) ProtoMessage() {}
 
 func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1930,7 @@ func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerInfo.ProtoReflect.Descriptor instead.
 func (*ProducerInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProducerInfo) GetSession() uint64 {
@@ -1875,7 +1993,7 @@ type TopicInfo struct {
 
 func (x *TopicInfo) Reset() {
 	*x = TopicInfo{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2005,7 @@ func (x *TopicInfo) String() string {
 func (*TopicInfo) ProtoMessage() {}
 
 func (x *TopicInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2018,7 @@ func (x *TopicInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicInfo.ProtoReflect.Descriptor instead.
 func (*TopicInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TopicInfo) GetStarts() []uint64 {
@@ -1940,7 +2058,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2070,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2083,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchResult) GetBatch() []byte {
@@ -2052,10 +2170,11 @@ const file_request_proto_rawDesc = "" +
 	"forgetName\"=\n" +
 	"\rListProducers\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"D\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"^\n" +
 	"\aPropose\x12%\n" +
 	"\x04next\x18\x01 \x01(\v2\x11.tallylog.ClusterR\x04next\x12\x12\n" +
-	"\x04note\x18\x02 \x01(\tR\x04note\"%\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\x12\x18\n" +
+	"\awithout\x18\x03 \x03(\rR\awithout\"%\n" +
 	"\aApprove\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\"&\n" +
 	"\bWithdraw\x12\x1a\n" +
@@ -2066,10 +2185,12 @@ const file_request_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\bproposal\x18\x02 \x01(\v2\x17.tallylog.SignedRequestR\bproposal\x125\n" +
 	"\tapprovals\x18\x03 \x03(\v2\x17.tallylog.SignedRequestR\tapprovals\x126\n" +
-	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\"X\n" +
+	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\"{\n" +
 	"\x0fDescribeCluster\x12\x1c\n" +
 	"\tproposals\x18\x01 \x01(\bR\tproposals\x12'\n" +
-	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\"%\n" +
+	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\x12!\n" +
+	"\fhistory_from\x18\n" +
+	" \x01(\x04R\vhistoryFrom\"%\n" +
 	"\rDescribeTopic\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\"\xeb\x03\n" +
 	"\x06Result\x12\x18\n" +
@@ -2107,19 +2228,29 @@ const file_request_proto_rawDesc = "" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\rR\x04turn\"\xe2\x01\n" +
+	"\x04turn\x18\x03 \x01(\rR\x04turn\"\x95\x02\n" +
 	"\vClusterInfo\x12+\n" +
 	"\acluster\x18\x01 \x01(\v2\x11.tallylog.ClusterR\acluster\x12.\n" +
 	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x124\n" +
 	"\tproposals\x18\x03 \x03(\v2\x16.tallylog.ProposalInfoR\tproposals\x12@\n" +
-	"\x0fmembers_changes\x18\x04 \x03(\v2\x17.tallylog.MembersChangeR\x0emembersChanges\"\xad\x01\n" +
+	"\x0fmembers_changes\x18\x04 \x03(\v2\x17.tallylog.MembersChangeR\x0emembersChanges\x121\n" +
+	"\ahistory\x18\n" +
+	" \x03(\v2\x17.tallylog.AppliedChangeR\ahistory\"\xd7\x01\n" +
+	"\rAppliedChange\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +
+	"\bproposal\x18\x03 \x01(\v2\x16.tallylog.ProposalInfoR\bproposal\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\tR\x04note\x12)\n" +
+	"\x06before\x18\x05 \x01(\v2\x11.tallylog.ClusterR\x06before\x12'\n" +
+	"\x05after\x18\x06 \x01(\v2\x11.tallylog.ClusterR\x05after\"\xc7\x01\n" +
 	"\fProposalInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\rR\bproposer\x12\x1c\n" +
 	"\tapprovers\x18\x03 \x03(\rR\tapprovers\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\bR\aapplied\x12%\n" +
 	"\x04next\x18\x05 \x01(\v2\x11.tallylog.ClusterR\x04next\x12\x12\n" +
-	"\x04note\x18\x06 \x01(\tR\x04note\"X\n" +
+	"\x04note\x18\x06 \x01(\tR\x04note\x12\x18\n" +
+	"\awithout\x18\a \x03(\rR\awithout\"X\n" +
 	"\fProducerList\x124\n" +
 	"\tproducers\x18\x01 \x03(\v2\x16.tallylog.ProducerInfoR\tproducers\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\xae\x01\n" +
@@ -2160,7 +2291,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_request_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: tallylog.Refusal.Code
 	(BatchResult_Status)(0), // 1: tallylog.BatchResult.Status
@@ -2185,23 +2316,24 @@ var file_request_proto_goTypes = []any{
 	(*StreamInfo)(nil),      // 20: tallylog.StreamInfo
 	(*OpenedProducer)(nil),  // 21: tallylog.OpenedProducer
 	(*ClusterInfo)(nil),     // 22: tallylog.ClusterInfo
-	(*ProposalInfo)(nil),    // 23: tallylog.ProposalInfo
-	(*ProducerList)(nil),    // 24: tallylog.ProducerList
-	(*ProducerInfo)(nil),    // 25: tallylog.ProducerInfo
-	(*TopicInfo)(nil),       // 26: tallylog.TopicInfo
-	(*BatchResult)(nil),     // 27: tallylog.BatchResult
-	(*GroupRequest)(nil),    // 28: tallylog.GroupRequest
-	(*Cluster)(nil),         // 29: tallylog.Cluster
-	(*Signed)(nil),          // 30: tallylog.Signed
-	(*GroupResult)(nil),     // 31: tallylog.GroupResult
-	(*TopicRetention)(nil),  // 32: tallylog.TopicRetention
+	(*AppliedChange)(nil),   // 23: tallylog.AppliedChange
+	(*ProposalInfo)(nil),    // 24: tallylog.ProposalInfo
+	(*ProducerList)(nil),    // 25: tallylog.ProducerList
+	(*ProducerInfo)(nil),    // 26: tallylog.ProducerInfo
+	(*TopicInfo)(nil),       // 27: tallylog.TopicInfo
+	(*BatchResult)(nil),     // 28: tallylog.BatchResult
+	(*GroupRequest)(nil),    // 29: tallylog.GroupRequest
+	(*Cluster)(nil),         // 30: tallylog.Cluster
+	(*Signed)(nil),          // 31: tallylog.Signed
+	(*GroupResult)(nil),     // 32: tallylog.GroupResult
+	(*TopicRetention)(nil),  // 33: tallylog.TopicRetention
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
 	5,  // 1: tallylog.Request.rejoin:type_name -> tallylog.Rejoin
 	7,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
 	9,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
-	28, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
+	29, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
 	16, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
 	17, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
 	6,  // 7: tallylog.Request.ping:type_name -> tallylog.Ping
@@ -2211,33 +2343,37 @@ var file_request_proto_depIdxs = []int32{
 	12, // 11: tallylog.Request.approve:type_name -> tallylog.Approve
 	13, // 12: tallylog.Request.withdraw:type_name -> tallylog.Withdraw
 	14, // 13: tallylog.Request.revoke:type_name -> tallylog.Revoke
-	29, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
+	30, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
 	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
 	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
-	30, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
+	31, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
 	19, // 18: tallylog.Result.refusal:type_name -> tallylog.Refusal
 	20, // 19: tallylog.Result.stream:type_name -> tallylog.StreamInfo
 	21, // 20: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	31, // 21: tallylog.Result.group:type_name -> tallylog.GroupResult
+	32, // 21: tallylog.Result.group:type_name -> tallylog.GroupResult
 	22, // 22: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	26, // 23: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	23, // 24: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
-	24, // 25: tallylog.Result.producers:type_name -> tallylog.ProducerList
+	27, // 23: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	24, // 24: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
+	25, // 25: tallylog.Result.producers:type_name -> tallylog.ProducerList
 	0,  // 26: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	29, // 27: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	30, // 27: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
 	20, // 28: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	23, // 29: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
+	24, // 29: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
 	15, // 30: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
-	29, // 31: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	25, // 32: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	32, // 33: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	1,  // 34: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	19, // 35: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	23, // 31: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
+	24, // 32: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
+	30, // 33: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	30, // 34: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	30, // 35: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	26, // 36: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	33, // 37: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	1,  // 38: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	19, // 39: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2280,7 +2416,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

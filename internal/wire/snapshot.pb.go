@@ -129,6 +129,7 @@ type ControlSnapshot struct {
 	MembersChanges []*MembersChange       `protobuf:"bytes,10,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
 	ChangesPaidAt  []int64                `protobuf:"varint,11,rep,packed,name=changes_paid_at,json=changesPaidAt,proto3" json:"changes_paid_at,omitempty"` // for each member
 	Locked         *MembersChange         `protobuf:"bytes,12,opt,name=locked,proto3" json:"locked,omitempty"`
+	History        []*AppliedChange       `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`                                    // oldest first; the first rules kept none
 	ReportsFrom    []uint64               `protobuf:"varint,20,rep,packed,name=reports_from,json=reportsFrom,proto3" json:"reports_from,omitempty"` // for each broker, the least height that its reports may name
 	Awaited        []uint32               `protobuf:"varint,21,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                            // brokers that have not yet reported under their new keys
 	unknownFields  protoimpl.UnknownFields
@@ -245,6 +246,13 @@ func (x *ControlSnapshot) GetChangesPaidAt() []int64 {
 func (x *ControlSnapshot) GetLocked() *MembersChange {
 	if x != nil {
 		return x.Locked
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetHistory() []*AppliedChange {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -1046,7 +1054,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xa8\x04\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xdb\x04\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1061,7 +1069,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x0fmembers_changes\x18\n" +
 	" \x03(\v2\x17.tallylog.MembersChangeR\x0emembersChanges\x12&\n" +
 	"\x0fchanges_paid_at\x18\v \x03(\x03R\rchangesPaidAt\x12/\n" +
-	"\x06locked\x18\f \x01(\v2\x17.tallylog.MembersChangeR\x06locked\x12!\n" +
+	"\x06locked\x18\f \x01(\v2\x17.tallylog.MembersChangeR\x06locked\x121\n" +
+	"\ahistory\x18\r \x03(\v2\x17.tallylog.AppliedChangeR\ahistory\x12!\n" +
 	"\freports_from\x18\x14 \x03(\x04R\vreportsFrom\x12\x18\n" +
 	"\aawaited\x18\x15 \x03(\rR\aawaited\"\xc5\x01\n" +
 	"\x0eStreamSnapshot\x12\x0e\n" +
@@ -1158,10 +1167,11 @@ var file_snapshot_proto_goTypes = []any{
 	(*GroupsSnapshot)(nil),    // 12: tallylog.GroupsSnapshot
 	(*Cluster)(nil),           // 13: tallylog.Cluster
 	(*MembersChange)(nil),     // 14: tallylog.MembersChange
-	(*CertifiedPeer)(nil),     // 15: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 16: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 17: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 18: tallylog.RetentionLimit
+	(*AppliedChange)(nil),     // 15: tallylog.AppliedChange
+	(*CertifiedPeer)(nil),     // 16: tallylog.CertifiedPeer
+	(*Refusal)(nil),           // 17: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 18: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 19: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
@@ -1175,26 +1185,27 @@ var file_snapshot_proto_depIdxs = []int32{
 	14, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
 	14, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
 	14, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
-	15, // 11: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	6,  // 12: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	7,  // 13: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	15, // 14: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	16, // 15: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	9,  // 16: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	9,  // 17: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	9,  // 18: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	10, // 19: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	9,  // 20: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	11, // 21: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	9,  // 22: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	9,  // 23: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	17, // 24: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	18, // 25: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
+	16, // 12: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	6,  // 13: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	7,  // 14: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	16, // 15: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	17, // 16: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	9,  // 17: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	9,  // 18: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	9,  // 19: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	10, // 20: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	9,  // 21: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	11, // 22: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	9,  // 23: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	9,  // 24: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	18, // 25: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	19, // 26: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
@@ -25,8 +23,9 @@ type Chain struct {
 	Keys  *identitytest.Keys
 	State *control.State
 	// Now is every broker's clock. It moves only by Advance.
-	Now   int64
-	nonce uint64
+	Now       int64
+	nonce     uint64
+	installed uint32 // the rules that brokers say they have
 }
 
 // New returns a chain with no blocks.
@@ -57,6 +56,7 @@ func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report 
 	if c.State.Cluster().Rules() > identity.FirstRules { // or else as the release with those rules made it
 		body.Height = c.State.Height()
 	}
+	body.NewestRules = c.installed
 	body.Confirmation = c.State.Confirmation(c.Keys.Notary(broker))
 	return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
 }
@@ -96,14 +96,18 @@ func (c *Chain) Ping(author *identity.Credential) *identity.Request {
 }
 
 // Propose returns a request for the next version of the configuration, as edit leaves it.
+// For an upgrade, the brokers in Reports install the rules, and it goes without the others.
 func (c *Chain) Propose(admin *identity.Credential, edit func(*wire.Cluster)) *identity.Request {
-	next := proto.CloneOf(c.State.Cluster().Config)
-	next.Version++
-	for _, m := range next.Members {
-		m.Revoked = nil
+	current := c.State.Cluster()
+	op := &wire.Propose{Next: control.Unchanged(current)}
+	edit(op.Next)
+	if identity.RulesOf(op.Next) > current.Rules() {
+		c.installed = op.Next.Rules
+		for broker := current.Quorum(); broker < current.Size(); broker++ {
+			op.Without = append(op.Without, uint32(broker))
+		}
 	}
-	edit(next)
-	return c.Sign(admin, &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}})
+	return c.Sign(admin, &wire.Request{Op: &wire.Request_Propose{Propose: op}})
 }
 
 // Approve returns a request that approves a proposal.
