@@ -46,6 +46,11 @@ func RefusalError(r *wire.Refusal) error {
 
 type refusal struct{ *wire.Refusal }
 
-func (r refusal) Error() string { return ErrRefused.Error() + ": " + r.Reason }
+func (r refusal) Error() string {
+	if cause := causes[r.Code]; r.Reason == "" && cause != nil {
+		return ErrRefused.Error() + ": " + cause.Error()
+	}
+	return ErrRefused.Error() + ": " + r.Reason
+}
 
 func (r refusal) Is(target error) bool { return target == ErrRefused || target == causes[r.Code] }

@@ -91,6 +91,7 @@ func (c *comparison) verdict() error {
 	if len(others) < c.cluster.Witnesses() {
 		return nil
 	}
-	return fmt.Errorf("%w: its %s differs from that of brokers %v by height %d; empty its data folder and start it again",
+	return fmt.Errorf("%w: its %s differs from that of brokers %v by height %d. "+
+		"Keep its data folder, and compare tallylog version with theirs: see \"A diverged broker\" in docs/operations.md",
 		ErrDiverged, c.what, others, c.height())
 }

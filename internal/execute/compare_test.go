@@ -2,6 +2,7 @@ package execute
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
@@ -18,7 +19,7 @@ func TestOnlyMoreThanFDifferingRootsStopABroker(t *testing.T) {
 	); err != nil {
 		t.Fatalf("two liars stopped the broker: %v", err)
 	}
-	if err := c.own(2, ours); !errors.Is(err, ErrDiverged) {
+	if err := c.own(2, ours); !errors.Is(err, ErrDiverged) || !strings.Contains(err.Error(), "Keep its data folder") {
 		t.Errorf("a third differing root, reported ahead of time, gave %v", err)
 	}
 }

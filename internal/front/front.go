@@ -89,7 +89,7 @@ func (f *Front) Executed(e *state.Executed) {
 	f.config.Loop.Post(func() {
 		f.blockTime, f.changes = blockTime, changes
 		for _, a := range answers {
-			m, result := f.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}}
+			m, result := f.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}, Reason: a.Reason}
 			m.recent.add(a.Request, result)
 			if w, ok := m.waiting[a.Request]; ok {
 				delete(m.waiting, a.Request)

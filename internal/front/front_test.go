@@ -29,6 +29,7 @@ type rig struct {
 	brokers     []*broker
 	submitted   []*identity.Request
 	accusations int
+	words       string // that brokers give beside a result
 }
 
 type broker struct {
@@ -73,7 +74,7 @@ func (r *rig) execute(result *wire.Result, brokers ...int) {
 	leaf := wire.Encode(result)
 	tree := proof.NewTree([]proof.Hash{proof.Sum(proof.KindResult, leaf), {}})
 	root := tree.Root()
-	outcome := &state.Outcome{Answers: []state.Answer{{Request: request.ID, Member: request.Peer.Member, Leaf: leaf, Path: tree.Path(0)}}}
+	outcome := &state.Outcome{Answers: []state.Answer{{Request: request.ID, Member: request.Peer.Member, Leaf: leaf, Path: tree.Path(0), Reason: r.words}}}
 	for _, id := range brokers {
 		b := r.brokers[id]
 		b.front.Executed(&state.Executed{Outcome: outcome, Signed: b.notary.Sign(identity.DomainRoot, &wire.Root{Tree: root[:]})})

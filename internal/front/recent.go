@@ -31,5 +31,5 @@ func (r *recent) add(id identity.RequestID, result *wire.Proven) {
 
 func footprint(result *wire.Proven) int {
 	const overhead = 512 // of the structures, and a share of the signed root
-	return overhead + len(result.Leaf) + len(result.Path.GetSiblings())
+	return overhead + len(result.Leaf) + len(result.Reason) + len(result.Path.GetSiblings())
 }

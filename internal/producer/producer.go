@@ -188,7 +188,7 @@ func (p *Producer) settle(result *wire.BatchResult) error {
 		p.checkDrained()
 	case wire.BatchResult_REFUSED:
 		// All before it are appended, so it was the session's next: none after it ever will be.
-		err := client.RefusalError(result.Refusal)
+		err := p.refusalError(b.sealed, result.Refusal)
 		p.fail(err, err)
 	case wire.BatchResult_FORGOTTEN:
 		cause := fmt.Errorf("%w: %w", client.ErrFenced, errForgotten)

@@ -28,8 +28,8 @@ type acceptedBatch struct {
 	member wire.MemberID
 }
 
-// checkLanes says why a member may not append a batch's events, if it may not.
-func checkLanes(c *identity.Cluster, member wire.MemberID, b *batch.Batch) *wire.Refusal {
+// CheckLanes says why a member may not append a batch's events, if it may not.
+func CheckLanes(c *identity.Cluster, member wire.MemberID, b *batch.Batch) *wire.Refusal {
 	var topic *wire.Topic
 	for i := range b.Events {
 		id := b.Events[i].Lane
@@ -55,7 +55,7 @@ func (a *appender) begin(v *LaneView) {
 	}
 }
 
-// accept takes a batch that passed checkLanes, and appends its events' offsets to a list.
+// accept takes a batch that passed CheckLanes, and appends its events' offsets to a list.
 func (a *appender) accept(v *LaneView, b acceptedBatch, offsets []uint64) []uint64 {
 	for i := range b.Events {
 		id := b.Events[i].Lane

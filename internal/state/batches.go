@@ -39,17 +39,17 @@ func (m *Machine) executeBatch(env group.Env, b *batch.Batch, bundle uint32) []b
 	case s == nil:
 		return resultOf(b, wire.BatchResult_FORGOTTEN)
 	case b.Key != s.holder.Key:
-		return refusalOf(b, wire.Refuse(wire.Refusal_DENIED, "the batch is not signed by the key that opened its session"))
+		return refusalOf(env, b, wire.Refuse(wire.Refusal_DENIED, "the batch is not signed by the key that opened its session"))
 	case b.Sequence < s.next:
-		return repeat(s, b)
+		return repeat(env, s, b)
 	case s.ended != nil:
-		return refusalOf(b, s.ended)
+		return refusalOf(env, b, s.ended)
 	case b.Sequence > s.next:
 		return resultOf(b, wire.BatchResult_SKIPPED)
 	}
 	if refusal := authorise(env, s, b); refusal != nil {
 		m.producers.end(env, s, refusal)
-		return refusalOf(b, refusal)
+		return refusalOf(env, b, refusal)
 	}
 	r := &m.scratch
 	r.Batch, r.Status = append(r.Batch[:0], b.Hash[:]...), wire.BatchResult_APPENDED
@@ -68,18 +68,18 @@ func authorise(env group.Env, s *session, b *batch.Batch) *wire.Refusal {
 	if err := env.Cluster.Admits(*s.holder, env.Time); err != nil {
 		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
 	}
-	return checkLanes(env.Cluster, s.holder.Member, b)
+	return CheckLanes(env.Cluster, s.holder.Member, b)
 }
 
 // repeat answers a batch whose sequence has been used.
-func repeat(s *session, b *batch.Batch) []byte {
+func repeat(env group.Env, s *session, b *batch.Batch) []byte {
 	if b.Sequence < s.oldest() {
 		return resultOf(b, wire.BatchResult_FORGOTTEN)
 	}
 	// A result's encoding starts with its batch's hash.
 	first := s.results[b.Sequence-s.oldest()]
 	if !bytes.HasPrefix(first, wire.Encode(&wire.BatchResult{Batch: b.Hash[:]})) {
-		return refusalOf(b, wire.Refuse(wire.Refusal_CONFLICT, "another batch was appended as sequence %d", b.Sequence))
+		return refusalOf(env, b, wire.Refuse(wire.Refusal_CONFLICT, "another batch was appended as sequence %d", b.Sequence))
 	}
 	return first
 }
@@ -88,6 +88,6 @@ func resultOf(b *batch.Batch, status wire.BatchResult_Status) []byte {
 	return wire.Encode(&wire.BatchResult{Batch: b.Hash[:], Status: status})
 }
 
-func refusalOf(b *batch.Batch, refusal *wire.Refusal) []byte {
-	return wire.Encode(&wire.BatchResult{Batch: b.Hash[:], Status: wire.BatchResult_REFUSED, Refusal: refusal})
+func refusalOf(env group.Env, b *batch.Batch, refusal *wire.Refusal) []byte {
+	return wire.Encode(&wire.BatchResult{Batch: b.Hash[:], Status: wire.BatchResult_REFUSED, Refusal: recorded(env.Cluster.Rules(), refusal)})
 }

@@ -76,4 +76,5 @@ type Answer struct {
 	Member  wire.MemberID // who asked
 	Leaf    []byte        // an encoded wire.Result, of kind proof.KindResult
 	Path    *wire.Path
+	Reason  string // the words of a refusal, which the leaf leaves out
 }

@@ -20,7 +20,9 @@ func (m *Machine) executeRequests(env group.Env, d *control.Decided) []Answer {
 			result.Request = r.ID[:]
 		}
 		result.Height, result.Floor = d.Height, m.retention.floorOf(describedTopic(env.Cluster, r.Body))
-		answers[i] = Answer{Request: r.ID, Member: r.Peer.Member, Leaf: wire.Encode(result)}
+		reason := result.Refusal.GetReason()
+		result.Refusal = recorded(env.Cluster.Rules(), result.Refusal)
+		answers[i] = Answer{Request: r.ID, Member: r.Peer.Member, Leaf: wire.Encode(result), Reason: reason}
 	}
 	return answers
 }

@@ -64,7 +64,7 @@ func (s *Snapshot) producers() *wire.ProducersSnapshot {
 	for _, p := range s.sessions {
 		message.Sessions = append(message.Sessions, &wire.SessionSnapshot{
 			Id: uint64(p.id), Holder: p.holder.Wire(), Name: p.name, Next: p.next, Cursor: p.cursor,
-			Active: p.active, Ended: p.ended, Results: p.results,
+			Active: p.active, Ended: recorded(s.rules, p.ended), Results: p.results,
 		})
 	}
 	for key, n := range s.names {
@@ -80,8 +80,11 @@ func decodeSnapshot(genesis *identity.Cluster, encoded []byte) (*wire.StateSnaps
 	if err := wire.Decode(encoded, message); err != nil {
 		return nil, nil, fmt.Errorf("snapshot: %w", err)
 	}
-	if rules := identity.Rules(message.GetRules()); rules < identity.FirstRules || rules > identity.NewestRules {
-		return nil, nil, fmt.Errorf("snapshot follows rules of version %d, and this program knows up to version %d", rules, identity.NewestRules)
+	if err := identity.NewestRules.Cover(identity.Rules(message.GetRules())); err != nil {
+		return nil, nil, err
+	}
+	if wire.Dropped(encoded, message) {
+		return nil, nil, fmt.Errorf("%w: the snapshot has a field that this program does not know", identity.ErrOutdated)
 	}
 	state, err := control.Restore(genesis, message.GetControl())
 	return message, state, err

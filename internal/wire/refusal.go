@@ -7,9 +7,9 @@ import (
 	"unicode"
 )
 
-// Refuse returns a refusal with a formatted reason. Roots cover reasons, so these must
-// not depend on the Go release: they hold no library's error text, and all but ASCII is
-// escaped, since what %q leaves unescaped changes with each version of Unicode.
+// Refuse returns a refusal with a formatted reason. Clients believe one that f+1 brokers give,
+// and roots of the first rules cover it, so it should not depend on the Go release: all but
+// ASCII is escaped, since what %q leaves unescaped changes with each version of Unicode.
 func Refuse(code Refusal_Code, format string, args ...any) *Refusal {
 	var reason strings.Builder
 	for _, r := range fmt.Sprintf(format, args...) {

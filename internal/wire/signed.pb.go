@@ -202,6 +202,7 @@ type Proven struct {
 	Leaf          []byte                 `protobuf:"bytes,1,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	Path          *Path                  `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Roots         []*Signed              `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"` // one broker's words for a refusal in the leaf; nothing proves them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +258,13 @@ func (x *Proven) GetRoots() []*Signed {
 	return nil
 }
 
+func (x *Proven) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var File_signed_proto protoreflect.FileDescriptor
 
 const file_signed_proto_rawDesc = "" +
@@ -272,11 +280,12 @@ const file_signed_proto_rawDesc = "" +
 	"\x04tree\x18\x03 \x01(\fR\x04tree\"8\n" +
 	"\x04Path\x12\x14\n" +
 	"\x05turns\x18\x01 \x01(\x04R\x05turns\x12\x1a\n" +
-	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"h\n" +
+	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\x80\x01\n" +
 	"\x06Proven\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\"\n" +
 	"\x04path\x18\x02 \x01(\v2\x0e.tallylog.PathR\x04path\x12&\n" +
-	"\x05roots\x18\x03 \x03(\v2\x10.tallylog.SignedR\x05rootsB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\x05roots\x18\x03 \x03(\v2\x10.tallylog.SignedR\x05roots\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reasonB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_signed_proto_rawDescOnce sync.Once

@@ -57,6 +57,9 @@ func Result(outcome *state.Outcome, index int) *wire.Result {
 	if err := wire.Decode(outcome.Answers[index].Leaf, result); err != nil {
 		panic(err)
 	}
+	if result.Refusal != nil {
+		result.Refusal.Reason = outcome.Answers[index].Reason
+	}
 	return result
 }
 
