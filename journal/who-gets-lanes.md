@@ -1,0 +1,60 @@
+# Who gets lanes when members misbehave
+
+This replaces the strikes of [stalling-workers.md](stalling-workers.md). How a stalled lane is recognised is mostly as described there.
+
+## The problem
+
+Three faults had one root: nothing bounded a member's lanes, and a penalty worked by refusing it lanes, whoever got them instead.
+On the modelled crowd, which drives the real group core:
+
+- One member with 600 sessions held all 512 lanes after the others' next deploy.
+- Six members with one crash-looping worker each earned strikes. After a deploy the seventh held 244 of 256 lanes.
+- An owner that committed 60% of an ordinary lane counted as flooded, and kept it 72 s behind after three minutes.
+
+## The choice
+
+A member has a ceiling on its lanes. A penalty is a limit that starts at the lanes which the member has on time, so it takes nothing
+away and a deploy keeps them. It rises by doubling steps, and ends a minute after its last cause. Since it is so mild, it needs no proof
+that another member could advance the lane, and the suspicions, the strikes and their decay are gone.
+
+| Measure | First rules | Now |
+|---|---|---|
+| Lanes of 512 held by one member's 600 sessions, beside 300 or 30 honest workers | 512 | 171 |
+| The same, beside 6 honest workers | 512 | 416 |
+| Held by two such members, beside 300 | 512 | 342 |
+| Lanes of 256 held by the member with no crash loop, after a deploy | 244 | 52 |
+| Idle or dripping workers contained after | 10.5 s | 10.5 s |
+| Lanes on time at worst, under 1,000 idle workers | 12% | 33% |
+| 100 joins a second, each dead in 0.5 s, contained after | 1.6 s | 5.9 s |
+| 20 joins a second, each dead in 4 s | 8.0 s | 9.1 s |
+| 20 joins a second, each dead in 25 s | 14.9 s | 12.5 s |
+| Part of ten minutes with over 5% of lanes late, when two members stall whenever they have no penalty | 74% | 7% |
+
+Fast flapping is contained later than before, because all sessions that end in one second count once. That is what spares a member
+that is cut off.
+
+On real processes and a busy machine, `scenarios/hostile/rogue-workers.toml` was back to 95% of lanes on time after 11.5 s, and no honest worker
+lost a lane. At a fifth of its rate it missed its 30 s, with 33.5 s, where the first rules took 52.9 s. Events there kept waiting about 3 s, I think
+because a dripping worker nearly keeps up with so quiet a lane. That is inside the stall age, which no rule touches. Each is one run.
+
+## What else was tried
+
+Each row changes one thing in the chosen rules.
+
+| Variant | Result |
+|---|---|
+| A ceiling of twice the others' average | One flooding member holds 128 lanes and two hold 256. No test failed. I kept three times, so that an honest member with three times the others' workers is still exactly even. |
+| A ceiling that never yields | The flooding member holds 171 beside 6 workers too. But beside an honest member with 100 workers, a member's one worker got a quarter of the lanes and was held back, and five workers left 25% of lanes late. |
+| A flat limit for a minute, with no steps | Nine of twelve attacks were back after about 75 s. |
+| A limit that starts at no lanes | The member with no crash loop held 110 of 256. An attack that serves every other lane was never contained. |
+| No exemption for flooded lanes | Flooding one honest member's lanes moved 239 lanes, and held honest members back. |
+| Not adding up a member's time with overdue lanes | Every existing attack was still contained, so I nearly dropped the rule. Then I wrote one in which old workers of two members wait in line and die every 4 s. Without the rule, 25% of lanes were still late after 29 s. |
+| 30 seconds with a flap in a minute, not 6 | Every attack was contained as soon, since the rule above catches workers that leave lanes late. The flap rule stays for workers that churn lanes while keeping them on time, which I did not measure. |
+
+On paper I rejected counting a member's workers up to a multiple of the median member's. That bound changes with every join, so it
+would move lanes that need not move, and members with one worker each could pull it down.
+
+## What remains
+
+Sessions and real workers look alike, so a small fleet cannot be both protected from a flood and spared from overload. The ceiling
+chooses the second below about 22 honest workers. Two hostile members can hold two thirds of the lanes while they keep them on time.
