@@ -146,7 +146,8 @@ func (p *page) add(r *wire.GroupRecord) bool {
 }
 
 func matches(q *wire.RecordsQuery, r *wire.GroupRecord) bool {
-	return r.Group == q.Group && r.Kind == q.Kind && r.Time >= q.Since &&
+	// An earlier group of the name may have been of a topic that the asker may not read.
+	return r.Group == q.Group && (r.Topic == q.Topic || r.Topic == 0) && r.Kind == q.Kind && r.Time >= q.Since &&
 		(q.Lane == nil || r.Lane == *q.Lane) &&
 		(q.Member == nil || r.Worker != 0 && r.Member == *q.Member) &&
 		(q.Offset == nil || r.From <= *q.Offset && *q.Offset < r.To) &&
