@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -68,9 +69,14 @@ func (r *run) approve(proposed *wire.Result, err error) {
 
 // steadyClient returns a client whose machine no fault strikes.
 func (r *run) steadyClient(name string, credential *identity.Credential) *client.Client {
-	trust := identity.NewTrust(r.keys.Cluster)
+	c, _ := r.steadyProcess(name, r.keys.Cluster, credential)
+	return c
+}
+
+func (r *run) steadyProcess(name string, known *identity.Cluster, credential *identity.Credential) (*client.Client, *simhost.Process) {
+	trust := identity.NewTrust(known)
 	p := r.Machine(name).Start(trust, credential)
-	return client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})
+	return client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential}), p
 }
 
 func (r *run) brokerKey(id wire.MemberID, version uint64) ed25519.PrivateKey {

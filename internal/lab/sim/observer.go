@@ -24,11 +24,12 @@ const (
 // observer is a client that no fault ends. It reads the group's offsets and the
 // streams, and decides when all work is finished.
 type observer struct {
-	run        *run
-	client     *client.Client
-	queries    *query.Client
-	finished   bool
-	waitingFor error
+	run          *run
+	client       *client.Client
+	queries      *query.Client
+	descriptions descriptions
+	finished     bool
+	waitingFor   error
 	// catchUpTo is a height that was decided after all rows were committed.
 	catchUpTo uint64
 	starts    []uint64 // of what each lane keeps
@@ -55,6 +56,9 @@ func (o *observer) look() {
 	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}}
 	o.client.Submit(&wire.Request{Op: &wire.Request_Group{Group: describe}}, requestDeadline, func(result *wire.Result, err error) {
 		lanes := result.GetGroup().GetInfo().GetLanes()
+		if err == nil {
+			o.descriptions.judge(r, result.GetGroup().GetInfo())
+		}
 		for number, l := range lanes {
 			r.history.Committed(check.Commit{Group: identitytest.Group, Lane: uint32(number), Epoch: l.Epoch, Offset: l.Committed})
 		}
@@ -74,6 +78,9 @@ func (o *observer) look() {
 }
 
 func (o *observer) lookAgain() {
+	if o.finished {
+		return
+	}
 	r := o.run
 	r.log.Debug("waiting", "for", o.waitingFor)
 	o.client.Loop.After(min(observeEvery, max(r.plan.storm-r.Elapsed(), 0)+observeCalmEvery), o.look)

@@ -122,6 +122,7 @@ func Run(seed uint64, log io.Writer) (result Result) {
 	r.storm()
 	r.settle()
 	r.judge()
+	r.contest()
 	return result
 }
 

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/worker"
+)
+
+// FairLanes holds when no member gets most lanes by opening sessions or through others'
+// penalties, no penalty lasts, and no owner keeps a lane that falls ever further behind.
+const FairLanes check.Promise = "fair-lanes"
+
+// contestOneIn is how rarely a run ends with a contest, which costs more than the rest of it.
+const contestOneIn = 12
+
+var contests = []struct {
+	name  string
+	lanes int
+	play  func(*arena)
+}{
+	{"dear-commits", 1, (*arena).dearCommits},
+	{"padded-commits", 1, (*arena).paddedCommits},
+	{"session-flood", 32, (*arena).sessionFlood},
+	{"crash-loops", 28, (*arena).crashLoops},
+	{"half-pace", 8, (*arena).halfPace},
+	{"group-made-again", 2, (*arena).madeAgain},
+}
+
+// contest may end a run with an attack by one member's workers. A flood is a run of its own kind.
+func (r *run) contest() {
+	if r.failed() || r.plan.flood != nil || r.rand.IntN(contestOneIn) > 0 {
+		return
+	}
+	c := pick(r.rand, contests)
+	r.log.Warn("contest", "kind", c.name)
+	r.result.Fired[c.name]++
+	for _, n := range r.clients {
+		n.gone = true
+		n.kill()
+	}
+	if a := r.newArena(c.lanes); !r.failed() {
+		c.play(a)
+	}
+}
+
+// hoard returns a hostile session that owns lane 0, with at least so many events uncommitted.
+func (a *arena) hoard(events int) *modelled {
+	s := a.join(a.hostile)
+	s.reach = func(_ int, l *wire.GroupLaneInfo) uint64 { return l.Committed }
+	a.rates[0] = events
+	a.rest()
+	a.rates[0] = 0
+	for start := a.Elapsed(); !a.failed() && a.info.Lanes[0].End == 0; a.step() {
+		if a.Elapsed()-start > calmLimit {
+			a.violate(Progress, "an append never ended")
+		}
+	}
+	return s
+}
+
+// dearCommits sends bursts of commits that each take the most signature checks.
+func (a *arena) dearCommits() {
+	s, n := a.hoard(1), len(a.members)
+	commit := a.vouched(s, &wire.LaneCommit{Epoch: a.info.GetLanes()[0].Epoch, Offset: 1})
+	commit.Vouchers = slices.Repeat(commit.Vouchers[:1], n)
+	if a.rand.IntN(2) == 0 {
+		commit.Vouchers[n-1] = &wire.Signed{Signature: commit.Vouchers[0].Signature}
+	}
+	for range 300 {
+		a.commit(s, commit, func(*wire.Result) {})
+	}
+	a.play(2 * time.Second)
+}
+
+// paddedCommits commits one event at a time, in requests that history would keep whole.
+func (a *arena) paddedCommits() {
+	const commits, padding, allowed = 8, 300 << 10, 5 << 18
+	s, kept := a.hoard(commits), 0
+	for offset := uint64(1); offset <= commits && !a.failed(); offset++ {
+		commit := a.vouched(s, &wire.LaneCommit{Epoch: a.info.Lanes[0].Epoch, Offset: offset})
+		commit.Vouchers = append(commit.Vouchers, pick(a.rand, []*wire.Signed{
+			{Body: make([]byte, padding)},
+			a.brokers[a.hostile].notary.Sign(identity.DomainVoucher, &wire.Voucher{WorkerKey: make([]byte, padding)}),
+		}))
+		a.commit(s, commit, func(result *wire.Result) {
+			if slices.ContainsFunc(result.GetGroup().GetLanes(), func(v *wire.LaneVerdict) bool { return v.To > v.From }) {
+				kept += padding
+			}
+		})
+		if a.step(); kept > allowed {
+			a.violate(BoundedCost, "commits of %d events have added %d bytes to history", offset, kept)
+		}
+	}
+}
+
+// sessionFlood has one member's sessions wait for the others' next deploy.
+func (a *arena) sessionFlood() {
+	old := a.joinAll(24/(len(a.members)-1), a.honest)
+	a.joinAll(48, func(m wire.MemberID) bool { return m == a.hostile })
+	a.replace(old)
+	if held := a.lanesOf(a.hostile); held > len(a.rates)/2 && len(a.info.Penalties) == 0 {
+		a.violate(FairLanes, "after a deploy, the member with the most sessions holds %d of %d lanes", held, len(a.rates))
+	}
+}
+
+// crashLoops gets all members but one held back, and then replaces their workers.
+func (a *arena) crashLoops() {
+	a.joinAll(1, func(m wire.MemberID) bool { return m == a.hostile })
+	old := a.joinAll(1, a.honest)
+	for range 10 {
+		for _, s := range a.joinAll(1, a.honest) {
+			s.leaving = true
+		}
+		a.play(time.Second)
+	}
+	a.replace(old)
+	if held, even := a.lanesOf(a.hostile), len(a.rates)/len(a.members); held > 2*even {
+		a.violate(FairLanes, "the one member with no crash holds %d of %d lanes", held, len(a.rates))
+	}
+	for start := a.Elapsed(); len(a.info.GetPenalties()) > 0 && !a.failed(); a.play(time.Second) {
+		if a.Elapsed()-start > 30*arenaStallAge {
+			a.violate(FairLanes, "long after their cause, there are the penalties %v", a.info.Penalties)
+		}
+	}
+}
+
+// halfPace has an owner commit three fifths of an ordinary lane, and keep up in its others.
+func (a *arena) halfPace() {
+	s := a.join(a.hostile)
+	a.joinAll(1, a.honest)
+	slow := slices.IndexFunc(a.info.GetLanes(), func(l *wire.GroupLaneInfo) bool { return l.Owner == s.id })
+	a.rates = slices.Repeat([]int{5}, len(a.rates))
+	s.reach = func(number int, l *wire.GroupLaneInfo) uint64 {
+		if number == slow {
+			return max(l.Committed, l.End*3/5)
+		}
+		return l.End
+	}
+	// One late lane has eight stall ages, counted while the others are on time.
+	const limit = 11 * arenaStallAge
+	for start, quiet := a.Elapsed(), a.Elapsed(); !a.failed() && a.info.Lanes[slow].Owner == s.id && a.Elapsed()-start < 4*limit; a.step() {
+		if slices.ContainsFunc(a.info.Lanes, func(l *wire.GroupLaneInfo) bool { return l != a.info.Lanes[slow] && l.Lag >= int64(arenaStallAge/2) }) {
+			quiet = a.Elapsed()
+		}
+		if l := a.info.Lanes[slow]; l.Moving == wire.Cause_CAUSE_NONE && min(time.Duration(l.Lag), a.Elapsed()-quiet) > limit {
+			a.violate(FairLanes, "lane %d is not flooded, and its owner keeps it %v behind", slow, time.Duration(l.Lag))
+		}
+	}
+}
+
+// madeAgain deletes the group and makes another of its name, while a real worker is frozen.
+func (a *arena) madeAgain() {
+	a.replace(a.joinAll(1, a.honest))
+	c, process := a.steadyProcess("arena-worker", a.exported.Cluster(), a.keys.Credential(a.hostile, identity.Worker))
+	joins := 0
+	c.Loop.Post(func() {
+		observer := worker.Observer{Joined: func(wire.WorkerID) { joins++ }}
+		worker.Run(worker.Config{Client: c, Group: arenaName, Observer: observer}, 1, func(worker.Call, func(error)) func(wire.Cause) { return nil })
+	})
+	if !a.runUntil(calmLimit, func() bool { return joins > 0 }) {
+		a.violate(Progress, "a worker cannot join")
+	}
+	process.Freeze()
+	a.change(false, func(c *wire.Cluster) { c.Groups = c.Groups[:len(c.Groups)-1] })
+	a.change(true, func(c *wire.Cluster) { a.addGroup(c, pick(a.rand, []wire.TopicID{a.topic, sandboxTopic})) })
+	process.Thaw()
+	if a.play(2 * time.Second); joins > 1 {
+		a.violate(OneGroup, "a worker of a deleted group has joined the next of its name")
+	}
+}
