@@ -132,6 +132,14 @@ func TestARecordIsFoundByItsRequest(t *testing.T) {
 	}
 }
 
+func TestRecordsOfAnEarlierGroupOfAnotherTopicAreLeftOut(t *testing.T) {
+	r := newRig(1, 1)
+	r.histories[0].records[0].Topic, r.histories[0].records[1].Topic = 2, uint32(identitytest.TopicID)
+	if page, err := r.ask(0, identity.Reader, commits(nil)); err != nil || len(page.Answer.Records) != 1 || page.Answer.Records[0].From != 1 {
+		t.Fatalf("got %v, %v", page, err)
+	}
+}
+
 func TestItTakesAnHonestBrokerToCallHistoryTrimmed(t *testing.T) {
 	r := newRig(1)
 	r.histories[0].floor, r.histories[1].floor = 5, 5
