@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -9,8 +10,6 @@ import (
 	"slices"
 	"time"
 	"unicode/utf8"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/control"
@@ -42,6 +41,8 @@ type Proposal struct {
 	Approvers []string     `json:"approvers"`
 	Needed    int          `json:"needed"`
 	Applied   bool         `json:"applied"`
+	// Without names the members whose brokers an upgrade does not wait for.
+	Without []string `json:"without,omitempty"`
 }
 
 // Propose puts changes to the members, and approves them for its own. Approvers in the
@@ -52,18 +53,22 @@ func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Pr
 	}
 	current := a.client.core.Trust.Cluster()
 	next, err := changed(current, changes)
-	if err == nil && !utf8.ValidString(note) {
-		err = errors.New("the note must be UTF-8")
-	}
 	if err != nil {
 		return nil, invalid(err)
 	}
-	result, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next, Note: note}}})
+	return a.propose(ctx, current, &wire.Propose{Next: next, Note: note})
+}
+
+func (a Admin) propose(ctx context.Context, current *identity.Cluster, op *wire.Propose) (*Proposal, error) {
+	if !utf8.ValidString(op.Note) {
+		return nil, invalid(errors.New("the note must be UTF-8"))
+	}
+	result, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Propose{Propose: op}})
 	if err != nil {
 		return nil, err
 	}
 	info := result.GetProposal()
-	info.Next, info.Note = next, note
+	info.Next, info.Note = op.Next, op.Note
 	p, err := newProposal(current, info)
 	if err != nil {
 		return nil, err
@@ -72,11 +77,7 @@ func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Pr
 }
 
 func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error) {
-	next := proto.CloneOf(current.Config)
-	next.Version++
-	for _, m := range next.Members {
-		m.Revoked = nil
-	}
+	next := control.Unchanged(current)
 	for _, change := range changes {
 		if change.apply == nil {
 			return nil, errors.New("a Change must come from one of this package's functions")
@@ -100,7 +101,7 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 
 func (a Admin) approveForOthers(ctx context.Context, p *Proposal) error {
 	for _, approver := range a.client.profile.Approvers {
-		if p.Applied || a.client.core.Trust.Cluster().Admits(approver.Credential.Peer, time.Now().UnixNano()) != nil {
+		if len(p.Approvers) >= p.Needed || a.client.core.Trust.Cluster().Admits(approver.Credential.Peer, time.Now().UnixNano()) != nil {
 			continue
 		}
 		other := a.client.as(ctx, approver)
@@ -144,7 +145,8 @@ func (a Admin) Proposal(ctx context.Context, id string) (*Proposal, error) {
 	return proposals[i], nil
 }
 
-// Approve adds the member's approval. The one that makes 2f+1 applies the proposal.
+// Approve adds the member's approval. The one that makes 2f+1 applies the proposal,
+// unless it is an upgrade that must wait for a broker.
 func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
 	p, err := a.Proposal(ctx, id)
 	if err != nil {
@@ -168,6 +170,11 @@ func (a Admin) approve(ctx context.Context, p *Proposal) error {
 	// them now, so a failure to see that is no failure of this call.
 	for p.Applied && err == nil && trust.Cluster().Version() < p.Version {
 		_, err = a.client.describe(ctx)
+	}
+	// An upgrade takes force after its last approval too, but only if every broker is ready.
+	if !p.Applied && len(p.Approvers) >= p.Needed {
+		info, _ := a.client.describeMore(ctx, &wire.DescribeCluster{HistoryFrom: p.Version})
+		p.Applied = len(info.GetHistory()) > 0 && bytes.Equal(info.History[0].Proposal.Id, id)
 	}
 	return nil
 }
@@ -202,12 +209,19 @@ func newProposal(current *identity.Cluster, info *wire.ProposalInfo) (*Proposal,
 	if err != nil {
 		return nil, err
 	}
-	p := &Proposal{
-		ID: hex.EncodeToString(info.Id), Proposer: current.Member(wire.MemberID(info.Proposer)).GetName(), Note: info.Note,
-		Version: next.Version(), Changes: config.Differences(current.Config, next.Config), Needed: current.Quorum(),
-	}
-	p.count(current, info)
+	p := describeProposal(current, info)
+	p.Note, p.Version, p.Changes = info.Note, next.Version(), config.Differences(current.Config, next.Config)
 	return p, nil
+}
+
+// describeProposal fills in all but what the proposal says.
+func describeProposal(c *identity.Cluster, info *wire.ProposalInfo) *Proposal {
+	p := &Proposal{
+		ID: hex.EncodeToString(info.Id), Proposer: c.Member(wire.MemberID(info.Proposer)).GetName(),
+		Needed: c.Quorum(), Without: config.MemberNames(c.Config, info.Without),
+	}
+	p.count(c, info)
+	return p
 }
 
 func (p *Proposal) count(c *identity.Cluster, info *wire.ProposalInfo) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
 )
 
 // Every failed send or request matches exactly one of these two, by errors.Is.
@@ -31,6 +32,8 @@ var (
 	ErrInvalid = client.ErrInvalid
 	// ErrConflict means that something else was done in its place.
 	ErrConflict = client.ErrConflict
+	// ErrOutdated means that the cluster follows later rules than this package has.
+	ErrOutdated = identity.ErrOutdated
 	// ErrClosed means that Close was called.
 	ErrClosed = client.ErrClosed
 )

@@ -30,6 +30,7 @@ const (
 	ProblemRecovery    ProblemKind = "recovery"
 	ProblemLeader      ProblemKind = "leader"
 	ProblemRetention   ProblemKind = "retention"
+	ProblemRules       ProblemKind = "rules"
 	ProblemLied        ProblemKind = "lied"
 	ProblemDown        ProblemKind = "down"
 	ProblemUnready     ProblemKind = "unready"
@@ -118,6 +119,9 @@ func (s *Status) clusterProblems() []Problem {
 	}
 	for _, group := range s.HeldBy {
 		add(ProblemRetention, "group %s keeps expired events on the disks: run its workers, or delete it", group)
+	}
+	if advice := s.rulesAdvice(); advice != "" {
+		add(ProblemRules, "%s", advice)
 	}
 	return problems
 }

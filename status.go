@@ -31,6 +31,8 @@ const (
 type Status struct {
 	// Leader is the broker that f+1 brokers name as their leader, or nil if there is none.
 	Leader *int `json:"leader"`
+	// Rules is the version of the rules in force, by the word of f+1 brokers.
+	Rules int `json:"rules"`
 	// Quorum is how many brokers must be voting for anything to be written.
 	Quorum int `json:"quorum"`
 	// Spare is how many more brokers may fail before writes stop: the sound ones, less
@@ -56,6 +58,9 @@ type BrokerStatus struct {
 	Problem string `json:"problem,omitempty"`
 	// MustRejoin says that its disk is new, restored or damaged, so that it votes only once a quorum lets it.
 	MustRejoin bool `json:"must_rejoin"`
+	// Version is that of its build, and NewestRules the latest rules that the build has.
+	Version     string `json:"version"`
+	NewestRules int    `json:"newest_rules"`
 	// Lied is not the broker's own word: there is signed evidence, which ProveLie fetches.
 	Lied bool `json:"lied"`
 	// Sound says that it votes, keeps up, has room and has not lied, as far as can be told.
@@ -128,7 +133,7 @@ func (c *Client) brokerStatuses(ctx context.Context) ([]*wire.BrokerStatus, erro
 }
 
 func newStatus(cluster *identity.Cluster, answers []*wire.BrokerStatus) Status {
-	status := Status{Quorum: cluster.Quorum(), witnesses: cluster.Witnesses()}
+	status := Status{Rules: rulesInForce(cluster, answers), Quorum: cluster.Quorum(), witnesses: cluster.Witnesses()}
 	followers := map[uint32]int{}
 	for id, a := range answers {
 		status.Brokers = append(status.Brokers, newBrokerStatus(cluster, id, a))
@@ -158,6 +163,7 @@ func newBrokerStatus(cluster *identity.Cluster, id int, a *wire.BrokerStatus) Br
 	b.MissingBlocks, b.Scrubbed, b.ScrubPasses = a.MissingBlocks, a.Scrubbed, a.ScrubPasses
 	b.SyncTime, b.CertificateExpires = nanoseconds(a.SyncTime), time.Unix(0, a.CertificateExpires).UTC()
 	b.Uptime, b.MustRejoin = nanoseconds(a.Uptime), a.MustRejoin && b.State == Recovering
+	b.Version, b.NewestRules = printable(a.Version), int(a.NewestRules)
 	b.RoundTrip, b.ClockAhead = nanoseconds(a.RoundTrip), nanoseconds(a.ClockAhead)
 	for peer := range cluster.Size() {
 		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == peer }); i >= 0 && peer != id {

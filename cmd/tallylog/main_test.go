@@ -33,7 +33,7 @@ const patience = time.Minute
 const raceOptions = "atexit_sleep_ms=0 halt_on_error=1"
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter, "forger": forger})
+	testscript.Main(m, map[string]func(){"tallylog": main, "rejecter": rejecter, "forger": forger, "old-broker": oldBroker})
 }
 
 // rejecter works in the settlement group until SIGTERM, and rejects each event that has
@@ -68,7 +68,7 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"cluster": cluster, "start": start, "signal": signal, "ends": ends,
+			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends,
 			"exits": exits, "eventually": eventually, "capture": capture,
 		},
 	})
@@ -97,19 +97,32 @@ func setUp(env *testscript.Env) error {
 // runs four brokers, broker-0 to broker-3, in the folder c. It has a topic of four
 // lanes, and settings for one relay on $PORT9.
 func cluster(ts *testscript.TestScript, _ bool, _ []string) {
-	port, err := strconv.Atoi(ts.Getenv("PORT0"))
-	ts.Check(err)
-	dir := devnet.Dir(ts.MkAbs("c"))
+	port := number(ts, ts.Getenv("PORT0"))
 	spec := devnet.Spec{Terms: devnet.DefaultTerms(4), Brokers: devnet.Loopback(port, 4), Relays: devnet.Loopback(port+9, 1)}
+	dir := lay(ts, spec)
+	for m := range spec.Brokers {
+		start(ts, false, []string{fmt.Sprint("broker-", m), "tallylog", "broker", "--config", dir.Broker(m), "--until-stdin-closes"})
+	}
+	eventually(ts, false, []string{`(?s)(voting.*){4}`, "tallylog", "status"})
+}
+
+// lay makes a cluster in the folder c, and has later commands use its profile.
+func lay(ts *testscript.TestScript, spec devnet.Spec) devnet.Dir {
+	dir := devnet.Dir(ts.MkAbs("c"))
 	ts.Check(dir.Lay(spec))
 	for m := range spec.Brokers {
 		cfg, err := config.LoadBroker(dir.Broker(m))
 		ts.Check(err)
 		ts.Check(server.CreateData(cfg))
-		start(ts, false, []string{fmt.Sprint("broker-", m), "tallylog", "broker", "--config", dir.Broker(m), "--until-stdin-closes"})
 	}
 	ts.Setenv("TALLYLOG_PROFILE", dir.Profile())
-	eventually(ts, false, []string{`(?s)(voting.*){4}`, "tallylog", "status"})
+	return dir
+}
+
+func number(ts *testscript.TestScript, text string) int {
+	n, err := strconv.Atoi(text)
+	ts.Check(err)
+	return n
 }
 
 // start NAME COMMAND...

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/order"
 	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/release"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -21,6 +22,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, DiskLow: usage.Low,
 		MissingBlocks: usage.MissingBlocks, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
+		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)),
 	}
 	known := cmp.Or(health, &order.Health{})

@@ -37,7 +37,8 @@ func (a *app) dev() *cobra.Command {
 		Long: `Run seven broker processes on loopback, until interrupted.
 
 The first run makes keys, the topic "payments" with 512 lanes, the group "settlement",
-and FOLDER/client.toml, a profile that may do everything. Later runs reuse them.
+and FOLDER/client.toml, a profile that may do everything. Later runs reuse them,
+and upgrade the cluster if an older release made it.
 A broker that dies stays dead. The folder holds every member's secrets, so it is for
 development only. Each broker serves metrics 50 ports above its own.`,
 		Example: "  tallylog dev --dir /tmp/tally\n  tallylog status --profile /tmp/tally/client.toml",
@@ -154,8 +155,8 @@ func startDevBroker(dir devnet.Dir, m int, ended func(error)) (*devnet.Process, 
 	return p, config.Replace(filepath.Join(dir.Member(m), "pid"), fmt.Appendln(nil, p.PID()), config.Public)
 }
 
-// awaitDev prints the ready line once all brokers vote and an empty batch has gone
-// the whole way of an append.
+// awaitDev prints the ready line once all brokers vote, an empty batch has gone
+// the whole way of an append, and the newest rules are in force.
 func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 	c, err := dial(ctx, dir.Profile())
 	if err != nil {
@@ -171,6 +172,9 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 		}
 		return appendNothing(ctx, c) == nil, nil
 	})
+	if err == nil {
+		err = upgradeDev(ctx, c)
+	}
 	if err != nil {
 		return err
 	}

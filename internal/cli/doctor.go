@@ -64,7 +64,7 @@ func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string
 	if err != nil {
 		return err
 	}
-	all := append(examine(status), checkCertificate(thisMachine, profile.Expires()))
+	all := append(examine(status), checkCertificate(thisMachine, profile.Expires()), checkRules(status))
 	// Only a quorum can list the relays.
 	if status.Spare >= 0 {
 		all = append(all, examineRelays(ctx, c)...)

@@ -80,6 +80,16 @@ func checkCertificate(subject string, expires time.Time) checkup {
 		passes(time.Until(expires) >= config.ExpiryWarning, "run tallylog cert renew")
 }
 
+func checkRules(status tallylog.Status) checkup {
+	c := checkup{Check: "rules", Subject: "the cluster", Found: fmt.Sprintf("version %d is in force", status.Rules)}
+	for _, p := range status.Problems {
+		if p.Kind == tallylog.ProblemRules {
+			return c.passes(false, p.Text)
+		}
+	}
+	return c.passes(true, "")
+}
+
 func brief(d time.Duration) string { return fmt.Sprintf("%.1f ms", d.Seconds()*1000) }
 
 func checkRelay(relay tallylog.RelayInfo, err error) checkup {

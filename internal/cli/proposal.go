@@ -23,7 +23,7 @@ type drafter func(ctx context.Context, c *tallylog.Client, args []string) (tally
 // proposing completes a command that proposes one change.
 func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 	var reason string
-	cmd.Flags().StringVar(&reason, "note", "", "`TEXT` for the members who will judge the proposal")
+	noteFlag(cmd, &reason)
 	cmd.RunE = a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		change, err := draft(ctx, c, args)
 		if err != nil {
@@ -38,6 +38,10 @@ func (a *app) proposing(cmd *cobra.Command, draft drafter) *cobra.Command {
 	return cmd
 }
 
+func noteFlag(cmd *cobra.Command, note *string) {
+	cmd.Flags().StringVar(note, "note", "", "`TEXT` for the members who will judge the proposal")
+}
+
 // offline is a drafter that need not ask the cluster.
 func offline(draft func(args []string) tallylog.Change) drafter {
 	return func(_ context.Context, _ *tallylog.Client, args []string) (tallylog.Change, error) {
@@ -50,19 +54,28 @@ func (a *app) printProposal(p *tallylog.Proposal) error {
 		state := fmt.Sprintf("open: it needs %d more to run tallylog proposal approve", p.Needed-len(p.Approvers))
 		if p.Applied {
 			state = fmt.Sprint("applied as version ", p.Version)
+		} else if len(p.Approvers) >= p.Needed {
+			state = "approved: it waits for brokers to have those rules, which tallylog status shows"
 		}
 		t.row("proposal", p.ID)
 		t.row("proposer", p.Proposer)
 		if p.Note != "" {
 			t.row("its note", p.Note)
 		}
+		if len(p.Without) > 0 {
+			t.row("goes without", p.Without)
+		}
 		t.row("approved by", p.Approvers)
 		t.row("state", state)
 		t.section("SUBJECT", "SETTING", "CHANGE")
 		for _, d := range p.Changes {
-			t.row(d.Subject, d.Setting, cmp.Or(d.Old, "(none)")+" -> "+cmp.Or(d.New, "(none)"))
+			t.row(d.Subject, d.Setting, oldToNew(d))
 		}
 	})
+}
+
+func oldToNew(d tallylog.Difference) string {
+	return cmp.Or(d.Old, "(none)") + " -> " + cmp.Or(d.New, "(none)")
 }
 
 func (a *app) proposalList() *cobra.Command {

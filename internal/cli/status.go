@@ -53,16 +53,16 @@ func failIfAny(problems int) error {
 }
 
 func printBrokers(t *table, status tallylog.Status) {
-	t.row("ID", "MEMBER", "ADDRESS", "STATE", "HEIGHT", "BEHIND", "DISK FREE", "FULL IN", "CERTIFICATE")
+	t.row("ID", "MEMBER", "ADDRESS", "STATE", "HEIGHT", "BEHIND", "DISK FREE", "FULL IN", "CERTIFICATE", "RULES", "VERSION")
 	for _, b := range status.Brokers {
 		leads := status.Leader != nil && *status.Leader == b.ID
 		remark := strings.TrimSpace(when(b.Lied, "LIED ") + when(leads, "leader ") + b.Problem)
 		if b.State == tallylog.Unreachable {
-			t.row(b.ID, b.Member, b.Address, b.State, "-", "-", "-", "-", "-", remark)
+			t.row(b.ID, b.Member, b.Address, b.State, "-", "-", "-", "-", "-", "-", "-", remark)
 			continue
 		}
 		t.row(b.ID, b.Member, b.Address, b.State, b.Height, fmt.Sprintf("%.1fs", b.Behind.Seconds()),
-			humanize.IBytes(uint64(b.DiskFree)), fullIn(b), b.CertificateExpires.Format(time.DateOnly), remark)
+			humanize.IBytes(uint64(b.DiskFree)), fullIn(b), b.CertificateExpires.Format(time.DateOnly), b.NewestRules, b.Version, remark)
 	}
 }
 
@@ -78,7 +78,7 @@ func fullIn(b tallylog.BrokerStatus) string {
 
 func printHealth(t *table, status tallylog.Status) {
 	if status.Spare >= 0 {
-		t.section(fmt.Sprintf("The cluster can take %s.", moreFaults(status.Spare)))
+		t.section(fmt.Sprintf("The cluster follows version %d of the rules, and can take %s.", status.Rules, moreFaults(status.Spare)))
 	}
 	printProblems(t, status.Problems)
 }

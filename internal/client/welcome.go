@@ -9,8 +9,12 @@ import (
 )
 
 // Unwelcome returns ErrDenied, with a broker's reason, while 2f+1 brokers refuse the
-// client's certificate. Fewer might be liars and one that is behind.
+// client's certificate. Fewer might be liars and one that is behind. It returns
+// identity.ErrOutdated if the build is too old for the cluster.
 func (c *Client) Unwelcome() error {
+	if err := c.outdated(); err != nil {
+		return err
+	}
 	reasons := map[string]int{}
 	var commonest string
 	refusals := 0

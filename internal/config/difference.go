@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -21,8 +22,12 @@ type Difference struct {
 
 // Differences lists all that changes between two valid configurations, but for
 // revocations, which no vote decides.
-func Differences(old, next *wire.Cluster) []Difference {
-	before, after := subjects(old), subjects(next)
+func Differences(old, next *wire.Cluster) []Difference { return DifferencesOfParts(next, old, next) }
+
+// DifferencesOfParts is for two configurations that list only some of their members,
+// topics and groups. A whole one, no older than either, supplies the names that they refer to.
+func DifferencesOfParts(whole, old, next *wire.Cluster) []Difference {
+	before, after := subjects(whole, old), subjects(whole, next)
 	var differences []Difference
 	for _, subject := range keysOfBoth(before, after) {
 		for _, setting := range keysOfBoth(before[subject], after[subject]) {
@@ -34,8 +39,9 @@ func Differences(old, next *wire.Cluster) []Difference {
 	return differences
 }
 
-func subjects(c *wire.Cluster) map[string]map[string]string {
+func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 	all := map[string]map[string]string{"cluster": fields(SettingsOf(c.Settings))}
+	all["cluster"]["rules"] = fmt.Sprint(identity.RulesOf(c))
 	for _, m := range c.Members {
 		all["member "+m.Name] = fields(struct {
 			Card
@@ -43,13 +49,13 @@ func subjects(c *wire.Cluster) map[string]map[string]string {
 		}{CardOf(m), m.Banned})
 	}
 	for _, t := range c.Topics {
-		all["topic "+t.Name] = fields(TopicOf(c, t))
+		all["topic "+t.Name] = fields(TopicOf(whole, t))
 	}
 	for _, g := range c.Groups {
 		all["group "+g.Name] = fields(struct {
 			Group
 			Start []uint64 `json:"start,omitempty"`
-		}{GroupOf(c, g), g.Start})
+		}{GroupOf(whole, g), g.Start})
 	}
 	return all
 }

@@ -183,7 +183,8 @@ func (f *Front) clock() int64 { return max(f.blockTime, f.config.Loop.Wall().Uni
 
 func (f *Front) reply(c transport.Conn, r *wire.FrontReply) {
 	r.Clock, r.Version = f.clock(), f.version
-	head := wire.Encode(r)
+	r.Rules = uint32(f.config.Trust.Cluster().Rules())
+	head := wire.Marshal(r)
 	c.Send(head)
 	f.members[c.Peer().Member].meter.Charge(len(head))
 }

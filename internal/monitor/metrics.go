@@ -8,7 +8,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/release"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -48,6 +50,8 @@ func seconds(nanoseconds int64) float64 { return time.Duration(nanoseconds).Seco
 func (m *Monitor) collect(s scrape) {
 	s.add("ready", flag(m.readiness().Ready), "1 if /ready succeeds.")
 	s.add("certificate_expiry_timestamp_seconds", float64(m.id.Expires().Unix()), "When this server's certificate expires.")
+	s.of("version", release.Version()).add("build_info", 1, "Always 1. Its label is the version of this server's build.")
+	s.add("newest_rules", float64(identity.NewestRules), "The latest version of the rules that this build has.")
 	s.add("quorum", float64(m.id.Cluster.Quorum()), "Brokers that must vote for anything to be written.")
 	if r := m.relay.Load(); r != nil {
 		s.relay(r.Figures())
@@ -79,6 +83,7 @@ func (s scrape) agreement(b *wire.BrokerStatus) {
 	s.add("target_height", float64(b.Target), "A height that an honest broker has decided.")
 	s.add("checkpoint_height", float64(b.Checkpoint), "The latest checkpoint written here.")
 	s.add("executed_timestamp_seconds", seconds(b.ExecutedTime), "Block time of the last block executed here.")
+	s.add("rules", float64(b.Rules), "The version of the rules in force.")
 	s.add("term", float64(b.Term), "Rises with each change of leader.")
 	s.add("leader", flag(b.Leader == b.Broker && b.State == wire.BrokerStatus_VOTING), "1 if this broker leads.")
 	s.add("sync_seconds", seconds(b.SyncTime), "Typical time to sync the vote log.")

@@ -33,20 +33,27 @@ const (
 )
 
 func TestDataFoldersOfAnEarlierBuildOpenWhole(t *testing.T) {
-	dir := unpackFixture(t, fixture)
-	for m := range members {
-		wantWhole(t, filepath.Join(dir.Member(m), member.DataFolder))
-	}
+	for name, upgrades := range map[string]bool{"under the first rules": false, "after the upgrade": true} {
+		t.Run(name, func(t *testing.T) {
+			dir := unpackFixture(t, fixture)
+			for m := range members {
+				wantWhole(t, filepath.Join(dir.Member(m), member.DataFolder))
+			}
 
-	c := start(t, dir)
-	if got, want := c.contents(), c.readFile(dir, contentsFile); got != string(want) {
-		t.Fatalf("the cluster holds\n%s\nbut held\n%s", got, want)
-	}
-	if cursor := c.produce("new", 10); cursor != "uncommitted" {
-		t.Errorf("the producer resumed after %q", cursor)
-	}
-	if handled := c.work(); handled != 2*round {
-		t.Errorf("the group handled %d events, want the %d that were uncommitted and the %[2]d new", handled, round)
+			c := start(t, dir)
+			if upgrades {
+				c.upgrade()
+			}
+			if got, want := c.contents(), c.readFile(dir, contentsFile); got != string(want) {
+				t.Fatalf("the cluster holds\n%s\nbut held\n%s", got, want)
+			}
+			if cursor := c.produce("new", 10); cursor != "uncommitted" {
+				t.Errorf("the producer resumed after %q", cursor)
+			}
+			if handled := c.work(); handled != 2*round {
+				t.Errorf("the group handled %d events, want the %d that were uncommitted and the %[2]d new", handled, round)
+			}
+		})
 	}
 }
 

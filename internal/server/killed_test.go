@@ -23,6 +23,8 @@ func TestFoldersOfAnEarlierBuildThatWasKilledUnderLoadOpenWhole(t *testing.T) {
 	dir := unpackFixture(t, killedFixture)
 	c := start(t, dir)
 	c.wantAllThatWasKnown(dir)
+	c.upgrade()
+	c.wantAllThatWasKnown(dir)
 	c.stop()
 
 	c = start(t, dir)
@@ -74,4 +76,19 @@ func (c *cluster) readFile(dir devnet.Dir, name string) []byte {
 	contents, err := os.ReadFile(filepath.Join(string(dir), name))
 	check(c.t, err)
 	return contents
+}
+
+// upgrade takes a cluster from the first rules to the newest.
+func (c *cluster) upgrade() {
+	c.t.Helper()
+	status, err := c.Status(c.ctx)
+	if check(c.t, err); status.Rules != 1 || !slices.ContainsFunc(status.Problems, func(p tallylog.Problem) bool { return p.Kind == tallylog.ProblemRules }) {
+		c.t.Fatalf("the cluster follows rules %d, and has the problems %v", status.Rules, status.Problems)
+	}
+	_, err = c.Admin().Upgrade(c.ctx, "", status.RulesOffered())
+	check(c.t, err)
+	c.await(func() (bool, error) {
+		status, err := c.Status(c.ctx)
+		return status.Rules == tallylog.NewestRules, err
+	})
 }

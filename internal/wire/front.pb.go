@@ -195,6 +195,7 @@ type FrontReply struct {
 	Asked         uint64                 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
 	Status        *BrokerStatus          `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	MembersChange *MembersChange         `protobuf:"bytes,6,opt,name=members_change,json=membersChange,proto3" json:"members_change,omitempty"` // with version 0 if there is none
+	Rules         uint32                 `protobuf:"varint,15,opt,name=rules,proto3" json:"rules,omitempty"`                                    // that its configuration puts in force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +272,13 @@ func (x *FrontReply) GetMembersChange() *MembersChange {
 	return nil
 }
 
+func (x *FrontReply) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
 // ResultHeading is the part of a Result that a client reads before it is proved.
 type ResultHeading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +353,10 @@ type BrokerStatus struct {
 	DiskFullIn         int64                  `protobuf:"varint,36,opt,name=disk_full_in,json=diskFullIn,proto3" json:"disk_full_in,omitempty"` // 0 if it is not filling
 	HeldBy             []string               `protobuf:"bytes,37,rep,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`                // the groups that keep retention from removing history
 	Uptime             int64                  `protobuf:"varint,38,opt,name=uptime,proto3" json:"uptime,omitempty"`
-	MustRejoin         bool                   `protobuf:"varint,18,opt,name=must_rejoin,json=mustRejoin,proto3" json:"must_rejoin,omitempty"` // it cannot vote until others order its rejoin
+	MustRejoin         bool                   `protobuf:"varint,18,opt,name=must_rejoin,json=mustRejoin,proto3" json:"must_rejoin,omitempty"`    // it cannot vote until others order its rejoin
+	Version            string                 `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`                             // of its build
+	NewestRules        uint32                 `protobuf:"varint,71,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"` // that its build has
+	Rules              uint32                 `protobuf:"varint,72,opt,name=rules,proto3" json:"rules,omitempty"`                                // that it knows to be in force
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -572,6 +583,27 @@ func (x *BrokerStatus) GetMustRejoin() bool {
 	return false
 }
 
+func (x *BrokerStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *BrokerStatus) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -656,7 +688,7 @@ const file_front_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12,\n" +
 	"\x06accuse\x18\t \x01(\v2\x12.tallylog.EvidenceH\x00R\x06accuse\x12%\n" +
 	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfterB\x06\n" +
-	"\x04call\"\xec\x01\n" +
+	"\x04call\"\x82\x02\n" +
 	"\n" +
 	"FrontReply\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x18\n" +
@@ -664,9 +696,10 @@ const file_front_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x04R\x05asked\x12.\n" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
-	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\")\n" +
+	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\x12\x14\n" +
+	"\x05rules\x18\x0f \x01(\rR\x05rules\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xbe\a\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\x91\b\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -700,7 +733,10 @@ const file_front_proto_rawDesc = "" +
 	"\aheld_by\x18% \x03(\tR\x06heldBy\x12\x16\n" +
 	"\x06uptime\x18& \x01(\x03R\x06uptime\x12\x1f\n" +
 	"\vmust_rejoin\x18\x12 \x01(\bR\n" +
-	"mustRejoin\x12\x1d\n" +
+	"mustRejoin\x12\x18\n" +
+	"\aversion\x18F \x01(\tR\aversion\x12!\n" +
+	"\fnewest_rules\x18G \x01(\rR\vnewestRules\x12\x14\n" +
+	"\x05rules\x18H \x01(\rR\x05rules\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +

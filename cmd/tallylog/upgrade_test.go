@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	ossignal "os/signal"
+	"syscall"
+
+	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/server"
+)
+
+// oldBroker runs the broker whose settings it is given, as a build with only the first rules.
+func oldBroker() {
+	ctx, stop := ossignal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	cfg, err := config.LoadBroker(os.Args[1])
+	cobra.CheckErr(err)
+	cobra.CheckErr(server.RunBroker(ctx, cfg, slog.Default(), func(h *server.Host) { h.Trust.NewestRules = identity.FirstRules }))
+}
+
+// oldCluster BROKERS
+//
+// lays out in the folder c a cluster that was founded under the first rules.
+func oldCluster(ts *testscript.TestScript, _ bool, args []string) {
+	lay(ts, devnet.Spec{Terms: devnet.DefaultTerms(4), Brokers: devnet.Loopback(number(ts, ts.Getenv("PORT0")), number(ts, args[0])), Rules: identity.FirstRules})
+}

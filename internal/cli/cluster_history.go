@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+func (a *app) clusterHistory() *cobra.Command {
+	return &cobra.Command{
+		Use: "history", Short: "List every applied change, with who proposed and approved it, and when",
+		Example: "  tallylog cluster history", Args: arguments(0),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			history, err := c.ClusterHistory(ctx)
+			if err != nil {
+				return err
+			}
+			if len(history) > 0 && history[0].Version > 2 {
+				note("versions before %d were made under the first rules, which kept no history", history[0].Version)
+			}
+			return a.print(map[string]any{"changes": history}, func(t *table) {
+				t.row("VERSION", "APPLIED", "PROPOSER", "APPROVED BY", "SUBJECT", "SETTING", "CHANGE")
+				for _, change := range history {
+					for _, d := range change.Changes {
+						t.row(change.Version, change.Time, change.Proposer, change.Approvers, d.Subject, d.Setting, oldToNew(d))
+					}
+				}
+			})
+		}),
+	}
+}
