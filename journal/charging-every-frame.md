@@ -51,6 +51,11 @@ Making the appending session give up its own last result would have let idle ses
 "outcome unknown". The quietest sessions give way instead, and last results go last. While there I found that a trimmed window kept its dropped results in
 memory, behind the part of the slice that remained.
 
+## Requests
+
+Timing a member's whole share of each operation showed one outlier. Four descriptions of a group with 4,096 lanes took 5 to 10 ms of execution a block, and every other
+share took 2 ms or so at most. A description now weighs by its lanes, and that share takes 1.4 ms.
+
 ## The simulator
 
 A bound of 256 signature checks in one step failed 6 of 300 seeds with no flood in them. The three that I traced were brokers catching up, which check up to 64 decided

@@ -109,11 +109,20 @@ func (s *State) weight(r *identity.Request) int {
 	case *wire.Request_DescribeTopic, *wire.Request_Propose, *wire.Request_Revoke:
 		return requestSize(r) + heavyWeight
 	case *wire.Request_Group:
-		if op.Group.GetDescribe() != nil {
-			return requestSize(r) + heavyWeight
+		if describe := op.Group.GetDescribe(); describe != nil {
+			return requestSize(r) + s.describeWeight(describe.GetGroup())
 		}
 	}
 	return requestSize(r)
+}
+
+// describeWeight grows with a group's lanes, so that describing the widest takes a whole share.
+func (s *State) describeWeight(group string) int {
+	if s.firstRules() {
+		return heavyWeight
+	}
+	lanes := s.cluster.Topic(wire.TopicID(s.cluster.Group(group).GetTopic())).GetLanes()
+	return max(heavyWeight, shareWeight*int(lanes)/identity.MaxLanes)
 }
 
 // pending returns nil if a request could go in a block of that time, given room.
