@@ -38,7 +38,7 @@ const (
 
 // Channel carries wire.FeedUp and wire.FeedDown.
 var Channel = transport.Channel{
-	Name:    "tallylog/feed/1",
+	Name:    "tallylog/feed/2",
 	Callers: identity.Worker | identity.Reader,
 	Server:  identity.Broker,
 	Up:      transport.Limits{Head: 512 << 10, Queue: 8 << 20},

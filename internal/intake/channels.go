@@ -12,7 +12,7 @@ import (
 
 // PullChannel carries bundles between brokers.
 var PullChannel = transport.Channel{
-	Name:    "tallylog/pull/1",
+	Name:    "tallylog/pull/2",
 	Callers: identity.Broker,
 	Server:  identity.Broker,
 	Conns:   8,

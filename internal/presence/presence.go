@@ -22,7 +22,7 @@ import (
 
 // Channel carries wire.Heartbeat up and wire.PresenceUpdate down.
 var Channel = transport.Channel{
-	Name:    "tallylog/presence/1",
+	Name:    "tallylog/presence/2",
 	Callers: identity.Worker,
 	Server:  identity.Broker,
 	Up:      transport.Limits{Head: 64, Queue: 4 << 10},

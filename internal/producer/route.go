@@ -23,7 +23,7 @@ const (
 
 // Channel carries batches to a relay, and their results back.
 var Channel = transport.Channel{
-	Name:    "tallylog/produce/1",
+	Name:    "tallylog/produce/2",
 	Idles:   true,
 	Callers: identity.Producer,
 	Server:  identity.Relay,

@@ -35,7 +35,7 @@ const (
 
 // Channel carries wire.RepairAsk up and wire.RepairAnswer down.
 var Channel = transport.Channel{
-	Name:    "tallylog/repair/1",
+	Name:    "tallylog/repair/2",
 	Callers: identity.Broker,
 	Server:  identity.Broker,
 	Up:      transport.Limits{Head: 1 << 10, Queue: 64 << 10},

@@ -13,7 +13,7 @@ import (
 
 // Channel is one protocol, with connections of its own and bounds on their memory.
 type Channel struct {
-	// Name carries the protocol's version, as in "tallylog/feed/1".
+	// Name carries the protocol's version, as in "tallylog/feed/2".
 	Name string
 	// Callers may dial the channel, and Server answers it. With no Server, callers
 	// accept whoever answers, and know no Peer: all that it says must prove itself.
