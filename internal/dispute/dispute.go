@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
@@ -45,12 +47,20 @@ func Decode(file []byte) (*wire.EventProof, *wire.Evidence, error) {
 		return nil, nil, errors.New("the file holds no whole proof")
 	case block.Type == eventType:
 		p := &wire.EventProof{}
-		return p, nil, wire.Decode(block.Bytes, p)
+		return p, nil, decodeWhole(block.Bytes, p)
 	case block.Type == evidenceType:
 		e := &wire.Evidence{}
-		return nil, e, wire.Decode(block.Bytes, e)
+		return nil, e, decodeWhole(block.Bytes, e)
 	}
 	return nil, nil, fmt.Errorf("this version cannot read a %.60q", block.Type)
+}
+
+func decodeWhole(b []byte, m proto.Message) error {
+	err := wire.Decode(b, m)
+	if err == nil && wire.Dropped(b, m) {
+		return fmt.Errorf("it has a part that this program does not know, so it is damaged or you must %w", identity.ErrOutdated)
+	}
+	return err
 }
 
 // Event is what the proof of an event shows.
