@@ -109,6 +109,9 @@ func (s *State) weight(r *identity.Request) int {
 	case *wire.Request_DescribeTopic, *wire.Request_Propose, *wire.Request_Revoke:
 		return requestSize(r) + heavyWeight
 	case *wire.Request_Group:
+		if commit := op.Group.GetCommit(); commit != nil {
+			return s.commitWeight(r, commit)
+		}
 		if describe := op.Group.GetDescribe(); describe != nil {
 			return requestSize(r) + s.describeWeight(describe.GetGroup())
 		}

@@ -64,14 +64,22 @@ func (a *arena) hoard(events int) *modelled {
 
 // dearCommits sends bursts of commits that each take the most signature checks.
 func (a *arena) dearCommits() {
+	const shareChecks = 512
 	s, n := a.hoard(1), len(a.members)
 	commit := a.vouched(s, &wire.LaneCommit{Epoch: a.info.GetLanes()[0].Epoch, Offset: 1})
 	commit.Vouchers = slices.Repeat(commit.Vouchers[:1], n)
 	if a.rand.IntN(2) == 0 {
 		commit.Vouchers[n-1] = &wire.Signed{Signature: commit.Vouchers[0].Signature}
 	}
+	checks := map[uint64]int{} // by height
 	for range 300 {
-		a.commit(s, commit, func(*wire.Result) {})
+		a.commit(s, commit, func(result *wire.Result) {
+			height := result.GetHeight()
+			if height > 0 && checks[height] >= shareChecks {
+				a.violate(BoundedCost, "one member's commits take over %d signature checks in block %d", checks[height], height)
+			}
+			checks[height] += 1 + n
+		})
 	}
 	a.play(2 * time.Second)
 }
