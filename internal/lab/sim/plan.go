@@ -53,6 +53,7 @@ type plan struct {
 	checkpointBytes, retention uint64
 	cacheBytes                 int64
 	relays, producers, workers int
+	topics                     *topicsPlan // nil for most
 	vandal                     bool
 	rowGap                     time.Duration
 	rowsAtOnce, sizeBits       int // the most
@@ -102,6 +103,7 @@ func drawPlan(r *rand.Rand) plan {
 	case 2: // windows fill
 		p.storm, p.rowsAtOnce = p.storm/2, 400
 	}
+	p.drawTopics(r)
 	return p
 }
 
@@ -134,7 +136,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, addSandbox, p.floodSettings)
+	}, addSandbox, p.topics.configure, p.floodSettings)
 }
 
 func (p *plan) String() string {

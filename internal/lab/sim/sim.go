@@ -91,6 +91,7 @@ type run struct {
 	outboxes  []*outbox
 	witness   *witness
 	meter     *meter
+	topics    *topics
 	observer  *observer
 	registers *registers
 	delivered deliveries
@@ -121,6 +122,7 @@ func Run(seed uint64, log io.Writer) (result Result) {
 	r.build()
 	r.storm()
 	r.settle()
+	r.topics.settle()
 	r.judge()
 	r.contest()
 	return result
@@ -147,6 +149,7 @@ func (r *run) build() {
 	if r.plan.vandal {
 		r.addVandal()
 	}
+	r.addTopics()
 	r.addReader()
 	r.addObserver()
 	r.addRegisters()
