@@ -8,16 +8,22 @@ package agree
 // for its own, unless it has a later one. That is a certificate of WRITEs with its block, or nil.
 func (c *Core) Resume(floor uint64, lock *Message) {
 	c.floor, c.resumed = max(c.floor, floor), c.height
-	for voter, m := range c.accepts {
-		if m != nil && m.Vote.Term < c.floor {
-			c.accepts[voter] = nil
-		}
-	}
+	c.IgnoreBefore(floor)
 	if lock != nil && lock.certifies(Write, c.height) && (c.lock == nil || c.lock.Certificate.Term < lock.Certificate.Term) {
 		c.lock = lock
 	}
 	c.complain(c.floor - 1)
 	c.advance()
+}
+
+// IgnoreBefore makes the votes and decisions of earlier terms count no longer at this height.
+func (c *Core) IgnoreBefore(term uint64) {
+	c.least = max(c.least, term)
+	for voter, m := range c.accepts {
+		if m != nil && m.Vote.Term < c.least {
+			c.accepts[voter] = nil
+		}
+	}
 }
 
 // Proofs returns the core's lock and its latest quorum of complaints. Either may be nil.

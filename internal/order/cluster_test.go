@@ -98,27 +98,31 @@ func (c *cluster) must(err error) {
 
 func (c *cluster) start(brokers ...*broker) {
 	for _, b := range brokers {
-		trust, credential := identity.NewTrust(c.keys.Cluster), c.keys.Credential(b.id, identity.Broker)
-		b.process = b.Start(trust, credential)
-		folder, err := store.Open(b.process.Disk, c.keys.Cluster.ID, b.id)
-		c.must(err)
-		network, _ := liar.Wrap(liar.Config{
-			Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential, Notary: c.keys.Notary(b.id),
-			Lies: b.lies, Gang: c.gang, Active: func() bool { return c.lying }, Tally: &c.told,
-		})
-		b.votes, b.height, b.behind, b.failure = folder.Votes, b.checkpoint, false, nil
-		b.order, err = order.New(order.Config{
-			Loop: b.process.Loop, Network: lossyNetwork{network, c, b.id}, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
-			Votes: folder.Votes, State: c.stateAt(b.checkpoint), Log: b.process.Log,
-			Fatal:    func(err error) { b.failure = err },
-			Decided:  func(d *control.Decided) { c.decided(b, d) },
-			Reported: func(*control.Report) { b.reports++ },
-			Behind:   func(uint64) { b.behind = true },
-			Rejoined: func() {},
-			Lied:     c.lied,
-		})
-		c.must(err)
+		c.startFrom(b, c.stateAt(b.checkpoint))
 	}
+}
+
+func (c *cluster) startFrom(b *broker, state *control.State) {
+	trust, credential := identity.NewTrust(c.keys.Cluster), c.keys.Credential(b.id, identity.Broker)
+	b.process = b.Start(trust, credential)
+	folder, err := store.Open(b.process.Disk, c.keys.Cluster.ID, b.id)
+	c.must(err)
+	network, _ := liar.Wrap(liar.Config{
+		Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential, Notary: c.keys.Notary(b.id),
+		Lies: b.lies, Gang: c.gang, Active: func() bool { return c.lying }, Tally: &c.told,
+	})
+	b.votes, b.height, b.behind, b.failure = folder.Votes, b.checkpoint, false, nil
+	b.order, err = order.New(order.Config{
+		Loop: b.process.Loop, Network: lossyNetwork{network, c, b.id}, Trust: trust, Notary: c.keys.Notary(b.id), Credential: credential,
+		Votes: folder.Votes, State: state, Log: b.process.Log,
+		Fatal:    func(err error) { b.failure = err },
+		Decided:  func(d *control.Decided) { c.decided(b, d) },
+		Reported: func(*control.Report) { b.reports++ },
+		Behind:   func(uint64) { b.behind = true },
+		Rejoined: func() {},
+		Lied:     c.lied,
+	})
+	c.must(err)
 }
 
 func (c *cluster) decided(b *broker, d *control.Decided) {

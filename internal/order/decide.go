@@ -116,6 +116,7 @@ func (o *Order) drain() {
 	}
 	if out.Decision != nil {
 		o.catchUp.keep(out.Decision)
+		o.noteSeam(out.Decision)
 		o.noteVotes(out.Decision.Certificate.Votes)
 		o.apply(controlBlock(out.Decision.Block))
 		o.enterHeight()
@@ -192,6 +193,7 @@ func (o *Order) enterHeight() {
 	o.cfg.Trust.Set(o.state.Cluster())
 	o.pool.Prune(o.state)
 	o.restoreVotes()
+	o.followSeams()
 	o.checkDue()
 	o.renewReport()
 	o.planReport()

@@ -77,6 +77,7 @@ type Order struct {
 	lateness lateness
 	catchUp  catchUp
 	rejoin   rejoin
+	seams    []seam // that it has crossed in this run
 
 	voting, resigned bool
 }

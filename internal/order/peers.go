@@ -43,6 +43,7 @@ type peer struct {
 	wasIdle    bool        // it has said in this run that it does not vote
 	answered   bool        // it has said hello in this run
 	newest     *agree.Vote // its own, perhaps unchecked
+	seams      []seam      // that this broker has yet to come to
 	early      []opened    // for later heights
 
 	freeFrom   uint64        // the first height whose block it has yet to send
@@ -83,6 +84,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	if p.newest != nil {
 		hello.YourNewestVote = p.newest.Signed
 	}
+	o.sendSeams(p.id, o.seams...)
 	o.send(p.id, o.pingFrame())
 	o.send(p.id, &wire.OrderFrame{Report: o.reporter.latest.Signed})
 	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Hello{Hello: hello}})

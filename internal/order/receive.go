@@ -99,6 +99,8 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 			l.delays.add(o.clock.now(), time.Duration(c.Pong.GetNonce()), time.Duration(c.Pong.GetSyncTime()))
 			l.lateness = time.Duration(c.Pong.GetLateness())
 		}
+	case *wire.OrderFrame_Seam:
+		return l.checkSeam(c.Seam.GetCertificate(), v.cluster, a)
 	case *wire.OrderFrame_Fetch:
 		a.step = func() { o.serve(p, c.Fetch.GetHeight()) }
 	case *wire.OrderFrame_Decisions:

@@ -36,16 +36,19 @@ func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange))
 			account.Skip = skip.Wire()
 		}
 		changes := o.state.MembersChanges()
-		var last answer
-		o.log.afterSync(func() {
-			o.cfg.Loop.Go(func() { last.read(o.cfg.Votes, account.Height) }, func() {
-				if len(last.decisions) > 0 {
-					account.Decision = last.decisions[0]
-				}
-				done(account, changes)
-			})
+		o.readDecision(account.Height, func(decision *wire.Agreement) {
+			account.Decision = decision
+			done(account, changes)
 		})
 		o.settle()
+	})
+}
+
+// readDecision gives done the decision of a past height, or nil if the vote log lacks it.
+func (o *Order) readDecision(height uint64, done func(*wire.Agreement)) {
+	var a answer
+	o.log.afterSync(func() {
+		o.cfg.Loop.Go(func() { a.read(o.cfg.Votes, height) }, func() { done(append(a.decisions, nil)[0]) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package order_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/order"
 	"github.com/tallyway/tallylog/internal/recovery"
+	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -61,15 +63,12 @@ func TestRecoveryKeepsABlockThatOnlyLostBrokersKnewDecided(t *testing.T) {
 	c.awaitProgress(5*time.Second, c.brokers...) // which fails on a fork
 }
 
-// Brokers 5 and 6 lie. They decide blocks with 0 to 2, which then lose their disks, and show
-// those blocks only once the others have recovered without them.
-func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
-	t.Parallel()
+// giveUpBlocks has brokers 5 and 6 decide blocks with 0 to 2, which then lose their disks. The other five recover without them.
+func giveUpBlocks(t *testing.T) (*cluster, *wire.RecoveryStatement) {
 	c := running(t, 7, 1)
 	c.Partition(c.brokers[3].Machine, c.brokers[4].Machine)
 	c.RunFor(300 * time.Millisecond)
-	liars, honest := c.brokers[5:], c.brokers[:5]
-	for _, b := range liars {
+	for _, b := range c.brokers[5:] {
 		b.process.Kill()
 	}
 	for _, b := range c.brokers[:3] {
@@ -78,15 +77,20 @@ func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
 	c.Heal()
 	c.start(c.brokers[:3]...)
 	c.RunFor(3 * time.Second)
-
-	// No new block is decided until the liars have shown theirs.
 	c.withhold(func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Kind == agree.Accept })
-	s := c.recover(honest...)
+	s := c.recover(c.brokers[:5]...)
 	if int(s.Height)+5 > len(c.chain) {
 		t.Fatalf("the plan gives up only the blocks from %d to %d", s.Height, len(c.chain))
 	}
 	c.RunFor(100 * time.Millisecond)
-	c.start(liars...)
+	return c, s
+}
+
+func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t)
+	liars, honest := c.brokers[5:], c.brokers[:5]
+	c.start(liars...) // which show their blocks before any new one is decided
 	c.RunFor(2 * time.Second)
 	for _, b := range honest {
 		if b.height != s.Height {
@@ -98,4 +102,52 @@ func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
 	}
 	c.chain, c.edit = c.chain[:s.Height], nil
 	c.awaitProgress(20*time.Second, honest...)
+}
+
+func TestABrokerThatHoldsGivenUpBlocksStopsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t)
+	late := c.brokers[5]
+	late.checkpoint = late.height
+	state := c.stateAt(late.height)
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(5*time.Second, c.brokers[:5]...)
+	c.startFrom(late, state)
+	c.await(time.Second, "the broker to stop", func() bool { return late.failure != nil })
+	if !errors.Is(late.failure, order.ErrGivenUp) || late.voting() {
+		t.Errorf("it stopped with %v, voting %v", late.failure, late.voting())
+	}
+}
+
+func TestABrokerThatMissedARecoveryIsNotLedIntoTheOldHistory(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t)
+	liar, late := c.brokers[5], c.brokers[6]
+	folder, err := store.OpenView(liar.Disk.Mount())
+	c.must(err)
+	var old []*wire.Agreement
+	for record, err := range order.Certified(folder.Votes, 1) {
+		if claim, _ := agree.Peek(record); err == nil && claim.Kind == agree.Accept {
+			old = append(old, record)
+		}
+	}
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(5*time.Second, c.brokers[:5]...)
+	// Broker 0 stands for a liar that kept the old blocks, and is the only one to give any.
+	lying := true
+	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+		if answer := frame.GetDecisions(); answer != nil && lying {
+			if answer.Decisions = nil; from == 0 {
+				answer.Decisions = old[:min(len(old), 64)]
+			}
+		}
+	}
+	late.Disk.Wipe()
+	c.start(late)
+	c.RunFor(2 * time.Second) // which fails on a fork
+	if late.height != s.Height {
+		t.Fatalf("it is at height %d, not %d", late.height, s.Height)
+	}
+	lying = false
+	c.awaitVoting(3*time.Second, late)
 }

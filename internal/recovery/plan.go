@@ -19,18 +19,14 @@ import (
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/order"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-const (
-	// DomainAccount is for a wire.RecoveryAccount.
-	DomainAccount identity.Domain = "tallylog/account/1"
-	// termGap is how far a recovery skips ahead: more terms than any brokers can have passed
-	// unseen at one height, so that none votes again where it has forgotten a vote.
-	termGap = 1 << 20
-)
+// DomainAccount is for a wire.RecoveryAccount.
+const DomainAccount identity.Domain = "tallylog/account/1"
 
 // Plan is a statement with all that it follows from.
 type Plan struct {
@@ -52,7 +48,7 @@ func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, er
 	if err := p.openAccounts(); err != nil {
 		return nil, err
 	}
-	p.Statement = &wire.RecoveryStatement{Term: termGap}
+	p.Statement = &wire.RecoveryStatement{Term: order.RecoveryGap}
 	for _, a := range p.Accounts {
 		p.Statement.Nonces = append(p.Statement.Nonces, a.GetNonce())
 	}
@@ -126,7 +122,7 @@ func (p *Plan) chooseBlocks() (reports []*wire.Signed) {
 
 	// What an earlier recovery gave up may be higher, but is a gap behind in terms.
 	decided := lastTerm(decisions)
-	givenUp := func(m *agree.Message) bool { return m.Certificate.Term+termGap/2 < decided }
+	givenUp := func(m *agree.Message) bool { return order.Supersedes(decided, m.Certificate.Term) }
 	for _, m := range slices.DeleteFunc(decisions, givenUp) {
 		if m.Certificate.Height > s.Height {
 			s.Height, s.Block, reports = m.Certificate.Height, m.Block.Hash[:], reportsOf(m.Block)

@@ -242,6 +242,7 @@ type OrderFrame struct {
 	//	*OrderFrame_Pong
 	//	*OrderFrame_Fetch
 	//	*OrderFrame_Decisions
+	//	*OrderFrame_Seam
 	Content       isOrderFrame_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -363,6 +364,15 @@ func (x *OrderFrame) GetDecisions() *OrderDecisions {
 	return nil
 }
 
+func (x *OrderFrame) GetSeam() *Agreement {
+	if x != nil {
+		if x, ok := x.Content.(*OrderFrame_Seam); ok {
+			return x.Seam
+		}
+	}
+	return nil
+}
+
 type isOrderFrame_Content interface {
 	isOrderFrame_Content()
 }
@@ -399,6 +409,10 @@ type OrderFrame_Decisions struct {
 	Decisions *OrderDecisions `protobuf:"bytes,9,opt,name=decisions,proto3,oneof"`
 }
 
+type OrderFrame_Seam struct {
+	Seam *Agreement `protobuf:"bytes,15,opt,name=seam,proto3,oneof"` // the certificate of a block that followed a recovery
+}
+
 func (*OrderFrame_Agreement) isOrderFrame_Content() {}
 
 func (*OrderFrame_Request) isOrderFrame_Content() {}
@@ -414,6 +428,8 @@ func (*OrderFrame_Pong) isOrderFrame_Content() {}
 func (*OrderFrame_Fetch) isOrderFrame_Content() {}
 
 func (*OrderFrame_Decisions) isOrderFrame_Content() {}
+
+func (*OrderFrame_Seam) isOrderFrame_Content() {}
 
 // OrderDue is evidence of something that a block could include now.
 type OrderDue struct {
@@ -753,7 +769,7 @@ const file_agree_proto_rawDesc = "" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x122\n" +
 	"\vcertificate\x18\x03 \x03(\v2\x10.tallylog.SignedR\vcertificate\x12*\n" +
 	"\achanges\x18\x04 \x03(\v2\x10.tallylog.SignedR\achanges\x12)\n" +
-	"\x10leader_signature\x18\x05 \x01(\fR\x0fleaderSignature\"\xbf\x03\n" +
+	"\x10leader_signature\x18\x05 \x01(\fR\x0fleaderSignature\"\xea\x03\n" +
 	"\n" +
 	"OrderFrame\x12(\n" +
 	"\x06report\x18\x02 \x01(\v2\x10.tallylog.SignedR\x06report\x123\n" +
@@ -764,7 +780,8 @@ const file_agree_proto_rawDesc = "" +
 	"\x04ping\x18\x06 \x01(\v2\x13.tallylog.OrderPingH\x00R\x04ping\x12)\n" +
 	"\x04pong\x18\a \x01(\v2\x13.tallylog.OrderPongH\x00R\x04pong\x12,\n" +
 	"\x05fetch\x18\b \x01(\v2\x14.tallylog.OrderFetchH\x00R\x05fetch\x128\n" +
-	"\tdecisions\x18\t \x01(\v2\x18.tallylog.OrderDecisionsH\x00R\tdecisionsB\t\n" +
+	"\tdecisions\x18\t \x01(\v2\x18.tallylog.OrderDecisionsH\x00R\tdecisions\x12)\n" +
+	"\x04seam\x18\x0f \x01(\v2\x13.tallylog.AgreementH\x00R\x04seamB\t\n" +
 	"\acontent\"k\n" +
 	"\bOrderDue\x12*\n" +
 	"\areports\x18\x01 \x03(\v2\x10.tallylog.SignedR\areports\x123\n" +
@@ -829,15 +846,16 @@ var file_agree_proto_depIdxs = []int32{
 	7,  // 10: tallylog.OrderFrame.pong:type_name -> tallylog.OrderPong
 	8,  // 11: tallylog.OrderFrame.fetch:type_name -> tallylog.OrderFetch
 	9,  // 12: tallylog.OrderFrame.decisions:type_name -> tallylog.OrderDecisions
-	10, // 13: tallylog.OrderDue.reports:type_name -> tallylog.Signed
-	11, // 14: tallylog.OrderDue.requests:type_name -> tallylog.SignedRequest
-	10, // 15: tallylog.OrderHello.your_newest_vote:type_name -> tallylog.Signed
-	2,  // 16: tallylog.OrderDecisions.decisions:type_name -> tallylog.Agreement
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 13: tallylog.OrderFrame.seam:type_name -> tallylog.Agreement
+	10, // 14: tallylog.OrderDue.reports:type_name -> tallylog.Signed
+	11, // 15: tallylog.OrderDue.requests:type_name -> tallylog.SignedRequest
+	10, // 16: tallylog.OrderHello.your_newest_vote:type_name -> tallylog.Signed
+	2,  // 17: tallylog.OrderDecisions.decisions:type_name -> tallylog.Agreement
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_agree_proto_init() }
@@ -856,6 +874,7 @@ func file_agree_proto_init() {
 		(*OrderFrame_Pong)(nil),
 		(*OrderFrame_Fetch)(nil),
 		(*OrderFrame_Decisions)(nil),
+		(*OrderFrame_Seam)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,98 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+const (
+	// RecoveryGap is how far a recovery skips ahead: more terms than any brokers can have passed
+	// unseen at one height, so that none votes again where it has forgotten a vote.
+	RecoveryGap = 1 << 20
+	// maxSeams is those of the last few recoveries, which have one or two each.
+	maxSeams = 8
+	// maxVoteBytes is about twice a signed vote.
+	maxVoteBytes = 256
+)
+
+// ErrGivenUp stops a broker that was not heard for a recovery, and had decided later blocks.
+var ErrGivenUp = errors.New("the data folder holds blocks that the cluster gave up in a recovery")
+
+// Supersedes reports whether a recovery lies between two terms.
+func Supersedes(later, earlier uint64) bool { return later > earlier && later-earlier > RecoveryGap/2 }
+
+// A seam is the ACCEPTs of a block that was decided a recovery later than the block before it.
+// The recovery may have given up another block of that height, which proves itself just as well.
+// So brokers show their seams to all peers, and one that missed the recovery takes the later block.
+type seam struct {
+	agree.Claim
+	certificate []*wire.Signed // perhaps unchecked
+}
+
+func addSeam(seams []seam, s seam) []seam { return append(seams[max(len(seams)-maxSeams+1, 0):], s) }
+
+// noteSeam looks at a decision before it is applied.
+func (o *Order) noteSeam(decision *agree.Message) {
+	if Supersedes(decision.Certificate.Term, o.state.Term()) {
+		s := seam{decision.Certificate.Claim, decision.Wire().Certificate}
+		o.seams = addSeam(o.seams, s)
+		o.sendSeams(agree.Everyone, s)
+	}
+}
+
+func (o *Order) sendSeams(to wire.MemberID, seams ...seam) {
+	for _, s := range seams {
+		o.send(to, &wire.OrderFrame{Content: &wire.OrderFrame_Seam{Seam: &wire.Agreement{Certificate: s.certificate}}})
+	}
+}
+
+// checkSeam charges now for the checks and the read that a seam may cause later.
+func (l *link) checkSeam(certificate []*wire.Signed, cluster *identity.Cluster, a *arrival) error {
+	claim, err := agree.Peek(&wire.Agreement{Certificate: certificate})
+	oversized := func(s *wire.Signed) bool { return proto.Size(s) > maxVoteBytes }
+	if err != nil || len(certificate) > cluster.Size() || slices.ContainsFunc(certificate, oversized) {
+		return errors.New("a seam that is no certificate")
+	}
+	a.work += signatureWork*len(certificate) + scanWork
+	a.step = func() {
+		l.peer.seams = addSeam(l.peer.seams, seam{claim, certificate})
+		l.order.followSeams()
+	}
+	return nil
+}
+
+// followSeams acts on the peers' seams that this broker has come to. Only then does it know the keys to check them with.
+func (o *Order) followSeams() {
+	for _, p := range o.peers {
+		p.seams = slices.DeleteFunc(p.seams, func(s seam) bool {
+			if s.Height <= o.height() && Supersedes(s.Term, o.state.Term()) {
+				o.followSeam(s)
+			}
+			return s.Height <= o.height()
+		})
+	}
+}
+
+func (o *Order) followSeam(s seam) {
+	m, err := agree.Open(o.state.Cluster(), &wire.Agreement{Certificate: s.certificate}, nil)
+	if err != nil || m.Certificate.Claim != s.Claim || s.Kind != agree.Accept {
+		return
+	}
+	if s.Height == o.height() {
+		o.core.IgnoreBefore(s.Term - RecoveryGap/2)
+		return
+	}
+	o.readDecision(s.Height, func(own *wire.Agreement) {
+		if claim, err := agree.Peek(own); err == nil && claim.Block != s.Block && Supersedes(s.Term, claim.Term) {
+			o.cfg.Fatal(fmt.Errorf("%w, from height %d on: move it aside, since tallylog recover export can read their events there, "+
+				"and start the broker on an empty one", ErrGivenUp, s.Height))
+		}
+	})
+}
