@@ -93,29 +93,18 @@ type LaneRange struct {
 // DescribeTopic returns each lane's range. The answer is ordered with all appends, so
 // it covers every event acknowledged before the call.
 func (c *Client) DescribeTopic(ctx context.Context, name string) ([]LaneRange, error) {
-	topic, err := c.topic(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	result, err := c.describeLanes(ctx, topic)
-	if err != nil {
-		return nil, err
-	}
-	lanes := make([]LaneRange, len(result.GetTopic().GetEnds()))
-	for i, end := range result.GetTopic().GetEnds() {
-		lanes[i] = LaneRange{i, result.GetTopic().Starts[i], end}
-	}
-	return lanes, nil
+	o, err := c.currentOutline(ctx, name)
+	return o.ranges(), err
 }
 
 // OffsetsAt returns, for each lane, the first kept offset that was appended at or after
 // a time, or else the lane's end.
 func (c *Client) OffsetsAt(ctx context.Context, name string, at time.Time) ([]uint64, error) {
-	topic, err := c.topic(ctx, name)
+	o, err := c.currentOutline(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	spans, err := c.resolve(ctx, topic, Span{Since: at})
+	spans, err := c.resolve(ctx, o, Span{Since: at})
 	var offsets []uint64
 	for _, span := range spans {
 		offsets = append(offsets, span.From)

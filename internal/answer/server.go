@@ -53,6 +53,7 @@ type Config struct {
 type Server struct {
 	cfg      Config
 	executed atomic.Uint64
+	last     atomic.Pointer[lastBlock]
 	queue    *fair.Queue[job]
 	running  int
 	meters   []fair.Meter // by member
@@ -138,6 +139,8 @@ func (s *Server) answer(peer identity.Peer, query *wire.Query) (*wire.QueryAnswe
 		return s.records(peer, query.Height, q.Records)
 	case *wire.Query_Event:
 		return s.event(peer, q.Event)
+	case *wire.Query_Outline:
+		return s.outline(peer, q.Outline)
 	case *wire.Query_EvidenceAgainst:
 		return &wire.QueryAnswer{Evidence: s.cfg.Evidence.Against(wire.MemberID(q.EvidenceAgainst))}, nil
 	}

@@ -37,14 +37,16 @@ func (r *consumption) run(ctx context.Context, topic string) error {
 func (r *consumption) open(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
 	defer cancel()
-	cluster, topic, err := topics.fetch(ctx, r.client, name)
-	if err != nil {
-		return err
-	}
-	for _, lane := range r.lanes {
-		if err := checkLane(topic, lane); err != nil {
-			return badInput(err)
+	// A read with no end can start without a quorum. For an unknown name, the longer way lists the topics.
+	if r.group == "" && !r.untilEnd {
+		var err error
+		if r.ranges, err = r.client.PeekTopic(ctx, name); !errors.Is(err, tallylog.ErrNotFound) {
+			return cmp.Or(err, r.checkLanes(tallylog.TopicConfig{Name: name, Lanes: uint32(len(r.ranges))}))
 		}
+	}
+	cluster, topic, err := topics.fetch(ctx, r.client, name)
+	if err := cmp.Or(err, r.checkLanes(topic)); err != nil {
+		return err
 	}
 	if r.group != "" {
 		group, err := groups.find(cluster, r.group)
@@ -58,6 +60,15 @@ func (r *consumption) open(ctx context.Context, name string) error {
 	}
 	r.ranges, err = r.client.DescribeTopic(ctx, name)
 	return err
+}
+
+func (r *consumption) checkLanes(topic tallylog.TopicConfig) error {
+	for _, lane := range r.lanes {
+		if err := checkLane(topic, lane); err != nil {
+			return badInput(err)
+		}
+	}
+	return nil
 }
 
 // span also returns how many events it holds at most, or 0 if it has no end.

@@ -112,6 +112,7 @@ func (o *Order) startVoting(why string) {
 	o.voting = true
 	o.core.StartVoting()
 	o.ping()
+	o.publish()
 	o.cfg.Rejoined()
 }
 

@@ -85,6 +85,7 @@ type Query struct {
 	//	*Query_Records
 	//	*Query_Event
 	//	*Query_EvidenceAgainst
+	//	*Query_Outline
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,6 +178,15 @@ func (x *Query) GetEvidenceAgainst() uint32 {
 	return 0
 }
 
+func (x *Query) GetOutline() string {
+	if x != nil {
+		if x, ok := x.Question.(*Query_Outline); ok {
+			return x.Outline
+		}
+	}
+	return ""
+}
+
 type isQuery_Question interface {
 	isQuery_Question()
 }
@@ -197,6 +207,10 @@ type Query_EvidenceAgainst struct {
 	EvidenceAgainst uint32 `protobuf:"varint,6,opt,name=evidence_against,json=evidenceAgainst,proto3,oneof"` // a broker
 }
 
+type Query_Outline struct {
+	Outline string `protobuf:"bytes,15,opt,name=outline,proto3,oneof"` // of a topic, as of the last executed block
+}
+
 func (*Query_Offsets) isQuery_Question() {}
 
 func (*Query_Records) isQuery_Question() {}
@@ -204,6 +218,8 @@ func (*Query_Records) isQuery_Question() {}
 func (*Query_Event) isQuery_Question() {}
 
 func (*Query_EvidenceAgainst) isQuery_Question() {}
+
+func (*Query_Outline) isQuery_Question() {}
 
 type EventQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -678,6 +694,8 @@ type QueryAnswer struct {
 	Next          *RecordsPlace          `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
 	Event         *EventFacts            `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
 	Evidence      *Evidence              `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Topic         *Topic                 `protobuf:"bytes,14,opt,name=topic,proto3" json:"topic,omitempty"` // with an outline
+	Lanes         *Result                `protobuf:"bytes,15,opt,name=lanes,proto3" json:"lanes,omitempty"` // as DescribeTopic gives them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +775,20 @@ func (x *QueryAnswer) GetEvent() *EventFacts {
 func (x *QueryAnswer) GetEvidence() *Evidence {
 	if x != nil {
 		return x.Evidence
+	}
+	return nil
+}
+
+func (x *QueryAnswer) GetTopic() *Topic {
+	if x != nil {
+		return x.Topic
+	}
+	return nil
+}
+
+func (x *QueryAnswer) GetLanes() *Result {
+	if x != nil {
+		return x.Lanes
 	}
 	return nil
 }
@@ -898,17 +930,18 @@ var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\btallylog\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
+	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\x86\x02\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xa2\x02\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
 	"\aoffsets\x18\x03 \x01(\v2\x16.tallylog.OffsetsQueryH\x00R\aoffsets\x122\n" +
 	"\arecords\x18\x04 \x01(\v2\x16.tallylog.RecordsQueryH\x00R\arecords\x12,\n" +
 	"\x05event\x18\x05 \x01(\v2\x14.tallylog.EventQueryH\x00R\x05event\x12+\n" +
-	"\x10evidence_against\x18\x06 \x01(\rH\x00R\x0fevidenceAgainstB\n" +
+	"\x10evidence_against\x18\x06 \x01(\rH\x00R\x0fevidenceAgainst\x12\x1a\n" +
+	"\aoutline\x18\x0f \x01(\tH\x00R\aoutlineB\n" +
 	"\n" +
 	"\bquestion\"N\n" +
 	"\n" +
@@ -949,7 +982,7 @@ const file_query_proto_rawDesc = "" +
 	"\vattestation\x18\x03 \x01(\v2\x10.tallylog.SignedR\vattestation\";\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xa7\x02\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xf6\x02\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -957,7 +990,9 @@ const file_query_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x03(\v2\x15.tallylog.GroupRecordR\arecords\x12*\n" +
 	"\x04next\x18\x05 \x01(\v2\x16.tallylog.RecordsPlaceR\x04next\x12*\n" +
 	"\x05event\x18\x06 \x01(\v2\x14.tallylog.EventFactsR\x05event\x12.\n" +
-	"\bevidence\x18\a \x01(\v2\x12.tallylog.EvidenceR\bevidence\"\xb1\x02\n" +
+	"\bevidence\x18\a \x01(\v2\x12.tallylog.EvidenceR\bevidence\x12%\n" +
+	"\x05topic\x18\x0e \x01(\v2\x0f.tallylog.TopicR\x05topic\x12&\n" +
+	"\x05lanes\x18\x0f \x01(\v2\x10.tallylog.ResultR\x05lanes\"\xb1\x02\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1005,6 +1040,8 @@ var file_query_proto_goTypes = []any{
 	(*Refusal)(nil),       // 13: tallylog.Refusal
 	(*GroupRecord)(nil),   // 14: tallylog.GroupRecord
 	(*Evidence)(nil),      // 15: tallylog.Evidence
+	(*Topic)(nil),         // 16: tallylog.Topic
+	(*Result)(nil),        // 17: tallylog.Result
 }
 var file_query_proto_depIdxs = []int32{
 	1,  // 0: tallylog.QueryCall.query:type_name -> tallylog.Query
@@ -1021,11 +1058,13 @@ var file_query_proto_depIdxs = []int32{
 	6,  // 11: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
 	10, // 12: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
 	15, // 13: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 14: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
+	17, // 15: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1033,6 +1072,7 @@ func file_query_proto_init() {
 	if File_query_proto != nil {
 		return
 	}
+	file_cluster_proto_init()
 	file_evidence_proto_init()
 	file_group_proto_init()
 	file_request_proto_init()
@@ -1042,6 +1082,7 @@ func file_query_proto_init() {
 		(*Query_Records)(nil),
 		(*Query_Event)(nil),
 		(*Query_EvidenceAgainst)(nil),
+		(*Query_Outline)(nil),
 	}
 	file_query_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
