@@ -1,11 +1,14 @@
 package order_test
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control/controltest"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/order"
 	"github.com/tallyway/tallylog/internal/recovery"
@@ -150,4 +153,33 @@ func TestABrokerThatMissedARecoveryIsNotLedIntoTheOldHistory(t *testing.T) {
 	}
 	lying = false
 	c.awaitVoting(3*time.Second, late)
+}
+
+func TestRecoveryProvesALastBlockThatReplacedAKey(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}
+	// Broker 3's vote is in every certificate, since 5 and 6 are away.
+	for _, b := range c.brokers[5:] {
+		b.process.Kill()
+	}
+	for _, r := range chain.Change(func(next *wire.Cluster) { next.Members[3].BrokerKey = c.keys.Key("new").Public().(ed25519.PublicKey) }) {
+		c.submit(r, c.brokers...)
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.RunFor(time.Second)
+	last := uint64(len(c.chain))
+	if c.stateAt(last).Cluster().Version() == c.stateAt(last-1).Cluster().Version() {
+		t.Fatal("the last block changed no key")
+	}
+	for _, b := range []*broker{c.brokers[0], c.brokers[5], c.brokers[6]} {
+		b.Disk.Wipe()
+		c.start(b)
+	}
+	c.RunFor(3 * time.Second)
+	heard := slices.Delete(slices.Clone(c.brokers), 3, 4)
+	if s := c.recover(heard...); s.Height != last {
+		t.Fatalf("the plan names height %d, not %d", s.Height, last)
+	}
+	c.awaitProgress(5*time.Second, heard...)
 }
