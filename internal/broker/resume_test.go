@@ -79,8 +79,8 @@ func TestThreeLostDisksAreRecoveredFromUnderEitherRules(t *testing.T) {
 			t.Fatalf("a wiped broker is %v", s)
 		}
 		plan := l.plan(5)
-		if got := plan.Marked(); !slices.Equal(got, []wire.MemberID{0, 3, 6}) || plan.LiarsToLose() != 2 || len(plan.Executed()) < 4 {
-			t.Errorf("marked %v, executed %v, and a loss takes %d liars", got, plan.Executed(), plan.LiarsToLose())
+		if got := plan.Marked(); !slices.Equal(got, []wire.MemberID{0, 3, 6}) || plan.LiarsToLose() != 2 || len(plan.Complete()) < 4 {
+			t.Errorf("marked %v, complete %v, and a loss takes %d liars", got, plan.Complete(), plan.LiarsToLose())
 		}
 		l.apply(plan)
 		l.expectRecovered(0, 3, 6)

@@ -74,7 +74,7 @@ func planRisks(p *recovery.Plan) []string {
 	if liars := p.LiarsToLose(); liars == 0 {
 		add("ACKNOWLEDGED EVENTS MAY BE LOST: the brokers that must rejoin or were not heard are a quorum, and may have decided later blocks by themselves.")
 	} else if liars > p.Cluster.Faulty() {
-		add("Nothing that was acknowledged is lost, and the whole brokers may be enough to let the others rejoin without this plan.")
+		add("No decided block is given up, and the whole brokers may be enough to let the others rejoin without this plan.")
 	} else {
 		add("Nothing that was acknowledged is lost, unless %d or more of %s hide later blocks or run on old disks that were not marked.", liars, names(p.Whole()))
 	}
@@ -86,6 +86,8 @@ func planRisks(p *recovery.Plan) []string {
 	}
 	if len(p.Executed()) == 0 {
 		add("NO BROKER HAS EXECUTED BLOCK %d. If that lasts, some ordered events are on no disk that was heard, and this plan will not make the cluster answer again.", height)
+	} else if len(p.Complete()) == 0 {
+		add("OLDER EVENTS MAY BE LOST: every broker has a gap in its history, and what they all lack cannot be had again.")
 	}
 	if whole := len(p.Whole()); p.Statement.GetCheckpoint() == nil && whole < p.Cluster.Witnesses() {
 		add("No checkpoint is proved by %d brokers, so empty disks can catch up only if the %s left can give them every block.",

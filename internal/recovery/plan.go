@@ -181,6 +181,11 @@ func (p *Plan) Executed() []wire.MemberID {
 	return p.brokers(func(a *wire.RecoveryAccount) bool { return a != nil && a.GetExecuted() >= p.Statement.GetHeight() })
 }
 
+// Complete lists the brokers that say that they have executed the statement's block, and have no gap in their history.
+func (p *Plan) Complete() []wire.MemberID {
+	return slices.DeleteFunc(p.Executed(), func(id wire.MemberID) bool { return p.Accounts[id].GetMissingBlocks() > 0 })
+}
+
 // LiarsToLose is how many of the whole brokers must have lied for a decided block to be
 // given up. Such a block has 2f+1 voters, and an honest, whole one would have shown it or its
 // lock. At 0, the marked and unheard brokers are a quorum by themselves.

@@ -79,6 +79,7 @@ func (cfg *Config) account(conn transport.Conn, challenge []byte) {
 		}
 		cfg.Loop.Post(func() {
 			account.Challenge, account.Clock, account.Executed = challenge, cfg.Loop.Wall().UnixNano(), cfg.Executed()
+			account.MissingBlocks = cfg.Store.Usage().MissingBlocks
 			for _, o := range cfg.Store.Offers() {
 				account.Checkpoints = append(account.Checkpoints, o.Wire())
 			}

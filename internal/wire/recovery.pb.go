@@ -147,6 +147,7 @@ type RecoveryAccount struct {
 	Lock          *Agreement             `protobuf:"bytes,8,opt,name=lock,proto3" json:"lock,omitempty"`         // at the next height
 	Skip          *Agreement             `protobuf:"bytes,9,opt,name=skip,proto3" json:"skip,omitempty"`
 	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,10,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	MissingBlocks uint64                 `protobuf:"varint,11,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // of kept history
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +250,13 @@ func (x *RecoveryAccount) GetCheckpoints() []*OfferedCheckpoint {
 		return x.Checkpoints
 	}
 	return nil
+}
+
+func (x *RecoveryAccount) GetMissingBlocks() uint64 {
+	if x != nil {
+		return x.MissingBlocks
+	}
+	return 0
 }
 
 // RecoveryPlan is the answers that a statement follows from.
@@ -504,7 +512,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0eRecoveryAnswer\x12*\n" +
 	"\aaccount\x18\x01 \x01(\v2\x10.tallylog.SignedR\aaccount\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\achanges\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xe7\x02\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x8e\x03\n" +
 	"\x0fRecoveryAccount\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x14\n" +
@@ -516,7 +524,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\x04lock\x18\b \x01(\v2\x13.tallylog.AgreementR\x04lock\x12'\n" +
 	"\x04skip\x18\t \x01(\v2\x13.tallylog.AgreementR\x04skip\x12=\n" +
 	"\vcheckpoints\x18\n" +
-	" \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\"B\n" +
+	" \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12%\n" +
+	"\x0emissing_blocks\x18\v \x01(\x04R\rmissingBlocks\"B\n" +
 	"\fRecoveryPlan\x122\n" +
 	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\"\xd3\x01\n" +
 	"\x11RecoveryStatement\x12\x16\n" +
