@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"bytes"
+	"encoding/pem"
 	"slices"
 	"strings"
 	"testing"
@@ -129,7 +130,7 @@ func TestOnlyDistinctMembersAdminsCountInJoinedCopies(t *testing.T) {
 		t.Error(err)
 	}
 	other := signedBy(mustPlan(t, func(all []*wire.RecoveryAccount) { all[3] = nil }), 2)
-	otherSignature := other[bytes.Index(other, []byte("-----BEGIN TALLYLOG RECOVERY SIGNATURE")):]
+	_, otherSignature := pem.Decode(other)
 	for name, third := range map[string][]byte{"a member twice": second, "another plan": other, "another plan's signature": otherSignature} {
 		if authorised(first, second, third) == nil {
 			t.Errorf("%s counted", name)
