@@ -2,6 +2,7 @@ package tallylog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -127,7 +128,13 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 
 func (c *Client) brokerStatuses(ctx context.Context) ([]*wire.BrokerStatus, error) {
 	return await(ctx, c, func(done func([]*wire.BrokerStatus, error)) func() {
-		c.core.Status(min(timeLeft(ctx), statusTimeout), func(s []*wire.BrokerStatus) { done(s, refused(c.core.Unwelcome())) })
+		c.core.Status(min(timeLeft(ctx), statusTimeout), func(s []*wire.BrokerStatus) {
+			err := c.core.Unwelcome()
+			if errors.Is(err, ErrOutdated) {
+				err = nil // the status says so, and shows which build to install
+			}
+			done(s, refused(err))
+		})
 		return nil
 	})
 }
