@@ -26,7 +26,7 @@ var limits = transport.Limits{Head: maxFrame, Queue: 3 * maxFrame}
 
 // Channel carries wire.OrderFrame both ways. Of two brokers, the later one dials.
 var Channel = transport.Channel{
-	Name: "tallylog/order/1", Callers: identity.Broker, Server: identity.Broker, Up: limits, Down: limits,
+	Name: "tallylog/order/2", Callers: identity.Broker, Server: identity.Broker, Up: limits, Down: limits,
 }
 
 // peer is what this broker knows of another. All that a peer says of itself may be a lie.
@@ -103,7 +103,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 
 // send writes a frame to one other broker, or to all.
 func (o *Order) send(to wire.MemberID, frame *wire.OrderFrame) {
-	head := wire.Encode(frame)
+	head := wire.Marshal(frame)
 	for _, p := range o.peers {
 		if p.link != nil && (to == agree.Everyone || to == p.id) {
 			p.link.conn.Send(head)
