@@ -12,10 +12,10 @@ import (
 )
 
 // work is consume as a worker of a group.
-func (r *consumption) work(ctx context.Context) error {
+func (r *consumption) work(ctx context.Context, topic string) error {
 	working, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	config := tallylog.WorkerConfig{Group: r.group, Name: "consume", LeaveTimeout: min(r.app.timeout, r.handoffDeadline)}
+	config := tallylog.WorkerConfig{Group: r.group, Topic: topic, Name: "consume", LeaveTimeout: min(r.app.timeout, r.handoffDeadline)}
 	if r.untilEnd {
 		for _, l := range r.ranges {
 			config.Until = append(config.Until, l.End)

@@ -29,7 +29,7 @@ func (r *consumption) run(ctx context.Context, topic string) error {
 		return r.ended(ctx, err)
 	}
 	if r.group != "" {
-		return r.work(ctx)
+		return r.work(ctx, topic)
 	}
 	return cmp.Or(r.read(ctx, topic), r.out.flush())
 }
