@@ -97,10 +97,10 @@ func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, 
 		}
 		s.warn(b, now)
 	}
-	s.Problems = append(s.clusterProblems(), s.Problems...)
+	s.Problems = append(s.clusterProblems(cluster), s.Problems...)
 }
 
-func (s *Status) clusterProblems() []Problem {
+func (s *Status) clusterProblems(cluster *identity.Cluster) []Problem {
 	problems := []Problem{}
 	add := func(kind ProblemKind, format string, args ...any) {
 		problems = append(problems, Problem{Kind: kind, Text: fmt.Sprintf(format, args...)})
@@ -118,7 +118,8 @@ func (s *Status) clusterProblems() []Problem {
 		add(ProblemRecovery, "%s", advice)
 	}
 	for _, group := range s.HeldBy {
-		add(ProblemRetention, "group %s keeps expired events on the disks: run its workers, or delete it", group)
+		topic := cluster.Topic(wire.TopicID(cluster.Group(group).GetTopic()))
+		add(ProblemRetention, "group %s keeps expired events of topic %s on the disks: run its workers, or delete it", group, topic.GetName())
 	}
 	if advice := s.rulesAdvice(); advice != "" {
 		add(ProblemRules, "%s", advice)

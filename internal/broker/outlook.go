@@ -17,7 +17,7 @@ const (
 	minSpan      = 10 * time.Second
 	// A disk that would last longer than horizon is not said to be filling.
 	horizon = 365 * 24 * time.Hour
-	// overshoot allows for the index, and for history being dropped in steps.
+	// overshoot allows for history being dropped in steps.
 	overshoot = 1.25
 )
 
@@ -43,14 +43,33 @@ func (o *outlook) fullIn(usage store.Usage, settings *wire.Settings) time.Durati
 	if span < minSpan || o.latest.Bytes == o.oldest.Bytes {
 		return 0
 	}
-	rate := float64(o.latest.Bytes-o.oldest.Bytes) / span.Seconds()
-	kept := min(float64(settings.GetRetentionBytes()), rate*time.Duration(settings.GetRetentionAge()).Seconds())
-	fits := kept*overshoot <= float64(usage.Bundles+usage.Room)
-	seconds := float64(usage.Room) / rate
-	if fits && !slices.ContainsFunc(o.latest.Groups, stopsRetention) || seconds > horizon.Seconds() {
+	var rate, heldRate, byAge float64
+	before := topicsOf(o.oldest, settings)
+	for i, topic := range topicsOf(o.latest, settings) {
+		if i < len(before) {
+			topic.Bytes -= min(before[i].Bytes, topic.Bytes)
+		}
+		growth := float64(topic.Bytes) / span.Seconds()
+		rate, byAge = rate+growth, byAge+growth*time.Duration(topic.Age).Seconds()
+		if slices.ContainsFunc(topic.Groups, stopsRetention) {
+			heldRate += growth
+		}
+	}
+	if kept := min(float64(settings.GetRetentionBytes()), byAge); kept*overshoot <= float64(usage.Bundles+usage.Room) {
+		rate = heldRate
+	}
+	if rate == 0 || float64(usage.Room)/rate > horizon.Seconds() {
 		return 0
 	}
-	return time.Duration(max(seconds, 1)) * time.Second
+	return time.Duration(max(float64(usage.Room)/rate, 1)) * time.Second
+}
+
+// topicsOf gives all topics as one if retention keeps them so.
+func topicsOf(f *state.Figures, settings *wire.Settings) []state.TopicFigures {
+	if len(f.Topics) == 0 {
+		return []state.TopicFigures{{Bytes: f.Bytes, Age: settings.GetRetentionAge(), Groups: f.Groups}}
+	}
+	return f.Topics
 }
 
 // stopsRetention counts a group with no workers too, since it will once its events are old.

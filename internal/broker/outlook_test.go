@@ -46,3 +46,22 @@ func TestADiskIsSaidToFillOnlyIfRetentionWillNotSaveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestEachTopicFillsADiskByItsOwnRateAndAge(t *testing.T) {
+	usage, held := store.Usage{Bundles: 400 * megabyte, Room: 600 * megabyte}, []group.Figures{{Holding: true}}
+	settings := &wire.Settings{RetentionBytes: 1 << 40, RetentionAge: int64(time.Minute)}
+	busy := state.TopicFigures{Bytes: 540 * megabyte, Age: int64(time.Minute)}
+	for name, c := range map[string]struct {
+		other state.TopicFigures // after a minute
+		want  time.Duration
+	}{
+		"a held topic gets nothing":   {state.TopicFigures{Groups: held}, 0},
+		"a held topic grows":          {state.TopicFigures{Bytes: 60 * megabyte, Groups: held}, 10 * time.Minute},
+		"a topic keeps more than all": {state.TopicFigures{Bytes: 60 * megabyte, Age: int64(time.Hour)}, time.Minute},
+	} {
+		o := (*outlook)(nil).with(&state.Figures{}).with(&state.Figures{Time: int64(time.Minute), Bytes: 1, Topics: []state.TopicFigures{busy, c.other}})
+		if got := o.fullIn(usage, settings); got != c.want {
+			t.Errorf("%s: full in %v, want %v", name, got, c.want)
+		}
+	}
+}

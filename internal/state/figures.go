@@ -15,6 +15,15 @@ type Figures struct {
 	// Events counts all that were ever appended, by the topic's name.
 	Events map[string]uint64
 	Groups []group.Figures
+	// Topics has topic 1 first. It is empty under the first rules, which keep all as one.
+	Topics []TopicFigures
+}
+
+// TopicFigures is one topic's part of Figures.
+type TopicFigures struct {
+	Bytes  uint64
+	Age    int64 // for which its events are kept
+	Groups []group.Figures
 }
 
 func (m *Machine) figures(env group.Env) *Figures {
@@ -33,5 +42,13 @@ func (m *Machine) figures(env group.Env) *Figures {
 		}
 		return expired[id.Topic-1][id.Number]
 	})
+	for i := range m.retention.topics {
+		f.Topics = append(f.Topics, TopicFigures{Bytes: m.retention.topics[i].disk, Age: env.Cluster.RetentionAge(topicID(i))})
+	}
+	for _, g := range f.Groups {
+		if i := int(env.Cluster.Group(g.Name).GetTopic()) - 1; i >= 0 && i < len(f.Topics) {
+			f.Topics[i].Groups = append(f.Topics[i].Groups, g)
+		}
+	}
 	return f
 }

@@ -49,7 +49,7 @@ type topicsPlan struct {
 
 // drawTopics gives some plans those topics. It leaves out plans that need much disk for their own.
 func (p *plan) drawTopics(r *rand.Rand) {
-	if r.IntN(8) != 0 || p.vandal || p.flood != nil || p.sizeBits > 12 || p.rowsAtOnce > 8 {
+	if r.IntN(8) != 0 || p.vandal || p.sizeBits > 12 || p.rowsAtOnce > 8 {
 		return
 	}
 	t := pick(r, []topicsPlan{
