@@ -32,4 +32,4 @@ My first try at 4 counted a prepared, empty segment as used, and so refused bund
 ## What is left
 
 The newest block is never dropped for size, and after a stall it can hold all that producers resent, up to 32 MiB for each relay. A disk that is not
-much larger than that stays full until `retention_age` passes.
+much larger than that stays full until `retention_age` passes. [room-for-votes.md](room-for-votes.md) has the later cure.

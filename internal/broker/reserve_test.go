@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/disk"
@@ -17,9 +18,11 @@ import (
 )
 
 // leave has another program take all but so many free bytes of every disk.
-func (l *loaded) leave(bytes int64) {
+func (l *loaded) leave(bytes int64) { l.leaveOn(l.Nodes, bytes) }
+
+func (l *loaded) leaveOn(nodes []*brokertest.Node, bytes int64) {
 	l.t.Helper()
-	for _, n := range l.Nodes {
+	for _, n := range nodes {
 		folder := n.Machine.Disk.Mount()
 		free, _, err := folder.Space()
 		if err == nil {

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const (
@@ -28,6 +31,7 @@ type job struct {
 type checkpoints struct {
 	cfg       *Config
 	hashes    *comparison
+	whole     []uint64 // by broker: the highest matching checkpoint up to which it had all chapters
 	unwritten []*job
 	written   func()
 	writing   bool // the first of them, now
@@ -36,6 +40,7 @@ type checkpoints struct {
 
 func startCheckpoints(cfg *Config, written func()) *checkpoints {
 	cs := &checkpoints{cfg: cfg, written: written, hashes: newComparison("checkpoint", cfg.Trust.Cluster(), cfg.Notary.Broker)}
+	cs.whole = make([]uint64, cfg.Trust.Cluster().Size())
 	_ = cs.noteLatest() // no peer has been heard, so none can differ
 	cs.tend()
 	cs.extract()
@@ -44,8 +49,27 @@ func startCheckpoints(cfg *Config, written func()) *checkpoints {
 
 func (cs *checkpoints) noteLatest() error {
 	latest := cs.cfg.Store.Latest()
-	cs.cfg.Checkpointed(latest)
+	cs.noteCondition()
 	return cs.hashes.own(latest.Height, latest.Hash[:])
+}
+
+func (cs *checkpoints) noteCondition() {
+	c := cs.cfg.Store.Condition()
+	cs.cfg.Checkpointed(c)
+	cs.noteWhole(cs.cfg.Notary.Broker, c.Checkpoint.Height, c.LacksChapters)
+}
+
+func (cs *checkpoints) reported(r *control.Report) error {
+	err := cs.hashes.peer(r.Broker(), r.Body.GetCheckpoint(), r.Body.GetCheckpointHash())
+	cs.noteWhole(r.Broker(), r.Body.GetCheckpoint(), r.Body.GetLacksChapters())
+	return err
+}
+
+func (cs *checkpoints) noteWhole(broker wire.MemberID, height uint64, lacksChapters bool) {
+	if height = min(height, cs.hashes.matched[broker]); !lacksChapters && height > cs.whole[broker] {
+		cs.whole[broker] = height
+		cs.cfg.Store.NoteCopied(quorum.Reached(cs.cfg.Trust.Cluster().Quorum(), cs.whole))
+	}
 }
 
 func (cs *checkpoints) backedUp() bool { return len(cs.unwritten) >= maxUnwritten }
@@ -123,6 +147,7 @@ func (cs *checkpoints) finish(j *job, err error) {
 
 // tend prepares the next files and removes old ones, for as long as the broker runs.
 func (cs *checkpoints) tend() {
+	cs.noteCondition()
 	st := cs.cfg.Store
 	stable := max(cs.hashes.stable(), st.Stable())
 	kept := uint64(blocksKept)

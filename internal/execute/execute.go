@@ -31,8 +31,8 @@ type Config struct {
 	// Flush calls back, on any loop, once the blocks up to a height, and all bundles
 	// executed so far, are written.
 	Flush func(height uint64, done func())
-	// Checkpointed gets the checkpoint that the broker starts from, and each that it writes.
-	Checkpointed func(store.Checkpoint)
+	// Checkpointed gets the condition of the disk, at each checkpoint and several times a second.
+	Checkpointed func(store.Condition)
 	// Behind says, again and again, that a checkpoint at or past height is the quickest way on.
 	Behind func(height uint64)
 	// Stable gets a height that no broker needs earlier blocks to start from.
@@ -124,7 +124,7 @@ func (e *Executor) Reported(r *control.Report) {
 		e.lag.note(r)
 		err := e.roots.peer(r.Broker(), r.Body.GetExecuted(), r.Body.GetRoot())
 		if err == nil {
-			err = e.checkpoints.hashes.peer(r.Broker(), r.Body.GetCheckpoint(), r.Body.GetCheckpointHash())
+			err = e.checkpoints.reported(r)
 		}
 		if err != nil {
 			e.cfg.Fatal(err)

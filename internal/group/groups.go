@@ -28,6 +28,8 @@ type Env struct {
 	// Time is block time. Deadlines count Elapsed, which skips outages.
 	Time, Elapsed int64
 	Lanes         Lanes
+	// Room is that of the block.
+	Room wire.Room
 }
 
 // Lanes gives each lane's oldest kept offset and its end.

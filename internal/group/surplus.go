@@ -17,6 +17,7 @@ const (
 	voucherBytes  = 192  // without its ranges
 	entryBytes    = 32   // of a lane, a range or a rejection, without its text
 	moveBytes     = 128  // of the record of a move
+	creditBytes   = 192  // of the record of a lane or a rejection, without its text
 )
 
 // An honest commit has some surplus when it races with another, or with the loss of a lane.
@@ -33,11 +34,43 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 		return nil
 	}
 	surplus := g.surplus(env, s, request, verdicts)
-	cost := time.Duration(surplus) * (surplusPeriod / surplusBytes)
-	if surplus > 0 && !control.Spend(&g.all.state.SurplusPaidAt[s.Peer.Member], env.Elapsed, cost, surplusPeriod) {
+	if env.Room >= wire.Room_ROOM_RESERVE {
+		return g.chargeReserve(env, s, max(surplus, keptBytes(request, verdicts)))
+	}
+	if !g.spend(env, s, surplus) {
 		return wire.Refuse(wire.Refusal_LIMIT, "the commit would add %d bytes to history that no event needs, and member %d is at its limit for those", surplus, s.Peer.Member)
 	}
 	return nil
+}
+
+// chargeReserve takes all of a commit from the allowance. Else commits of one event each
+// could use up the reserve, which the commits that let history go still need.
+func (g *group) chargeReserve(env Env, s *session, bytes int) *wire.Refusal {
+	if !g.spend(env, s, min(bytes, surplusBytes)) {
+		return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are full, and member %d is at its limit for commits until there is room", s.Peer.Member)
+	}
+	return nil
+}
+
+func (g *group) spend(env Env, s *session, bytes int) bool {
+	cost := time.Duration(bytes) * (surplusPeriod / surplusBytes)
+	return bytes == 0 || control.Spend(&g.all.state.SurplusPaidAt[s.Peer.Member], env.Elapsed, cost, surplusPeriod)
+}
+
+// keptBytes is about what a commit adds to history.
+func keptBytes(request *identity.Request, verdicts []*wire.LaneVerdict) (bytes int) {
+	for i, c := range request.Body.GetGroup().GetCommit().GetLanes() {
+		if credits(verdicts[i]) {
+			bytes += creditBytes
+			for _, r := range c.Rejections {
+				bytes += creditBytes + len(r.Reason)
+			}
+		}
+	}
+	if bytes == 0 {
+		return 0
+	}
+	return bytes + proto.Size(request.Signed)
 }
 
 func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) (surplus int) {

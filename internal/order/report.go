@@ -21,10 +21,10 @@ const (
 
 // reporter holds what goes in this broker's next report.
 type reporter struct {
-	holdings   []*wire.Holding
-	executed   uint64
-	checkpoint store.Checkpoint
-	root       []byte
+	holdings []*wire.Holding
+	executed uint64
+	disk     store.Condition
+	root     []byte
 
 	latest *control.Report // nil until the log is replayed
 	stale  bool            // holdings have changed since latest
@@ -69,10 +69,10 @@ func (o *Order) Progress(executed uint64, root proof.Hash) {
 	o.cfg.Loop.Post(func() { o.reporter.executed, o.reporter.root = executed, root[:] })
 }
 
-// Checkpointed sets what later reports say of checkpoints. It does not wait for a block
-// to be executed: there may be no room for one until the checkpoint is stable.
-func (o *Order) Checkpointed(checkpoint store.Checkpoint) {
-	o.cfg.Loop.Post(func() { o.reporter.checkpoint = checkpoint })
+// Checkpointed sets what later reports say of the disk. It must not wait for a block: there may
+// be no room for one until a checkpoint is stable.
+func (o *Order) Checkpointed(disk store.Condition) {
+	o.cfg.Loop.Post(func() { o.reporter.disk = disk })
 }
 
 // signReport makes a new report, and counts it here.
@@ -82,7 +82,8 @@ func (o *Order) signReport() {
 	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
 		Height: o.state.Height(), Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root,
 		Confirmation: o.state.Confirmation(o.cfg.Notary), NewestRules: uint32(o.cfg.Trust.NewestRules),
-		Checkpoint: r.checkpoint.Height, CheckpointHash: slices.Clone(r.checkpoint.Hash[:]),
+		Checkpoint: r.disk.Checkpoint.Height, CheckpointHash: slices.Clone(r.disk.Checkpoint.Hash[:]),
+		LacksChapters: r.disk.LacksChapters, Room: r.disk.Room,
 	})
 	o.cache.AddReport(r.latest)
 	o.pool.AddReport(r.latest)

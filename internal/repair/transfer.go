@@ -177,6 +177,7 @@ func (t *transfer) download(d download, holders []*peer, done func(ok bool)) {
 func (t *transfer) installed(p *poll, c *candidate) {
 	if t.busy = false; c.Height <= p.stable() {
 		t.cfg.Store.NoteStable(c.Height)
+		t.cfg.Store.NoteCopied(c.Height)
 	}
 }
 

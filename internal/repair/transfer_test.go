@@ -36,7 +36,7 @@ func TestABrokerTakesACheckpointForStableOnlyOnTheWordOfMoreThanFPeers(t *testin
 		c := newCluster(t, 100)
 		for id := range wire.MemberID(4) {
 			if n := c.start(id + 1); id < knowing {
-				n.store.NoteStable(blocks)
+				n.store.NoteCopied(blocks)
 			}
 		}
 		n := c.start(0)

@@ -67,9 +67,10 @@ func (t *topicHistory) pastAge(env group.Env, id wire.TopicID) bool {
 	return len(t.above) > 0 && env.Elapsed-t.above[0].GetTime() >= env.Cluster.RetentionAge(id)
 }
 
-// pastSize reports whether the oldest mark has the limit after it, of so much history.
-func (t *topicHistory) pastSize(disk, limit uint64) bool {
-	return len(t.above) > 0 && disk-t.above[0].GetDisk() >= limit
+// pastSize reports whether the oldest mark has the limit after it, of so much history. Full
+// disks take no more, so then it is enough that some of what the mark ends is past the limit.
+func (t *topicHistory) pastSize(env group.Env, disk, limit uint64) bool {
+	return len(t.above) > 0 && (disk-t.above[0].GetDisk() >= limit || env.Room >= wire.Room_ROOM_LOW && disk-t.floor.GetDisk() > limit)
 }
 
 // removeExpired moves each topic's floor to its last mark that is past its age or its size,
@@ -87,7 +88,7 @@ func (m *Machine) removeExpired(env group.Env, out *Outcome) {
 		remove(i, wire.RetentionLimit_RETENTION_LIMIT_AGE, func(t *topicHistory) bool { return t.pastAge(env, topicID(i)) })
 	}
 	for i, limit := range r.sizeLimits(env.Cluster) {
-		remove(i, wire.RetentionLimit_RETENTION_LIMIT_SIZE, func(t *topicHistory) bool { return t.pastSize(t.disk, limit) })
+		remove(i, wire.RetentionLimit_RETENTION_LIMIT_SIZE, func(t *topicHistory) bool { return t.pastSize(env, t.disk, limit) })
 	}
 }
 
@@ -107,7 +108,7 @@ func (m *Machine) startAt(env group.Env, index int, offsets []uint64, limit wire
 // A full cluster takes no bytes, so it would otherwise stay full for a whole period.
 func (r *retention) released(env group.Env, groups *group.Groups) bool {
 	for i, limit := range r.sizeLimits(env.Cluster) {
-		if t := &r.topics[i]; t.pastSize(t.newest().GetDisk(), limit) && committedPast(groups, topicID(i), t.above[0].GetEnds()) {
+		if t := &r.topics[i]; t.pastSize(env, t.newest().GetDisk(), limit) && committedPast(groups, topicID(i), t.above[0].GetEnds()) {
 			return true
 		}
 	}
@@ -119,7 +120,7 @@ func (r *retention) released(env group.Env, groups *group.Groups) bool {
 func (r *retention) expiredEnds(env group.Env) [][]uint64 {
 	ends := r.expiredByFirstRules(env)
 	for i, limit := range r.sizeLimits(env.Cluster) {
-		if t := &r.topics[i]; t.pastAge(env, topicID(i)) || t.pastSize(t.disk, limit) {
+		if t := &r.topics[i]; t.pastAge(env, topicID(i)) || t.pastSize(env, t.disk, limit) {
 			ends[i] = t.above[0].GetEnds()
 		}
 	}

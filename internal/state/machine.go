@@ -57,6 +57,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 		panic("state: Execute was given other bundles than its block orders")
 	}
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Elapsed: d.Elapsed, Lanes: &m.lanes}
+	env.Room = d.Block.Room(cluster)
 	out := &Outcome{Height: d.Height, Time: d.Time, Cluster: d.Cluster, MembersChanges: d.MembersChanges, Bundles: bundles}
 	m.executeBundles(env, out)
 	out.Answers = m.executeRequests(env, d)

@@ -66,39 +66,13 @@ func (s *Store) setLatest(snapshot *Snapshot) {
 // Offers returns the newest checkpoints. A broker that lacks a chapter offers only stable
 // ones: else all who could build that chapter might jump over it. Offers does not block.
 func (s *Store) Offers() (offers []Offer) {
-	recent, whole := *s.recent.Load(), true
-	s.visitGaps(func(_, _ uint64, absent bool, _ *key) bool {
-		whole = !absent
-		return whole
-	})
+	recent, whole := *s.recent.Load(), !s.Condition().LacksChapters
 	for _, m := range recent {
 		if m.Height > 0 && (whole || m.Height <= s.Stable()) {
 			offers = append(offers, m.Offer)
 		}
 	}
 	return offers
-}
-
-// Stable returns the highest of this broker's checkpoints that is known to be stable, or to
-// lie below a stable one. It does not block.
-func (s *Store) Stable() uint64 { return s.stable.Load() }
-
-// NoteStable raises Stable to a checkpoint, if that is written. It does not block.
-func (s *Store) NoteStable(height uint64) {
-	for old := s.Stable(); old < height && height <= s.Latest().Height && !s.stable.CompareAndSwap(old, height); {
-		old = s.Stable()
-	}
-}
-
-// Settled returns the height at and below which chapters need no further copy. Chapters that
-// have been removed count, since a restart may forget the stable checkpoint that let them go.
-// It does not block.
-func (s *Store) Settled() uint64 {
-	removed := min(s.History.Floor(), s.Latest().Height)
-	if present := s.shelf.present(); len(present) > 0 {
-		removed = min(removed, present[0].after)
-	}
-	return max(s.Stable(), removed)
 }
 
 // ParseSnapshot reads what Bytes returned on another broker, if it has a given hash.
@@ -236,7 +210,7 @@ func (s *Store) file(summary *chapter.Summary, body []byte, places []bundlelog.P
 
 func (s *Store) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
 	stored := &wire.StoredCheckpoint{
-		Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Stable: s.Stable(),
+		Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Stable: s.Stable(), Copied: s.copied.Load(),
 		// Damage is noted only in memory, so after a restart the scrub must come to it again.
 		Scrubbed: min(s.scrub.done.Load(), s.WholeThrough()),
 	}

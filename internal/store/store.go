@@ -54,12 +54,12 @@ type Store struct {
 	reserve *reserve
 	shelf   *shelf
 
-	checkpointing sync.Mutex             // held while checkpoints are written or removed
-	checkpoints   []uint64               // heights, rising
-	recent        atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
-	stable        atomic.Uint64          // kept in each checkpoint
-	scrub         scrubber
-	extracting    extracting
+	checkpointing  sync.Mutex             // held while checkpoints are written or removed
+	checkpoints    []uint64               // heights, rising
+	recent         atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
+	stable, copied atomic.Uint64          // kept in each checkpoint
+	scrub          scrubber
+	extracting     extracting
 }
 
 // Create lays out the folder of a broker in a new cluster. It is the only way to get
@@ -139,6 +139,7 @@ func load(folder disk.FS, names []string) (*Store, error) {
 	}
 	s.scrub.done.Store(stored.GetScrubbed())
 	s.stable.Store(stored.GetStable())
+	s.copied.Store(stored.GetCopied())
 	return s, nil
 }
 

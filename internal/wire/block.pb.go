@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Room is how full a broker's disk is.
+type Room int32
+
+const (
+	Room_ROOM_AMPLE   Room = 0
+	Room_ROOM_LOW     Room = 1 // it takes no new bundles
+	Room_ROOM_RESERVE Room = 2 // other files have begun to take the reserve too
+)
+
+// Enum value maps for Room.
+var (
+	Room_name = map[int32]string{
+		0: "ROOM_AMPLE",
+		1: "ROOM_LOW",
+		2: "ROOM_RESERVE",
+	}
+	Room_value = map[string]int32{
+		"ROOM_AMPLE":   0,
+		"ROOM_LOW":     1,
+		"ROOM_RESERVE": 2,
+	}
+)
+
+func (x Room) Enum() *Room {
+	p := new(Room)
+	*p = x
+	return p
+}
+
+func (x Room) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Room) Descriptor() protoreflect.EnumDescriptor {
+	return file_block_proto_enumTypes[0].Descriptor()
+}
+
+func (Room) Type() protoreflect.EnumType {
+	return &file_block_proto_enumTypes[0]
+}
+
+func (x Room) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Room.Descriptor instead.
+func (Room) EnumDescriptor() ([]byte, []int) {
+	return file_block_proto_rawDescGZIP(), []int{0}
+}
+
 // Report is a broker's statement of all that it holds and is not yet ordered.
 // Each report replaces the last, so none has to be sent again. A report with a field that a
 // broker does not know is padded, so a new field needs new rules.
@@ -35,6 +85,8 @@ type Report struct {
 	Confirmation   *Signed                `protobuf:"bytes,7,opt,name=confirmation,proto3" json:"confirmation,omitempty"`                    // of the locked proposal, while there is one
 	Height         uint64                 `protobuf:"varint,10,opt,name=height,proto3" json:"height,omitempty"`                              // of the last block that its signer had decided
 	NewestRules    uint32                 `protobuf:"varint,15,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"` // that its signer's build has
+	Room           Room                   `protobuf:"varint,13,opt,name=room,proto3,enum=tallylog.Room" json:"room,omitempty"`
+	LacksChapters  bool                   `protobuf:"varint,14,opt,name=lacks_chapters,json=lacksChapters,proto3" json:"lacks_chapters,omitempty"` // of those kept, up to its checkpoint
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -130,6 +182,20 @@ func (x *Report) GetNewestRules() uint32 {
 		return x.NewestRules
 	}
 	return 0
+}
+
+func (x *Report) GetRoom() Room {
+	if x != nil {
+		return x.Room
+	}
+	return Room_ROOM_AMPLE
+}
+
+func (x *Report) GetLacksChapters() bool {
+	if x != nil {
+		return x.LacksChapters
+	}
+	return false
 }
 
 // Holding is a run of consecutive synced bundles of one stream.
@@ -274,7 +340,7 @@ var File_block_proto protoreflect.FileDescriptor
 
 const file_block_proto_rawDesc = "" +
 	"\n" +
-	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xb7\x02\n" +
+	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x82\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12-\n" +
 	"\bholdings\x18\x02 \x03(\v2\x11.tallylog.HoldingR\bholdings\x12\x1a\n" +
@@ -287,7 +353,9 @@ const file_block_proto_rawDesc = "" +
 	"\fconfirmation\x18\a \x01(\v2\x10.tallylog.SignedR\fconfirmation\x12\x16\n" +
 	"\x06height\x18\n" +
 	" \x01(\x04R\x06height\x12!\n" +
-	"\fnewest_rules\x18\x0f \x01(\rR\vnewestRules\"O\n" +
+	"\fnewest_rules\x18\x0f \x01(\rR\vnewestRules\x12\"\n" +
+	"\x04room\x18\r \x01(\x0e2\x0e.tallylog.RoomR\x04room\x12%\n" +
+	"\x0elacks_chapters\x18\x0e \x01(\bR\rlacksChapters\"O\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +
@@ -297,7 +365,12 @@ const file_block_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
 	"\x0fcluster_version\x18\x03 \x01(\x04R\x0eclusterVersion\x12*\n" +
 	"\areports\x18\x04 \x03(\v2\x10.tallylog.SignedR\areports\x123\n" +
-	"\brequests\x18\x05 \x03(\v2\x17.tallylog.SignedRequestR\brequestsB,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"\brequests\x18\x05 \x03(\v2\x17.tallylog.SignedRequestR\brequests*6\n" +
+	"\x04Room\x12\x0e\n" +
+	"\n" +
+	"ROOM_AMPLE\x10\x00\x12\f\n" +
+	"\bROOM_LOW\x10\x01\x12\x10\n" +
+	"\fROOM_RESERVE\x10\x02B,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_block_proto_rawDescOnce sync.Once
@@ -311,24 +384,27 @@ func file_block_proto_rawDescGZIP() []byte {
 	return file_block_proto_rawDescData
 }
 
+var file_block_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_block_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_block_proto_goTypes = []any{
-	(*Report)(nil),        // 0: tallylog.Report
-	(*Holding)(nil),       // 1: tallylog.Holding
-	(*Block)(nil),         // 2: tallylog.Block
-	(*Signed)(nil),        // 3: tallylog.Signed
-	(*SignedRequest)(nil), // 4: tallylog.SignedRequest
+	(Room)(0),             // 0: tallylog.Room
+	(*Report)(nil),        // 1: tallylog.Report
+	(*Holding)(nil),       // 2: tallylog.Holding
+	(*Block)(nil),         // 3: tallylog.Block
+	(*Signed)(nil),        // 4: tallylog.Signed
+	(*SignedRequest)(nil), // 5: tallylog.SignedRequest
 }
 var file_block_proto_depIdxs = []int32{
-	1, // 0: tallylog.Report.holdings:type_name -> tallylog.Holding
-	3, // 1: tallylog.Report.confirmation:type_name -> tallylog.Signed
-	3, // 2: tallylog.Block.reports:type_name -> tallylog.Signed
-	4, // 3: tallylog.Block.requests:type_name -> tallylog.SignedRequest
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: tallylog.Report.holdings:type_name -> tallylog.Holding
+	4, // 1: tallylog.Report.confirmation:type_name -> tallylog.Signed
+	0, // 2: tallylog.Report.room:type_name -> tallylog.Room
+	4, // 3: tallylog.Block.reports:type_name -> tallylog.Signed
+	5, // 4: tallylog.Block.requests:type_name -> tallylog.SignedRequest
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_block_proto_init() }
@@ -343,13 +419,14 @@ func file_block_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_block_proto_rawDesc), len(file_block_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_block_proto_goTypes,
 		DependencyIndexes: file_block_proto_depIdxs,
+		EnumInfos:         file_block_proto_enumTypes,
 		MessageInfos:      file_block_proto_msgTypes,
 	}.Build()
 	File_block_proto = out.File

@@ -226,7 +226,7 @@ func (x *RepairAnswer) GetChange() *MembersChange {
 type CheckpointOffer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoints []*OfferedCheckpoint   `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	// Chapters at or below this height are under a stable checkpoint.
+	// Chapters at or below this height need no further copy, and their checkpoint is stable.
 	Settled       uint64 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

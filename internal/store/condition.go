@@ -1,0 +1,58 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Condition is what a broker tells its peers of its disk.
+type Condition struct {
+	Checkpoint Checkpoint // the latest
+	// LacksChapters is set if a kept chapter up to the checkpoint is absent or damaged.
+	LacksChapters bool
+	Room          wire.Room
+}
+
+// Condition does not block.
+func (s *Store) Condition() Condition {
+	c := Condition{Checkpoint: s.Latest()}
+	s.visitGaps(func(_, _ uint64, absent bool, _ *key) bool {
+		c.LacksChapters = absent
+		return !absent
+	})
+	if s.IsLow() {
+		c.Room = wire.Room_ROOM_LOW
+		if s.reserve.lastSeen().room() < 0 {
+			c.Room = wire.Room_ROOM_RESERVE
+		}
+	}
+	return c
+}
+
+// Stable returns the highest of this broker's checkpoints that is known to be stable, or to
+// lie below a stable one. It does not block.
+func (s *Store) Stable() uint64 { return s.stable.Load() }
+
+// NoteStable raises Stable to a checkpoint, if that is written. It does not block.
+func (s *Store) NoteStable(height uint64) { s.raise(&s.stable, height) }
+
+// NoteCopied says that 2f+1 brokers have had every chapter up to a checkpoint. That is more
+// than stable, since a broker may write a checkpoint without them. It does not block.
+func (s *Store) NoteCopied(height uint64) { s.raise(&s.copied, height) }
+
+func (s *Store) raise(known *atomic.Uint64, height uint64) {
+	for old := known.Load(); old < height && height <= s.Latest().Height && !known.CompareAndSwap(old, height); {
+		old = known.Load()
+	}
+}
+
+// Settled returns the height at and below which chapters need no further copy: they have
+// been copied enough, or have expired and gone. It does not block.
+func (s *Store) Settled() uint64 {
+	removed := min(s.History.Floor(), s.Latest().Height)
+	if present := s.shelf.present(); len(present) > 0 {
+		removed = min(removed, present[0].after)
+	}
+	return max(s.copied.Load(), removed)
+}
