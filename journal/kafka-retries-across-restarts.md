@@ -21,7 +21,7 @@ Three details came from thinking the crashes through:
 - Names are kept for good, so they cannot contain the producer id. They are numbered, and the cursor says whose they are.
 - Listing the names at start is not enough. A dead gateway's first batch under a name may still be in a relay, and would give that name an owner after the list was
   read. So every open name that has stored nothing yet is fenced first.
-- librdkafka sends up to 10,000 records in a batch, and one send takes 4,096. Sequences count records, so a retry of a half-stored batch sends just the rest.
+- librdkafka sends up to 10,000 records in a batch, and one send took 4,096 at the time. Sequences count records, so a retry of a half-stored batch sends just the rest.
 
 The tests kill the gateway with five requests in flight, at eight different delays, and send all again.
 
@@ -42,13 +42,25 @@ s is the (next - s)th of that producer's events from the lane's end. The cursor 
 never more than five batches behind. The bytes are compared too, but only as a check that a client has not given a used sequence to other records.
 All searches of a topic share their reads, because after a crash every lane may have some. No offset was wrong in the same tests afterwards.
 
-A gateway that may not read has to refuse. Errors that clients retry would loop, and the others deny that the batch is stored, which leaves `UNKNOWN_SERVER_ERROR`.
+A gateway that may not read cannot find the offset. At first it answered `UNKNOWN_SERVER_ERROR`, the one error that neither denies that the batch is stored nor asks for a retry.
+That overlooked the batches behind it. librdkafka fails the one batch, starts a new epoch, and sends the others again: through three crashes it stored 8 payments twice. franz-go failed
+2,884 records, and sarama 34. So such a retry now succeeds, with a first offset of minus its number of records, from which counting up never reaches zero. The same three clients then
+had no failure and no copy. Without the bytes to compare, the gateway goes by the sequences as Kafka does, but refuses a batch that is dated after all that the cursor covers.
 
 ## Batches too long for one send
 
 I expected parts that are sent back to back to land side by side. Beside a producer that appends to the lane in every block, 1 of 4 batches of 10,000 records did, and in
-another run 0 of 4. Kafka's answer has only the first offset, so such a batch is now refused although it is stored. Refusing every long batch beforehand would be cleaner,
-but librdkafka makes them by default and does not split them, so a bulk load with kcat would fail even in a quiet lane. The real cure is a larger limit on a Tallylog batch.
+another run 0 of 4. Kafka's answer has only the first offset.
+
+| Option | Verdict |
+|---|---|
+| Store the parts, and answer with an error if they lie apart | Built first. A default bulk load with kcat into a busy lane failed, though all of it was stored |
+| Refuse every batch of over 4,096 records beforehand | On paper: librdkafka makes them by default and does not split them |
+| Bound a batch by its bytes alone, which is 149,000 empty events | On paper: the proof of one event would carry 4.6 MiB of leaves |
+| **65,536 events in a batch, and refuse more beforehand** | Chosen. By default librdkafka sends up to 10,000 records, and franz-go buffers 50,000 |
+
+A bundle could already hold 149,000 events, so the work for each bundle is as it was. Three bounds followed the count: the frame with a result, the frame with an event's leaves, and
+the last result of each session, which the first rules keep outside a member's window. They now do so only for batches that were possible before.
 
 ## Running out of names
 
@@ -62,7 +74,8 @@ but librdkafka makes them by default and does not split them, so a bulk load wit
 | **Reuse at once, keep the old cursor in memory, and record a horizon** | Chosen |
 
 The horizon is the highest producer id and the latest record timestamp among all that lost a name. It is in every cursor, so it is stored in the same step that overwrites
-the old one. A batch beyond it cannot be a retry, as long as a retry repeats its timestamps, and so it is safe to have its client start afresh. A batch within it is refused.
+the old one. A batch beyond it cannot be a retry, as long as a retry repeats its timestamps, and so it is safe to have its client start afresh. A batch within it is refused,
+also when it comes back under the new epoch that its client starts after a refusal.
 
 A gateway in a container may come back under another name, and would then have stored a retry again. It now reads the cursors of all the member's gateways, and goes on under
 the old name for a producer that it finds there.

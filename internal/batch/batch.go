@@ -15,8 +15,9 @@ import (
 
 // Limits of one batch.
 const (
-	MaxBytes  = 4 << 20
-	MaxEvents = 4096
+	MaxBytes = 4 << 20
+	// MaxEvents has room for the longest batch that a Kafka client makes by default.
+	MaxEvents = 1 << 16
 	MaxCursor = 256
 )
 

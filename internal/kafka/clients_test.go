@@ -216,3 +216,23 @@ func TestLibrdkafkaIsToldTrueOffsetsThroughKills(t *testing.T) {
 func TestLibrdkafkaWithDefaultsIsToldTrueOffsetsThroughKills(t *testing.T) {
 	throughKills(t, promise{}, withoutKeys(librdkafkaSender()))
 }
+
+func TestLibrdkafkaStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
+	throughKills(t, promise{once: true, noErrors: true, writeOnly: true},
+		librdkafkaSender("enable.idempotence=true", "partitioner=murmur2_random", "batch.num.messages=1"))
+}
+
+func TestKcatLoadsInBulkIntoABusyLane(t *testing.T) {
+	const lines = 100_000
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	stop := r.keepBusy()
+	cmd := r.kcat("-P", "-t", topic)
+	cmd.Stdin = strings.NewReader(strings.Repeat("pay\n", lines))
+	out, err := cmd.CombinedOutput()
+	if stop(); err != nil {
+		t.Fatalf("kcat ended with %v: %.200s", err, out)
+	}
+	if loaded := slices.DeleteFunc(r.stored(), func(e tallylog.Record) bool { return e.Value == nil }); len(loaded) != lines {
+		t.Errorf("%d lines are stored", len(loaded))
+	}
+}

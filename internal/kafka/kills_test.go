@@ -61,14 +61,26 @@ func withoutKeys(send sender) sender {
 }
 
 // promise is what a client's settings promise beyond true offsets.
-type promise struct{ once, noErrors bool }
+type promise struct {
+	once, noErrors bool
+	// writeOnly takes the right to read from the gateway, which may then give offsets below zero.
+	writeOnly bool
+}
+
+func writeOnly(lanes uint32) tallytest.Config {
+	return tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: lanes, Writers: []string{"*"}, Readers: []string{"bank-1"}}}}
+}
 
 // throughKills kills the gateway three times, each as it answers, and compares every
 // acknowledged offset with the log.
 func throughKills(t *testing.T, want promise, send sender) {
 	t.Parallel()
 	const lanes = 64
-	r := newRig(t, tallytest.Config{Lanes: lanes}, quietly)
+	config := tallytest.Config{Lanes: lanes}
+	if want.writeOnly {
+		config = writeOnly(lanes)
+	}
+	r := newRig(t, config, quietly)
 	var mu sync.Mutex
 	var failures []error
 	acknowledged := map[string]tallylog.Position{}
@@ -128,7 +140,7 @@ func throughKills(t *testing.T, want promise, send sender) {
 	}
 	wrong := 0
 	for value, at := range acknowledged {
-		if log[at] != value {
+		if storedSomewhere := want.writeOnly && int64(at.Offset) < 0 && copies[value] > 0; log[at] != value && !storedSomewhere {
 			wrong++
 		}
 	}
@@ -141,12 +153,18 @@ func throughKills(t *testing.T, want promise, send sender) {
 	r.wantKeysInTheirLanes(lanes)
 }
 
+func franzSender(r *rig, payments <-chan payment, report report) {
+	client := r.franz()
+	for p := range payments {
+		client.Produce(r.Context(), kgo.KeyStringRecord(p.Key, p.Value), func(sent *kgo.Record, err error) { report(p, sent.Partition, sent.Offset, err) })
+	}
+	_ = client.Flush(r.Context()) // it fails only if the test has
+}
+
 func TestFranzIsToldTrueOffsetsThroughKills(t *testing.T) {
-	throughKills(t, promise{once: true, noErrors: true}, func(r *rig, payments <-chan payment, report report) {
-		client := r.franz()
-		for p := range payments {
-			client.Produce(r.Context(), kgo.KeyStringRecord(p.Key, p.Value), func(sent *kgo.Record, err error) { report(p, sent.Partition, sent.Offset, err) })
-		}
-		_ = client.Flush(r.Context()) // it fails only if the test has
-	})
+	throughKills(t, promise{once: true, noErrors: true}, franzSender)
+}
+
+func TestFranzStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
+	throughKills(t, promise{once: true, noErrors: true, writeOnly: true}, franzSender)
 }

@@ -76,7 +76,7 @@ func (c call) produceUnanswered(ctx context.Context, q *kmsg.ProduceRequest) fun
 	return func(context.Context) kmsg.Response {
 		for _, b := range batches {
 			if b.err == nil {
-				b.err = b.receipt.Stored(c.link)
+				_, b.err = b.receipt.Wait(c.link)
 			}
 			if b.err != nil && c.link.Err() == nil {
 				c.drop(b.err)
@@ -127,21 +127,23 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 		return appender.Receipt{}, err
 	}
 	batch, err := decoder.Decode(p.Records, name, int(p.Partition))
-	if acks == 0 {
-		batch.ProducerID = -1 // with no answer there is no retry
-	} else if batch.ProducerID >= 0 {
-		c.producer = batch.ProducerID
-	}
-	switch {
-	case err != nil || c.AnyLane:
-	case acks == 0:
-		// The client would never hear of a refusal, nor does it hear of the lane.
-		moveToKeysLanes(batch.Events)
-	default:
-		err = checkKeys(batch.Events, t.lanes)
-	}
 	if err != nil {
 		return appender.Receipt{}, err
+	}
+	if acks == 0 {
+		// The client would never hear of a refusal, nor does it hear of the lane, or retry.
+		if !c.AnyLane {
+			moveToKeysLanes(batch.Events)
+		}
+		return c.appender.AppendInParts(ctx, batch.Events)
+	}
+	if batch.ProducerID >= 0 {
+		c.producer = batch.ProducerID
+	}
+	if !c.AnyLane {
+		if err := checkKeys(batch.Events, t.lanes); err != nil {
+			return appender.Receipt{}, err
+		}
 	}
 	return c.appender.Append(ctx, batch)
 }

@@ -137,7 +137,7 @@ func TestRetryDuringAnOutageWaitsForTheFirstTry(t *testing.T) {
 	r.wantStored("a", "b")
 }
 
-func TestBatchOfManySendsIsFinishedByItsRetry(t *testing.T) {
+func TestHalfStoredBatchIsFinishedByItsRetry(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	values := make([]string, 10_000)
@@ -183,8 +183,8 @@ func TestRefusedBatchLeavesTheProducerWorking(t *testing.T) {
 	wantCode(t, w.produce(-1, 1, -1, "x").ErrorCode, kerr.UnknownTopicOrPartition)
 	wantCode(t, w.produce(-1, 0, -1, "x", strings.Repeat("x", tallylog.MaxEventSize+1)).ErrorCode, kerr.MessageTooLarge)
 	largest := strings.Repeat("y", tallylog.MaxEventSize)
-	wantOffset(t, w.produce(-1, 0, -1, largest, largest, largest, largest, largest), 0)
-	r.wantStored(largest, largest, largest, largest, largest)
+	wantOffset(t, w.produce(-1, 0, -1, largest, largest, largest), 0)
+	r.wantStored(largest, largest, largest)
 }
 
 func TestBatchWithoutAcknowledgementOutlivesItsConnection(t *testing.T) {

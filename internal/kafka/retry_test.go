@@ -3,7 +3,9 @@ package kafka_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -47,36 +50,38 @@ func TestOtherRecordsUnderAStoredSequenceAreRefused(t *testing.T) {
 	r.wantStored("a")
 }
 
-func TestRetryWhoseOffsetCannotBeReadIsRefused(t *testing.T) {
+func TestRetryWhoseOffsetCannotBeReadSucceedsWithNone(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}}}})
-	wantOffset(t, r.dial("p").produce(7, 0, 0, "a"), 0)
-	wantOffset(t, r.dial("p").produce(7, 0, 0, "a"), 0)
+	r := newRig(t, writeOnly(1))
+	wantOffset(t, r.dial("p").produce(7, 0, 0, "a", "b"), 0)
+	wantOffset(t, r.dial("p").produce(7, 0, 0, "a", "b"), 0)
 	r.crash()
 	w := r.dial("p")
-	wantCode(t, w.produce(7, 0, 0, "a").ErrorCode, kerr.UnknownServerError)
-	// Some clients now give the sequence to their next batch. This makes them start afresh.
-	wantCode(t, w.produce(7, 0, 0, "b").ErrorCode, kerr.OutOfOrderSequenceNumber)
-	wantOffset(t, w.produce(7, 0, 1, "c"), 1)
-	r.wantStored("a", "c")
+	for range 2 {
+		wantOffset(t, w.produce(7, 0, 0, "a", "b"), -2)
+	}
+	wantCode(t, w.produce(7, 0, 0, "other", "records").ErrorCode, kerr.OutOfOrderSequenceNumber)
+	wantOffset(t, w.produce(7, 0, 2, "c"), 2)
+	r.crash()
+	wantOffset(t, r.dial("p").produce(7, 0, 2, "c", "d"), -2)
+	r.wantStored("a", "b", "c", "d")
 }
 
-func TestBatchWithOtherEventsBetweenItsPartsGetsNoOffset(t *testing.T) {
+func TestRetryThatGrewPastOtherEventsSucceedsWithNoOffsets(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	wantOffset(t, r.dial("p").produce(7, 0, 0, "a"), 0)
 	r.fill(0, tallylog.Event{Value: []byte("between")})
-	wantCode(t, r.dial("p").produce(7, 0, 0, "a", "b").ErrorCode, kerr.UnknownServerError)
+	wantOffset(t, r.dial("p").produce(7, 0, 0, "a", "b"), -2)
 	r.crash()
-	wantCode(t, r.dial("p").produce(7, 0, 0, "a", "b").ErrorCode, kerr.UnknownServerError)
+	wantOffset(t, r.dial("p").produce(7, 0, 0, "a", "b"), -2)
 	r.wantStored("a", "between", "b")
 }
 
-func TestLongBatchInABusyLaneGetsTrueOffsetsOrNone(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	ctx, stop := context.WithCancel(t.Context())
-	rival := must(r.client.OpenProducer(ctx, ""))(t)
+// keepBusy has another member append empty events in every block.
+func (r *rig) keepBusy() (stop func()) {
+	ctx, cancel := context.WithCancel(r.Context())
+	rival := must(r.client.OpenProducer(ctx, ""))(r)
 	var sending sync.WaitGroup
 	sending.Go(func() {
 		for ctx.Err() == nil {
@@ -84,25 +89,52 @@ func TestLongBatchInABusyLaneGetsTrueOffsetsOrNone(t *testing.T) {
 			_, _ = pending.Wait(ctx)
 		}
 	})
+	return func() {
+		cancel()
+		sending.Wait()
+	}
+}
+
+func TestLongBatchInABusyLaneGetsTrueOffsets(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	stop := r.keepBusy()
 	w, answers := r.dial("p"), map[string]int64{}
-	for batch := range 4 {
-		values := make([]string, 10_000)
+	for n, size := range []int{10_000, 10_000, batch.MaxEvents} {
+		values := make([]string, size)
 		for i := range values {
-			values[i] = fmt.Sprint(batch, "/", i)
+			values[i] = fmt.Sprint(n, "/", i)
 		}
-		if answer := w.produce(-1, 0, -1, values...); answer.ErrorCode != kerr.UnknownServerError.Code {
-			answers[values[len(values)-1]] = answer.BaseOffset + int64(len(values)-1)
-		}
+		answer := w.produce(int64(n-1), 0, 0, values...)
+		wantCode(t, answer.ErrorCode, nil)
+		answers[values[0]], answers[values[size-1]] = answer.BaseOffset, answer.BaseOffset+int64(size-1)
 	}
 	stop()
-	sending.Wait()
 	stored := r.stored()
 	for value, offset := range answers {
 		if got := string(stored[offset].Value); got != value {
 			t.Errorf("%s was acknowledged at %d, which holds %q", value, offset, got)
 		}
 	}
-	t.Logf("%d of 4 batches were stored side by side", len(answers))
+}
+
+func TestBatchTooLargeForOneSendIsRefusedWhole(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	w, largest := r.dial("p"), strings.Repeat("y", tallylog.MaxEventSize)
+	for _, producer := range []int64{-1, 7} {
+		for _, values := range [][]string{make([]string, batch.MaxEvents+1), slices.Repeat([]string{largest}, 4)} {
+			wantCode(t, w.produce(producer, 0, 0, values...).ErrorCode, kerr.MessageTooLarge)
+		}
+	}
+	wantOffset(t, w.produce(7, 0, 0, "a"), 0)
+	r.wantStored("a")
+
+	// With no answer there is no refusal, and no need for offsets side by side.
+	request := produceRequest(-1, 0, -1, slices.Repeat([]string{largest}, 5)...)
+	request.Acks = 0
+	w.send(request)
+	wantOffset(t, w.produce(-1, 0, -1, "b"), 6)
 }
 
 func TestRetryIsStoredOnceThroughAGatewayOfAnotherName(t *testing.T) {

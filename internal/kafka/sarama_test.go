@@ -174,3 +174,7 @@ func BenchmarkSaramaStart(b *testing.B) {
 		b.StartTimer()
 	}
 }
+
+func TestSaramaStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
+	throughKills(t, promise{once: true, noErrors: true, writeOnly: true}, saramaSender(saramaIdempotent()))
+}

@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
@@ -28,7 +29,7 @@ var Channel = transport.Channel{
 	Callers: identity.Producer,
 	Server:  identity.Relay,
 	Up:      transport.Limits{Body: batch.MaxBytes, Queue: 2 * maxBuffered},
-	Down:    transport.Limits{Head: 128 << 10, Queue: 4 << 20},
+	Down:    transport.Limits{Head: 128<<10 + batch.MaxEvents*binary.MaxVarintLen64, Queue: 8 << 20},
 }
 
 // route is a producer's connection to the relay that it uses now.

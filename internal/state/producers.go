@@ -185,7 +185,7 @@ func (p *producers) appended(env group.Env, s *session, b *batch.Batch, result [
 	if s.name != "" {
 		s.cursor = bytes.Clone(b.Cursor) // or it would keep the whole bundle alive
 	}
-	p.remember(env, s, result, b.Acked)
+	p.remember(env, s, b, result)
 }
 
 // sweep ends idle sessions and frees old windows. The order of visits changes nothing.

@@ -106,8 +106,8 @@ func TestOneMembersWindowsAreBoundedAndCostOthersNothing(t *testing.T) {
 	l.Send(early, honest.Next(event(1, "b")))
 	for range 2 {
 		hoarder := l.OpenProducer(0, "")
-		bundles := l.Bundles([]*batch.Batch{hoarder.Next(slices.Repeat([]lane.Fields{event(0, "")}, batch.MaxEvents)...)})
-		for range state.MemberWindowBytes / (5 * batch.MaxEvents) {
+		bundles := l.Bundles([]*batch.Batch{hoarder.Next(slices.Repeat([]lane.Fields{event(0, "")}, 4096)...)})
+		for range state.MemberWindowBytes / (5 * 4096) {
 			l.Execute(bundles)
 			bundles[0].Number++
 			bundles[0].Batches[0].Sequence++

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -19,13 +20,13 @@ const (
 )
 
 // remember keeps the result of a session's last batch, and drops those that its producer has.
-func (p *producers) remember(env group.Env, s *session, result []byte, acked uint64) {
+func (p *producers) remember(env group.Env, s *session, b *batch.Batch, result []byte) {
 	s.results = append(s.results, result)
 	p.members[s.holder.Member].windowBytes += len(result) + resultOverhead
-	known := min(max(acked, s.oldest()), s.next-1) - s.oldest()
+	known := min(max(b.Acked, s.oldest()), s.next-1) - s.oldest()
 	p.forget(s, max(int(known), len(s.results)-SessionWindow))
 	if env.Cluster.Rules() == identity.FirstRules {
-		p.fitOwnWindow(s)
+		p.fitOwnWindow(s, len(b.Events))
 	}
 	p.fitWindows(env, s.holder.Member)
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// hoard has member 0 append so many of the fullest batches, each in the session that next returns.
-func hoard(l *statetest.Log, count int, next func() *statetest.Producer) {
-	full := l.OpenProducer(0, "").Next(slices.Repeat([]lane.Fields{event(0, "")}, batch.MaxEvents)...)
+// hoard has member 0 append so many batches of so many events, each in the session that next returns.
+func hoard(l *statetest.Log, count, events int, next func() *statetest.Producer) {
+	full := l.OpenProducer(0, "").Next(slices.Repeat([]lane.Fields{event(0, "")}, events)...)
 	for range count {
 		p := next()
 		bundles := l.Bundles([]*batch.Batch{p.Next()})
@@ -29,7 +29,7 @@ func hoard(l *statetest.Log, count int, next func() *statetest.Producer) {
 func TestLastResultsAreCountedOnceTheFirstRulesEnd(t *testing.T) {
 	l := newLog(func(c *wire.Cluster) { c.Rules = 0 })
 	author := l.Keys.Credential(0, identity.Producer)
-	hoard(l, 800, func() *statetest.Producer { return l.OpenProducerAs(author, "") })
+	hoard(l, 800, 4096, func() *statetest.Producer { return l.OpenProducerAs(author, "") })
 	latest := l.OpenProducerAs(author, "").Next(event(1, "a"))
 	l.Send(latest)
 	idle(l, 2*time.Second)
@@ -45,11 +45,22 @@ func TestLastResultsAreCountedOnceTheFirstRulesEnd(t *testing.T) {
 	wantStatuses(t, l.Send(latest), appended)
 }
 
+func TestTheLongestBatchesResultsStayWithinTheWindowUnderAllRules(t *testing.T) {
+	for _, rules := range []uint32{0, uint32(identity.NewestRules)} {
+		l := newLog(func(c *wire.Cluster) { c.Rules = rules })
+		author := l.Keys.Credential(0, identity.Producer)
+		hoard(l, 60, batch.MaxEvents, func() *statetest.Producer { return l.OpenProducerAs(author, "") })
+		if size := len(l.Machine.Snapshot().Encode()); size > state.MemberWindowBytes+100<<10 {
+			t.Errorf("under rules %d the snapshot has %d bytes", rules, size)
+		}
+	}
+}
+
 func TestABusySessionDoesNotCostAQuietOneItsLastResult(t *testing.T) {
 	l := newLog()
 	quiet, busy := l.OpenProducer(0, "").Next(event(1, "a")), l.OpenProducer(0, "")
 	l.Send(quiet)
-	hoard(l, 800, func() *statetest.Producer { return busy })
+	hoard(l, 800, 4096, func() *statetest.Producer { return busy })
 	wantStatuses(t, l.Send(quiet), appended)
 }
 

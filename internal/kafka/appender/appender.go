@@ -1,6 +1,6 @@
 // Package appender appends Kafka producers' batches. It stores an idempotent producer's
 // retry once and answers it with the true offset, whichever of the member's gateways took
-// the first try. Where it cannot be sure of either, it refuses.
+// the first try. Where it cannot tell whether a batch is stored, it refuses.
 //
 // It keeps nothing on disk. Each stripe of lanes that a Kafka producer writes has a
 // named Tallylog producer, whose cursor holds the stripe's next sequences. The cluster
@@ -12,14 +12,19 @@ package appender
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/kafka/pool"
 	"github.com/tallyway/tallylog/internal/kafka/records"
+	"github.com/tallyway/tallylog/internal/lane"
 )
 
 const (
@@ -30,8 +35,13 @@ const (
 	idleAfter = 2 * time.Minute
 )
 
-// errClaimLost means that the slot went to another owner first.
-var errClaimLost = errors.New("the producer name has another owner")
+var (
+	// errClaimLost means that the slot went to another owner first.
+	errClaimLost = errors.New("the producer name has another owner")
+	// Kafka's answer has only the first offset, and only one send's offsets are sure to follow it.
+	errTooLarge = fmt.Errorf("a batch may have %d records and just under %d MiB, decompressed and with %d bytes more for each record: %w",
+		batch.MaxEvents, batch.MaxBytes>>20, lane.EventOverhead, kerr.MessageTooLarge)
+)
 
 // Appender is safe for concurrent use.
 type Appender struct {
@@ -68,8 +78,11 @@ func (a *Appender) NewProducer() int64 {
 // Append copies a batch to be sent. It blocks only while the buffer is full, a session
 // opens, or the start of a half-stored batch is looked for.
 func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error) {
-	if b.ProducerID < 0 {
-		return a.appendPlain(ctx, b)
+	switch {
+	case fit(b.Events) < len(b.Events):
+		return Receipt{}, errTooLarge
+	case b.ProducerID < 0:
+		return a.AppendInParts(ctx, b.Events)
 	}
 	for {
 		if r, err := a.appendOnce(ctx, b); !errors.Is(err, errClaimLost) {
@@ -78,7 +91,9 @@ func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error)
 	}
 }
 
-func (a *Appender) appendPlain(ctx context.Context, b records.Batch) (Receipt, error) {
+// AppendInParts is Append for any number of events that will not be retried. Other events
+// may fall between the parts, so the receipt's offset is the last part's.
+func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (r Receipt, err error) {
 	s := a.plain
 	if err := s.turn.Acquire(ctx, 1); err != nil {
 		return Receipt{}, err
@@ -92,7 +107,12 @@ func (a *Appender) appendPlain(ctx context.Context, b records.Batch) (Receipt, e
 		}
 		s.session = &session{producer: p}
 	}
-	return s.session.send(ctx, b.Events, nil)
+	for len(events) > 0 && err == nil {
+		n := fit(events)
+		r, err = s.session.send(ctx, events[:n], nil)
+		events = events[n:]
+	}
+	return r, err
 }
 
 func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (Receipt, error) {

@@ -79,7 +79,21 @@ func TestWhatMayBeTheRetryOfAForgottenProducerIsRefused(t *testing.T) {
 	again := batchOf(ids[0], 0, 20)
 	again.ProducerEpoch = 1
 	wantStored(t, a, again, 3, nil)
+	// The new epoch does not make a batch new that was unanswered in the old one.
+	again = batchOf(ids[0], 1, 10)
+	again.ProducerEpoch = 1
+	wantStored(t, a, again, -1, kerr.UnknownServerError)
 	wantStored(t, a, batchOf(a.NewProducer(), 0, 1), 4, nil)
+}
+
+func TestUnreadableRetryMustBeNoYoungerThanWhatIsStored(t *testing.T) {
+	t.Parallel()
+	cluster := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
+		{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}},
+	}})
+	wantStored(t, newAppender(t, cluster, 1, 1), batchOf(1, 0, 10), 0, nil)
+	wantStored(t, newAppender(t, cluster, 1, 1), batchOf(1, 0, 10), -1, nil)
+	wantStored(t, newAppender(t, cluster, 1, 1), batchOf(1, 0, 11), -1, kerr.UnknownServerError)
 }
 
 func TestProducersThatShareFewNamesStoreEachBatchOnce(t *testing.T) {

@@ -35,6 +35,8 @@ type memory struct {
 	// This process gave out the producer ids from firstID to below nextID.
 	firstID, nextID int64
 	retired         *simplelru.LRU[owner, cursor]
+	// refused has the epoch in which a producer was first told that it is not known.
+	refused *simplelru.LRU[int64, int16]
 	// These cover what other processes forgot, what fell out of retired, and all that has no name.
 	earlier, dropped, nameless horizon
 }
@@ -44,6 +46,7 @@ func newMemory(size int) *memory {
 	now := time.Now().UnixNano()
 	m := &memory{firstID: now, nextID: now}
 	m.retired, _ = simplelru.NewLRU(size, func(_ owner, c cursor) { m.dropped.extend(c.horizon()) }) // it fails only for no size
+	m.refused, _ = simplelru.NewLRU[int64, int16](size, nil)
 	return m
 }
 
@@ -67,14 +70,33 @@ func (m *memory) recall(b records.Batch) (cursor, error) {
 	if c, ok := m.retired.Get(o); ok {
 		return c, nil
 	}
-	ours := m.firstID <= o.producer && o.producer < m.nextID
+	var err error
 	switch {
-	case m.dropped.covers(b) || !ours && m.earlier.covers(b):
-		// Told that it is unknown, the client would number the batch afresh and send it again.
-		return cursor{}, fmt.Errorf("so many producers have come since this one that the gateway cannot tell "+
-			"whether this batch is stored already; look in the topic, and start a new producer: %w", kerr.UnknownServerError)
+	case m.mayHaveForgotten(b):
+		err = errForgotten
 	case b.Sequence != 0:
-		return cursor{}, fmt.Errorf("sequence %d is of a producer that this gateway does not know: %w", b.Sequence, kerr.UnknownProducerID)
+		err = fmt.Errorf("sequence %d is of a producer that this gateway does not know: %w", b.Sequence, kerr.UnknownProducerID)
+	default:
+		return cursor{owner: o}, nil
 	}
-	return cursor{owner: o}, nil
+	if !m.refused.Contains(o.producer) {
+		m.refused.Add(o.producer, o.epoch)
+	}
+	return cursor{}, err
+}
+
+// Told that it is unknown, the client would number the batch afresh and send it again.
+var errForgotten = fmt.Errorf("so many producers have come since this one that the gateway cannot tell "+
+	"whether this batch is stored already; look in the topic, and start a new producer: %w", kerr.UnknownServerError)
+
+func (m *memory) mayHaveForgotten(b records.Batch) bool {
+	ours := m.firstID <= b.ProducerID && b.ProducerID < m.nextID
+	return m.dropped.covers(b) || !ours && m.earlier.covers(b)
+}
+
+// renumbered reports whether a batch may be stored under an earlier epoch. After a refusal,
+// clients give all their unanswered batches the sequences of a new one.
+func (m *memory) renumbered(b records.Batch) bool {
+	epoch, ok := m.refused.Peek(b.ProducerID)
+	return ok && epoch != b.ProducerEpoch && m.mayHaveForgotten(b)
 }

@@ -17,7 +17,10 @@ const maxSearched = 1 << 20
 
 var (
 	errOtherRecords = fmt.Errorf("other records are stored under these sequences: %w", kerr.OutOfOrderSequenceNumber)
-	errNotFound     = fmt.Errorf("the batch, or its start, was stored before, but the gateway cannot read at which offset: %w", kerr.UnknownServerError)
+	// errNoOffsets is never an answer.
+	errNoOffsets = errors.New("the records are stored, but not side by side where the gateway can read them")
+	errUnchecked = fmt.Errorf("records are stored under these sequences, but with earlier timestamps, and the gateway cannot read "+
+		"them to compare; give its profile the role reader, and look in the topic: %w", kerr.UnknownServerError)
 )
 
 // digest tells a retry from other records that a client has given the same sequences.
@@ -49,6 +52,8 @@ type search struct {
 	// send or, without one, of the lane.
 	behind int
 	last   *tallylog.Pending
+	// younger says that a record is dated after all that the owner has stored, so these may be other records.
+	younger bool
 
 	// These belong to the finder until done closes.
 	from, to uint64    // the offsets to read next
@@ -56,6 +61,7 @@ type search struct {
 	round    []sighted // the sessions' events in the present read
 	later    []sighted // and in those before it
 	offset   uint64
+	unread   bool
 	err      error
 	done     chan struct{}
 }
@@ -87,19 +93,29 @@ func (s *search) over() bool {
 }
 
 // gaveUp reports whether the records cannot be found.
-func (s *search) gaveUp() bool { return s != nil && s.over() && errors.Is(s.err, errNotFound) }
+func (s *search) gaveUp() bool { return s != nil && s.over() && s.unread }
 
 // interrupted reports whether it ended by trouble that may pass.
 func (s *search) interrupted() bool {
-	return s != nil && s.over() && s.err != nil && !errors.As(s.err, new(*kerr.Error))
+	return s != nil && s.over() && !isStored(s.err) && !errors.As(s.err, new(*kerr.Error))
 }
 
 func (s *search) finish(err error) {
 	if errors.Is(err, tallylog.ErrDenied) {
-		err = fmt.Errorf("%w: %w", errNotFound, err)
+		s.giveUp()
+		return
 	}
 	s.err, s.round, s.later = err, nil, nil
 	close(s.done)
+}
+
+// giveUp goes by the sequences, as Kafka does, unless the timestamps speak against them.
+func (s *search) giveUp() {
+	if s.unread = true; s.younger {
+		s.finish(errUnchecked)
+	} else {
+		s.finish(errNoOffsets)
+	}
 }
 
 // begin sets where the reading starts.
@@ -129,7 +145,7 @@ func (s *search) step(kept tallylog.LaneRange) {
 	case len(s.later) >= s.behind:
 		s.finish(s.judge(s.later[len(s.later)-s.behind:][:s.count]))
 	case s.from <= kept.Start || s.searched >= maxSearched:
-		s.finish(errNotFound)
+		s.giveUp()
 	default:
 		length := min(max(fewest, uint64(s.behind), 3*s.searched), s.from-kept.Start)
 		s.from, s.to, s.searched = s.from-length, s.from, s.searched+length
@@ -145,7 +161,7 @@ func (s *search) judge(found []sighted) error {
 	case d != s.digest:
 		return errOtherRecords
 	case found[s.count-1].offset != s.offset+uint64(s.count-1):
-		return errScattered
+		return errNoOffsets
 	}
 	return nil
 }

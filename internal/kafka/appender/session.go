@@ -4,22 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/kafka/records"
+	"github.com/tallyway/tallylog/internal/lane"
 )
 
-const (
-	// One send stays within the producer's limits, even with a largest event at its end.
-	sendEvents = 4096
-	sendBytes  = 2 << 20
-	// remembered is how many of a lane's batches can be retried with no search, as many as in Kafka.
-	remembered = 5
-)
+// remembered is how many of a lane's batches can be retried with no search, as many as in Kafka.
+const remembered = 5
 
 // session is one Tallylog producer session. It is not safe for concurrent use, but its receipts are.
 type session struct {
@@ -30,7 +28,7 @@ type session struct {
 	sent     bool
 
 	cursor  cursor
-	earlier sessionIDs       // the cursor's, before this one stored anything
+	earlier cursor           // before this session stored anything
 	lanes   map[int]*history // by lane
 	encoded []byte           // scratch space
 }
@@ -70,7 +68,7 @@ func (s *session) settled() bool { return s.last.Ready() }
 
 // resume starts from a cursor, and keeps the receipts of the name's last session if they still hold.
 func (s *session) resume(c cursor, old *session) {
-	s.cursor, s.earlier, s.lanes = c, c.sessions, map[int]*history{}
+	s.cursor, s.earlier, s.lanes = c, c, map[int]*history{}
 	if old != nil && old.settled() && !old.failed.Load() && !old.lastFailed() &&
 		old.cursor.owner == c.owner && old.cursor.sessions == c.sessions && old.cursor.next == c.next {
 		s.lanes = old.lanes
@@ -101,11 +99,11 @@ func (s *session) appendOnce(ctx context.Context, b records.Batch, f *finder) (r
 	}
 	if stored < len(b.Events) {
 		// The rest may follow only if the start is what was stored.
-		if err = earlier.wait(ctx); err == nil || errors.Is(err, errScattered) {
+		if err = earlier.wait(ctx); isStored(err) {
 			r, err = s.send(ctx, b.Events[stored:], h)
 		}
 	}
-	if r.earlier = earlier; err == nil || earlier.gaveUp() {
+	if r.earlier, r.count = earlier, len(b.Events); err == nil || earlier.gaveUp() {
 		this.receipt = r
 		h.add(this)
 	}
@@ -114,44 +112,46 @@ func (s *session) appendOnce(ctx context.Context, b records.Batch, f *finder) (r
 
 // searchFor describes some events, of which the first is so far behind the lane's next sequence.
 func (s *session) searchFor(events []tallylog.Event, behind int, h *history) *search {
-	wanted := &search{
-		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), digest: digestOf(events),
-		behind: behind, sessions: s.earlier, last: h.last,
-	}
+	before := &s.earlier
 	if h.last != nil {
-		wanted.sessions = s.cursor.sessions
+		before = &s.cursor
 	}
-	return wanted
+	return &search{
+		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), digest: digestOf(events),
+		behind: behind, sessions: before.sessions, last: h.last, younger: newestOf(events) > before.newest,
+	}
 }
 
-// send appends events. If they have a history they are of its lane, and the cursor moves past them in the same step.
-func (s *session) send(ctx context.Context, events []tallylog.Event, h *history) (Receipt, error) {
-	r := Receipt{session: s}
-	for len(events) > 0 {
-		part, next := events[:fit(events)], s.cursor
-		if h != nil {
-			next.sign(s.producer.Session())
-			next.advance(*part[0].Lane, len(part))
-			for i := range part {
-				next.newest = max(next.newest, part[i].Timestamp.UnixMilli())
-			}
-			s.encoded = next.appendTo(s.encoded[:0])
-		}
-		pending, err := s.producer.Send(ctx, s.encoded, part...)
-		if err != nil {
-			// Unless the fault is this send's own, the session has ended.
-			if ctx.Err() == nil && !errors.Is(err, tallylog.ErrDenied) || s.lastFailed() {
-				s.failed.Store(true)
-			}
-			return Receipt{}, err
-		}
-		s.cursor, s.last, s.sent = next, pending, true
-		r.parts, events = append(r.parts, pending), events[len(part):]
-		if h != nil {
-			h.last = &r.parts[len(r.parts)-1]
-		}
+func newestOf(events []tallylog.Event) int64 {
+	newest := int64(math.MinInt64)
+	for i := range events {
+		newest = max(newest, events[i].Timestamp.UnixMilli())
 	}
-	return r, nil
+	return newest
+}
+
+// send appends events that fit. If they have a history they are of its lane, and the cursor moves past them in the same step.
+func (s *session) send(ctx context.Context, events []tallylog.Event, h *history) (Receipt, error) {
+	next := s.cursor
+	if h != nil {
+		next.sign(s.producer.Session())
+		next.advance(*events[0].Lane, len(events))
+		next.newest = max(next.newest, newestOf(events))
+		s.encoded = next.appendTo(s.encoded[:0])
+	}
+	pending, err := s.producer.Send(ctx, s.encoded, events...)
+	if err != nil {
+		// Unless the fault is this send's own, the session has ended.
+		if ctx.Err() == nil && !errors.Is(err, tallylog.ErrDenied) || s.lastFailed() {
+			s.failed.Store(true)
+		}
+		return Receipt{}, err
+	}
+	s.cursor, s.last, s.sent = next, pending, true
+	if h != nil {
+		h.last = &pending
+	}
+	return Receipt{session: s, rest: &pending}, nil
 }
 
 func (s *session) lastFailed() bool {
@@ -163,11 +163,14 @@ func (s *session) lastFailed() bool {
 }
 
 // fit returns how many of the first events make one send.
-func fit(events []tallylog.Event) (n int) {
-	for size := 0; n < min(len(events), sendEvents) && size < sendBytes; n++ {
-		size += events[n].Size()
+func fit(events []tallylog.Event) int {
+	size := 0
+	for n := range events {
+		if size += lane.EventOverhead + events[n].Size(); size > batch.MaxEventBytes || n == batch.MaxEvents {
+			return n
+		}
 	}
-	return n
+	return len(events)
 }
 
 func (s *session) close() {

@@ -39,6 +39,9 @@ func (a *Appender) use(ctx context.Context, b records.Batch) (*slot, error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.memory.renumbered(b) {
+		return nil, errForgotten
+	}
 	o := ownerOf(b)
 	s := a.owners[o]
 	if s == nil {

@@ -102,7 +102,7 @@ func BenchmarkBundle(b *testing.B) {
 		batches, events, size int
 	}{
 		{"most-signatures", batch.MaxBatches, 1, 0},
-		{"most-events", batch.MaxBytes/(batch.MaxEvents*lane.EventOverhead) - 1, batch.MaxEvents, 0},
+		{"most-events", batch.MaxEventBytes / (batch.MaxEvents * lane.EventOverhead), batch.MaxEvents, 0},
 		{"most-bytes", 1, 4, 1_000_000},
 	} {
 		event := statetest.Event(0, string(make([]byte, c.size)))

@@ -148,9 +148,9 @@ func crowdRelays(f *flooder) func() {
 	}
 }
 
-// hoardResults appends one batch of the most events in each of many sessions.
+// hoardResults appends one batch of many events in each of many sessions.
 func hoardResults(f *flooder) func() {
-	const sessions = 900
+	const sessions, events = 900, 4096
 	var unused []wire.SessionID
 	for range sessions {
 		f.submit(&wire.Request{Op: &wire.Request_OpenProducer{OpenProducer: &wire.OpenProducer{}}}, func(result *wire.Result) {
@@ -159,7 +159,7 @@ func hoardResults(f *flooder) func() {
 	}
 	s := f.openStream("hoard:1", f.run.brokers[:f.member], func() (batches []*batch.Batch) {
 		if len(unused) > 0 {
-			batches, unused = append(batches, f.batch(unused[0], batch.MaxEvents)), unused[1:]
+			batches, unused = append(batches, f.batch(unused[0], events)), unused[1:]
 		}
 		return batches
 	})
