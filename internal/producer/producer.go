@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// maxPace is the most that a relay can ask for. One that asks more is slow, and is left.
+	// maxPace is the most that a relay can ask for.
 	maxPace        = 250 * time.Millisecond
 	keepAliveAfter = state.SessionIdle / 4
 	upkeepEvery    = 5 * time.Second

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -21,8 +21,11 @@ type claim struct {
 	tree    proof.Tree
 }
 
-// tally is the claims about one bundle, at most one a broker.
-type tally []claim
+// witness is what is kept of a claim until enough others match it. A liar chooses the size of the rest.
+type witness struct {
+	root    *wire.Signed
+	results proof.Hash
+}
 
 // check verifies a broker's results, off the loop.
 func (s *stream) check(from wire.MemberID, m *wire.ToRelay) ([]claim, error) {
@@ -34,8 +37,8 @@ func (s *stream) check(from wire.MemberID, m *wire.ToRelay) ([]claim, error) {
 	if len(fresh) == 0 {
 		return nil, nil
 	}
-	var root wire.Root
-	if err := s.relay.Client.Trust.Cluster().Open(identity.DomainRoot, m.Root, &root); err != nil {
+	root, err := delivery.OpenRoot(s.relay.Client.Trust.Cluster(), m.Root, false)
+	if err != nil {
 		return nil, err
 	}
 	claims := make([]claim, len(fresh))
@@ -44,38 +47,31 @@ func (s *stream) check(from wire.MemberID, m *wire.ToRelay) ([]claim, error) {
 			return nil, errBadResults
 		}
 		claims[i] = claim{root: m.Root, outcome: outcome, tree: state.ResultTree(outcome.Results)}
-		if top, ok := proof.Climb(claims[i].tree.Root(), outcome.Path); !ok || !bytes.Equal(top[:], root.Tree) {
+		if top, ok := proof.Climb(claims[i].tree.Root(), outcome.Path); !ok || delivery.Root(top) != root {
 			return nil, errBadResults
 		}
 	}
 	return claims, nil
 }
 
-// count answers a bundle's producers once f+1 brokers agree on its results.
+// count proves a bundle's results once f+1 brokers agree on them.
 func (s *stream) count(c claim) {
 	b := s.find(c.outcome.Number)
-	if b == nil || len(c.outcome.Results) != len(b.batches) ||
-		slices.ContainsFunc(b.tally, func(other claim) bool { return other.root.Broker == c.root.Broker }) {
+	if b == nil || b.proven != nil || len(c.outcome.Results) != len(b.batches) ||
+		slices.ContainsFunc(b.witnesses, func(w witness) bool { return w.root.Broker == c.root.Broker }) {
 		return
 	}
-	b.tally = append(b.tally, c)
+	b.witnesses = append(b.witnesses, witness{c.root, c.tree.Root()})
 	var roots []*wire.Signed
-	for _, other := range b.tally {
-		// The trees must match too: a liar could offer another bundle's under a true root.
-		if bytes.Equal(other.root.Body, c.root.Body) && other.tree.Root() == c.tree.Root() {
-			roots = append(roots, other.root)
+	for _, w := range b.witnesses {
+		// The results must match too: a liar could offer another bundle's under a true root.
+		if bytes.Equal(w.root.Body, c.root.Body) && w.results == c.tree.Root() {
+			roots = append(roots, w.root)
 		}
 	}
-	if len(roots) < s.relay.Client.Trust.Cluster().Witnesses() {
-		return
+	if len(roots) >= s.relay.Client.Trust.Cluster().Witnesses() {
+		// It waits for the bundles before it, since liars can have a later one proven first.
+		b.proven = &provenBundle{c, roots}
+		s.settle(0)
 	}
-	// Earlier bundles go first, so that no producer sees results out of order.
-	s.settle(b.number)
-	proven := &provenBundle{c, roots}
-	for i, waiting := range b.batches {
-		waiting.release()
-		s.relay.answer(waiting, proven, i)
-	}
-	b.batches, s.lastResult = nil, s.relay.loop.Now()
-	s.settle(b.number + 1)
 }
