@@ -43,6 +43,24 @@ func TestUnfinishedHandshakesCrowdOutOnlyTheirOwnHost(t *testing.T) {
 	})
 }
 
+// Many clients on one host dial faster than a handshake ends, so each would otherwise evict the one before.
+func TestABusyHostEndsHandshakesThoughManyHostsFillTheLobby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, first := newLobby(), &fakeConn{host: 0}
+		for i := range maxHandshakes {
+			l.enter(&socket{Conn: &fakeConn{host: byte(1 + i%255)}})
+		}
+		l.enter(&socket{Conn: first})
+		for range 50 {
+			time.Sleep(2 * time.Millisecond)
+			l.enter(&socket{Conn: &fakeConn{host: 0}})
+		}
+		if first.closed {
+			t.Error("the host's first handshake was not given 100 ms")
+		}
+	})
+}
+
 func TestHostPastItsHandshakeRateWaitsAndIsThenTurnedAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLobby()

@@ -15,19 +15,27 @@ const (
 	maxHandshakes       = 2048 // at once, from all hosts
 	handshakesPerSecond = 1000 // from one host
 	rememberedHosts     = 4096
+	// An honest caller has ended its handshake by now, even if it had to wait for its host's rate.
+	stalledAfter = 2 * time.Second
 )
+
+// arrival is a socket in the lobby.
+type arrival struct {
+	*socket
+	at time.Time
+}
 
 // lobby holds the sockets whose handshakes have not ended.
 type lobby struct {
 	mu      sync.Mutex
 	size    int
-	waiting map[string][]*socket // by host, oldest first
+	waiting map[string][]arrival // by host, oldest first
 	rates   *simplelru.LRU[string, *rate.Limiter]
 }
 
 func newLobby() *lobby {
 	rates, _ := simplelru.NewLRU[string, *rate.Limiter](rememberedHosts, nil) // fails only for a size below 1
-	return &lobby{waiting: map[string][]*socket{}, rates: rates}
+	return &lobby{waiting: map[string][]arrival{}, rates: rates}
 }
 
 // enter returns how long the handshake must wait, and what to call when it ends.
@@ -47,7 +55,7 @@ func (l *lobby) enter(s *socket) (delay time.Duration, leave func()) {
 	if l.size == maxHandshakes {
 		l.evict()
 	}
-	l.waiting[host] = append(l.waiting[host], s)
+	l.waiting[host] = append(l.waiting[host], arrival{s, time.Now()})
 	l.size++
 	return limiter.Reserve().Delay(), func() {
 		l.mu.Lock()
@@ -56,8 +64,8 @@ func (l *lobby) enter(s *socket) (delay time.Duration, leave func()) {
 	}
 }
 
-// evict drops the oldest socket of the host that has the most, so that callers
-// who never finish cannot keep others out.
+// evict drops a socket of the host that has the most, so that callers who never finish cannot
+// keep others out. It spares the oldest until that has stalled, or a busy host would finish none.
 func (l *lobby) evict() {
 	var most string
 	for host, line := range l.waiting {
@@ -65,13 +73,17 @@ func (l *lobby) evict() {
 			most = host
 		}
 	}
-	oldest := l.waiting[most][0]
-	l.remove(most, oldest)
-	oldest.close()
+	line := l.waiting[most]
+	evicted := line[0]
+	if time.Since(evicted.at) < stalledAfter {
+		evicted = line[len(line)-1]
+	}
+	l.remove(most, evicted.socket)
+	evicted.close()
 }
 
 func (l *lobby) remove(host string, s *socket) {
-	i := slices.Index(l.waiting[host], s)
+	i := slices.IndexFunc(l.waiting[host], func(a arrival) bool { return a.socket == s })
 	if i < 0 {
 		return
 	}
