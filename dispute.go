@@ -22,7 +22,8 @@ type Finding struct {
 	Event *ProvenEvent
 	Lie   *ProvenLie
 	// Replaced names the members whose keys have been replaced since the proof's time, if the
-	// proof holds only with those old keys. It is sound unless f+1 keys of that time have leaked.
+	// proof holds only with those old keys. Whoever has a replaced key counts beside the f hostile
+	// members for such a proof, so doubt it if one of these keys was replaced because it leaked.
 	Replaced []string
 }
 
@@ -205,8 +206,8 @@ func (c *Client) Verify(proof []byte) (Finding, error) {
 	return verify(c.core.Trust.Cluster(), append([]*identity.Cluster{c.profile.Cluster}, c.profile.Earlier...), proof)
 }
 
-// verify takes the keys of one version at a time, so that keys stolen from different members
-// in different years never add up to f+1.
+// verify takes the keys of one version at a time, so that keys which were never in force
+// together do not add up to f+1. Those that were still do, however long ago they were replaced.
 func verify(latest *identity.Cluster, earlier []*identity.Cluster, file []byte) (Finding, error) {
 	p, e, err := dispute.Decode(file)
 	if err != nil {

@@ -12,4 +12,7 @@ same words as a forged one.
 So `verify` tries the versions that the exported file proves, newest first, one at a time. That still trusts that no f+1 keys *of one version* have leaked, which gets weaker as
 replaced keys pile up. No offline check can date a signature, so the finding names the members whose keys were replaced since, and leaves the weighing to its reader.
 
+That is weaker than the table suggests. A member's first key is of the founding version, so first keys that are stolen in different years do add up there, and one
+stolen key makes f+1 with those of f hostile members. `verify` therefore says that such a proof could be forged if an old key has leaked.
+
 The topic's name is now among the facts that brokers sign. A cluster file knows only the topics that existed when it was founded or its keys last changed.

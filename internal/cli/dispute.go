@@ -84,6 +84,7 @@ func (a *app) printFinding(f tallylog.Finding) error {
 	caveat := func(t *table) {
 		if len(replaced) > 0 {
 			t.row("Keys", "those of its time; "+strings.Join(replaced, ", ")+" replaced theirs since")
+			t.row("", "if one of those old keys has leaked, this proof could be forged")
 		}
 	}
 	if f.Lie != nil {

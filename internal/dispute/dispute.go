@@ -97,7 +97,12 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 		if q == nil || q.Lane == nil || q.Offset == nil || wire.TopicID(q.Topic) != e.Lane.Topic || *q.Lane != e.Lane.Number || *q.Offset != e.Offset {
 			return nil, errors.New("a group's record is of another event")
 		}
-		e.Records = append(e.Records, page.Answer.GetRecords()...)
+		for _, r := range page.Answer.GetRecords() {
+			if slices.ContainsFunc(e.Records, func(other *wire.GroupRecord) bool { return proto.Equal(r, other) }) {
+				return nil, errors.New("a group's record is given twice")
+			}
+			e.Records = append(e.Records, r)
+		}
 	}
 	if err := e.verifyRequests(c, p.Requests); err != nil {
 		return nil, err
@@ -126,8 +131,18 @@ func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte) error {
 			}
 			e.WorkerKeys[r] = request.Peer.Key
 		}
+		rejection := func(r *wire.GroupRecord) bool { return named(r) && r.Kind == wire.GroupRecord_REJECTION }
+		if e.rejectedIn(request) && !slices.ContainsFunc(e.Records, rejection) {
+			return errors.New("the worker rejected the event, and that record is left out")
+		}
 	}
 	return nil
+}
+
+func (e *Event) rejectedIn(request *identity.Request) bool {
+	return slices.ContainsFunc(request.Body.GetGroup().GetCommit().GetLanes(), func(l *wire.LaneCommit) bool {
+		return l.Lane == e.Lane.Number && slices.ContainsFunc(l.Rejections, func(x *wire.Rejection) bool { return x.Offset == e.Offset })
+	})
 }
 
 // OpenRequest checks a signed request as a group's history keeps it.

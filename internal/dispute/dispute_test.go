@@ -103,3 +103,39 @@ func FuzzVerifyEvent(f *testing.F) {
 		}
 	})
 }
+
+// rejected is a proof with a worker's request, a page for its commit, and a page for its rejection of the event.
+func rejected(t *testing.T) *wire.EventProof {
+	commit := &wire.Commit{Lanes: []*wire.LaneCommit{{Offset: 2, Rejections: []*wire.Rejection{{Offset: 0}, {Offset: 1}}}}}
+	request, err := keys.Credential(0, identity.Worker).SignRequest(keys.Cluster, &wire.Request{
+		Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := proved("pay 10")
+	p.Requests = [][]byte{wire.Encode(request.Signed)}
+	for _, r := range []*wire.GroupRecord{{Request: request.ID[:], To: 2}, {Request: request.ID[:], To: 1, Kind: wire.GroupRecord_REJECTION}} {
+		covering := &wire.RecordsQuery{Topic: uint32(identitytest.TopicID), Kind: r.Kind, Lane: new(uint32(0)), Offset: new(uint64(0))}
+		p.Records = append(p.Records, attested(&wire.Attested{
+			Query: &wire.Query{Attest: true, Question: &wire.Query_Records{Records: covering}}, Answer: &wire.QueryAnswer{Records: []*wire.GroupRecord{r}},
+		}))
+	}
+	return p
+}
+
+func TestTruePagesCannotBeArrangedToMislead(t *testing.T) {
+	if _, err := VerifyEvent(keys.Cluster, rejected(t)); err != nil {
+		t.Fatal(err)
+	}
+	for name, edit := range map[string]func(*wire.EventProof){
+		"a signed commit without its rejection": func(p *wire.EventProof) { p.Records = p.Records[:1] },
+		"one commit shown as two":               func(p *wire.EventProof) { p.Records = append(p.Records, p.Records[0]) },
+	} {
+		p := rejected(t)
+		edit(p)
+		if _, err := VerifyEvent(keys.Cluster, p); err == nil {
+			t.Errorf("%s was proved", name)
+		}
+	}
+}

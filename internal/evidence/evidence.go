@@ -57,6 +57,18 @@ func Verify(c *identity.Cluster, e *wire.Evidence) (lie string, err error) {
 	return "", errors.New("evidence of no known kind")
 }
 
+// signers lists the accused and its witnesses.
+func signers(e *wire.Evidence) []uint32 {
+	brokers := []uint32{e.Broker}
+	for _, root := range e.GetRoot().GetWitnesses() {
+		brokers = append(brokers, root.Broker)
+	}
+	for _, claim := range e.GetHead().GetWitnesses() {
+		brokers = append(brokers, claim.Root.Broker)
+	}
+	return brokers
+}
+
 // statement is what one broker signed for.
 type statement struct {
 	broker uint32

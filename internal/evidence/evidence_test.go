@@ -150,3 +150,27 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+// Nobody could check the old piece any more, yet it would keep out every new one.
+func TestEvidenceGivesWayOnceAWitnessHasANewKey(t *testing.T) {
+	w, trust := simhost.New(1), identity.NewTrust(keys.Cluster)
+	p := w.Machine("broker").Start(nil, nil)
+	k := evidence.NewKeeper(evidence.Config{Loop: p.Loop, Trust: trust, Disk: p.Disk, Log: p.Log})
+	replaceKey := func(broker int, name string) {
+		trust.Set(identitytest.Changed(trust.Cluster(), func(c *wire.Cluster) {
+			key, _ := identity.KeyOf(keys.Key(name))
+			c.Members[broker].BrokerKey = key[:]
+		}))
+	}
+	k.Offer(3, falseHead())
+	w.RunFor(time.Second)
+	if replaceKey(4, "bystander"); k.Against(liar) == nil {
+		t.Fatal("the evidence ended with a key that had no part in it")
+	}
+	replaceKey(0, "witness")
+	k.Offer(3, evidence.OfVotes(vote(liar, 0, 1), vote(liar, 0, 2)))
+	w.RunFor(time.Second)
+	if _, err := evidence.Verify(trust.Cluster(), k.Against(liar)); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -39,7 +39,18 @@ type Keeper struct {
 
 type piece struct {
 	evidence *wire.Evidence
-	key      identity.PublicKey // that told the lie
+	cluster  *identity.Cluster // that it was checked under
+}
+
+// holds reports whether all the keys that signed the piece are still in force.
+func (p *piece) holds(now *identity.Cluster) bool {
+	for _, broker := range signers(p.evidence) {
+		then, _ := p.cluster.BrokerKey(wire.MemberID(broker))
+		if key, _ := now.BrokerKey(wire.MemberID(broker)); key != then {
+			return false
+		}
+	}
+	return true
 }
 
 func fileName(broker wire.MemberID) string { return fmt.Sprint("evidence-", broker) }
@@ -51,7 +62,7 @@ func NewKeeper(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, kept: make([]atomic.Pointer[piece], n), offers: make([]*wire.Evidence, n*n)}
 	for broker := range wire.MemberID(n) {
 		if err := k.load(cluster, broker); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			cfg.Log.Warn("ignoring evidence that is damaged, or against a replaced key", "peer", broker, "error", err)
+			cfg.Log.Warn("ignoring evidence that is damaged, or signed by a replaced key", "peer", broker, "error", err)
 		}
 	}
 	return k
@@ -74,14 +85,13 @@ func (k *Keeper) load(cluster *identity.Cluster, broker wire.MemberID) error {
 }
 
 func (k *Keeper) keep(cluster *identity.Cluster, e *wire.Evidence) {
-	key, _ := cluster.BrokerKey(wire.MemberID(e.Broker))
-	k.kept[e.Broker].Store(&piece{e, key})
+	k.kept[e.Broker].Store(&piece{e, cluster})
 }
 
-// Against returns the evidence against a broker's present key, or nil.
+// Against returns the evidence against a broker that holds under the present keys, or nil.
 func (k *Keeper) Against(broker wire.MemberID) *wire.Evidence {
-	if key, ok := k.cfg.Trust.Cluster().BrokerKey(broker); ok {
-		if p := k.kept[broker].Load(); p != nil && p.key == key {
+	if cluster := k.cfg.Trust.Cluster(); cluster.Member(broker) != nil {
+		if p := k.kept[broker].Load(); p != nil && p.holds(cluster) {
 			return p.evidence
 		}
 	}
