@@ -39,6 +39,8 @@ const (
 	ProblemDisk        ProblemKind = "disk"
 	ProblemHistory     ProblemKind = "history"
 	ProblemCertificate ProblemKind = "certificate"
+	// ProblemClock is one broker's, or the cluster's if most clocks or block time are wrong.
+	ProblemClock ProblemKind = "clock"
 )
 
 // Problem is something that an operator should act on.
@@ -85,9 +87,7 @@ func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, 
 	for id, a := range answers {
 		b := &s.Brokers[id]
 		if b.State != Unreachable && a.ExecutedTime != 0 {
-			// From its answer's own moment: a liar that answers late ages nobody else's.
-			answered := time.Unix(0, a.Clock).Add(-b.ClockAhead.Duration).Add(middle)
-			b.Behind.Duration = max(answered.Sub(time.Unix(0, a.ExecutedTime)), 0).Round(time.Millisecond)
+			b.Behind.Duration = max(b.middleClock(a, middle).Sub(time.Unix(0, a.ExecutedTime)), 0).Round(time.Millisecond)
 		}
 		if kind, text := s.fault(b); kind != "" {
 			s.complain(kind, b.Member, "%s", text)
@@ -97,6 +97,7 @@ func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, 
 		}
 		s.warn(b, now)
 	}
+	s.judgeClocks(answers)
 	s.Problems = append(s.clusterProblems(cluster), s.Problems...)
 }
 

@@ -66,7 +66,17 @@ var troubles = []struct {
 	{"down", func(a answers) { a[1] = &wire.BrokerStatus{} }, []string{"down 1"}, 1},
 	{"recovering", func(a answers) { a[1].State = wire.BrokerStatus_RECOVERING }, []string{"unready 1"}, 1},
 	{"behind", func(a answers) { a[1].ExecutedTime -= int64(time.Minute) }, []string{"behind 1"}, 1},
-	{"a wrong clock alone", func(a answers) { a[1].Clock, a[1].ClockAhead = a[1].Clock+int64(time.Hour), int64(time.Hour) }, nil, 0},
+	{"a wrong clock alone", func(a answers) { a[1].Clock, a[1].ClockAhead = a[1].Clock+int64(time.Hour), int64(time.Hour) }, []string{"clock 1"}, 0},
+	{"every clock wrong", func(a answers) {
+		for _, b := range a {
+			b.Clock, b.ClockAhead, b.ExecutedTime = b.Clock+int64(time.Hour), int64(time.Hour), b.ExecutedTime+int64(time.Hour)
+		}
+	}, []string{"clock"}, 0},
+	{"block time ahead", func(a answers) {
+		for _, b := range a {
+			b.ExecutedTime += int64(time.Hour)
+		}
+	}, []string{"clock"}, 0},
 	{"cut off", func(a answers) { a[1].Links, a[1].ExecutedTime = nil, 1 }, []string{"behind 1"}, 1},
 	{"full", func(a answers) { a[1].DiskLow = true }, []string{"disk 1"}, 1},
 	{"filling", func(a answers) { a[1].DiskFullIn = int64(time.Hour) }, []string{"disk 1"}, 0},

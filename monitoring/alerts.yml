@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has executed no block for {{ $value | humanizeDuration }}"
           runbook: docs/monitoring.md#tallylogstalled
+      - alert: TallylogClockWrong
+        expr: abs(tallylog_clock_ahead_seconds) > 1 or tallylog_executed_timestamp_seconds - timestamp(tallylog_executed_timestamp_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }}, or block time, is {{ $value | humanizeDuration }} off"
+          runbook: docs/monitoring.md#tallylogclockwrong
       - alert: TallylogNoSpareFaults
         expr: tallylog_voters <= tallylog_quorum
         for: 2m

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/evidence"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
@@ -39,6 +40,8 @@ func (h *history) Records(_ wire.TopicID, above uint64) ([]*wire.GroupRecord, ui
 func (h *history) FloorOf(wire.TopicID) uint64                      { return h.floor }
 func (h *history) HeightBefore(wire.TopicID, int64) (uint64, error) { return h.floor, nil }
 func (*history) OffsetAt(lane.ID, int64) (uint64, error)            { return 7, nil }
+
+func (*history) Since(time int64) func(uint64, int64) bool { return control.Steps{}.Since(time) }
 
 func (*history) SourceOf(lane.ID, uint64) (store.Source, error) {
 	return store.Source{}, store.ErrMissing

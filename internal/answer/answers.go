@@ -97,7 +97,7 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 			above = max(above, before)
 		}
 	}
-	p := page{query: q, answer: &wire.QueryAnswer{}}
+	p, since := page{query: q, answer: &wire.QueryAnswer{}}, s.cfg.History.Since(q.Since)
 	for reads := 0; above < height; reads++ {
 		if reads == pageReads {
 			p.answer.Next = &wire.RecordsPlace{Height: above + 1}
@@ -108,7 +108,7 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 			return nil, err
 		}
 		for _, r := range records {
-			if r.Height <= height && matches(q, r) && !p.add(r) {
+			if r.Height <= height && since(r.Height, r.Time) && matches(q, r) && !p.add(r) {
 				return p.answer, nil
 			}
 		}
@@ -147,7 +147,7 @@ func (p *page) add(r *wire.GroupRecord) bool {
 
 func matches(q *wire.RecordsQuery, r *wire.GroupRecord) bool {
 	// An earlier group of the name may have been of a topic that the asker may not read.
-	return r.Group == q.Group && (r.Topic == q.Topic || r.Topic == 0) && r.Kind == q.Kind && r.Time >= q.Since &&
+	return r.Group == q.Group && (r.Topic == q.Topic || r.Topic == 0) && r.Kind == q.Kind &&
 		(q.Lane == nil || r.Lane == *q.Lane) &&
 		(q.Member == nil || r.Worker != 0 && r.Member == *q.Member) &&
 		(q.Offset == nil || r.From <= *q.Offset && *q.Offset < r.To) &&

@@ -33,6 +33,7 @@ const (
 type History interface {
 	FloorOf(topic wire.TopicID) uint64
 	HeightBefore(topic wire.TopicID, time int64) (uint64, error)
+	Since(time int64) func(height uint64, time int64) bool
 	Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error)
 	OffsetAt(id lane.ID, time int64) (uint64, error)
 	ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error)

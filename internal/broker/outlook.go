@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The rate of growth is taken over one to two windows of block time, and is unknown
+	// The rate of growth is taken over one to two windows of steady time, and is unknown
 	// for the first minSpan.
 	growthWindow = 5 * time.Minute
 	minSpan      = 10 * time.Second

@@ -63,13 +63,19 @@ func TestReplayedReportsOrderNothingTwice(t *testing.T) {
 func TestTwoLyingClocksCannotMoveTime(t *testing.T) {
 	for _, lie := range []int64{math.MaxInt64, math.MinInt64} {
 		c := newChain()
+		var lies []*control.Report
+		for i, liar := range []wire.MemberID{5, 5, 6} {
+			lies = append(lies, control.SignReport(c.Keys.Cluster, c.Keys.Notary(liar), &wire.Report{Height: uint64(i + 1), Clock: lie, Steady: lie}))
+		}
+		c.Advance(time.Second / 2)
+		if got := c.State.Apply(c.Block(append(c.Reports()[:3], lies...))); got.Time != c.Now || got.Steady != c.Now {
+			t.Errorf("clocks of %d moved time by %d, and steady time by %d", lie, got.Time-c.Now, got.Steady-c.Now)
+		}
 		c.Advance(time.Minute)
-		now, reports := c.Now, c.Reports()[:3]
-		c.Now = lie
-		if got := c.State.Apply(c.Block(append(reports, c.Report(5), c.Report(5), c.Report(6)))); got.Time != now {
-			t.Errorf("clocks of %d moved time by %d", lie, got.Time-now)
-		} else if got.Elapsed != int64(2*time.Second) {
-			t.Errorf("two long steps count as %v", time.Duration(got.Elapsed))
+		if got := c.State.Apply(c.Block(append(c.Reports(), lies...))); got.Time != c.Now {
+			t.Errorf("after an outage, clocks of %d moved time by %d", lie, got.Time-c.Now)
+		} else if got.Elapsed != int64(2500*time.Millisecond) {
+			t.Errorf("two long steps and half a second count as %v", time.Duration(got.Elapsed))
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // Build returns a next block for that term, or nil if none is called for.
 func (p *Pool) Build(s *State, term uint64) *Block {
 	reports, worth := p.choose(s)
-	now, ok := s.timeAfter(reports)
+	now, ok := s.clockAfter(reports)
 	if !ok {
 		return nil
 	}
@@ -21,7 +21,7 @@ func (p *Pool) Build(s *State, term uint64) *Block {
 	for _, q := range inTurn(p.queues, s.height) {
 		d.addRequests(q.requests, shareRequests)
 	}
-	if worth.bundles == 0 && !worth.enacts && len(d.requests) == 0 && now-s.time < int64(IdleStep) {
+	if worth.bundles == 0 && !worth.enacts && !worth.corrects && len(d.requests) == 0 && now.steady-s.steady < int64(IdleStep) {
 		return nil
 	}
 	return NewBlock(s.cluster, s.height+1, term, reports, d.requests)
@@ -76,20 +76,23 @@ func largestFirst(a, b *Report) int {
 
 // worth is what a set of reports achieves. Adding a report never lowers any part of it.
 type worth struct {
-	quorum  bool
-	time    int64
-	bundles int
-	enacts  bool
+	quorum   bool
+	steady   int64
+	corrects bool // block time, by a step
+	bundles  int
+	enacts   bool
 }
 
 // nearly reports whether w falls short of best by a little time at most.
 func (w worth) nearly(best worth) bool {
-	return w.quorum && w.bundles == best.bundles && w.enacts == best.enacts && best.time-w.time < int64(IdleStep)/8
+	return w.quorum && w.bundles == best.bundles && w.enacts == best.enacts && w.corrects == best.corrects &&
+		best.steady-w.steady < int64(IdleStep)/8
 }
 
 func (s *State) worth(reports []*Report) worth {
-	now, ok := s.timeAfter(reports)
-	return worth{ok, now, len(s.bundlesIn(reports)), s.enacts(reports)}
+	now, ok := s.clockAfter(reports)
+	_, corrects := s.stepsTo(now)
+	return worth{ok, now.steady, corrects, len(s.bundlesIn(reports)), s.enacts(reports)}
 }
 
 // framing is more than the bytes around a report or request in a block.
@@ -109,7 +112,7 @@ type draft struct {
 	room     int
 }
 
-func (s *State) draft(now int64, reports []*Report) *draft {
+func (s *State) draft(now clock, reports []*Report) *draft {
 	return &draft{admission: s.admit(now), room: MaxBlockBytes - reportBytes(reports)}
 }
 

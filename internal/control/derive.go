@@ -2,28 +2,12 @@ package control
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/proof"
-	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
-
-// timeAfter returns the time of a next block with these reports, or false if they
-// come from fewer than 2f+1 brokers. The (f+1)-th latest clock is the median of the
-// latest 2f+1, and is never past every honest one.
-func (s *State) timeAfter(reports []*Report) (int64, bool) {
-	latest := make(map[wire.MemberID]int64, s.cluster.Size())
-	for _, r := range reports {
-		latest[r.Broker()] = max(latest[r.Broker()], r.Body.GetClock())
-	}
-	if len(latest) < s.cluster.Quorum() {
-		return s.time, false
-	}
-	return max(s.time, quorum.Reached(s.cluster.Witnesses(), slices.Collect(maps.Values(latest)))), true
-}
 
 // claim is one broker's holding.
 type claim struct {

@@ -19,11 +19,12 @@ type Due struct {
 	// Requests holds only each member's oldest few, so that a flood cannot make an
 	// honest leader look late.
 	Requests []*identity.Request
-	// Time is what the block's time would be, if at least IdleStep later; otherwise 0.
+	// Time is what the block's steady time would be, if at least IdleStep later; otherwise 0.
 	Time int64
 
-	height  uint64 // of the state that it was taken from
-	version uint64 // that the reports put in force, or 0
+	height   uint64 // of the state that it was taken from
+	version  uint64 // that the reports put in force, or 0
+	corrects bool   // block time, by a step
 }
 
 // Due returns what the leader owes this broker now, or nil if nothing.
@@ -41,7 +42,7 @@ func (p *Pool) Due(s *State) *Due {
 // due returns what a next block could do with reports that count and the first few of
 // each queue of requests, or nil if the reports are too few.
 func (s *State) due(reports []*Report, queues [][]*identity.Request, since uint64) *Due {
-	now, ok := s.timeAfter(reports)
+	now, ok := s.clockAfter(reports)
 	if !ok {
 		return nil
 	}
@@ -50,9 +51,10 @@ func (s *State) due(reports []*Report, queues [][]*identity.Request, since uint6
 		d.addRequests(requests, DuePerMember)
 	}
 	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), Requests: d.requests, height: since}
-	if now-s.time >= int64(IdleStep) {
-		due.Time = now
+	if now.steady-s.steady >= int64(IdleStep) {
+		due.Time = now.steady
 	}
+	_, due.corrects = s.stepsTo(now)
 	if s.enacts(reports) {
 		due.version = s.cluster.Version() + 1
 	}
@@ -67,7 +69,7 @@ func (d *Due) Met(s *State) bool {
 		rest := s.due(left, slices.Collect(slices.Chunk(d.Requests, 1)), d.height)
 		return rest == nil || rest.Met(s)
 	}
-	if s.cluster.Version() < d.version && s.enacts(d.Reports) {
+	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.worth(d.Reports).corrects {
 		return false
 	}
 	unordered := func(ref batch.Ref) bool {
@@ -78,5 +80,5 @@ func (d *Due) Met(s *State) bool {
 		return !s.spent(r) && s.sated[r.Peer.Member] <= d.height && authentic(s.cluster, r)
 	}
 	// A block may have crossed the evidence, and left too small a step to be worth another.
-	return d.Time-s.time < int64(IdleStep) && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(d.Requests, waiting)
+	return d.Time-s.steady < int64(IdleStep) && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(d.Requests, waiting)
 }

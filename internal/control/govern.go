@@ -76,7 +76,9 @@ func (s *State) lapse() {
 	}
 }
 
-func (s *State) lapsed(r *identity.Request) bool { return s.cluster.Admits(r.Peer, s.time) != nil }
+func (s *State) lapsed(r *identity.Request) bool {
+	return StillAdmits(s.cluster, r.Peer, s.settledTime()) != nil
+}
 
 // pace counts one costly change against a member.
 func (s *State) pace(member wire.MemberID) *wire.Refusal {

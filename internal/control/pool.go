@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (p *Pool) AddRequest(s *State, r *identity.Request) error {
 	if p.queued[r.ID] {
 		return nil
 	}
-	now, _ := s.timeAfter(p.latest(s))
+	now, _ := s.clockAfter(p.latest(s))
 	if err := s.pending(r, now); err != nil {
 		return err
 	}
@@ -71,6 +72,29 @@ func (p *Pool) AddEvidence(from wire.MemberID, reports []*Report, requests []*id
 		slices.Clone(reports[:min(len(reports), members)]),
 		slices.Clone(requests[:min(len(requests), DuePerMember*members)]),
 	}
+}
+
+// DropRequests empties the queues.
+func (p *Pool) DropRequests() {
+	clear(p.queues)
+	clear(p.queued)
+	for i := range p.evidence {
+		p.evidence[i].requests = nil
+	}
+}
+
+// Steady guesses the next block's steady time from the others' reports, however old the state is.
+func (p *Pool) Steady(s *State) int64 {
+	var readings []int64
+	for _, r := range p.reports {
+		if r != nil {
+			readings = append(readings, r.Body.GetSteady())
+		}
+	}
+	if len(readings) < s.cluster.Quorum() {
+		return s.steady
+	}
+	return max(s.steady, quorum.Median(readings))
 }
 
 // HasBundles reports whether the latest reports would order a bundle.
@@ -102,5 +126,5 @@ func (p *Pool) Prune(s *State) {
 // or put a waiting proposal in force.
 func (s *State) advancedBy(reports []*Report) bool {
 	worth := s.worth(reports)
-	return worth.time > s.time || worth.bundles > 0 || worth.enacts
+	return worth.steady > s.steady || worth.corrects || worth.bundles > 0 || worth.enacts
 }

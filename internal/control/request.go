@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxLifetime bounds how long after a block's time a request in it may expire.
+	// MaxLifetime bounds how long after a block's steady time a request in it may expire.
 	MaxLifetime = time.Minute
 	// Lifetime is what a request should ask for. Its id is remembered for that long.
 	Lifetime = 10 * time.Second
@@ -29,7 +29,7 @@ const (
 var (
 	ErrUsed    = errors.New("request was already executed")
 	ErrExpired = errors.New("request has expired")
-	ErrTooLate = fmt.Errorf("request expires more than %v after block time", MaxLifetime)
+	ErrTooLate = fmt.Errorf("request expires more than %v after steady time", MaxLifetime)
 	ErrTooBig  = fmt.Errorf("request is over the limit of %d bytes", MaxRequestBytes)
 	ErrBusy    = errors.New("member has used its share of requests")
 
@@ -129,18 +129,18 @@ func (s *State) describeWeight(group string) int {
 }
 
 // pending returns nil if a request could go in a block of that time, given room.
-func (s *State) pending(r *identity.Request, now int64) error {
+func (s *State) pending(r *identity.Request, now clock) error {
 	switch expires := r.Body.GetExpires(); {
 	case requestSize(r) > MaxRequestBytes:
 		return ErrTooBig
-	case expires <= now:
+	case expires <= now.steady:
 		return ErrExpired
-	case expires-now > int64(MaxLifetime):
+	case expires-now.steady > int64(MaxLifetime):
 		return ErrTooLate
 	case s.used.has(r):
 		return ErrUsed
 	}
-	return s.unwelcome(r, now)
+	return s.unwelcome(r, now.time)
 }
 
 // unwelcome says why a request's certificate keeps it out of a block of that time, if it
@@ -159,12 +159,12 @@ func (s *State) unwelcome(r *identity.Request, now int64) error {
 // block through it, and followers check one through it.
 type admission struct {
 	state  *State
-	now    int64
+	now    clock
 	taken  map[identity.RequestID]bool
 	shares []share // by member
 }
 
-func (s *State) admit(now int64) *admission {
+func (s *State) admit(now clock) *admission {
 	return &admission{s, now, map[identity.RequestID]bool{}, make([]share, s.cluster.Size())}
 }
 
@@ -217,5 +217,5 @@ func (s *State) spend(requests []*identity.Request) {
 
 // spent reports whether a request has executed or expired, or its author is not admitted.
 func (s *State) spent(r *identity.Request) bool {
-	return r.Body.GetExpires() <= s.time || s.used.has(r) || s.unwelcome(r, s.time) != nil
+	return r.Body.GetExpires() <= s.steady || s.used.has(r) || s.unwelcome(r, s.time) != nil
 }

@@ -18,6 +18,7 @@ func (s *State) Snapshot() *wire.ControlSnapshot {
 	}
 	if !s.firstRules() {
 		snapshot.ReportsFrom, snapshot.Awaited = slices.Clone(s.reportsFrom), slices.Clone(s.awaited)
+		snapshot.Clock = s.clockSnapshot()
 	}
 	if s.locked != nil {
 		snapshot.Locked = s.locked.signed()
@@ -44,7 +45,8 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 		return nil, fmt.Errorf("snapshot's configuration: %w", err)
 	}
 	s := New(cluster)
-	s.height, s.term, s.time, s.elapsed = snapshot.GetHeight(), snapshot.GetTerm(), snapshot.GetTime(), snapshot.GetElapsed()
+	s.height, s.term = snapshot.GetHeight(), snapshot.GetTerm()
+	s.restoreClock(snapshot)
 	copy(s.reportsFrom, snapshot.GetReportsFrom())
 	s.streams.last = wire.StreamID(snapshot.GetLastStream())
 	for _, stream := range snapshot.GetStreams() {

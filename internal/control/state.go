@@ -11,24 +11,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// maxStep bounds what one block adds to elapsed time, so that an outage expires nothing.
-const maxStep = time.Second
-
 // State is control state as of one height.
 type State struct {
-	height, term  uint64
-	time, elapsed int64
-	cluster       *identity.Cluster
-	streams       Streams
-	used          usedSet
-	reportsFrom   []uint64 // for each broker, the least height that its reports may name
+	height, term uint64
+	clock
+	steps       Steps
+	cluster     *identity.Cluster
+	streams     Streams
+	used        usedSet
+	reportsFrom []uint64 // for each broker, the least height that its reports may name
 	governance
 	// sated is the last height at which each member had its full share of requests.
 	// Only timers read it, so snapshots leave it out.
@@ -39,9 +36,18 @@ type State struct {
 type Decided struct {
 	Block  *Block
 	Height uint64
-	Time   int64
-	// Elapsed is the clock of deadlines: the sum of block time's steps, each capped.
+	// Time is block time, the calendar by which events are dated and new requests'
+	// certificates are judged. It steps, either way, when the clocks of 2f+1 brokers do.
+	Time  int64
+	Steps Steps
+	// Settled is block time but for recent steps forward. Nothing ends for good by a later one.
+	Settled int64
+	// Elapsed is the clock of deadlines and ages. No calendar moves it, it never gains on
+	// real time by more than a second, and it skips outages.
 	Elapsed int64
+	// Steady moves as Elapsed does, from a start near the calendar. Requests expire by it.
+	// Under the first rules, it and Settled are block time.
+	Steady  int64
 	Bundles []batch.Ref // ordered by this block, by stream and number
 	// Cluster and Streams are as the block leaves them, in force from the next height.
 	Cluster *identity.Cluster
@@ -73,6 +79,9 @@ func (s *State) Term() uint64 { return s.term }
 // Time returns the last applied block's time.
 func (s *State) Time() int64 { return s.time }
 
+// Steady returns the last applied block's Decided.Steady.
+func (s *State) Steady() int64 { return s.steady }
+
 // Elapsed returns the last applied block's Decided.Elapsed.
 func (s *State) Elapsed() int64 { return s.elapsed }
 
@@ -97,7 +106,7 @@ func (s *State) Check(b *Block) error {
 	if err := s.checkReports(b.Reports); err != nil {
 		return err
 	}
-	now, ok := s.timeAfter(b.Reports)
+	now, ok := s.clockAfter(b.Reports)
 	if !ok {
 		return fmt.Errorf("block has reports of fewer than %d brokers", s.cluster.Quorum())
 	}
@@ -132,21 +141,20 @@ func (s *State) Apply(b *Block) *Decided {
 	if err != nil {
 		panic("control: a decided block does not fit: " + err.Error())
 	}
-	before := s.cluster
-	now, _ := s.timeAfter(b.Reports)
-	if secondOf(now) > secondOf(s.time) {
-		s.used.expire(now)
-	}
-	s.elapsed += min(now-s.time, int64(maxStep))
-	s.height, s.term, s.time = b.Height, b.Term, now
+	before, started := s.cluster, s.started()
+	s.tick(b)
+	s.height, s.term = b.Height, b.Term
 
-	d := &Decided{Block: b, Height: b.Height, Time: now, Elapsed: s.elapsed, Bundles: s.bundlesIn(b.Reports)}
+	d := &Decided{
+		Block: b, Height: b.Height, Bundles: s.bundlesIn(b.Reports),
+		Time: s.time, Steps: s.steps, Settled: s.settledTime(), Elapsed: s.elapsed, Steady: s.steady,
+	}
 	s.streams = s.streams.advanced(d.Bundles, s.elapsed)
 	s.heardFrom(b.Reports)
 	d.Results = make([]*wire.Result, len(b.Requests))
 	s.spend(b.Requests)
 	for i, r := range b.Requests {
-		if refusal := authorise(before, r, now); refusal != nil {
+		if refusal := authorise(before, r, s.time); refusal != nil {
 			d.Results[i] = &wire.Result{Refusal: refusal}
 		} else {
 			d.Results[i] = s.execute(r, d)
@@ -158,6 +166,9 @@ func (s *State) Apply(b *Block) *Decided {
 	s.enactConfirmed(b.Reports)
 	s.enactUpgrade(b.Reports)
 	s.closeStreams()
+	if !started && s.started() {
+		s.start(b.Reports)
+	}
 	d.Cluster, d.Streams, d.MembersChanges = s.cluster, s.streams, s.MembersChanges()
 	return d
 }

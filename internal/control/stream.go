@@ -118,6 +118,6 @@ func (s *State) openStream(peer identity.Peer, op *wire.OpenStream) (*wire.Strea
 func (s *State) closeStreams() {
 	s.streams = s.streams.without(func(stream Stream) bool {
 		return s.elapsed-stream.active >= int64(StreamIdle) ||
-			s.cluster.Admits(stream.holder, s.time) != nil || s.cluster.Member(stream.Member).GetBanned()
+			StillAdmits(s.cluster, stream.holder, s.settledTime()) != nil || s.cluster.Member(stream.Member).GetBanned()
 	})
 }

@@ -106,7 +106,7 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 		Loop: p.Loop, Network: network, Trust: b.trust, Notary: r.keys.Notary(id), History: b, CacheBytes: r.cacheBytes, Log: p.Log,
 	})
 	b.feed.SetServing(true)
-	front.New(front.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, Accused: r.judge})
+	front.New(front.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge})
 	return b
 }
 

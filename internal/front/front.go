@@ -31,8 +31,12 @@ const (
 // maxCallFields is more than the fullest call has, which is evidence with the most witnesses.
 const maxCallFields = 8 * identity.MaxMembers
 
-// tidyEvery is how often expired requests are forgotten.
-const tidyEvery = time.Second
+const (
+	// tidyEvery is how often expired requests are forgotten.
+	tidyEvery = time.Second
+	// maxDrift is how wrong clients' idea of steady time may get before they are told it again.
+	maxDrift = control.Lifetime / 4
+)
 
 // Config is what a Front runs with. It calls the functions on Loop.
 type Config struct {
@@ -41,17 +45,21 @@ type Config struct {
 	Trust   *identity.Trust
 	Submit  func(*identity.Request)
 	Status  func() *wire.BrokerStatus
+	// Steady guesses the next block's steady time, or returns 0 if it cannot.
+	Steady func() int64
 	// Accused gets what a member says is evidence of a lie.
 	Accused func(by wire.MemberID, e *wire.Evidence)
 }
 
 // Front answers one broker's clients.
 type Front struct {
-	config    Config
-	members   []*member
-	blockTime int64
-	changes   []*wire.MembersChange
-	version   uint64 // of the configuration, as clients were last told
+	config  Config
+	members []*member
+	steady  int64 // of the last executed block
+	told    int64 // steady time, as all clients were last told
+	toldAt  time.Time
+	changes []*wire.MembersChange
+	version uint64 // of the configuration, as clients were last told
 }
 
 type member struct {
@@ -68,7 +76,7 @@ type waiter struct {
 // New starts serving the request channel.
 func New(config Config) *Front {
 	cluster := config.Trust.Cluster()
-	f := &Front{config: config, version: cluster.Version()}
+	f := &Front{config: config, version: cluster.Version(), told: config.Steady(), toldAt: config.Loop.Now()}
 	for range cluster.Size() {
 		f.members = append(f.members, &member{
 			meter:   fair.NewMeter(config.Loop, bytesPerSecond, bytesPerSecond/4),
@@ -85,9 +93,9 @@ func New(config Config) *Front {
 // Executed takes each block's results, in order. It is safe from any loop.
 func (f *Front) Executed(e *state.Executed) {
 	// Copied out, so that the queued step does not keep the block's payloads.
-	answers, signed, blockTime, changes := e.Answers, e.Signed, e.Time, e.MembersChanges
+	answers, signed, steady, changes := e.Answers, e.Signed, e.Steady, e.MembersChanges
 	f.config.Loop.Post(func() {
-		f.blockTime, f.changes = blockTime, changes
+		f.steady, f.changes = steady, changes
 		for _, a := range answers {
 			m, result := f.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}, Reason: a.Reason}
 			m.recent.add(a.Request, result)
@@ -100,10 +108,16 @@ func (f *Front) Executed(e *state.Executed) {
 	})
 }
 
-// announce tells every client of a new configuration.
+// Announce says that Config.Steady has begun to know the time. It is safe from any loop.
+func (f *Front) Announce() { f.config.Loop.Post(f.announce) }
+
+// announce tells every client of a new configuration, and when steady time has not kept
+// pace with their clocks, as in an outage.
 func (f *Front) announce() {
-	if version := f.config.Trust.Cluster().Version(); version != f.version {
-		f.version = version
+	version, steady, now := f.config.Trust.Cluster().Version(), f.config.Steady(), f.config.Loop.Now()
+	drift := time.Duration(steady-f.told) - now.Sub(f.toldAt)
+	if version != f.version || steady != 0 && drift.Abs() >= maxDrift {
+		f.version, f.told, f.toldAt = version, steady, now
 		for _, m := range f.members {
 			for _, c := range m.meter.Conns() {
 				f.reply(c, &wire.FrontReply{})
@@ -114,8 +128,9 @@ func (f *Front) announce() {
 
 func (f *Front) tidy() {
 	for _, m := range f.members {
-		maps.DeleteFunc(m.waiting, func(_ identity.RequestID, w waiter) bool { return w.expires < f.blockTime })
+		maps.DeleteFunc(m.waiting, func(_ identity.RequestID, w waiter) bool { return w.expires < f.steady })
 	}
+	f.announce()
 }
 
 func (f *Front) open(c transport.Conn) transport.Handler {
@@ -174,15 +189,13 @@ func (f *Front) submit(c transport.Conn, r *identity.Request) {
 		f.reply(c, &wire.FrontReply{})
 	}
 	if again || len(m.waiting) < maxWaiting {
-		m.waiting[r.ID] = waiter{c, min(r.Body.Expires, f.clock()+int64(control.MaxLifetime))}
+		m.waiting[r.ID] = waiter{c, min(r.Body.Expires, max(f.steady, f.config.Steady())+int64(control.MaxLifetime))}
 		f.config.Submit(r)
 	}
 }
 
-func (f *Front) clock() int64 { return max(f.blockTime, f.config.Loop.Wall().UnixNano()) }
-
 func (f *Front) reply(c transport.Conn, r *wire.FrontReply) {
-	r.Clock, r.Version = f.clock(), f.version
+	r.Clock, r.Version = f.config.Steady(), f.version
 	r.Rules = uint32(f.config.Trust.Cluster().Rules())
 	head := wire.Marshal(r)
 	c.Send(head)

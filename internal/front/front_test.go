@@ -40,6 +40,8 @@ type broker struct {
 	calls  map[wire.MemberID]int
 }
 
+func wallOf(l loop.Loop) func() int64 { return func() int64 { return l.Wall().UnixNano() } }
+
 func newRig() *rig {
 	r := &rig{World: simhost.New(1), keys: identitytest.New(7, 1).Cheap()}
 	seen := map[identity.RequestID]bool{}
@@ -47,7 +49,7 @@ func newRig() *rig {
 		b := &broker{trust: identity.NewTrust(r.keys.Cluster), notary: r.keys.Notary(id), calls: map[wire.MemberID]int{}}
 		b.Process = r.Machine(r.keys.Cluster.Member(id).Address).Start(b.trust, r.keys.Credential(id, identity.Broker))
 		b.front = front.New(front.Config{
-			Loop: b.Loop, Network: b.Network, Trust: b.trust,
+			Loop: b.Loop, Network: b.Network, Trust: b.trust, Steady: wallOf(b.Loop),
 			Submit: func(request *identity.Request) {
 				if b.calls[request.Peer.Member]++; !seen[request.ID] {
 					seen[request.ID], r.submitted = true, append(r.submitted, request)
@@ -236,7 +238,7 @@ func TestClientFollowsChangesOfMostKeysAndAddressesByTheirApprovals(t *testing.T
 	}
 	trust := identity.NewTrust(third)
 	p := r.brokers[6].Machine.Start(trust, fresh.Credential(6, identity.Broker))
-	front.New(front.Config{Loop: p.Loop, Network: p.Network, Trust: trust}).Executed(&state.Executed{Outcome: &state.Outcome{MembersChanges: proofs}})
+	front.New(front.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Steady: wallOf(p.Loop)}).Executed(&state.Executed{Outcome: &state.Outcome{MembersChanges: proofs}})
 
 	c, _ := r.client()
 	c.Connect()

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -80,5 +81,5 @@ func (g *group) exists(env Env) bool { return g.config(env).GetTopic() == g.Topi
 
 func (s *session) allowed(env Env) bool {
 	peer := s.peer()
-	return env.Cluster.Admits(peer, env.Time) == nil && env.Cluster.MayWork(peer.Member, s.group.Name)
+	return control.StillAdmits(env.Cluster, peer, env.Settled) == nil && env.Cluster.MayWork(peer.Member, s.group.Name)
 }

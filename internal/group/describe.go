@@ -24,7 +24,7 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 			Moving: l.Moving, Trouble: l.Trouble,
 		}
 		if len(l.Marks) > 0 {
-			lane.Lag = env.Time - l.Marks[0].Time
+			lane.Lag = env.Steady - l.Marks[0].Time
 		}
 		info.Lanes = append(info.Lanes, lane)
 	}

@@ -29,7 +29,7 @@ func (gs *Groups) Figures(env Env, expired func(lane.ID) uint64) []Figures {
 			f.Lag += env.Lanes.End(id) - l.Committed
 			f.Holding = f.Holding || l.Committed < expired(id)
 			if len(l.Marks) > 0 {
-				f.Oldest = max(f.Oldest, time.Duration(env.Time-l.Marks[0].Time))
+				f.Oldest = max(f.Oldest, time.Duration(env.Steady-l.Marks[0].Time))
 			}
 			if l.Owner == 0 {
 				f.Unowned++

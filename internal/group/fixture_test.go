@@ -48,7 +48,7 @@ func newFixture(tb testing.TB, lanes int, edits ...func(*wire.Cluster)) *fixture
 		f.notaries = append(f.notaries, f.keys.Notary(broker))
 	}
 	start := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
-	f.env = Env{Cluster: f.keys.Cluster, Height: 1, Time: start.UnixNano(), Lanes: f.ends}
+	f.env = Env{Cluster: f.keys.Cluster, Height: 1, Time: start.UnixNano(), Settled: start.UnixNano(), Steady: start.UnixNano(), Lanes: f.ends}
 	f.block()
 	return f
 }
@@ -63,6 +63,7 @@ func (f *fixture) block() []*wire.GroupRecord {
 	f.view, f.records = changes.Workers, append(f.records, changes.Records...)
 	f.env.Height++
 	f.env.Time += int64(blockPeriod)
+	f.env.Settled, f.env.Steady = f.env.Time, f.env.Time
 	f.env.Elapsed += int64(blockPeriod)
 	return changes.Records
 }

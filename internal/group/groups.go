@@ -25,9 +25,9 @@ import (
 type Env struct {
 	Cluster *identity.Cluster
 	Height  uint64
-	// Time is block time. Deadlines count Elapsed, which skips outages.
-	Time, Elapsed int64
-	Lanes         Lanes
+	// These are the clocks of control.Decided. Time may step, so it only dates records.
+	Time, Settled, Elapsed, Steady int64
+	Lanes                          Lanes
 	// Room is that of the block.
 	Room wire.Room
 }

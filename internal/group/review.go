@@ -56,7 +56,7 @@ func measure(env Env, l *wire.GroupLaneState, end uint64) {
 		if len(l.Marks) == maxMarks {
 			l.Marks = thin(l.Marks)
 		}
-		l.Marks = append(l.Marks, &wire.GroupLaneMark{End: end, Elapsed: env.Elapsed, Time: env.Time})
+		l.Marks = append(l.Marks, &wire.GroupLaneMark{End: end, Elapsed: env.Elapsed, Time: env.Steady})
 	}
 	l.ReviewedEnd, l.ReviewedCommitted = end, l.Committed
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// MaxNameBytes bounds a worker's name.
 	MaxNameBytes = 128
-	// SilenceLifetime is how long, in block time, a statement of silence counts.
+	// SilenceLifetime is how long, in steady time, a statement of silence counts.
 	SilenceLifetime = 2 * time.Second
 	// EndedVersion is that of the assignment that ends a session, so it is above all others.
 	EndedVersion = math.MaxUint64
@@ -92,7 +92,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 		return nil, wire.Refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
 	}
 	until := statement.GetTime() + int64(SilenceLifetime)
-	if statement.GetTime() > env.Time || until <= env.Time {
+	if statement.GetTime() > env.Steady || until <= env.Steady {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
 	}
 	for _, id := range statement.GetWorkers() {
@@ -104,7 +104,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 			s.SilentUntil = make([]int64, env.Cluster.Size())
 		}
 		s.SilentUntil[peer.Member] = max(s.SilentUntil[peer.Member], until)
-		if quorum.Count(s.SilentUntil, func(until int64) bool { return until > env.Time }) >= env.Cluster.Quorum() {
+		if quorum.Count(s.SilentUntil, func(until int64) bool { return until > env.Steady }) >= env.Cluster.Quorum() {
 			s.group.end(env, s, wire.Cause_CAUSE_SILENCE)
 		}
 	}

@@ -94,6 +94,7 @@ func (o *Order) step(m opened) {
 // settle does all that has become possible, and then starts one sync for all of it.
 func (o *Order) settle() {
 	o.drain()
+	o.dropAbandoned()
 	for more := true; more; {
 		more = o.stepEarly() || o.lead()
 	}
@@ -191,6 +192,7 @@ func (o *Order) apply(block *control.Block) {
 // enterHeight follows each change of the control state.
 func (o *Order) enterHeight() {
 	o.cfg.Trust.Set(o.state.Cluster())
+	o.setStopwatch()
 	o.pool.Prune(o.state)
 	o.restoreVotes()
 	o.followSeams()

@@ -71,6 +71,7 @@ type Order struct {
 	clock   awakeClock
 	stirred time.Duration // when the round last changed, or its messages were sent again
 
+	time     timekeeper
 	reporter reporter
 	watch    watch
 	rest     rest
@@ -108,6 +109,7 @@ func New(cfg Config) (*Order, error) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
 	}
 	o.watch = newWatch()
+	o.startClock()
 	o.reporter.alarm, o.rest.alarm = loop.NewAlarm(cfg.Loop, o.report), loop.NewAlarm(cfg.Loop, o.settle)
 	o.publish()
 	o.replay(o.start)

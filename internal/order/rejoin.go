@@ -59,10 +59,7 @@ func (o *Order) tendRejoin() {
 
 // askToRejoin dates its request by the others' reports, since its own blocks may be old.
 func (o *Order) askToRejoin() {
-	now := o.state.Time()
-	if due := o.pool.Due(o.state); due != nil {
-		now = max(now, due.Time)
-	}
+	now := o.pool.Steady(o.state)
 	request, err := o.cfg.Credential.SignRequest(o.state.Cluster(), &wire.Request{
 		Nonce: o.rejoin.nonce, Expires: now + int64(control.Lifetime), Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
 	})

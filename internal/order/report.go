@@ -80,7 +80,8 @@ func (o *Order) signReport() {
 	r := &o.reporter
 	r.stale = false
 	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
-		Height: o.state.Height(), Clock: o.cfg.Loop.Wall().UnixNano(), Holdings: r.holdings, Executed: r.executed, Root: r.root,
+		Height: o.state.Height(), Clock: wire.Time(o.cfg.Loop.Wall()), Steady: o.Steady(),
+		Holdings: r.holdings, Executed: r.executed, Root: r.root,
 		Confirmation: o.state.Confirmation(o.cfg.Notary), NewestRules: uint32(o.cfg.Trust.NewestRules),
 		Checkpoint: r.disk.Checkpoint.Height, CheckpointHash: slices.Clone(r.disk.Checkpoint.Hash[:]),
 		LacksChapters: r.disk.LacksChapters, Room: r.disk.Room,
@@ -110,5 +111,6 @@ func (o *Order) renewReport() {
 func (o *Order) takeReport(r *control.Report) {
 	o.pool.AddReport(r)
 	o.peers[r.Broker()].checkpoint = r.Body.GetCheckpoint()
+	o.compareClocks(r)
 	o.cfg.Reported(r)
 }

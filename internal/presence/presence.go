@@ -78,16 +78,16 @@ func New(config Config) *Presence {
 // Executed takes the next block. It is safe from any loop.
 func (p *Presence) Executed(block *state.Executed) {
 	// Only these are kept, so that a waiting step holds on to no payloads.
-	workers, cluster, blockTime := block.Workers, block.Cluster, block.Time
+	workers, cluster, steady := block.Workers, block.Cluster, block.Steady
 	p.config.Loop.Post(func() {
-		p.silence.tick(p.config.Loop.Now(), blockTime)
+		p.silence.tick(p.config.Loop.Now(), steady)
 		changed := !workers.Same(p.workers)
 		p.workers = workers
 		if changed {
 			p.refresh()
 		}
 		if silent := p.silence.accuse(cluster, workers); len(silent) > 0 {
-			p.submit(cluster, &wire.Silence{Time: blockTime, Workers: silent})
+			p.submit(cluster, &wire.Silence{Time: steady, Workers: silent})
 		}
 	})
 }

@@ -42,7 +42,7 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 		Submit: func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
 	})
 	b.log.Executed = func(_ *control.Decided, outcome *state.Outcome) {
-		outcome.Time = b.world.Now().UnixNano()
+		outcome.Steady = b.world.Now().UnixNano()
 		p.Executed(&state.Executed{Outcome: outcome})
 	}
 	return b

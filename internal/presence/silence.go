@@ -29,7 +29,7 @@ const (
 // hurry it.
 type silence struct {
 	now, lookedAt time.Time
-	blockTime     int64
+	steady        int64
 	watches       map[wire.WorkerID]*watch
 }
 
@@ -38,16 +38,16 @@ type watch struct {
 	heardAt      time.Time
 	hungUpAt     time.Time // zero unless that caller's connection has closed
 	statedAt     time.Time
-	accusedUntil int64 // in block time
+	accusedUntil int64 // in steady time
 }
 
-func (s *silence) tick(now time.Time, blockTime int64) {
+func (s *silence) tick(now time.Time, steady int64) {
 	if now.Sub(s.now) > outage {
 		for _, w := range s.watches {
 			w.heardAt, w.hungUpAt = now, time.Time{}
 		}
 	}
-	s.now, s.blockTime = now, blockTime
+	s.now, s.steady = now, steady
 }
 
 // follow watches exactly the live sessions.
@@ -69,7 +69,7 @@ func (s *silence) follow(workers group.Workers) {
 func (s *silence) heard(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
 	w.caller, w.heardAt, w.hungUpAt = c, now, time.Time{}
-	return s.blockTime >= w.accusedUntil
+	return s.steady >= w.accusedUntil
 }
 
 func (s *silence) hungUp(c *caller, now time.Time) {
@@ -95,7 +95,7 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	silent = silent[:min(len(silent), maxAccused)]
 	for _, id := range silent {
 		w := s.watches[wire.WorkerID(id)]
-		w.statedAt, w.accusedUntil = s.now, s.blockTime+int64(group.SilenceLifetime)
+		w.statedAt, w.accusedUntil = s.now, s.steady+int64(group.SilenceLifetime)
 	}
 	return silent
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/proof"
@@ -65,7 +66,7 @@ func (m *Machine) executeBatch(env group.Env, b *batch.Batch, bundle uint32) []b
 }
 
 func authorise(env group.Env, s *session, b *batch.Batch) *wire.Refusal {
-	if err := env.Cluster.Admits(*s.holder, env.Time); err != nil {
+	if err := control.StillAdmits(env.Cluster, *s.holder, env.Settled); err != nil {
 		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
 	}
 	return CheckLanes(env.Cluster, s.holder.Member, b)

@@ -9,7 +9,7 @@ import (
 
 // Figures sums up the state for operators. No root covers it. It is immutable.
 type Figures struct {
-	Time int64
+	Time int64 // steady
 	// Bytes counts all the history that brokers were ever given to keep.
 	Bytes uint64
 	// Events counts all that were ever appended, by the topic's name.
@@ -27,7 +27,7 @@ type TopicFigures struct {
 }
 
 func (m *Machine) figures(env group.Env) *Figures {
-	f := &Figures{Time: env.Time, Bytes: cmp.Or(m.retention.disk, m.retention.bytes), Events: map[string]uint64{}}
+	f := &Figures{Time: env.Steady, Bytes: cmp.Or(m.retention.disk, m.retention.bytes), Events: map[string]uint64{}}
 	for i, topic := range env.Cluster.Config.GetTopics() {
 		var events uint64
 		for _, head := range m.lanes.topics[i].heads {

@@ -56,9 +56,12 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 	if !slices.EqualFunc(d.Bundles, bundles, func(ref batch.Ref, b *batch.Bundle) bool { return ref == b.Ref }) {
 		panic("state: Execute was given other bundles than its block orders")
 	}
-	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Elapsed: d.Elapsed, Lanes: &m.lanes}
+	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
 	env.Room = d.Block.Room(cluster)
-	out := &Outcome{Height: d.Height, Time: d.Time, Cluster: d.Cluster, MembersChanges: d.MembersChanges, Bundles: bundles}
+	out := &Outcome{
+		Height: d.Height, Time: d.Time, Steady: d.Steady, Steps: d.Steps,
+		Cluster: d.Cluster, MembersChanges: d.MembersChanges, Bundles: bundles,
+	}
 	m.executeBundles(env, out)
 	out.Answers = m.executeRequests(env, d)
 

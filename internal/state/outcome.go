@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
@@ -12,10 +13,12 @@ import (
 // Outcome is all that executing one block did. It is immutable, and every path in
 // it leads to Root.Tree.
 type Outcome struct {
-	Height  uint64
-	Time    int64
-	Cluster *identity.Cluster // in force from the next height
-	Root    *wire.Root
+	Height uint64
+	// Time, Steps and Steady are those of control.Decided.
+	Time, Steady int64
+	Steps        control.Steps
+	Cluster      *identity.Cluster // in force from the next height
+	Root         *wire.Root
 	// MembersChanges is the proof of every change of keys or addresses so far.
 	MembersChanges []*wire.MembersChange
 

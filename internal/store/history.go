@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/store/bundlelog"
@@ -23,9 +24,10 @@ type History struct {
 	extracts *extracts
 	floor    atomic.Uint64 // of the chapters here; raised with mu held
 
-	mu   sync.Mutex // never held during a disk call
-	cut  []*Chapter
-	open *chapter.Draft
+	mu    sync.Mutex // never held during a disk call
+	cut   []*Chapter
+	open  *chapter.Draft
+	steps control.Steps
 }
 
 // Add appends the next executed block. It does not block.
@@ -33,6 +35,7 @@ func (h *History) Add(o *state.Outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.open.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors})
+	h.steps = o.Steps
 	h.follow(o.Floor, o.Floors)
 }
 
@@ -157,7 +160,7 @@ func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.
 // HeightBefore returns a height at or below which every block that a topic keeps is older
 // than a time. It is the start of a chapter or extract, so some older blocks may follow it.
 func (h *History) HeightBefore(topic wire.TopicID, time int64) (uint64, error) {
-	p, err := h.find(lane.ID{Topic: topic}, since(time))
+	p, err := h.find(lane.ID{Topic: topic}, reaching(h.Since(time)))
 	if errors.Is(err, ErrTrimmed) {
 		err = nil
 	}

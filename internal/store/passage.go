@@ -16,17 +16,17 @@ type passage struct {
 }
 
 // goal says whether a point in a lane's history is at or past what is sought.
-type goal func(head lane.Head, time int64) bool
+type goal func(head lane.Head, height uint64, time int64) bool
 
 // holds reports whether the goal is first met within the extent, if at all by its end.
-func (g goal) holds(e chapter.Extent) bool { return e.After == 0 || !g(e.Start, e.Since) }
+func (g goal) holds(e chapter.Extent) bool { return e.After == 0 || !g(e.Start, e.After, e.Since) }
 
 // find returns the passage in which a goal is first met, or the latest if it never is.
 // With ErrTrimmed comes the extent of the oldest passage that is kept.
 func (h *History) find(id lane.ID, met goal) (p passage, err error) {
 	h.inMemory(func(d *chapter.Draft) bool {
 		extent, _ := d.Lane(id)
-		return met(extent.End, extent.Time)
+		return met(extent.End, extent.Height, extent.Time)
 	}, func(d *chapter.Draft) {
 		p.volume = &volume{table: d.Table}
 		p.Extent, p.draft = d.Lane(id)
@@ -64,7 +64,7 @@ func (s *shelf) search(among keys, id lane.ID, met goal) (found *filed, err erro
 			return nil, err
 		}
 		switch extent, _ := f.Lane(id); {
-		case !met(extent.End, extent.Time):
+		case !met(extent.End, extent.Height, extent.Time):
 			among = among[middle+1:]
 		case met.holds(extent):
 			return f, nil

@@ -19,11 +19,19 @@ const (
 )
 
 func pastOffset(offset uint64) goal {
-	return func(head lane.Head, _ int64) bool { return head.End > offset }
+	return func(head lane.Head, _ uint64, _ int64) bool { return head.End > offset }
 }
 
-func since(time int64) goal {
-	return func(_ lane.Head, at int64) bool { return at >= time }
+func reaching(since func(height uint64, time int64) bool) goal {
+	return func(_ lane.Head, height uint64, time int64) bool { return since(height, time) }
+}
+
+// Since returns a test of whether a block is at or after a block time, which allows for
+// the steps that block time has taken.
+func (h *History) Since(time int64) func(height uint64, time int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.steps.Since(time)
 }
 
 // ReadLane returns events from an offset on, each checked against the lane's running
@@ -124,7 +132,8 @@ func (h *History) diagnose(p *passage, offset uint64, cause error) error {
 // OffsetAt returns a lane's first kept offset that was appended at or after a block
 // time, or the lane's end if there is none.
 func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
-	p, err := h.find(id, since(time))
+	since := h.Since(time)
+	p, err := h.find(id, reaching(since))
 	if errors.Is(err, ErrTrimmed) {
 		return p.Start.End, nil
 	} else if err != nil {
@@ -133,7 +142,7 @@ func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
 	skipped := sort.Search(int(p.End.End-p.Start.End), func(i int) bool {
 		_, b, rowErr := p.checkedRow(p.Start.End + uint64(i))
 		err = cmp.Or(err, rowErr)
-		return err != nil || b.Time >= time
+		return err != nil || since(b.Height, b.Time)
 	})
 	return p.Start.End + uint64(skipped), err
 }

@@ -76,7 +76,7 @@ func (Room) EnumDescriptor() ([]byte, []int) {
 // broker does not know is padded, so a new field needs new rules.
 type Report struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Clock          int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock          int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`           // by the calendar
 	Holdings       []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`      // by rising stream and number, with no overlap
 	Executed       uint64                 `protobuf:"varint,3,opt,name=executed,proto3" json:"executed,omitempty"`     // height
 	Root           []byte                 `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`              // of that height
@@ -84,6 +84,7 @@ type Report struct {
 	CheckpointHash []byte                 `protobuf:"bytes,6,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
 	Confirmation   *Signed                `protobuf:"bytes,7,opt,name=confirmation,proto3" json:"confirmation,omitempty"`                    // of the locked proposal, while there is one
 	Height         uint64                 `protobuf:"varint,10,opt,name=height,proto3" json:"height,omitempty"`                              // of the last block that its signer had decided
+	Steady         int64                  `protobuf:"varint,11,opt,name=steady,proto3" json:"steady,omitempty"`                              // its guess at the next block's steady time, by a clock that never steps
 	NewestRules    uint32                 `protobuf:"varint,15,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"` // that its signer's build has
 	Room           Room                   `protobuf:"varint,13,opt,name=room,proto3,enum=tallylog.Room" json:"room,omitempty"`
 	LacksChapters  bool                   `protobuf:"varint,14,opt,name=lacks_chapters,json=lacksChapters,proto3" json:"lacks_chapters,omitempty"` // of those kept, up to its checkpoint
@@ -173,6 +174,13 @@ func (x *Report) GetConfirmation() *Signed {
 func (x *Report) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *Report) GetSteady() int64 {
+	if x != nil {
+		return x.Steady
 	}
 	return 0
 }
@@ -340,7 +348,7 @@ var File_block_proto protoreflect.FileDescriptor
 
 const file_block_proto_rawDesc = "" +
 	"\n" +
-	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x82\x03\n" +
+	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x9a\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12-\n" +
 	"\bholdings\x18\x02 \x03(\v2\x11.tallylog.HoldingR\bholdings\x12\x1a\n" +
@@ -352,7 +360,8 @@ const file_block_proto_rawDesc = "" +
 	"\x0fcheckpoint_hash\x18\x06 \x01(\fR\x0echeckpointHash\x124\n" +
 	"\fconfirmation\x18\a \x01(\v2\x10.tallylog.SignedR\fconfirmation\x12\x16\n" +
 	"\x06height\x18\n" +
-	" \x01(\x04R\x06height\x12!\n" +
+	" \x01(\x04R\x06height\x12\x16\n" +
+	"\x06steady\x18\v \x01(\x03R\x06steady\x12!\n" +
 	"\fnewest_rules\x18\x0f \x01(\rR\vnewestRules\x12\"\n" +
 	"\x04room\x18\r \x01(\x0e2\x0e.tallylog.RoomR\x04room\x12%\n" +
 	"\x0elacks_chapters\x18\x0e \x01(\bR\rlacksChapters\"O\n" +

@@ -189,7 +189,7 @@ func (*FrontCall_MembersAfter) isFrontCall_Call() {}
 // connection has no result or status.
 type FrontReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Clock         int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`     // its guess at the next block's time
+	Clock         int64                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`     // its guess at the next block's steady time, or 0 until it votes
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of its configuration
 	Result        *Proven                `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`    // under its own root
 	Asked         uint64                 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -353,10 +353,11 @@ type BrokerStatus struct {
 	DiskFullIn         int64                  `protobuf:"varint,36,opt,name=disk_full_in,json=diskFullIn,proto3" json:"disk_full_in,omitempty"` // 0 if it is not filling
 	HeldBy             []string               `protobuf:"bytes,37,rep,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`                // the groups that keep retention from removing history
 	Uptime             int64                  `protobuf:"varint,38,opt,name=uptime,proto3" json:"uptime,omitempty"`
-	MustRejoin         bool                   `protobuf:"varint,18,opt,name=must_rejoin,json=mustRejoin,proto3" json:"must_rejoin,omitempty"`    // it cannot vote until others order its rejoin
-	Version            string                 `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`                             // of its build
-	NewestRules        uint32                 `protobuf:"varint,71,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"` // that its build has
-	Rules              uint32                 `protobuf:"varint,72,opt,name=rules,proto3" json:"rules,omitempty"`                                // that it knows to be in force
+	MustRejoin         bool                   `protobuf:"varint,18,opt,name=must_rejoin,json=mustRejoin,proto3" json:"must_rejoin,omitempty"`         // it cannot vote until others order its rejoin
+	AheadOfPeers       int64                  `protobuf:"varint,60,opt,name=ahead_of_peers,json=aheadOfPeers,proto3" json:"ahead_of_peers,omitempty"` // its clock less the middle one of all brokers
+	Version            string                 `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`                                  // of its build
+	NewestRules        uint32                 `protobuf:"varint,71,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`      // that its build has
+	Rules              uint32                 `protobuf:"varint,72,opt,name=rules,proto3" json:"rules,omitempty"`                                     // that it knows to be in force
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -583,6 +584,13 @@ func (x *BrokerStatus) GetMustRejoin() bool {
 	return false
 }
 
+func (x *BrokerStatus) GetAheadOfPeers() int64 {
+	if x != nil {
+		return x.AheadOfPeers
+	}
+	return 0
+}
+
 func (x *BrokerStatus) GetVersion() string {
 	if x != nil {
 		return x.Version
@@ -699,7 +707,7 @@ const file_front_proto_rawDesc = "" +
 	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\x12\x14\n" +
 	"\x05rules\x18\x0f \x01(\rR\x05rules\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\x91\b\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xb7\b\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -733,7 +741,8 @@ const file_front_proto_rawDesc = "" +
 	"\aheld_by\x18% \x03(\tR\x06heldBy\x12\x16\n" +
 	"\x06uptime\x18& \x01(\x03R\x06uptime\x12\x1f\n" +
 	"\vmust_rejoin\x18\x12 \x01(\bR\n" +
-	"mustRejoin\x12\x18\n" +
+	"mustRejoin\x12$\n" +
+	"\x0eahead_of_peers\x18< \x01(\x03R\faheadOfPeers\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12!\n" +
 	"\fnewest_rules\x18G \x01(\rR\vnewestRules\x12\x14\n" +
 	"\x05rules\x18H \x01(\rR\x05rules\x12\x1d\n" +

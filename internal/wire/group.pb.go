@@ -727,7 +727,7 @@ func (x *LaneVerdict) GetTo() uint64 {
 // Silence is a broker's statement that it has not heard from these workers.
 type Silence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // of the broker's latest executed block
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // steady, of the broker's latest executed block
 	Workers       []uint64               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2118,7 +2118,7 @@ type GroupWorkerState struct {
 	JoinedAt      int64                  `protobuf:"varint,4,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
 	Leaving       bool                   `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
-	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, the block time at which its statement goes stale
+	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, the steady time at which its statement goes stale
 	LeftLate      bool                   `protobuf:"varint,8,opt,name=left_late,json=leftLate,proto3" json:"left_late,omitempty"`                 // it has left a late lane behind; only under the first rules
 	Taken         uint64                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`                                       // as in Assignment
 	unknownFields protoimpl.UnknownFields

@@ -203,7 +203,7 @@ func (x *SignedRequest) GetSignature() []byte {
 type Request struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Nonce   []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Expires int64                  `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"` // block time
+	Expires int64                  `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"` // steady time
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_OpenStream

@@ -132,6 +132,7 @@ type ControlSnapshot struct {
 	History        []*AppliedChange       `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`                                    // oldest first; the first rules kept none
 	ReportsFrom    []uint64               `protobuf:"varint,20,rep,packed,name=reports_from,json=reportsFrom,proto3" json:"reports_from,omitempty"` // for each broker, the least height that its reports may name
 	Awaited        []uint32               `protobuf:"varint,21,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                            // brokers that have not yet reported under their new keys
+	Clock          *ClockSnapshot         `protobuf:"bytes,22,opt,name=clock,proto3" json:"clock,omitempty"`                                        // none under the first rules
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -271,6 +272,158 @@ func (x *ControlSnapshot) GetAwaited() []uint32 {
 	return nil
 }
 
+func (x *ControlSnapshot) GetClock() *ClockSnapshot {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+type ClockSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steady        int64                  `protobuf:"varint,1,opt,name=steady,proto3" json:"steady,omitempty"`
+	Settled       int64                  `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	AgreedAt      int64                  `protobuf:"varint,3,opt,name=agreed_at,json=agreedAt,proto3" json:"agreed_at,omitempty"` // elapsed time at which settled time last was block time
+	RoseAt        uint64                 `protobuf:"varint,4,opt,name=rose_at,json=roseAt,proto3" json:"rose_at,omitempty"`       // height
+	FellAt        uint64                 `protobuf:"varint,5,opt,name=fell_at,json=fellAt,proto3" json:"fell_at,omitempty"`       // height
+	Steps         []*TimeStep            `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockSnapshot) Reset() {
+	*x = ClockSnapshot{}
+	mi := &file_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockSnapshot) ProtoMessage() {}
+
+func (x *ClockSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockSnapshot.ProtoReflect.Descriptor instead.
+func (*ClockSnapshot) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockSnapshot) GetSteady() int64 {
+	if x != nil {
+		return x.Steady
+	}
+	return 0
+}
+
+func (x *ClockSnapshot) GetSettled() int64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *ClockSnapshot) GetAgreedAt() int64 {
+	if x != nil {
+		return x.AgreedAt
+	}
+	return 0
+}
+
+func (x *ClockSnapshot) GetRoseAt() uint64 {
+	if x != nil {
+		return x.RoseAt
+	}
+	return 0
+}
+
+func (x *ClockSnapshot) GetFellAt() uint64 {
+	if x != nil {
+		return x.FellAt
+	}
+	return 0
+}
+
+func (x *ClockSnapshot) GetSteps() []*TimeStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// TimeStep is a block whose time was not what the time elapsed since the last one made it.
+type TimeStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeStep) Reset() {
+	*x = TimeStep{}
+	mi := &file_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeStep) ProtoMessage() {}
+
+func (x *TimeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeStep.ProtoReflect.Descriptor instead.
+func (*TimeStep) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TimeStep) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *TimeStep) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *TimeStep) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 type StreamSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -286,7 +439,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +451,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +464,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StreamSnapshot) GetId() uint64 {
@@ -375,7 +528,7 @@ type UsedRequests struct {
 
 func (x *UsedRequests) Reset() {
 	*x = UsedRequests{}
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +540,7 @@ func (x *UsedRequests) String() string {
 func (*UsedRequests) ProtoMessage() {}
 
 func (x *UsedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +553,7 @@ func (x *UsedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedRequests.ProtoReflect.Descriptor instead.
 func (*UsedRequests) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UsedRequests) GetSecond() int64 {
@@ -435,7 +588,7 @@ type TopicSnapshot struct {
 
 func (x *TopicSnapshot) Reset() {
 	*x = TopicSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +600,7 @@ func (x *TopicSnapshot) String() string {
 func (*TopicSnapshot) ProtoMessage() {}
 
 func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +613,7 @@ func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicSnapshot.ProtoReflect.Descriptor instead.
 func (*TopicSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TopicSnapshot) GetStarts() []uint64 {
@@ -495,7 +648,7 @@ type ProducersSnapshot struct {
 
 func (x *ProducersSnapshot) Reset() {
 	*x = ProducersSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +660,7 @@ func (x *ProducersSnapshot) String() string {
 func (*ProducersSnapshot) ProtoMessage() {}
 
 func (x *ProducersSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +673,7 @@ func (x *ProducersSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducersSnapshot.ProtoReflect.Descriptor instead.
 func (*ProducersSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProducersSnapshot) GetLastSession() uint64 {
@@ -560,7 +713,7 @@ type SessionSnapshot struct {
 
 func (x *SessionSnapshot) Reset() {
 	*x = SessionSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +725,7 @@ func (x *SessionSnapshot) String() string {
 func (*SessionSnapshot) ProtoMessage() {}
 
 func (x *SessionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +738,7 @@ func (x *SessionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSnapshot.ProtoReflect.Descriptor instead.
 func (*SessionSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionSnapshot) GetId() uint64 {
@@ -656,7 +809,7 @@ type ProducerName struct {
 
 func (x *ProducerName) Reset() {
 	*x = ProducerName{}
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +821,7 @@ func (x *ProducerName) String() string {
 func (*ProducerName) ProtoMessage() {}
 
 func (x *ProducerName) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +834,7 @@ func (x *ProducerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerName.ProtoReflect.Descriptor instead.
 func (*ProducerName) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProducerName) GetMember() uint32 {
@@ -729,7 +882,7 @@ type RetentionSnapshot struct {
 
 func (x *RetentionSnapshot) Reset() {
 	*x = RetentionSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +894,7 @@ func (x *RetentionSnapshot) String() string {
 func (*RetentionSnapshot) ProtoMessage() {}
 
 func (x *RetentionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +907,7 @@ func (x *RetentionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSnapshot.ProtoReflect.Descriptor instead.
 func (*RetentionSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetentionSnapshot) GetBytes() uint64 {
@@ -837,7 +990,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1002,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1015,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetentionMark) GetNumber() uint64 {
@@ -935,7 +1088,7 @@ type TopicHistory struct {
 
 func (x *TopicHistory) Reset() {
 	*x = TopicHistory{}
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1100,7 @@ func (x *TopicHistory) String() string {
 func (*TopicHistory) ProtoMessage() {}
 
 func (x *TopicHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1113,7 @@ func (x *TopicHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicHistory.ProtoReflect.Descriptor instead.
 func (*TopicHistory) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TopicHistory) GetDisk() uint64 {
@@ -1007,7 +1160,7 @@ type TopicEnds struct {
 
 func (x *TopicEnds) Reset() {
 	*x = TopicEnds{}
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1172,7 @@ func (x *TopicEnds) String() string {
 func (*TopicEnds) ProtoMessage() {}
 
 func (x *TopicEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1185,7 @@ func (x *TopicEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicEnds.ProtoReflect.Descriptor instead.
 func (*TopicEnds) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TopicEnds) GetEnds() []uint64 {
@@ -1054,7 +1207,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xdb\x04\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\x8a\x05\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1072,7 +1225,19 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06locked\x18\f \x01(\v2\x17.tallylog.MembersChangeR\x06locked\x121\n" +
 	"\ahistory\x18\r \x03(\v2\x17.tallylog.AppliedChangeR\ahistory\x12!\n" +
 	"\freports_from\x18\x14 \x03(\x04R\vreportsFrom\x12\x18\n" +
-	"\aawaited\x18\x15 \x03(\rR\aawaited\"\xc5\x01\n" +
+	"\aawaited\x18\x15 \x03(\rR\aawaited\x12-\n" +
+	"\x05clock\x18\x16 \x01(\v2\x17.tallylog.ClockSnapshotR\x05clock\"\xba\x01\n" +
+	"\rClockSnapshot\x12\x16\n" +
+	"\x06steady\x18\x01 \x01(\x03R\x06steady\x12\x18\n" +
+	"\asettled\x18\x02 \x01(\x03R\asettled\x12\x1b\n" +
+	"\tagreed_at\x18\x03 \x01(\x03R\bagreedAt\x12\x17\n" +
+	"\arose_at\x18\x04 \x01(\x04R\x06roseAt\x12\x17\n" +
+	"\afell_at\x18\x05 \x01(\x04R\x06fellAt\x12(\n" +
+	"\x05steps\x18\x06 \x03(\v2\x12.tallylog.TimeStepR\x05steps\"F\n" +
+	"\bTimeStep\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x03R\x02to\"\xc5\x01\n" +
 	"\x0eStreamSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06holder\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x06holder\x12\x10\n" +
@@ -1150,62 +1315,66 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 	return file_snapshot_proto_rawDescData
 }
 
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_snapshot_proto_goTypes = []any{
 	(*StateSnapshot)(nil),     // 0: tallylog.StateSnapshot
 	(*ControlSnapshot)(nil),   // 1: tallylog.ControlSnapshot
-	(*StreamSnapshot)(nil),    // 2: tallylog.StreamSnapshot
-	(*UsedRequests)(nil),      // 3: tallylog.UsedRequests
-	(*TopicSnapshot)(nil),     // 4: tallylog.TopicSnapshot
-	(*ProducersSnapshot)(nil), // 5: tallylog.ProducersSnapshot
-	(*SessionSnapshot)(nil),   // 6: tallylog.SessionSnapshot
-	(*ProducerName)(nil),      // 7: tallylog.ProducerName
-	(*RetentionSnapshot)(nil), // 8: tallylog.RetentionSnapshot
-	(*RetentionMark)(nil),     // 9: tallylog.RetentionMark
-	(*TopicHistory)(nil),      // 10: tallylog.TopicHistory
-	(*TopicEnds)(nil),         // 11: tallylog.TopicEnds
-	(*GroupsSnapshot)(nil),    // 12: tallylog.GroupsSnapshot
-	(*Cluster)(nil),           // 13: tallylog.Cluster
-	(*MembersChange)(nil),     // 14: tallylog.MembersChange
-	(*AppliedChange)(nil),     // 15: tallylog.AppliedChange
-	(*CertifiedPeer)(nil),     // 16: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 17: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 18: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 19: tallylog.RetentionLimit
+	(*ClockSnapshot)(nil),     // 2: tallylog.ClockSnapshot
+	(*TimeStep)(nil),          // 3: tallylog.TimeStep
+	(*StreamSnapshot)(nil),    // 4: tallylog.StreamSnapshot
+	(*UsedRequests)(nil),      // 5: tallylog.UsedRequests
+	(*TopicSnapshot)(nil),     // 6: tallylog.TopicSnapshot
+	(*ProducersSnapshot)(nil), // 7: tallylog.ProducersSnapshot
+	(*SessionSnapshot)(nil),   // 8: tallylog.SessionSnapshot
+	(*ProducerName)(nil),      // 9: tallylog.ProducerName
+	(*RetentionSnapshot)(nil), // 10: tallylog.RetentionSnapshot
+	(*RetentionMark)(nil),     // 11: tallylog.RetentionMark
+	(*TopicHistory)(nil),      // 12: tallylog.TopicHistory
+	(*TopicEnds)(nil),         // 13: tallylog.TopicEnds
+	(*GroupsSnapshot)(nil),    // 14: tallylog.GroupsSnapshot
+	(*Cluster)(nil),           // 15: tallylog.Cluster
+	(*MembersChange)(nil),     // 16: tallylog.MembersChange
+	(*AppliedChange)(nil),     // 17: tallylog.AppliedChange
+	(*CertifiedPeer)(nil),     // 18: tallylog.CertifiedPeer
+	(*Refusal)(nil),           // 19: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 20: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 21: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
-	4,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
-	5,  // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
-	8,  // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
-	12, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
-	13, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
-	2,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
-	3,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
-	14, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
-	14, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
-	14, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
-	15, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
-	16, // 12: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	6,  // 13: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	7,  // 14: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	16, // 15: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	17, // 16: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	9,  // 17: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	9,  // 18: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	9,  // 19: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	10, // 20: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	9,  // 21: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	11, // 22: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	9,  // 23: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	9,  // 24: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	18, // 25: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	19, // 26: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
+	7,  // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
+	10, // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
+	14, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
+	15, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
+	4,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
+	5,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
+	16, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
+	16, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
+	16, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
+	17, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
+	2,  // 12: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
+	3,  // 13: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
+	18, // 14: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	8,  // 15: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	9,  // 16: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	18, // 17: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	19, // 18: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	11, // 19: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	11, // 20: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	11, // 21: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	12, // 22: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	11, // 23: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	13, // 24: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	11, // 25: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	11, // 26: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	20, // 27: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	21, // 28: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1223,7 +1392,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

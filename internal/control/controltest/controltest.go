@@ -23,9 +23,14 @@ type Chain struct {
 	Keys  *identitytest.Keys
 	State *control.State
 	// Now is every broker's clock. It moves only by Advance.
-	Now       int64
-	nonce     uint64
-	installed uint32 // the rules that brokers say they have
+	Now int64
+	// Skew is how far their calendars are ahead of that. To change it is to step them.
+	Skew int64
+
+	nonce       uint64
+	stopwatch   control.Stopwatch
+	stopwatchAt uint64 // the height that it was last set for
+	installed   uint32 // the rules that brokers say they have
 }
 
 // New returns a chain with no blocks.
@@ -34,14 +39,25 @@ func New(keys *identitytest.Keys) *Chain {
 }
 
 // Advance moves the brokers' clocks.
-func (c *Chain) Advance(d time.Duration) { c.Now += int64(d) }
+func (c *Chain) Advance(d time.Duration) {
+	c.Steady()
+	c.Now += int64(d)
+}
+
+// Steady is the reading of every broker's stopwatch.
+func (c *Chain) Steady() int64 {
+	if height := c.State.Height(); height != c.stopwatchAt {
+		c.stopwatch, c.stopwatchAt = c.stopwatch.After(c.State, time.Duration(c.Now)), height
+	}
+	return c.stopwatch.Read(time.Duration(c.Now), c.Now+c.Skew)
+}
 
 // Sign fills in a nonce and, if there is none, an expiry, and signs the request.
 func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.Request {
 	c.nonce++
 	body.Nonce = binary.AppendUvarint(nil, c.nonce)
 	if body.Expires == 0 {
-		body.Expires = c.Now + int64(control.Lifetime)
+		body.Expires = c.Steady() + int64(control.Lifetime)
 	}
 	r, err := author.SignRequest(c.Keys.Cluster, body)
 	if err != nil {
@@ -52,9 +68,9 @@ func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.
 
 // Report returns a broker's report that it holds those bundles now.
 func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report {
-	body := &wire.Report{Clock: c.Now, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
+	body := &wire.Report{Clock: c.Now + c.Skew, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
 	if c.State.Cluster().Rules() > identity.FirstRules { // or else as the release with those rules made it
-		body.Height = c.State.Height()
+		body.Height, body.Steady = c.State.Height(), c.Steady()
 	}
 	body.NewestRules = c.installed
 	body.Confirmation = c.State.Confirmation(c.Keys.Notary(broker))
