@@ -26,6 +26,8 @@ var faults = []fault{
 	{"reset", onAnyNode(func(n *node, _ time.Duration) { n.Reset(n.run.rand.Float64()) })},
 	{"slow-link", onAnyNode(func(n *node, lasts time.Duration) { swell(n.run, &n.Latency, lasts) })},
 	{"clock-step", onAnyNode(func(n *node, _ time.Duration) { stepClock(n, time.Second) })},
+	{"wrong-clocks", stepClocks},
+	{"revoked-key", replayRevokedKey},
 	{"partition", partition},
 	{"one-way-cuts", cutOneWay},
 	{"lost-votes", loseVotes},

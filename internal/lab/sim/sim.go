@@ -179,6 +179,7 @@ func (r *run) settle() {
 	if !r.runUntil(calmLimit-r.result.Recovery, func() bool { return r.observer.finished }) {
 		r.violate(Progress, "%v", r.observer.waitingFor)
 	}
+	r.judgeTime()
 }
 
 func (r *run) judge() {

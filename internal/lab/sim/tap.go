@@ -11,6 +11,7 @@ import (
 type watchedNetwork struct {
 	transport.Network
 	passes func(to wire.MemberID, head []byte) bool
+	opened func(transport.Conn)
 }
 
 func (n watchedNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
@@ -25,7 +26,10 @@ func (n watchedNetwork) wrap(ch transport.Channel, open transport.Opener) transp
 	if ch.Name != order.Channel.Name {
 		return open
 	}
-	return func(c transport.Conn) transport.Handler { return open(&watchedConn{c, n.passes}) }
+	return func(c transport.Conn) transport.Handler {
+		n.opened(c)
+		return open(&watchedConn{c, n.passes})
+	}
 }
 
 type watchedConn struct {
