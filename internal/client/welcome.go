@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/transport"
 )
@@ -32,7 +33,8 @@ func (c *Client) Unwelcome() error {
 	return fmt.Errorf("%w: %d brokers refuse this client, and say %q", ErrDenied, refusals, commonest)
 }
 
-// WatchWelcome calls unwelcome again and again for as long as Unwelcome returns an error.
+// WatchWelcome calls unwelcome again and again for as long as Unwelcome returns an error,
+// unless the brokers' clocks may be to blame.
 func (c *Client) WatchWelcome(unwelcome func(error)) (cancel func()) {
 	c.watchers = append(c.watchers, &unwelcome)
 	return func() {
@@ -42,7 +44,7 @@ func (c *Client) WatchWelcome(unwelcome func(error)) (cancel func()) {
 
 func (c *Client) failIfUnwelcome() {
 	err := c.Unwelcome()
-	if err == nil {
+	if err == nil || c.datesDisputed(err) {
 		return
 	}
 	for _, k := range slices.Clone(c.calls) {
@@ -51,4 +53,15 @@ func (c *Client) failIfUnwelcome() {
 	for _, watcher := range slices.Clone(c.watchers) {
 		(*watcher)(err)
 	}
+}
+
+// datesDisputed reports whether the brokers refuse the certificate for its dates, which
+// hold by this machine's clock. A wrong clock can be put right, so the client goes on trying.
+func (c *Client) datesDisputed(refusal error) bool {
+	own := c.Credential.Current().Peer
+	says := func(at int64) bool {
+		err := own.ValidAt(at)
+		return err != nil && strings.Contains(refusal.Error(), err.Error())
+	}
+	return own.ValidAt(c.Loop.Wall().UnixNano()) == nil && (says(own.NotBefore-1) || says(own.NotAfter+1))
 }

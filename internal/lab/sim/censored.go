@@ -5,10 +5,13 @@ import (
 	"time"
 )
 
-// restartUnderLiar ends a storm in which liars censor. Leaders are killed until a liar leads, and
+// restartUnderLiar ends a storm in which liars have lies to tell as leaders. Leaders are killed until a liar leads, and
 // then a sound broker restarts. No later fault can do the honest brokers' work of replacing that liar.
 func (r *run) restartUnderLiar() {
-	if len(r.plan.gang()) == 0 || !slices.Contains(r.plan.lies, "deny-voting") && !slices.Contains(r.plan.lies, "censor") {
+	leaders := func(lie string) bool {
+		return slices.Contains([]string{"deny-voting", "censor", "pad-blocks", "replay-reports"}, lie)
+	}
+	if len(r.plan.gang()) == 0 || !slices.ContainsFunc(r.plan.lies, leaders) {
 		return
 	}
 	for _, b := range r.brokers {
