@@ -34,6 +34,7 @@ func TestAStepOfAllSevenClocksLosesNothingAndLocksNobodyOut(t *testing.T) {
 				for _, n := range l.Nodes {
 					n.Machine.Skew = skew
 				}
+				core.Status(time.Second, func([]*wire.BrokerStatus) {}) // so that its connections are judged again
 				l.RunFor(3 * time.Second)
 			}
 			l.appendMany(10, 1000)
@@ -71,7 +72,7 @@ func TestABrokerKnowsHowFarItsClockIsFromTheOthers(t *testing.T) {
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 30})
 	l.Nodes[2].Machine.Skew = -time.Hour
 	l.RunFor(time.Second)
-	for id, want := range map[wire.MemberID]time.Duration{1: 0, 2: -time.Hour} {
+	for id, want := range map[int]time.Duration{1: 0, 2: -time.Hour} {
 		if got := time.Duration(l.status(id).AheadOfPeers); got.Round(time.Second) != want {
 			t.Errorf("broker %d says that it is %v ahead", id, got)
 		}

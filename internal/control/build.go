@@ -120,7 +120,7 @@ func (s *State) draft(now clock, reports []*Report) *draft {
 func (d *draft) addRequests(requests []*identity.Request, limit int) {
 	for _, r := range requests {
 		size := requestSize(r) + framing
-		if limit > 0 && size <= d.room && !d.full(r.Peer.Member) && authentic(d.state.cluster, r) && d.take(r) == nil {
+		if limit > 0 && size <= d.room && !d.full(r.Peer) && authentic(d.state.cluster, r) && d.take(r) == nil {
 			d.requests, d.room, limit = append(d.requests, r), d.room-size, limit-1
 		}
 	}

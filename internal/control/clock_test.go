@@ -195,6 +195,12 @@ func TestTimeThatJumpedUnderTheFirstRulesComesRightAfterTheSwitch(t *testing.T) 
 	if stuck := run(c, 2*time.Second); stuck.Time != jumped.Time || stuck.Elapsed != jumped.Elapsed {
 		t.Fatal("the first rules have changed")
 	}
+	full := c.State.Snapshot() // as after some minutes of load, since no id expires
+	full.Used = append(full.Used, &wire.UsedRequests{Second: jumped.Time/int64(time.Second) + 1, Ids: make([]byte, 16<<17)})
+	var err error
+	if c.State, err = control.Restore(c.Keys.Cluster, full); err != nil {
+		t.Fatal(err)
+	}
 	executed := c.Ping(admin(c, 0))
 	switched := c.Decide(nil, append(c.Change(func(c *wire.Cluster) { c.Rules = 2 }), executed)...)
 	if switched.Cluster.Rules() != 2 {

@@ -6,3 +6,12 @@ import "github.com/tallyway/tallylog/internal/identity"
 // time from calendars, let any report count for ever, order requests under any certificate
 // only to refuse them, and let one proposal replace any number of members' keys.
 func (s *State) firstRules() bool { return s.cluster.Rules() == identity.FirstRules }
+
+// adminsRoom is how many more used ids an author may have than others of its member. Once
+// block time has jumped ahead no id expires, and admins must still be able to vote for new rules.
+func (s *State) adminsRoom(author identity.Peer) int {
+	if s.firstRules() && author.Roles.Has(identity.Admin) {
+		return 4096
+	}
+	return 0
+}

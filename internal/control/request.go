@@ -168,9 +168,9 @@ func (s *State) admit(now clock) *admission {
 	return &admission{s, now, map[identity.RequestID]bool{}, make([]share, s.cluster.Size())}
 }
 
-// full reports whether the block can take no more of a member's requests.
-func (a *admission) full(member wire.MemberID) bool {
-	return a.shares[member].full(a.state.used.counts[member])
+// full reports whether the block can take no more of an author's requests.
+func (a *admission) full(author identity.Peer) bool {
+	return a.shares[author.Member].full(a.state.used.counts[author.Member] - a.state.adminsRoom(author))
 }
 
 // take adds a request to the block, or says why not.
@@ -181,7 +181,7 @@ func (a *admission) take(r *identity.Request) error {
 	if a.taken[r.ID] {
 		return ErrUsed
 	}
-	if a.full(r.Peer.Member) {
+	if a.full(r.Peer) {
 		return ErrBusy
 	}
 	a.taken[r.ID] = true
