@@ -32,7 +32,9 @@ by asking those banks. So the default is the safe one, and going without a broke
 
 ## Evidence
 
-One simulator seed in eight upgrades during its storm. In the first 200 of those, every cluster switched, and in 100 a broker that was
+Some simulator seeds upgrade during their storm. In the first 200 of those, every cluster switched, and in 100 a broker that was
 left out stopped as too old. With the wait cut to the first 2f+1 brokers, 9 of 80 stopped a sound broker.
 
 One seed failed at first, through a fault of the simulated operator: a hostile admin had used up the proposing member's three open proposals.
+Others then failed on faults that only the second rules mend: two descriptions of one version, and small disks filled by small events. One such
+cluster still took no appends a minute after its upgrade. Those checks and plans now apply only under the second rules.
