@@ -83,7 +83,11 @@ func (s *Server) accept(conn transport.Conn) transport.Handler {
 	charge := func(queries, bytes int) { meter.Charge(chargeFor(queries, bytes)) }
 	return meter.Valve.Handle(conn, charge, transport.Handler{Receive: func(f transport.Frame) (func(), error) {
 		call, size := &wire.QueryCall{}, len(f.Head)
-		return func() { s.enqueue(job{conn, call}, chargeFor(1, size)) }, wire.DecodeAtMost(maxFields, f.Head, call)
+		err := wire.DecodeAtMost(maxFields, f.Head, call)
+		if err == nil && call.Query != nil && wire.Dropped(f.Head, call) {
+			call.Query.Question = nil // so that it is refused as unknown
+		}
+		return func() { s.enqueue(job{conn, call}, chargeFor(1, size)) }, err
 	}})
 }
 

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/agree"
@@ -108,6 +109,9 @@ func (o *Order) settle() {
 // drain carries out the core's output. It must follow each call that can decide.
 func (o *Order) drain() {
 	out := o.core.Take()
+	if o.outdated() != nil {
+		return
+	}
 	for _, record := range out.Records {
 		o.log.add(record, o.height())
 	}
@@ -183,11 +187,22 @@ func (o *Order) lead() bool {
 
 // apply hands on a decided block before it is durable here: a quorum has its lock on disk.
 func (o *Order) apply(block *control.Block) {
+	if o.outdated() != nil {
+		return
+	}
 	decided := o.state.Apply(block)
+	if err := o.outdated(); err != nil {
+		o.cfg.Fatal(fmt.Errorf("block %d: %w", block.Height, err))
+		return
+	}
 	o.cfg.Trust.Set(decided.Cluster)
 	o.cfg.Decided(decided)
 	o.noteRejoins(decided)
 }
+
+// outdated says if this build lacks the rules in force. The broker then neither votes nor
+// hands on a block, not even the one that brought those rules, which ends under them.
+func (o *Order) outdated() error { return o.cfg.Trust.NewestRules.Cover(o.state.Cluster().Rules()) }
 
 // enterHeight follows each change of the control state.
 func (o *Order) enterHeight() {
