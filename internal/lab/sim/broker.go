@@ -80,6 +80,7 @@ func (b *brokerNode) backUp() {
 
 func (b *brokerNode) start(p *simhost.Process, trust *identity.Trust) {
 	r := b.run
+	r.upgrade.build(b, trust)
 	config := broker.Config{
 		Loop: p.Loop, Network: r.witness.watch(b, p.Network), Disk: p.Disk, Log: p.Log,
 		Genesis: r.keys.Cluster, Trust: trust, Credential: b.credential, Notary: b.notary,
@@ -110,6 +111,7 @@ func (b *brokerNode) stopped(p *simhost.Process, err error) {
 	b.keepDown(superviseEvery)
 	switch {
 	case b.syncMayFail && errors.Is(err, syscall.EIO):
+	case b.run.upgrade.leftBehind(b, err):
 	case b.character != lying:
 		b.run.violate(StaysUp, "%s stopped: %v", b.Address, err)
 	}

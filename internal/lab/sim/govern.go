@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -37,33 +36,33 @@ func reconfigure(r *run, _ time.Duration) string {
 	return fmt.Sprint("brokers ", changed)
 }
 
-func (r *run) propose(next *wire.Cluster) {
+func (r *run) addAdmins() {
 	if r.admins == nil {
 		for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
 			r.admins = append(r.admins, r.steadyClient(fmt.Sprint("admin-", member), r.keys.Credential(member, identity.Admin)))
 		}
 		r.exportByRead()
 	}
-	r.admins[0].Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, r.approve)
+}
+
+func (r *run) propose(next *wire.Cluster) {
+	r.addAdmins()
+	r.admins[0].Submit(&wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}, requestDeadline, approvedBy(r.admins[1:]))
 }
 
 // nextConfig returns a proposal that changes nothing yet.
-func (r *run) nextConfig() *wire.Cluster {
-	next := proto.CloneOf(r.exported.Cluster().Config)
-	next.Version++
-	for _, m := range next.Members {
-		m.Revoked = nil
-	}
-	return next
-}
+func (r *run) nextConfig() *wire.Cluster { return control.Unchanged(r.exported.Cluster()) }
 
-func (r *run) approve(proposed *wire.Result, err error) {
-	if err != nil {
-		return
-	}
-	approval := &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: proposed.GetProposal().GetId()}}}
-	for _, admin := range r.admins[1:] {
-		admin.Loop.Post(func() { admin.Submit(approval, requestDeadline, func(*wire.Result, error) {}) })
+// approvedBy returns a function that takes the result of a proposal.
+func approvedBy(admins []*client.Client) func(*wire.Result, error) {
+	return func(proposed *wire.Result, err error) {
+		if err != nil {
+			return
+		}
+		approval := &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: proposed.GetProposal().GetId()}}}
+		for _, admin := range admins {
+			admin.Loop.Post(func() { admin.Submit(approval, requestDeadline, func(*wire.Result, error) {}) })
+		}
 	}
 }
 

@@ -56,13 +56,13 @@ func (o *observer) look() {
 	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}}
 	o.client.Submit(&wire.Request{Op: &wire.Request_Group{Group: describe}}, requestDeadline, func(result *wire.Result, err error) {
 		lanes := result.GetGroup().GetInfo().GetLanes()
-		if err == nil {
+		if result.GetHeight() > r.upgrade.switched { // the first rules could give a version two contents
 			o.descriptions.judge(r, result.GetGroup().GetInfo())
 		}
 		for number, l := range lanes {
 			r.history.Committed(check.Commit{Group: identitytest.Group, Lane: uint32(number), Epoch: l.Epoch, Offset: l.Committed})
 		}
-		if o.waitingFor = errors.Join(err, rowsLeft, uncommitted(lanes)); o.waitingFor == nil {
+		if o.waitingFor = errors.Join(err, rowsLeft, r.upgrade.left(), uncommitted(lanes)); o.waitingFor == nil {
 			o.waitingFor = o.brokersBehind(result.Height)
 		}
 		if o.waitingFor != nil {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -35,7 +36,8 @@ func (c character) honest() bool { return c == sound || c == forgetful || c == d
 // plan is what a seed picks before the run begins. Each seed has only some kinds
 // of fault, since one that is always present would mask the others.
 type plan struct {
-	characters []character // by member
+	rules      identity.Rules // that the cluster is founded with
+	characters []character    // by member
 	lies       []string
 	honestFor  time.Duration // before the lies begin
 	faults     []fault
@@ -62,6 +64,7 @@ type plan struct {
 func drawPlan(r *rand.Rand) plan {
 	latency := between(r, 200*time.Microsecond, 20*time.Millisecond)
 	p := plan{
+		rules:      identity.NewestRules,
 		characters: drawCharacters(r, pick(r, []int{4, 4, 4, 7})),
 		lies:       drawLies(r),
 		honestFor:  between(r, 10*time.Millisecond, 3*time.Second),
@@ -131,7 +134,7 @@ func (p *plan) gang() (members []wire.MemberID) {
 
 func (p *plan) keys() *identitytest.Keys {
 	return identitytest.New(len(p.characters), 0, func(c *wire.Cluster) {
-		c.Topics[0].Lanes = p.lanes
+		c.Rules, c.Topics[0].Lanes = uint32(p.rules), p.lanes
 		c.Settings.CheckpointBytes, c.Settings.RetentionBytes = p.checkpointBytes, p.retention
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
@@ -147,7 +150,7 @@ func (p *plan) String() string {
 	if p.flood != nil {
 		names = append(names, p.flood.name)
 	}
-	return fmt.Sprintf("brokers %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
-		p.characters, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),
+	return fmt.Sprintf("rules %d, brokers %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
+		p.rules, p.characters, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),
 		p.lanes, p.copies, p.checkpointBytes, p.retention)
 }

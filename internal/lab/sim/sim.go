@@ -94,6 +94,7 @@ type run struct {
 	topics    *topics
 	observer  *observer
 	registers *registers
+	upgrade   *upgrade
 	delivered deliveries
 	lies      liar.Tally
 
@@ -117,6 +118,7 @@ func Run(seed uint64, log io.Writer) (result Result) {
 		}
 	}()
 	r.plan = drawPlan(r.rand)
+	r.planUpgrade()
 	result.Plan = r.plan.String()
 	r.log.Info(result.Plan)
 	r.build()
@@ -137,6 +139,7 @@ func (r *run) build() {
 	r.delivered = make(deliveries, r.plan.lanes)
 	r.addBrokers()
 	r.export(nil)
+	r.upgrade.begin()
 	for i := range r.plan.relays {
 		r.addRelay(i)
 	}

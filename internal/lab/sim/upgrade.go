@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// One ordinary seed in upgradeEvery starts under the first rules, and upgrades during its storm.
+const upgradeEvery = 8
+
+// firstRulesFaults are those that the first rules can take.
+var firstRulesFaults = []string{
+	"kill", "power-loss", "freeze", "reset", "slow-link", "clock-step", "partition", "one-way-cuts", "lost-votes", "blackout", "kill-leader",
+	"power-loss-mid-write", "power-loss-after-vote", "resign", "failed-sync", "slow-disk", "full-disk", "wipe", "rot", "old-disk",
+	"wild-clock", "client-clock", "leave", "zombie",
+}
+
+// upgrade is the members' way from the first rules to the newest.
+type upgrade struct {
+	run      *run
+	without  []uint32
+	old      map[*brokerNode]bool // whose build has only the first rules
+	executed uint64               // the highest block that such a build has
+	switched uint64               // the block that brought the new rules; the highest, until it is known
+	done     bool
+}
+
+// planUpgrade draws nothing, so the other seeds are as they would be without it.
+func (r *run) planUpgrade() {
+	p := &r.plan
+	ordinary := p.flood == nil && p.topics == nil && !p.jumps // the others test what the first rules lack
+	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0 || !ordinary}
+	if !r.upgrade.done {
+		p.rules, r.upgrade.switched = identity.FirstRules, math.MaxUint64
+		p.faults = slices.DeleteFunc(p.faults, func(f fault) bool { return !slices.Contains(firstRulesFaults, f.name) })
+	}
+}
+
+// begin has each member install the new build at a moment of its own, and the members
+// vote at another. They go without the brokers that may never say that they have it.
+func (u *upgrade) begin() {
+	r := u.run
+	if u.done {
+		return
+	}
+	for id, c := range r.plan.characters {
+		if c != sound && (c != forgetful || r.rand.IntN(2) == 0) {
+			u.without = append(u.without, uint32(id))
+		}
+	}
+	for _, b := range r.brokers {
+		u.old[b] = true
+		if !slices.Contains(u.without, uint32(b.id)) || r.rand.IntN(2) == 0 {
+			r.After(time.Duration(r.rand.Int64N(int64(r.plan.storm*3/4))), func() { u.install(b) })
+		}
+	}
+	r.addAdmins()
+	r.After(time.Duration(r.rand.Int64N(int64(r.plan.storm/2))), u.vote)
+}
+
+func (u *upgrade) vote() {
+	r := u.run
+	if current := r.exported.Cluster(); current.Rules() < identity.NewestRules {
+		// Any member proposes, since a vandal may have used up the open proposals of its own.
+		op := &wire.Propose{Next: control.Upgraded(current, identity.NewestRules), Without: u.without}
+		pick(r.rand, r.admins).Submit(&wire.Request{Op: &wire.Request_Propose{Propose: op}}, requestDeadline, approvedBy(r.admins))
+		r.After(time.Second, u.vote)
+		return
+	}
+	history := &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{HistoryFrom: 1}}}
+	r.admins[0].Submit(history, requestDeadline, func(result *wire.Result, err error) {
+		if err != nil {
+			r.After(time.Second, u.vote)
+			return
+		}
+		r.result.Fired["upgrade"]++
+		u.switched = result.GetCluster().GetHistory()[0].Height
+		u.judge()
+	})
+}
+
+// judge waits until every old build has stopped or been replaced.
+func (u *upgrade) judge() {
+	if u.executed >= u.switched {
+		u.run.violate(OneHistory, "a build without the new rules executed block %d, and they came with block %d", u.executed, u.switched)
+	}
+	if u.done = !slices.ContainsFunc(u.run.brokers, func(b *brokerNode) bool { return u.old[b] && b.character.honest() && !b.gone }); !u.done {
+		u.run.After(superviseEvery, u.judge)
+	}
+}
+
+func (u *upgrade) install(b *brokerNode) {
+	if u.old[b] {
+		u.noteExecuted(b)
+		u.old[b] = false
+		b.kill()
+	}
+}
+
+func (u *upgrade) noteExecuted(b *brokerNode) {
+	if b.broker != nil {
+		u.executed = max(u.executed, b.broker.Status().Executed)
+	}
+}
+
+// build gives a broker that is about to start the rules that its member has installed.
+func (u *upgrade) build(b *brokerNode, trust *identity.Trust) {
+	if u.old[b] {
+		trust.NewestRules = identity.FirstRules
+	}
+}
+
+// leftBehind reports whether a broker stopped because the members upgraded without it.
+// Its operator then installs the new build, after a few more starts of the old one.
+func (u *upgrade) leftBehind(b *brokerNode, err error) bool {
+	if !errors.Is(err, identity.ErrOutdated) || !slices.Contains(u.without, uint32(b.id)) {
+		return false
+	}
+	u.noteExecuted(b)
+	u.run.result.Fired["too-old"]++
+	u.run.After(between(u.run.rand, 10*time.Millisecond, time.Second), func() { u.install(b) })
+	return true
+}
+
+func (u *upgrade) left() error {
+	if !u.done {
+		return errors.New("the cluster, or a broker that it went without, has yet to upgrade")
+	}
+	return nil
+}
