@@ -24,13 +24,14 @@ const (
 // ProblemKind is a stable name for scripts.
 type ProblemKind string
 
-// The first four are the cluster's, and the rest one broker's.
+// Those before ProblemLied are the cluster's, and the rest one broker's.
 const (
 	ProblemQuorum      ProblemKind = "quorum"
 	ProblemRecovery    ProblemKind = "recovery"
 	ProblemLeader      ProblemKind = "leader"
 	ProblemRetention   ProblemKind = "retention"
 	ProblemRules       ProblemKind = "rules"
+	ProblemLate        ProblemKind = "late"
 	ProblemLied        ProblemKind = "lied"
 	ProblemDown        ProblemKind = "down"
 	ProblemUnready     ProblemKind = "unready"
@@ -82,7 +83,7 @@ func (s Status) SafeToStop(broker, spare int) error {
 
 // judge fills in all that no single broker says. Lied must be set already.
 func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, now time.Time) {
-	s.Spare, s.HeldBy = -s.Quorum, heldBy(cluster, answers)
+	s.Spare, s.HeldBy, s.Late = -s.Quorum, heldBy(cluster, answers), lateGroups(cluster, answers)
 	middle := s.ClockAhead()
 	for id, a := range answers {
 		b := &s.Brokers[id]
@@ -117,6 +118,12 @@ func (s *Status) clusterProblems(cluster *identity.Cluster) []Problem {
 	}
 	if advice := s.recoveryAdvice(); advice != "" {
 		add(ProblemRecovery, "%s", advice)
+	}
+	for _, g := range s.Late {
+		// With no workers, as between two runs of a job, a group is late by design.
+		if g.Owned > 0 {
+			add(ProblemLate, "the workers of group %s are behind in %d of its lanes: see tallylog group describe %[1]s", g.Group, g.Owned)
+		}
 	}
 	for _, group := range s.HeldBy {
 		topic := cluster.Topic(wire.TopicID(cluster.Group(group).GetTopic()))

@@ -42,6 +42,8 @@ type Status struct {
 	// HeldBy lists the groups whose uncommitted events keep retention from freeing the
 	// disks, by the word of f+1 brokers.
 	HeldBy []string `json:"held_by"`
+	// Late lists the groups with lanes past their stall age, by the word of f+1 brokers.
+	Late []LateGroup `json:"late"`
 	// Problems is empty for a healthy cluster.
 	Problems []Problem      `json:"problems"`
 	Brokers  []BrokerStatus `json:"brokers"`

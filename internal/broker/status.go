@@ -34,6 +34,9 @@ func (b *Broker) Status() *wire.BrokerStatus {
 			if g.Holding {
 				status.HeldBy = append(status.HeldBy, g.Name)
 			}
+			if g.Late > 0 {
+				status.Late = append(status.Late, &wire.LateGroup{Name: g.Name, Lanes: uint32(g.Late), Owned: uint32(g.Stuck)})
+			}
 		}
 	}
 	if status.Problem = b.unready(status, health, voting); status.Problem == "" {

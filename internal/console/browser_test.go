@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -134,6 +135,32 @@ func TestManyMovesInABrowser(t *testing.T) {
 	b.shows("#moves", "The newest 1,024")
 	b.shows("#moves tbody tr:first-child td:nth-child(5)", "leave")
 	b.shows("#moves tbody tr:first-child td:nth-child(3)", "bank-1 #1")
+}
+
+func TestTheVerdictCoversEveryGroupInABrowser(t *testing.T) {
+	topic := func(name, reader string) tallylog.TopicConfig {
+		return tallylog.TopicConfig{Name: name, Lanes: 2, Writers: []string{"*"}, Readers: []string{reader}}
+	}
+	cluster := tallytest.New(t, tallytest.Config{
+		Topics: []tallylog.TopicConfig{topic("open", "*"), topic("closed", "bank-1")},
+		Groups: []tallylog.GroupConfig{
+			{Name: "calm", Topic: "open", Members: []string{"*"}},
+			{Name: "hidden", Topic: "closed", Members: []string{"bank-1"}, StallAge: tallylog.Duration{Duration: time.Second}},
+		},
+	})
+	server := httptest.NewServer(watch(t, cluster).Handler())
+	defer server.Close()
+	b := newTab(t)
+	b.do(chromedp.Navigate(server.URL + "?group=hidden"))
+	b.shows("#verdict", "The group cannot be read")
+	b.do(chromedp.Navigate(server.URL + "?group=calm"))
+	b.shows("#verdict", "Healthy")
+
+	producer, err := cluster.Client(0).OpenProducer(t.Context(), "")
+	check(t, err)
+	_, err = producer.Send(t.Context(), nil, tallylog.Event{Topic: "closed"}, tallylog.Event{Topic: "closed"})
+	check(t, err)
+	b.shows("#verdict", "2 lanes late in hidden")
 }
 
 func TestAnotherSiteGetsNothingInABrowser(t *testing.T) {

@@ -358,6 +358,7 @@ type BrokerStatus struct {
 	Version            string                 `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`                                  // of its build
 	NewestRules        uint32                 `protobuf:"varint,71,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`      // that its build has
 	Rules              uint32                 `protobuf:"varint,72,opt,name=rules,proto3" json:"rules,omitempty"`                                     // that it knows to be in force
+	Late               []*LateGroup           `protobuf:"bytes,80,rep,name=late,proto3" json:"late,omitempty"`
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -612,6 +613,13 @@ func (x *BrokerStatus) GetRules() uint32 {
 	return 0
 }
 
+func (x *BrokerStatus) GetLate() []*LateGroup {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -622,6 +630,67 @@ func (x *BrokerStatus) GetRoundTrip() int64 {
 func (x *BrokerStatus) GetClockAhead() int64 {
 	if x != nil {
 		return x.ClockAhead
+	}
+	return 0
+}
+
+// LateGroup has lanes whose oldest uncommitted event is past its stall age.
+type LateGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Lanes         uint32                 `protobuf:"varint,2,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Owned         uint32                 `protobuf:"varint,3,opt,name=owned,proto3" json:"owned,omitempty"` // of those
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateGroup) Reset() {
+	*x = LateGroup{}
+	mi := &file_front_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateGroup) ProtoMessage() {}
+
+func (x *LateGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_front_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateGroup.ProtoReflect.Descriptor instead.
+func (*LateGroup) Descriptor() ([]byte, []int) {
+	return file_front_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LateGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LateGroup) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return 0
+}
+
+func (x *LateGroup) GetOwned() uint32 {
+	if x != nil {
+		return x.Owned
 	}
 	return 0
 }
@@ -637,7 +706,7 @@ type BrokerLink struct {
 
 func (x *BrokerLink) Reset() {
 	*x = BrokerLink{}
-	mi := &file_front_proto_msgTypes[4]
+	mi := &file_front_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +718,7 @@ func (x *BrokerLink) String() string {
 func (*BrokerLink) ProtoMessage() {}
 
 func (x *BrokerLink) ProtoReflect() protoreflect.Message {
-	mi := &file_front_proto_msgTypes[4]
+	mi := &file_front_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +731,7 @@ func (x *BrokerLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerLink.ProtoReflect.Descriptor instead.
 func (*BrokerLink) Descriptor() ([]byte, []int) {
-	return file_front_proto_rawDescGZIP(), []int{4}
+	return file_front_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BrokerLink) GetBroker() uint32 {
@@ -707,7 +776,7 @@ const file_front_proto_rawDesc = "" +
 	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\x12\x14\n" +
 	"\x05rules\x18\x0f \x01(\rR\x05rules\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xb7\b\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xe0\b\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -745,7 +814,8 @@ const file_front_proto_rawDesc = "" +
 	"\x0eahead_of_peers\x18< \x01(\x03R\faheadOfPeers\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12!\n" +
 	"\fnewest_rules\x18G \x01(\rR\vnewestRules\x12\x14\n" +
-	"\x05rules\x18H \x01(\rR\x05rules\x12\x1d\n" +
+	"\x05rules\x18H \x01(\rR\x05rules\x12'\n" +
+	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +
@@ -755,7 +825,11 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"[\n" +
+	"\x06VOTING\x10\x02\"K\n" +
+	"\tLateGroup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05lanes\x18\x02 \x01(\rR\x05lanes\x12\x14\n" +
+	"\x05owned\x18\x03 \x01(\rR\x05owned\"[\n" +
 	"\n" +
 	"BrokerLink\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
@@ -776,32 +850,34 @@ func file_front_proto_rawDescGZIP() []byte {
 }
 
 var file_front_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_front_proto_goTypes = []any{
 	(BrokerStatus_State)(0), // 0: tallylog.BrokerStatus.State
 	(*FrontCall)(nil),       // 1: tallylog.FrontCall
 	(*FrontReply)(nil),      // 2: tallylog.FrontReply
 	(*ResultHeading)(nil),   // 3: tallylog.ResultHeading
 	(*BrokerStatus)(nil),    // 4: tallylog.BrokerStatus
-	(*BrokerLink)(nil),      // 5: tallylog.BrokerLink
-	(*SignedRequest)(nil),   // 6: tallylog.SignedRequest
-	(*Evidence)(nil),        // 7: tallylog.Evidence
-	(*Proven)(nil),          // 8: tallylog.Proven
-	(*MembersChange)(nil),   // 9: tallylog.MembersChange
+	(*LateGroup)(nil),       // 5: tallylog.LateGroup
+	(*BrokerLink)(nil),      // 6: tallylog.BrokerLink
+	(*SignedRequest)(nil),   // 7: tallylog.SignedRequest
+	(*Evidence)(nil),        // 8: tallylog.Evidence
+	(*Proven)(nil),          // 9: tallylog.Proven
+	(*MembersChange)(nil),   // 10: tallylog.MembersChange
 }
 var file_front_proto_depIdxs = []int32{
-	6, // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
-	7, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
-	8, // 2: tallylog.FrontReply.result:type_name -> tallylog.Proven
-	4, // 3: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
-	9, // 4: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
-	0, // 5: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	5, // 6: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
+	8,  // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
+	9,  // 2: tallylog.FrontReply.result:type_name -> tallylog.Proven
+	4,  // 3: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
+	10, // 4: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
+	0,  // 5: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
+	6,  // 6: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
+	5,  // 7: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -824,7 +900,7 @@ func file_front_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_front_proto_rawDesc), len(file_front_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,8 @@ export function showVerdict(level, text) {
   document.title = `${text} · Tallylog`;
 }
 
-function verdictOf({ status: { value: status }, cluster, group }) {
+function verdictOf({ status: { value: status, problem: unheard }, cluster, group }) {
+  if (unheard) return ["bad", "The brokers' state is not known"];
   if (!status) return ["", "Asking the brokers…"];
   const voting = status.brokers.filter((b) => b.state === "voting").length;
   if (voting < status.quorum) return ["bad", `No quorum: ${voting} voting, ${status.quorum} needed`];
@@ -18,8 +19,14 @@ function verdictOf({ status: { value: status }, cluster, group }) {
   if (status.spare_faults < 0) return ["bad", "Too few brokers are sound"];
   if (status.spare_faults === 0) return ["bad", "Cannot take another fault"];
   const spare = `take ${plural(status.spare_faults, "more fault")}`;
-  const late = group?.assignment.value?.lanes.filter(isLate).length;
-  if (late) return ["warn", `${plural(late, "lane")} late; the cluster can ${spare}`];
+  const late = new Map(status.late.map((g) => [g.group, g.lanes]));
+  const shown = group?.assignment.value?.lanes.filter(isLate).length;
+  if (shown) late.set(group.name, shown);
+  if (late.size) {
+    const lanes = [...late.values()].reduce((sum, n) => sum + n);
+    return ["warn", `${plural(lanes, "lane")} late in ${late.size > 1 ? plural(late.size, "group") : [...late.keys()][0]}; the cluster can ${spare}`];
+  }
+  if (group?.assignment.problem) return ["warn", `The group cannot be read; the cluster can ${spare}`];
   return status.problems.length ? ["warn", `Can ${spare}`] : ["good", `Healthy: can ${spare}`];
 }
 
