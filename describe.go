@@ -98,7 +98,8 @@ func (c *Client) DescribeTopic(ctx context.Context, name string) ([]LaneRange, e
 }
 
 // OffsetsAt returns, for each lane, the first kept offset that was appended at or after
-// a time, or else the lane's end.
+// a time, or else the lane's end. If retention has passed that time, it returns them with
+// an error that matches ErrTrimmed.
 func (c *Client) OffsetsAt(ctx context.Context, name string, at time.Time) ([]uint64, error) {
 	o, err := c.currentOutline(ctx, name)
 	if err != nil {

@@ -15,6 +15,9 @@ const maxSteps = 32
 // them it never falls. It is immutable.
 type Steps []*wire.TimeStep
 
+// Steps returns those up to the last applied block.
+func (s *State) Steps() Steps { return s.steps }
+
 func (steps Steps) with(step *wire.TimeStep) Steps {
 	steps = append(slices.Clone(steps), step)
 	if len(steps) <= maxSteps {

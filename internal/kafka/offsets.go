@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -85,7 +86,8 @@ func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswe
 		return err
 	}
 	offsets, err := client.OffsetsAt(ctx, at.topic.name, time.UnixMilli(at.millis))
-	if err != nil {
+	// Kafka's question is for the first record that is still kept.
+	if err != nil && (offsets == nil || !errors.Is(err, tallylog.ErrTrimmed)) {
 		return err
 	}
 	span := tallylog.Span{Topic: at.topic.name, From: map[int]uint64{}, To: map[int]uint64{}}

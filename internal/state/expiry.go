@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
@@ -137,6 +138,17 @@ func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicI
 		KeptBytes: t.kept(), LimitBytes: r.sizeLimits(env.Cluster)[id-1], Age: env.Cluster.RetentionAge(id),
 		RemovedBy: t.removedBy, HeldLane: heldLane(groups, id, r.expiredEnds(env)[id-1]),
 	}
+}
+
+// removedSince reports whether a topic's floor is at or after a moment.
+func (r *retention) removedSince(env group.Env, steps control.Steps, id wire.TopicID, moment int64) bool {
+	var floor *wire.RetentionMark
+	if env.Cluster.Rules() == identity.FirstRules {
+		floor = r.floorByFirstRules()
+	} else if int(id) <= len(r.topics) {
+		floor = r.topics[id-1].floor
+	}
+	return moment > 0 && floor.GetHeight() > 0 && steps.Since(moment)(floor.GetHeight(), floor.GetBlockTime())
 }
 
 func committedPast(groups *group.Groups, topic wire.TopicID, ends []uint64) bool {

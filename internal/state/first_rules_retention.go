@@ -56,22 +56,28 @@ func (r *retention) markByFirstRules(env group.Env, lanes *LaneView) {
 // leaveFirstRules starts every mark's age again, since a wrong clock may have dated them.
 func (r *retention) leaveFirstRules(env group.Env) {
 	for _, mark := range r.chapters.above {
-		r.firstRulesMarks = append(r.firstRulesMarks, &wire.RetentionMark{Height: mark.Height, Time: env.Elapsed, Bytes: mark.Bytes, Topics: mark.Topics})
+		r.firstRulesMarks = append(r.firstRulesMarks, &wire.RetentionMark{Height: mark.Height, Time: env.Elapsed, BlockTime: mark.Time, Bytes: mark.Bytes, Topics: mark.Topics})
 	}
 	r.disk, r.latest = r.bytes, &wire.RetentionMark{Height: env.Height, Time: env.Elapsed, Bytes: r.bytes, Disk: r.bytes}
 	r.addTopics(env.Cluster)
 	r.chapters.above = nil
-	r.passFirstRulesMark(r.chapters.floor)
+	r.passFirstRulesMark(r.floorByFirstRules())
 	for i := range r.topics {
 		r.topics[i].open.After, r.topics[i].open.Since = env.Height, env.Time
 	}
+}
+
+// floorByFirstRules is that of every topic.
+func (r *retention) floorByFirstRules() *wire.RetentionMark {
+	floor := r.chapters.floor
+	return &wire.RetentionMark{Height: floor.GetHeight(), BlockTime: floor.GetTime(), Bytes: floor.GetBytes()}
 }
 
 func (r *retention) passFirstRulesMark(mark *wire.RetentionMark) {
 	r.chapters.floor = &wire.RetentionMark{Height: mark.GetHeight(), Disk: mark.GetBytes()}
 	for i := range r.topics {
 		if t := &r.topics[i]; t.floor.GetHeight() < mark.GetHeight() {
-			t.floor = &wire.RetentionMark{Height: mark.GetHeight()}
+			t.floor = &wire.RetentionMark{Height: mark.GetHeight(), BlockTime: mark.GetBlockTime()}
 		}
 	}
 }

@@ -52,14 +52,14 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 		list, refusal := m.producers.list(env, r.Peer.Member, op.ListProducers)
 		return &wire.Result{Value: &wire.Result_Producers{Producers: list}, Refusal: refusal}
 	case *wire.Request_DescribeTopic:
-		info, refusal := m.describeTopic(env, r.Peer.Member, wire.TopicID(op.DescribeTopic.GetTopic()))
+		info, refusal := m.describeTopic(env, r.Peer.Member, op.DescribeTopic)
 		return &wire.Result{Value: &wire.Result_Topic{Topic: info}, Refusal: refusal}
 	}
 	return &wire.Result{Refusal: wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")}
 }
 
-func (m *Machine) describeTopic(env group.Env, member wire.MemberID, id wire.TopicID) (*wire.TopicInfo, *wire.Refusal) {
-	c := env.Cluster
+func (m *Machine) describeTopic(env group.Env, member wire.MemberID, op *wire.DescribeTopic) (*wire.TopicInfo, *wire.Refusal) {
+	c, id := env.Cluster, wire.TopicID(op.GetTopic())
 	if c.Topic(id) == nil {
 		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
 	}
@@ -67,5 +67,8 @@ func (m *Machine) describeTopic(env group.Env, member wire.MemberID, id wire.Top
 		return nil, wire.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
 	}
 	topic := &m.lanes.topics[id-1]
-	return &wire.TopicInfo{Starts: topic.starts, Ends: topic.ends(), Retention: m.retention.describe(env, m.groups, id)}, nil
+	return &wire.TopicInfo{
+		Starts: topic.starts, Ends: topic.ends(), Retention: m.retention.describe(env, m.groups, id),
+		RemovedSince: m.retention.removedSince(env, m.control.Steps(), id, op.GetSince()),
+	}, nil
 }

@@ -117,7 +117,7 @@ func (r *retention) mark(env group.Env, lanes *LaneView) {
 	for i := range r.topics {
 		t := &r.topics[i]
 		if t.disk > t.newest().GetDisk() {
-			t.add(&wire.RetentionMark{Height: env.Height, Time: env.Elapsed, Disk: t.disk, Ends: lanes.topics[i].ends()}, nil)
+			t.add(&wire.RetentionMark{Height: env.Height, Time: env.Elapsed, BlockTime: env.Time, Disk: t.disk, Ends: lanes.topics[i].ends()}, nil)
 		}
 		if largest == nil || t.kept() > largest.kept() {
 			largest = t

@@ -1158,6 +1158,7 @@ func (x *DescribeCluster) GetHistoryFrom() uint64 {
 type DescribeTopic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // asks for removed_since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1196,13 @@ func (*DescribeTopic) Descriptor() ([]byte, []int) {
 func (x *DescribeTopic) GetTopic() uint32 {
 	if x != nil {
 		return x.Topic
+	}
+	return 0
+}
+
+func (x *DescribeTopic) GetSince() int64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -1987,6 +1995,7 @@ type TopicInfo struct {
 	Starts        []uint64               `protobuf:"varint,1,rep,packed,name=starts,proto3" json:"starts,omitempty"` // oldest kept offset of each lane
 	Ends          []uint64               `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
 	Retention     *TopicRetention        `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	RemovedSince  bool                   `protobuf:"varint,4,opt,name=removed_since,json=removedSince,proto3" json:"removed_since,omitempty"` // retention has removed history from the time asked about, or later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2040,6 +2049,13 @@ func (x *TopicInfo) GetRetention() *TopicRetention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *TopicInfo) GetRemovedSince() bool {
+	if x != nil {
+		return x.RemovedSince
+	}
+	return false
 }
 
 // BatchResult is the leaf that answers one batch.
@@ -2190,9 +2206,10 @@ const file_request_proto_rawDesc = "" +
 	"\tproposals\x18\x01 \x01(\bR\tproposals\x12'\n" +
 	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\x12!\n" +
 	"\fhistory_from\x18\n" +
-	" \x01(\x04R\vhistoryFrom\"%\n" +
+	" \x01(\x04R\vhistoryFrom\";\n" +
 	"\rDescribeTopic\x12\x14\n" +
-	"\x05topic\x18\x01 \x01(\rR\x05topic\"\xeb\x03\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"\xeb\x03\n" +
 	"\x06Result\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x16\n" +
@@ -2261,11 +2278,12 @@ const file_request_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x16\n" +
 	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x18\n" +
 	"\abatches\x18\x06 \x01(\x04R\abatches\x12\x12\n" +
-	"\x04idle\x18\a \x01(\x03R\x04idle\"o\n" +
+	"\x04idle\x18\a \x01(\x03R\x04idle\"\x94\x01\n" +
 	"\tTopicInfo\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x04R\x04ends\x126\n" +
-	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\"\xfd\x01\n" +
+	"\tretention\x18\x03 \x01(\v2\x18.tallylog.TopicRetentionR\tretention\x12#\n" +
+	"\rremoved_since\x18\x04 \x01(\bR\fremovedSince\"\xfd\x01\n" +
 	"\vBatchResult\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.tallylog.BatchResult.StatusR\x06status\x12\x18\n" +

@@ -984,6 +984,7 @@ type RetentionMark struct {
 	Disk          uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                      // that all history, or that of the mark's one topic, had counted for
 	TopicDisks    []uint64               `protobuf:"varint,7,rep,packed,name=topic_disks,json=topicDisks,proto3" json:"topic_disks,omitempty"` // in a mark of all topics
 	Ends          []uint64               `protobuf:"varint,8,rep,packed,name=ends,proto3" json:"ends,omitempty"`                               // in a mark of one topic
+	BlockTime     int64                  `protobuf:"varint,9,opt,name=block_time,json=blockTime,proto3" json:"block_time,omitempty"`           // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1073,13 @@ func (x *RetentionMark) GetEnds() []uint64 {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *RetentionMark) GetBlockTime() int64 {
+	if x != nil {
+		return x.BlockTime
+	}
+	return 0
 }
 
 // TopicHistory is what retention knows of one topic.
@@ -1282,7 +1290,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"blockBytes\x12\x12\n" +
 	"\x04disk\x18\a \x01(\x04R\x04disk\x12.\n" +
 	"\x06topics\x18\b \x03(\v2\x16.tallylog.TopicHistoryR\x06topics\x12C\n" +
-	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\"\xdf\x01\n" +
+	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\"\xfe\x01\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -1292,7 +1300,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x04disk\x18\x06 \x01(\x04R\x04disk\x12\x1f\n" +
 	"\vtopic_disks\x18\a \x03(\x04R\n" +
 	"topicDisks\x12\x12\n" +
-	"\x04ends\x18\b \x03(\x04R\x04ends\"\xe4\x01\n" +
+	"\x04ends\x18\b \x03(\x04R\x04ends\x12\x1d\n" +
+	"\n" +
+	"block_time\x18\t \x01(\x03R\tblockTime\"\xe4\x01\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
