@@ -58,3 +58,27 @@ would move lanes that need not move, and members with one worker each could pull
 
 Sessions and real workers look alike, so a small fleet cannot be both protected from a flood and spared from overload. The ceiling
 chooses the second below about 22 honest workers. Two hostile members can hold two thirds of the lanes while they keep them on time.
+
+## A second look
+
+The figures above are for the rules as first written. Trying honest fleets of other shapes on the modelled crowd showed three faults.
+
+| Fleet | Before | After |
+|---|---|---|
+| 98 workers at one member and 5 at each of six, on 256 lanes. Each can handle twice an even share | Over 5% of lanes were late for 418 s of 420, and the lag reached 142 s | Late for under 25 s of 120, with a lag under 7 s |
+| 125, 1, 1 and 1 workers, likewise | One worker's lanes fell 196 s behind | The same as above |
+| 100 workers beside six single ones, and one of the 100 in a crash loop | The large member went from 208 lanes to 96 | It keeps over nine tenths |
+| Two members with 200 sessions each, which get themselves held back on purpose | One went from 43 lanes of 128 to 50 | Neither gains |
+
+The ceiling overloaded small members, and once most lanes were late, the rule for shared trouble kept every lane where it was. So the ceiling now
+eases by steps while most members work and fall behind. It never eases past an even spread. A step is taken back after five minutes, so a fleet that
+needs it is late again for a few seconds then. The end of an outage at most members looks like overload for a moment, and took one step in my test.
+I left that, since the step helps with the backlog. A member that can overload most others with events can win steps too, but only until they keep up.
+
+The last two rows had one cause: a member that was set aside got the ceiling of those that were not. It now keeps the one that it had.
+
+Since overload now corrects itself, the ratio went from three to two, and two members of seven hold half the lanes, not two thirds, while nobody is held back.
+Beside six honest workers a flooding member still holds 416 of 512. I found no rule that tells it from an honest member of that size.
+
+A lone member could also write moves without end: a second worker that came and went made 102,400 records of 256 lanes in two minutes. A join is now
+charged the lanes that it may move. Its departure moves about as many, so it needs no charge of its own.

@@ -4,16 +4,19 @@ import "slices"
 
 // census counts, for each member, its lanes and those of them that are late.
 type census struct {
-	present        []bool
+	workers        []int // that are staying
 	lanes, late    []int
+	behind         []int    // lanes past the stall age that get more events than are committed
 	load, progress []uint64 // of all its lanes
 }
 
 func (g *group) takeCensus(env Env, stallAge int64) census {
 	n := len(g.Standings)
-	c := census{make([]bool, n), make([]int, n), make([]int, n), make([]uint64, n), make([]uint64, n)}
+	c := census{make([]int, n), make([]int, n), make([]int, n), make([]int, n), make([]uint64, n), make([]uint64, n)}
 	for _, w := range g.Workers {
-		c.present[w.Peer.Member] = c.present[w.Peer.Member] || !w.Leaving
+		if !w.Leaving {
+			c.workers[w.Peer.Member]++
+		}
 	}
 	for _, l := range g.Lanes {
 		if l.Owner != 0 {
@@ -22,6 +25,9 @@ func (g *group) takeCensus(env Env, stallAge int64) census {
 			c.progress[l.Member] += l.Progress
 			if !onTime(env, l, stallAge) {
 				c.late[l.Member]++
+			}
+			if age(env, l) >= stallAge && l.Progress < l.Load {
+				c.behind[l.Member]++
 			}
 		}
 	}
@@ -32,12 +38,12 @@ func (g *group) takeCensus(env Env, stallAge int64) census {
 // count too because a few of them, with many workers, can hold most lanes.
 func (c census) healthy() bool {
 	laneMargin, memberMargin := 0, 0
-	for member, present := range c.present {
+	for member, workers := range c.workers {
 		margin := c.lanes[member] - 2*c.late[member]
 		laneMargin += margin
 		if margin < 0 {
 			memberMargin--
-		} else if present {
+		} else if workers > 0 {
 			memberMargin++
 		}
 	}

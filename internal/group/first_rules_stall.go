@@ -64,8 +64,8 @@ func (g *group) take(env Env, stalled []*wire.GroupLaneState, c census) {
 }
 
 func (g *group) hasOtherTaker(c census, than uint32) bool {
-	for member, present := range c.present {
-		if present && uint32(member) != than && goodStanding(g.Standings[member]) {
+	for member, workers := range c.workers {
+		if workers > 0 && uint32(member) != than && goodStanding(g.Standings[member]) {
 			return true
 		}
 	}

@@ -123,7 +123,7 @@ func (g *group) retarget(env Env) {
 	if env.firstRules() {
 		g.planUnderFirstRules(env, &p)
 	} else {
-		p.share(g.limits(env), env.Cluster.Faulty())
+		p.share(g.limits(env), env.Cluster.Faulty(), g.Easing)
 	}
 	for number, l := range g.Lanes {
 		l.Target = 0

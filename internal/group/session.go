@@ -20,6 +20,8 @@ const (
 	EndedVersion = math.MaxUint64
 	// endedKept is how many workers can still learn why their session ended.
 	endedKept = 1024
+	// movesPerMinute lets the only worker of the largest group start again every two seconds.
+	movesPerMinute = 1 << 17
 )
 
 // session is one stay of a worker in a group.
@@ -64,8 +66,9 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 		return nil, wire.Refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
 	case gs.perMember[peer.Member] >= int(settings.MaxWorkers):
 		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, settings.MaxWorkers)
-	case !spend(&gs.state.JoinsPaidAt[peer.Member], env.Elapsed, int64(settings.MaxJoinsPerMinute)):
-		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", peer.Member, settings.MaxJoinsPerMinute)
+	}
+	if refusal := g.chargeJoin(env, peer.Member); refusal != nil {
+		return nil, refusal
 	}
 	gs.state.LastWorker++
 	s := gs.addSession(g, &wire.GroupWorkerState{
@@ -74,6 +77,23 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	g.Workers = append(g.Workers, s.GroupWorkerState)
 	g.touch(s.Id)
 	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), GroupId: g.Identity.GetId(), CommitInterval: g.commitInterval(env)}, nil
+}
+
+// chargeJoin counts a join, and the lanes that it and its departure may move, since history keeps each move.
+func (g *group) chargeJoin(env Env, member wire.MemberID) *wire.Refusal {
+	standing, joinsPerMinute := g.Standings[member], env.Cluster.Config.Settings.MaxJoinsPerMinute
+	movesPaidAt := standing.MovesPaidAt
+	if !env.firstRules() {
+		own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(member) && !w.Leaving })
+		if !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(own+1)/int64(len(g.Lanes))) {
+			return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit for the lanes that its joins move in group %q", member, g.Name)
+		}
+	}
+	if !spend(&g.all.state.JoinsPaidAt[member], env.Elapsed, int64(joinsPerMinute)) {
+		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", member, joinsPerMinute)
+	}
+	standing.MovesPaidAt = movesPaidAt
+	return nil
 }
 
 func unknownGroup(name string) *wire.Refusal {

@@ -3,87 +3,66 @@ package group
 import (
 	"cmp"
 	"slices"
-	"sort"
 )
 
-const (
-	// Sessions cost nothing, so a member's ceiling is ceilingRatio times the others' average.
-	ceilingRatio = 3
-	// A small member may be honest too, so the ceiling yields before it would
-	// give a worker more than one lane in fewestWorkers.
-	fewestWorkers = 32
-)
-
-// Ceiling returns the most lanes that one member may have, given the number of workers of
-// each member that has any.
-func Ceiling(lanes int, workers []int) int {
-	all := 0
-	for _, n := range workers {
-		all += n
-	}
-	perWorker := divideUp(lanes, max(1, min(all, fewestWorkers)))
-	enough := sort.Search(lanes, func(ceiling int) bool {
-		room := 0
-		for _, n := range workers {
-			room += min(ceiling, n*perWorker)
-		}
-		return room >= lanes
-	})
-	return max(enough, divideUp(ceilingRatio*lanes, ceilingRatio+len(workers)-1))
-}
-
-func divideUp(a, b int) int { return (a + b - 1) / b }
-
-// share solves the problem so that no member is above the ceiling, and none gains a lane past
+// share solves the problem so that no member is above its ceiling, and none gains a lane past
 // its limit while there is other room. Where neither binds, the plan is that of solve alone.
-func (p *problem) share(limits []int, faulty int) {
+func (p *problem) share(limits []int, faulty int, easing uint32) {
 	if len(p.members) == 0 {
 		return
 	}
-	ceiling, caps := p.caps(limits, faulty)
+	ceilings, caps := p.caps(limits, faulty, easing)
 	start := slices.Clone(p.lanes)
 	confined := make([]bool, len(caps))
 	for {
 		p.solveWithin(caps, confined)
-		over := slices.IndexFunc(p.held(len(caps)), func(held int) bool { return held > ceiling })
+		over := -1
+		for member, held := range slices.Backward(p.held(len(caps))) {
+			if held > ceilings[member] {
+				over = member
+			}
+		}
 		if over < 0 {
 			return
 		}
-		caps[over], confined[over] = ceiling, true
+		caps[over], confined[over] = ceilings[over], true
 		copy(p.lanes, start)
 	}
 }
 
 // caps sets aside the f members with the lowest limits, since all of those may be hostile. Of
 // any more, one is honest, so the rest count toward the ceiling and take what the others cannot.
-func (p *problem) caps(limits []int, faulty int) (ceiling int, caps []int) {
+// One that is set aside keeps the ceiling that it had, so that a penalty neither takes lanes nor wins them.
+func (p *problem) caps(limits []int, faulty int, easing uint32) (ceilings, caps []int) {
 	workers, held := make([]int, len(limits)), p.held(len(limits))
 	for _, member := range p.members {
 		workers[member]++
 	}
-	var counted, sizes []int
+	var counted []int
 	for member := range limits {
 		if workers[member] > 0 {
 			counted = append(counted, member)
 		}
 	}
 	slices.SortStableFunc(counted, func(a, b int) int { return cmp.Compare(limits[a], limits[b]) })
+	sizes := slices.Clone(workers)
 	for aside := 0; aside < faulty && len(counted) > 1 && limits[counted[0]] != unlimited; aside++ {
-		counted = counted[1:]
+		sizes[counted[0]], counted = 0, counted[1:]
 	}
+	ceilings = slices.Repeat([]int{ceiling(len(p.lanes), workers, easing)}, len(limits))
+	raised := ceiling(len(p.lanes), sizes, easing)
 	for _, member := range counted {
-		sizes = append(sizes, workers[member])
+		ceilings[member] = raised
 	}
-	ceiling = Ceiling(len(p.lanes), sizes)
 
 	caps = slices.Clone(limits)
 	short := len(p.lanes)
 	for member := range caps {
 		if caps[member] != unlimited {
-			caps[member] = min(max(caps[member], held[member]), ceiling)
+			caps[member] = min(max(caps[member], held[member]), ceilings[member])
 		}
 		if workers[member] > 0 {
-			short -= min(caps[member], ceiling)
+			short -= min(caps[member], ceilings[member])
 		}
 	}
 	for ; short > 0; short-- {
@@ -92,7 +71,7 @@ func (p *problem) caps(limits []int, faulty int) (ceiling int, caps []int) {
 	if workers[counted[0]] == len(p.members) { // a limit is only ever in favour of another member
 		caps[counted[0]] = unlimited
 	}
-	return ceiling, caps
+	return ceilings, caps
 }
 
 // held counts each member's lanes.

@@ -1,9 +1,6 @@
 package group
 
-import (
-	"github.com/tallyway/tallylog/internal/quorum"
-	"github.com/tallyway/tallylog/internal/wire"
-)
+import "github.com/tallyway/tallylog/internal/wire"
 
 const (
 	// From outside, a slow handler and a hostile one look alike, but a hostile member
@@ -40,6 +37,7 @@ func (g *group) takeStalledLanes(env Env, advanced []bool) {
 			swamped[l.Owner] = true
 		}
 	}
+	g.reviewCeiling(env, c, advanced)
 	verdicts := make([]verdict, len(g.Standings))
 	for _, l := range g.Lanes {
 		if l.Owner == 0 || l.Moving == wire.Cause_CAUSE_STALL {
@@ -70,10 +68,7 @@ func (g *group) takeStalledLanes(env Env, advanced []bool) {
 	}
 }
 
-func (c census) othersPresent(than uint32) bool {
-	present := quorum.Count(c.present, func(p bool) bool { return p })
-	return present > 1 || present == 1 && !c.present[than]
-}
+func (c census) othersPresent(than uint32) bool { return present(c.workers) > min(c.workers[than], 1) }
 
 // excuse restarts a lane's clock while most are behind, since trouble that all share is nobody's
 // fault. But that is no cover for one who does next to nothing while the others work.

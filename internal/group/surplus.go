@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,11 +14,11 @@ import (
 // History keeps a commit as it was signed, for as long as its events. These are more than
 // each part of an honest one takes.
 const (
-	envelopeBytes = 1024 // with the certificate
-	voucherBytes  = 192  // without its ranges
-	entryBytes    = 32   // of a lane, a range or a rejection, without its text
-	moveBytes     = 128  // of the record of a move
-	creditBytes   = 192  // of the record of a lane or a rejection, without its text
+	envelopeBytes = identity.MaxCertificate + 256
+	voucherBytes  = 192 // without its ranges
+	entryBytes    = 32  // of a lane, a range or a rejection, without its text
+	moveBytes     = 128 // of the record of a move
+	creditBytes   = 192 // of the record of a lane or a rejection, without its text
 )
 
 // An honest commit has some surplus when it races with another, or with the loss of a lane.
@@ -78,8 +79,11 @@ func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts
 	needed := 0
 	for i, c := range commit.Lanes {
 		verdict := verdicts[i]
-		if verdict.Code == wire.LaneVerdict_ACCEPTED && c.Release && g.Lanes[c.Lane].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
-			surplus += moveBytes
+		if verdict.Code == wire.LaneVerdict_ACCEPTED && c.Release {
+			needed += entryBytes
+			if g.Lanes[c.Lane].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
+				surplus += moveBytes
+			}
 		}
 		if !credits(verdict) {
 			continue
@@ -91,7 +95,7 @@ func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts
 			}
 		}
 	}
-	if needed == 0 { // it credits nothing, so it is not kept
+	if !slices.ContainsFunc(verdicts, credits) { // so it is not kept
 		return surplus
 	}
 	return surplus + max(0, proto.Size(request.Signed)-needed-envelopeBytes-witnesses*voucherBytes)

@@ -1696,6 +1696,8 @@ type GroupState struct {
 	Copies         Copies                 `protobuf:"varint,9,opt,name=copies,proto3,enum=tallylog.Copies" json:"copies,omitempty"` // what its sessions joined under
 	SessionTimeout int64                  `protobuf:"varint,10,opt,name=session_timeout,json=sessionTimeout,proto3" json:"session_timeout,omitempty"`
 	Identity       *GroupIdentity         `protobuf:"bytes,11,opt,name=identity,proto3" json:"identity,omitempty"`
+	Easing         uint32                 `protobuf:"varint,12,opt,name=easing,proto3" json:"easing,omitempty"`                  // by how many steps the ceiling on a member's lanes is eased
+	EasedAt        int64                  `protobuf:"varint,13,opt,name=eased_at,json=easedAt,proto3" json:"eased_at,omitempty"` // when that last changed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1805,6 +1807,20 @@ func (x *GroupState) GetIdentity() *GroupIdentity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *GroupState) GetEasing() uint32 {
+	if x != nil {
+		return x.Easing
+	}
+	return 0
+}
+
+func (x *GroupState) GetEasedAt() int64 {
+	if x != nil {
+		return x.EasedAt
+	}
+	return 0
 }
 
 type GroupLaneState struct {
@@ -2224,7 +2240,8 @@ type GroupStanding struct {
 	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	FlapsPaidAt int64                  `protobuf:"varint,5,opt,name=flaps_paid_at,json=flapsPaidAt,proto3" json:"flaps_paid_at,omitempty"`
 	FlappedAt   int64                  `protobuf:"varint,7,opt,name=flapped_at,json=flappedAt,proto3" json:"flapped_at,omitempty"`
-	Overdue     int64                  `protobuf:"varint,8,opt,name=overdue,proto3" json:"overdue,omitempty"` // how long it has lately held many overdue lanes
+	Overdue     int64                  `protobuf:"varint,8,opt,name=overdue,proto3" json:"overdue,omitempty"`                               // how long it has lately held many overdue lanes
+	MovesPaidAt int64                  `protobuf:"varint,12,opt,name=moves_paid_at,json=movesPaidAt,proto3" json:"moves_paid_at,omitempty"` // for the lanes that its joins move
 	// It is held back from held_since to held_until, starting at limit lanes.
 	Limit     uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
 	HeldSince int64  `protobuf:"varint,10,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
@@ -2292,6 +2309,13 @@ func (x *GroupStanding) GetFlappedAt() int64 {
 func (x *GroupStanding) GetOverdue() int64 {
 	if x != nil {
 		return x.Overdue
+	}
+	return 0
+}
+
+func (x *GroupStanding) GetMovesPaidAt() int64 {
+	if x != nil {
+		return x.MovesPaidAt
 	}
 	return 0
 }
@@ -2481,7 +2505,7 @@ const file_group_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xb0\x03\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xe3\x03\n" +
 	"\n" +
 	"GroupState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -2496,7 +2520,9 @@ const file_group_proto_rawDesc = "" +
 	"\x06copies\x18\t \x01(\x0e2\x10.tallylog.CopiesR\x06copies\x12'\n" +
 	"\x0fsession_timeout\x18\n" +
 	" \x01(\x03R\x0esessionTimeout\x123\n" +
-	"\bidentity\x18\v \x01(\v2\x17.tallylog.GroupIdentityR\bidentity\"\xfb\x04\n" +
+	"\bidentity\x18\v \x01(\v2\x17.tallylog.GroupIdentityR\bidentity\x12\x16\n" +
+	"\x06easing\x18\f \x01(\rR\x06easing\x12\x19\n" +
+	"\beased_at\x18\r \x01(\x03R\aeasedAt\"\xfb\x04\n" +
 	"\x0eGroupLaneState\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -2535,13 +2561,14 @@ const file_group_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
 	"\fsilent_until\x18\a \x03(\x03R\vsilentUntil\x12\x1b\n" +
 	"\tleft_late\x18\b \x01(\bR\bleftLate\x12\x14\n" +
-	"\x05taken\x18\t \x01(\x04R\x05taken\"\xcf\x02\n" +
+	"\x05taken\x18\t \x01(\x04R\x05taken\"\xf3\x02\n" +
 	"\rGroupStanding\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\"\n" +
 	"\rflaps_paid_at\x18\x05 \x01(\x03R\vflapsPaidAt\x12\x1d\n" +
 	"\n" +
 	"flapped_at\x18\a \x01(\x03R\tflappedAt\x12\x18\n" +
-	"\aoverdue\x18\b \x01(\x03R\aoverdue\x12\x14\n" +
+	"\aoverdue\x18\b \x01(\x03R\aoverdue\x12\"\n" +
+	"\rmoves_paid_at\x18\f \x01(\x03R\vmovesPaidAt\x12\x14\n" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"held_since\x18\n" +
