@@ -38,3 +38,18 @@ func TestAMembersQueriesAndAnswersHaveAnAllowance(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryOfCountlessEmptyEntriesEndsItsConnection(t *testing.T) {
+	for lanes, wantClosed := range map[int]bool{identity.MaxLanes: false, 6 * identity.MaxLanes: true} {
+		r, closed := newRig(), false
+		offsets := &wire.OffsetsQuery{Lanes: slices.Repeat([]*wire.LaneRange{{}}, lanes)}
+		p := r.Machine("client").Start(identity.NewTrust(r.keys.Cluster), r.keys.Credential(0, identity.Reader))
+		p.Network.Dial(p.Loop, query.Channel, transport.BrokerOf(r.keys.Cluster, 0), func(conn transport.Conn) transport.Handler {
+			transport.Send(conn, &wire.QueryCall{Query: &wire.Query{Question: &wire.Query_Offsets{Offsets: offsets}}})
+			return transport.Handler{Closed: func(error) { closed = true }}
+		}, func(err error) { t.Error(err) })
+		if r.RunFor(time.Second); closed != wantClosed {
+			t.Errorf("with %d lanes, closed is %v", lanes, closed)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -39,6 +41,16 @@ func TestALanesOtherSubscribersOutlastThoseThatLeave(t *testing.T) {
 	for i, p := range peers {
 		if got, want := p.lastPart() != nil, i == 2 || i == 3; got != want {
 			t.Errorf("reader %d got the event: %v", i, got)
+		}
+	}
+}
+
+func TestACallOfCountlessEmptyEntriesEndsItsConnection(t *testing.T) {
+	r := newRig(t, Config{})
+	for entries, wantClosed := range map[int]bool{identity.MaxLanes: false, 10 * identity.MaxLanes: true} {
+		p := r.reader(2)
+		if p.send(&wire.FeedUp{Subscriptions: slices.Repeat([]*wire.FeedSubscription{{}}, entries)}); p.closed != wantClosed {
+			t.Errorf("with %d entries, closed is %v", entries, p.closed)
 		}
 	}
 }

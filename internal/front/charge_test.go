@@ -55,3 +55,13 @@ func TestTheLargestEvidenceFitsInACall(t *testing.T) {
 		t.Errorf("%d accusations and %d requests arrived", r.accusations, len(r.submitted))
 	}
 }
+
+func TestACallOfCountlessEmptyEntriesEndsItsConnection(t *testing.T) {
+	r, closed := newRig(), 0
+	head := &wire.FalseHead{Witnesses: slices.Repeat([]*wire.HeadClaim{{}}, 10_000)}
+	call := &wire.FrontCall{Call: &wire.FrontCall_Accuse{Accuse: &wire.Evidence{Lie: &wire.Evidence_Head{Head: head}}}}
+	r.raw(r.keys.Credential(6, identity.Admin), &closed).Conn().Send(wire.Encode(call))
+	if r.RunFor(100 * time.Millisecond); closed != 1 || r.accusations != 0 {
+		t.Errorf("%d connections closed, and %d accusations arrived", closed, r.accusations)
+	}
+}

@@ -51,6 +51,7 @@ var floods = []flood{
 	{name: "flood-queries", start: padQueries},
 	{name: "flood-heartbeats", settings: wideSandbox, start: reaskAssignments},
 	{name: "flood-hellos", start: padHellos},
+	{name: "flood-skipped-results", start: skipResults},
 	{name: "flood-agreement", start: breakAgreementLinks, asBroker: true},
 	{name: "flood-results", start: padResults, asBroker: true},
 }

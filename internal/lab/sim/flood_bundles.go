@@ -5,8 +5,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/batch/batchtest"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/producer"
@@ -95,11 +93,7 @@ func (f *flooder) signatures() (perSecond float64, burst int) {
 // takes all that comes. That makes f+1 reports, so the rest pull.
 func withholdBundles(f *flooder) func() {
 	own, cluster := f.run.brokers[f.member], f.Trust.Cluster()
-	program := own.program
-	own.program = func(p *simhost.Process, trust *identity.Trust) {
-		p.Network = unheldNetwork{p.Network}
-		program(p, trust)
-	}
+	own.wrapCallers(relay.StreamChannel, func(c transport.Conn) transport.Conn { return &unheldConn{c} })
 	var streams []*floodStream
 	for _, b := range f.run.brokers[:f.member] {
 		streams = append(streams, f.openStream("to-"+b.Address, []*brokerNode{own, b}, f.tinyBatches))
@@ -116,16 +110,10 @@ func withholdBundles(f *flooder) func() {
 	}
 }
 
-// unheldNetwork never stops reading from its callers.
-type unheldNetwork struct{ transport.Network }
-
+// unheldConn is never kept from being read.
 type unheldConn struct{ transport.Conn }
 
 func (unheldConn) Hold(bool) {}
-
-func (n unheldNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&unheldConn{c}) })
-}
 
 // strayBundles sends sound bundles of a stream that was never opened.
 func strayBundles(f *flooder) func() {

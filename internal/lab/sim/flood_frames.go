@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -94,6 +95,7 @@ func padQueries(f *flooder) func() {
 func padHellos(f *flooder) func() {
 	ignored := &wire.FeedReceipts{Lanes: []*wire.FeedReceipt{{Hash: make([]byte, 2*padding)}}}
 	f.redial(delivery.Channel, wire.Encode(&wire.FeedUp{Hello: &wire.FeedHello{Topic: uint32(sandboxTopic)}, Receipts: ignored}))
+	f.redial(delivery.Channel, wire.Encode(&wire.FeedUp{Hello: &wire.FeedHello{Group: strings.Repeat("a", 2*padding)}}))
 	return f.bytesAtMost(delivery.Channel, 64*mib)
 }
 

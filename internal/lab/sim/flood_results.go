@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// linkedAfter is when every relay has reached every broker. Until then it may miss results.
+const linkedAfter = 2 * time.Second
+
+// skipResults has the member's broker leave out every other bundle's results, while a producer
+// keeps the victim's relay busy. A producer that is dropped sends all that is in flight again.
+func skipResults(f *flooder) func() {
+	drops := 0
+	f.run.brokers[f.member].wrapCallers(relay.StreamChannel, func(c transport.Conn) transport.Conn { return &skippingConn{c} })
+	f.victim.wrapCallers(producer.Channel, func(c transport.Conn) transport.Conn {
+		return &droppedConn{c, func() {
+			if f.run.Elapsed() > linkedAfter {
+				drops++
+			}
+		}}
+	})
+	conn, small := f.keep(producer.Channel, f.victim.id), f.batch(0, 1)
+	loop.Every(f.Loop, 10*pumpEvery, func() {
+		if c := conn(); c != nil {
+			c.Send(nil, small.Bytes)
+		}
+	})
+	return func() { f.mustCostAtMost(0, 0, drops, "connections of producers") }
+}
+
+// wrapCallers puts a wrapper around each connection that the node accepts on a channel.
+func (n *node) wrapCallers(ch transport.Channel, wrap func(transport.Conn) transport.Conn) {
+	program := n.program
+	n.program = func(p *simhost.Process, trust *identity.Trust) {
+		p.Network = wrappingNetwork{p.Network, ch.Name, wrap}
+		program(p, trust)
+	}
+}
+
+type wrappingNetwork struct {
+	transport.Network
+	channel string
+	wrap    func(transport.Conn) transport.Conn
+}
+
+func (n wrappingNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler {
+		if ch.Name == n.channel {
+			c = n.wrap(c)
+		}
+		return open(c)
+	})
+}
+
+type skippingConn struct{ transport.Conn }
+
+func (c *skippingConn) Send(head []byte, body ...[]byte) {
+	m := new(wire.ToRelay)
+	_ = wire.Decode(head, m) // a real broker encoded it
+	m.Bundles = slices.DeleteFunc(m.Bundles, func(b *wire.BundleOutcome) bool { return b.Number%2 == 0 })
+	transport.Send(c.Conn, m, body...)
+}
+
+type droppedConn struct {
+	transport.Conn
+	dropped func()
+}
+
+func (c *droppedConn) Close() {
+	c.dropped()
+	c.Conn.Close()
+}
