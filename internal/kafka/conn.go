@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tallyway/tallylog/internal/kafka/account"
+	"github.com/tallyway/tallylog/internal/account"
 	"github.com/tallyway/tallylog/internal/kafka/consumer"
 )
 
@@ -105,7 +105,7 @@ func (c *conn) greet() error {
 		c.origin += " " + secure.ConnectionState().PeerCertificates[0].Subject.String()
 		reached.host = secure.hostFor(reached.host)
 	} else if err := account.Check(ctx, c.socket); err != nil {
-		return err
+		return fmt.Errorf("without TLS, only programs of the gateway's own user get in: %w", err)
 	}
 	c.self = cmp.Or(c.advertised, reached)
 	return nil

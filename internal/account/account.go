@@ -4,7 +4,6 @@ package account
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/netip"
 )
@@ -12,10 +11,7 @@ import (
 // Check returns nil if the client runs as this process's user or, on Linux, as root.
 // The client must not have closed its end.
 func Check(ctx context.Context, conn net.Conn) error {
-	if err := check(ctx, endOf(conn.RemoteAddr()), endOf(conn.LocalAddr())); err != nil {
-		return fmt.Errorf("without TLS, only programs of the gateway's own user get in: %w", err)
-	}
-	return nil
+	return check(ctx, endOf(conn.RemoteAddr()), endOf(conn.LocalAddr()))
 }
 
 func endOf(address net.Addr) netip.AddrPort {
