@@ -163,7 +163,7 @@ func (c call) gather(ctx context.Context, lanes []wanted, limit int) (found find
 		if g != nil {
 			g.Serve(w.offset, w.offset+uint64(count))
 		} else {
-			c.peer.ServeOutside(w.topic.name, w.lane)
+			c.peer.ServeOutside(w.topic.name, w.lane, w.offset, w.offset+uint64(count))
 		}
 	}
 	return found

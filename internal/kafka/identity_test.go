@@ -3,6 +3,8 @@ package kafka_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -179,4 +181,23 @@ func TestEagerRebalanceRejectsNothingThatWasServed(t *testing.T) {
 	for e, err := range r.client.Rejected(t.Context(), tallylog.HistoryFilter{Group: group}) {
 		t.Errorf("%+v is rejected (%v)", e, err)
 	}
+}
+
+func TestPositionKeptFromAClosedConnectionIsNoSeek(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 2)...)
+	first := r.dial("c")
+	wantEpoch(t, first.one(0))
+	must(0, first.Conn.(*net.TCPConn).CloseWrite())(t)
+	must(io.ReadAll(first))(t) // until the gateway has hung up too
+	c := r.join("c", group)
+	if records, _ := c.fetch(1, 1, time.Second); len(records) > 0 {
+		t.Fatal("it went on past an event that it had only without an epoch")
+	}
+	eventually(t, "the lane has a new epoch", func() bool { return r.group().Lanes[0].Epoch == 2 })
+	c.lanes = nil
+	c.rejoin()
+	c.awaitLanes()
+	wantEpoch(t, c.one(1), "2") // it has dropped its position, so this is a seek
 }

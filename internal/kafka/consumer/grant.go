@@ -88,13 +88,10 @@ func (g *Grant) barsLane(l *tallylog.HeldLane) bool {
 func (g *Grant) Seek(holder *Link, offset, laneEnd uint64) (ok bool, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.own == nil && holder.outside[g.place] {
-		delete(holder.outside, g.place)
+	if g.own == nil && holder.cameOutside(g.place, offset) && offset > g.served.end {
 		// This is no seek: the client has kept its position from when it had no epoch.
-		if offset > g.served.end {
-			g.dispute()
-			return false, nil
-		}
+		g.dispute()
+		return false, nil
 	}
 	if offset > g.served.end {
 		if offset > laneEnd {

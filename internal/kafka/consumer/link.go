@@ -26,7 +26,7 @@ type Link struct {
 	reader   *Consumer // whose grants it holds
 	records  map[*Consumer]record
 	contests map[*Grant]time.Time // since when it has wanted what another link holds
-	outside  map[place]bool       // the lanes whose last events it got with no epoch
+	outside  map[place][2]uint64  // the last offsets of a lane that it got with no epoch, from and to
 }
 
 // record is the evidence that a link is not some consumer's.
@@ -41,14 +41,17 @@ type record struct {
 func (r *Registry) NewLink(open context.Context) *Link {
 	l := &Link{
 		Wake: make(chan struct{}, 1), registry: r, open: open,
-		records: map[*Consumer]record{}, contests: map[*Grant]time.Time{}, outside: map[place]bool{},
+		records: map[*Consumer]record{}, contests: map[*Grant]time.Time{}, outside: map[place][2]uint64{},
 	}
 	l.asked.Store(new(time.Time))
 	return l
 }
 
 // Close forgets the link.
-func (l *Link) Close() { l.registry.moveLink(l, nil) }
+func (l *Link) Close() {
+	l.leavePositions()
+	l.registry.moveLink(l, nil)
+}
 
 func (l *Link) isOpen() bool { return l != nil && l.open.Err() == nil }
 
@@ -79,9 +82,6 @@ func (l *Link) BeginFetch(caller Caller, lanes map[string][]int) {
 		}
 	}
 }
-
-// ServeOutside notes that the link is being sent some of a lane's events with no epoch.
-func (l *Link) ServeOutside(topic string, lane int) { l.outside[place{*l.caller, topic, lane}] = true }
 
 // stray notes a fetch of a lane that a consumer lacks. Its own client may send one such
 // just as it lets go of the lane, but not a second.

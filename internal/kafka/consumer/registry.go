@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
@@ -33,6 +34,8 @@ type consumerKey struct{ group, id string }
 type Registry struct {
 	clients *pool.Pool
 	leaving sync.WaitGroup
+	// positions are those that closed links reached.
+	positions *lru.Cache[position, struct{}]
 
 	mu        sync.RWMutex
 	consumers map[consumerKey]*Consumer
@@ -43,7 +46,11 @@ type Registry struct {
 
 // NewRegistry returns an empty registry.
 func NewRegistry(clients *pool.Pool) *Registry {
-	return &Registry{clients: clients, consumers: map[consumerKey]*Consumer{}, grants: map[place][]*Grant{}, callers: map[Caller]*alike{}}
+	positions, _ := lru.New[position, struct{}](maxPositions) // it fails only for no size
+	return &Registry{
+		clients: clients, positions: positions,
+		consumers: map[consumerKey]*Consumer{}, grants: map[place][]*Grant{}, callers: map[Caller]*alike{},
+	}
 }
 
 // Spec describes a consumer.

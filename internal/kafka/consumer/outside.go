@@ -1,0 +1,31 @@
+package consumer
+
+// maxPositions bounds what is remembered of closed links.
+const maxPositions = 1 << 16
+
+// position is an offset that a client reached in a lane without the lane's epoch.
+type position struct {
+	place  place
+	offset uint64
+}
+
+// ServeOutside notes that the link is being sent a lane's events [from, to) with no epoch.
+func (l *Link) ServeOutside(topic string, lane int, from, to uint64) {
+	l.outside[place{*l.caller, topic, lane}] = [2]uint64{from, to}
+}
+
+// leavePositions keeps where a closed link's client may go on from, with its last answer or without.
+func (l *Link) leavePositions() {
+	for p, last := range l.outside {
+		for _, offset := range last {
+			l.registry.positions.Add(position{p, offset}, struct{}{})
+		}
+	}
+}
+
+// cameOutside reports, once, that the link's client may have reached an offset by reading with no epoch.
+func (l *Link) cameOutside(p place, offset uint64) bool {
+	_, here := l.outside[p]
+	delete(l.outside, p)
+	return l.registry.positions.Remove(position{p, offset}) || here
+}
