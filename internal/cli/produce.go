@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,5 +75,8 @@ func (a *app) runProduce(ctx context.Context, c *tallylog.Client, topic string, 
 		}
 		return err
 	})
-	return cmp.Or(err, out.flush())
+	if unprinted := out.flush(); err == nil && unprinted != nil {
+		return exitWith(exitUnknown, fmt.Errorf("every line was appended, but not every position was printed: %w", unprinted))
+	}
+	return err
 }
