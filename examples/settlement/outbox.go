@@ -55,10 +55,7 @@ func produce(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, nam
 	if err != nil {
 		return err
 	}
-	var sent int64
-	if cursor := producer.Cursor(); len(cursor) > 0 {
-		sent, err = strconv.ParseInt(string(cursor), 10, 64)
-	}
+	sent, err := resume(ctx, db, producer.Cursor())
 	for err == nil {
 		sent, err = sendPage(ctx, producer, db, name, sent)
 	}
@@ -66,6 +63,24 @@ func produce(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, nam
 		return nil // whatever became of the last page, the next start will know
 	}
 	return err
+}
+
+var errBehind = errors.New("the name has sent more than this outbox holds, so it is another database's, or this one has lost rows")
+
+// resume returns the last position that was sent. An outbox that has not got that far
+// would give new payments positions that count as sent.
+func resume(ctx context.Context, db *pgxpool.Pool, cursor []byte) (sent int64, err error) {
+	if len(cursor) == 0 {
+		return 0, nil
+	}
+	if sent, err = strconv.ParseInt(string(cursor), 10, 64); err != nil {
+		return 0, fmt.Errorf("the name's cursor %q is no position in an outbox", cursor)
+	}
+	var end int64
+	if err = db.QueryRow(ctx, `SELECT position FROM outbox_end`).Scan(&end); err == nil && end < sent {
+		err = fmt.Errorf("position %d is sent, and the outbox ends at %d: %w", sent, end, errBehind)
+	}
+	return sent, err
 }
 
 // sendPage sends some rows after sent, or waits a little if there are none. It returns
