@@ -18,3 +18,6 @@ would have ended them all.
 
 `cert list` has to ask the cluster, since nothing in the folder records a revocation made from another machine. It uses the broker's certificate, waits 3 s
 at most, and says so if it could not tell.
+
+Until members vote for the second rules, execution must match on the whole number, and at first so did everything else: `cert revoke` reported success while an older
+certificate went on working. Who may connect is not replicated, so brokers and relays now turn the key away under both rules.

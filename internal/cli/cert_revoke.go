@@ -90,6 +90,6 @@ func askRevocations(ctx context.Context, f *member.Folder, timeout time.Duration
 	}
 	return func(p identity.Peer) bool {
 		p.Member = broker.Credential.Member
-		return trust.Cluster().Revoked(p)
+		return trust.Cluster().KeyRevoked(p)
 	}, nil
 }

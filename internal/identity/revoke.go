@@ -21,14 +21,19 @@ func (s Serial) lineage() lineage { return lineage(s[lineageStart:]) }
 // Serial is a number whose revocation ends every certificate for the key.
 func (k PublicKey) Serial() Serial { return Serial(k[:len(Serial{})]) }
 
-// Revoked reports whether the peer's member has revoked its certificate, an earlier or
-// later renewal of that, or its key. The first rules know only the certificate itself.
-func (c *Cluster) Revoked(p Peer) bool {
+// KeyRevoked reports whether the peer's member has revoked its certificate, an earlier or
+// later renewal of that, or its key.
+func (c *Cluster) KeyRevoked(p Peer) bool {
 	m := &c.members[p.Member]
-	if c.Rules() == FirstRules {
-		return m.revoked[p.Serial]
-	}
 	return m.lineages[p.Serial.lineage()] || m.lineages[p.Key.Serial().lineage()]
+}
+
+// Revoked is KeyRevoked for what is replicated. The first rules know only the certificate itself.
+func (c *Cluster) Revoked(p Peer) bool {
+	if c.Rules() == FirstRules {
+		return c.members[p.Member].revoked[p.Serial]
+	}
+	return c.KeyRevoked(p)
 }
 
 // Issuer returns the key of a member's CA.

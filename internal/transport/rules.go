@@ -79,6 +79,10 @@ func Admit(c *identity.Cluster, peer identity.Peer, roles identity.Roles, now ti
 	if err := c.Admits(peer, now.UnixNano()); err != nil {
 		return fmt.Errorf("%w: %w", ErrDenied, err)
 	}
+	// Who may connect is not replicated, so it need not wait for the vote that ends the first rules.
+	if c.KeyRevoked(peer) {
+		return fmt.Errorf("%w: the key of certificate %s is revoked", ErrDenied, peer.Name)
+	}
 	return nil
 }
 
