@@ -53,3 +53,10 @@ on its way at a time.
 
 One run of the kcat test failed with "epoch 2 began at 12, but only 11 had been delivered". kcat's source returns from its consume callback without printing once
 SIGTERM has come, and librdkafka has stored the offset by then. No gateway can see that, so the test now has kcat leave while idle; the other clients leave under load.
+
+## A seek that was none
+
+Only a consumer's own commit lists events as rejected, so the question is whether a client can be ahead without its user's wish. It can: it may have read events without an epoch,
+which a fencing consumer skips, and then go on from there. That was caught on the same connection but not on a new one, where the events were listed as rejected. The gateway now
+remembers where closed connections stopped, and a first fetch from exactly such an offset ends the epoch. I did not take any earlier read for a reason, since a reader with the same client
+id in a busy lane would then end every epoch of a consumer that really seeks.

@@ -101,7 +101,7 @@ func (s *search) interrupted() bool {
 }
 
 func (s *search) finish(err error) {
-	if errors.Is(err, tallylog.ErrDenied) {
+	if errors.Is(err, tallylog.ErrDenied) || errors.Is(err, tallylog.ErrTrimmed) {
 		s.giveUp()
 		return
 	}
