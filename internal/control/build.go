@@ -21,7 +21,7 @@ func (p *Pool) Build(s *State, term uint64) *Block {
 	for _, q := range inTurn(p.queues, s.height) {
 		d.addRequests(q.requests, shareRequests)
 	}
-	if worth.bundles == 0 && !worth.enacts && !worth.corrects && len(d.requests) == 0 && now.steady-s.steady < int64(IdleStep) {
+	if !s.callsForBlock(worth) && len(d.requests) == 0 {
 		return nil
 	}
 	return NewBlock(s.cluster, s.height+1, term, reports, d.requests)
@@ -53,7 +53,8 @@ func (p *Pool) choose(s *State) ([]*Report, worth) {
 		if crowded(more) || reportBytes(more) > MaxBlockBytes/2 {
 			continue
 		}
-		if worth := s.worth(more); worth != best {
+		// Evidence that took room and led to no block would keep its turn, and crowd out the rest.
+		if worth := s.worth(more); worth != best && (s.callsForBlock(worth) || !best.quorum) {
 			reports, best = more, worth
 		}
 	}
@@ -91,8 +92,11 @@ func (w worth) nearly(best worth) bool {
 
 func (s *State) worth(reports []*Report) worth {
 	now, ok := s.clockAfter(reports)
-	_, corrects := s.stepsTo(now)
-	return worth{ok, now.steady, corrects, len(s.bundlesIn(reports)), s.enacts(reports)}
+	return worth{ok, now.steady, s.astray(reports), len(s.bundlesIn(reports)), s.enacts(reports)}
+}
+
+func (s *State) callsForBlock(w worth) bool {
+	return w.bundles > 0 || w.enacts || w.corrects || w.steady-s.steady >= int64(IdleStep)
 }
 
 // framing is more than the bytes around a report or request in a block.

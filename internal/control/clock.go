@@ -81,37 +81,46 @@ func highestOfEach(reports []*Report, from uint64, reading func(*wire.Report) in
 // correct moves block time as far as the calendars of 2f+1 brokers all say that it must go.
 // So f liars and f wrong clocks together cannot move it at all.
 func (s *State) correct(next *clock, reports []*Report) {
-	need := s.cluster.Quorum()
-	ahead := highestOfEach(reports, s.fellAt, (*wire.Report).GetClock)
-	if len(ahead) >= need && quorum.Reached(need, ahead) > next.time {
-		next.time, next.roseAt = quorum.Reached(need, ahead), s.height+1
-		return
-	}
-	// A report is older than its block, which must not pass for a clock that is behind.
-	behind := highestOfEach(reports, s.roseAt, func(r *wire.Report) int64 {
-		return next.time - max(r.GetClock(), 0) - max(next.steady-r.GetSteady(), 0)
-	})
-	if len(behind) < need {
-		return
-	}
-	if to := next.time - max(quorum.Reached(need, behind), 0); s.time-to >= int64(maxStep) {
+	if to := s.earliest(reports); to > next.time {
+		next.time, next.roseAt = to, s.height+1
+	} else if to := s.latest(reports, *next); s.time-to >= int64(maxStep) {
 		next.time, next.fellAt = to, s.height+1
 	} else {
 		next.time = max(to, s.time)
 	}
 }
 
-// stepsTo returns the time that a next block would have had with no correction, and
-// whether its time is a second or more from that.
-func (c clock) stepsTo(next clock) (from int64, stepped bool) {
-	from = c.time + next.steady - c.steady
-	return from, next.time < c.time || next.time-from >= int64(maxStep)
+// earliest returns a time that 2f+1 calendars have reached, or 0.
+func (s *State) earliest(reports []*Report) int64 {
+	return s.quorumReached(highestOfEach(reports, s.fellAt, (*wire.Report).GetClock))
+}
+
+// latest returns the time of now, less what 2f+1 calendars are behind it.
+func (s *State) latest(reports []*Report, now clock) int64 {
+	// A report is older than its block, which must not pass for a clock that is behind.
+	return now.time - s.quorumReached(highestOfEach(reports, s.roseAt, func(r *wire.Report) int64 {
+		return now.time - max(r.GetClock(), 0) - max(now.steady-r.GetSteady(), 0)
+	}))
+}
+
+// quorumReached returns the highest value that 2f+1 readings reach, and at least 0.
+func (s *State) quorumReached(readings []int64) int64 {
+	if len(readings) < s.cluster.Quorum() {
+		return 0
+	}
+	return max(quorum.Reached(s.cluster.Quorum(), readings), 0)
+}
+
+// astray reports whether block time is a second or more from the calendars. It leaves out the
+// next block's own step, so that a leader with more reports than a follower never sees less.
+func (s *State) astray(reports []*Report) bool {
+	return s.started() && max(s.earliest(reports)-s.time, s.time-s.latest(reports, s.clock)) >= int64(maxStep)
 }
 
 // tick moves the clock to the block in hand.
 func (s *State) tick(b *Block) {
 	next, _ := s.clockAfter(b.Reports)
-	if from, stepped := s.stepsTo(next); stepped {
+	if from := s.time + next.steady - s.steady; next.time < s.time || next.time-from >= int64(maxStep) {
 		s.steps = s.steps.with(&wire.TimeStep{Height: b.Height, From: from, To: next.time})
 	}
 	if secondOf(next.steady) > secondOf(s.steady) {

@@ -50,11 +50,10 @@ func (s *State) due(reports []*Report, queues [][]*identity.Request, since uint6
 	for _, requests := range queues {
 		d.addRequests(requests, DuePerMember)
 	}
-	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), Requests: d.requests, height: since}
+	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), Requests: d.requests, height: since, corrects: s.astray(reports)}
 	if now.steady-s.steady >= int64(IdleStep) {
 		due.Time = now.steady
 	}
-	_, due.corrects = s.stepsTo(now)
 	if s.enacts(reports) {
 		due.version = s.cluster.Version() + 1
 	}
@@ -69,7 +68,7 @@ func (d *Due) Met(s *State) bool {
 		rest := s.due(left, slices.Collect(slices.Chunk(d.Requests, 1)), d.height)
 		return rest == nil || rest.Met(s)
 	}
-	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.worth(d.Reports).corrects {
+	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.astray(d.Reports) {
 		return false
 	}
 	unordered := func(ref batch.Ref) bool {
@@ -77,8 +76,16 @@ func (d *Due) Met(s *State) bool {
 		return open && stream.Next <= ref.Number
 	}
 	waiting := func(r *identity.Request) bool {
-		return !s.spent(r) && s.sated[r.Peer.Member] <= d.height && authentic(s.cluster, r)
+		return s.owed(r) && s.sated[r.Peer.Member] <= d.height && authentic(s.cluster, r)
 	}
 	// A block may have crossed the evidence, and left too small a step to be worth another.
 	return d.Time-s.steady < int64(IdleStep) && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(d.Requests, waiting)
+}
+
+// owed reports whether a leader that has no other cause for a block would take a request. That
+// leader's time is not this broker's, so a request at the edge of its dates is not owed.
+func (s *State) owed(r *identity.Request) bool {
+	late := s.clock
+	late.steady, late.time = s.steady+int64(IdleStep), s.time+int64(maxStep)
+	return s.pending(r, s.clock) == nil && s.pending(r, late) == nil
 }
