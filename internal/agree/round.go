@@ -37,9 +37,15 @@ func (c *Core) takeWrite(m *Message) {
 	if c.proposal != nil && c.proposal.Vote.Term == v.Term {
 		return
 	}
-	if m.Block.Hash == v.Block && m.Block.Height == c.height && c.justified(m) && c.cfg.Valid(m.Block) {
+	if m.Block.Hash == v.Block && m.Block.Height == c.height && c.justified(m) && c.valid(m) {
 		c.proposal, c.term = m, v.Term
 	}
+}
+
+// valid does not judge a locked block again. Honest brokers have passed it, perhaps on an earlier
+// build, and every later leader is bound to it.
+func (c *Core) valid(proposal *Message) bool {
+	return c.locks(proposal) || c.cfg.Valid(proposal.Block)
 }
 
 func (c *Core) write() {
