@@ -74,7 +74,8 @@ func TestALiarsEvidenceCannotCrowdOutAFollowers(t *testing.T) {
 	for c.State.Height()%7 != 6 { // the liar's turn to be served first
 		c.Decide(nil)
 	}
-	honest := append(c.Reports(refs(0)...)[:4], c.Report(4))
+	honest := c.Reports(refs(0)...)
+	honest[4] = c.Report(4)
 	c.Advance(time.Millisecond)
 	honest[0], honest[1] = c.Report(0, refs(0)...), c.Report(1, refs(0)...)
 	leader, follower := poolOf(honest...), poolOf(append(honest, c.Report(6, refs(0)...))...)
