@@ -30,7 +30,11 @@ func (b *Bundles) Append(bundles []*batch.Bundle) error {
 // Read returns a bundle that is loose or recently filed, or ErrMissing or ErrDamaged.
 func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
 	if p := b.Find(ref); p.Exists() {
-		return b.ReadLoose(ref, p)
+		bundle, err := b.ReadLoose(ref, p)
+		if now := b.Find(ref); IsAbsent(err) && now.Exists() && now != p { // it was carried forward meanwhile
+			return b.ReadLoose(ref, now)
+		}
+		return bundle, err
 	}
 	present := b.shelf.present()
 	for i := len(present) - 1; i >= max(len(present)-recentChapters, 0); i-- {

@@ -78,33 +78,35 @@ type Log struct {
 	uses    map[uint64]use   // by segment
 	writing []Place          // where each unfinished write starts
 	tail    Place            // where the next write may start
+	expired uint64           // the last segment whose chapters have all gone
+	sparse  uint64           // an earlier one that only a few loose bundles keep, or 0
 	failed  error
 }
 
 // use is what keeps a segment.
 type use struct {
-	loose      int
+	loose      int64 // bytes
 	lastHeight uint64
 }
 
 func (l *Log) hold(ref batch.Ref, p Place) {
 	l.drop(ref)
 	l.loose[ref] = p
-	l.count(p.Segment, 1)
+	l.count(p, 1)
 }
 
 func (l *Log) drop(ref batch.Ref) {
 	if p, ok := l.loose[ref]; ok {
 		delete(l.loose, ref)
 		delete(l.warm, p)
-		l.count(p.Segment, -1)
+		l.count(p, -1)
 	}
 }
 
-func (l *Log) count(number uint64, change int) {
-	u := l.uses[number]
-	u.loose += change
-	l.uses[number] = u
+func (l *Log) count(p Place, sign int64) {
+	u := l.uses[p.Segment]
+	u.loose += sign * (frameOverhead + int64(p.Size))
+	l.uses[p.Segment] = u
 }
 
 func (l *Log) keep(number, height uint64) {
@@ -165,9 +167,18 @@ func (l *Log) Trim(floor uint64) {
 	for step := range slices.Chunk(l.series.All(), lockedStep) {
 		l.mu.Lock()
 		for _, seg := range step {
-			if u := l.uses[seg.Number]; seg.Number < l.settled().Segment && u.loose == 0 && u.lastHeight <= floor {
+			u := l.uses[seg.Number]
+			if seg.Number >= l.settled().Segment || u.lastHeight > floor {
+				continue
+			}
+			if u.lastHeight > 0 {
+				l.expired = max(l.expired, seg.Number)
+			}
+			if u.loose == 0 {
 				delete(l.uses, seg.Number)
 				l.series.Release(seg.Number)
+			} else if seg.Number < l.expired && u.loose <= seg.Size/2 {
+				l.sparse = seg.Number
 			}
 		}
 		l.mu.Unlock()

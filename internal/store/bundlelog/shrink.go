@@ -20,6 +20,9 @@ type pace struct {
 // Tend makes the next segment ready, so that Append need not. After a burst it gives up the
 // large segments that the burst called for, which a slow load would take days to fill.
 func (l *Log) Tend() error {
+	if err := l.carryForward(); err != nil {
+		return err
+	}
 	wasteful, known := l.releaseWasteful()
 	if !known {
 		return l.series.Tend()

@@ -153,8 +153,8 @@ func (s *Series) Advance(size int64) (Segment, error) {
 			return Segment{}, err
 		}
 	}
-	s.Resume(seg.Number)
 	s.pace()
+	s.Resume(seg.Number)
 	return seg, nil
 }
 

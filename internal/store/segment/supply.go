@@ -17,12 +17,13 @@ const (
 	mostTends   = 600
 )
 
-// pace notes that a file has filled, and sizes later ones by how long it lasted.
+// pace notes that the active file has filled, and sizes later ones by how long it lasted.
+// It may be a small one that was used again, which says nothing against the present size.
 func (s *Series) pace() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tends < fewestTends {
-		s.paced = min(2*s.paced, s.cfg.MaxSize)
+	if i, ok := s.search(s.active); ok && s.tends < fewestTends {
+		s.paced = min(max(s.paced, 2*s.files[i].Size), s.cfg.MaxSize)
 	}
 	s.tends = 0
 }
