@@ -17,8 +17,11 @@ const retryEvery = 10
 
 // extracting is the state of Extract.
 type extracting struct {
+	rest int // calls until a failure is tried again
+
 	writing sync.Mutex // held while an extract is written, since a peer may supply the same one
-	rest    int        // calls until a failure is tried again
+	loan    loan
+	refused map[wire.TopicID]uint64 // the height of the newest extract that there was no room for
 }
 
 // Extract lets the oldest chapter go if the agreed floor of chapters has passed it, once
@@ -49,12 +52,16 @@ func (s *Store) extractOldest() (bool, error) {
 
 // passAbsent raises the floor to the oldest chapter here, if the extracts of the absent ones
 // below it are here. Until then, loose bundles may be the only honest copies of what those
-// held. But peers let those chapters go, so a full disk does not wait.
+// held. A disk does not wait for one that a peer has supplied and that it has no room for.
 func (s *Store) passAbsent(oldest *filed) bool {
 	h, whole := s.History, true
 	h.extracts.noteNewest(oldest.After, oldest.Seals, extract.Before)
-	h.extracts.visitGaps(func(_ wire.TopicID, top, _ uint64) { whole = whole && top <= h.Floor() })
-	return (whole || s.IsLow()) && h.raiseFloor(oldest.After)
+	s.extracting.writing.Lock()
+	defer s.extracting.writing.Unlock()
+	h.extracts.visitGaps(func(topic wire.TopicID, top, _ uint64) {
+		whole = whole && top <= max(h.Floor(), s.extracting.refused[topic])
+	})
+	return whole && h.raiseFloor(oldest.After)
 }
 
 // oldestChapter returns the first sound chapter above a floor, and the height up to which
@@ -159,17 +166,31 @@ func (f *filed) appendedTo(topic wire.TopicID) (map[uint32]map[uint32]wire.Membe
 func (s *Store) PutExtract(summary *chapter.Summary, body []byte) error {
 	s.extracting.writing.Lock()
 	defer s.extracting.writing.Unlock()
-	// One that lets a chapter go soon gives its space back, so it may borrow from the reserve.
-	needed := int64(len(summary.Bytes) + len(body))
-	if _, frees := s.shelf.present().at(summary.Height); frees {
-		needed -= s.reserve.lastSeen().reserved() / 4
+	err := s.makeRoom(summary, int64(len(summary.Bytes)+len(body)))
+	if err == nil {
+		err = asFull(s.History.extracts.shelf(summary.Topic).putChapter(summary, body))
 	}
-	for !s.reserve.spares(needed) {
+	if errors.Is(err, ErrFull) {
+		s.extracting.refused[summary.Topic] = max(s.extracting.refused[summary.Topic], summary.Height)
+	}
+	return err
+}
+
+// makeRoom removes released segments. If that is not enough, an extract that lets a chapter go
+// may borrow from the reserve.
+func (s *Store) makeRoom(summary *chapter.Summary, size int64) error {
+	for !s.reserve.spares(size) {
 		if shed, err := s.Bundles.Shed(); err != nil {
 			return err
-		} else if !shed {
-			return ErrFull
+		} else if shed {
+			continue
 		}
+		bundles, _ := s.Bundles.Bytes()
+		if _, frees := s.shelf.present().at(summary.Height); frees && s.extracting.loan.take(size, s.reserve, bundles) {
+			return nil
+		}
+		return ErrFull
 	}
-	return asFull(s.History.extracts.shelf(summary.Topic).putChapter(summary, body))
+	s.extracting.loan = loan{}
+	return nil
 }

@@ -30,7 +30,9 @@ var heldLane = lane.ID{Topic: 2, Number: 1}
 // twoTopics starts under the first rules. After the switch, the first topic's bytes pass the
 // size several times over, while a group that never commits holds a few events of the second.
 // It returns the script, and the time at which each of those was appended.
-func twoTopics() (script *storetest.Script, times []int64) {
+func twoTopics() (script *storetest.Script, times []int64) { return twoTopicsFor(40) }
+
+func twoTopicsFor(blocks int) (script *storetest.Script, times []int64) {
 	keys := identitytest.New(4, 1, func(c *wire.Cluster) {
 		all := c.Topics[0].Writers
 		c.Topics = append(c.Topics, &wire.Topic{Id: 2, Name: "held", Lanes: 3, Writers: all, Readers: all})
@@ -49,7 +51,7 @@ func twoTopics() (script *storetest.Script, times []int64) {
 	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group}}}
 	l.Do(keys.Credential(1, identity.Worker), &wire.Request{Op: &wire.Request_Group{Group: join}})
 	p := l.OpenProducer(2, "")
-	for i := range 40 {
+	for i := range blocks {
 		l.Advance(10 * time.Millisecond)
 		if i%3 != 0 || len(times) == heldEvents {
 			l.Append(large)

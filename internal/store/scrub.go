@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 )
@@ -9,8 +10,10 @@ import (
 // to the newest, and through each one's pieces and then its bundles. Then it does the
 // extracts, topic by topic.
 type scrubber struct {
-	done    atomic.Uint64 // height of the last chapter finished in this pass
-	passes  atomic.Uint64
+	done   atomic.Uint64 // height of the last chapter finished in this pass
+	passes atomic.Uint64
+	// until is where this pass ends. History may grow faster than the scrub reads.
+	until   uint64
 	extract key // the last one begun in this pass
 	current *volume
 	next    int // piece, or past the pieces, bundle
@@ -20,14 +23,14 @@ type scrubber struct {
 const minScrubCost = 16 << 10
 
 // Scrub checks about so many more bytes of history, and notes any damage as a gap. It
-// reports whether it has reached the latest checkpoint, and will start over. Calls
+// reports whether it has finished a pass, and will start over. Calls
 // must not overlap with each other, or with a Mender.
 func (s *Store) Scrub(budget int64) (passed bool, err error) {
 	for budget > 0 {
 		if s.scrub.current == nil {
 			k, found := s.nextToScrub()
 			if !found {
-				s.scrub.extract = key{}
+				s.scrub.until, s.scrub.extract = 0, key{}
 				s.scrub.done.Store(0)
 				s.scrub.passes.Add(1)
 				return true, nil
@@ -48,7 +51,8 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 
 func (s *Store) nextToScrub() (key, bool) {
 	present, last := s.shelf.present(), s.scrub.extract
-	if i := present.above(max(s.scrub.done.Load(), s.History.Floor())); last.topic == 0 && i < len(present) && present[i].height <= s.Latest().Height {
+	s.scrub.until = cmp.Or(s.scrub.until, s.Latest().Height)
+	if i := present.above(max(s.scrub.done.Load(), s.History.Floor())); last.topic == 0 && i < len(present) && present[i].height <= s.scrub.until {
 		return present[i], true
 	}
 	for _, topic := range s.History.extracts.topics() {
@@ -56,7 +60,7 @@ func (s *Store) nextToScrub() (key, bool) {
 		if topic == last.topic {
 			kept = kept[kept.above(last.height):]
 		}
-		if topic >= last.topic && len(kept) > 0 {
+		if topic >= last.topic && len(kept) > 0 && kept[0].height <= s.scrub.until {
 			s.scrub.extract = kept[0]
 			return kept[0], true
 		}

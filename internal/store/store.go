@@ -115,7 +115,7 @@ func Open(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store, err
 
 // load reads all but the vote log. It changes no file.
 func load(folder disk.FS, names []string) (*Store, error) {
-	s := &Store{reserve: newReserve(folder)}
+	s := &Store{reserve: newReserve(folder), extracting: extracting{refused: map[wire.TopicID]uint64{}}}
 	s.shelf = newShelf(s.reserve, names)
 	stored, summary, err := s.findCheckpoints(names)
 	if err != nil {
