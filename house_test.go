@@ -31,7 +31,7 @@ func TestNothingThatShipsLinksTheLab(t *testing.T) {
 func TestSimulatedCodeDoesNotReachTheMachine(t *testing.T) {
 	cores := []string{"agree", "control", "state", "group", "quorum"}
 	parts := []string{
-		"answer", "broker", "client", "evidence", "execute", "fair", "feed", "fetch", "front", "intake", "order",
+		"answer", "broker", "client", "evidence", "execute", "fair", "feed", "fetch", "front", "intake", "measure", "order",
 		"presence", "producer", "query", "recovery", "relay", "repair", "worker",
 	}
 	for _, name := range slices.Concat(cores, parts) {

@@ -5,11 +5,13 @@ package execute
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/store"
 )
@@ -54,6 +56,7 @@ type Executor struct {
 type readyBlock struct {
 	block   *control.Block
 	bundles []*batch.Bundle
+	since   time.Time
 }
 
 // New returns an executor that waits for the block after Machine's.
@@ -68,8 +71,9 @@ func New(cfg Config) *Executor {
 
 // Execute runs the next block.
 func (e *Executor) Execute(block *control.Block, bundles []*batch.Bundle) {
+	ready := readyBlock{block, bundles, e.cfg.Loop.Now()}
 	e.cfg.Loop.Post(func() {
-		e.waiting = append(e.waiting, readyBlock{block, bundles})
+		e.waiting = append(e.waiting, ready)
 		e.run()
 	})
 }
@@ -94,6 +98,7 @@ func (e *Executor) execute(b readyBlock) error {
 	}
 	e.cfg.Store.History.Add(outcome)
 	e.cfg.Executed(&state.Executed{Outcome: outcome, Signed: e.cfg.Notary.Sign(identity.DomainRoot, outcome.Root)})
+	e.cfg.Loop.Measures().Observe(measure.Execution, measure.Cohort{Since: b.since, Events: batch.EventCount(b.bundles)}, e.cfg.Loop.Now())
 	e.retention.note(e.cfg.Loop.Now(), outcome)
 	if outcome.Checkpoint {
 		e.checkpoints.take()

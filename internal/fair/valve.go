@@ -46,6 +46,9 @@ func (v *Valve) Conns() []transport.Conn { return v.conns }
 // InDebt reports whether the owner has spent more than its rate allows.
 func (v *Valve) InDebt() bool { return v.debt != nil }
 
+// Held reports whether the connections are not being read.
+func (v *Valve) Held() bool { return v.held }
+
 // SetFull holds the connections for as long as full is true.
 func (v *Valve) SetFull(full bool) {
 	v.full = full

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -142,9 +143,12 @@ func BlockOf(e *state.Executed) Block {
 }
 
 // Publish is Executed for a block that is already converted.
-func (f *Feed) Publish(b Block) { f.cfg.Loop.Post(func() { f.publish(b) }) }
+func (f *Feed) Publish(b Block) {
+	executed := f.cfg.Loop.Now()
+	f.cfg.Loop.Post(func() { f.publish(b, executed) })
+}
 
-func (f *Feed) publish(b Block) {
+func (f *Feed) publish(b Block, executed time.Time) {
 	skipped := b.Height != f.block.Height+1
 	f.block = b
 	f.pace.count(b.Time)
@@ -157,7 +161,7 @@ func (f *Feed) publish(b Block) {
 	}
 	f.cache.add(b, f.cfg.Loop.Now())
 	for i := range b.Runs {
-		f.offer(&b.Runs[i])
+		f.offer(&b.Runs[i], executed)
 	}
 	// Only now, so that one frame holds all of a consumer's lanes.
 	for _, c := range f.consumers {
@@ -168,7 +172,7 @@ func (f *Feed) publish(b Block) {
 }
 
 // offer wakes the subscriptions of a lane that has grown.
-func (f *Feed) offer(run *lane.Run) {
+func (f *Feed) offer(run *lane.Run, executed time.Time) {
 	var cost uint64
 	for i := range run.Entries {
 		cost += delivery.Cost(run.Entries[i].Event)
@@ -176,6 +180,7 @@ func (f *Feed) offer(run *lane.Run) {
 	f.pace.appended.bytes += cost
 	for _, s := range f.subscribers[run.Lane] {
 		s.allowance.earn(run, cost)
+		s.unsent.Join(measure.Cohort{Since: executed, Events: len(run.Entries)})
 		s.unpark()
 		s.wake()
 	}
@@ -185,6 +190,7 @@ func (f *Feed) survey() {
 	f.cache.trim(f.cfg.Loop.Now())
 	f.pace.measure(f.consumers, f.cfg.Loop.Now())
 	f.shareSpare()
+	f.showControls()
 	f.surveys++
 	periods := uint64(min(1+len(f.consumers)/statusesPerSurvey, maxStatusPeriods))
 	for _, c := range f.consumers {

@@ -3,6 +3,7 @@ package feed
 import (
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -21,6 +22,7 @@ type frame struct {
 	body        [][]byte
 	cost, bytes uint64
 	behind      bool // some part stops short of the latest block's head
+	events      measure.Cohort
 
 	grants       []*wire.Grant
 	inDebt, paid bool
@@ -89,6 +91,7 @@ func (c *consumer) sendFrame() {
 	f.prove(wire.TopicID(c.hello.Topic), fr)
 	transport.Send(c.conn, &fr.down, fr.body...)
 	c.lastSent, c.owner = f.cfg.Loop.Now(), len(fr.grants) > 0
+	f.cfg.Loop.Measures().Observe(measure.Delivery, fr.events, c.lastSent)
 	f.pace.sent.bytes += fr.bytes
 	f.pace.free.bytes += min(fr.freeCost, fr.bytes)
 	if fr.paid {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -35,6 +36,7 @@ type subscription struct {
 	stored        *lane.Run         // read from disk, and holding next
 	missing       bool              // the disk failed it, and the consumer has not been told
 	receipt       *delivery.Receipt // nil for a reader
+	unsent        measure.Cohort    // of the events appended since it was opened
 }
 
 // wake makes a resting subscription due if it has credit, and reports whether it did.
@@ -103,6 +105,7 @@ func (s *subscription) serve(fr *frame) {
 	head, _ := lanes.Head(s.lane)
 	first, before := s.next, fr.cost
 	s.addPart(fr, head, upTo)
+	fr.events.Join(s.unsent.TakeAllBut(head.End - min(s.next, head.End)))
 	if owned {
 		fr.freeCost += s.allowance.spend(first, fr.cost-before, head.End)
 	}

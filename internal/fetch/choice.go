@@ -61,7 +61,7 @@ func (f *Fetcher) fill() {
 		if s == nil {
 			return // every status tries again
 		}
-		f.activate(s)
+		f.activate(s, tooFew)
 	}
 	f.assignRoles()
 }
@@ -71,7 +71,7 @@ func (f *Fetcher) start() bool {
 	c := &f.choice
 	for _, s := range c.home {
 		if s.usable() && s.beganAt.IsZero() {
-			f.activate(s)
+			f.activate(s, firstSources)
 		}
 	}
 	if len(f.active) >= f.witnesses() {
@@ -131,8 +131,8 @@ func (f *Fetcher) spare(orSuspect bool) *source {
 }
 
 // try adds a spare on trial.
-func (f *Fetcher) try(s *source) {
-	f.activate(s)
+func (f *Fetcher) try(s *source, why reason) {
+	f.activate(s, why)
 	f.choice.addedAt = f.loop.Now()
 	f.reviewSoon()
 }
@@ -149,6 +149,7 @@ func (f *Fetcher) survey() {
 	for _, s := range f.sources {
 		s.probe()
 	}
+	f.credit.Mark(now, f.starved())
 	f.markStale()
 	f.dismissDefaulters(now)
 	if len(f.active) != f.witnesses() {
@@ -158,7 +159,7 @@ func (f *Fetcher) survey() {
 	switch {
 	case spare == nil:
 	case slices.ContainsFunc(f.active, func(s *source) bool { return s.stale || f.habituallyLate(s) && !f.crowded(spare) }):
-		f.try(spare)
+		f.try(spare, oneLags)
 	default:
 		f.balance(spare, own)
 	}
@@ -189,7 +190,7 @@ func (f *Fetcher) dismissDefaulters(now time.Time) {
 	for _, c := range f.cursors {
 		i := slices.IndexFunc(c.tracks, func(t *track) bool { return t.owes > 0 && now.Sub(t.owesSince) > loanTerm })
 		if i >= 0 {
-			f.dismiss(c.tracks[i].source)
+			f.dismiss(c.tracks[i].source, keptLoan)
 		}
 	}
 }
@@ -204,7 +205,7 @@ func (f *Fetcher) balance(spare *source, own uint64) {
 	// Both as they would be after the move.
 	heavy, light := float64(busiest.status.Load)-float64(own), float64(spare.status.Load)+float64(own)
 	if heavy > busyLoad && heavy > 1.15*light && f.loop.Rand().Float64() < (heavy-light)/heavy/4 {
-		f.try(spare)
+		f.try(spare, evenLoad)
 		busiest.leaving = true
 	}
 }

@@ -289,7 +289,7 @@ func TestASoundSourceThatMakesWayStaysForTheNextCommitSoThatNothingIsSentAgain(t
 	c := r.consume(1, 0)
 	c.vouching[0] = true // so that it does not commit
 	r.flow(100*ms, 0)
-	c.try(c.sources[5])
+	c.try(c.sources[5], heldUp)
 	c.sources[2].leaving = true
 	newest := c.cursor(0).trackOf(c.sources[5])
 	if r.flow(time.Second, 0); len(c.active) != 4 {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -30,10 +31,11 @@ type cursor struct {
 
 	ready     []Event
 	readyCost uint64
-	awaited   bool      // the last Take found nothing
-	loan      *lender   // that it has a loan from, if any
-	inLine    *lender   // that it waits for, if any
-	fedAt     time.Time // when a track that had waited for credit got it
+	unhandled measure.Cohort // the verified events that the consumer has not begun on
+	awaited   bool           // the last Take found nothing
+	loan      *lender        // that it has a loan from, if any
+	inLine    *lender        // that it waits for, if any
+	fedAt     time.Time      // when a track that had waited for credit got it
 }
 
 // trackOf returns nil if the lane is not open at the source. The cursor may be nil.
@@ -143,7 +145,7 @@ func (c *cursor) advance() {
 	}
 	for _, liar := range liars {
 		f.cfg.Client.Accuse(liar.source.id, liar.evidence)
-		f.dismiss(liar.source)
+		f.dismiss(liar.source, lied)
 	}
 	c.mendTracks()
 	c.grant()
@@ -195,6 +197,8 @@ func (c *cursor) release(truth *track, end uint64) {
 	c.fetcher.choice.received += cost
 
 	first, head := c.firstArrival(truth, end), lane.Head{End: end, Chain: *truth.chainAt(end)}
+	c.fetcher.released.Join(measure.Cohort{Since: first, Events: len(released)})
+	c.unhandled.Join(measure.Cohort{Since: now, Events: len(released)})
 	c.noteBacklog(end, now)
 	live := c.live() && !c.behind(now)
 	for _, t := range c.tracks {

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -54,6 +55,10 @@ type Fetcher struct {
 	vouchers       []*voucherRequest
 	choice         choice
 
+	released measure.Cohort // by the frame in hand, since their first copies came
+	credit   *measure.Usage
+	spares   int // as last shown
+
 	started  bool // f+1 brokers have taken its lanes, so no limit ends it now
 	flushing bool
 	closed   bool
@@ -68,6 +73,7 @@ func New(cfg Config) *Fetcher {
 	for id := range wire.MemberID(f.cluster().Size()) {
 		f.sources = append(f.sources, newSource(f, id))
 	}
+	f.credit = f.loop.Measures().Share(Credit)
 	f.startChoosing()
 	return f
 }
@@ -150,6 +156,7 @@ func (f *Fetcher) Drop(number uint32) {
 // Close ends every connection.
 func (f *Fetcher) Close() {
 	f.closed = true
+	f.showSpares(0)
 	f.cursors, f.vouchers = nil, nil
 	for _, s := range f.sources {
 		s.link.Close()

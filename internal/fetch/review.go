@@ -158,7 +158,7 @@ func (f *Fetcher) reinforce(missing int, now time.Time) {
 			f.makeDo()
 			break
 		}
-		f.try(s)
+		f.try(s, heldUp)
 	}
 	if now.Sub(f.choice.addedAt) > claimLife {
 		f.dismissLoneClaims(now)
@@ -176,7 +176,7 @@ func (f *Fetcher) dismissLoneClaims(now time.Time) {
 		}
 		for _, t := range claims {
 			if now.Sub(t.pending().arrived) > claimLife {
-				f.dismiss(t.source)
+				f.dismiss(t.source, unconfirmed)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -52,7 +53,7 @@ func (s *source) opened(conn transport.Conn) transport.Handler {
 	return transport.Handler{Receive: receive, Closed: func(error) {
 		s.status, s.height = nil, 0
 		if s.active && !f.closed {
-			f.dismiss(s)
+			f.dismiss(s, disconnected)
 		}
 	}}
 }
@@ -71,8 +72,9 @@ func (s *source) receive(fr *frame) {
 		f.heardStatus(s)
 	}
 	if err := s.deliver(fr); err != nil {
-		f.dismiss(s)
+		f.dismiss(s, brokeRules)
 	}
+	f.loop.Measures().Observe(measure.Copies, f.released.TakeAllBut(0), f.loop.Now())
 	f.pursueVouchers()
 }
 
@@ -148,19 +150,21 @@ func (s *source) probe() {
 	}
 }
 
-func (f *Fetcher) activate(s *source) {
+func (f *Fetcher) activate(s *source, why reason) {
 	s.active, s.headsOnly = true, false
 	s.begin(f.loop.Now(), f.best())
 	f.active = append(f.active, s)
+	f.noteChange(measure.AddedSource, s, why)
 	for _, c := range f.cursors {
 		c.addTrack(s)
 	}
 }
 
-func (f *Fetcher) deactivate(s *source) {
+func (f *Fetcher) deactivate(s *source, why reason) {
 	s.active, s.asked = false, nil
 	s.endedAt = f.loop.Now()
 	f.active = slices.DeleteFunc(f.active, func(other *source) bool { return other == s })
+	f.noteChange(measure.DroppedSource, s, why)
 	for _, c := range f.cursors {
 		c.removeTrack(s)
 	}
@@ -171,10 +175,10 @@ func (f *Fetcher) deactivate(s *source) {
 }
 
 // dismiss drops a source for a fault of its own, and finds another.
-func (f *Fetcher) dismiss(s *source) {
+func (f *Fetcher) dismiss(s *source, why reason) {
 	if s.active {
 		s.shun(f.loop.Now(), faultShun)
-		f.deactivate(s)
+		f.deactivate(s, why)
 		f.fill()
 	}
 }
@@ -186,7 +190,7 @@ func (f *Fetcher) heardStatus(s *source) {
 		f.fill()
 		return
 	}
-	f.dismiss(s)
+	f.dismiss(s, refused)
 	if s.status.Refusal.Code == wire.Refusal_LIMIT && (f.started || f.cfg.Group != "") {
 		return // it has its place, and tries again when a broker has room
 	}

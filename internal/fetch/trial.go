@@ -41,7 +41,7 @@ func (f *Fetcher) endTrial(now time.Time) {
 	case !worst.source.leaving && now.Sub(c.easedAt) > trialLength:
 		c.wariness, c.easedAt = min(c.wariness+1, maxWariness), now
 	}
-	f.deactivate(worst.source)
+	f.deactivate(worst.source, worst.reason())
 	f.assignRoles()
 	for _, s := range f.active {
 		s.leaving = false

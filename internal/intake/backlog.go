@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/measure"
 )
 
 const (
@@ -32,6 +33,7 @@ type waitingBlock struct {
 	block   *control.Block
 	bundles []*batch.Bundle
 	missing int
+	decided time.Time
 }
 
 // want is one bundle that a waiting block lacks.
@@ -67,7 +69,7 @@ func newBacklog(cfg *Config, p *puller, w *writer) *backlog {
 // add queues a block. have holds what the broker has of its bundles, and bringing
 // returns the relay, if any, that may still bring one.
 func (bl *backlog) add(d *control.Decided, have []*held, bringing func(batch.Ref) *relayConn) {
-	wb := &waitingBlock{block: d.Block, bundles: make([]*batch.Bundle, len(have))}
+	wb := &waitingBlock{block: d.Block, bundles: make([]*batch.Bundle, len(have)), decided: bl.cfg.Loop.Now()}
 	for i, h := range have {
 		if h != nil && h.bundle != nil && (!h.synced || bl.ahead < maxAhead) {
 			wb.bundles[i] = h.bundle
@@ -147,6 +149,7 @@ func (bl *backlog) release(bundles []*batch.Bundle) {
 func (bl *backlog) advance() {
 	for len(bl.blocks) > 0 && bl.blocks[0].missing == 0 {
 		first := bl.pop()
+		bl.cfg.Loop.Measures().Observe(measure.PayloadWait, measure.Cohort{Since: first.decided, Events: batch.EventCount(first.bundles)}, bl.cfg.Loop.Now())
 		bl.cfg.Ready(first.block, first.bundles)
 	}
 	bl.fetch()

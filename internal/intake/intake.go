@@ -49,6 +49,8 @@ type Config struct {
 	Stuck func(height uint64)
 	// Shortage returns the time between blocks that a want of processors calls for.
 	Shortage func() time.Duration
+	// ProposedAt, if set, is called within Decided, and returns when that block was proposed.
+	ProposedAt func() time.Time
 }
 
 // Intake is a running intake.
@@ -80,6 +82,7 @@ func New(cfg Config) *Intake {
 		in.backlog.tick()
 		in.pullGaps()
 		in.streams.rewrite()
+		in.showControls()
 	})
 	return in
 }
@@ -89,6 +92,7 @@ func (in *Intake) Delayed() bool { return in.delayed.Load() }
 
 // Decided takes the next decided block.
 func (in *Intake) Decided(d *control.Decided) {
+	proposed := in.proposedAt()
 	in.cfg.Loop.Post(func() {
 		if d.Height <= in.decided {
 			return // a checkpoint covers it
@@ -98,6 +102,7 @@ func (in *Intake) Decided(d *control.Decided) {
 		for i, ref := range d.Bundles {
 			have[i] = in.streams.order(ref)
 		}
+		in.observeOrdered(have, proposed)
 		in.streams.follow(d.Streams)
 		in.relays.admitWaiting()
 		in.relays.fitAll()

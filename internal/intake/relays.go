@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/relay"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -87,13 +88,17 @@ func (rs *relays) open(c transport.Conn) transport.Handler {
 				rs.cfg.Loop.Post(func() { share.waste(0) })
 				return func() { rs.subscribe(r, wire.StreamID(m.Stream)) }, nil
 			}
+			arrived := rs.cfg.Loop.Now()
 			b, err := openBundle(rs.cfg.Trust.Cluster(), body)
 			if err != nil {
 				rs.cfg.Loop.Post(share.punish)
 				return nil, err
 			}
 			rs.cfg.Loop.Post(func() { share.spend(b) })
-			return func() { rs.receive(r, b) }, nil
+			return func() {
+				rs.cfg.Loop.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, rs.cfg.Loop.Now())
+				rs.receive(r, b)
+			}, nil
 		}),
 		Closed: func(error) {
 			r.started = false

@@ -25,8 +25,9 @@ type held struct {
 	bundle *batch.Bundle // nil if it is only on disk
 	member wire.MemberID
 	synced bool
-	lost   bool   // another was ordered under its number, or its stream closed
-	ticket uint64 // its place among all writes
+	lost   bool      // another was ordered under its number, or its stream closed
+	ticket uint64    // its place among all writes
+	since  time.Time // when its write was queued, or when it was synced
 }
 
 func (h *held) size() int {

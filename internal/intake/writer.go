@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/store"
 )
 
@@ -43,7 +44,7 @@ func (w *writer) add(h *held) {
 		return
 	}
 	w.tickets++
-	h.ticket = w.tickets
+	h.ticket, h.since = w.tickets, w.cfg.Loop.Now()
 	w.unwritten[h.ref] = h
 	w.queue.Push(h.member, h, h.size())
 	w.start()
@@ -84,9 +85,14 @@ func (w *writer) start() {
 	for i, h := range group {
 		bundles[i] = h.bundle
 	}
-	w.writing = true
+	w.setWriting(true)
 	var err error
 	w.cfg.Loop.Go(func() { err = w.cfg.Bundles.Append(bundles) }, func() { w.finish(group, err) })
+}
+
+func (w *writer) setWriting(writing bool) {
+	w.writing = writing
+	w.cfg.Loop.Measures().Usage(measure.Disk, "bundles").Mark(w.cfg.Loop.Now(), writing)
 }
 
 func (w *writer) finish(group []*held, err error) {
@@ -100,11 +106,16 @@ func (w *writer) finish(group []*held, err error) {
 		w.cfg.Log.Error("the disk is full, so this broker reports no new bundles")
 	}
 	w.full = full
-	w.writing = false
+	w.setWriting(false)
 	w.start()
+	now := w.cfg.Loop.Now()
 	for _, h := range group {
 		delete(w.unwritten, h.ref)
 		h.synced = !full
+		if h.synced {
+			w.cfg.Loop.Measures().Observe(measure.Sync, measure.Cohort{Since: h.since, Events: h.bundle.EventCount()}, now)
+			h.since = now
+		}
 		if h.lost {
 			w.discard(h)
 		}

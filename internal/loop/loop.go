@@ -10,6 +10,8 @@ package loop
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/measure"
 )
 
 // Loop runs functions one at a time.
@@ -26,6 +28,8 @@ type Loop interface {
 	Wall() time.Time
 	// Rand is unpredictable outside the simulator. Use it only on the loop.
 	Rand() *rand.Rand
+	// Measures is one Set for a loop and all its forks. It is safe from any goroutine.
+	Measures() *measure.Set
 	// Fork returns a new loop of the same process, which stops with this one. It runs
 	// nothing until this loop's current function returns, so parts that call each other
 	// can be built there one by one.

@@ -6,14 +6,18 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/measure"
 )
 
 // System is a Loop on a goroutine of its own, with the machine's clock.
 type System struct {
-	rand    *rand.Rand
-	wake    chan struct{}
-	stopped atomic.Bool
-	running sync.WaitGroup // the loop's goroutine and its calls of Go
+	rand     *rand.Rand
+	measures *measure.Set
+	usage    atomic.Pointer[measure.Usage] // nil unless it is named
+	wake     chan struct{}
+	stopped  atomic.Bool
+	running  sync.WaitGroup // the loop's goroutine and its calls of Go
 
 	mu    sync.Mutex
 	queue []func()
@@ -22,15 +26,30 @@ type System struct {
 
 // New starts a loop.
 func New() *System {
-	s := newSystem()
+	s := newSystem(&measure.Set{})
 	s.start()
 	return s
 }
 
-func newSystem() *System {
+func newSystem(measures *measure.Set) *System {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
-	return &System{rand: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1)}
+	return &System{rand: rand.New(rand.NewChaCha8(seed)), measures: measures, wake: make(chan struct{}, 1)}
+}
+
+// Named returns l, whose busy time is measured under that name from now on. A simulated
+// loop is never busy, since its functions take no time.
+func Named(l Loop, name string) Loop {
+	if s, real := l.(*System); real {
+		s.usage.Store(s.measures.Usage(measure.Loop, name))
+	}
+	return l
+}
+
+func (s *System) markBusy(busy bool) {
+	if usage := s.usage.Load(); usage != nil {
+		usage.Mark(time.Now(), busy)
+	}
 }
 
 func (s *System) start() { s.running.Go(s.run) }
@@ -41,6 +60,7 @@ func (s *System) run() {
 		s.mu.Lock()
 		batch, s.queue = s.queue, batch[:0]
 		s.mu.Unlock()
+		s.markBusy(true)
 		for i, f := range batch {
 			if s.stopped.Load() {
 				return
@@ -48,6 +68,7 @@ func (s *System) run() {
 			f()
 			batch[i] = nil
 		}
+		s.markBusy(false)
 		if s.stopped.Load() {
 			return
 		}
@@ -96,9 +117,12 @@ func (*System) Wall() time.Time { return time.Now().Round(0) }
 // Rand implements Loop.
 func (s *System) Rand() *rand.Rand { return s.rand }
 
+// Measures implements Loop.
+func (s *System) Measures() *measure.Set { return s.measures }
+
 // Fork implements Loop.
 func (s *System) Fork() Loop {
-	fork := newSystem()
+	fork := newSystem(s.measures)
 	s.Post(fork.start)
 	s.mu.Lock()
 	s.forks = append(s.forks, fork)

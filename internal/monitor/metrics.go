@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/relay"
 	"github.com/tallyway/tallylog/internal/release"
 	"github.com/tallyway/tallylog/internal/state"
@@ -35,24 +36,24 @@ func (s scrape) add(name string, value float64, help string) {
 	if strings.HasSuffix(name, "_total") {
 		kind = prometheus.CounterValue
 	}
-	s.to <- prometheus.MustNewConstMetric(prometheus.NewDesc("tallylog_"+name, help, nil, s.labels), kind, value)
+	s.to <- prometheus.MustNewConstMetric(s.describe(name, help), kind, value)
 }
 
-func flag(set bool) float64 {
-	if set {
-		return 1
-	}
-	return 0
+func (s scrape) describe(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("tallylog_"+name, help, nil, s.labels)
 }
 
 func seconds(nanoseconds int64) float64 { return time.Duration(nanoseconds).Seconds() }
 
 func (m *Monitor) collect(s scrape) {
-	s.add("ready", flag(m.readiness().Ready), "1 if /ready succeeds.")
+	s.add("ready", measure.Flag(m.readiness().Ready), "1 if /ready succeeds.")
 	s.add("certificate_expiry_timestamp_seconds", float64(m.id.Expires().Unix()), "When this server's certificate expires.")
 	s.of("version", release.Version()).add("build_info", 1, "Always 1. Its label is the version of this server's build.")
 	s.add("newest_rules", float64(identity.NewestRules), "The latest version of the rules that this build has.")
 	s.add("quorum", float64(m.id.Cluster.Quorum()), "Brokers that must vote for anything to be written.")
+	if set := m.measures.Load(); set != nil {
+		s.measures(set.Snapshot(), m.id.Cluster.Config.GetMembers())
+	}
 	if r := m.relay.Load(); r != nil {
 		s.relay(r.Figures())
 	}
@@ -86,7 +87,7 @@ func (s scrape) agreement(b *wire.BrokerStatus) {
 	s.add("rules", float64(b.Rules), "The version of the rules in force.")
 	s.add("clock_ahead_seconds", seconds(b.AheadOfPeers), "How far this machine's clock is ahead of the brokers' middle clock.")
 	s.add("term", float64(b.Term), "Rises with each change of leader.")
-	s.add("leader", flag(b.Leader == b.Broker && b.State == wire.BrokerStatus_VOTING), "1 if this broker leads.")
+	s.add("leader", measure.Flag(b.Leader == b.Broker && b.State == wire.BrokerStatus_VOTING), "1 if this broker leads.")
 	s.add("sync_seconds", seconds(b.SyncTime), "Typical time to sync the vote log.")
 }
 
@@ -98,7 +99,7 @@ func (s scrape) disk(b *wire.BrokerStatus) {
 	s.add("disk_free_bytes", float64(b.DiskFree), "Free space on the data folder's disk.")
 	s.add("disk_size_bytes", float64(b.DiskTotal), "Size of that disk.")
 	s.add("disk_room_bytes", float64(b.DiskRoom), "Bytes that payloads can still take.")
-	s.add("disk_low", flag(b.DiskLow), "1 if new payloads are refused.")
+	s.add("disk_low", measure.Flag(b.DiskLow), "1 if new payloads are refused.")
 	s.add("disk_full_in_seconds", fullIn, "When the room will be gone at the recent rate, or +Inf.")
 	s.add("stored_bytes", float64(b.StoredBytes), "Bytes that payloads take.")
 	s.add("missing_blocks", float64(b.MissingBlocks), "Blocks of kept history still to be fetched from peers.")
@@ -106,7 +107,7 @@ func (s scrape) disk(b *wire.BrokerStatus) {
 }
 
 func (s scrape) peers(b *wire.BrokerStatus, members []*wire.Member) {
-	voters := flag(b.State == wire.BrokerStatus_VOTING)
+	voters := measure.Flag(b.State == wire.BrokerStatus_VOTING)
 	for id, member := range members {
 		if id == int(b.Broker) {
 			continue
@@ -114,12 +115,12 @@ func (s scrape) peers(b *wire.BrokerStatus, members []*wire.Member) {
 		peer := s.of("peer", member.GetName())
 		i := slices.IndexFunc(b.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == id })
 		voting, lied := i >= 0 && b.Links[i].Voting, slices.Contains(b.Liars, uint32(id))
-		peer.add("peer_voting", flag(voting), "1 if the peer was heard in the last second, and says that it votes.")
-		peer.add("peer_lied", flag(lied), "1 if this broker holds signed evidence against the peer.")
+		peer.add("peer_voting", measure.Flag(voting), "1 if the peer was heard in the last second, and says that it votes.")
+		peer.add("peer_lied", measure.Flag(lied), "1 if this broker holds signed evidence against the peer.")
 		if i >= 0 {
 			peer.add("peer_round_trip_seconds", seconds(b.Links[i].RoundTrip), "The latest round trip to the peer.")
 		}
-		voters += flag(voting)
+		voters += measure.Flag(voting)
 	}
 	s.add("voters", voters, "Brokers that vote, as far as this one hears.")
 }
@@ -136,6 +137,6 @@ func (s scrape) state(f *state.Figures) {
 		group.add("group_workers", float64(g.Workers), "Workers in the group.")
 		group.add("group_unowned_lanes", float64(g.Unowned), "Lanes with no owner.")
 		group.add("group_troubled_lanes", float64(g.Troubled), "Lanes whose handler keeps failing.")
-		group.add("group_holds_retention", flag(g.Holding), "1 if its uncommitted events keep old history on the disks.")
+		group.add("group_holds_retention", measure.Flag(g.Holding), "1 if its uncommitted events keep old history on the disks.")
 	}
 }

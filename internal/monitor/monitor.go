@@ -15,18 +15,20 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/relay"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const maxScrapes = 4
 
-// Monitor handles /metrics, /alive and /ready. It is safe from any goroutine.
+// Monitor handles /metrics, /alive, /ready and /debug/pprof/. It is safe from any goroutine.
 type Monitor struct {
 	http.Handler
-	id     config.Identity
-	broker atomic.Pointer[broker.Broker]
-	relay  atomic.Pointer[relay.Relay]
+	id       config.Identity
+	broker   atomic.Pointer[broker.Broker]
+	relay    atomic.Pointer[relay.Relay]
+	measures atomic.Pointer[measure.Set]
 }
 
 // New returns a monitor of a server that is still starting.
@@ -41,6 +43,7 @@ func New(id config.Identity) *Monitor {
 		r := m.readiness()
 		reply(w, r.Ready, r)
 	})
+	serveProfiles(mux)
 	return m
 }
 

@@ -43,6 +43,7 @@ func agreeBlock(b *control.Block) *agree.Block {
 func controlBlock(b *agree.Block) *control.Block { return b.Content.(*control.Block) }
 
 func (o *Order) valid(b *agree.Block) bool {
+	o.noteProposal(b.Height)
 	err := o.state.Check(controlBlock(b))
 	if err != nil {
 		o.cfg.Log.Debug("refused a proposal", "height", b.Height, "term", b.Term, "error", err)
@@ -177,6 +178,7 @@ func (o *Order) lead() bool {
 			return false
 		}
 		o.rest.since = o.clock.now()
+		o.noteProposal(block.Height)
 		o.core.Propose(agreeBlock(block))
 	default:
 		return false

@@ -72,6 +72,7 @@ type Order struct {
 	stirred time.Duration // when the round last changed, or its messages were sent again
 
 	time     timekeeper
+	proposal firstProposal
 	reporter reporter
 	watch    watch
 	rest     rest
@@ -138,6 +139,7 @@ func (o *Order) beat() {
 	o.ping()
 	o.closeSilent()
 	o.publishHealth()
+	o.showControls(timeout)
 	if now-o.reporter.sent >= beatPeriod/2 {
 		o.report()
 	}

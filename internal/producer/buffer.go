@@ -25,6 +25,7 @@ type Batch struct {
 	size    int
 	lanes   []uint32
 	sealed  *batch.Batch
+	begunAt time.Time
 	sentAt  time.Time
 
 	done    chan struct{}
@@ -59,6 +60,7 @@ func (t Ticket) Outcome() (lanes []uint32, offsets []uint64, err error) {
 // so that adding an event wakes no goroutine.
 type buffer struct {
 	wake func() // called when a batch begins or fills
+	now  func() time.Time
 
 	mu      sync.Mutex
 	batches []*Batch // all but the last are full
@@ -70,10 +72,10 @@ type buffer struct {
 	lastBytes, lastEvents int
 }
 
-func newBuffer(wake func()) *buffer { return &buffer{wake: wake} }
+func newBuffer(wake func(), now func() time.Time) *buffer { return &buffer{wake: wake, now: now} }
 
-// measure returns the encoded size of events, or says which limit they pass.
-func measure(cursor []byte, events []lane.Fields) (int, error) {
+// sizeWithinLimits returns the encoded size of events, or says which limit they pass.
+func sizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
 	overLimit := func(format string, args ...any) (int, error) {
 		return 0, fmt.Errorf("%w: %w: %s", client.ErrRefused, client.ErrLimit, fmt.Sprintf(format, args...))
 	}
@@ -97,7 +99,7 @@ func measure(cursor []byte, events []lane.Fields) (int, error) {
 }
 
 func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struct{}, error) {
-	size, err := measure(cursor, events)
+	size, err := sizeWithinLimits(cursor, events)
 	if err != nil {
 		return Ticket{}, nil, err
 	}
@@ -143,6 +145,7 @@ func (bf *buffer) open(size, events int) (b *Batch, fresh bool) {
 	b = &Batch{
 		builder: batch.NewBuilder(max(size, min(bf.lastBytes, fullBytes)*5/4)),
 		lanes:   make([]uint32, 0, max(events, bf.lastEvents*5/4)),
+		begunAt: bf.now(),
 		done:    make(chan struct{}),
 	}
 	bf.batches = append(bf.batches, b)

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -48,6 +49,7 @@ type Producer struct {
 	opened  []byte // the cursor that the session began with
 	buffer  *buffer
 	route   *route
+	window  *measure.Usage
 
 	sequence    uint64
 	cursor      []byte
@@ -94,8 +96,9 @@ func start(cfg Config, opened *wire.OpenedProducer, relays []*wire.StreamInfo) *
 	p := &Producer{cfg: cfg, loop: cfg.Client.Loop, session: wire.SessionID(opened.GetSession()), opened: opened.GetCursor()}
 	p.cursor, p.lastSealed = p.opened, p.loop.Now().Add(-maxPace)
 	p.renewedWith, p.renewedAt = cfg.Client.Credential.Current(), p.loop.Now()
+	p.window = p.loop.Measures().Share(InFlight)
 	p.nextFlow = loop.NewAlarm(p.loop, p.flow)
-	p.buffer = newBuffer(func() { p.loop.Post(p.flow) })
+	p.buffer = newBuffer(func() { p.loop.Post(p.flow) }, p.loop.Now)
 	p.route = newRoute(p, newRelays(p, relays, opened.GetTurn()))
 	p.upkeepTimer = loop.Every(p.loop, upkeepEvery, p.upkeep)
 	return p
@@ -132,7 +135,8 @@ func (p *Producer) Add(cursor []byte, events []lane.Fields) (Ticket, <-chan stru
 // flow seals and sends as many batches as the window and the pace allow. Batches go
 // further apart while answers are overdue, since a relay can only say so with an answer.
 func (p *Producer) flow() {
-	for p.failure == nil && !p.route.moving() && len(p.inFlight) < maxInFlight && p.events < maxInFlightEvents {
+	defer func() { p.window.Mark(p.loop.Now(), p.failure == nil && p.full()) }()
+	for p.failure == nil && !p.route.moving() && !p.full() {
 		wait := max(p.pace, p.route.watch.overdue()/2) - p.loop.Now().Sub(p.lastSealed)
 		b := p.buffer.take(wait <= 0)
 		if b == nil {
@@ -143,6 +147,10 @@ func (p *Producer) flow() {
 		}
 		p.seal(b)
 	}
+}
+
+func (p *Producer) full() bool {
+	return len(p.inFlight) >= maxInFlight || p.events >= maxInFlightEvents
 }
 
 func (p *Producer) seal(b *Batch) {
@@ -164,6 +172,7 @@ func (p *Producer) seal(b *Batch) {
 	p.sequence, p.lastSealed = p.sequence+1, b.sentAt
 	p.inFlight = append(p.inFlight, b)
 	p.events += len(sealed.Events)
+	p.loop.Measures().Observe(measure.Buffer, measure.Cohort{Since: b.begunAt, Events: len(sealed.Events)}, b.sentAt)
 	p.route.send(b)
 }
 
@@ -182,6 +191,7 @@ func (p *Producer) settle(result *wire.BatchResult) error {
 	case wire.BatchResult_APPENDED:
 		p.inFlight[0], p.inFlight = nil, p.inFlight[1:]
 		p.events -= len(b.sealed.Events)
+		p.loop.Measures().Observe(measure.BatchTrip, measure.Cohort{Since: b.sentAt, Events: len(b.sealed.Events)}, p.loop.Now())
 		p.route.answered(b)
 		p.resolve(b, result.Offsets, nil)
 		p.flow()

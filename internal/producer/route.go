@@ -44,6 +44,7 @@ type route struct {
 	redial  time.Duration
 	// better is a relay to move to once nothing is in flight.
 	better           *wire.StreamInfo
+	whyBetter        reason
 	review, shedding loop.Timer
 	describing       bool
 	requestTrip      time.Duration // what the last request took, which no relay had a part in
@@ -51,7 +52,10 @@ type route struct {
 
 func newRoute(p *Producer, relays *relays) *route {
 	r := &route{p: p, relays: relays}
-	r.watch = newWatch(p, r.leave)
+	r.watch = newWatch(p, func() {
+		r.noteLeaving(silent)
+		r.leave()
+	})
 	r.review = loop.Every(p.loop, reviewEvery, r.reconsider)
 	r.shedding = loop.Every(p.loop, shedEvery, r.shed)
 	r.dial(r.relays.choose())
@@ -67,8 +71,9 @@ func (r *route) dial(to *wire.StreamInfo) {
 		return
 	}
 	attempt := r.attempt
-	trouble := func(error) {
+	trouble := func(err error) {
 		if attempt == r.attempt {
+			r.noteLeaving(connectionFailed, "error", err)
 			r.leave()
 		}
 	}
@@ -95,6 +100,7 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 	}
 	return func() {
 		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
+		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
 		if r.current != nil && !r.guest() {
 			r.watch.allow(r.p.pace, len(results) == 0)
 		}
@@ -157,8 +163,14 @@ func (r *route) answered(b *Batch) {
 	r.redial = 0
 	r.watch.answered(b)
 	if r.better != nil && len(r.p.inFlight) == 0 {
-		r.dial(r.better)
+		r.move()
 	}
+}
+
+// move goes to the better relay.
+func (r *route) move() {
+	r.noteLeaving(r.whyBetter, "next", r.better.Address)
+	r.dial(r.better)
 }
 
 func (r *route) guest() bool {
@@ -177,13 +189,15 @@ func (r *route) reconsider() {
 	r.describe()
 	// Another member's relay may be answering just often enough to keep its guests.
 	slow := r.guest() && r.slow()
+	why := betterRelay
 	if slow {
+		why = slowRelay
 		r.relays.blame(r.current)
 	}
 	if best := r.relays.choose(); best != nil && r.relays.rank(best) < r.relays.rank(r.current) {
-		r.better = best
+		r.better, r.whyBetter = best, why
 		if slow || len(r.p.inFlight) == 0 {
-			r.dial(best)
+			r.move()
 		}
 	}
 }
@@ -204,7 +218,7 @@ func (r *route) shed() {
 	}
 	r.relays.turn++
 	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
-		r.better, r.requestTrip = next, 0
+		r.better, r.whyBetter, r.requestTrip = next, slowRelay, 0
 	}
 }
 

@@ -8,9 +8,11 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -156,6 +158,10 @@ func (h *Holder) ended(cause wire.Cause) {
 	if h.leaving && cause != wire.Cause_CAUSE_LEAVE {
 		h.Stop(fmt.Errorf("the session ended before its lanes were handed over: %w", client.ErrFenced))
 		return
+	}
+	if !h.leaving {
+		why := "its session ended: " + strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))
+		h.Client.Loop.Measures().Changed(h.Client.Loop.Now(), measure.Rejoined, why, "group", h.Group, "worker", h.Name)
 	}
 	h.joinLater()
 }

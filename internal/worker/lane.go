@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/fetch"
 	"github.com/tallyway/tallylog/internal/group"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -26,6 +27,7 @@ type Lane struct {
 	taken, done, committed uint64
 	rejections             []*wire.Rejection // at or above committed
 	trouble, troubleKnown  string
+	uncommitted            measure.Cohort // the events from committed up to done
 
 	released    bool // by the user
 	releasing   bool // a commit that releases it is on its way, or was accepted
@@ -35,6 +37,14 @@ type Lane struct {
 // Take returns the next verified events. It returns none while the lease has lapsed,
 // and the user is woken when that ends.
 func (l *Lane) Take() (first uint64, events []fetch.Event) {
+	if first, events = l.take(); len(events) > 0 {
+		l.session.fetcher.Handling(l.Number, l.taken)
+	}
+	return first, events
+}
+
+// take is Take for a user that tells the fetcher itself when it begins on the events.
+func (l *Lane) take() (first uint64, events []fetch.Event) {
 	if l.released || !l.Leased() {
 		return l.taken, nil
 	}
@@ -66,6 +76,7 @@ func (l *Lane) Committed() uint64 { return l.committed }
 // what was taken.
 func (l *Lane) Finish(offset uint64) {
 	if offset = min(offset, l.taken); offset > l.done && !l.released {
+		l.uncommitted.Join(measure.Cohort{Since: l.session.pulse.now(), Events: int(offset - l.done)})
 		l.done, l.trouble = offset, ""
 	}
 }
@@ -119,6 +130,7 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	if c.Offset < l.committed {
 		return
 	}
+	l.session.holder.Client.Loop.Measures().Observe(measure.Commit, l.uncommitted.TakeAllBut(l.done-c.Offset), l.session.pulse.now())
 	l.committed, l.troubleKnown = c.Offset, c.Trouble
 	l.rejections = slices.DeleteFunc(l.rejections, func(r *wire.Rejection) bool { return r.Offset < c.Offset })
 	if !l.lost {

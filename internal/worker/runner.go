@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/fetch"
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/measure"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -130,7 +131,7 @@ func (r *Runner) refill(u *run) {
 				return
 			}
 		}
-		_, u.events = u.lane.Take()
+		_, u.events = u.lane.take()
 	}
 	if !wanted && len(u.events) > 0 {
 		u.events, u.pastUntil = nil, true
@@ -165,7 +166,10 @@ func (u *run) nextBatch(limit int) []fetch.Event {
 func (r *Runner) call(u *run, call Call) {
 	l := u.lane
 	u.calling = l
+	l.session.fetcher.Handling(l.Number, call.Offset+uint64(len(call.Events)))
+	called := measure.Cohort{Since: r.loop.Now(), Events: len(call.Events)}
 	u.cancel = r.handle(call, func(err error) {
+		r.loop.Measures().Observe(measure.Handler, called, r.loop.Now())
 		r.loop.Post(func() {
 			u.calling, u.cancel = nil, nil
 			if u.lane == l {
