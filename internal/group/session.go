@@ -82,17 +82,20 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 // chargeJoin counts a join, and the lanes that it and its departure may move, since history keeps each move.
 func (g *group) chargeJoin(env Env, member wire.MemberID) *wire.Refusal {
 	standing, joinsPerMinute := g.Standings[member], env.Cluster.Config.Settings.MaxJoinsPerMinute
-	movesPaidAt := standing.MovesPaidAt
-	if !env.firstRules() {
-		own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(member) && !w.Leaving })
-		if !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(own+1)/int64(len(g.Lanes))) {
-			return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit for the lanes that its joins move in group %q", member, g.Name)
-		}
+	movesPaidAt, joinsPaidAt := standing.MovesPaidAt, g.all.state.JoinsPaidAt[member]
+	own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(member) && !w.Leaving })
+	if !env.firstRules() && !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(own+1)/int64(len(g.Lanes))) {
+		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit for the lanes that its joins move in group %q", member, g.Name)
 	}
-	if !spend(&g.all.state.JoinsPaidAt[member], env.Elapsed, int64(joinsPerMinute)) {
+	if !spend(&joinsPaidAt, env.Elapsed, int64(joinsPerMinute)) {
 		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", member, joinsPerMinute)
 	}
-	standing.MovesPaidAt = movesPaidAt
+	if !env.firstRules() && env.Room >= wire.Room_ROOM_RESERVE {
+		if refusal := g.chargeReserve(env, member, moveBytes*len(g.Lanes)/(own+1)); refusal != nil {
+			return refusal
+		}
+	}
+	standing.MovesPaidAt, g.all.state.JoinsPaidAt[member] = movesPaidAt, joinsPaidAt
 	return nil
 }
 

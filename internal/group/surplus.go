@@ -36,26 +36,26 @@ func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, ve
 	}
 	surplus := g.surplus(env, s, request, verdicts)
 	if env.Room >= wire.Room_ROOM_RESERVE {
-		return g.chargeReserve(env, s, max(surplus, keptBytes(request, verdicts)))
+		return g.chargeReserve(env, wire.MemberID(s.Peer.Member), max(surplus, keptBytes(request, verdicts)))
 	}
-	if !g.spend(env, s, surplus) {
+	if !g.spend(env, wire.MemberID(s.Peer.Member), surplus) {
 		return wire.Refuse(wire.Refusal_LIMIT, "the commit would add %d bytes to history that no event needs, and member %d is at its limit for those", surplus, s.Peer.Member)
 	}
 	return nil
 }
 
-// chargeReserve takes all of a commit from the allowance. Else commits of one event each
+// chargeReserve takes all of a commit or join from the allowance. Else those
 // could use up the reserve, which the commits that let history go still need.
-func (g *group) chargeReserve(env Env, s *session, bytes int) *wire.Refusal {
-	if !g.spend(env, s, min(bytes, surplusBytes)) {
-		return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are full, and member %d is at its limit for commits until there is room", s.Peer.Member)
+func (g *group) chargeReserve(env Env, member wire.MemberID, bytes int) *wire.Refusal {
+	if !g.spend(env, member, min(bytes, surplusBytes)) {
+		return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are full, and member %d is at its limit for commits and joins until there is room", member)
 	}
 	return nil
 }
 
-func (g *group) spend(env Env, s *session, bytes int) bool {
+func (g *group) spend(env Env, member wire.MemberID, bytes int) bool {
 	cost := time.Duration(bytes) * (surplusPeriod / surplusBytes)
-	return bytes == 0 || control.Spend(&g.all.state.SurplusPaidAt[s.Peer.Member], env.Elapsed, cost, surplusPeriod)
+	return bytes == 0 || control.Spend(&g.all.state.SurplusPaidAt[member], env.Elapsed, cost, surplusPeriod)
 }
 
 // keptBytes is about what a commit adds to history.
