@@ -12,6 +12,10 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
+// A topic is far past its size by this share of that size, or of an equal share of the
+// cluster's if that is more. Until then all fit in the quarter that disks have to spare.
+const farShare = 8
+
 // topicHistory is what retention knows of one topic. It has a mark only for a checkpoint
 // before which it got something.
 type topicHistory struct {
@@ -69,9 +73,15 @@ func (t *topicHistory) pastAge(env group.Env, id wire.TopicID) bool {
 }
 
 // pastSize reports whether the oldest mark has the limit after it, of so much history. Full
-// disks take no more, so then it is enough that some of what the mark ends is past the limit.
+// disks take no more, so then it is enough to be far past the limit. Just past it is not
+// enough, since f liars and one full disk can say that disks are full.
 func (t *topicHistory) pastSize(env group.Env, disk, limit uint64) bool {
-	return len(t.above) > 0 && (disk-t.above[0].GetDisk() >= limit || env.Room >= wire.Room_ROOM_LOW && disk-t.floor.GetDisk() > limit)
+	if len(t.above) == 0 {
+		return false
+	}
+	share := env.Cluster.Config.GetSettings().GetRetentionBytes() / uint64(len(env.Cluster.Config.GetTopics()))
+	kept := disk - t.floor.GetDisk()
+	return disk-t.above[0].GetDisk() >= limit || env.Room >= wire.Room_ROOM_LOW && kept > limit && kept-limit > max(limit, share)/farShare
 }
 
 // removeExpired moves each topic's floor to its last mark that is past its age or its size,
@@ -88,8 +98,16 @@ func (m *Machine) removeExpired(env group.Env, out *Outcome) {
 	for i := range r.topics {
 		remove(i, wire.RetentionLimit_RETENTION_LIMIT_AGE, func(t *topicHistory) bool { return t.pastAge(env, topicID(i)) })
 	}
-	for i, limit := range r.sizeLimits(env.Cluster) {
-		remove(i, wire.RetentionLimit_RETENTION_LIMIT_SIZE, func(t *topicHistory) bool { return t.pastSize(env, t.disk, limit) })
+	bySize := func(env group.Env) {
+		for i, limit := range r.sizeLimits(env.Cluster) {
+			remove(i, wire.RetentionLimit_RETENTION_LIMIT_SIZE, func(t *topicHistory) bool { return t.pastSize(env, t.disk, limit) })
+		}
+	}
+	// Full disks cut below a size only if nothing else goes, which may give them room.
+	ample := env
+	ample.Room = wire.Room_ROOM_AMPLE
+	if bySize(ample); len(out.Removed) == 0 && env.Room >= wire.Room_ROOM_LOW {
+		bySize(env)
 	}
 }
 
