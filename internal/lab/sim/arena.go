@@ -47,7 +47,7 @@ func (r *run) newArena(lanes int) *arena {
 	n := r.keys.Cluster.Size()
 	a := &arena{run: r, hostile: wire.MemberID(r.rand.IntN(n)), rates: make([]int, lanes)}
 	for member := range wire.MemberID(n) {
-		c, _ := r.steadyProcess(fmt.Sprint("arena-", member), r.exported.Cluster(), r.keys.Credential(member, identity.Clients))
+		c, _ := r.steadyProcess(fmt.Sprint("arena-", member), r.keys.Cluster, r.keys.Credential(member, identity.Clients))
 		a.members = append(a.members, c)
 	}
 	a.topic = wire.TopicID(len(r.exported.Cluster().Config.Topics) + 1)
