@@ -24,3 +24,11 @@ History keeps the signed request, so that a proof can show the worker's own sign
 A rule for each would have missed the nonce and the encoding. So the request's size is compared with what its credited lanes need, and the surplus
 comes out of an allowance of 1 MiB in ten minutes for each member. Each row is now under 2 MiB. I rejected two others on paper. Refusing any surplus
 would fail an honest release that races with a routine commit. Crediting a padded commit and not keeping it would let a worker escape its signature.
+
+## Honest commits that looked padded
+
+A worker that never hears a commit's result sent its rejections again, beside newer ones. In a test that lost the results for 11 s at a time, six lanes
+with 240 long rejections each used up the allowance in the third round, and a lane could not commit. The worker now first repeats such a commit with nothing
+added. The group either has all of it, so that it is not kept, or none of it, so that it has no surplus. That costs one round trip after an outage.
+
+Handing over 511 quiet lanes beside one that had advanced was charged 3.5 KB. A release now counts as needed, and carries no trouble text.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -83,6 +84,34 @@ func TestTheFullestHonestCommitHasNoSurplus(t *testing.T) {
 		}
 	}
 	if _, refusal := f.commit(c, f.vouched(c, lanes...)); refusal != nil || f.groups.state.SurplusPaidAt[0] != 0 {
+		t.Errorf("it got %v, and its member owes until %d", refusal, f.groups.state.SurplusPaidAt[0])
+	}
+}
+
+func TestTheLongestCertificateIsNoSurplus(t *testing.T) {
+	f, c := soleOwner(t)
+	const epoch, offset = 1 << 30, 1 << 36
+	voucher := f.voucher(c, &wire.VouchedRange{Lane: 511, Epoch: epoch, From: offset, To: offset + 1})
+	voucher.Group = strings.Repeat("x", 64)
+	commit := &wire.Commit{Worker: c.id, Lanes: []*wire.LaneCommit{{Lane: 511, Epoch: epoch, Offset: offset + 1}}, Vouchers: f.sign(voucher, 1, 2, 3)}
+	body := &wire.Request{Nonce: make([]byte, identity.NonceSize), Expires: math.MaxInt64, Op: &wire.Request_Group{
+		Group: &wire.GroupRequest{Op: &wire.GroupRequest_Commit{Commit: commit}},
+	}}
+	signed := &wire.SignedRequest{Body: wire.Encode(body), Certificate: make([]byte, identity.MaxCertificate), Signature: make([]byte, 64)}
+	s := f.groups.sessions[wire.WorkerID(c.id)]
+	if surplus := s.group.surplus(f.env, s, &identity.Request{Body: body, Signed: signed}, []*wire.LaneVerdict{{Code: wire.LaneVerdict_ACCEPTED, To: 1}}); surplus > 0 {
+		t.Errorf("%d bytes are charged", surplus)
+	}
+}
+
+func TestHandingOverQuietLanesIsNoSurplus(t *testing.T) {
+	f, c := soleOwner(t)
+	commit := f.vouched(c, &wire.LaneCommit{Epoch: 1, Offset: 1, Release: true})
+	for lane := range uint32(511) {
+		commit.Lanes = append(commit.Lanes, &wire.LaneCommit{Lane: lane + 1, Epoch: 1, Release: true})
+	}
+	commit.Leaving = true
+	if _, refusal := f.commit(c, commit); refusal != nil || f.groups.state.SurplusPaidAt[0] != 0 {
 		t.Errorf("it got %v, and its member owes until %d", refusal, f.groups.state.SurplusPaidAt[0])
 	}
 }

@@ -17,6 +17,7 @@ type commit struct {
 	entries    []*wire.LaneCommit
 	rejections int
 	routine    bool // sent by the timer, and not for a release
+	repeated   bool // it may have been executed before
 }
 
 // tick makes the routine commit, and tries again any release that failed.
@@ -31,6 +32,10 @@ func (s *session) commitNews() {
 	if s.routine > 0 {
 		return
 	}
+	if len(s.unheard) > 0 {
+		s.repeatUnheard()
+		return
+	}
 	s.hurried = false
 	lanes := slices.DeleteFunc(s.held(), func(l *Lane) bool {
 		return l.released || !l.advanced() && l.trouble == l.troubleKnown
@@ -43,6 +48,24 @@ func (s *session) commitNews() {
 		s.routine++
 		s.vouch(c)
 	}
+}
+
+// repeatUnheard sends commits of unknown outcome again, with nothing added. Beside news, a part
+// that the group already has would be kept in history, and charged to the member as padding.
+func (s *session) repeatUnheard() {
+	for _, old := range s.unheard {
+		c := &commit{routine: true, repeated: true}
+		for i, l := range old.lanes {
+			if !l.lost && old.entries[i].Offset > l.committed {
+				c.lanes, c.entries = append(c.lanes, l), append(c.entries, old.entries[i])
+			}
+		}
+		if len(c.lanes) > 0 {
+			s.routine++
+			s.vouch(c)
+		}
+	}
+	s.unheard = nil
 }
 
 // flushSoon lets lanes that are released together share one request.
@@ -133,6 +156,10 @@ func (s *session) submit(c *commit, vouchers []*wire.Signed) {
 func (s *session) conclude(c *commit, result *wire.GroupResult, err error) {
 	if c.routine {
 		s.routine--
+		if errors.Is(err, client.ErrUnknown) || err != nil && c.repeated {
+			s.unheard = append(s.unheard, c)
+		}
+		s.hurried = s.hurried || c.repeated
 	}
 	if s.hurried && err == nil {
 		s.flushSoon()

@@ -112,7 +112,10 @@ func (l *Lane) advanced() bool { return l.done != l.committed }
 func (l *Lane) entry() *wire.LaneCommit {
 	c := &wire.LaneCommit{
 		Lane: l.Number, Epoch: l.Epoch, Offset: l.done, Release: l.released,
-		Rejections: slices.Clone(l.rejections[:min(len(l.rejections), group.MaxRejections)]), Trouble: l.trouble,
+		Rejections: slices.Clone(l.rejections[:min(len(l.rejections), group.MaxRejections)]),
+	}
+	if !l.released { // the group forgets it when the lane moves
+		c.Trouble = l.trouble
 	}
 	if len(l.rejections) > group.MaxRejections {
 		cut(c, l.rejections[group.MaxRejections].Offset)

@@ -25,10 +25,11 @@ type session struct {
 
 	interval  time.Duration // between commits
 	timer     loop.Timer
-	routine   int  // timed commits on their way
-	hurried   bool // the next such commit is not to wait for the timer
-	flushDue  bool // a flush is posted
-	announced bool // the group has been, or is being, told that the worker is leaving
+	routine   int       // timed commits on their way
+	unheard   []*commit // timed commits whose outcome is unknown
+	hurried   bool      // the next such commit is not to wait for the timer
+	flushDue  bool      // a flush is posted
+	announced bool      // the group has been, or is being, told that the worker is leaving
 }
 
 func newSession(h *Holder, joined *wire.GroupResult) *session {
