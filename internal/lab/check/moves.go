@@ -17,20 +17,20 @@ func (j *judge) judgeNeed(m Move) {
 	})
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
-	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !diverted && !j.regaining(old, next) {
+	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !diverted && !j.regaining(old, next) && !j.capped(old, next) {
 		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
 	}
 }
 
-// regaining reports whether a move gives a member back its share. One that is hostile or had a
-// lane taken is made to wait, so lanes come to it from other members with no join or departure.
+// regaining reports whether a move gives a member back its share. One that is hostile, flaps, is oversized
+// or had a lane taken is limited for a time, so lanes come to it from other members with no join or departure.
 // That ends for each of its workers once it is within a lane of the one that gives.
 func (j *judge) regaining(old, next *Tenure) bool {
 	from, stay := j.stays[old.Worker], j.stays[next.Worker]
 	if from == nil || stay == nil || from.Member == stay.Member {
 		return false
 	}
-	heldBack := stay.Hostile || slices.ContainsFunc(j.all.Tenures, func(t *Tenure) bool {
+	heldBack := j.misbehaved(stay.Member, next.FirstCall) || j.oversized(stay.Member, old, next) || slices.ContainsFunc(j.all.Tenures, func(t *Tenure) bool {
 		loser := j.stays[t.Worker]
 		return t.Taken && t.Group == next.Group && t.LastCall < next.FirstCall && loser != nil && loser.Member == stay.Member
 	})
@@ -38,6 +38,47 @@ func (j *judge) regaining(old, next *Tenure) bool {
 	most, _ := j.lanesHeld(old.Owner, since, next.FirstCall)
 	_, fewest := j.lanesHeld(next.Owner, since, next.FirstCall)
 	return heldBack && most >= fewest+2
+}
+
+// misbehaved reports whether a member has had a hostile worker, or enough short stays to be held back.
+func (j *judge) misbehaved(member int, before time.Duration) bool {
+	const shortStay, flapsAllowed = 20 * time.Second, 6
+	flaps := 0
+	for _, s := range j.all.Stays {
+		if s.Member != member || s.From > before {
+			continue
+		}
+		if s.Hostile {
+			return true
+		}
+		if s.Ending != Staying && s.To <= before && s.To-s.From < shortStay {
+			flaps++
+		}
+	}
+	return flaps > flapsAllowed
+}
+
+// capped reports whether a move takes a lane from a member that may be at the ceiling.
+func (j *judge) capped(old, next *Tenure) bool {
+	from, to := j.stays[old.Worker], j.stays[next.Worker]
+	return from != nil && to != nil && from.Member != to.Member && j.oversized(from.Member, old, next)
+}
+
+// oversized reports whether a member had over twice the others' average of workers around a
+// move, in a fleet too large to be always even.
+func (j *judge) oversized(member int, old, next *Tenure) bool {
+	const alwaysEven, ratio = 32, 2
+	own, rest, others := 0, 0, map[int]bool{}
+	for _, s := range j.all.Stays {
+		switch {
+		case s.From > next.FirstCall || s.Ending != Staying && old.LastCall-s.To > j.rules.MoveWindow:
+		case s.Member == member:
+			own++
+		default:
+			rest, others[s.Member] = rest+1, true
+		}
+	}
+	return own+rest > alwaysEven && own*len(others) > ratio*rest
 }
 
 // lanesHeld counts the lanes that a worker may have held at some time in a span, and those

@@ -1,0 +1,36 @@
+package check
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The lane goes from a worker of member 2 to one of member 1, long after any join.
+func TestOnlyLimitsOnTheirOwnMembersExplainAMoveBetweenOldWorkers(t *testing.T) {
+	flapper := Stay{Member: 1, From: 20 * time.Second, To: 22 * time.Second, Ending: Killed}
+	for name, c := range map[string]struct {
+		extra             Stay
+		count, violations int
+	}{
+		"the giver's member is oversized":         {Stay{Member: 2}, 40, 0},
+		"it is large, in a fleet that stays even": {Stay{Member: 2}, 20, 1},
+		"a third member is oversized":             {Stay{Member: 3}, 40, 1},
+		"the taker's member is oversized":         {Stay{Member: 1}, 40, 0},
+		"the taker's member has a rogue":          {Stay{Member: 1, Hostile: true}, 1, 0},
+		"the taker's member flapped":              {flapper, 7, 0},
+		"it flapped within its allowance":         {flapper, 6, 1},
+	} {
+		s := newStory(16)
+		s.Stays[1].Member = 2
+		for i := range c.count {
+			extra := c.extra
+			extra.Worker = fmt.Sprint("extra-", i)
+			s.Stays = append(s.Stays, &extra)
+		}
+		s.regain(2, 0)
+		if v := s.judge(); len(v.Violations) != c.violations {
+			t.Errorf("%s: %v", name, v.Violations)
+		}
+	}
+}
