@@ -82,3 +82,7 @@ Beside six honest workers a flooding member still holds 416 of 512. I found no r
 
 A lone member could also write moves without end: a second worker that came and went made 102,400 records of 256 lanes in two minutes. A join is now
 charged the lanes that it may move. Its departure moves about as many, so it needs no charge of its own.
+
+With these changes `rogue-workers.toml` was back to 95% of lanes on time after 28.0 s at 1,000 events a second, and after 21.4 s at 2,000, in one run each.
+The slow case is close to the limit for a plain reason. A dripping worker handles two events a second, and at that rate each lane gets 1.95. So it
+is a worker at full stretch whose lanes wander between the lab's 1 s and the stall age. I added no rule for it, since `stall_age` is what says how late is too late.
