@@ -132,3 +132,20 @@ func TestAClientThatLacksTheRulesSaysSo(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// The members go without the old broker, and have overlooked that another is dead. That one
+// comes back on an empty disk, and needs the old broker's votes to rejoin.
+func TestAnUpgradeNeverLeavesTooFewBrokersToGoOn(t *testing.T) {
+	const other = 2
+	u := startUpgrading(t)
+	u.Nodes[other].Kill()
+	u.RunFor(15 * time.Second)
+	u.vote(oldBroker)
+	if u.RunFor(3 * time.Second); u.switched() || u.stopped != nil {
+		t.Fatalf("the rules changed, and two brokers of four are left: %v", u.stopped)
+	}
+	u.Nodes[other].Machine.Disk.Wipe()
+	u.Restart(other)
+	u.wantOutdated("once the other is back")
+	u.Await("three brokers go on", time.Minute, func() bool { return u.switched() && u.AllVoting() })
+}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,10 @@ import (
 // say that every broker has them. No lower count is safe: f of the claims may be false, and
 // each honest broker that lacks the rules stops. So that f brokers cannot hold it up for
 // ever, the proposal may name up to f that it goes without, which the members then approve.
+
+// claimLife is for how long a report shows that its broker is there to follow new rules.
+// Reports outlive their brokers, and those that an upgrade waits for may be a bare quorum.
+const claimLife = 10 * time.Second
 
 // raises returns the rules that a proposal asks for, if they are later than those in force.
 func (s *State) raises(op *wire.Propose) (identity.Rules, bool) {
@@ -71,7 +76,9 @@ func (s *State) approved(p *proposal) bool {
 
 func (s *State) allHave(rules identity.Rules, reports []*Report, without []uint32) bool {
 	for broker := range wire.MemberID(s.cluster.Size()) {
-		has := func(r *Report) bool { return r.Broker() == broker && identity.Rules(r.Body.GetNewestRules()) >= rules }
+		has := func(r *Report) bool {
+			return r.Broker() == broker && identity.Rules(r.Body.GetNewestRules()) >= rules && r.Body.GetSteady() > s.steady-int64(claimLife)
+		}
 		if !slices.Contains(without, uint32(broker)) && !slices.ContainsFunc(reports, has) {
 			return false
 		}

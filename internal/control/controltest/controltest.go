@@ -69,7 +69,7 @@ func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.
 // Report returns a broker's report that it holds those bundles now.
 func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report {
 	body := &wire.Report{Clock: c.Now + c.Skew, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
-	if c.State.Cluster().Rules() > identity.FirstRules { // or else as the release with those rules made it
+	if c.State.Cluster().Rules() > identity.FirstRules || c.installed > 0 { // or else as the release with those rules made it
 		body.Height, body.Steady = c.State.Height(), c.Steady()
 	}
 	body.NewestRules = c.installed
