@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -72,9 +73,17 @@ func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, er
 		g.Workers = append(g.Workers, GroupWorker{ID: w.Id, Member: memberName(w.Member), Name: w.Name, Leaving: w.Leaving})
 	}
 	for _, p := range info.GetPenalties() {
-		g.Penalties = append(g.Penalties, Penalty{Member: memberName(p.Member), Lanes: int(p.Lanes), Strikes: int(p.Strikes), Wait: time.Duration(p.Wait), Reason: p.Reason})
+		g.Penalties = append(g.Penalties, Penalty{
+			Member: memberName(p.Member), Lanes: int(p.Lanes), Strikes: int(p.Strikes), Wait: time.Duration(p.Wait), Reason: cmp.Or(offences[p.Offence], p.Reason),
+		})
 	}
 	return g, nil
+}
+
+var offences = map[wire.Offence]string{
+	wire.Offence_OFFENCE_BEHIND:    "it let lanes fall behind",
+	wire.Offence_OFFENCE_LOST_LANE: "a lane that was late with it is going to another member",
+	wire.Offence_OFFENCE_FLAPPING:  "its workers keep ending soon after they join",
 }
 
 func (c *Client) describeGroup(ctx context.Context, name string) (*wire.Result, error) {

@@ -1,6 +1,9 @@
 package control
 
-import "github.com/tallyway/tallylog/internal/identity"
+import (
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
+)
 
 // firstRules reports whether the next block falls under the first rules. Those take all
 // time from calendars, let any report count for ever, order requests under any certificate
@@ -14,4 +17,9 @@ func (s *State) adminsRoom(author identity.Peer) int {
 		return 4096
 	}
 	return 0
+}
+
+// BundleBytes returns what bundles take on f+1 brokers' disks at least, by the block's reports.
+func (b *Block) BundleBytes(c *identity.Cluster) uint64 {
+	return witnessed(c, b.Reports, (*wire.Report).GetBundleBytes)
 }

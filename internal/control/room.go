@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -9,9 +11,14 @@ import (
 // Room returns how full f+1 brokers' disks are at least, by the block's reports. Liars alone
 // cannot raise it, and a leader cannot hide what all honest brokers say.
 func (b *Block) Room(c *identity.Cluster) wire.Room {
-	rooms := make([]wire.Room, c.Size())
-	for _, r := range b.Reports {
-		rooms[r.Broker()] = max(rooms[r.Broker()], r.Body.GetRoom())
+	return witnessed(c, b.Reports, (*wire.Report).GetRoom)
+}
+
+// witnessed returns the highest figure that f+1 brokers' reports reach.
+func witnessed[T cmp.Ordered](c *identity.Cluster, reports []*Report, figure func(*wire.Report) T) T {
+	highest := make([]T, c.Size())
+	for _, r := range reports {
+		highest[r.Broker()] = max(highest[r.Broker()], figure(r.Body))
 	}
-	return quorum.Reached(c.Witnesses(), rooms)
+	return quorum.Reached(c.Witnesses(), highest)
 }

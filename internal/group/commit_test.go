@@ -113,6 +113,7 @@ func TestEveryCommittedOffsetNeedsWitnesses(t *testing.T) {
 		"another key":          edited(func(v *wire.Voucher) { v.WorkerKey = other.peer.Key[:] }),
 		"another group":        edited(func(v *wire.Voucher) { v.Group = "audit" }),
 		"another lane":         edited(func(v *wire.Voucher) { v.Ranges[0].Lane = 1 }),
+		"an unknown field":     edited(func(v *wire.Voucher) { v.Ranges[0].ProtoReflect().SetUnknown([]byte{0xf8, 0x7f, 1}) }),
 		"an earlier epoch":     edited(func(v *wire.Voucher) { v.Ranges[0].Epoch = 1 }),
 	} {
 		if got := commit(slices.Concat(liars, third)); got != wire.LaneVerdict_UNVOUCHED {

@@ -37,9 +37,9 @@ func (g *group) penalise(env Env, member uint32, v verdict) {
 	}
 	switch {
 	case v.blamed || v.overdue > g.few() && s.Overdue == config.StallAge:
-		g.holdBack(env, member, g.penaltyTime(env), "it let lanes fall behind")
+		g.holdBack(env, member, g.penaltyTime(env), wire.Offence_OFFENCE_BEHIND)
 	case v.lost: // only so that the lane does not come straight back
-		g.holdBack(env, member, deadline(config, wire.Cause_CAUSE_STALL)+2*reviewPeriod, "a lane that was late with it is going to another member")
+		g.holdBack(env, member, deadline(config, wire.Cause_CAUSE_STALL)+2*reviewPeriod, wire.Offence_OFFENCE_LOST_LANE)
 	}
 }
 
@@ -61,7 +61,7 @@ func (g *group) noteDeparture(env Env, s *session) {
 	if spend(&standing.FlapsPaidAt, env.Elapsed, flapsPerMinute) {
 		standing.FlappedAt = env.Elapsed
 	} else {
-		g.holdBack(env, s.Peer.Member, g.penaltyTime(env), "its workers keep ending soon after they join")
+		g.holdBack(env, s.Peer.Member, g.penaltyTime(env), wire.Offence_OFFENCE_FLAPPING)
 	}
 }
 
@@ -69,14 +69,14 @@ func (g *group) penaltyTime(env Env) int64 { return penaltySteps * stepAges * g.
 
 // holdBack limits a member to as many lanes as it has on time. Since that takes nothing
 // from it, it can still replace its workers.
-func (g *group) holdBack(env Env, member uint32, lasts int64, reason string) {
+func (g *group) holdBack(env Env, member uint32, lasts int64, offence wire.Offence) {
 	s, stallAge := g.Standings[member], g.config(env).StallAge
 	s.Limit = uint32(quorum.Count(g.Lanes, func(l *wire.GroupLaneState) bool {
 		return l.Owner != 0 && l.Member == member && onTime(env, l, stallAge)
 	}))
 	s.HeldSince, g.unsettled = env.Elapsed, true
 	if until := env.Elapsed + lasts; until > s.HeldUntil {
-		s.HeldUntil, s.Reason = until, reason
+		s.HeldUntil, s.Offence = until, offence
 	}
 }
 
@@ -102,7 +102,7 @@ func (g *group) reviewPenalties(env Env) {
 	for member, s := range g.Standings {
 		g.unsettled = g.unsettled || s.HeldUntil != 0
 		if !g.heldBack(env, uint32(member)) {
-			s.Limit, s.HeldSince, s.HeldUntil, s.Reason = 0, 0, 0, ""
+			s.Limit, s.HeldSince, s.HeldUntil, s.Offence = 0, 0, 0, wire.Offence_OFFENCE_NONE
 		}
 	}
 }
@@ -113,7 +113,7 @@ func (g *group) penalties(env Env) (penalties []*wire.GroupPenaltyInfo) {
 	}
 	for member, limit := range g.limits(env) {
 		if s := g.Standings[member]; limit != unlimited {
-			penalties = append(penalties, &wire.GroupPenaltyInfo{Member: uint32(member), Lanes: uint32(limit), Wait: s.HeldUntil - env.Elapsed, Reason: s.Reason})
+			penalties = append(penalties, &wire.GroupPenaltyInfo{Member: uint32(member), Lanes: uint32(limit), Wait: s.HeldUntil - env.Elapsed, Offence: s.Offence})
 		}
 	}
 	return penalties

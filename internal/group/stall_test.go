@@ -154,7 +154,7 @@ func TestAMemberThatIsHeldBackShows(t *testing.T) {
 	for c.moves(wire.Cause_CAUSE_DEADLINE) == 0 {
 		c.step()
 	}
-	if penalties := c.describe().Penalties; len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Reason == "" {
+	if penalties := c.describe().Penalties; len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Offence == wire.Offence_OFFENCE_NONE || penalties[0].Reason != "" {
 		t.Errorf("penalties are %v", penalties)
 	}
 }
@@ -176,7 +176,7 @@ func TestAStallerStaysHeldBackUntilAMinuteAfterItMendsItsWays(t *testing.T) {
 	staller := c.add(6, idle)
 	c.run(3 * time.Minute)
 	penalties := c.describe().Penalties
-	if len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Lanes > 1 || penalties[0].Reason == "" {
+	if len(penalties) != 1 || penalties[0].Member != 6 || penalties[0].Lanes > 1 || penalties[0].Offence == wire.Offence_OFFENCE_NONE || penalties[0].Reason != "" {
 		t.Fatalf("penalties are %v", penalties)
 	}
 	staller.habit = honest

@@ -36,7 +36,7 @@ func (v *vouchers) open() {
 	fields := ownFields + fieldsPerRange*len(v.request.Body.GetGroup().GetCommit().GetLanes())
 	for _, signed := range v.env.Cluster.SoundVouchers(v.request) {
 		var voucher wire.Voucher
-		if wire.DecodeAtMost(fields, signed.Body, &voucher) != nil {
+		if wire.DecodeAtMost(fields, signed.Body, &voucher) != nil || wire.Dropped(signed.Body, &voucher) {
 			return
 		}
 		v.keep(signed.Broker, &voucher)

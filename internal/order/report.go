@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/store"
@@ -79,13 +80,21 @@ func (o *Order) Checkpointed(disk store.Condition) {
 func (o *Order) signReport() {
 	r := &o.reporter
 	r.stale = false
-	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, &wire.Report{
+	body := &wire.Report{
 		Height: o.state.Height(), Clock: wire.Time(o.cfg.Loop.Wall()), Steady: o.Steady(),
 		Holdings: r.holdings, Executed: r.executed, Root: r.root,
-		Confirmation: o.state.Confirmation(o.cfg.Notary), NewestRules: uint32(o.cfg.Trust.NewestRules),
+		Confirmation: o.state.Confirmation(o.cfg.Notary),
 		Checkpoint: r.disk.Checkpoint.Height, CheckpointHash: slices.Clone(r.disk.Checkpoint.Hash[:]),
 		LacksChapters: r.disk.LacksChapters, Room: r.disk.Room,
-	})
+	}
+	// An upgrade may stop the brokers whose votes this one needs to rejoin.
+	if o.voting {
+		body.NewestRules = uint32(o.cfg.Trust.NewestRules)
+	}
+	if o.state.Cluster().Rules() == identity.FirstRules {
+		body.BundleBytes = r.disk.BundleBytes
+	}
+	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, body)
 	o.cache.AddReport(r.latest)
 	o.pool.AddReport(r.latest)
 }

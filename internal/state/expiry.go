@@ -131,7 +131,8 @@ func (r *retention) released(env group.Env, groups *group.Groups) bool {
 			return true
 		}
 	}
-	return releasedByFirstRules(env, groups, r.firstRulesMarks, r.latest.GetDisk())
+	return releasedByFirstRules(env, groups, r.firstRulesMarks, r.latest.GetDisk()) ||
+		r.crowdedByFirstRules(env) && allCommittedPast(groups, r.firstRulesMarks[0])
 }
 
 // expiredEnds returns, for each topic, the offsets below which events would go next if

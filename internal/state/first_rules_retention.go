@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/group"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -12,7 +13,7 @@ import (
 // bytes of bundles and requests count. Those chapters have no seals, so after the switch
 // they still go whole, once every topic can do without them.
 
-func (m *Machine) retainByFirstRules(env group.Env, out *Outcome) {
+func (m *Machine) retainByFirstRules(env group.Env, block *control.Block, out *Outcome) {
 	r, leaving := &m.retention, env.Cluster.Rules() != identity.FirstRules
 	if r.latest == nil {
 		r.latest = &wire.RetentionMark{Time: env.Time}
@@ -30,7 +31,7 @@ func (m *Machine) retainByFirstRules(env group.Env, out *Outcome) {
 		r.markByFirstRules(env, &m.lanes)
 	}
 	if out.Floor = r.chapters.floor.GetHeight(); leaving {
-		r.leaveFirstRules(env)
+		r.leaveFirstRules(env, r.uncountedByFirstRules(&m.lanes, block.BundleBytes(env.Cluster)))
 	}
 }
 
@@ -53,10 +54,38 @@ func (r *retention) markByFirstRules(env group.Env, lanes *LaneView) {
 	r.latest, r.chapters.above, r.entries = withoutEnds(mark), all, 0
 }
 
+// uncountedByFirstRules returns, for each mark, the disk that it and the later ones take beyond
+// their bytes. The index is known. Padding is known only in sum, from what brokers say that their
+// bundles take, so it is shared by how many writes each mark may have had.
+func (r *retention) uncountedByFirstRules(lanes *LaneView, bundleBytes uint64) []uint64 {
+	all, before := r.chapters.above, r.chapters.floor
+	index, writes := make([]uint64, len(all)), make([]uint64, len(all))
+	var kept, allWrites uint64
+	for i, mark := range all {
+		events, summary := uint64(0), uint64(2*pageDisk)
+		for topic, ends := range mark.GetTopics() {
+			for number, end := range ends.GetEnds() {
+				events, summary = events+end-lanes.topics[topic].starts[number], summary+min(end, 1)*laneDisk
+			}
+		}
+		index[i] = (events-kept)*rowDisk + (mark.GetNumber()-before.GetNumber())*summary
+		writes[i] = min(events-kept, mark.GetHeight()-before.GetHeight())
+		kept, allWrites, before = events, allWrites+writes[i], mark
+	}
+	padding := min(bundleBytes-min(bundleBytes, r.bytes-r.chapters.floor.GetBytes()), kept*pageDisk)
+	uncounted := make([]uint64, len(all)+1)
+	for i := range slices.Backward(all) {
+		uncounted[i] = uncounted[i+1] + index[i] + padding/max(allWrites, 1)*writes[i]
+	}
+	return uncounted
+}
+
 // leaveFirstRules starts every mark's age again, since a wrong clock may have dated them.
-func (r *retention) leaveFirstRules(env group.Env) {
-	for _, mark := range r.chapters.above {
-		r.firstRulesMarks = append(r.firstRulesMarks, &wire.RetentionMark{Height: mark.Height, Time: env.Elapsed, BlockTime: mark.Time, Bytes: mark.Bytes, Topics: mark.Topics})
+func (r *retention) leaveFirstRules(env group.Env, uncounted []uint64) {
+	for i, mark := range r.chapters.above {
+		r.firstRulesMarks = append(r.firstRulesMarks, &wire.RetentionMark{
+			Height: mark.Height, Time: env.Elapsed, BlockTime: mark.Time, Bytes: mark.Bytes, Disk: uncounted[i], Topics: mark.Topics,
+		})
 	}
 	r.disk, r.latest = r.bytes, &wire.RetentionMark{Height: env.Height, Time: env.Elapsed, Bytes: r.bytes, Disk: r.bytes}
 	r.addTopics(env.Cluster)
@@ -108,10 +137,17 @@ func (r *retention) oldestFirstRulesMark(env group.Env) (*wire.RetentionMark, wi
 	case len(all) == 0:
 	case now-all[0].GetTime() >= age:
 		return all[0], wire.RetentionLimit_RETENTION_LIMIT_AGE
-	case bytes-all[0].GetBytes() >= settings.GetRetentionBytes():
+	case bytes-all[0].GetBytes() >= settings.GetRetentionBytes(), r.crowdedByFirstRules(env):
 		return all[0], wire.RetentionLimit_RETENTION_LIMIT_SIZE
 	}
 	return nil, wire.RetentionLimit_RETENTION_LIMIT_NONE
+}
+
+// crowdedByFirstRules reports whether disks are full, and history is past the size once all that
+// it takes is counted. With room to spare that waits, so that an upgrade by itself removes nothing.
+func (r *retention) crowdedByFirstRules(env group.Env) bool {
+	return len(r.firstRulesMarks) > 0 && env.Room >= wire.Room_ROOM_LOW &&
+		r.disk-r.chapters.floor.GetDisk()+r.firstRulesMarks[0].GetDisk() > env.Cluster.Config.GetSettings().GetRetentionBytes()
 }
 
 // expiredByFirstRules returns each topic's ends in that mark.

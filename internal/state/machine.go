@@ -71,7 +71,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 	out.Workers, out.Records = changes.Workers, changes.Records
 	m.retention.count(d.Block, out)
 	if cluster.Rules() == identity.FirstRules {
-		m.retainByFirstRules(env, out)
+		m.retainByFirstRules(env, d.Block, out)
 	} else {
 		m.retention.addTopics(d.Cluster)
 		m.retention.chargeRecords(out.Records)

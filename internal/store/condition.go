@@ -12,11 +12,13 @@ type Condition struct {
 	// LacksChapters is set if a kept chapter up to the checkpoint is absent or damaged.
 	LacksChapters bool
 	Room          wire.Room
+	BundleBytes   uint64 // that segments hold, with their padding
 }
 
 // Condition does not block.
 func (s *Store) Condition() Condition {
-	c := Condition{Checkpoint: s.Latest()}
+	used, released := s.Bundles.Bytes()
+	c := Condition{Checkpoint: s.Latest(), BundleBytes: uint64(max(used+released-s.Bundles.Spare(), 0))}
 	s.visitGaps(func(_, _ uint64, absent bool, _ *key) bool {
 		c.LacksChapters = absent
 		return !absent

@@ -85,7 +85,8 @@ type Report struct {
 	Confirmation   *Signed                `protobuf:"bytes,7,opt,name=confirmation,proto3" json:"confirmation,omitempty"`                    // of the locked proposal, while there is one
 	Height         uint64                 `protobuf:"varint,10,opt,name=height,proto3" json:"height,omitempty"`                              // of the last block that its signer had decided
 	Steady         int64                  `protobuf:"varint,11,opt,name=steady,proto3" json:"steady,omitempty"`                              // its guess at the next block's steady time, by a clock that never steps
-	NewestRules    uint32                 `protobuf:"varint,15,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"` // that its signer's build has
+	NewestRules    uint32                 `protobuf:"varint,15,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"` // that its signer's build has; 0 until it votes
+	BundleBytes    uint64                 `protobuf:"varint,16,opt,name=bundle_bytes,json=bundleBytes,proto3" json:"bundle_bytes,omitempty"` // that bundles take on its disk; only under the first rules, which do not count them so
 	Room           Room                   `protobuf:"varint,13,opt,name=room,proto3,enum=tallylog.Room" json:"room,omitempty"`
 	LacksChapters  bool                   `protobuf:"varint,14,opt,name=lacks_chapters,json=lacksChapters,proto3" json:"lacks_chapters,omitempty"` // of those kept, up to its checkpoint
 	unknownFields  protoimpl.UnknownFields
@@ -188,6 +189,13 @@ func (x *Report) GetSteady() int64 {
 func (x *Report) GetNewestRules() uint32 {
 	if x != nil {
 		return x.NewestRules
+	}
+	return 0
+}
+
+func (x *Report) GetBundleBytes() uint64 {
+	if x != nil {
+		return x.BundleBytes
 	}
 	return 0
 }
@@ -348,7 +356,7 @@ var File_block_proto protoreflect.FileDescriptor
 
 const file_block_proto_rawDesc = "" +
 	"\n" +
-	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x9a\x03\n" +
+	"\vblock.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xbd\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12-\n" +
 	"\bholdings\x18\x02 \x03(\v2\x11.tallylog.HoldingR\bholdings\x12\x1a\n" +
@@ -362,7 +370,8 @@ const file_block_proto_rawDesc = "" +
 	"\x06height\x18\n" +
 	" \x01(\x04R\x06height\x12\x16\n" +
 	"\x06steady\x18\v \x01(\x03R\x06steady\x12!\n" +
-	"\fnewest_rules\x18\x0f \x01(\rR\vnewestRules\x12\"\n" +
+	"\fnewest_rules\x18\x0f \x01(\rR\vnewestRules\x12!\n" +
+	"\fbundle_bytes\x18\x10 \x01(\x04R\vbundleBytes\x12\"\n" +
 	"\x04room\x18\r \x01(\x0e2\x0e.tallylog.RoomR\x04room\x12%\n" +
 	"\x0elacks_chapters\x18\x0e \x01(\bR\rlacksChapters\"O\n" +
 	"\aHolding\x12\x16\n" +

@@ -95,6 +95,59 @@ func (Cause) EnumDescriptor() ([]byte, []int) {
 	return file_group_proto_rawDescGZIP(), []int{0}
 }
 
+// Offence is why a member is held back. Clients put it in words, so that those stay out of roots.
+type Offence int32
+
+const (
+	Offence_OFFENCE_NONE      Offence = 0
+	Offence_OFFENCE_BEHIND    Offence = 1 // it let lanes fall behind
+	Offence_OFFENCE_LOST_LANE Offence = 2 // a late lane is being taken from it
+	Offence_OFFENCE_FLAPPING  Offence = 3 // its workers end soon after they join
+)
+
+// Enum value maps for Offence.
+var (
+	Offence_name = map[int32]string{
+		0: "OFFENCE_NONE",
+		1: "OFFENCE_BEHIND",
+		2: "OFFENCE_LOST_LANE",
+		3: "OFFENCE_FLAPPING",
+	}
+	Offence_value = map[string]int32{
+		"OFFENCE_NONE":      0,
+		"OFFENCE_BEHIND":    1,
+		"OFFENCE_LOST_LANE": 2,
+		"OFFENCE_FLAPPING":  3,
+	}
+)
+
+func (x Offence) Enum() *Offence {
+	p := new(Offence)
+	*p = x
+	return p
+}
+
+func (x Offence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Offence) Descriptor() protoreflect.EnumDescriptor {
+	return file_group_proto_enumTypes[1].Descriptor()
+}
+
+func (Offence) Type() protoreflect.EnumType {
+	return &file_group_proto_enumTypes[1]
+}
+
+func (x Offence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Offence.Descriptor instead.
+func (Offence) EnumDescriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{1}
+}
+
 type LaneVerdict_Code int32
 
 const (
@@ -140,11 +193,11 @@ func (x LaneVerdict_Code) String() string {
 }
 
 func (LaneVerdict_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_group_proto_enumTypes[1].Descriptor()
+	return file_group_proto_enumTypes[2].Descriptor()
 }
 
 func (LaneVerdict_Code) Type() protoreflect.EnumType {
-	return &file_group_proto_enumTypes[1]
+	return &file_group_proto_enumTypes[2]
 }
 
 func (x LaneVerdict_Code) Number() protoreflect.EnumNumber {
@@ -192,11 +245,11 @@ func (x GroupRecord_Kind) String() string {
 }
 
 func (GroupRecord_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_group_proto_enumTypes[2].Descriptor()
+	return file_group_proto_enumTypes[3].Descriptor()
 }
 
 func (GroupRecord_Kind) Type() protoreflect.EnumType {
-	return &file_group_proto_enumTypes[2]
+	return &file_group_proto_enumTypes[3]
 }
 
 func (x GroupRecord_Kind) Number() protoreflect.EnumNumber {
@@ -1260,8 +1313,9 @@ type GroupPenaltyInfo struct {
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
 	Strikes       uint32                 `protobuf:"varint,2,opt,name=strikes,proto3" json:"strikes,omitempty"` // only under the first rules
 	Wait          int64                  `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`       // until it ends; under the first rules, until the member's next lane
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	Lanes         uint32                 `protobuf:"varint,5,opt,name=lanes,proto3" json:"lanes,omitempty"` // that the member may have now
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`    // only under the first rules
+	Lanes         uint32                 `protobuf:"varint,5,opt,name=lanes,proto3" json:"lanes,omitempty"`     // that the member may have now
+	Offence       Offence                `protobuf:"varint,6,opt,name=offence,proto3,enum=tallylog.Offence" json:"offence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1383,13 @@ func (x *GroupPenaltyInfo) GetLanes() uint32 {
 		return x.Lanes
 	}
 	return 0
+}
+
+func (x *GroupPenaltyInfo) GetOffence() Offence {
+	if x != nil {
+		return x.Offence
+	}
+	return Offence_OFFENCE_NONE
 }
 
 // GroupRecord is one entry of a group's history.
@@ -2237,19 +2298,20 @@ func (x *GroupWorkerState) GetTaken() uint64 {
 // GroupStanding is what a group holds against a member.
 type GroupStanding struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	FlapsPaidAt int64                  `protobuf:"varint,5,opt,name=flaps_paid_at,json=flapsPaidAt,proto3" json:"flaps_paid_at,omitempty"`
 	FlappedAt   int64                  `protobuf:"varint,7,opt,name=flapped_at,json=flappedAt,proto3" json:"flapped_at,omitempty"`
 	Overdue     int64                  `protobuf:"varint,8,opt,name=overdue,proto3" json:"overdue,omitempty"`                               // how long it has lately held many overdue lanes
 	MovesPaidAt int64                  `protobuf:"varint,12,opt,name=moves_paid_at,json=movesPaidAt,proto3" json:"moves_paid_at,omitempty"` // for the lanes that its joins move
 	// It is held back from held_since to held_until, starting at limit lanes.
-	Limit     uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
-	HeldSince int64  `protobuf:"varint,10,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
-	HeldUntil int64  `protobuf:"varint,11,opt,name=held_until,json=heldUntil,proto3" json:"held_until,omitempty"`
+	Limit     uint32  `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	HeldSince int64   `protobuf:"varint,10,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
+	HeldUntil int64   `protobuf:"varint,11,opt,name=held_until,json=heldUntil,proto3" json:"held_until,omitempty"`
+	Offence   Offence `protobuf:"varint,16,opt,name=offence,proto3,enum=tallylog.Offence" json:"offence,omitempty"`
 	// Only under the first rules.
 	Strikes       uint32 `protobuf:"varint,1,opt,name=strikes,proto3" json:"strikes,omitempty"`
 	StruckAt      int64  `protobuf:"varint,2,opt,name=struck_at,json=struckAt,proto3" json:"struck_at,omitempty"` // or when a strike was last forgiven
 	NextLaneAt    int64  `protobuf:"varint,3,opt,name=next_lane_at,json=nextLaneAt,proto3" json:"next_lane_at,omitempty"`
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Suspected     bool   `protobuf:"varint,6,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2283,13 +2345,6 @@ func (x *GroupStanding) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GroupStanding.ProtoReflect.Descriptor instead.
 func (*GroupStanding) Descriptor() ([]byte, []int) {
 	return file_group_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *GroupStanding) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
 }
 
 func (x *GroupStanding) GetFlapsPaidAt() int64 {
@@ -2341,6 +2396,13 @@ func (x *GroupStanding) GetHeldUntil() int64 {
 	return 0
 }
 
+func (x *GroupStanding) GetOffence() Offence {
+	if x != nil {
+		return x.Offence
+	}
+	return Offence_OFFENCE_NONE
+}
+
 func (x *GroupStanding) GetStrikes() uint32 {
 	if x != nil {
 		return x.Strikes
@@ -2360,6 +2422,13 @@ func (x *GroupStanding) GetNextLaneAt() int64 {
 		return x.NextLaneAt
 	}
 	return 0
+}
+
+func (x *GroupStanding) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 func (x *GroupStanding) GetSuspected() bool {
@@ -2458,13 +2527,14 @@ const file_group_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\x86\x01\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xb3\x01\n" +
 	"\x10GroupPenaltyInfo\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\astrikes\x18\x02 \x01(\rR\astrikes\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\x03R\x04wait\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05lanes\x18\x05 \x01(\rR\x05lanes\"\x93\x04\n" +
+	"\x05lanes\x18\x05 \x01(\rR\x05lanes\x12+\n" +
+	"\aoffence\x18\x06 \x01(\x0e2\x11.tallylog.OffenceR\aoffence\"\x93\x04\n" +
 	"\vGroupRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -2561,9 +2631,8 @@ const file_group_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
 	"\fsilent_until\x18\a \x03(\x03R\vsilentUntil\x12\x1b\n" +
 	"\tleft_late\x18\b \x01(\bR\bleftLate\x12\x14\n" +
-	"\x05taken\x18\t \x01(\x04R\x05taken\"\xf3\x02\n" +
-	"\rGroupStanding\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\"\n" +
+	"\x05taken\x18\t \x01(\x04R\x05taken\"\xa0\x03\n" +
+	"\rGroupStanding\x12\"\n" +
 	"\rflaps_paid_at\x18\x05 \x01(\x03R\vflapsPaidAt\x12\x1d\n" +
 	"\n" +
 	"flapped_at\x18\a \x01(\x03R\tflappedAt\x12\x18\n" +
@@ -2574,11 +2643,13 @@ const file_group_proto_rawDesc = "" +
 	"held_since\x18\n" +
 	" \x01(\x03R\theldSince\x12\x1d\n" +
 	"\n" +
-	"held_until\x18\v \x01(\x03R\theldUntil\x12\x18\n" +
+	"held_until\x18\v \x01(\x03R\theldUntil\x12+\n" +
+	"\aoffence\x18\x10 \x01(\x0e2\x11.tallylog.OffenceR\aoffence\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\rR\astrikes\x12\x1b\n" +
 	"\tstruck_at\x18\x02 \x01(\x03R\bstruckAt\x12 \n" +
 	"\fnext_lane_at\x18\x03 \x01(\x03R\n" +
-	"nextLaneAt\x12\x1c\n" +
+	"nextLaneAt\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1c\n" +
 	"\tsuspected\x18\x06 \x01(\bR\tsuspected*\xd3\x01\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\n" +
@@ -2593,7 +2664,12 @@ const file_group_proto_rawDesc = "" +
 	"\fCAUSE_VACANT\x10\b\x12\x0f\n" +
 	"\vCAUSE_ENDED\x10\t\x12\x16\n" +
 	"\x12CAUSE_RECONFIGURED\x10\n" +
-	"B,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
+	"*\\\n" +
+	"\aOffence\x12\x10\n" +
+	"\fOFFENCE_NONE\x10\x00\x12\x12\n" +
+	"\x0eOFFENCE_BEHIND\x10\x01\x12\x15\n" +
+	"\x11OFFENCE_LOST_LANE\x10\x02\x12\x14\n" +
+	"\x10OFFENCE_FLAPPING\x10\x03B,Z*github.com/tallyway/tallylog/internal/wireb\x06proto3"
 
 var (
 	file_group_proto_rawDescOnce sync.Once
@@ -2607,81 +2683,84 @@ func file_group_proto_rawDescGZIP() []byte {
 	return file_group_proto_rawDescData
 }
 
-var file_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_group_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_group_proto_goTypes = []any{
 	(Cause)(0),               // 0: tallylog.Cause
-	(LaneVerdict_Code)(0),    // 1: tallylog.LaneVerdict.Code
-	(GroupRecord_Kind)(0),    // 2: tallylog.GroupRecord.Kind
-	(*GroupRequest)(nil),     // 3: tallylog.GroupRequest
-	(*GroupResult)(nil),      // 4: tallylog.GroupResult
-	(*Join)(nil),             // 5: tallylog.Join
-	(*Commit)(nil),           // 6: tallylog.Commit
-	(*LaneCommit)(nil),       // 7: tallylog.LaneCommit
-	(*Rejection)(nil),        // 8: tallylog.Rejection
-	(*LaneVerdict)(nil),      // 9: tallylog.LaneVerdict
-	(*Silence)(nil),          // 10: tallylog.Silence
-	(*Assignment)(nil),       // 11: tallylog.Assignment
-	(*Grant)(nil),            // 12: tallylog.Grant
-	(*DescribeGroup)(nil),    // 13: tallylog.DescribeGroup
-	(*GroupInfo)(nil),        // 14: tallylog.GroupInfo
-	(*GroupIdentity)(nil),    // 15: tallylog.GroupIdentity
-	(*GroupLaneInfo)(nil),    // 16: tallylog.GroupLaneInfo
-	(*GroupWorkerInfo)(nil),  // 17: tallylog.GroupWorkerInfo
-	(*GroupPenaltyInfo)(nil), // 18: tallylog.GroupPenaltyInfo
-	(*GroupRecord)(nil),      // 19: tallylog.GroupRecord
-	(*GroupsSnapshot)(nil),   // 20: tallylog.GroupsSnapshot
-	(*DeletedGroup)(nil),     // 21: tallylog.DeletedGroup
-	(*GroupState)(nil),       // 22: tallylog.GroupState
-	(*GroupLaneState)(nil),   // 23: tallylog.GroupLaneState
-	(*GroupLaneMark)(nil),    // 24: tallylog.GroupLaneMark
-	(*GroupSuspicion)(nil),   // 25: tallylog.GroupSuspicion
-	(*GroupWorkerState)(nil), // 26: tallylog.GroupWorkerState
-	(*GroupStanding)(nil),    // 27: tallylog.GroupStanding
-	(*Group)(nil),            // 28: tallylog.Group
-	(*Signed)(nil),           // 29: tallylog.Signed
-	(Copies)(0),              // 30: tallylog.Copies
-	(*CertifiedPeer)(nil),    // 31: tallylog.CertifiedPeer
+	(Offence)(0),             // 1: tallylog.Offence
+	(LaneVerdict_Code)(0),    // 2: tallylog.LaneVerdict.Code
+	(GroupRecord_Kind)(0),    // 3: tallylog.GroupRecord.Kind
+	(*GroupRequest)(nil),     // 4: tallylog.GroupRequest
+	(*GroupResult)(nil),      // 5: tallylog.GroupResult
+	(*Join)(nil),             // 6: tallylog.Join
+	(*Commit)(nil),           // 7: tallylog.Commit
+	(*LaneCommit)(nil),       // 8: tallylog.LaneCommit
+	(*Rejection)(nil),        // 9: tallylog.Rejection
+	(*LaneVerdict)(nil),      // 10: tallylog.LaneVerdict
+	(*Silence)(nil),          // 11: tallylog.Silence
+	(*Assignment)(nil),       // 12: tallylog.Assignment
+	(*Grant)(nil),            // 13: tallylog.Grant
+	(*DescribeGroup)(nil),    // 14: tallylog.DescribeGroup
+	(*GroupInfo)(nil),        // 15: tallylog.GroupInfo
+	(*GroupIdentity)(nil),    // 16: tallylog.GroupIdentity
+	(*GroupLaneInfo)(nil),    // 17: tallylog.GroupLaneInfo
+	(*GroupWorkerInfo)(nil),  // 18: tallylog.GroupWorkerInfo
+	(*GroupPenaltyInfo)(nil), // 19: tallylog.GroupPenaltyInfo
+	(*GroupRecord)(nil),      // 20: tallylog.GroupRecord
+	(*GroupsSnapshot)(nil),   // 21: tallylog.GroupsSnapshot
+	(*DeletedGroup)(nil),     // 22: tallylog.DeletedGroup
+	(*GroupState)(nil),       // 23: tallylog.GroupState
+	(*GroupLaneState)(nil),   // 24: tallylog.GroupLaneState
+	(*GroupLaneMark)(nil),    // 25: tallylog.GroupLaneMark
+	(*GroupSuspicion)(nil),   // 26: tallylog.GroupSuspicion
+	(*GroupWorkerState)(nil), // 27: tallylog.GroupWorkerState
+	(*GroupStanding)(nil),    // 28: tallylog.GroupStanding
+	(*Group)(nil),            // 29: tallylog.Group
+	(*Signed)(nil),           // 30: tallylog.Signed
+	(Copies)(0),              // 31: tallylog.Copies
+	(*CertifiedPeer)(nil),    // 32: tallylog.CertifiedPeer
 }
 var file_group_proto_depIdxs = []int32{
-	5,  // 0: tallylog.GroupRequest.join:type_name -> tallylog.Join
-	6,  // 1: tallylog.GroupRequest.commit:type_name -> tallylog.Commit
-	10, // 2: tallylog.GroupRequest.silence:type_name -> tallylog.Silence
-	13, // 3: tallylog.GroupRequest.describe:type_name -> tallylog.DescribeGroup
-	9,  // 4: tallylog.GroupResult.lanes:type_name -> tallylog.LaneVerdict
-	14, // 5: tallylog.GroupResult.info:type_name -> tallylog.GroupInfo
-	28, // 6: tallylog.GroupResult.config:type_name -> tallylog.Group
-	7,  // 7: tallylog.Commit.lanes:type_name -> tallylog.LaneCommit
-	29, // 8: tallylog.Commit.vouchers:type_name -> tallylog.Signed
-	8,  // 9: tallylog.LaneCommit.rejections:type_name -> tallylog.Rejection
-	1,  // 10: tallylog.LaneVerdict.code:type_name -> tallylog.LaneVerdict.Code
-	12, // 11: tallylog.Assignment.grants:type_name -> tallylog.Grant
+	6,  // 0: tallylog.GroupRequest.join:type_name -> tallylog.Join
+	7,  // 1: tallylog.GroupRequest.commit:type_name -> tallylog.Commit
+	11, // 2: tallylog.GroupRequest.silence:type_name -> tallylog.Silence
+	14, // 3: tallylog.GroupRequest.describe:type_name -> tallylog.DescribeGroup
+	10, // 4: tallylog.GroupResult.lanes:type_name -> tallylog.LaneVerdict
+	15, // 5: tallylog.GroupResult.info:type_name -> tallylog.GroupInfo
+	29, // 6: tallylog.GroupResult.config:type_name -> tallylog.Group
+	8,  // 7: tallylog.Commit.lanes:type_name -> tallylog.LaneCommit
+	30, // 8: tallylog.Commit.vouchers:type_name -> tallylog.Signed
+	9,  // 9: tallylog.LaneCommit.rejections:type_name -> tallylog.Rejection
+	2,  // 10: tallylog.LaneVerdict.code:type_name -> tallylog.LaneVerdict.Code
+	13, // 11: tallylog.Assignment.grants:type_name -> tallylog.Grant
 	0,  // 12: tallylog.Assignment.ended:type_name -> tallylog.Cause
 	0,  // 13: tallylog.Grant.give_up:type_name -> tallylog.Cause
-	16, // 14: tallylog.GroupInfo.lanes:type_name -> tallylog.GroupLaneInfo
-	17, // 15: tallylog.GroupInfo.workers:type_name -> tallylog.GroupWorkerInfo
-	18, // 16: tallylog.GroupInfo.penalties:type_name -> tallylog.GroupPenaltyInfo
-	15, // 17: tallylog.GroupInfo.identity:type_name -> tallylog.GroupIdentity
+	17, // 14: tallylog.GroupInfo.lanes:type_name -> tallylog.GroupLaneInfo
+	18, // 15: tallylog.GroupInfo.workers:type_name -> tallylog.GroupWorkerInfo
+	19, // 16: tallylog.GroupInfo.penalties:type_name -> tallylog.GroupPenaltyInfo
+	16, // 17: tallylog.GroupInfo.identity:type_name -> tallylog.GroupIdentity
 	0,  // 18: tallylog.GroupLaneInfo.moving:type_name -> tallylog.Cause
-	2,  // 19: tallylog.GroupRecord.kind:type_name -> tallylog.GroupRecord.Kind
-	0,  // 20: tallylog.GroupRecord.cause:type_name -> tallylog.Cause
-	22, // 21: tallylog.GroupsSnapshot.groups:type_name -> tallylog.GroupState
-	11, // 22: tallylog.GroupsSnapshot.ended:type_name -> tallylog.Assignment
-	21, // 23: tallylog.GroupsSnapshot.deleted:type_name -> tallylog.DeletedGroup
-	23, // 24: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
-	26, // 25: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
-	27, // 26: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
-	30, // 27: tallylog.GroupState.copies:type_name -> tallylog.Copies
-	15, // 28: tallylog.GroupState.identity:type_name -> tallylog.GroupIdentity
-	0,  // 29: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
-	24, // 30: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
-	25, // 31: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
-	31, // 32: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	1,  // 19: tallylog.GroupPenaltyInfo.offence:type_name -> tallylog.Offence
+	3,  // 20: tallylog.GroupRecord.kind:type_name -> tallylog.GroupRecord.Kind
+	0,  // 21: tallylog.GroupRecord.cause:type_name -> tallylog.Cause
+	23, // 22: tallylog.GroupsSnapshot.groups:type_name -> tallylog.GroupState
+	12, // 23: tallylog.GroupsSnapshot.ended:type_name -> tallylog.Assignment
+	22, // 24: tallylog.GroupsSnapshot.deleted:type_name -> tallylog.DeletedGroup
+	24, // 25: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
+	27, // 26: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
+	28, // 27: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
+	31, // 28: tallylog.GroupState.copies:type_name -> tallylog.Copies
+	16, // 29: tallylog.GroupState.identity:type_name -> tallylog.GroupIdentity
+	0,  // 30: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
+	25, // 31: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
+	26, // 32: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
+	32, // 33: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
+	1,  // 34: tallylog.GroupStanding.offence:type_name -> tallylog.Offence
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_group_proto_init() }
@@ -2702,7 +2781,7 @@ func file_group_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_group_proto_rawDesc), len(file_group_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,

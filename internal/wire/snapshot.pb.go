@@ -981,7 +981,7 @@ type RetentionMark struct {
 	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Topics        []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`                                   // topic 1 first
-	Disk          uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                      // that all history, or that of the mark's one topic, had counted for
+	Disk          uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                      // that all history, or that of the mark's one topic, had counted for; in a mark of the first rules, what they left uncounted from its start on
 	TopicDisks    []uint64               `protobuf:"varint,7,rep,packed,name=topic_disks,json=topicDisks,proto3" json:"topic_disks,omitempty"` // in a mark of all topics
 	Ends          []uint64               `protobuf:"varint,8,rep,packed,name=ends,proto3" json:"ends,omitempty"`                               // in a mark of one topic
 	BlockTime     int64                  `protobuf:"varint,9,opt,name=block_time,json=blockTime,proto3" json:"block_time,omitempty"`           // likewise
