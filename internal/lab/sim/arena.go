@@ -183,7 +183,7 @@ func (a *arena) step() {
 		a.submit(wire.MemberID(a.rand.IntN(len(a.members))), describe, func(result *wire.Result) {
 			if info := result.GetGroup().GetInfo(); info != nil {
 				a.info = info
-				a.descriptions.judge(a.run, info)
+				a.descriptions.judge(a.run, info, true)
 			}
 			done(nil)
 		})

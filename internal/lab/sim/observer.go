@@ -56,8 +56,8 @@ func (o *observer) look() {
 	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}}
 	o.client.Submit(&wire.Request{Op: &wire.Request_Group{Group: describe}}, requestDeadline, func(result *wire.Result, err error) {
 		lanes := result.GetGroup().GetInfo().GetLanes()
-		if result.GetHeight() > r.upgrade.switched { // the first rules could give a version two contents
-			o.descriptions.judge(r, result.GetGroup().GetInfo())
+		if err == nil {
+			o.descriptions.judge(r, result.GetGroup().GetInfo(), r.upgrade.inForce(result.Height))
 		}
 		for number, l := range lanes {
 			r.history.Committed(check.Commit{Group: identitytest.Group, Lane: uint32(number), Epoch: l.Epoch, Offset: l.Committed})

@@ -42,6 +42,7 @@ const (
 type topicsPlan struct {
 	name                  string
 	batches, events, size int // for the busy topic; events is of each batch
+	early                 int // batches before those, under the first rules, of the busy topic alone
 	retention             uint64
 	ownSizes              bool
 	quietAge              time.Duration // 0 for the cluster's
@@ -84,7 +85,7 @@ type topics struct {
 	run               *run
 	client            *client.Client
 	busy, quiet, held lane.ID
-	stored            int // batches
+	stored            int // batches, less the early ones
 	begun             time.Duration
 	quietGone         bool
 }
@@ -98,6 +99,7 @@ func (r *run) addTopics() {
 		return lane.ID{Topic: wire.TopicID(all[slices.IndexFunc(all, func(t *wire.Topic) bool { return t.Name == name })].Id)}
 	}
 	t := &topics{topicsPlan: r.plan.topics, run: r, busy: laneOf("busy"), quiet: laneOf("quiet"), held: laneOf("held")}
+	t.stored = -t.early
 	r.topics, t.client = t, r.steadyClient("topics", r.keys.Credential(0, identity.Clients))
 	r.result.Fired["several topics: "+t.name]++
 	for _, b := range r.brokers {
@@ -114,7 +116,7 @@ func (t *topics) open() {
 			return
 		}
 		cursor, _ := binary.Uvarint(p.Cursor())
-		t.stored = int(cursor)
+		t.stored = int(cursor) - t.early
 		t.send(p)
 	})
 }
@@ -124,14 +126,18 @@ func (t *topics) send(p *producer.Producer) {
 	if t.stored == t.batches {
 		return
 	}
+	if t.stored == 0 && !t.run.upgrade.inForce(math.MaxUint64) {
+		t.client.Loop.After(retryPause, func() { t.send(p) })
+		return
+	}
 	events := slices.Repeat([]lane.Fields{{Lane: t.busy, Value: make([]byte, t.size)}}, t.events)
-	if t.stored%heldEvery == 0 {
+	if t.stored >= 0 && t.stored%heldEvery == 0 {
 		events = append(events, lane.Fields{Lane: t.held, Value: keptValue(t.stored / heldEvery)})
 	}
 	if t.stored == 0 {
 		events, t.begun = append(events, lane.Fields{Lane: t.quiet, Value: keptValue(0)}), t.run.Elapsed()
 	}
-	ticket, _, err := p.Add(binary.AppendUvarint(nil, uint64(t.stored+1)), events)
+	ticket, _, err := p.Add(binary.AppendUvarint(nil, uint64(t.early+t.stored+1)), events)
 	var poll loop.Timer
 	poll = loop.Every(t.client.Loop, pollEvery, func() {
 		if err == nil {
@@ -173,7 +179,7 @@ func (t *topics) look() {
 	ifGone(t.busy, func(start, end uint64) {
 		// It has at least an equal share, and a batch takes at most its events and a few pages.
 		most := (end - start) / uint64(t.events) * uint64(t.events*(t.size+128)+4*page)
-		if most < t.retention/uint64(len(r.keys.Cluster.Config.Topics)) {
+		if start > uint64(t.early*t.events) && most < t.retention/uint64(len(r.keys.Cluster.Config.Topics)) {
 			r.violate(NotEarly, "the busy topic keeps only offsets %d to %d", start, end)
 		}
 	})

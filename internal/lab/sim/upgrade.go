@@ -11,14 +11,14 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// One ordinary seed in upgradeEvery starts under the first rules, and upgrades during its storm.
+// One seed in upgradeEvery starts under the first rules, and upgrades during its storm.
 const upgradeEvery = 8
 
 // firstRulesFaults are those that the first rules can take.
 var firstRulesFaults = []string{
 	"kill", "power-loss", "freeze", "reset", "slow-link", "clock-step", "partition", "one-way-cuts", "lost-votes", "blackout", "kill-leader",
 	"power-loss-mid-write", "power-loss-after-vote", "resign", "failed-sync", "slow-disk", "full-disk", "wipe", "rot", "old-disk",
-	"wild-clock", "client-clock", "leave", "zombie",
+	"wild-clock", "client-clock", "leave", "zombie", "failing-pulls", "ambush", "old-votes-rot",
 }
 
 // upgrade is the members' way from the first rules to the newest.
@@ -34,10 +34,13 @@ type upgrade struct {
 // planUpgrade draws nothing, so the other seeds are as they would be without it.
 func (r *run) planUpgrade() {
 	p := &r.plan
-	ordinary := p.flood == nil && p.topics == nil && !p.jumps // the others test what the first rules lack
-	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0 || !ordinary}
+	// The first rules do not bound what a hoard of results takes.
+	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0 || p.flood == &hoard}
 	if !r.upgrade.done {
 		p.rules, r.upgrade.switched = identity.FirstRules, math.MaxUint64
+		if t := p.topics; t != nil { // the first rules give a topic no limits of its own
+			t.early, t.ownSizes, t.quietAge = t.batches/2, false, 0
+		}
 		p.faults = slices.DeleteFunc(p.faults, func(f fault) bool { return !slices.Contains(firstRulesFaults, f.name) })
 	}
 }
@@ -53,6 +56,9 @@ func (u *upgrade) begin() {
 		if c != sound && (c != forgetful || r.rand.IntN(2) == 0) {
 			u.without = append(u.without, uint32(id))
 		}
+	}
+	if flood := r.plan.flood; flood != nil && flood.asBroker {
+		u.without = []uint32{uint32(len(r.brokers) - 1)}
 	}
 	for _, b := range r.brokers {
 		u.old[b] = true
@@ -127,6 +133,9 @@ func (u *upgrade) leftBehind(b *brokerNode, err error) bool {
 	u.run.After(between(u.run.rand, 10*time.Millisecond, time.Second), func() { u.install(b) })
 	return true
 }
+
+// inForce reports whether the newest rules are known to have come before a block.
+func (u *upgrade) inForce(height uint64) bool { return height > u.switched }
 
 func (u *upgrade) left() error {
 	if !u.done {
