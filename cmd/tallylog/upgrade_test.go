@@ -22,8 +22,17 @@ func oldBroker() {
 	defer stop()
 	cfg, err := config.LoadBroker(os.Args[1])
 	cobra.CheckErr(err)
-	cobra.CheckErr(server.RunBroker(ctx, cfg, slog.Default(), func(h *server.Host) { h.Trust.NewestRules = identity.FirstRules }))
+	cobra.CheckErr(server.RunBroker(ctx, cfg, slog.Default(), firstRulesOnly))
 }
+
+// oldRelay does the same for a standalone relay.
+func oldRelay() {
+	cfg, err := config.LoadRelay(os.Args[1])
+	cobra.CheckErr(err)
+	cobra.CheckErr(server.RunRelay(context.Background(), cfg, slog.Default(), firstRulesOnly))
+}
+
+func firstRulesOnly(h *server.Host) { h.Trust.NewestRules = identity.FirstRules }
 
 // oldCluster BROKERS
 //

@@ -84,7 +84,7 @@ func (o *Order) signReport() {
 		Height: o.state.Height(), Clock: wire.Time(o.cfg.Loop.Wall()), Steady: o.Steady(),
 		Holdings: r.holdings, Executed: r.executed, Root: r.root,
 		Confirmation: o.state.Confirmation(o.cfg.Notary),
-		Checkpoint: r.disk.Checkpoint.Height, CheckpointHash: slices.Clone(r.disk.Checkpoint.Hash[:]),
+		Checkpoint:   r.disk.Checkpoint.Height, CheckpointHash: slices.Clone(r.disk.Checkpoint.Hash[:]),
 		LacksChapters: r.disk.LacksChapters, Room: r.disk.Room,
 	}
 	// An upgrade may stop the brokers whose votes this one needs to rejoin.

@@ -21,6 +21,9 @@ var firstRulesFaults = []string{
 	"wild-clock", "client-clock", "leave", "zombie", "failing-pulls", "ambush", "old-votes-rot",
 }
 
+// firstRulesUnbounded are the floods whose cost only later rules bound.
+var firstRulesUnbounded = []string{"flood-commits", "flood-last-results"}
+
 // upgrade is the members' way from the first rules to the newest.
 type upgrade struct {
 	run      *run
@@ -34,8 +37,8 @@ type upgrade struct {
 // planUpgrade draws nothing, so the other seeds are as they would be without it.
 func (r *run) planUpgrade() {
 	p := &r.plan
-	// The first rules do not bound what a hoard of results takes.
-	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0 || p.flood == &hoard}
+	unbounded := p.flood != nil && slices.Contains(firstRulesUnbounded, p.flood.name)
+	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0 || unbounded}
 	if !r.upgrade.done {
 		p.rules, r.upgrade.switched = identity.FirstRules, math.MaxUint64
 		if t := p.topics; t != nil { // the first rules give a topic no limits of its own
