@@ -40,7 +40,7 @@ func newSystem(measures *measure.Set) *System {
 // Named returns l, whose busy time is measured under that name from now on. A simulated
 // loop is never busy, since its functions take no time.
 func Named(l Loop, name string) Loop {
-	if s, real := l.(*System); real {
+	if s, ok := l.(*System); ok {
 		s.usage.Store(s.measures.Usage(measure.Loop, name))
 	}
 	return l

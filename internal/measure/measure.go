@@ -18,7 +18,7 @@ import (
 // Set is the measures of one server or client. Its zero value is empty, and its methods
 // are safe from any goroutine.
 type Set struct {
-	stages [stageCount]liveHistogram
+	stages [StageCount]liveHistogram
 
 	mu        sync.Mutex
 	gauges    map[gaugeKey]float64
@@ -40,7 +40,7 @@ type Snapshot struct {
 // Snapshot copies the measures as they are now.
 func (s *Set) Snapshot() Snapshot {
 	snap := Snapshot{Stages: map[Stage]Histogram{}, Busy: map[Resource]time.Duration{}, Changes: map[Change]uint64{}}
-	for stage := range stageCount {
+	for stage := range StageCount {
 		if h := s.stages[stage].copy(); h.Events() > 0 {
 			snap.Stages[stage] = h
 		}

@@ -9,7 +9,8 @@ type Stage int
 // The stages up to HandlerWait follow each other, with a network hop after Buffer, Relay
 // and Delivery. Together they make an event's latency.
 const (
-	Buffer      Stage = iota // from a batch's first event until it is signed and sent
+	Send        Stage = iota // from when an event is due until the client takes it, which only its sender can time
+	Buffer                   // from a batch's first event until it is signed and sent
 	Relay                    // from a batch's arrival at a relay until its bundle is sent
 	Check                    // from a bundle's arrival at a broker until it is verified and taken in
 	Sync                     // until it is on that broker's disk
@@ -27,11 +28,11 @@ const (
 	BatchTrip  // from a producer's sending of a batch until it has the result
 	BundleTrip // from a relay's sending of a bundle until it has the results
 
-	stageCount
+	StageCount // not a stage
 )
 
-var stageNames = [stageCount]string{
-	"buffer", "relay", "check", "sync", "order_wait", "agreement", "payload_wait", "execution",
+var stageNames = [StageCount]string{
+	"send", "buffer", "relay", "check", "sync", "order_wait", "agreement", "payload_wait", "execution",
 	"delivery", "copies", "handler_wait", "handler", "commit", "batch_trip", "bundle_trip",
 }
 

@@ -52,6 +52,7 @@ type History struct {
 	Tenures          []*Tenure
 	Stays            []*Stay
 	Commits          []Commit
+	Seizures         []Seizure
 	// Broken holds violations that one client saw by itself.
 	Broken []Violation
 }

@@ -61,6 +61,8 @@ type Verdict struct {
 	Acknowledged []uint64
 	Matched      uint64
 	Groups       map[string]*GroupVerdict
+	// Unheard has the seizures that explain a move, and that no owner could report as a lost lane.
+	Unheard []Seizure
 }
 
 // GroupVerdict is what one group got.
@@ -171,6 +173,7 @@ func merge(histories []*History) *History {
 		all.Refused.merge(h.Refused)
 		all.Tenures = append(all.Tenures, h.Tenures...)
 		all.Stays = append(all.Stays, h.Stays...)
+		all.Seizures = append(all.Seizures, h.Seizures...)
 		all.Broken = append(all.Broken, h.Broken...)
 		for _, t := range h.Tenures {
 			all.Broken = append(all.Broken, t.Broken...)

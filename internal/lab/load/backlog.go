@@ -2,8 +2,10 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -29,37 +31,50 @@ func AwaitDrained(ctx context.Context, client *tallylog.Client, s *scenario.Scen
 	return len(groups) == 0
 }
 
-// readBacklog reads this process's share of what the groups have not committed by the end,
-// so that the checker can tell a late event from a lost one. It gives up after the overtime.
-func (p *process) readBacklog(ctx context.Context) error {
-	s := p.Scenario
-	ctx, cancel := p.Clock.Deadline(ctx, s.End()+s.Overtime.Duration)
-	defer cancel()
-	if !p.Clock.Until(ctx, s.LastAck()) {
-		return nil
-	}
-	client, err := p.dial(ctx, 0)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = client.Close() }()
-	if AwaitDrained(ctx, client, s, p.Clock, s.End()) {
-		return nil
-	}
-	for _, g := range s.Groups {
-		// There may be no quorum yet, or a last commit may have let retention pass the start.
-		for err := p.readUncommitted(ctx, client, g.Name); err != nil; err = p.readUncommitted(ctx, client, g.Name) {
-			if !p.Clock.Until(ctx, p.Clock.Now()+describeEvery) {
-				// The group may have drained just now, and the servers gone. If not, the checker says so.
-				slog.Warn("the overtime ended before the backlog was read", "group", g.Name, "error", err)
-				return nil
-			}
+// readerName is that of a producer that sends nothing. A process keeps one open while it reads
+// a backlog, since the servers' hosts hear of other hosts only through the cluster.
+const readerName = "backlog-reader-"
+
+// AwaitReaders returns once no process reads a backlog, or the cluster has not answered for the overtime.
+func AwaitReaders(ctx context.Context, client *tallylog.Client, s *scenario.Scenario, c *clock.Clock) {
+	reading := func(p tallylog.ProducerInfo) bool { return p.Open && strings.HasPrefix(p.Name, readerName) }
+	for {
+		asking, cancel := context.WithTimeout(ctx, s.Overtime.Duration)
+		producers, _ := client.Producers(asking, devnet.MemberName(0)) // none, without an answer
+		cancel()
+		if !slices.ContainsFunc(producers, reading) || !c.Until(ctx, c.Now()+describeEvery) {
+			return
 		}
 	}
-	return nil
 }
 
-func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, group string) error {
+// showReading keeps the servers up until done is called.
+func (p *process) showReading(ctx context.Context, client *tallylog.Client) (done func()) {
+	opening, stopOpening := context.WithTimeout(ctx, p.Scenario.Overtime.Duration)
+	defer stopOpening()
+	sign, err := client.OpenProducer(opening, fmt.Sprint(readerName, p.Workers.Index))
+	if err != nil {
+		slog.Warn("other hosts may stop their servers before the backlog is read", "error", err)
+		return func() {}
+	}
+	return func() {
+		closing, stopClosing := context.WithTimeout(ctx, p.Scenario.Overtime.Duration)
+		defer stopClosing()
+		_ = sign.Close(closing) // it has no events to fail
+	}
+}
+
+// readBacklogs reads this process's share of what the groups have not committed by the end.
+func (p *process) readBacklogs(ctx context.Context, client *tallylog.Client) {
+	defer p.showReading(ctx, client)()
+	for _, g := range p.Scenario.Groups {
+		p.inOvertime(ctx, "the backlog of "+g.Name, func(ctx context.Context, progress func(uint64)) error {
+			return p.readUncommitted(ctx, client, g.Name, progress)
+		})
+	}
+}
+
+func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, group string, progress func(uint64)) error {
 	info, err := client.DescribeGroup(ctx, group)
 	if err != nil {
 		return err
@@ -73,6 +88,6 @@ func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, 
 	if len(span.Lanes) == 0 {
 		return nil
 	}
-	_, err = p.read(ctx, client, span, check.Owner{Worker: "backlog", BacklogOf: group})
+	_, err = p.read(ctx, client, span, check.Owner{Worker: "backlog", BacklogOf: group}, progress)
 	return err
 }

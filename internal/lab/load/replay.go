@@ -26,7 +26,7 @@ func (p *process) replay(ctx context.Context, name string, spec scenario.Replay)
 		span.Lanes = append(span.Lanes, lane)
 	}
 	result := record.Replay{At: p.Clock.Now()}
-	if result.Events, err = p.read(ctx, client, span, check.Owner{Worker: name}); err != nil {
+	if result.Events, err = p.read(ctx, client, span, check.Owner{Worker: name}, func(uint64) {}); err != nil {
 		return err
 	}
 	result.Took = p.Clock.Now() - result.At
@@ -36,8 +36,8 @@ func (p *process) replay(ctx context.Context, name string, spec scenario.Replay)
 	return nil
 }
 
-// read notes a span's events for the checker, and counts them.
-func (p *process) read(ctx context.Context, client *tallylog.Client, span tallylog.Span, reader check.Owner) (count uint64, _ error) {
+// read notes a span's events for the checker, and counts them. It tells progress each new count.
+func (p *process) read(ctx context.Context, client *tallylog.Client, span tallylog.Span, reader check.Owner, progress func(count uint64)) (count uint64, _ error) {
 	tenures := map[int]*check.Tenure{}
 	p.mu.Lock()
 	for _, lane := range span.Lanes {
@@ -53,6 +53,7 @@ func (p *process) read(ctx context.Context, client *tallylog.Client, span tallyl
 		events = p.appendSeen(events[:0], records)
 		tenures[records[0].Lane].Deliver(p.Clock.Now(), events)
 		count += uint64(len(events))
+		progress(count)
 	}
 	return count, nil
 }

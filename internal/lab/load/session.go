@@ -39,6 +39,7 @@ func (p *process) open(ctx context.Context, member int, name string, window int)
 	if err != nil {
 		return nil, err
 	}
+	p.sample(client)
 	s := &session{client: client, pending: make(chan tallylog.Pending, window+2)}
 	if s.producer, err = client.OpenProducer(ctx, name); err != nil {
 		s.Close()

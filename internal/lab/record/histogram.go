@@ -53,6 +53,15 @@ func (h Histogram) Count() (n uint64) {
 	return n
 }
 
+// Mean is that of the durations, the lost apart. Like Quantile, it never understates.
+func (h Histogram) Mean() time.Duration {
+	var sum float64
+	for i, n := range h.Buckets {
+		sum += float64(n) * float64(upperEdge(i))
+	}
+	return time.Duration(sum / float64(max(h.Count(), 1)))
+}
+
 // Expecting returns the histogram with all that it lacks of n counted as lost.
 func (h Histogram) Expecting(n uint64) Histogram {
 	h.Lost = n - min(n, h.Count())

@@ -88,16 +88,17 @@ type Lag struct {
 	LateLanes, HarmedLanes int
 }
 
-// Note is one line about a server. Lines are written at once, since a server or
+// Note is one line about a server, or with a load process's Period. Lines are written at once, since a server or
 // its whole machine may be killed.
 type Note struct {
 	At     time.Duration `json:"at"`
 	Server string        `json:"server"`
 	// One of the following is set.
-	Usage  *Usage `json:"usage,omitempty"`
-	Struck *int   `json:"struck,omitempty"` // the index of a fault
-	Undone *int   `json:"undone,omitempty"`
-	Died   string `json:"died,omitempty"` // why, if no fault did it
+	Usage  *Usage  `json:"usage,omitempty"`
+	Period *Period `json:"period,omitempty"`
+	Struck *int    `json:"struck,omitempty"` // the index of a fault
+	Undone *int    `json:"undone,omitempty"`
+	Died   string  `json:"died,omitempty"` // why, if no fault did it
 }
 
 // Usage is a server process's totals so far.

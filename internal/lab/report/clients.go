@@ -18,9 +18,11 @@ type Group struct {
 	// Late counts those of them that were acknowledged, and still stored for the group at the end.
 	Late        uint64 `json:"events_late"`
 	Redelivered uint64 `json:"events_redelivered"`
-	P50         Millis `json:"p50_ms"`
-	P99         Millis `json:"p99_ms"`
-	P999        Millis `json:"p999_ms"`
+	// Mean, unlike the percentiles, is only of the events that were delivered.
+	Mean Millis `json:"mean_delivered_ms"`
+	P50  Millis `json:"p50_ms"`
+	P99  Millis `json:"p99_ms"`
+	P999 Millis `json:"p999_ms"`
 	// WorstLane leaves out the lanes whose owners were killed or frozen: those are in WorstOrphan.
 	WorstLane    Millis `json:"worst_lane_p99_ms"`
 	WorstOrphan  Millis `json:"worst_orphaned_lane_p99_ms"`
@@ -144,6 +146,7 @@ func (b *builder) group(spec scenario.Group) Group {
 	for _, h := range d.ByMember {
 		all.Merge(h)
 	}
+	g.Mean = Millis(all.Mean())
 	g.P50, g.P99, g.P999 = Millis(all.Quantile(0.5)), Millis(all.Quantile(0.99)), Millis(all.Quantile(0.999))
 
 	var handled uint64

@@ -1,0 +1,30 @@
+package check
+
+import "slices"
+
+// Seizure is the end of an epoch whose owner missed a handoff's deadline or fell silent, as the
+// group's ordered history of moves gives it. The owner may never have been told.
+type Seizure struct {
+	Group string
+	Lane  uint32
+	Epoch uint64
+	// Expired is set if it was for silence.
+	Expired bool
+}
+
+// Seized notes a seizure.
+func (h *History) Seized(s Seizure) { h.Seizures = append(h.Seizures, s) }
+
+// seizedUnheard reports whether a lane was seized from a live owner that heard nothing of
+// losing it, and adds that to the verdict. What an owner did hear is never overruled.
+func (j *judge) seizedUnheard(m Move) bool {
+	old := m.Old
+	if old.Taken || old.HandedOver || m.Orphaned() {
+		return false
+	}
+	i := slices.IndexFunc(j.all.Seizures, func(s Seizure) bool { return s.Group == old.Group && s.Lane == old.Lane && s.Epoch == old.Epoch })
+	if i >= 0 {
+		j.verdict.Unheard = append(j.verdict.Unheard, j.all.Seizures[i])
+	}
+	return i >= 0
+}

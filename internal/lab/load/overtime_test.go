@@ -1,0 +1,64 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/clock"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
+)
+
+func TestAReadHasAsLongAsItGetsFurther(t *testing.T) {
+	const events, overtime = 100, 10 * time.Second
+	for name, c := range map[string]struct {
+		stored uint64 // the read gets one a second, and then none
+		fails  bool   // at that point, in place of waiting
+		took   time.Duration
+	}{
+		"a slow read ends":            {events, false, events * time.Second},
+		"one of lost events gives up": {40, false, 40*time.Second + overtime},
+		"a retry is no progress":      {4, true, 4*time.Second + overtime},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &process{Config: Config{Scenario: &scenario.Scenario{Overtime: scenario.Duration{Duration: overtime}}, Clock: clock.New(time.Now())}}
+			p.inOvertime(t.Context(), name, func(ctx context.Context, progress func(uint64)) error {
+				for count := range c.stored {
+					if !p.Clock.Until(ctx, p.Clock.Now()+time.Second) {
+						return ctx.Err()
+					}
+					progress(count + 1)
+				}
+				if c.stored == events {
+					return nil
+				}
+				if !c.fails {
+					<-ctx.Done()
+				}
+				return errors.New("no more")
+			})
+			if took := p.Clock.Now(); took != c.took {
+				t.Errorf("%s: it took %v", name, took)
+			}
+		})
+	}
+}
+
+func TestASeizureNamesTheEpochThatEnded(t *testing.T) {
+	for _, c := range []struct {
+		cause         tallylog.Cause
+		worker, epoch uint64
+		seized        bool
+	}{
+		{tallylog.CauseDeadline, 9, 5, true}, {tallylog.CauseSilence, 0, 4, true},
+		{tallylog.CauseBalance, 9, 5, false}, {tallylog.CauseLeave, 9, 5, false}, {tallylog.CauseStall, 9, 5, false},
+	} {
+		s, seized := seizureOf(tallylog.LaneMove{HistoryEntry: tallylog.HistoryEntry{Worker: c.worker, Epoch: c.epoch}, Cause: c.cause})
+		if seized != c.seized || s.Epoch != 4 {
+			t.Errorf("%+v: %+v, %v", c, s, seized)
+		}
+	}
+}
