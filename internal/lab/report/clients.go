@@ -140,7 +140,7 @@ func (b *builder) group(spec scenario.Group) Group {
 		Rogues:       b.rogues(spec, d),
 	}
 	if g.Late > 0 {
-		b.problem("%s: %d acknowledged events were late: still stored for it, but not handled by the end", spec.Name, g.Late)
+		b.problem("%s: %d events were late: still stored for it, but not handled by the end", spec.Name, g.Late)
 	}
 	all := record.Histogram{Lost: g.Undelivered}
 	for _, h := range d.ByMember {
