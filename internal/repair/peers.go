@@ -85,9 +85,10 @@ func (p *peer) ask(m *wire.RepairAsk, done func(answer)) {
 	}
 	conn := p.link.Conn()
 	transport.Send(conn, m)
-	timeout := min(max(4*p.cost(), minTimeout), maxTimeout)
-	p.waiting = append(p.waiting, &call{p.loop.Now(), p.loop.After(timeout, conn.Close), done})
+	p.waiting = append(p.waiting, &call{p.loop.Now(), p.loop.After(p.timeout(), conn.Close), done})
 }
+
+func (p *peer) timeout() time.Duration { return min(max(4*p.cost(), minTimeout), maxTimeout) }
 
 func (p *peer) finish(a answer) {
 	c := p.waiting[0]
@@ -114,42 +115,52 @@ const (
 // download is something to be had from peers.
 type download interface {
 	next() *wire.RepairAsk
-	// take checks an answer to next, and keeps what is sound. It runs off the loop.
+	// take checks an answer to next, and keeps what is sound. An empty one gives tryAnother.
+	// It runs off the loop.
 	take(answer) verdict
 }
 
 // fetch tries each peer once, the quickest first, and reports whether the download is complete.
-func fetch(l loop.Loop, d download, untried []*peer, done func(ok bool)) {
+// One that slows down is left for last, since a long download may have to come whole from it.
+func fetch(l loop.Loop, d download, peers []*peer, done func(ok bool)) {
+	var left []*peer
+	tryEach(l, d, peers, func(p *peer) { left = append(left, p) }, func(ok bool) {
+		if ok || len(left) == 0 {
+			done(ok)
+		} else {
+			tryEach(l, d, left, nil, done)
+		}
+	})
+}
+
+// tryEach leaves a peer that has become far slower than the next, and passes it to slow, unless that is nil.
+func tryEach(l loop.Loop, d download, untried []*peer, slow func(*peer), done func(ok bool)) {
 	untried = slices.DeleteFunc(slices.Clone(untried), func(p *peer) bool { return !p.ready() })
 	if len(untried) == 0 {
 		l.Post(func() { done(false) })
 		return
 	}
 	slices.SortStableFunc(untried, func(a, b *peer) int { return cmp.Compare(a.cost(), b.cost()) })
-	untried[0].supply(d, func(ok bool) {
-		if ok {
-			done(true)
-		} else {
-			fetch(l, d, untried[1:], done)
-		}
-	})
-}
-
-func (p *peer) supply(d download, done func(ok bool)) {
-	p.ask(d.next(), func(a answer) {
+	p, others := untried[0], untried[1:]
+	var take func(answer)
+	take = func(a answer) {
 		var v verdict
-		p.loop.Go(func() { v = d.take(a) }, func() {
-			switch v {
-			case askAgain:
-				p.supply(d, done)
-			case tryAnother:
-				p.observe(max(p.delay, failureDelay))
-				done(false)
-			case complete:
+		l.Go(func() { v = d.take(a) }, func() {
+			switch {
+			case v == complete:
 				done(true)
+			case v == tryAnother:
+				p.observe(max(p.delay, failureDelay))
+				tryEach(l, d, others, slow, done)
+			case slow != nil && len(others) > 0 && p.delay > others[0].timeout():
+				slow(p)
+				take(answer{})
+			default:
+				p.ask(d.next(), take)
 			}
 		})
-	})
+	}
+	p.ask(d.next(), take)
 }
 
 // fetchAll runs at least one download side by side, and reports whether all are complete.

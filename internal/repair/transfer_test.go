@@ -45,3 +45,29 @@ func TestABrokerTakesACheckpointForStableOnlyOnTheWordOfMoreThanFPeers(t *testin
 		}
 	}
 }
+
+// Checkpoints and extracts come whole from one peer, which may answer each ask just in time.
+func TestADownloadLeavesAPeerThatSlowsDownUnlessNoOtherHasIt(t *testing.T) {
+	for othersDamaged, limit := range map[bool]time.Duration{false: 15 * time.Second, true: 2 * time.Minute} {
+		c := newCluster(t, 100)
+		c.script.States[5] = make([]byte, 10<<20)
+		for id := wire.MemberID(1); id <= 4; id++ {
+			c.machines[id].Disk.Wipe()
+			c.machines[id].Latency = time.Duration(id) * 5 * time.Millisecond
+			must(t, c.script.Play(c.start(id).store, 0, 5))
+			if othersDamaged && id > 1 {
+				c.flip(id, "checkpoint-", 20)
+			}
+		}
+		n := c.start(0)
+		c.RunFor(time.Second)
+		n.repair.Behind(1)
+		c.RunFor(60 * time.Millisecond)
+		for end := c.Elapsed() + limit; c.Elapsed() < end && n.store.Latest().Height == 0; c.RunFor(time.Second) {
+			c.machines[1].Latency = min(c.machines[1].Latency+300*time.Millisecond, 2*time.Second)
+		}
+		if n.store.Latest().Height != 5 {
+			t.Errorf("with the other copies damaged %v, one attempt has not ended after %v", othersDamaged, limit)
+		}
+	}
+}
