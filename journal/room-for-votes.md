@@ -41,4 +41,5 @@ to fill a reserve of 1 GiB, with every disk reported low all that time.
 ## One block that fills the disk
 
 History went only if `retention_bytes` followed it, and a full disk takes nothing more. I considered dropping a step whenever the total is far past the limit, but that
-removes events just acknowledged from disks with room to spare. With the same reports, it happens only when f+1 disks are full.
+removes events just acknowledged from disks with room to spare. With the same reports, it happens only when f+1 brokers say that their disks are full.
+[what-holds-a-disk.md](what-holds-a-disk.md) narrows it further.

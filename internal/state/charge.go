@@ -32,7 +32,7 @@ func (t *topicHistory) charge(disk uint64) uint64 {
 }
 
 // chargeBundles counts a block's bundles against the topics that they added to. Batches
-// that were not appended count against none, so only a topic's writers can use up its size.
+// that were not appended count against none, so only a topic's writers and workers can use up its size.
 func (r *retention) chargeBundles(env group.Env, bundles []*batch.Bundle, appended []acceptedBatch) {
 	for i, bundle := range bundles {
 		stored := (uint64(len(bundle.Bytes))+frameDisk+pageDisk-1)/pageDisk*pageDisk + entryDisk

@@ -21,7 +21,7 @@ type extracting struct {
 
 	writing sync.Mutex // held while an extract is written, since a peer may supply the same one
 	loan    loan
-	refused map[wire.TopicID]uint64 // the height of the newest extract that there was no room for
+	refused map[wire.TopicID]uint64 // the height of the newest that a peer supplied, and that had no room
 }
 
 // Extract lets the oldest chapter go if the agreed floor of chapters has passed it, once
@@ -166,11 +166,12 @@ func (f *filed) appendedTo(topic wire.TopicID) (map[uint32]map[uint32]wire.Membe
 func (s *Store) PutExtract(summary *chapter.Summary, body []byte) error {
 	s.extracting.writing.Lock()
 	defer s.extracting.writing.Unlock()
-	err := s.makeRoom(summary, int64(len(summary.Bytes)+len(body)))
+	_, hasChapter := s.shelf.present().at(summary.Height)
+	err := s.makeRoom(int64(len(summary.Bytes)+len(body)), hasChapter)
 	if err == nil {
 		err = asFull(s.History.extracts.shelf(summary.Topic).putChapter(summary, body))
 	}
-	if errors.Is(err, ErrFull) {
+	if errors.Is(err, ErrFull) && !hasChapter {
 		s.extracting.refused[summary.Topic] = max(s.extracting.refused[summary.Topic], summary.Height)
 	}
 	return err
@@ -178,7 +179,7 @@ func (s *Store) PutExtract(summary *chapter.Summary, body []byte) error {
 
 // makeRoom removes released segments. If that is not enough, an extract that lets a chapter go
 // may borrow from the reserve.
-func (s *Store) makeRoom(summary *chapter.Summary, size int64) error {
+func (s *Store) makeRoom(size int64, freesChapter bool) error {
 	for !s.reserve.spares(size) {
 		if shed, err := s.Bundles.Shed(); err != nil {
 			return err
@@ -186,7 +187,7 @@ func (s *Store) makeRoom(summary *chapter.Summary, size int64) error {
 			continue
 		}
 		bundles, _ := s.Bundles.Bytes()
-		if _, frees := s.shelf.present().at(summary.Height); frees && s.extracting.loan.take(size, s.reserve, bundles) {
+		if freesChapter && s.extracting.loan.take(size, s.reserve, bundles) {
 			return nil
 		}
 		return ErrFull
