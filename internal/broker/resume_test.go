@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/recovery"
@@ -179,4 +181,32 @@ func TestAPlanIsRefusedByAClusterThatHasMovedOn(t *testing.T) {
 		expectRefusal(t, refusal, "has decided blocks above")
 	}
 	l.appendMany(5, 10)
+}
+
+// The survivor's newest checkpoint is named in no block, and old bundles cannot be pulled.
+func TestEmptyDisksTakeAnOlderCheckpointIfNothingProvesTheNewest(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t, 4, keepAll())
+	l.appendMany(150, 2000)
+	l.RunFor(time.Second)
+	older := l.status(3).Checkpoint
+	l.append(30_000, 0)
+	l.acked++
+	l.Await("the next checkpoint", 5*time.Second, func() bool { return l.status(3).Checkpoint > older })
+	l.wipe(0, 1, 2)
+	l.Nodes[3].Kill()
+	l.Restart(3)
+	l.RunFor(2 * time.Second)
+	plan := l.plan(0)
+	// As if a liar had offered the same one with a smaller size.
+	misstated := proto.CloneOf(plan.Statement.GetCheckpoints()[0])
+	misstated.Size--
+	plan.Statement.Checkpoints = slices.Insert(plan.Statement.Checkpoints, 0, misstated)
+	for member := range wire.MemberID(3) {
+		if err := plan.Sign(l.Keys.Credential(member, identity.Admin), l.Now()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.apply(plan)
+	l.expectRecovered(1, 0, 2)
 }

@@ -89,7 +89,7 @@ func planRisks(p *recovery.Plan) []string {
 	} else if len(p.Complete()) == 0 {
 		add("OLDER EVENTS MAY BE LOST: every broker has a gap in its history, and what they all lack cannot be had again.")
 	}
-	if whole := len(p.Whole()); p.Statement.GetCheckpoint() == nil && whole < p.Cluster.Witnesses() {
+	if whole := len(p.Whole()); len(p.Statement.GetCheckpoints()) == 0 && whole < p.Cluster.Witnesses() {
 		add("No checkpoint is proved by %d brokers, so empty disks can catch up only if the %s left can give them every block.",
 			p.Cluster.Witnesses(), english.Plural(whole, "whole broker", ""))
 	}

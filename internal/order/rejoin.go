@@ -31,7 +31,8 @@ type rejoin struct {
 	lost    bool          // the log may lack votes that were sent
 	marking bool          // a write of the must-rejoin mark is under way
 
-	resumption *Resumption // that waits for this broker to catch up
+	resumption   *Resumption // that waits for this broker to catch up
+	storingSeams bool        // a write of them is under way
 }
 
 func (o *Order) beginRejoin() {

@@ -68,14 +68,20 @@ func (o *Order) replay(done func()) {
 	var (
 		blocks [][]byte
 		before *past
+		seams  []seam
 		err    error
 	)
 	from := o.height()
-	o.cfg.Loop.Go(func() { blocks, before, err = readLog(o.cfg.Votes, from) }, func() {
+	o.cfg.Loop.Go(func() {
+		if seams, err = readSeams(o.cfg.Votes); err == nil {
+			blocks, before, err = readLog(o.cfg.Votes, from)
+		}
+	}, func() {
 		if err != nil {
 			o.cfg.Fatal(fmt.Errorf("reading the vote log: %w", err))
 			return
 		}
+		o.seams = seams
 		o.applyAll(blocks, func() {
 			o.resume(before)
 			done()

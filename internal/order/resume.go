@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/identity"
@@ -116,5 +117,6 @@ func (o *Order) resumeAbove(r Resumption) error {
 
 // awaitsCheckpoint reports whether a statement names a checkpoint that this broker has yet to reach.
 func (o *Order) awaitsCheckpoint() bool {
-	return o.rejoin.resumption != nil && o.rejoin.resumption.GetCheckpoint().GetHeight() >= o.height()
+	ahead := func(c *wire.OfferedCheckpoint) bool { return c.GetHeight() >= o.height() }
+	return o.rejoin.resumption != nil && slices.ContainsFunc(o.rejoin.resumption.GetCheckpoints(), ahead)
 }

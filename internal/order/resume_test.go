@@ -19,12 +19,19 @@ import (
 // recover plans from the accounts of some brokers, and has them resume.
 func (c *cluster) recover(brokers ...*broker) *wire.RecoveryStatement {
 	var answers []*wire.RecoveryAnswer
+	accounts, challenge := make([]*wire.RecoveryAccount, len(c.brokers)), make([]byte, len(c.brokers)*identity.NonceSize)
 	for _, b := range brokers {
 		b.order.Account(func(account *wire.RecoveryAccount, changes []*wire.MembersChange) {
-			answers = append(answers, &wire.RecoveryAnswer{Account: c.keys.Notary(b.id).Sign(recovery.DomainAccount, account), Changes: changes})
+			accounts[b.id] = account
+			copy(challenge[b.id*identity.NonceSize:], account.GetNonce())
+			answers = append(answers, &wire.RecoveryAnswer{Changes: changes})
 		})
 	}
 	c.await(time.Second, "accounts", func() bool { return len(answers) == len(brokers) })
+	for i, b := range brokers {
+		accounts[b.id].Challenge = challenge
+		answers[i].Account = c.keys.Notary(b.id).Sign(recovery.DomainAccount, accounts[b.id])
+	}
 	plan, err := recovery.NewPlan(c.keys.Cluster, answers)
 	c.must(err)
 	for _, b := range brokers {
@@ -124,6 +131,23 @@ func TestABrokerThatHoldsGivenUpBlocksStopsAndSaysSo(t *testing.T) {
 
 func TestABrokerThatMissedARecoveryIsNotLedIntoTheOldHistory(t *testing.T) {
 	t.Parallel()
+	missRecovery(t, func(*cluster) {})
+}
+
+func TestBrokersRememberARecoveryAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	missRecovery(t, func(c *cluster) {
+		c.RunFor(time.Second) // until the marks are cleared
+		for _, b := range c.brokers[:5] {
+			b.process.Kill()
+		}
+		c.start(c.brokers[:5]...)
+		c.awaitProgress(20*time.Second, c.brokers[:5]...)
+	})
+}
+
+// missRecovery starts an empty broker, beside a liar, once the others have recovered and then done something.
+func missRecovery(t *testing.T, meanwhile func(*cluster)) {
 	c, s := giveUpBlocks(t)
 	liar, late := c.brokers[5], c.brokers[6]
 	folder, err := store.OpenView(liar.Disk.Mount())
@@ -136,6 +160,7 @@ func TestABrokerThatMissedARecoveryIsNotLedIntoTheOldHistory(t *testing.T) {
 	}
 	c.chain, c.edit = c.chain[:s.Height], nil
 	c.awaitProgress(5*time.Second, c.brokers[:5]...)
+	meanwhile(c)
 	// Broker 0 stands for a liar that kept the old blocks, and is the only one to give any.
 	lying := true
 	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {

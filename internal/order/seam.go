@@ -8,7 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -44,7 +46,47 @@ func (o *Order) noteSeam(decision *agree.Message) {
 		s := seam{decision.Certificate.Claim, decision.Wire().Certificate}
 		o.seams = addSeam(o.seams, s)
 		o.sendSeams(agree.Everyone, s)
+		o.storeSeams()
 	}
+}
+
+// storeSeams brings the disk into line with o.seams, one write at a time. A peer may be away for longer than the vote log lasts.
+func (o *Order) storeSeams() {
+	if o.rejoin.storingSeams {
+		return
+	}
+	o.rejoin.storingSeams = true
+	stored, last := new(wire.OrderDecisions), o.seams[len(o.seams)-1].Claim
+	for _, s := range o.seams {
+		stored.Decisions = append(stored.Decisions, &wire.Agreement{Certificate: s.certificate})
+	}
+	var err error
+	o.cfg.Loop.Go(func() { err = o.cfg.Votes.SetSeams(wire.Encode(stored)) }, func() {
+		o.rejoin.storingSeams = false
+		switch {
+		case disk.IsFull(err):
+			o.cfg.Loop.After(fullRetry, o.storeSeams)
+		case err != nil:
+			o.cfg.Fatal(fmt.Errorf("storing the votes for the first block after a recovery: %w", err))
+		case o.seams[len(o.seams)-1].Claim != last:
+			o.storeSeams()
+		}
+	})
+}
+
+// readSeams blocks.
+func readSeams(votes *store.Votes) (seams []seam, _ error) {
+	var stored wire.OrderDecisions
+	encoded, err := votes.Seams()
+	if err := errors.Join(err, wire.Decode(encoded, &stored)); err != nil {
+		return nil, err
+	}
+	for _, w := range stored.GetDecisions() {
+		if claim, err := agree.Peek(w); err == nil {
+			seams = addSeam(seams, seam{claim, w.GetCertificate()})
+		}
+	}
+	return seams, nil
 }
 
 func (o *Order) sendSeams(to wire.MemberID, seams ...seam) {

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -19,46 +17,74 @@ import (
 //
 // The last block may be under the keys before the latest, so give the oldest configuration at hand as from.
 func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, done func(plan *Plan, unheard []error, err error)) {
-	known, challenge := c.Trust.Cluster(), loop.Random(c.Loop, identity.NonceSize)
-	askAll(c, &wire.RecoveryAsk{Challenge: challenge}, patience, func(answers []*wire.RecoveryAnswer, unheard []error) {
+	known := c.Trust.Cluster()
+	unheard := make([]error, known.Size())
+	askAll(c, &wire.RecoveryAsk{}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
 		_, latest := followChanges(known, answers)
 		if c.Trust.Set(latest); latest != known {
 			Gather(c, from, patience, done) // some brokers may be at other addresses
 			return
 		}
-		var heard []*wire.RecoveryAnswer
-		for id, answer := range answers {
-			var account wire.RecoveryAccount
-			switch signed := answer.GetAccount(); {
-			case unheard[id] != nil:
-			case int(signed.GetBroker()) != id || known.Open(DomainAccount, signed, &account) != nil || !bytes.Equal(account.GetChallenge(), challenge):
-				unheard[id] = errors.New("it did not sign this account with its current key")
-			default:
-				heard = append(heard, answer)
-			}
+		challenge := make([]byte, known.Size()*identity.NonceSize)
+		for id, account := range signedAccounts(known, answers, unheard) {
+			copy(challenge[id*identity.NonceSize:][:identity.NonceSize], account.GetNonce())
 		}
-		plan, err := NewPlan(from, heard)
-		done(plan, unheard, err)
+		askAll(c, &wire.RecoveryAsk{Challenge: challenge}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
+			var heard []*wire.RecoveryAnswer
+			for id, account := range signedAccounts(known, answers, unheard) {
+				if meets(account, wire.MemberID(id), challenge) {
+					heard = append(heard, answers[id])
+				} else if unheard[id] == nil {
+					unheard[id] = errors.New("it restarted while it was being asked")
+				}
+			}
+			plan, err := NewPlan(from, heard)
+			done(plan, unheard, err)
+		})
 	})
+}
+
+// signedAccounts returns each broker's account, or nil. Where it adds a nil, it says why in unheard.
+func signedAccounts(keys *identity.Cluster, answers []*wire.RecoveryAnswer, unheard []error) []*wire.RecoveryAccount {
+	accounts := make([]*wire.RecoveryAccount, len(answers))
+	for id, answer := range answers {
+		account := new(wire.RecoveryAccount)
+		switch signed := answer.GetAccount(); {
+		case unheard[id] != nil:
+		case int(signed.GetBroker()) != id || keys.Open(DomainAccount, signed, account) != nil:
+			unheard[id] = errors.New("it did not sign this account with its current key")
+		default:
+			accounts[id] = account
+		}
+	}
+	return accounts
 }
 
 // Deliver hands a signed plan to every broker. It gives done, for each, why it did not take it, or nil.
 func Deliver(c *client.Client, plan *Plan, patience time.Duration, done func(refusals []error)) {
 	c.Trust.Set(plan.Cluster)
-	askAll(c, &wire.RecoveryAsk{Recovery: plan.Signed(c.Loop.Wall())}, patience, func(_ []*wire.RecoveryAnswer, refusals []error) { done(refusals) })
+	refusals := make([]error, plan.Cluster.Size())
+	askAll(c, &wire.RecoveryAsk{Recovery: plan.Signed(c.Loop.Wall())}, patience, refusals, func([]*wire.RecoveryAnswer) { done(refusals) })
 }
 
-func askAll(c *client.Client, ask *wire.RecoveryAsk, patience time.Duration, done func([]*wire.RecoveryAnswer, []error)) {
-	n := c.Trust.Cluster().Size()
-	answers, failures, left := make([]*wire.RecoveryAnswer, n), make([]error, n), n
-	for id := range wire.MemberID(n) {
+// askAll asks the brokers that have not failed yet, and adds those that fail now.
+func askAll(c *client.Client, ask *wire.RecoveryAsk, patience time.Duration, failures []error, done func([]*wire.RecoveryAnswer)) {
+	answers, left := make([]*wire.RecoveryAnswer, len(failures)), len(failures)
+	next := func() {
+		if left--; left == 0 {
+			done(answers)
+		}
+	}
+	for id := range wire.MemberID(len(failures)) {
+		if failures[id] != nil {
+			next()
+			continue
+		}
 		askOne(c, id, ask, patience, func(answer *wire.RecoveryAnswer, err error) {
 			if answers[id], failures[id] = answer, err; answer.GetRefusal() != "" {
 				failures[id] = fmt.Errorf("%.300s", answer.GetRefusal())
 			}
-			if left--; left == 0 {
-				done(answers, failures)
-			}
+			next()
 		})
 	}
 }

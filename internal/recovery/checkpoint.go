@@ -1,59 +1,85 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
+	"math"
+	"slices"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/proof"
+	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// maxOffered is several times the checkpoints that a broker offers.
-const maxOffered = 16
+const (
+	// maxOffered is twice the checkpoints that a broker keeps.
+	maxOffered = 8
+	// maxCheckpointBytes is the most that one protobuf message may hold.
+	maxCheckpointBytes = math.MaxInt32
+)
 
-// chooseCheckpoint names the highest checkpoint that some broker offers and f+1 have signed
-// for. Fewer than f+1 may still hold it, but the lost ones' word survives in the last reports.
-func (p *Plan) chooseCheckpoint(reports []*wire.Signed) {
-	type signedFor struct {
-		broker     wire.MemberID
-		checkpoint *wire.OfferedCheckpoint
+// Backers is, for each checkpoint, the brokers that have signed for it.
+type Backers map[store.Checkpoint]map[wire.MemberID]bool
+
+// Add counts a broker for a checkpoint.
+func (b Backers) Add(c store.Checkpoint, broker wire.MemberID) {
+	if b[c] == nil {
+		b[c] = map[wire.MemberID]bool{}
 	}
-	var offers, words []signedFor
-	for id, a := range p.Accounts {
-		for _, c := range a.GetCheckpoints()[:min(len(a.GetCheckpoints()), maxOffered)] {
-			offers = append(offers, signedFor{wire.MemberID(id), c})
-		}
-	}
-	for _, signed := range reports {
+	b[c][broker] = true
+}
+
+// AddReports counts the reports in a block that name one of the checkpoints added so far.
+func (b Backers) AddReports(keys *identity.Cluster, encodedBlock []byte) {
+	var block wire.Block
+	_ = wire.Decode(encodedBlock, &block) // each report proves itself
+	for _, signed := range block.GetReports() {
 		var r wire.Report
-		if p.Cluster.Open(control.DomainReport, signed, &r) == nil {
-			words = append(words, signedFor{wire.MemberID(signed.GetBroker()), &wire.OfferedCheckpoint{Height: r.GetCheckpoint(), Hash: r.GetCheckpointHash()}})
+		_ = wire.Decode(signed.GetBody(), &r) // Open refuses it too
+		hash, _ := proof.ToHash(r.GetCheckpointHash())
+		backers, broker := b[store.Checkpoint{Height: r.GetCheckpoint(), Hash: hash}], wire.MemberID(signed.GetBroker())
+		if backers != nil && !backers[broker] && keys.Open(control.DomainReport, signed, &r) == nil {
+			backers[broker] = true
 		}
 	}
-	words = append(words, offers...)
-	count := func(all []signedFor, agrees func(*wire.OfferedCheckpoint) bool) int {
-		brokers := map[wire.MemberID]bool{}
-		for _, w := range all {
-			if agrees(w.checkpoint) {
-				brokers[w.broker] = true
+}
+
+// chooseCheckpoints names every checkpoint that some broker offers and f+1 have signed for. Fewer
+// than f+1 may still hold it, but the lost ones' word survives in the blocks' reports.
+//
+// One would not do, since its only holder may withhold it. Nobody has signed for a size
+// either, so each that is offered stands, and brokers try the smallest first.
+func (p *Plan) chooseCheckpoints(blocks []*agree.Message) {
+	backers := Backers{}
+	var offers []store.Offer
+	for id, a := range p.Accounts {
+		for _, o := range offersOf(first(maxOffered, a.GetCheckpoints())) {
+			backers.Add(o.Checkpoint, wire.MemberID(id))
+			if !slices.Contains(offers, o) {
+				offers = append(offers, o)
 			}
 		}
-		return len(brokers)
 	}
-
-	s, mostHolders := p.Statement, 0
-	for _, offer := range offers {
-		c := offer.checkpoint
-		signers := count(words, func(d *wire.OfferedCheckpoint) bool {
-			return d.GetHeight() == c.GetHeight() && bytes.Equal(d.GetHash(), c.GetHash())
-		})
-		// Reports give no size, so of two sizes the one with more holders wins.
-		holders := count(offers, func(d *wire.OfferedCheckpoint) bool { return proto.Equal(c, d) })
-		better := cmp.Or(cmp.Compare(c.GetHeight(), s.GetCheckpoint().GetHeight()), cmp.Compare(holders, mostHolders)) > 0
-		if better && signers >= p.Cluster.Witnesses() && c.GetHeight() <= s.GetHeight() {
-			s.Checkpoint, mostHolders = c, holders
+	for _, m := range blocks {
+		backers.AddReports(p.Cluster, m.Block.Bytes)
+	}
+	slices.SortStableFunc(offers, func(a, b store.Offer) int {
+		return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(b.Height, a.Height))
+	})
+	for _, o := range offers {
+		if len(backers[o.Checkpoint]) >= p.Cluster.Witnesses() && o.Height <= p.Statement.GetHeight() && o.Size <= maxCheckpointBytes {
+			p.Statement.Checkpoints = append(p.Statement.Checkpoints, o.Wire())
 		}
 	}
+}
+
+func offersOf(offered []*wire.OfferedCheckpoint) (offers []store.Offer) {
+	for _, c := range offered {
+		if hash, ok := proof.ToHash(c.GetHash()); ok {
+			offers = append(offers, store.Offer{Checkpoint: store.Checkpoint{Height: c.GetHeight(), Hash: hash}, Size: c.GetSize()})
+		}
+	}
+	return offers
 }

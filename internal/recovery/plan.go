@@ -52,7 +52,7 @@ func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, er
 	for _, a := range p.Accounts {
 		p.Statement.Nonces = append(p.Statement.Nonces, a.GetNonce())
 	}
-	p.chooseCheckpoint(p.chooseBlocks())
+	p.chooseCheckpoints(p.chooseBlocks())
 	return p, nil
 }
 
@@ -82,7 +82,7 @@ func (p *Plan) openAccounts() error {
 		if challenge == nil {
 			challenge = account.GetChallenge()
 		}
-		if !bytes.Equal(account.GetChallenge(), challenge) {
+		if !meets(account, wire.MemberID(answer.GetAccount().GetBroker()), challenge) {
 			return errors.New("the brokers' accounts are of different moments")
 		}
 		p.Accounts[answer.GetAccount().GetBroker()] = account
@@ -94,61 +94,80 @@ func (p *Plan) openAccounts() error {
 	return nil
 }
 
+// meets reports whether an account answers a challenge that names the broker's own run. If all
+// of a plan's do, none can have been given before a loss that another tells of.
+func meets(account *wire.RecoveryAccount, id wire.MemberID, challenge []byte) bool {
+	at := int(id) * identity.NonceSize
+	return bytes.Equal(account.GetChallenge(), challenge) && at+identity.NonceSize <= len(challenge) &&
+		bytes.Equal(challenge[at:at+identity.NonceSize], account.GetNonce())
+}
+
 // proofs returns the messages of one kind that the accounts hold with a quorum behind them.
 func (p *Plan) proofs(kind wire.Vote_Kind, of func(*wire.RecoveryAccount) *wire.Agreement) (proven []*agree.Message) {
 	for _, account := range p.Accounts {
-		w := of(account)
-		if len(w.GetCertificate()) == 0 {
-			continue
-		}
-		w = &wire.Agreement{Block: w.GetBlock(), Certificate: w.GetCertificate()}
-		m, err := agree.Open(p.Cluster, w, hashBlock)
-		if err != nil && kind == agree.Accept {
-			m, err = agree.Open(p.former, w, hashBlock)
-		}
-		if err == nil && m.Certificate.Kind == kind && (kind == agree.Complaint || m.Block != nil && m.Block.Hash == m.Certificate.Block) {
+		if m := p.proof(kind, of(account)); m != nil {
 			proven = append(proven, m)
 		}
 	}
 	return proven
 }
 
-// chooseBlocks names the highest decided block and the latest lock above it, and returns their reports.
-func (p *Plan) chooseBlocks() (reports []*wire.Signed) {
-	s := p.Statement
-	decisions := p.proofs(agree.Accept, (*wire.RecoveryAccount).GetDecision)
-	locks := p.proofs(agree.Write, (*wire.RecoveryAccount).GetLock)
-	s.Term += lastTerm(slices.Concat(decisions, locks, p.proofs(agree.Complaint, (*wire.RecoveryAccount).GetSkip)))
+func (p *Plan) proof(kind wire.Vote_Kind, w *wire.Agreement) *agree.Message {
+	if len(w.GetCertificate()) == 0 {
+		return nil
+	}
+	w = &wire.Agreement{Block: w.GetBlock(), Certificate: w.GetCertificate()}
+	m, err := agree.Open(p.Cluster, w, hashBlock)
+	if err != nil && kind == agree.Accept {
+		m, err = agree.Open(p.former, w, hashBlock)
+	}
+	if err != nil || m.Certificate.Kind != kind || kind != agree.Complaint && (m.Block == nil || m.Block.Hash != m.Certificate.Block) {
+		return nil
+	}
+	return m
+}
 
-	// What an earlier recovery gave up may be higher, but is a gap behind in terms.
-	decided := lastTerm(decisions)
-	givenUp := func(m *agree.Message) bool { return order.Supersedes(decided, m.Certificate.Term) }
-	for _, m := range slices.DeleteFunc(decisions, givenUp) {
-		if m.Certificate.Height > s.Height {
-			s.Height, s.Block, reports = m.Certificate.Height, m.Block.Hash[:], reportsOf(m.Block)
+// chooseBlocks names the highest decided block and the latest lock above it. It returns all the
+// blocks in the accounts that no earlier recovery can have given up.
+func (p *Plan) chooseBlocks() []*agree.Message {
+	s := p.Statement
+	blocks := slices.Concat(p.proofs(agree.Accept, (*wire.RecoveryAccount).GetDecision), p.proofs(agree.Write, (*wire.RecoveryAccount).GetLock))
+	for _, a := range p.Accounts {
+		for _, w := range first(maxOffered, a.GetBacking()) {
+			if m := p.proof(agree.Accept, w); m != nil {
+				blocks = append(blocks, m)
+			}
 		}
 	}
+	latest := lastTerm(blocks)
+	s.Term += max(latest, lastTerm(p.proofs(agree.Complaint, (*wire.RecoveryAccount).GetSkip)))
+
+	// What an earlier recovery gave up may be higher, but is a gap behind in terms.
+	blocks = slices.DeleteFunc(blocks, func(m *agree.Message) bool { return order.Supersedes(latest, m.Certificate.Term) })
+	for _, m := range blocks {
+		decided := m.Certificate.Height
+		if m.Certificate.Kind == agree.Write {
+			decided-- // as its voters had seen, though a broker that jumped there has no other proof
+		}
+		s.Height = max(s.Height, decided)
+	}
 	var lock *agree.Message
-	for _, m := range slices.DeleteFunc(locks, givenUp) {
-		if m.Certificate.Height == s.Height+1 && (lock == nil || m.Certificate.Term > lock.Certificate.Term) {
+	for _, m := range blocks {
+		if m.Certificate.Height > s.Height && (lock == nil || m.Certificate.Term > lock.Certificate.Term) {
 			lock = m
 		}
 	}
 	if lock != nil {
-		s.Lock, reports = lock.Wire(), append(reports, reportsOf(lock.Block)...)
+		s.Lock = lock.Wire()
 	}
-	return reports
+	return blocks
 }
+
+func first[T any](n int, all []T) []T { return all[:min(n, len(all))] }
 
 // hashBlock checks nothing in a block, since a quorum's votes for its hash vouch for it.
 func hashBlock(encoded []byte) (*agree.Block, error) {
 	return &agree.Block{Hash: proof.Sum(proof.KindBlock, encoded), Bytes: encoded}, nil
-}
-
-func reportsOf(b *agree.Block) []*wire.Signed {
-	var block wire.Block
-	_ = wire.Decode(b.Bytes, &block) // honest brokers have voted for it
-	return block.GetReports()
 }
 
 func lastTerm(proofs []*agree.Message) (term uint64) {

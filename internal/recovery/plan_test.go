@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/order"
@@ -21,20 +24,27 @@ var keys = identitytest.New(4, 1)
 
 // certified returns a block with the votes of the first so many brokers.
 func certified(kind wire.Vote_Kind, height, term uint64, voters int) *wire.Agreement {
-	w := &wire.Agreement{Block: wire.Encode(&wire.Block{Height: height, Term: term})}
+	return certify(kind, &wire.Block{Height: height, Term: term}, voters)
+}
+
+func certify(kind wire.Vote_Kind, block *wire.Block, voters int) *wire.Agreement {
+	w := &wire.Agreement{Block: wire.Encode(block)}
 	for id := range wire.MemberID(voters) {
-		claim := agree.Claim{Kind: kind, Height: height, Term: term, Block: proof.Sum(proof.KindBlock, w.Block)}
+		claim := agree.Claim{Kind: kind, Height: block.Height, Term: block.Term, Block: proof.Sum(proof.KindBlock, w.Block)}
 		w.Certificate = append(w.Certificate, agree.Sign(keys.Notary(id), claim).Signed)
 	}
 	return w
 }
 
+func nonce(b byte) []byte { return bytes.Repeat([]byte{b}, identity.NonceSize) }
+
 // planWith has every broker show block 10, but for what edit changes.
 func planWith(edit func(accounts []*wire.RecoveryAccount)) (*recovery.Plan, error) {
 	var accounts []*wire.RecoveryAccount
-	for id := range byte(4) {
+	nonces := [][]byte{nonce(0), nonce(1), nonce(2), nonce(3)}
+	for id := range 4 {
 		accounts = append(accounts, &wire.RecoveryAccount{
-			Challenge: []byte("now"), Nonce: bytes.Repeat([]byte{id}, identity.NonceSize), Whole: id >= 2, Height: 10, Decision: certified(agree.Accept, 10, 2, 3),
+			Challenge: slices.Concat(nonces...), Nonce: nonces[id], Whole: id >= 2, Height: 10, Decision: certified(agree.Accept, 10, 2, 3),
 		})
 	}
 	edit(accounts)
@@ -138,5 +148,61 @@ func TestOnlyDistinctMembersAdminsCountInJoinedCopies(t *testing.T) {
 	}
 	if plan().Sign(keys.Credential(2, identity.Broker), now) == nil {
 		t.Error("a broker's certificate signed")
+	}
+}
+
+// Broker 3 jumped to the checkpoint of block 11, so it has no votes for that block.
+func TestALockProvesTheHeightBelowIt(t *testing.T) {
+	s := mustPlan(t, func(all []*wire.RecoveryAccount) {
+		all[2].Lock = certified(agree.Write, 11, 2, 3)
+		all[3].Height, all[3].Decision, all[3].Lock = 11, nil, certified(agree.Write, 12, 2, 3)
+	}).Statement
+	if lock, _ := agree.Peek(s.Lock); s.Height != 11 || lock.Height != 12 {
+		t.Errorf("got height %d and the lock %+v", s.Height, lock)
+	}
+}
+
+// The disks that knew the first block after a recovery to be decided are lost too.
+func TestALockAfterARecoveryOutranksWhatThatGaveUp(t *testing.T) {
+	s := mustPlan(t, func(all []*wire.RecoveryAccount) {
+		all[2].Lock = certified(agree.Write, 11, order.RecoveryGap+2, 3)
+		all[3].Decision = certified(agree.Accept, 50, 2, 3)
+	}).Statement
+	if s.Height != 10 || s.Lock == nil {
+		t.Errorf("got height %d and the lock %v", s.Height, s.Lock)
+	}
+}
+
+// The author kept accounts of the whole brokers from before the loss, and put the same challenge to the new runs.
+func TestAccountsFromBeforeALossMakeNoPlan(t *testing.T) {
+	_, err := planWith(func(all []*wire.RecoveryAccount) { all[0].Nonce, all[1].Nonce = nonce(8), nonce(9) })
+	if err == nil || !strings.Contains(err.Error(), "different moments") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// reporting returns a decision whose block has the reports of brokers 0 and 1 for a checkpoint.
+func reporting(height, term uint64, c *wire.OfferedCheckpoint) *wire.Agreement {
+	block := &wire.Block{Height: height, Term: term}
+	for id := range wire.MemberID(2) {
+		block.Reports = append(block.Reports, keys.Notary(id).Sign(control.DomainReport, &wire.Report{Checkpoint: c.Height, CheckpointHash: c.Hash}))
+	}
+	return certify(agree.Accept, block, 3)
+}
+
+func TestALiarCannotCrowdOutAnHonestCheckpointOrBringBackAGivenUpOne(t *testing.T) {
+	const term = order.RecoveryGap + 2
+	offer := func(height, size uint64) *wire.OfferedCheckpoint {
+		return &wire.OfferedCheckpoint{Height: height, Hash: bytes.Repeat([]byte{byte(height)}, proof.Size), Size: size}
+	}
+	honest, misstated, endless, withheld, givenUp := offer(5, 100), offer(5, 99), offer(5, 1<<40), offer(8, 200), offer(9, 100)
+	s := mustPlan(t, func(all []*wire.RecoveryAccount) {
+		all[2].Checkpoints = []*wire.OfferedCheckpoint{withheld, misstated, endless, givenUp}
+		all[2].Backing = []*wire.Agreement{reporting(9, term, withheld), reporting(10, 2, givenUp)}
+		all[3].Checkpoints, all[3].Backing = []*wire.OfferedCheckpoint{honest}, []*wire.Agreement{reporting(6, term, honest)}
+		all[3].Decision = certified(agree.Accept, 10, term, 3)
+	}).Statement
+	if !slices.EqualFunc(s.Checkpoints, []*wire.OfferedCheckpoint{misstated, honest, withheld}, func(a, b *wire.OfferedCheckpoint) bool { return proto.Equal(a, b) }) {
+		t.Errorf("got %v", s.Checkpoints)
 	}
 }

@@ -8,16 +8,15 @@ import (
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/order"
-	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const (
-	// maxAsk holds a statement with a full block, and maxAnswer an account with two.
+	// maxAsk holds a statement with a full block, and maxAnswer an account with three.
 	maxAsk    = control.MaxBlockBytes + 1<<20
-	maxAnswer = 2*control.MaxBlockBytes + 4<<20
+	maxAnswer = 3*control.MaxBlockBytes + 4<<20
 	// A call may read and hash whole blocks, so each member gets few.
 	callsPerSecond, callBurst = 0.5, 8
 )
@@ -39,8 +38,8 @@ type Config struct {
 	Store   *store.Store
 	// Executed returns the height of the last executed block, from any goroutine.
 	Executed func() uint64
-	// Proven gets a checkpoint that the broker may fetch from any one peer.
-	Proven func(store.Offer)
+	// Proven gets checkpoints that the broker may fetch from any one peer.
+	Proven func([]store.Offer)
 }
 
 // Serve gives admins the broker's account, and takes their signed statements.
@@ -49,6 +48,7 @@ func Serve(cfg Config) {
 	for i := range meters {
 		meters[i] = fair.NewMeter(cfg.Loop, callsPerSecond, callBurst)
 	}
+	held := &holdings{store: cfg.Store, self: cfg.Notary.Broker}
 	cfg.Network.Serve(cfg.Loop, Channel, func(conn transport.Conn) transport.Handler {
 		meter, asked := meters[conn.Peer().Member], false
 		meter.Add(conn)
@@ -56,12 +56,12 @@ func Serve(cfg Config) {
 		return transport.Handler{
 			Closed: func(error) { meter.Remove(conn) },
 			Receive: transport.Decoding(func(ask *wire.RecoveryAsk, _ []byte) (func(), error) {
-				if asked || len(ask.GetChallenge()) > identity.NonceSize {
+				if asked || len(ask.GetChallenge()) > len(meters)*identity.NonceSize {
 					return nil, errors.New("a second call, or too long a challenge")
 				}
 				asked = true
 				if ask.GetRecovery() == nil {
-					cfg.account(conn, ask.GetChallenge())
+					cfg.account(conn, held, ask.GetChallenge())
 				} else {
 					cfg.resume(conn, ask.GetRecovery())
 				}
@@ -71,7 +71,7 @@ func Serve(cfg Config) {
 	})
 }
 
-func (cfg *Config) account(conn transport.Conn, challenge []byte) {
+func (cfg *Config) account(conn transport.Conn, held *holdings, challenge []byte) {
 	cfg.Order.Account(func(account *wire.RecoveryAccount, changes []*wire.MembersChange) {
 		if account == nil {
 			reply(conn, errors.New("it is still replaying its vote log"))
@@ -80,10 +80,9 @@ func (cfg *Config) account(conn transport.Conn, challenge []byte) {
 		cfg.Loop.Post(func() {
 			account.Challenge, account.Clock, account.Executed = challenge, cfg.Loop.Wall().UnixNano(), cfg.Executed()
 			account.MissingBlocks = cfg.Store.Usage().MissingBlocks
-			for _, o := range cfg.Store.Offers() {
-				account.Checkpoints = append(account.Checkpoints, o.Wire())
-			}
-			transport.Send(conn, &wire.RecoveryAnswer{Account: cfg.Notary.Sign(DomainAccount, account), Changes: changes})
+			cfg.Loop.Go(func() { held.addTo(account, cfg.Trust.Cluster()) }, func() {
+				transport.Send(conn, &wire.RecoveryAnswer{Account: cfg.Notary.Sign(DomainAccount, account), Changes: changes})
+			})
 		})
 	})
 }
@@ -100,9 +99,8 @@ func (cfg *Config) resume(conn transport.Conn, signed *wire.SignedRecovery) {
 		return
 	}
 	cfg.Order.Resume(order.Resumption{RecoveryStatement: statement, Authorised: authorised}, func(err error) {
-		c := statement.GetCheckpoint()
-		if hash, ok := proof.ToHash(c.GetHash()); ok && err == nil {
-			cfg.Proven(store.Offer{Checkpoint: store.Checkpoint{Height: c.GetHeight(), Hash: hash}, Size: c.GetSize()})
+		if err == nil {
+			cfg.Proven(offersOf(statement.GetCheckpoints()))
 		}
 		reply(conn, err)
 	})

@@ -92,8 +92,11 @@ func (r *Repair) Behind(height uint64) {
 	r.cfg.Loop.Post(func() { r.transfer.start(height) })
 }
 
-// Proven names a checkpoint that a recovery plan proves, so that one holder is enough.
-func (r *Repair) Proven(offer store.Offer) { r.cfg.Loop.Post(func() { r.transfer.proven = offer }) }
+// Proven names the checkpoints that a recovery plan proves, so that one holder is enough.
+// They are tried in turn.
+func (r *Repair) Proven(offers []store.Offer) {
+	r.cfg.Loop.Post(func() { r.transfer.proven = append(offers, store.Offer{}) })
+}
 
 // Installed gives the streams of a checkpoint that the broker has jumped to. Call it
 // once the writes of the bundles behind them are over.

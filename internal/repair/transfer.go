@@ -26,7 +26,8 @@ type transfer struct {
 	peers  []*peer
 	keeper *keeper
 	busy   bool
-	proven store.Offer // by a recovery plan
+	// proven is by a recovery plan. Its zero Offer is the turn of an ordinary attempt.
+	proven []store.Offer
 }
 
 // poll collects offers. A checkpoint is proved by f+1 of them, since one is honest. To
@@ -52,7 +53,7 @@ func (t *transfer) start(need uint64) {
 		return
 	}
 	t.busy = true
-	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need, proven: t.proven}, len(t.peers)
+	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need, proven: t.nextProven(need)}, len(t.peers)
 	for _, from := range t.peers {
 		t.askOffer(from, func(offer *wire.Signed) {
 			p.add(from, offer) // a late answer may still spare the fetching of chapters
@@ -68,6 +69,17 @@ func (t *transfer) start(need uint64) {
 			}
 		})
 	}
+}
+
+// nextProven takes turns, since a liar may have named one that it withholds, or a false size.
+func (t *transfer) nextProven(need uint64) store.Offer {
+	for range t.proven {
+		next := t.proven[0]
+		if t.proven = append(t.proven[1:], next); next.Height >= need || next.Height == 0 {
+			return next
+		}
+	}
+	return store.Offer{}
 }
 
 // askOffer first follows any changes of keys that the peer can prove.
@@ -139,8 +151,11 @@ func (p *poll) best() *candidate {
 }
 
 func (p *poll) highest(limit uint64) (best *candidate) {
+	if p.proven.Height > 0 {
+		best = &candidate{Offer: p.proven} // which its holder may keep without offering it
+	}
 	for _, c := range p.offered {
-		if c.Height <= limit && (len(c.holders) >= p.cluster.Witnesses() || c.Offer == p.proven) && (best == nil || c.Height > best.Height) {
+		if c.Height <= limit && len(c.holders) >= p.cluster.Witnesses() && (best == nil || c.Height > best.Height) {
 			best = c
 		}
 	}

@@ -124,6 +124,13 @@ func (s *Store) LatestCheckpoint() (Checkpoint, []byte, error) {
 	return snapshot.Checkpoint, snapshot.State, nil
 }
 
+// Checkpoints returns the heights that ReadCheckpoint may have, rising.
+func (s *Store) Checkpoints() []uint64 {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	return slices.Clone(s.checkpoints)
+}
+
 // ReadCheckpoint returns the checkpoint at a height, or ErrDamaged if it is damaged or gone.
 func (s *Store) ReadCheckpoint(height uint64) (*Snapshot, error) {
 	_, snapshot, err := readCheckpoint(s.reserve, height)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/store/votelog"
@@ -33,6 +32,3 @@ func OpenView(folder disk.FS) (*View, error) {
 	s.Votes, err = votelog.OpenView(folder, names)
 	return &View{s, *in.Label}, err
 }
-
-// Checkpoints returns the heights that ReadCheckpoint may have, rising.
-func (v *View) Checkpoints() []uint64 { return slices.Clone(v.checkpoints) }

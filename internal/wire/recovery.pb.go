@@ -23,9 +23,11 @@ const (
 
 // RecoveryAsk is an admin's one call on a connection of the recovery channel.
 type RecoveryAsk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Challenge     []byte                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"` // asks for an account, which repeats it
-	Recovery      *SignedRecovery        `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`   // asks the broker to act on it
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// challenge asks for an account, which repeats it. It is every broker's nonce in turn, so
+	// that the account is later than the start of all those runs. An empty one is to learn them.
+	Challenge     []byte          `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Recovery      *SignedRecovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"` // asks the broker to act on it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,7 @@ type RecoveryAccount struct {
 	Skip          *Agreement             `protobuf:"bytes,9,opt,name=skip,proto3" json:"skip,omitempty"`
 	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,10,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	MissingBlocks uint64                 `protobuf:"varint,11,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // of kept history
+	Backing       []*Agreement           `protobuf:"bytes,12,rep,name=backing,proto3" json:"backing,omitempty"`                                   // decisions whose blocks hold reports of those checkpoints
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +262,13 @@ func (x *RecoveryAccount) GetMissingBlocks() uint64 {
 	return 0
 }
 
+func (x *RecoveryAccount) GetBacking() []*Agreement {
+	if x != nil {
+		return x.Backing
+	}
+	return nil
+}
+
 // RecoveryPlan is the answers that a statement follows from.
 type RecoveryPlan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -308,11 +318,10 @@ func (x *RecoveryPlan) GetAnswers() []*RecoveryAnswer {
 type RecoveryStatement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"` // the first in which they may vote
-	Lock          *Agreement             `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`  // of a block that may have been decided at the next height
-	Checkpoint    *OfferedCheckpoint     `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Nonces        [][]byte               `protobuf:"bytes,6,rep,name=nonces,proto3" json:"nonces,omitempty"` // by broker; empty for one that was not heard
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`              // the first in which they may vote
+	Lock          *Agreement             `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`               // of a block that may have been decided at the next height
+	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // that f+1 have signed for, smallest first
+	Nonces        [][]byte               `protobuf:"bytes,6,rep,name=nonces,proto3" json:"nonces,omitempty"`           // by broker; empty for one that was not heard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,13 +363,6 @@ func (x *RecoveryStatement) GetHeight() uint64 {
 	return 0
 }
 
-func (x *RecoveryStatement) GetBlock() []byte {
-	if x != nil {
-		return x.Block
-	}
-	return nil
-}
-
 func (x *RecoveryStatement) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -375,9 +377,9 @@ func (x *RecoveryStatement) GetLock() *Agreement {
 	return nil
 }
 
-func (x *RecoveryStatement) GetCheckpoint() *OfferedCheckpoint {
+func (x *RecoveryStatement) GetCheckpoints() []*OfferedCheckpoint {
 	if x != nil {
-		return x.Checkpoint
+		return x.Checkpoints
 	}
 	return nil
 }
@@ -512,7 +514,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0eRecoveryAnswer\x12*\n" +
 	"\aaccount\x18\x01 \x01(\v2\x10.tallylog.SignedR\aaccount\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\achanges\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x8e\x03\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xbd\x03\n" +
 	"\x0fRecoveryAccount\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x14\n" +
@@ -525,17 +527,15 @@ const file_recovery_proto_rawDesc = "" +
 	"\x04skip\x18\t \x01(\v2\x13.tallylog.AgreementR\x04skip\x12=\n" +
 	"\vcheckpoints\x18\n" +
 	" \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12%\n" +
-	"\x0emissing_blocks\x18\v \x01(\x04R\rmissingBlocks\"B\n" +
+	"\x0emissing_blocks\x18\v \x01(\x04R\rmissingBlocks\x12-\n" +
+	"\abacking\x18\f \x03(\v2\x13.tallylog.AgreementR\abacking\"B\n" +
 	"\fRecoveryPlan\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\"\xd3\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\"\xbf\x01\n" +
 	"\x11RecoveryStatement\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\fR\x05block\x12\x12\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12'\n" +
-	"\x04lock\x18\x04 \x01(\v2\x13.tallylog.AgreementR\x04lock\x12;\n" +
-	"\n" +
-	"checkpoint\x18\x05 \x01(\v2\x1b.tallylog.OfferedCheckpointR\n" +
-	"checkpoint\x12\x16\n" +
+	"\x04lock\x18\x04 \x01(\v2\x13.tallylog.AgreementR\x04lock\x12=\n" +
+	"\vcheckpoints\x18\x05 \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12\x16\n" +
 	"\x06nonces\x18\x06 \x03(\fR\x06nonces\"k\n" +
 	"\x11RecoverySignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
@@ -581,15 +581,16 @@ var file_recovery_proto_depIdxs = []int32{
 	9,  // 4: tallylog.RecoveryAccount.lock:type_name -> tallylog.Agreement
 	9,  // 5: tallylog.RecoveryAccount.skip:type_name -> tallylog.Agreement
 	10, // 6: tallylog.RecoveryAccount.checkpoints:type_name -> tallylog.OfferedCheckpoint
-	1,  // 7: tallylog.RecoveryPlan.answers:type_name -> tallylog.RecoveryAnswer
-	9,  // 8: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
-	10, // 9: tallylog.RecoveryStatement.checkpoint:type_name -> tallylog.OfferedCheckpoint
-	5,  // 10: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 7: tallylog.RecoveryAccount.backing:type_name -> tallylog.Agreement
+	1,  // 8: tallylog.RecoveryPlan.answers:type_name -> tallylog.RecoveryAnswer
+	9,  // 9: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
+	10, // 10: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
+	5,  // 11: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

@@ -1,0 +1,73 @@
+package recovery
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/agree"
+	"github.com/tallyway/tallylog/internal/control"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// holdings finds a broker's checkpoints, and for each a decided block in which others have signed
+// for it. It remembers what it has read, so that a call costs little however often it is made.
+type holdings struct {
+	store *store.Store
+	self  wire.MemberID
+
+	mu    sync.Mutex
+	known map[uint64]*holding
+}
+
+type holding struct {
+	offer    store.Offer
+	decision *wire.Agreement // nil until one is found
+	searched uint64          // the last height
+}
+
+// addTo blocks.
+func (hs *holdings) addTo(account *wire.RecoveryAccount, keys *identity.Cluster) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	kept, room := map[uint64]*holding{}, control.MaxBlockBytes
+	heights := hs.store.Checkpoints()
+	slices.Reverse(heights)
+	for _, height := range first(maxOffered, heights) {
+		h := hs.known[height]
+		if h == nil {
+			snapshot, err := hs.store.ReadCheckpoint(height)
+			if err != nil {
+				continue
+			}
+			h = &holding{offer: store.Offer{Checkpoint: snapshot.Checkpoint, Size: uint64(len(snapshot.Bytes()))}, searched: height}
+		}
+		kept[height] = h
+		if h.decision == nil {
+			hs.search(h, keys)
+		}
+		account.Checkpoints = append(account.Checkpoints, h.offer.Wire())
+		if size := len(h.decision.GetBlock()); 0 < size && size <= room {
+			account.Backing, room = append(account.Backing, h.decision), room-size
+		}
+	}
+	hs.known = kept
+}
+
+func (hs *holdings) search(h *holding, keys *identity.Cluster) {
+	for record, err := range order.Certified(hs.store.Votes, h.searched+1) {
+		claim, peekErr := agree.Peek(record)
+		if err != nil || peekErr != nil || claim.Kind != agree.Accept {
+			continue
+		}
+		h.searched = claim.Height
+		backers := Backers{}
+		backers.Add(h.offer.Checkpoint, hs.self)
+		if backers.AddReports(keys, record.GetBlock()); len(backers[h.offer.Checkpoint]) >= keys.Witnesses() {
+			h.decision = record
+			return
+		}
+	}
+}
