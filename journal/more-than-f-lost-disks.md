@@ -19,7 +19,7 @@ I weighed, and did not build, two other ways:
 - **Storing the statement, so that it survives a restart.** A stored statement can be restored from a backup along with an old vote log, which is the very fault. It names the nonces of the brokers' present runs instead, and
   lives in memory. The price is a new plan if brokers restart before it is applied.
 
-The votes of the first new block are in memory too. Once every broker has restarted, only the comparison of roots catches a broker in the old history.
+The votes of the first new block were in memory too at first. [They are now on disk](what-a-recovery-plan-missed.md).
 
 ## Checkpoints with too few holders
 

@@ -71,12 +71,16 @@ func planRisks(p *recovery.Plan) []string {
 	add := func(format string, args ...any) { risks = append(risks, fmt.Sprintf(format, args...)) }
 	height := p.Statement.GetHeight()
 
+	complete, kept := p.Complete(), "Nothing that was acknowledged is lost"
+	if len(complete) == 0 {
+		kept = "No decided block is given up"
+	}
 	if liars := p.LiarsToLose(); liars == 0 {
 		add("ACKNOWLEDGED EVENTS MAY BE LOST: the brokers that must rejoin or were not heard are a quorum, and may have decided later blocks by themselves.")
 	} else if liars > p.Cluster.Faulty() {
 		add("No decided block is given up, and the whole brokers may be enough to let the others rejoin without this plan.")
 	} else {
-		add("Nothing that was acknowledged is lost, unless %d or more of %s hide later blocks or run on old disks that were not marked.", liars, names(p.Whole()))
+		add("%s, unless %d or more of %s hide later blocks or run on old disks that were not marked.", kept, liars, names(p.Whole()))
 	}
 	if unheard := p.Unheard(); len(unheard) > 0 {
 		add("Not heard: %s. Any later block that only they hold is given up, so start them and plan again if you can.", names(unheard))
@@ -84,10 +88,13 @@ func planRisks(p *recovery.Plan) []string {
 	if ahead := p.Ahead(); len(ahead) > 0 {
 		add("These claim a block above %d, and gave no proof of it: %s. If that is true, they will refuse the plan.", height, names(ahead))
 	}
-	if len(p.Executed()) == 0 {
-		add("NO BROKER HAS EXECUTED BLOCK %d. If that lasts, some ordered events are on no disk that was heard, and this plan will not make the cluster answer again.", height)
-	} else if len(p.Complete()) == 0 {
+	switch {
+	case len(p.Executed()) == 0:
+		add("NO BROKER HAS EXECUTED BLOCK %d. If that lasts, some ordered events are on no disk that was heard, and this plan will not make the cluster answer again: see tallylog recover export.", height)
+	case len(complete) == 0:
 		add("OLDER EVENTS MAY BE LOST: every broker has a gap in its history, and what they all lack cannot be had again.")
+	case len(complete) < p.Cluster.Witnesses():
+		add("That every event is still on some disk rests on the word of %s alone. If it is untrue, events are lost, or the cluster will not answer again.", names(complete))
 	}
 	if whole := len(p.Whole()); len(p.Statement.GetCheckpoints()) == 0 && whole < p.Cluster.Witnesses() {
 		add("No checkpoint is proved by %d brokers, so empty disks can catch up only if the %s left can give them every block.",

@@ -9,6 +9,7 @@ package repair
 
 import (
 	"log/slog"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/control"
@@ -95,7 +96,7 @@ func (r *Repair) Behind(height uint64) {
 // Proven names the checkpoints that a recovery plan proves, so that one holder is enough.
 // They are tried in turn.
 func (r *Repair) Proven(offers []store.Offer) {
-	r.cfg.Loop.Post(func() { r.transfer.proven = append(offers, store.Offer{}) })
+	r.cfg.Loop.Post(func() { r.transfer.proven = slices.Concat(offers, []store.Offer{{}}) })
 }
 
 // Installed gives the streams of a checkpoint that the broker has jumped to. Call it

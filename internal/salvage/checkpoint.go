@@ -1,8 +1,6 @@
 package salvage
 
 import (
-	"math"
-
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/order"
@@ -13,7 +11,7 @@ import (
 
 // provenCheckpoint returns the highest checkpoint that f+1 brokers hold or have signed for, or nil.
 func (h *History) provenCheckpoint(known *identity.Cluster) *store.Snapshot {
-	holders, backers, lowest := map[store.Checkpoint]*store.View{}, recovery.Backers{}, uint64(math.MaxUint64)
+	holders, terms, backers := map[store.Checkpoint]*store.View{}, map[store.Checkpoint]uint64{}, recovery.Backers{}
 	for _, f := range h.folders {
 		for _, height := range f.Checkpoints() {
 			snapshot, err := f.ReadCheckpoint(height)
@@ -22,21 +20,28 @@ func (h *History) provenCheckpoint(known *identity.Cluster) *store.Snapshot {
 			}
 			if holders[snapshot.Checkpoint] == nil {
 				holders[snapshot.Checkpoint] = f
-				known = h.latestKeys(known, snapshot)
+				if ordering, err := state.ControlOf(h.genesis, snapshot.State); err == nil {
+					known, terms[snapshot.Checkpoint] = latestKeys(known, ordering), ordering.Term()
+				}
 			}
 			backers.Add(snapshot.Checkpoint, f.Label.Member)
-			lowest = min(lowest, height)
 		}
 	}
 	for _, f := range h.folders {
-		for record := range order.Certified(f.Votes, lowest) { // replay tells of errors
-			backers.AddReports(known, record.GetBlock())
+		for record, err := range order.Certified(f.Votes, 1) {
+			if err == nil { // else replay tells of it, if it matters
+				backers.AddReports(known, record.GetBlock())
+				h.noteRecovery(known, record)
+			}
 		}
 	}
 
 	var best *store.Snapshot
 	for checkpoint, holder := range holders {
-		if len(backers[checkpoint]) >= known.Witnesses() && (best == nil || checkpoint.Height > best.Height) {
+		h.givenUp[checkpoint] = h.isGivenUp(checkpoint.Height, terms[checkpoint])
+		// One of an old term at the very height of a recovery's first block may be of either history.
+		stands := !h.isGivenUp(checkpoint.Height+1, terms[checkpoint])
+		if stands && len(backers[checkpoint]) >= known.Witnesses() && (best == nil || checkpoint.Height > best.Height) {
 			if snapshot, err := holder.ReadCheckpoint(checkpoint.Height); err == nil && snapshot.Checkpoint == checkpoint {
 				best = snapshot
 			}
@@ -46,11 +51,9 @@ func (h *History) provenCheckpoint(known *identity.Cluster) *store.Snapshot {
 }
 
 // latestKeys follows the changes of keys in a checkpoint. They prove themselves, even if it is not proved.
-func (h *History) latestKeys(known *identity.Cluster, snapshot *store.Snapshot) *identity.Cluster {
-	if ordering, err := state.ControlOf(h.genesis, snapshot.State); err == nil {
-		if next, err := control.Follow(known, ordering.MembersChanges()...); err == nil {
-			return next
-		}
+func latestKeys(known *identity.Cluster, ordering *control.State) *identity.Cluster {
+	if next, err := control.Follow(known, ordering.MembersChanges()...); err == nil {
+		return next
 	}
 	return known
 }

@@ -69,6 +69,10 @@ func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
 			if err != nil {
 				continue
 			}
+			if h.isGivenUp(claim.Height, claim.Term) {
+				h.doubtGivenUp(f)
+				continue
+			}
 			records[claim.Height] = append(records[claim.Height], stored{claim, record})
 			if claim.Kind == agree.Accept {
 				highest = max(highest, claim.Height)

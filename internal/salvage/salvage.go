@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
@@ -29,6 +30,9 @@ type History struct {
 	folders []*store.View
 	base    *state.LaneView        // as of the checkpoint
 	tail    map[lane.ID][]lane.Run // of one topic, after it
+
+	recoveries []agree.Claim // the first decisions after them
+	givenUp    map[store.Checkpoint]bool
 }
 
 // Open proves as much of one topic's history as it can. The folders must be of distinct brokers
@@ -42,7 +46,7 @@ func Open(genesis, known *identity.Cluster, folders []*store.View, topic string)
 			return nil, fmt.Errorf("%w: folder %d is of broker %d, which is unknown or has been given already", store.ErrForeign, i+1, f.Label.Member)
 		}
 	}
-	h := &History{genesis: genesis, folders: folders, tail: map[lane.ID][]lane.Run{}}
+	h := &History{genesis: genesis, folders: folders, tail: map[lane.ID][]lane.Run{}, givenUp: map[store.Checkpoint]bool{}}
 	machine, ordering := state.New(genesis), control.New(genesis)
 	if snapshot := h.provenCheckpoint(known); snapshot != nil {
 		var err error
@@ -56,7 +60,9 @@ func Open(genesis, known *identity.Cluster, folders []*store.View, topic string)
 	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
 	h.replay(machine, ordering, topic)
 	for _, f := range folders {
-		if height := f.Latest().Height; height > h.Height {
+		if height := f.Latest().Height; h.givenUp[f.Latest()] {
+			h.doubtGivenUp(f)
+		} else if height > h.Height {
 			h.doubt("the folder of %s has a checkpoint of block %d that nothing proves: give the folders of more brokers", h.nameOf(f), height)
 		}
 	}
@@ -64,7 +70,9 @@ func Open(genesis, known *identity.Cluster, folders []*store.View, topic string)
 }
 
 func (h *History) doubt(format string, args ...any) {
-	h.Doubts = append(h.Doubts, fmt.Sprintf(format, args...))
+	if doubt := fmt.Sprintf(format, args...); !slices.Contains(h.Doubts, doubt) {
+		h.Doubts = append(h.Doubts, doubt)
+	}
 }
 
 func (h *History) nameOf(f *store.View) string { return h.genesis.Member(f.Label.Member).GetName() }

@@ -7,12 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/disk"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/recovery"
 	"github.com/tallyway/tallylog/internal/salvage"
 	"github.com/tallyway/tallylog/internal/store"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -27,21 +31,25 @@ type stopped struct {
 	values []string
 }
 
-func run(t *testing.T, prefix string, events int, rules uint32) *stopped {
-	keys := identitytest.New(4, 1, func(c *wire.Cluster) {
+func start(t *testing.T, rules uint32, edits ...func(*wire.Cluster)) *stopped {
+	keys := identitytest.New(4, 1, append([]func(*wire.Cluster){func(c *wire.Cluster) {
 		c.Rules, c.Groups = rules, nil
 		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 30, CheckpointBytes: 200_000}
-	})
-	s := &stopped{Cluster: brokertest.Start(t, keys.Cheap(), 1), t: t}
+	}}, edits...)...)
+	return &stopped{Cluster: brokertest.Start(t, keys.Cheap(), 1), t: t}
+}
+
+// produce opens a producer, and returns a way to append an event of some size and wait for it.
+func (s *stopped) produce(prefix string, id lane.ID) (add func(size int)) {
 	core, _ := s.Client(0, identity.Producer)
 	var p *producer.Producer
 	producer.Open(producer.Config{Client: core}, time.Minute, func(opened *producer.Producer, _ error) { p = opened })
 	s.Await("the producer opens", 5*time.Second, func() bool { return p != nil })
-	add := func(size int) {
+	return func(size int) {
 		value := fmt.Sprintf("%s%-*d", prefix, size, len(s.values))
-		ticket, _, err := p.Add(nil, []lane.Fields{{Lane: firstLane, Value: []byte(value)}})
+		ticket, _, err := p.Add(nil, []lane.Fields{{Lane: id, Value: []byte(value)}})
 		if err != nil {
-			t.Fatal(err)
+			s.t.Fatal(err)
 		}
 		s.Await("an acknowledgement", 5*time.Second, func() bool {
 			select {
@@ -51,8 +59,21 @@ func run(t *testing.T, prefix string, events int, rules uint32) *stopped {
 				return false
 			}
 		})
-		s.values = append(s.values, value)
+		if id == firstLane {
+			s.values = append(s.values, value)
+		}
 	}
+}
+
+func (s *stopped) stop() {
+	for _, n := range s.Nodes {
+		n.Kill()
+	}
+}
+
+func run(t *testing.T, prefix string, events int, rules uint32) *stopped {
+	s := start(t, rules)
+	add := s.produce(prefix, firstLane)
 	for range events {
 		add(40_000)
 	}
@@ -64,9 +85,7 @@ func run(t *testing.T, prefix string, events int, rules uint32) *stopped {
 	if now := s.Nodes[0].Broker.Status().Checkpoint; now != checkpoint {
 		t.Fatalf("the last events are under the checkpoint of height %d", now)
 	}
-	for _, n := range s.Nodes {
-		n.Kill()
-	}
+	s.stop()
 	return s
 }
 
@@ -172,4 +191,117 @@ func TestAForgedFolderIsNotBelieved(t *testing.T) {
 	if values, _ := s.export(other.disk(0)); len(values) > 0 {
 		t.Errorf("the forged folder alone proved %d events", len(values))
 	}
+}
+
+// recoverFrom starts the other brokers on empty disks, and applies a plan.
+func (s *stopped) recoverFrom(survivor wire.MemberID) *recovery.Plan {
+	for id := range wire.MemberID(len(s.Nodes)) {
+		if id != survivor {
+			s.disk(int(id)).Wipe()
+		}
+		s.Restart(id)
+	}
+	s.RunFor(2 * time.Second)
+	admin, _ := s.Client(0, identity.Admin)
+	var plan *recovery.Plan
+	recovery.Gather(admin, s.Keys.Cluster, time.Second, func(p *recovery.Plan, _ []error, err error) {
+		for member := wire.MemberID(0); member < 3 && err == nil; member++ {
+			err = p.Sign(s.Keys.Credential(member, identity.Admin), s.Now())
+		}
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		recovery.Deliver(admin, p, time.Second, func([]error) { plan = p })
+	})
+	s.Await("the plan is applied", 5*time.Second, func() bool { return plan != nil })
+	return plan
+}
+
+func TestAHistoryThatARecoveryGaveUpIsExportedOnlyByItself(t *testing.T) {
+	t.Parallel()
+	s := start(t, 2)
+	add := s.produce("a", firstLane)
+	add(1)
+	s.RunFor(300 * time.Millisecond)
+	s.Nodes[3].Kill()
+	for range 200 {
+		add(4000)
+	}
+	s.RunFor(time.Second)
+	s.stop()
+	old, givenUp := simhost.NewDisk(0), slices.Clone(s.values)
+	old.Restore(s.disk(0).Snapshot())
+
+	s.recoverFrom(3)
+	s.Await("every broker votes", 10*time.Second, s.AllVoting)
+	s.values = s.values[:1]
+	s.produce("b", firstLane)(1)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	values, doubts := s.export(old, s.disk(3))
+	if !slices.Equal(values, s.values) || len(doubts) != 1 || !strings.Contains(doubts[0], "recovery gave up") {
+		t.Errorf("got %d events, not the %d that stand, and the doubts %q", len(values), len(s.values), doubts)
+	}
+	s.values = givenUp
+	s.expectAll(old)
+}
+
+func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing.T) {
+	t.Parallel()
+	s := start(t, 2)
+	add := s.produce("a", firstLane)
+	add(1)
+	s.RunFor(300 * time.Millisecond)
+	s.Nodes[3].Kill()
+	withoutBundle := s.disk(3).Snapshot()
+	add(1)
+	s.Restart(3)
+	s.RunFor(time.Second)
+	s.stop()
+	// Broker 3 has the block, and had not stored its bundle yet.
+	before := simhost.NewDisk(0)
+	before.Restore(withoutBundle)
+	from, to := before.Mount(), s.disk(3).Mount()
+	names, _ := from.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, "bundles") {
+			content, err := disk.ReadFile(from, name)
+			if err != nil || disk.WriteFile(to, name, content) != nil {
+				t.Fatal("cannot copy ", name)
+			}
+		}
+	}
+
+	if plan := s.recoverFrom(3); len(plan.Executed()) > 0 {
+		t.Errorf("brokers %v have executed the last block", plan.Executed())
+	}
+	s.stop()
+	values, doubts := s.export(s.disk(3))
+	if !slices.Equal(values, s.values[:1]) || len(doubts) != 1 || !strings.Contains(doubts[0], "no folder has bundle") {
+		t.Errorf("got %q and the doubts %q", values, doubts)
+	}
+}
+
+func TestEventsThatOutliveTheirChaptersAreExported(t *testing.T) {
+	t.Parallel()
+	s := start(t, 2, func(c *wire.Cluster) {
+		brief := proto.CloneOf(c.Topics[0])
+		brief.Id, brief.Name, brief.RetentionAge = uint32(len(c.Topics)+1), "brief", int64(time.Second)
+		c.Topics, c.Settings.RetentionBytes = append(c.Topics, brief), 16<<20
+	})
+	kept := s.produce("a", firstLane)
+	brief := s.produce("b", lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())})
+	for range 20 {
+		kept(10)
+		brief(100_000)
+	}
+	s.RunFor(8 * time.Second)
+	kept(10)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	names, _ := s.disk(1).Mount().List()
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "extract") }) {
+		t.Fatalf("there is no extract among %q", names)
+	}
+	s.expectAll(s.disk(1))
 }

@@ -1,0 +1,29 @@
+# What a recovery plan missed
+
+A second reading of the recovery code found these. Each has a test that was seen to fail first.
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| A broker that has jumped to a checkpoint has no votes for that block, so the plan took a lower height and dropped the broker's lock | A plan for height 10, where a lock at 12 was shown | A lock proves the height below it |
+| In a second recovery, given-up blocks beat a lock of the new history | A plan for height 50 of the old history, not 10 | Locks count for the latest term too |
+| The author chose the challenge, so equal challenges proved nothing about time | Accounts from before a loss made a plan | The challenge is the nonces of all the runs, which costs a second round of calls |
+| Once the others had restarted, a liar could lead an empty broker into the old history | A fork at height 58 | The votes of the first new block go in a file |
+| The export took a given-up folder's checkpoint because it was higher | It printed 201 events where 2 stood, and no doubt | A later term at a lower height rules a checkpoint out |
+| The plan named one checkpoint | See below | It names all that are proved |
+
+## The checkpoint that was there all along
+
+Seed 294 of the simulator at f44e10e never made progress after a recovery. The guess was that retention had removed the bundles that the other brokers needed. Printing the plan showed why they could not jump over them:
+it named no checkpoint. The survivor had restarted, and so offered only its newest, of height 47, which no report in a block named yet. Three brokers had signed for the one of height 42.
+A test with those steps failed on the tree of the day too.
+
+An account now lists every checkpoint on the disk, each with a block whose reports name it. Bare reports would be smaller, but a liar could then bring back a checkpoint of a history that an earlier recovery gave up: only a block shows its term.
+No signature covers a checkpoint's size, and its only holder may withhold it, so brokers try all in turn, smallest first.
+
+## Wrong guesses, and what is left
+
+I meant to catch a broker in the old history by comparing each block with the hash of the one before. Blocks hold no such hash, and adding one would not help under the first rules.
+
+An account is no promise: a broker may still lock a block after giving one. To have it stop voting would let any one admin halt the cluster. To have marked brokers wait for every whole one would let one liar block every plan. I built neither, and the manual names the danger.
+
+Going back to the last block that can be executed, when every copy of a bundle is lost, would mean cutting the vote logs of whole brokers. I did not build that either. A test now shows that the plan sees this case, and that the export gives all the events before it.
