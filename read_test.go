@@ -173,7 +173,7 @@ func TestTheLedgerAndAProofSayWhoSettledAnEvent(t *testing.T) {
 		"another worker":  func(p *wire.EventProof) { p.Records[0].Answer.Records[0].Member++ },
 		"another commit":  func(p *wire.EventProof) { p.Records = otherProof.Records },
 		"another request": func(p *wire.EventProof) { p.Requests[0][len(p.Requests[0])/4]++ },
-		"one broker":      func(p *wire.EventProof) { p.Event.Attestations[1] = p.Event.Attestations[0] },
+		"one broker":      func(p *wire.EventProof) { p.Event.Attestations = slices.Repeat(p.Event.Attestations[:1], 3) },
 	} {
 		p, _, _ := dispute.Decode(file)
 		if raw := wire.Encode(p); bytes.Contains(raw, []byte("0/2")) || bytes.Contains(raw, []byte("1/1")) {

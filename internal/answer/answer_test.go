@@ -127,6 +127,13 @@ func TestPagesHoldEachRecordOnceDespiteLiarsAndLaggards(t *testing.T) {
 	}
 }
 
+func TestAnAttestedAnswerHasSignaturesToSpare(t *testing.T) {
+	r := newRig(1)
+	if page, err := r.ask(0, identity.Reader, commits(nil)); err != nil || len(page.Attestations) != r.keys.Cluster.Quorum() {
+		t.Fatalf("got %v, %v", page, err)
+	}
+}
+
 func TestARecordIsFoundByItsRequest(t *testing.T) {
 	r, q := newRig(1, 1, 1), commits(nil)
 	r.histories[0].records[1].Request, q.GetRecords().Request = []byte("id"), []byte("id") // all brokers share the records
