@@ -14,13 +14,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyway/tallylog/internal/heap"
 	"github.com/tallyway/tallylog/internal/lab/sim"
 )
 
 const (
-	// A run makes much garbage and keeps little, so a heap of fixed size saves much time.
-	simHeapPerCore = 128 << 20
-	progressEvery  = 10 * time.Second
+	// A run makes much garbage, so rare collections save much time. A heap of fixed size
+	// would not do: the few seeds that keep much would then spend all their time collecting.
+	simGCPercent  = 400
+	progressEvery = 10 * time.Second
 )
 
 func simCommand() *cobra.Command {
@@ -37,8 +39,8 @@ func simCommand() *cobra.Command {
 			if count == 0 {
 				return errors.New("--seeds must be at least 1")
 			}
-			debug.SetGCPercent(-1)
-			debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+1) * simHeapPerCore)
+			heap.Floor()
+			debug.SetGCPercent(simGCPercent)
 			summary := simSummary{out: cmd.OutOrStdout(), fired: map[string]int{}, began: time.Now()}
 			if logged {
 				summary.add(sim.Run(from, summary.out))
