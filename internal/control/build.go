@@ -16,6 +16,16 @@ func (p *Pool) Build(s *State, term uint64) *Block {
 	}
 	d := s.draft(now, reports)
 	for _, e := range inTurn(p.evidence, s.height) {
+		for _, r := range e.requests {
+			if IsRevocation(r) {
+				d.addRequests([]*identity.Request{r}, 1)
+			}
+		}
+	}
+	for _, q := range inTurn(p.queues, s.height) {
+		d.addRequests(revocationsIn(q.requests), shareRequests)
+	}
+	for _, e := range inTurn(p.evidence, s.height) {
 		d.addRequests(e.requests, len(e.requests))
 	}
 	for _, q := range inTurn(p.queues, s.height) {

@@ -61,7 +61,7 @@ func (s *State) due(reports []*Report, queues [][]*identity.Request, since uint6
 }
 
 // Met reports whether all that was due has been ordered, or can no longer be. A member
-// that has since filled its share of a block is owed nothing more.
+// that has since filled its share of a block is owed nothing more but a revocation.
 func (d *Due) Met(s *State) bool {
 	// A liar can end its own report at will, so what the others prove is still owed.
 	if left := s.counting(d.Reports); len(left) < len(d.Reports) {
@@ -76,7 +76,11 @@ func (d *Due) Met(s *State) bool {
 		return open && stream.Next <= ref.Number
 	}
 	waiting := func(r *identity.Request) bool {
-		return s.owed(r) && s.sated[r.Peer.Member] <= d.height && authentic(s.cluster, r)
+		served := s.sated
+		if IsRevocation(r) {
+			served = s.revoked
+		}
+		return s.owed(r) && served[r.Peer.Member] <= d.height && authentic(s.cluster, r)
 	}
 	// A block may have crossed the evidence, and left too small a step to be worth another.
 	return d.Time-s.steady < int64(IdleStep) && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(d.Requests, waiting)
@@ -87,5 +91,5 @@ func (d *Due) Met(s *State) bool {
 func (s *State) owed(r *identity.Request) bool {
 	late := s.clock
 	late.steady, late.time = s.steady+int64(IdleStep), s.time+int64(maxStep)
-	return s.pending(r, s.clock) == nil && s.pending(r, late) == nil
+	return s.pending(r, s.clock) == nil && s.admit(late).take(r) == nil
 }

@@ -10,15 +10,6 @@ import (
 // only to refuse them, and let one proposal replace any number of members' keys.
 func (s *State) firstRules() bool { return s.cluster.Rules() == identity.FirstRules }
 
-// adminsRoom is how many more used ids an author may have than others of its member. Once
-// block time has jumped ahead no id expires, and admins must still be able to vote for new rules.
-func (s *State) adminsRoom(author identity.Peer) int {
-	if s.firstRules() && author.Roles.Has(identity.Admin) {
-		return 4096
-	}
-	return 0
-}
-
 // BundleBytes returns what bundles take on f+1 brokers' disks at least, by the block's reports.
 func (b *Block) BundleBytes(c *identity.Cluster) uint64 {
 	return witnessed(c, b.Reports, (*wire.Report).GetBundleBytes)

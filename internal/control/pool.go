@@ -33,7 +33,7 @@ type evidence struct {
 }
 
 type queue struct {
-	requests []*identity.Request // oldest first
+	requests []*identity.Request // revocations and then the rest, each oldest first
 	bytes    int
 }
 
@@ -46,7 +46,7 @@ func NewPool(members int) *Pool {
 // another could put an old one in its place.
 func (p *Pool) AddReport(r *Report) { p.reports[r.Broker()] = r }
 
-// AddRequest queues a request behind its member's others, or says why not.
+// AddRequest queues a request, or says why not.
 func (p *Pool) AddRequest(s *State, r *identity.Request) error {
 	if p.queued[r.ID] {
 		return nil
@@ -56,10 +56,15 @@ func (p *Pool) AddRequest(s *State, r *identity.Request) error {
 		return err
 	}
 	q := &p.queues[r.Peer.Member]
-	if len(q.requests) >= queueRequests || q.bytes >= queueBytes {
+	place, full := len(q.requests), len(q.requests) >= queueRequests || q.bytes >= queueBytes
+	if IsRevocation(r) {
+		place = len(revocationsIn(q.requests))
+		full = full && place >= RevocationRoom
+	}
+	if full {
 		return ErrBusy
 	}
-	q.requests, q.bytes = append(q.requests, r), q.bytes+footprint(r)
+	q.requests, q.bytes = slices.Insert(q.requests, place, r), q.bytes+footprint(r)
 	p.queued[r.ID] = true
 	return nil
 }

@@ -170,7 +170,7 @@ func (s *State) admit(now clock) *admission {
 
 // full reports whether the block can take no more of an author's requests.
 func (a *admission) full(author identity.Peer) bool {
-	return a.shares[author.Member].full(a.state.used.counts[author.Member] - a.state.adminsRoom(author))
+	return a.shares[author.Member].full(a.state.used.counts[author.Member] - adminsRoom(author))
 }
 
 // take adds a request to the block, or says why not.
@@ -204,6 +204,9 @@ func (s *State) spend(requests []*identity.Request) {
 	shares := make([]share, s.cluster.Size())
 	for _, r := range requests {
 		shares[r.Peer.Member].add(s.weight(r))
+		if IsRevocation(r) {
+			s.revoked[r.Peer.Member] = s.height
+		}
 	}
 	for member, share := range shares {
 		if share.full(s.used.counts[member]) {

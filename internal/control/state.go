@@ -27,9 +27,9 @@ type State struct {
 	used        usedSet
 	reportsFrom []uint64 // for each broker, the least height that its reports may name
 	governance
-	// sated is the last height at which each member had its full share of requests.
-	// Only timers read it, so snapshots leave it out.
-	sated []uint64
+	// The last height at which each member had its full share of requests, and a revocation.
+	// Only timers read them, so snapshots leave them out.
+	sated, revoked []uint64
 }
 
 // Decided is all that follows from one block without its payloads. It is immutable.
@@ -65,7 +65,8 @@ type Decided struct {
 func New(genesis *identity.Cluster) *State {
 	members := genesis.Size()
 	return &State{
-		cluster: genesis, used: newUsedSet(members), sated: make([]uint64, members), reportsFrom: make([]uint64, members),
+		cluster: genesis, used: newUsedSet(members), reportsFrom: make([]uint64, members),
+		sated: make([]uint64, members), revoked: make([]uint64, members),
 		governance: governance{paidAt: make([]int64, members)},
 	}
 }

@@ -188,7 +188,7 @@ func (f *Front) submit(c transport.Conn, r *identity.Request) {
 		// It may be stuck because the client's idea of the time is wrong.
 		f.reply(c, &wire.FrontReply{})
 	}
-	if again || len(m.waiting) < maxWaiting {
+	if again || len(m.waiting) < maxWaiting || control.IsRevocation(r) && len(m.waiting) < maxWaiting+control.RevocationRoom {
 		m.waiting[r.ID] = waiter{c, min(r.Body.Expires, max(f.steady, f.config.Steady())+int64(control.MaxLifetime))}
 		f.config.Submit(r)
 	}
