@@ -12,6 +12,7 @@ import (
 
 // System is a Loop on a goroutine of its own, with the machine's clock.
 type System struct {
+	began    time.Time
 	rand     *rand.Rand
 	measures *measure.Set
 	usage    atomic.Pointer[measure.Usage] // nil unless it is named
@@ -34,7 +35,7 @@ func New() *System {
 func newSystem(measures *measure.Set) *System {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
-	return &System{rand: rand.New(rand.NewChaCha8(seed)), measures: measures, wake: make(chan struct{}, 1)}
+	return &System{began: time.Now(), rand: rand.New(rand.NewChaCha8(seed)), measures: measures, wake: make(chan struct{}, 1)}
 }
 
 // Named returns l, whose busy time is measured under that name from now on. A simulated
@@ -108,8 +109,8 @@ func (s *System) Go(work, done func()) {
 	})
 }
 
-// Now implements Loop.
-func (*System) Now() time.Time { return time.Now() }
+// Now implements Loop. The date in time.Now, which UnixNano reads, would step with the calendar.
+func (s *System) Now() time.Time { return s.began.Add(time.Since(s.began)) }
 
 // Wall implements Loop.
 func (*System) Wall() time.Time { return time.Now().Round(0) }

@@ -43,3 +43,16 @@ func TestStopEndsForksAndTheirTickers(t *testing.T) {
 		}
 	})
 }
+
+// A time from time.Now steps with the calendar in all but Sub and comparisons.
+func TestNowReadsOnlyTheMonotonicClock(t *testing.T) {
+	l := loop.New()
+	defer l.Stop()
+	first := l.Now()
+	for range 1000 {
+		now := l.Now()
+		if moved, measured := time.Duration(now.UnixNano()-first.UnixNano()), now.Sub(first); moved != measured {
+			t.Fatalf("in %v, its date moved by %v", measured, moved)
+		}
+	}
+}
