@@ -25,6 +25,10 @@ func must(t *testing.T, err error) {
 
 // foundedWith starts a cluster of two lanes under any rules, and returns a client with enough approvals.
 func foundedWith(t *testing.T, rules identity.Rules) *tallylog.Client {
+	return dialAll(t, runFounded(t, rules))
+}
+
+func runFounded(t *testing.T, rules identity.Rules, options ...server.Option) devnet.Dir {
 	port, ports, err := devnet.ClaimPorts()
 	must(t, err)
 	dir := devnet.Dir(t.TempDir())
@@ -39,11 +43,15 @@ func foundedWith(t *testing.T, rules identity.Rules) *tallylog.Client {
 		must(t, err)
 		must(t, server.CreateData(settings))
 		brokers.Go(func() {
-			if err := server.RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler)); err != nil {
+			if err := server.RunBroker(t.Context(), settings, slog.New(slog.DiscardHandler), options...); err != nil {
 				t.Error(err)
 			}
 		})
 	}
+	return dir
+}
+
+func dialAll(t *testing.T, dir devnet.Dir) *tallylog.Client {
 	c, err := tallylog.Dial(t.Context(), dir.Profile())
 	must(t, err)
 	t.Cleanup(func() { must(t, c.Close()) })
