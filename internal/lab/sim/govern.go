@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/control"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -17,11 +18,16 @@ const exportEvery = 300 * time.Millisecond
 
 // reconfigure has the members vote for new keys and addresses for some sound brokers.
 // One keeps its address, so that clients with the first cluster file have a way in.
+// Only the first rules let one proposal change several, so most proposals change one.
 func reconfigure(r *run, _ time.Duration) string {
 	next := r.nextConfig()
 	anchor := slices.Index(r.plan.characters, sound)
 	var changed []wire.MemberID
-	for _, b := range some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8})) {
+	struck := some(r.rand, r.brokers, pick(r.rand, []float64{0.3, 0.8}))
+	if r.exported.Cluster().Rules() != identity.FirstRules && r.rand.IntN(4) > 0 {
+		struck = []*brokerNode{pick(r.rand, r.brokers)}
+	}
+	for _, b := range struck {
 		if b.character != sound {
 			continue
 		}
@@ -96,14 +102,26 @@ func (r *run) exportByRead() {
 	})
 }
 
-// export stands in when so many keys change at once that no read can end. It waits until
-// every sound broker has known the change for some time.
+// export stands in when a change of keys, on top of the faults, leaves no quorum for a read. It
+// waits until every sound broker has known the change for some time.
 func (r *run) export(before *identity.Cluster) {
 	known := r.knownToAll()
 	if known != nil && before != nil && before.Version() <= known.Version() {
+		r.checkRekeyed(before)
 		r.exported.Set(before)
 	}
 	r.After(exportEvery, func() { r.export(known) })
+}
+
+// checkRekeyed fails the run if a change of keys alone has left no quorum.
+func (r *run) checkRekeyed(next *identity.Cluster) {
+	exported := r.exported.Cluster()
+	waiting := quorum.Count(r.brokers, func(b *brokerNode) bool {
+		return !slices.Equal(exported.Member(b.id).BrokerKey, next.Member(b.id).BrokerKey)
+	})
+	if exported.Rules() != identity.FirstRules && next.Version() > exported.Version() && waiting > next.Faulty() {
+		r.violate(Progress, "%d brokers wait for a cluster file that takes a quorum to export", waiting)
+	}
 }
 
 // knownToAll returns the oldest configuration among the sound brokers, or nil if one is down.
