@@ -38,6 +38,9 @@ func (f *flooder) openStream(address string, to []*brokerNode, fill func() []*ba
 				transport.Send(c, &wire.ToIntake{Stream: uint64(s.packer.Stream)})
 				return transport.Handler{Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
 					s.executed = max(s.executed, m.GetStatus().GetExecuted())
+					for _, result := range m.Bundles { // a status comes only once a tick
+						s.executed = max(s.executed, result.Number+1)
+					}
 					if m.Status != nil && m.Status.Resend != nil && !slices.Contains(ready, c) {
 						ready = append(ready, c)
 					}
