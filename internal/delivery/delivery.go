@@ -19,6 +19,9 @@ const (
 	// FrameCost is what the events of a full frame cost. The last may pass it.
 	FrameCost = 512 << 10
 
+	// MinPortion is the least that a source reads of a lane when that lane's turn comes.
+	MinPortion = 16 << 10
+
 	// UpFields bounds what the head of a consumer's frame may decode into.
 	UpFields = 8 * identity.MaxLanes
 	// DownFields does the same for a source's.

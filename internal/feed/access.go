@@ -80,5 +80,8 @@ func (c *consumer) sendStatus() {
 func (c *consumer) status() *wire.FeedStatus {
 	f := c.feed
 	c.toldAt = f.surveys
-	return &wire.FeedStatus{Load: f.pace.sent.rate, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version(), Subscribed: len(c.subscriptions) > 0}
+	return &wire.FeedStatus{
+		Load: f.pace.sent.rate, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version(),
+		Subscribed: len(c.subscriptions) > 0, Share: c.share(),
+	}
 }

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,17 +14,14 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// A lane's owner is sent as much as is appended to the lane free of charge: that traffic is
-// bounded, and it is what must not wait. All else, such as readers and catching up, is paid
-// for out of the capacity that is left, shared evenly among members.
+// What no owner's allowance covers, such as a reader's events, is paid for out of the capacity
+// that is left, shared evenly among members.
 const (
 	defaultSendBytes = 600 << 20
 	// minSpare is left for paid traffic however busy the broker is, so that a backlog shrinks.
 	minSpare = 96 << 20
 	// minPaid is left for it even while new events are delayed.
 	minPaid = 8 << 20
-	// maxEarned bounds what an owner that takes nothing saves up on one lane.
-	maxEarned = 1 << 20
 	// frameCharge is what a paid frame counts for beyond its events.
 	frameCharge = 16 << 10
 	sendBurst   = 2 * (delivery.FrameCost + delivery.MaxCost)
@@ -110,13 +106,13 @@ func (s *subscription) park() {
 	}
 }
 
-// unpark lets a lane's owner spend what it has earned, or a hot lane would get no more than
-// the others and fall further behind.
-func (s *subscription) unpark() {
-	if c := s.consumer; s.state == parked && s.allowance.ample() && s.ownedIn(c.grants()) {
-		c.parked = slices.DeleteFunc(c.parked, func(other *subscription) bool { return other == s })
-		s.makeDue()
+// share is the paid traffic that the consumer can count on, in bytes a second.
+func (c *consumer) share() uint64 {
+	sharing := len(c.account.waiting)
+	if !c.inLine {
+		sharing++
 	}
+	return uint64(c.account.sending.Limit()) / uint64(sharing)
 }
 
 // resume serves the member's waiting consumers in turn, for as long as it can pay.
@@ -156,61 +152,15 @@ func (f *Feed) shareSpare() {
 }
 
 // adjustPaid makes paid traffic give way while new events are delayed, since the machine may
-// have less than its stated capacity. Half the free traffic is left, so that a group catches up.
+// have less than its stated capacity. Half the owners' live traffic is left, so that a reader advances.
 func (f *Feed) adjustPaid() {
 	// New events count twice, coming and going, because latency suffers well before a link is full.
-	free := float64(f.pace.free.rate)
-	spare := max(float64(cmp.Or(f.cfg.SendBytes, defaultSendBytes))-2*(free+float64(f.pace.appended.rate)), minSpare)
+	live := float64(f.pace.live.rate)
+	taken := 2*(live+float64(f.pace.appended.rate)) + float64(f.pace.catchUp.rate)
+	spare := max(float64(cmp.Or(f.cfg.SendBytes, defaultSendBytes))-taken, minSpare)
 	factor := 1.25
 	if f.cfg.Delayed != nil && f.cfg.Delayed() {
 		factor = 0.5
 	}
-	f.paid = max(min(f.paid*factor, spare), minPaid, free/2)
-}
-
-// grants returns the lanes that the consumer owns. Of a worker's connections, only the newest owns any.
-func (c *consumer) grants() []*wire.Grant {
-	id := wire.WorkerID(c.hello.Worker)
-	w, live := c.feed.block.Workers.Get(id)
-	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group {
-		return nil
-	}
-	if newest := c.feed.workers[id]; newest != nil && newest.serial > c.serial {
-		return nil
-	}
-	c.feed.workers[id] = c
-	return w.Assignment.GetGrants()
-}
-
-func (s *subscription) ownedIn(grants []*wire.Grant) bool {
-	_, owned := slices.BinarySearchFunc(grants, s.lane.Number, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) })
-	return owned
-}
-
-// allowance is what a subscription may be sent free of charge, if it is the lane's owner's.
-type allowance struct {
-	earned uint64 // the cost of what was appended, less what was sent for it
-	from   uint64 // all events from this offset on are covered
-}
-
-// earn takes a run that was appended.
-func (a *allowance) earn(run *lane.Run, cost uint64) {
-	if a.earned > maxEarned {
-		a.earned, a.from = maxEarned, run.Before.End
-	}
-	a.earned += cost
-}
-
-// ample reports whether what was earned is worth a frame.
-func (a *allowance) ample() bool { return a.earned >= 8*frameCharge }
-
-// spend returns how much of a part is free, in a lane with that end. What is spent on old
-// events no longer covers new ones.
-func (a *allowance) spend(first, cost, end uint64) (free uint64) {
-	if first < a.from && cost > 0 {
-		a.from = end
-	}
-	free = min(cost, a.earned)
-	a.earned -= free
-	return free
+	f.paid = max(min(f.paid*factor, spare), minPaid, live/2)
 }

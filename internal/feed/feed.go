@@ -179,9 +179,9 @@ func (f *Feed) offer(run *lane.Run, executed time.Time) {
 	}
 	f.pace.appended.bytes += cost
 	for _, s := range f.subscribers[run.Lane] {
-		s.allowance.earn(run, cost)
+		s.earn(run, cost)
 		s.unsent.Join(measure.Cohort{Since: executed, Events: len(run.Entries)})
-		s.unpark()
+		s.unparkIfHot()
 		s.wake()
 	}
 }
@@ -195,5 +195,6 @@ func (f *Feed) survey() {
 	periods := uint64(min(1+len(f.consumers)/statusesPerSurvey, maxStatusPeriods))
 	for _, c := range f.consumers {
 		c.survey(periods)
+		c.unparkOwned()
 	}
 }

@@ -402,10 +402,10 @@ func TestAnOwnerThatIsBehindGainsOnItsLaneWithoutFloodingADelayedBroker(t *testi
 		}
 		return p.bytes - before
 	}
-	flow(time.Second)
+	flow(2 * time.Second)
 	p.subscribe(plenty, 0)
 	flow(750 * ms)
-	if sent, appended := flow(500*ms), size*perSecond/2; sent < appended*12/10 || sent > appended*17/10 {
+	if sent, appended := flow(500*ms), size*perSecond/2; sent < appended*20/10 || sent > appended*25/10 {
 		t.Fatalf("it was sent %d bytes while %d were appended", sent, appended)
 	}
 	if flow(1500 * ms); p.lastPart().End != uint64(len(r.truth[0])) || r.feed.accounts[1].spent > 0 {

@@ -64,7 +64,8 @@ type pace struct {
 	blocks   int   // in that window
 	blockGap time.Duration
 
-	appended, sent, free traffic // the last is part of sent
+	appended, sent traffic
+	live, catchUp  traffic // what allowances covered of sent: new events, and old ones
 }
 
 // traffic is a moving average of bytes a second.
@@ -102,5 +103,6 @@ func (p *pace) measure(consumers []*consumer, now time.Time) {
 	p.turns = turnsFor(p.busy, p.blockGap)
 	p.appended.measure()
 	p.sent.measure()
-	p.free.measure()
+	p.live.measure()
+	p.catchUp.measure()
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/fair"
 	"github.com/tallyway/tallylog/internal/lane"
 )
@@ -14,8 +15,6 @@ const (
 	maxConsumerReads = 16
 	maxMemberReads   = 128
 	readBytes        = 256 << 10
-	// minReadCharge is what the smallest read counts for in its member's share.
-	minReadCharge = 16 << 10
 	// readRetry is the wait for a gap to be filled, or for damage to be repaired.
 	readRetry = 500 * time.Millisecond
 )
@@ -28,7 +27,15 @@ type reads struct {
 
 func newReads(members int) reads { return reads{queue: fair.NewQueue[*subscription](members)} }
 
-func (s *subscription) readSize() int { return int(max(min(s.credit-s.spent, readBytes), 1)) }
+// readSize is about what the lane may be sent in a second, so that a throttled consumer's lanes all
+// advance that often, and little waits in memory.
+func (s *subscription) readSize() int {
+	c := s.consumer
+	// The second bound is for consumers that start together, before any of them waits in line.
+	paid := min(c.share()/uint64(max(len(c.subscriptions), 1)), uint64(c.account.sending.Limit())/uint64(2*max(c.account.reads, 1)))
+	portion := max(paid, s.allowance.earned, delivery.MinPortion)
+	return int(max(min(s.credit-s.spent, portion, readBytes), 1))
+}
 
 // queueReads asks the disk for the consumer's cold lanes, in turn.
 func (c *consumer) queueReads() {
@@ -37,7 +44,7 @@ func (c *consumer) queueReads() {
 		s, c.cold = shift(c.cold)
 		c.reading++
 		c.account.reads++
-		c.feed.reads.queue.Push(c.member, s, max(s.readSize(), minReadCharge))
+		c.feed.reads.queue.Push(c.member, s, max(s.readSize(), delivery.MinPortion))
 	}
 	c.feed.startReads()
 }

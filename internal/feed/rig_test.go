@@ -33,6 +33,8 @@ type rig struct {
 	feed  *Feed
 	truth map[uint32][]lane.Entry
 	reads int
+	// fullReads makes ReadLane return as much as it is asked for.
+	fullReads bool
 }
 
 func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
@@ -53,14 +55,18 @@ func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
 	return r
 }
 
-// ReadLane returns one event at a time.
-func (r *rig) ReadLane(id lane.ID, from uint64, _ int) (lane.Run, error) {
+// ReadLane returns one event at a time, by default.
+func (r *rig) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
 	r.reads++
 	whole := lane.Run{Entries: r.truth[id.Number]}
 	if from >= uint64(len(whole.Entries)) {
 		return lane.Run{}, errors.New("past the end")
 	}
-	return lane.Run{Lane: id, Before: whole.Head(int(from)), Entries: whole.Entries[from : from+1]}, nil
+	to := int(from) + 1
+	for ; r.fullReads && to < len(whole.Entries) && maxBytes > 0; to++ {
+		maxBytes -= len(whole.Entries[to].Event)
+	}
+	return lane.Run{Lane: id, Before: whole.Head(int(from)), Entries: whole.Entries[from:to]}, nil
 }
 
 // append runs a block with one event of a size for each mention of a lane.

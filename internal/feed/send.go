@@ -26,7 +26,8 @@ type frame struct {
 
 	grants       []*wire.Grant
 	inDebt, paid bool
-	freeCost     uint64
+	// What allowances cover of the cost: new events, and old ones.
+	liveCost, catchUpCost uint64
 }
 
 func (fr *frame) full() bool {
@@ -93,9 +94,10 @@ func (c *consumer) sendFrame() {
 	c.lastSent, c.owner = f.cfg.Loop.Now(), len(fr.grants) > 0
 	f.cfg.Loop.Measures().Observe(measure.Delivery, fr.events, c.lastSent)
 	f.pace.sent.bytes += fr.bytes
-	f.pace.free.bytes += min(fr.freeCost, fr.bytes)
+	f.pace.live.bytes += min(fr.liveCost, fr.bytes)
+	f.pace.catchUp.bytes += min(fr.catchUpCost, fr.bytes)
 	if fr.paid {
-		c.account.chargeFrame(int(fr.cost - fr.freeCost))
+		c.account.chargeFrame(int(fr.cost - fr.liveCost - fr.catchUpCost))
 	}
 }
 

@@ -78,17 +78,17 @@ func (s *subscription) serve(fr *frame) {
 		s.rest()
 		return
 	}
-	owned := s.ownedIn(fr.grants)
-	upTo := uint64(delivery.FrameCost)
-	if !owned || s.next < s.allowance.from {
-		if fr.inDebt {
-			if !owned || !s.allowance.ample() {
-				s.park()
-				return
-			}
-			upTo = min(upTo, fr.cost+s.allowance.earned)
-		}
+	owned, behind := s.ownedIn(fr.grants), s.behind()
+	limit := uint64(math.MaxUint64)
+	switch {
+	case owned && !behind:
+	case !fr.inDebt:
 		fr.paid = true
+	case owned && s.allowance.earned >= delivery.MinPortion:
+		limit = fr.cost + s.allowance.earned
+	default:
+		s.park()
+		return
 	}
 	if start := lanes.Start(s.lane); s.next < start {
 		fr.notice(s).Reason = &wire.FeedNotice_Trimmed{Trimmed: start}
@@ -104,10 +104,12 @@ func (s *subscription) serve(fr *frame) {
 	}
 	head, _ := lanes.Head(s.lane)
 	first, before := s.next, fr.cost
-	s.addPart(fr, head, upTo)
+	s.addPart(fr, head, limit)
 	fr.events.Join(s.unsent.TakeAllBut(head.End - min(s.next, head.End)))
-	if owned {
-		fr.freeCost += s.allowance.spend(first, fr.cost-before, head.End)
+	if owned && behind {
+		fr.catchUpCost += s.spend(first, fr.cost-before, head.End)
+	} else if owned {
+		fr.liveCost += s.spend(first, fr.cost-before, head.End)
 	}
 	switch {
 	case s.needs > 0:
@@ -116,16 +118,18 @@ func (s *subscription) serve(fr *frame) {
 		s.rest()
 	case s.next >= head.End:
 		s.rest()
-	case s.stored != nil || c.feed.cache.from(s.lane, s.next) != nil:
-		s.makeDue()
-	default:
+	case s.stored == nil && c.feed.cache.from(s.lane, s.next) == nil:
 		s.state = held
 		c.cold = append(c.cold, s)
+	case limit < math.MaxUint64 && !fr.full():
+		s.park() // its next event costs more than it has earned
+	default:
+		s.makeDue()
 	}
 }
 
-// addPart sends on from next, as far as memory and credit go, until the frame costs upTo.
-func (s *subscription) addPart(fr *frame, latest lane.Head, upTo uint64) {
+// addPart sends on from next, as far as memory and credit go, and never takes the frame's cost past limit.
+func (s *subscription) addPart(fr *frame, latest lane.Head, limit uint64) {
 	s.needs = 0
 	runs := []*lane.Run{s.stored}
 	if s.stored == nil {
@@ -137,7 +141,7 @@ func (s *subscription) addPart(fr *frame, latest lane.Head, upTo uint64) {
 	before := runs[0].Head(int(s.next - runs[0].Before.End))
 	part := &wire.FeedPart{Lane: s.lane.Number, Subscription: s.id, Before: before.Chain[:]}
 	for _, run := range runs {
-		if !s.addEntries(fr, part, run.Entries[s.next-run.Before.End:], upTo) {
+		if !s.addEntries(fr, part, run.Entries[s.next-run.Before.End:], limit) {
 			break
 		}
 		s.forgetStored()
@@ -155,13 +159,13 @@ func (s *subscription) addPart(fr *frame, latest lane.Head, upTo uint64) {
 }
 
 // addEntries reports whether it sent them all.
-func (s *subscription) addEntries(fr *frame, part *wire.FeedPart, entries []lane.Entry, upTo uint64) bool {
+func (s *subscription) addEntries(fr *frame, part *wire.FeedPart, entries []lane.Entry, limit uint64) bool {
 	for i := range entries {
-		if fr.cost >= upTo {
-			return false
-		}
 		e := &entries[i]
 		cost := delivery.Cost(e.Event)
+		if fr.cost >= delivery.FrameCost || fr.cost+cost > limit {
+			return false
+		}
 		if cost > s.credit-s.spent {
 			s.needs = cost
 			return false

@@ -3,6 +3,8 @@ package fetch
 import (
 	"slices"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/delivery"
 )
 
 // Old events come from disks, and only as fast as each broker has room for them. So sources
@@ -27,6 +29,10 @@ func (t *track) live() bool {
 // live takes any one source's word, so that liars cannot buy themselves time.
 func (c *cursor) live() bool { return slices.ContainsFunc(c.tracks, (*track).live) }
 
+func (c *cursor) awaitsOldEvents() bool {
+	return !c.live() && slices.ContainsFunc(c.tracks, func(t *track) bool { return t.pending() != nil })
+}
+
 // behind reports whether the lane is catching up.
 func (c *cursor) behind(now time.Time) bool { return now.Before(c.behindUntil) }
 
@@ -50,7 +56,7 @@ func (c *cursor) patience(now time.Time) time.Duration {
 	case c.live() && !c.behind(now):
 		return f.patience()
 	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:
-		return flowingPatience
+		return max(flowingPatience, f.timeFor(delivery.MinPortion))
 	}
-	return max(f.patience(), backlogPatience)
+	return max(f.patience(), backlogPatience, f.timeFor(delivery.MinPortion))
 }

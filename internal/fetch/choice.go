@@ -35,13 +35,16 @@ type choice struct {
 	easedAt  time.Time
 	review   *loop.Alarm
 
-	backlogAt time.Time // when old events were last verified
+	backlogAt   time.Time // when old events were last verified
+	share       uint64    // of a typical source
+	lanesBehind int       // at the last survey
 
 	heights  [2]uint64 // that an honest broker had reached at the last two surveys
 	received uint64    // since the last survey
 }
 
 func (f *Fetcher) startChoosing() {
+	f.choice.share = f.typicalShare()
 	f.choice.review = loop.NewAlarm(f.loop, f.unlessClosed(f.review))
 	// Worker ids are consecutive, so a group spreads evenly with no coordination.
 	first := cmp.Or(uint64(f.cfg.Worker), uint64(f.loop.Rand().Uint32()))
@@ -150,6 +153,7 @@ func (f *Fetcher) survey() {
 		s.probe()
 	}
 	f.credit.Mark(now, f.starved())
+	c.lanesBehind = quorum.Count(f.cursors, func(c *cursor) bool { return c.behind(now) || c.awaitsOldEvents() })
 	f.markStale()
 	f.dismissDefaulters(now)
 	if len(f.active) != f.witnesses() {

@@ -74,7 +74,7 @@ func (c *cursor) grant() {
 		if met {
 			t.needs = 0
 			if t.starved {
-				c.fedAt = c.fetcher.loop.Now()
+				c.excusedUntil = c.fetcher.loop.Now()
 			}
 		}
 		t.starved = t.needs > 0 && t.pending() == nil

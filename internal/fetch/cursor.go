@@ -35,7 +35,8 @@ type cursor struct {
 	awaited   bool           // the last Take found nothing
 	loan      *lender        // that it has a loan from, if any
 	inLine    *lender        // that it waits for, if any
-	fedAt     time.Time      // when a track that had waited for credit got it
+	// excusedUntil ends the waiting that is no source's fault, but that of credit or of a throttle.
+	excusedUntil time.Time
 }
 
 // trackOf returns nil if the lane is not open at the source. The cursor may be nil.
@@ -199,8 +200,12 @@ func (c *cursor) release(truth *track, end uint64) {
 	first, head := c.firstArrival(truth, end), lane.Head{End: end, Chain: *truth.chainAt(end)}
 	c.fetcher.released.Join(measure.Cohort{Since: first, Events: len(released)})
 	c.unhandled.Join(measure.Cohort{Since: now, Events: len(released)})
+	live := c.live() && !c.behind(now) // so the last of a backlog is still old
 	c.noteBacklog(end, now)
-	live := c.live() && !c.behind(now)
+	if !live {
+		c.excuse(cost, first, now)
+		first = c.excusedUntil
+	}
 	for _, t := range c.tracks {
 		switch m := t.pending(); {
 		case m == nil || !t.outrunFrom.IsZero():
@@ -233,8 +238,8 @@ func (c *cursor) firstArrival(truth *track, end uint64) time.Time {
 			first = t.pending().arrived
 		}
 	}
-	if first.Before(c.fedAt) {
-		return c.fedAt
+	if first.Before(c.excusedUntil) {
+		return c.excusedUntil
 	}
 	return first
 }

@@ -148,7 +148,7 @@ func (c *cursor) holdup(now time.Time) holdup {
 	if claims == 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.starved }) {
 		return holdup{}
 	}
-	return waited(min(now.Sub(since), now.Sub(c.fedAt)), c.patience(now), max(f.witnesses()-claims, 1))
+	return waited(c.waitedSince(since, now), c.patience(now), max(f.witnesses()-claims, 1))
 }
 
 func (f *Fetcher) reinforce(missing int, now time.Time) {
@@ -175,7 +175,7 @@ func (f *Fetcher) dismissLoneClaims(now time.Time) {
 			continue
 		}
 		for _, t := range claims {
-			if now.Sub(t.pending().arrived) > claimLife {
+			if c.waitedSince(t.pending().arrived, now) > max(claimLife, c.patience(now)) {
 				f.dismiss(t.source, unconfirmed)
 			}
 		}

@@ -59,16 +59,18 @@ type rig struct {
 }
 
 type broker struct {
-	dawdle  time.Duration
-	rig     *rig
-	process *simhost.Process
-	trust   *identity.Trust
-	feed    *feed.Feed
-	latest  feed.Block
-	cutOff  bool                               // from the other brokers, so that it executes nothing
-	gap     bool                               // its disk has nothing
-	start   uint64                             // of every lane
-	lacks   func(lane uint32, offset int) bool // if set, the holes in what its disk has
+	dawdle   time.Duration
+	delayed  bool                   // its new events are held up
+	misstate func(*wire.FeedStatus) // if set, it changes each status
+	rig      *rig
+	process  *simhost.Process
+	trust    *identity.Trust
+	feed     *feed.Feed
+	latest   feed.Block
+	cutOff   bool                               // from the other brokers, so that it executes nothing
+	gap      bool                               // its disk has nothing
+	start    uint64                             // of every lane
+	lacks    func(lane uint32, offset int) bool // if set, the holes in what its disk has
 }
 
 func newRig(t testing.TB, s setup) *rig {
@@ -98,12 +100,15 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 		})
 	}
 	network = dawdling{network, &b.dawdle}
+	network = misstating{network, &b.misstate}
 	if r.loadEach > 0 {
-		network = loaded{network, func() uint64 { return r.loadEach * uint64(r.loads()[id]) }}
+		// This spares a test the real bytes.
+		b.misstate = func(s *wire.FeedStatus) { s.Load = r.loadEach * uint64(r.loads()[id]) }
 	}
 	b.process = p
 	b.feed = feed.New(feed.Config{
 		Loop: p.Loop, Network: network, Trust: b.trust, Notary: r.keys.Notary(id), History: b, CacheBytes: r.cacheBytes, Log: p.Log,
+		Delayed: func() bool { return b.delayed },
 	})
 	b.feed.SetServing(true)
 	front.New(front.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge})
@@ -145,27 +150,28 @@ func (r *rig) loads() []int {
 	return counts
 }
 
-// loaded is a network that overrides the load in a feed's statuses, which spares a test the real bytes.
-type loaded struct {
+// misstating is a network that changes a feed's statuses.
+type misstating struct {
 	transport.Network
-	load func() uint64
+	edit *func(*wire.FeedStatus)
 }
 
-type loadedConn struct {
+type misstatingConn struct {
 	transport.Conn
-	load func() uint64
+	edit *func(*wire.FeedStatus)
 }
 
-func (n loaded) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&loadedConn{c, n.load}) })
+func (n misstating) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&misstatingConn{c, n.edit}) })
 }
 
-func (c *loadedConn) Send(head []byte, body ...[]byte) {
+func (c *misstatingConn) Send(head []byte, body ...[]byte) {
 	var down wire.FeedDown
-	if wire.Decode(head, &down) == nil && down.Status != nil {
-		down.Status.Load = c.load()
+	if edit := *c.edit; edit != nil && wire.Decode(head, &down) == nil && down.Status != nil {
+		edit(down.Status)
+		head = wire.Encode(&down)
 	}
-	transport.Send(c.Conn, &down, body...)
+	c.Conn.Send(head, body...)
 }
 
 type trimmed struct {

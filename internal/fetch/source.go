@@ -184,7 +184,7 @@ func (f *Fetcher) dismiss(s *source, why reason) {
 }
 
 func (f *Fetcher) heardStatus(s *source) {
-	f.choice.tick = f.typicalTick()
+	f.choice.tick, f.choice.share = f.typicalTick(), f.typicalShare()
 	if s.serving() {
 		f.started = f.started || quorum.Count(f.sources, func(other *source) bool { return other.status.GetSubscribed() }) >= f.witnesses()
 		f.fill()

@@ -473,6 +473,7 @@ type FeedStatus struct {
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`       // of the configuration
 	Refusal       *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`        // why this consumer gets nothing
 	Subscribed    bool                   `protobuf:"varint,5,opt,name=subscribed,proto3" json:"subscribed,omitempty"` // it has lanes open here
+	Share         uint64                 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`           // the cost of old events that it may be sent in a second, beyond what its own lanes earn
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +541,13 @@ func (x *FeedStatus) GetSubscribed() bool {
 		return x.Subscribed
 	}
 	return false
+}
+
+func (x *FeedStatus) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
 }
 
 // FeedPart is a lane's next events, from the end of the last part up to a signed head.
@@ -858,7 +866,7 @@ const file_feed_proto_rawDesc = "" +
 	"\ton_demand\x18\x04 \x01(\bR\bonDemand\x12(\n" +
 	"\x05parts\x18\x05 \x03(\v2\x12.tallylog.FeedPartR\x05parts\x12.\n" +
 	"\anotices\x18\x06 \x03(\v2\x14.tallylog.FeedNoticeR\anotices\x12/\n" +
-	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"\x9b\x01\n" +
+	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"\xb1\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x04R\x04load\x12\x12\n" +
@@ -867,7 +875,8 @@ const file_feed_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x1e\n" +
 	"\n" +
 	"subscribed\x18\x05 \x01(\bR\n" +
-	"subscribed\"\xe8\x01\n" +
+	"subscribed\x12\x14\n" +
+	"\x05share\x18\x06 \x01(\x04R\x05share\"\xe8\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\x12\x16\n" +

@@ -1,0 +1,41 @@
+package fetch
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/quorum"
+)
+
+// Brokers ration old events, and each tells the consumer its share. A lane that advances at half
+// that pace is not held up, however far ahead one source is: a spare would be rationed too.
+
+// typicalShare lies between the shares of two honest brokers, so a liar's own word excuses nothing.
+func (f *Fetcher) typicalShare() uint64 {
+	shares := make([]uint64, len(f.sources))
+	for i, s := range f.sources {
+		shares[i] = math.MaxUint64
+		if share := s.status.GetShare(); share > 0 {
+			shares[i] = share
+		}
+	}
+	return quorum.Median(shares)
+}
+
+// timeFor is how long a source may take to send old events of that cost on each lane that is behind.
+func (f *Fetcher) timeFor(cost uint64) time.Duration {
+	const longest = time.Hour // only against overflow
+	seconds := 2 * float64(cost) * float64(max(f.choice.lanesBehind, 1)) / float64(f.choice.share)
+	return time.Duration(min(seconds, longest.Seconds()) * float64(time.Second))
+}
+
+// excuse accounts for the time that old events of that cost took, which had waited since then.
+// Time is never saved up, so a source that stops is noticed as soon as an unthrottled one.
+func (c *cursor) excuse(cost uint64, since, now time.Time) {
+	c.excusedUntil = since.Add(min(c.fetcher.timeFor(cost), now.Sub(since)))
+}
+
+// waitedSince is how much of the time since then is not excused.
+func (c *cursor) waitedSince(since, now time.Time) time.Duration {
+	return min(now.Sub(since), now.Sub(c.excusedUntil))
+}
