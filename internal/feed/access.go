@@ -55,10 +55,10 @@ func (c *consumer) admit() bool {
 	return false
 }
 
-// survey sends a status if no delivery has carried one for so many periods, or if the
+// survey sends a status if no delivery has carried one for a while, or if the
 // consumer's admission has changed.
-func (c *consumer) survey(periods uint64) {
-	if c.hello != nil && (c.feed.surveys >= c.toldAt+periods || c.refused != (c.refusal() != nil)) {
+func (c *consumer) survey() {
+	if c.hello != nil && (c.feed.surveys >= c.toldAt+quietPeriods || c.refused != (c.refusal() != nil)) {
 		c.sendStatus()
 	}
 }
@@ -82,6 +82,6 @@ func (c *consumer) status() *wire.FeedStatus {
 	c.toldAt = f.surveys
 	return &wire.FeedStatus{
 		Load: f.pace.sent.rate, Tick: int64(f.pace.tick), Version: f.cfg.Trust.Cluster().Version(),
-		Subscribed: len(c.subscriptions) > 0, Share: c.share(),
+		Subscribed: len(c.subscriptions) > 0, Share: c.share(), Delayed: f.delayed,
 	}
 }

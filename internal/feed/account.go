@@ -159,7 +159,7 @@ func (f *Feed) adjustPaid() {
 	taken := 2*(live+float64(f.pace.appended.rate)) + float64(f.pace.catchUp.rate)
 	spare := max(float64(cmp.Or(f.cfg.SendBytes, defaultSendBytes))-taken, minSpare)
 	factor := 1.25
-	if f.cfg.Delayed != nil && f.cfg.Delayed() {
+	if f.delayed {
 		factor = 0.5
 	}
 	f.paid = max(min(f.paid*factor, spare), minPaid, live/2)

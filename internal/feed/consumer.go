@@ -23,7 +23,8 @@ type consumer struct {
 	account *account
 	serial  uint64 // higher for a newer connection
 	sealer  sealer
-	number  uint64 // picks its turn
+	number  uint64        // picks its turn
+	pause   time.Duration // that it wants between turns
 
 	hello         *wire.FeedHello
 	subscriptions map[uint32]*subscription
@@ -70,6 +71,9 @@ func (f *Feed) accept(conn transport.Conn) transport.Handler {
 		return func() {
 			c.account.chargeCall(up)
 			c.started = c.started || up.Started
+			if up.Pause != nil {
+				c.pause = time.Duration(*up.Pause)
+			}
 			c.serve(up.Subscriptions, voucher)
 		}, err
 	}

@@ -24,11 +24,9 @@ import (
 const (
 	// statusPeriod is how often the feed takes stock, and at most how often a consumer hears of it.
 	statusPeriod = 250 * time.Millisecond
-	// A status that no delivery carries is a message of its own, so every statusesPerSurvey
-	// consumers make those one period rarer.
-	statusesPerSurvey = 32
-	// maxStatusPeriods keeps a status within the second after which a consumer thinks a broker stale.
-	maxStatusPeriods = 3
+	// A status that no delivery carries is a message of its own, so it waits for quietPeriods.
+	// That is within the second after which a consumer thinks a broker stale.
+	quietPeriods = 3
 )
 
 // History is the broker's disk. Its calls block.
@@ -78,6 +76,7 @@ type Config struct {
 type Feed struct {
 	cfg     Config
 	serving bool
+	delayed bool  // at the last survey
 	block   Block // the latest; its Lanes is nil before the first
 	cache   cache
 	reads   reads
@@ -99,7 +98,7 @@ func New(cfg Config) *Feed {
 		cfg:         cfg,
 		cache:       newCache(cfg.CacheBytes),
 		reads:       newReads(members),
-		pace:        pace{turns: turnsFor(0, 0)},
+		pace:        pace{turns: turnsFor(0, 0, 0)},
 		paid:        math.Inf(1),
 		subscribers: make(map[lane.ID][]*subscription),
 		workers:     make(map[wire.WorkerID]*consumer),
@@ -189,12 +188,12 @@ func (f *Feed) offer(run *lane.Run, executed time.Time) {
 func (f *Feed) survey() {
 	f.cache.trim(f.cfg.Loop.Now())
 	f.pace.measure(f.consumers, f.cfg.Loop.Now())
+	f.delayed = f.cfg.Delayed != nil && f.cfg.Delayed()
 	f.shareSpare()
 	f.showControls()
 	f.surveys++
-	periods := uint64(min(1+len(f.consumers)/statusesPerSurvey, maxStatusPeriods))
 	for _, c := range f.consumers {
-		c.survey(periods)
+		c.survey()
 		c.unparkOwned()
 	}
 }

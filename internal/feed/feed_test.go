@@ -27,7 +27,7 @@ func TestALoneConsumerGetsAllItsLanesAtOnceUnderTheBlocksOwnRoot(t *testing.T) {
 
 func TestTurnsSpreadEvenlyOverBlocksAndAfterEach(t *testing.T) {
 	const workers = 600
-	turns := turnsFor(workers, 12*ms)
+	turns := turnsFor(workers, 12*ms, 0)
 	served := map[uint64]int{}
 	for height := range turns.every {
 		perMillisecond := make([]int, turns.spread/ms)
@@ -356,18 +356,33 @@ func TestEveryBlockIsSentUnlessThatTakesTooManyFrames(t *testing.T) {
 		{1200, 40 * ms, turns{5, 12 * ms, 200 * ms}},
 		{10_000, 10 * ms, turns{20, 10 * ms, 200 * ms}},
 	} {
-		if got := turnsFor(c.busy, c.blockGap); got != c.want {
+		if got := turnsFor(c.busy, c.blockGap, 0); got != c.want {
 			t.Errorf("%d consumers and blocks %v apart get %+v, want %+v", c.busy, c.blockGap, got, c.want)
 		}
 	}
 }
 
-func TestAmongManyConsumersStatusesRideOnDeliveriesOrComeRarely(t *testing.T) {
+func TestAPauseThatAConsumerAsksForIsGrantedInWholeBlocksAndWithinBounds(t *testing.T) {
+	for _, c := range []struct {
+		busy            int
+		blockGap, pause time.Duration
+		want            turns
+	}{
+		{120, 14 * ms, 27 * ms, turns{1, 6 * ms, 14 * ms}},
+		{120, 14 * ms, 64 * ms, turns{4, 6 * ms, 56 * ms}},
+		{120, 40 * ms, time.Hour, turns{5, 6 * ms, 200 * ms}},
+		{120, 14 * ms, -time.Hour, turns{1, 6 * ms, 14 * ms}},
+		{4, 5 * ms, 128 * ms, turns{1, 4 * spacing, 4 * tickPerConsumer}},
+	} {
+		if got := turnsFor(c.busy, c.blockGap, c.pause); got != c.want {
+			t.Errorf("%+v gets %+v", c, got)
+		}
+	}
+}
+
+func TestStatusesRideOnDeliveriesOrComeRarely(t *testing.T) {
 	r := newRig(t, Config{})
 	busy, quiet := r.reader(1), r.reader(1)
-	for range statusesPerSurvey * maxStatusPeriods {
-		r.reader(2)
-	}
 	busy.subscribe(plenty, 0)
 	busy.statuses, quiet.statuses = 0, 0
 	for range 30 {

@@ -45,7 +45,7 @@ func (c *consumer) congested() bool { return c.conn.Queued() > deepQueue }
 
 // awaitTurn sends what the latest block has left due, at the consumer's turn.
 func (c *consumer) awaitTurn() {
-	switch wait, now := c.feed.pace.until(c.number, c.feed.block.Height); {
+	switch wait, now := c.turns().until(c.number, c.feed.block.Height); {
 	case wait < minWait:
 		c.flush()
 	case now || !c.turn.IsSet():

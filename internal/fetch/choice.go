@@ -30,6 +30,7 @@ type choice struct {
 	waiting bool      // for startGrace to pass
 
 	tick     time.Duration // of a typical source
+	delayed  bool          // most brokers are
 	addedAt  time.Time
 	wariness int // doubles patience, after trials that found nothing wrong
 	easedAt  time.Time
@@ -51,7 +52,16 @@ func (f *Fetcher) startChoosing() {
 	for i := range uint64(f.witnesses()) {
 		f.choice.home = append(f.choice.home, f.sources[(first+i)%uint64(len(f.sources))])
 	}
-	f.after(surveyPeriod, f.survey)
+	f.surveyLater()
+}
+
+func (f *Fetcher) surveyLater() {
+	due := f.loop.Now().Add(surveyPeriod)
+	f.after(surveyPeriod, func() {
+		f.noteLateness(f.loop.Now().Sub(due))
+		f.surveyLater()
+		f.survey()
+	})
 }
 
 // fill brings the active sources up to f+1.
@@ -142,7 +152,6 @@ func (f *Fetcher) try(s *source, why reason) {
 
 // survey looks for trouble that holds up no lane, or not for long enough to be seen by review.
 func (f *Fetcher) survey() {
-	f.after(surveyPeriod, f.survey)
 	c, now := &f.choice, f.loop.Now()
 	own := c.received * uint64(time.Second/surveyPeriod)
 	c.received = 0

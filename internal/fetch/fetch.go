@@ -55,6 +55,9 @@ type Fetcher struct {
 	vouchers       []*voucherRequest
 	choice         choice
 
+	lateness time.Duration // of its timers, on average
+	pause    time.Duration // that it asks for between frames
+
 	released measure.Cohort // by the frame in hand, since their first copies came
 	credit   *measure.Usage
 	spares   int // as last shown

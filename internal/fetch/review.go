@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/delivery"
 	"github.com/tallyway/tallylog/internal/quorum"
 )
 
@@ -33,8 +34,17 @@ func (f *Fetcher) typicalTick() time.Duration {
 	return quorum.Reached(f.witnesses(), ticks)
 }
 
+// skew is how far apart honest sources may send an event. Where most brokers are delayed, each is
+// late now and then, and a spare would only add to their work.
+func (f *Fetcher) skew() time.Duration {
+	if f.choice.delayed {
+		return delivery.MaxTick
+	}
+	return max(f.choice.tick, f.pause)
+}
+
 func (f *Fetcher) patience() time.Duration {
-	return max(basePatience+f.choice.tick*3/2, minPatience) << f.choice.wariness
+	return max(basePatience+f.skew()*3/2, minPatience) << f.choice.wariness
 }
 
 // voucherPatience grows faster with wariness, since it must cover a round trip however long.
@@ -54,7 +64,7 @@ func (f *Fetcher) best() (best record) {
 
 func (f *Fetcher) habituallyLate(s *source) bool {
 	best := f.best()
-	return s.lag > 2*best.lag+f.choice.tick+lagMargin || s.lapses >= 2*best.lapses+maxLapses
+	return s.lag > 2*best.lag+f.skew()+lagMargin || s.lapses >= 2*best.lapses+maxLapses
 }
 
 // reviewSoon is in time for whatever began to wait just now.

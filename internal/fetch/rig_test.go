@@ -56,6 +56,7 @@ type rig struct {
 	lying     bool
 	tally     liar.Tally
 	accused   map[wire.MemberID]int // evidence handed in
+	clients   []*simhost.Process
 }
 
 type broker struct {
@@ -236,6 +237,7 @@ type consumer struct {
 	paused    map[uint32]bool
 	failures  map[uint32]error
 	vouching  map[uint32]bool
+	takes     int
 	// The longest waits since they were last reset.
 	delay, vouchDelay time.Duration
 }
@@ -243,6 +245,7 @@ type consumer struct {
 func (r *rig) client(roles identity.Roles) *client.Client {
 	trust, credential := identity.NewTrust(r.keys.Cluster), r.keys.Credential(0, roles)
 	p := r.world.Machine(credential.Peer.Name).Start(trust, credential)
+	r.clients = append(r.clients, p)
 	return client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})
 }
 
@@ -277,6 +280,7 @@ func (c *consumer) take(n uint32) {
 		return
 	}
 	r := c.rig
+	c.takes++
 	first, events := c.Take(n)
 	if first != c.next[n] {
 		r.t.Fatalf("lane %d went on at %d, not %d", n, first, c.next[n])

@@ -123,7 +123,7 @@ func (s *source) flush() {
 // changes returns what the source has yet to hear, which the caller must send.
 func (s *source) changes() *wire.FeedUp {
 	slices.Sort(s.changed)
-	up := &wire.FeedUp{Started: s.fetcher.started}
+	up := &wire.FeedUp{Started: s.fetcher.started, Pause: new(int64(s.fetcher.pause))}
 	for _, lane := range slices.Compact(s.changed) {
 		m := &wire.FeedSubscription{Lane: lane}
 		if t := s.fetcher.cursor(lane).trackOf(s); t != nil {
@@ -185,6 +185,7 @@ func (f *Fetcher) dismiss(s *source, why reason) {
 
 func (f *Fetcher) heardStatus(s *source) {
 	f.choice.tick, f.choice.share = f.typicalTick(), f.typicalShare()
+	f.choice.delayed = 2*quorum.Count(f.sources, func(other *source) bool { return other.status.GetDelayed() }) > len(f.sources)
 	if s.serving() {
 		f.started = f.started || quorum.Count(f.sources, func(other *source) bool { return other.status.GetSubscribed() }) >= f.witnesses()
 		f.fill()

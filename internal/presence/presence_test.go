@@ -30,6 +30,7 @@ type broker struct {
 	keys    *identitytest.Keys
 	log     *statetest.Log
 	accused []uint64
+	delayed bool
 }
 
 func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
@@ -39,7 +40,8 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 	process := b.world.Machine(b.keys.Cluster.Member(0).Address).Start(trust, credential)
 	p := presence.New(presence.Config{
 		Loop: process.Loop, Network: process.Network, Trust: trust, Credential: credential, Log: process.Log,
-		Submit: func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
+		Delayed: func() bool { return b.delayed },
+		Submit:  func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
 	})
 	b.log.Executed = func(_ *control.Decided, outcome *state.Outcome) {
 		outcome.Steady = b.world.Now().UnixNano()
@@ -141,6 +143,22 @@ func TestSilenceCountsSoonerAfterAHangUp(t *testing.T) {
 	b.wantAccused("early in a freeze")
 	b.decide(time.Second + 2*blockPeriod)
 	b.wantAccused("after a freeze", 1)
+}
+
+func TestADelayedBrokerWaitsLongerForAHeartbeatButNotForEver(t *testing.T) {
+	b, c, credential := working(t)
+	killed := b.call(credential, b.join(credential))
+	b.delayed = true
+	b.decide(time.Second)
+	c.Freeze()
+	killed.Kill()
+	b.decide(600 * time.Millisecond)
+	b.wantAccused("after a kill", 2)
+	b.decide(3 * timeout)
+	b.wantAccused("three sessions into a freeze", 2)
+	if b.decide(timeout); !slices.Contains(b.accused, 1) {
+		t.Error("a frozen worker is never called silent")
+	}
 }
 
 func TestAWorkerThatDialsAgainIsNotCalledSilent(t *testing.T) {

@@ -27,7 +27,8 @@ type FeedUp struct {
 	Hello         *FeedHello             `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Subscriptions []*FeedSubscription    `protobuf:"bytes,2,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Receipts      *FeedReceipts          `protobuf:"bytes,3,opt,name=receipts,proto3" json:"receipts,omitempty"`
-	Started       bool                   `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"` // f+1 brokers have taken its lanes before, so it is moving and not arriving
+	Started       bool                   `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"`   // f+1 brokers have taken its lanes before, so it is moving and not arriving
+	Pause         *int64                 `protobuf:"varint,5,opt,name=pause,proto3,oneof" json:"pause,omitempty"` // the time that it wants between frames of new events from now on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +89,13 @@ func (x *FeedUp) GetStarted() bool {
 		return x.Started
 	}
 	return false
+}
+
+func (x *FeedUp) GetPause() int64 {
+	if x != nil && x.Pause != nil {
+		return *x.Pause
+	}
+	return 0
 }
 
 type FeedHello struct {
@@ -474,6 +482,7 @@ type FeedStatus struct {
 	Refusal       *Refusal               `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`        // why this consumer gets nothing
 	Subscribed    bool                   `protobuf:"varint,5,opt,name=subscribed,proto3" json:"subscribed,omitempty"` // it has lanes open here
 	Share         uint64                 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`           // the cost of old events that it may be sent in a second, beyond what its own lanes earn
+	Delayed       bool                   `protobuf:"varint,7,opt,name=delayed,proto3" json:"delayed,omitempty"`       // new events are being held up at this broker
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +557,13 @@ func (x *FeedStatus) GetShare() uint64 {
 		return x.Share
 	}
 	return 0
+}
+
+func (x *FeedStatus) GetDelayed() bool {
+	if x != nil {
+		return x.Delayed
+	}
+	return false
 }
 
 // FeedPart is a lane's next events, from the end of the last part up to a signed head.
@@ -831,12 +847,14 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xc3\x01\n" +
+	"feed.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xe8\x01\n" +
 	"\x06FeedUp\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.tallylog.FeedHelloR\x05hello\x12@\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1a.tallylog.FeedSubscriptionR\rsubscriptions\x122\n" +
 	"\breceipts\x18\x03 \x01(\v2\x16.tallylog.FeedReceiptsR\breceipts\x12\x18\n" +
-	"\astarted\x18\x04 \x01(\bR\astarted\"O\n" +
+	"\astarted\x18\x04 \x01(\bR\astarted\x12\x19\n" +
+	"\x05pause\x18\x05 \x01(\x03H\x00R\x05pause\x88\x01\x01B\b\n" +
+	"\x06_pause\"O\n" +
 	"\tFeedHello\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -866,7 +884,7 @@ const file_feed_proto_rawDesc = "" +
 	"\ton_demand\x18\x04 \x01(\bR\bonDemand\x12(\n" +
 	"\x05parts\x18\x05 \x03(\v2\x12.tallylog.FeedPartR\x05parts\x12.\n" +
 	"\anotices\x18\x06 \x03(\v2\x14.tallylog.FeedNoticeR\anotices\x12/\n" +
-	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"\xb1\x01\n" +
+	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"\xcb\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x04R\x04load\x12\x12\n" +
@@ -876,7 +894,8 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"subscribed\x18\x05 \x01(\bR\n" +
 	"subscribed\x12\x14\n" +
-	"\x05share\x18\x06 \x01(\x04R\x05share\"\xe8\x01\n" +
+	"\x05share\x18\x06 \x01(\x04R\x05share\x12\x18\n" +
+	"\adelayed\x18\a \x01(\bR\adelayed\"\xe8\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\x12\x16\n" +
@@ -954,6 +973,7 @@ func file_feed_proto_init() {
 	}
 	file_request_proto_init()
 	file_signed_proto_init()
+	file_feed_proto_msgTypes[0].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[8].OneofWrappers = []any{
 		(*FeedNotice_Needs)(nil),
 		(*FeedNotice_Trimmed)(nil),
