@@ -1,6 +1,7 @@
 package brokertest
 
 import (
+	"crypto"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/identity"
@@ -9,6 +10,7 @@ import (
 )
 
 // StartCounted is Start with cheap signatures, whose checks from then on show in each process's Usage.
+// On a machine with limited Cores, making and checking them takes time.
 func StartCounted(t testing.TB, keys *identitytest.Keys, seed uint64) *Cluster {
 	t.Helper()
 	scheme := &counted{}
@@ -21,6 +23,13 @@ func StartCounted(t testing.TB, keys *identitytest.Keys, seed uint64) *Cluster {
 type counted struct {
 	identitytest.CheapScheme
 	world *simhost.World
+}
+
+func (s *counted) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
+	if s.world != nil {
+		s.world.Signed()
+	}
+	return s.CheapScheme.Sign(signer, message)
 }
 
 func (s *counted) Verify(claims ...identity.Claim) bool {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"crypto"
 	"slices"
 	"strings"
 
@@ -38,6 +39,11 @@ func (r *run) addMeter() {
 	r.meter = &meter{Scheme: identitytest.CheapScheme{}, run: r, checked: map[signing]int{}}
 	r.keys.Cluster = r.keys.Cluster.WithScheme(r.meter)
 	r.After(0, r.addFlooder)
+}
+
+func (m *meter) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
+	m.run.Signed()
+	return m.Scheme.Sign(signer, message)
 }
 
 func (m *meter) Verify(claims ...identity.Claim) bool {

@@ -18,7 +18,7 @@ import (
 const (
 	// socketBuffer is how many unread bytes count as written.
 	socketBuffer = 256 << 10
-	// timePerByte gives each connection 1 GB/s.
+	// timePerByte gives each connection 1 GB/s, where no Link limits it.
 	timePerByte = time.Nanosecond
 )
 
@@ -36,8 +36,9 @@ type conn struct {
 
 	judgedBy *identity.Cluster // the last to admit the peer
 	handler  transport.Handler
+	backlog  backlog
 	inbox    []packet
-	unread   int    // bytes in inbox
+	unread   int    // bytes in backlog and inbox
 	next     *event // the pending call of deliver
 	watchdog *event // pending while the peer gets nothing through
 
@@ -51,8 +52,10 @@ type conn struct {
 type packet struct {
 	frame transport.Frame
 	end   error
-	due   time.Duration
+	due   time.Duration // when it leaves its sender, and in an inbox, when it arrives
 }
+
+func (p packet) size() int { return len(p.frame.Head) + len(p.frame.Body) }
 
 func (c *conn) machine() *Machine { return c.network.process.Machine }
 
@@ -108,6 +111,8 @@ func (c *conn) Send(head []byte, body ...[]byte) {
 	} else if c.Queued()+len(head)+size > c.out.Queue {
 		c.abort(transport.ErrQueueFull)
 	} else {
+		w := c.network.world
+		w.spendOnFrame(len(head)+size, w.costs.SentKiB)
 		c.traffic.Sent += len(head) + size
 		c.other.push(packet{frame: transport.Frame{Head: head, Body: bytes.Join(body, nil)}})
 	}
@@ -161,6 +166,7 @@ func (c *conn) finish(err error) bool {
 		return false
 	}
 	c.closed, c.inbox = true, nil
+	c.backlog.drop()
 	c.network.conns = slices.DeleteFunc(c.network.conns, func(d *conn) bool { return d == c })
 	c.loop.Post(func() {
 		if c.handler.Closed != nil {
@@ -171,22 +177,35 @@ func (c *conn) finish(err error) bool {
 }
 
 // loseTail drops the frames after a random one, as if they had never been written.
-func (c *conn) loseTail() { c.inbox = c.inbox[:c.network.world.rand.IntN(len(c.inbox)+1)] }
+func (c *conn) loseTail() {
+	c.inbox = c.inbox[:c.network.world.rand.IntN(len(c.inbox)+1)]
+	c.backlog.drop()
+}
 
 func (c *conn) push(p packet) {
-	size := len(p.frame.Head) + len(p.frame.Body)
-	c.unread += size
+	c.unread += p.size()
 	if c.closed {
 		return
 	}
 	w := c.network.world
-	p.due = w.now + w.latency(c.other.machine(), c.machine())
+	p.due = w.now + w.spent
+	if b := &c.backlog; len(b.packets) > 0 || c.other.machine().Link != c.machine().Link {
+		b.packets, b.bytes = append(b.packets, p), b.bytes+p.size()
+	} else {
+		c.propagate(p, time.Duration(p.size())*timePerByte)
+	}
+	c.wake()
+}
+
+// propagate has a packet arrive after the path's latency, and at least gap after the one before.
+func (c *conn) propagate(p packet, gap time.Duration) {
+	w := c.network.world
+	p.due = max(p.due, w.now) + w.latency(c.other.machine(), c.machine())
 	if n := len(c.inbox); n > 0 {
 		p.due = max(p.due, c.inbox[n-1].due)
 	}
-	p.due += time.Duration(size) * timePerByte
+	p.due += gap
 	c.inbox = append(c.inbox, p)
-	c.wake()
 }
 
 func (c *conn) isCut() bool { return c.network.world.isCut(c.other.machine(), c.machine()) }
@@ -225,6 +244,7 @@ func (c *conn) wake() {
 	case !stuck && c.watchdog != nil:
 		c.watchdog.run, c.watchdog = nil, nil
 	}
+	c.transmit()
 	if c.next == nil && len(c.inbox) > 0 && !cut && c.reading() {
 		c.next = w.schedule(c.network.process, c.inbox[0].due-w.now, c.deliver)
 	}
@@ -238,6 +258,13 @@ func (c *conn) timeOut() {
 }
 
 func (c *conn) deliver() {
+	c.network.process.compute(c.read, func() {
+		c.next = nil
+		c.wake()
+	})
+}
+
+func (c *conn) read() {
 	w := c.network.world
 	for len(c.inbox) > 0 && c.inbox[0].due <= w.now && c.reading() && !c.isCut() {
 		p := c.inbox[0]
@@ -248,13 +275,13 @@ func (c *conn) deliver() {
 			c.abort(err)
 		}
 	}
-	c.next = nil
-	c.wake()
 }
 
 func (c *conn) receive(f transport.Frame) error {
+	w := c.network.world
+	w.spendOnFrame(len(f.Head)+len(f.Body), w.costs.ReadKiB)
 	c.unread -= len(f.Head) + len(f.Body)
-	c.network.world.note(uint64(crc32.ChecksumIEEE(f.Head))<<32 | uint64(crc32.ChecksumIEEE(f.Body)))
+	w.note(uint64(crc32.ChecksumIEEE(f.Head))<<32 | uint64(crc32.ChecksumIEEE(f.Body)))
 	if err := c.in.CheckFrame(len(f.Head), len(f.Body)); err != nil {
 		return err
 	}
@@ -265,7 +292,7 @@ func (c *conn) receive(f transport.Frame) error {
 	c.traffic.Read += len(f.Head) + len(f.Body)
 	var step func()
 	var err error
-	c.network.world.as(Step{Process: c.network.process, traffic: c.traffic}, func() { step, err = c.handler.Receive(f) })
+	w.as(Step{Process: c.network.process, traffic: c.traffic}, func() { step, err = c.handler.Receive(f) })
 	if err == nil && step == nil {
 		return nil
 	}

@@ -1,9 +1,13 @@
 package simhost
 
-import "github.com/tallyway/tallylog/internal/wire"
+import (
+	"time"
 
-// Usage is what a process has spent since it started. Computing takes no simulated time,
-// so it is counted instead, and a seed always gives the same counts.
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+// Usage is what a process has spent since it started. It is counted whether or not
+// computing takes simulated time, and a seed always gives the same counts.
 type Usage struct {
 	// These count signature checks, of which the world learns through Checked.
 	ChecksOnLoops, ChecksOffLoops int
@@ -65,6 +69,7 @@ func (w *World) as(s Step, f func()) {
 
 // Checked charges signature checks to the step that is running, and returns that step.
 func (w *World) Checked(signatures int) Step {
+	w.spent += time.Duration(signatures) * w.costs.Check
 	switch s := w.step; {
 	case s.Process == nil:
 	case s.OnLoop:

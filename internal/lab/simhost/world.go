@@ -58,6 +58,9 @@ type World struct {
 	cuts     map[route]bool
 	step     Step
 	steps    uint64
+	// While work holds a core: what things cost there, and what it has spent so far.
+	costs Costs
+	spent time.Duration
 }
 
 // New returns an empty world, with the delays of a healthy data centre.
