@@ -39,8 +39,8 @@ func (c *Client) currentOutline(ctx context.Context, name string) (o outline, er
 	return o, err
 }
 
-// anyOutline may be old. That is safe for a read with no end: a topic never changes its
-// lanes, and a start that retention has passed fails with ErrTrimmed.
+// anyOutline may be old. That is safe for a read with no end and no start time: a topic
+// never changes its lanes, and a start that retention has passed fails with ErrTrimmed.
 func (c *Client) anyOutline(ctx context.Context, name string) (outline, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -37,8 +37,8 @@ func (r *consumption) run(ctx context.Context, topic string) error {
 func (r *consumption) open(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
 	defer cancel()
-	// A read with no end can start without a quorum. For an unknown name, the longer way lists the topics.
-	if r.group == "" && !r.untilEnd {
+	// A read with no end and no start time can start without a quorum. For an unknown name, the longer way lists the topics.
+	if r.group == "" && !r.untilEnd && r.since.IsZero() {
 		var err error
 		if r.ranges, err = r.client.PeekTopic(ctx, name); !errors.Is(err, tallylog.ErrNotFound) {
 			return cmp.Or(err, r.checkLanes(tallylog.TopicConfig{Name: name, Lanes: uint32(len(r.ranges))}))

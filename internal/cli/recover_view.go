@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
-
 	"github.com/tallyway/tallylog/internal/recovery"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -96,9 +94,8 @@ func planRisks(p *recovery.Plan) []string {
 	case len(complete) < p.Cluster.Witnesses():
 		add("That every event is still on some disk rests on the word of %s alone. If it is untrue, events are lost, or the cluster will not answer again.", names(complete))
 	}
-	if whole := len(p.Whole()); len(p.Statement.GetCheckpoints()) == 0 && whole < p.Cluster.Witnesses() {
-		add("No checkpoint is proved by %d brokers, so empty disks can catch up only if the %s left can give them every block.",
-			p.Cluster.Witnesses(), english.Plural(whole, "whole broker", ""))
+	if len(p.Statement.GetCheckpoints()) == 0 && len(p.Executed()) < p.Cluster.Quorum() {
+		add("No checkpoint is proved by %d brokers, so those that are behind can catch up only if the others can give them every block and bundle.", p.Cluster.Witnesses())
 	}
 	return risks
 }

@@ -18,6 +18,7 @@ func TestAPlanSaysWhenEventsMayBeOnNoDisk(t *testing.T) {
 		want, never   string
 	}{
 		{sound, sound, reassurance, "alone"},
+		{sound, stuck, "No checkpoint is proved", "MAY BE LOST"},
 		{stuck, stuck, "NO BROKER HAS EXECUTED BLOCK 10", reassurance},
 		{gappy, stuck, "OLDER EVENTS MAY BE LOST", reassurance},
 		{stuck, sound, "the word of bank-1 alone", "NO BROKER"}, // which may be a liar
