@@ -31,3 +31,15 @@ two lanes more than the taker. The records of the full-size run pass these rules
 
 The audit looked away for 20 s after any stall, because a member could be held back with nothing to show for it. That was the
 product's fault, since an operator could not see it either. Such a member is now listed, and the audit judges every state at rest.
+
+## Two false alarms that were left
+
+**A fixed overtime.** With 150,000 events uncommitted, two cores and an overtime of 2 s, the read was cut off and the lab reported
+`nothing-lost` broken 20 times. Calling unread events "unknown" would have hidden a real loss behind a slow read. The overtime now bounds
+only the time without progress, and the same run has no violation. A retry that gets no further is no progress, so a read of lost events still ends.
+On several machines, a reader keeps a named producer open, and the servers' hosts stay while they see one. With an overtime of 1 s they stayed the 4 s that a read took.
+
+**A seizure that nobody heard of.** A starved run broke `fewest-moves` twice, both times in its last second. The checker excuses repeats
+only if the old owner was told that its lane was taken, and workers are unplugged at the end. The lab now also reads the group's history
+of moves. In another starved run that history named 196 epochs whose owners had reported them taken, 39 whose owners had reported
+nothing, and none of the 115 that were handed over in order. A seizure counts as a lost lane, and never overrules what an owner was told.
