@@ -158,6 +158,7 @@ func startDevBroker(dir devnet.Dir, m int, ended func(error)) (*devnet.Process, 
 // awaitDev prints the ready line once all brokers vote, an empty batch has gone
 // the whole way of an append, and the newest rules are in force.
 func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
+	a.logOnlyWarnings()
 	c, err := dial(ctx, dir.Profile())
 	if err != nil {
 		return err
