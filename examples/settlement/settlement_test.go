@@ -184,6 +184,22 @@ func byPayer(payments []payment) map[string][]payment {
 	return lists
 }
 
+func (c *clearing) checkBalances(paid []payment) {
+	got, owed := map[string]int64{}, map[string]int64{}
+	for _, p := range paid {
+		owed[p.Payer] -= p.Cents
+		owed[p.Payee] += p.Cents
+	}
+	for _, db := range c.books {
+		for _, b := range must(balances(c.ctx, db)) {
+			got[b.Account] += b.Cents
+		}
+	}
+	if !maps.Equal(got, owed) {
+		c.t.Errorf("the books say %v, want %v", got, owed)
+	}
+}
+
 func (c *clearing) audit(paid []payment) {
 	if _, end := c.progress(); end != len(paid)+len(notPayments) {
 		c.t.Errorf("the log has %d events for %d payments and %d that are none", end, len(paid), len(notPayments))
@@ -199,6 +215,7 @@ func (c *clearing) audit(paid []payment) {
 	if len(c.books) == 1 && !maps.EqualFunc(byPayer(paid), byPayer(applied), slices.Equal) {
 		c.t.Error("some payer's payments were applied out of order")
 	}
+	c.checkBalances(paid)
 	taken := 0
 	for move, err := range c.client.Moves(c.ctx, tallylog.HistoryFilter{Group: group}) {
 		if must(move, err).Cause == tallylog.CauseSilence {

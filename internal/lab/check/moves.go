@@ -40,10 +40,10 @@ func (j *judge) regaining(old, next *Tenure) bool {
 	return heldBack && most >= fewest+2
 }
 
-// misbehaved reports whether a member has had a hostile worker, or enough short stays to be held back.
+// misbehaved reports whether a member has had a hostile worker, or short stays close enough together to be held back.
 func (j *judge) misbehaved(member int, before time.Duration) bool {
-	const shortStay, flapsAllowed = 20 * time.Second, 6
-	flaps := 0
+	const shortStay, flapsPerMinute = 20 * time.Second, 6
+	var flaps []time.Duration
 	for _, s := range j.all.Stays {
 		if s.Member != member || s.From > before {
 			continue
@@ -52,10 +52,20 @@ func (j *judge) misbehaved(member int, before time.Duration) bool {
 			return true
 		}
 		if s.Ending != Staying && s.To <= before && s.To-s.From < shortStay {
-			flaps++
+			flaps = append(flaps, s.To)
 		}
 	}
-	return flaps > flapsAllowed
+	slices.Sort(flaps)
+	for last := range flaps {
+		for first := range last {
+			// The allowance grows back meanwhile. The cluster may have seen the first one late.
+			regained := max(0, flaps[last]-flaps[first]-j.rules.MoveWindow) * flapsPerMinute / time.Minute
+			if last-first >= flapsPerMinute+int(regained) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // capped reports whether a move takes a lane from a member that may be at the ceiling.

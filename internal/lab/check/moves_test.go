@@ -34,3 +34,16 @@ func TestOnlyLimitsOnTheirOwnMembersExplainAMoveBetweenOldWorkers(t *testing.T) 
 		}
 	}
 }
+
+func TestShortStaysThatAreFarApartExplainNoMove(t *testing.T) {
+	s := newStory(16)
+	s.Stays[1].Member = 2
+	for i := range 10 {
+		to := -time.Duration(i) * 20 * time.Second
+		s.Stays = append(s.Stays, &Stay{Worker: fmt.Sprint("extra-", i), Member: 1, From: to - time.Second, To: to, Ending: Killed})
+	}
+	s.regain(2, 0)
+	if v := s.judge(); len(v.Violations) != 1 {
+		t.Error(v.Violations)
+	}
+}
