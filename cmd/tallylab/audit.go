@@ -20,10 +20,11 @@ func auditCommand() *cobra.Command {
 		cfg          audit.Config
 		seeds        uint64
 		part, record string
+		operations   []string
 	)
 	cmd := &cobra.Command{
 		Use: "audit", Short: "Record every client's calls under random faults and lies, and check the record", Args: cobra.NoArgs,
-		Example: "  tallylab audit --from 1 --seeds 10",
+		Example: "  tallylab audit --from 1 --seeds 10\n  tallylab audit --with upgrade,revocation,recovery,remake",
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			switch {
 			case part != "":
@@ -32,6 +33,11 @@ func auditCommand() *cobra.Command {
 				return failed(judgeAudit(record))
 			case cfg.Rate < 1 || seeds < 1:
 				return errors.New("--rate and --seeds must be at least 1")
+			case cfg.FullDisks && len(operations) > 0:
+				return errors.New("--with cannot be used with --full-disks")
+			}
+			if cfg.Operations, err = audit.ParseOperations(operations); err != nil {
+				return fmt.Errorf("--with: %w", err)
 			}
 			for end := cfg.Seed + seeds; cfg.Seed < end && cmd.Context().Err() == nil; cfg.Seed++ {
 				err = errors.Join(err, runAudit(cmd.Context(), cfg))
@@ -45,6 +51,7 @@ func auditCommand() *cobra.Command {
 	flags.DurationVar(&cfg.Duration, "duration", 45*time.Second, "how long faults go on starting, for each seed")
 	flags.IntVar(&cfg.Rate, "rate", 2000, "events a second")
 	flags.BoolVar(&cfg.FullDisks, "full-disks", false, "give brokers small disks, and start the workers only once those are full")
+	flags.StringSliceVar(&operations, "with", nil, fmt.Sprint("what admins do amid the faults, in order: any of ", audit.Operations()))
 	flags.StringVar(&record, "judge", "", "run nothing, and judge the record in the `FOLDER` that a failed seed left")
 	flags.StringVar(&part, "part", "", "be one of the audit's processes")
 	cobra.CheckErr(flags.MarkHidden("part"))
@@ -100,6 +107,10 @@ func printCounts(record []audit.Entry) {
 			losses[e.Note]++
 		case audit.Filled:
 			fmt.Printf("  honest brokers %v were full, and %d had gaps\n", e.Brokers, e.Number)
+		case audit.Recovered:
+			fmt.Printf("  brokers %v lost their disks, and the cluster was back after %v\n", e.Brokers, time.Duration(e.At-e.Began).Round(time.Millisecond))
+		case audit.Retained:
+			fmt.Printf("  %s keeps %d bytes, on a disk with %d extracts\n", e.Note, e.Retention.KeptBytes, e.Number)
 		case audit.Behind:
 			fmt.Printf("  %d events behind, for %v\n", e.Number, time.Duration(e.At-e.Began).Round(time.Millisecond))
 		}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,26 +43,33 @@ var (
 	}
 )
 
-// sabotage runs a saboteur for each role at once, for the run's duration. When it returns, every fault has been undone.
+// sabotage runs a saboteur for each role at once, for as long as the operations and the run's duration last. When it returns, every fault has been undone.
 func (r *run) sabotage(faults map[role][]fault) step {
 	return func(ctx context.Context) error {
-		end := time.Now().Add(r.Duration)
+		var over atomic.Bool
 		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error {
+			defer over.Store(true)
+			return r.operate(ctx)
+		})
 		for role, list := range faults {
 			s := saboteur{r, role, rand.New(rand.NewPCG(r.Seed, uint64(slices.Index(everyRole, role)+1)))}
-			group.Go(func() error { return s.repeat(ctx, list, end) })
+			group.Go(func() error { return s.repeat(ctx, list, &over) })
 		}
 		return group.Wait()
 	}
 }
 
-func (s saboteur) repeat(ctx context.Context, faults []fault, end time.Time) error {
+func (s saboteur) repeat(ctx context.Context, faults []fault, over *atomic.Bool) error {
 	for {
 		for _, fault := range shuffled(s.random, faults) {
-			if time.Now().After(end) || !pause(ctx, s.while()/2) {
+			if over.Load() || !pause(ctx, s.while()/2) {
 				return ctx.Err()
 			}
-			if err := fault(s, ctx); err != nil {
+			s.turns[s.role].Lock()
+			err := fault(s, ctx)
+			s.turns[s.role].Unlock()
+			if err != nil {
 				return err
 			}
 		}
@@ -198,8 +206,10 @@ func (s saboteur) damage(ctx context.Context) error {
 }
 
 func (s saboteur) wipe(ctx context.Context) error {
-	return s.replaceDisk(ctx, "wipe", shuffled(s.random, s.honest)[0], func(cfg *config.Broker) error { return os.RemoveAll(cfg.Data) })
+	return s.replaceDisk(ctx, "wipe", shuffled(s.random, s.honest)[0], removeData)
 }
+
+func removeData(cfg *config.Broker) error { return os.RemoveAll(cfg.Data) }
 
 // rollBack puts back an older copy of a data folder, and half the time does not even mark it.
 func (s saboteur) rollBack(ctx context.Context) error {

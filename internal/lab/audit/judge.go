@@ -24,7 +24,15 @@ type runs int
 const (
 	ordinary runs = 1 << iota
 	fullDisks
+	upgraded
+	recovered
+	retained
+	revoked
+	remade
 )
+
+// signs are the entries that show an operation to have been done.
+var signs = map[Kind]runs{Upgraded: upgraded, Recovered: recovered, Retained: retained, Revoked: revoked, Made: remade}
 
 var checks = []struct {
 	name string
@@ -50,6 +58,11 @@ var checks = []struct {
 	{"proofs-hold", (*judge).proofsHold, ordinary},
 	{"only-liars-accused", (*judge).onlyLiarsAccused, ordinary | fullDisks},
 	{"full-disks-drain", (*judge).fullDisksDrain, fullDisks},
+	{"upgrade-carries-over", (*judge).upgradeCarriesOver, upgraded},
+	{"recovery-is-called-for", (*judge).recoveryIsCalledFor, recovered},
+	{"topics-kept-apart", (*judge).topicsKeptApart, retained},
+	{"revoked-is-shut-out", (*judge).revokedIsShutOut, revoked},
+	{"remade-group-is-another", (*judge).remadeGroupIsAnother, remade},
 }
 
 type position struct {
@@ -84,6 +97,11 @@ func Judge(record []Entry) []Verdict {
 	kind := ordinary
 	if len(j.of[Filled]) > 0 {
 		kind = fullDisks
+	}
+	for sign, operation := range signs {
+		if len(j.of[sign]) > 0 {
+			kind |= operation
+		}
 	}
 	var verdicts []Verdict
 	for _, check := range checks {

@@ -112,9 +112,38 @@ func newFullStory() *story {
 	return s
 }
 
+// newOperatedStory is the same story with every operation done, and with a thief for its producer and for worker a.
+func newOperatedStory() *story {
+	s := newStory()
+	for _, e := range s.entries {
+		switch {
+		case e.Who == "a":
+			e.Who = "worker-4.1"
+		case e.Kind == Opened, e.Kind == Sent:
+			e.Who = "producer-3.1"
+		}
+	}
+	s.add("upgrade", Entry{Kind: Upgraded, Number: 1, Height: 4})
+	s.add("rules", Entry{Kind: Ruled, Number: 2})
+	s.add("recovery", Entry{Kind: Recovered, Status: &tallylog.Status{Problems: []tallylog.Problem{{Kind: tallylog.ProblemRecovery}}}})
+	s.entries["recovery"].At = s.entries["send 2"].At - 1
+	s.add("quiet", Entry{Kind: Retained, Retention: &tallylog.TopicRetention{}, Events: []Event{{0, 0, 11}}})
+	s.add("held", Entry{Kind: Retained, Note: heldTopic, Retention: &tallylog.TopicRetention{HeldLane: new(uint32)}, Events: []Event{{0, 0, 15}}})
+	s.add("busy", Entry{Kind: Retained, Note: busyTopic, Retention: &tallylog.TopicRetention{RemovedBy: tallylog.RetentionBytes, KeptBytes: busyRetention}})
+	s.add("revocation", Entry{Kind: Revoked})
+	for i, name := range []string{"deleted", "remade"} {
+		id := uint64(i + 1)
+		s.add(name, Entry{
+			Kind: Made, Outcome: Refused, Group: &tallylog.GroupInfo{ID: id, Version: id, Lanes: []tallylog.GroupLane{{Committed: 2}}},
+			Ledger: []tallylog.LedgerEntry{{HistoryEntry: tallylog.HistoryEntry{GroupID: id, Epoch: id}, To: 2}},
+		})
+	}
+	return s
+}
+
 func TestASoundRecordPassesEveryCheck(t *testing.T) {
 	ran := map[string]bool{}
-	for _, v := range slices.Concat(newStory().judge(), newFullStory().judge()) {
+	for _, v := range slices.Concat(newStory().judge(), newFullStory().judge(), newOperatedStory().judge()) {
 		if ran[v.Check] = true; v.Judged == 0 || len(v.Violations) > 0 {
 			t.Errorf("%+v", v)
 		}
@@ -214,6 +243,38 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"a read jumps what is gone":         func(r record) { r["trimmed"].Events = []Event{{0, 1, 13}} },
 			"a read of what is gone is silent":  func(r record) { r["trimmed"].Outcome = Failed },
 		},
+		"upgrade-carries-over": {
+			"the rules go back":       func(r record) { r["rules"].Number = 1 },
+			"the old ledger vanishes": func(r record) { r["upgrade"].Height = 3 },
+			"commits stop":            func(r record) { r["upgrade"].Height = 6 },
+		},
+		"recovery-is-called-for": {
+			"the status hides the need": func(r record) { r["recovery"].Status.Problems[0].Kind = tallylog.ProblemDown },
+			"appends never resume":      func(r record) { r["answer 2"].Outcome = Unknown },
+		},
+		"topics-kept-apart": {
+			"a quiet topic is cut":          func(r record) { r["quiet"].Retention.RemovedBy = tallylog.RetentionBytes },
+			"an uncommitted event goes":     func(r record) { r["held"].Events = nil },
+			"a hold is not shown":           func(r record) { r["held"].Retention.HeldLane = nil },
+			"a hold stops another topic":    func(r record) { r["busy"].Retention.RemovedBy = "" },
+			"a removed event is read":       func(r record) { r["busy"].Events = []Event{{0, 0, 16}} },
+			"a topic is cut below its size": func(r record) { r["busy"].Retention.KeptBytes-- },
+			"a topic stays far too large":   func(r record) { r["busy"].Retention.KeptBytes *= 3 },
+		},
+		"revoked-is-shut-out": {
+			"it opens a session": func(r record) { r["reopen"].Began = r["revocation"].At + 1 },
+			"it appends":         func(r record) { r["send 2"].At = r["revocation"].At + 1 },
+			"it commits":         func(r record) { r["call a0"].Began = r["revocation"].At + 1 },
+		},
+		"remade-group-is-another": {
+			"the old worker goes on":    func(r record) { r["deleted"].Outcome = "" },
+			"the id is used again":      func(r record) { r["remade"].Group.ID, r["remade"].Ledger[0].GroupID = 1, 1 },
+			"versions start again":      func(r record) { r["remade"].Group.Version = 1 },
+			"epochs start again":        func(r record) { r["remade"].Ledger[0].Epoch = 1 },
+			"it inherits offsets":       func(r record) { r["remade"].Ledger[0].From = 1 },
+			"the ledgers are mixed":     func(r record) { r["remade"].Ledger[0].GroupID = 1 },
+			"the old ledger disappears": func(r record) { r["deleted"].Ledger = nil },
+		},
 	}
 	for _, check := range checks {
 		if len(doctorings[check.name]) == 0 {
@@ -223,11 +284,23 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			s := newStory()
 			if check.runs == fullDisks {
 				s = newFullStory()
+			} else if check.runs&ordinary == 0 {
+				s = newOperatedStory()
 			}
 			doctor(s.entries)
 			if !slices.ContainsFunc(s.judge(), func(v Verdict) bool { return v.Check == check.name && len(v.Violations) > 0 }) {
 				t.Errorf("%s passes although: %s", check.name, name)
 			}
+		}
+	}
+}
+
+func TestOperationsThatCannotBePlayedAreRefused(t *testing.T) {
+	for names, valid := range map[string]bool{
+		"recovery,revocation,upgrade,remake,retention": true, "party": false, "remake,remake": false, "remake,upgrade": false, "retention,upgrade": false,
+	} {
+		if _, err := ParseOperations(strings.Split(names, ",")); (err == nil) != valid {
+			t.Errorf("%s: %v", names, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -26,6 +27,7 @@ const (
 	producer role = "producer"
 	worker   role = "worker"
 	reader   role = "reader"
+	admin    role = "admin" // runs one command, and is spared the faults
 )
 
 var everyRole = []role{broker, relay, producer, worker, reader}
@@ -42,6 +44,9 @@ type part struct {
 	Gang   []wire.MemberID
 	// FullDisks is as in Config.
 	FullDisks bool
+	// Profile is a client's, if that is not its member's usual one. Args are an admin's command.
+	Profile string
+	Args    []string
 }
 
 func (p part) name() string { return fmt.Sprint(p.Role, "-", p.Index) }
@@ -53,6 +58,9 @@ func Play(ctx context.Context, encoded string) error {
 		return err
 	}
 	context.AfterFunc(devnet.Tied(context.Background()), func() { os.Exit(1) })
+	if p.Role == admin {
+		runCommand(p.Args)
+	}
 	d, err := openDiary(p.Dir, fmt.Sprint(p.name(), ".", os.Getpid()))
 	if err != nil {
 		return err
@@ -110,7 +118,7 @@ func (d diary) noteLies(tally *liar.Tally) {
 }
 
 func (p part) use(ctx context.Context, cable *cable, d diary) error {
-	client, err := tallylog.Dial(ctx, clusterDir(p.Dir).MemberProfile(p.Member), tallylog.WithDialer(cable.dial), tallylog.OnLie(d.accuse))
+	client, err := tallylog.Dial(ctx, cmp.Or(p.Profile, clusterDir(p.Dir).MemberProfile(p.Member)), tallylog.WithDialer(cable.dial), tallylog.OnLie(d.accuse))
 	if err != nil {
 		return err
 	}

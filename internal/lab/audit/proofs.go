@@ -113,6 +113,7 @@ func (j *judge) proofsHold() {
 		j.require(p.Outcome == Done, "the proof of %v does not hold: %s", at, p.Note)
 		j.require(slices.Equal(p.Events, []Event{{at.lane, at.offset, j.log[at]}}), "the proof of %v shows %v", at, p.Events)
 		j.require(sentAt[j.log[at]] <= p.Appended && p.Appended <= p.At, "%v was sent at %d, and its proof says appended at %d", at, sentAt[j.log[at]], p.Appended)
+		p.Ledger = slices.DeleteFunc(slices.Clone(p.Ledger), func(c tallylog.LedgerEntry) bool { return c.Group == remadeGroup })
 		if len(p.Ledger) == 0 && at.offset >= p.Number {
 			continue
 		}

@@ -49,6 +49,12 @@ const (
 	Filled    Kind = "filled"    // appends had stopped, Brokers had no room, and Number had gaps
 	Kept      Kind = "kept"      // Events: all that retention had left and Brokers alone served
 	Trimmed   Kind = "trimmed"   // a read from offset 0, after retention, gave Events; Outcome is Refused for ErrTrimmed
+	Upgraded  Kind = "upgraded"  // the rules that were version Number changed at Height
+	Ruled     Kind = "ruled"     // the rules were version Number, at the end
+	Recovered Kind = "recovered" // Brokers had lost their disks from Began to At, and Status is from then
+	Retained  Kind = "retained"  // Retention of the topic in Note, its first event as Events, and a broker's extracts as Number
+	Revoked   Kind = "revoked"   // the stolen key's revocation was acknowledged
+	Made      Kind = "made"      // Group and Ledger of one of a name's groups; Outcome is Refused if its worker ended with ErrNotFound
 	Examined  Kind = "examined"  // Status, after a wait in vain
 	Hung      Kind = "hung"      // Note says what never happened
 )
@@ -88,6 +94,7 @@ type Entry struct {
 	Events     []Event                  `json:",omitzero"`
 	Group      *tallylog.GroupInfo      `json:",omitzero"`
 	Status     *tallylog.Status         `json:",omitzero"`
+	Retention  *tallylog.TopicRetention `json:",omitzero"`
 	Brokers    []int                    `json:",omitzero"`
 	Appended   int64                    `json:",omitzero"`
 	Height     uint64                   `json:",omitzero"`

@@ -8,11 +8,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -44,6 +46,8 @@ type Config struct {
 	Rate     int
 	// FullDisks gives brokers small disks, and starts the workers only once those are full.
 	FullDisks bool
+	// Operations are done one after another, amid faults that go on until the last is over.
+	Operations []Operation
 	// Command makes a process that passes its argument to Play.
 	Command func(part string) *exec.Cmd
 }
@@ -57,6 +61,8 @@ type run struct {
 	// honest and liars are brokers.
 	honest, liars []*node
 	addresses     []devnet.Server
+	// turns has a lock for each role, held by whoever is stopping or starting its nodes.
+	turns map[role]*sync.Mutex
 }
 
 func clusterDir(dir string) devnet.Dir { return devnet.Dir(filepath.Join(dir, "cluster")) }
@@ -64,7 +70,7 @@ func clusterDir(dir string) devnet.Dir { return devnet.Dir(filepath.Join(dir, "c
 // Run plays one audit, and leaves its record for Load. What goes wrong in the cluster
 // is in the record, so an error means that the audit itself could not run.
 func Run(ctx context.Context, cfg Config) error {
-	r := &run{Config: cfg, nodes: map[role][]*node{}}
+	r := &run{Config: cfg, nodes: map[role][]*node{}, turns: map[role]*sync.Mutex{}}
 	port, ports, err := devnet.ClaimPorts()
 	if err != nil {
 		return err
@@ -123,6 +129,12 @@ func (r *run) lay(port int) error {
 	if r.FullDisks {
 		spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = smallRetention, 0
 	}
+	if r.with(Retention) {
+		spec.Terms.Settings.RetentionBytes = sharedRetention
+	}
+	if r.with(Upgrade) {
+		spec.Rules = identity.FirstRules
+	}
 	order := random.Perm(members)
 	gang := []wire.MemberID{wire.MemberID(order[0]), wire.MemberID(order[1])}
 	spec.RelayOwners = []int{order[0], 1, 2}
@@ -130,6 +142,7 @@ func (r *run) lay(port int) error {
 		return err
 	}
 	for role, count := range map[role]int{broker: members, relay: relays, producer: producers, worker: workers, reader: 1} {
+		r.turns[role] = new(sync.Mutex)
 		for i := range count {
 			// Clients belong to the first members, whether those are honest or not.
 			p := part{Dir: r.Dir, Role: role, Index: i, Member: i, Seed: r.Seed, Rate: max(1, r.Rate/producers), Gang: gang, FullDisks: r.FullDisks}
@@ -148,6 +161,11 @@ func (r *run) lay(port int) error {
 	// A producer starts on a relay of its own member, so this one meets the lying relay at each session.
 	r.nodes[producer][0].Member = order[0]
 	r.nodes[relay][0].Lies = []string{"forge-results", shuffled(random, relayLies)[0]}
+	if r.with(Revocation) {
+		if err := r.castThieves(); err != nil {
+			return err
+		}
+	}
 	return each(r.nodes[broker], func(n *node) error { return n.withConfig(server.CreateData) })
 }
 

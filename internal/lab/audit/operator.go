@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/cli"
+)
+
+// Operation is something that the members' admins do amid the faults, with tallylog's commands.
+type Operation string
+
+// The operations.
+const (
+	Upgrade    Operation = "upgrade"
+	Recovery   Operation = "recovery"
+	Retention  Operation = "retention"
+	Revocation Operation = "revocation"
+	Remake     Operation = "remake"
+)
+
+var operations = map[Operation]func(*run, context.Context) error{
+	Upgrade: (*run).upgrade, Recovery: (*run).loseAndRecover, Retention: (*run).overflow, Revocation: (*run).revoke, Remake: (*run).remake,
+}
+
+// Operations lists them all.
+func Operations() []Operation { return slices.Sorted(maps.Keys(operations)) }
+
+// ParseOperations refuses an order that cannot be played.
+func ParseOperations(names []string) (list []Operation, _ error) {
+	for _, name := range names {
+		o := Operation(name)
+		switch {
+		case operations[o] == nil:
+			return nil, fmt.Errorf("%q is none of %v", name, Operations())
+		case slices.Contains(list, o):
+			return nil, fmt.Errorf("%s is named twice", o)
+		case o == Upgrade && (slices.Contains(list, Retention) || slices.Contains(list, Remake)):
+			return nil, fmt.Errorf("%s must come before %s and %s, which need the second rules", Upgrade, Retention, Remake)
+		}
+		list = append(list, o)
+	}
+	return list, nil
+}
+
+func (c Config) with(o Operation) bool { return slices.Contains(c.Operations, o) }
+
+// operate spreads the operations over the run's duration, and leaves faults some time after the last.
+func (r *run) operate(ctx context.Context) error {
+	gap := r.Duration / time.Duration(len(r.Operations)+1)
+	for _, o := range r.Operations {
+		pause(ctx, gap)
+		if err := operations[o](r, ctx); err != nil {
+			return fmt.Errorf("%s: %w", o, err)
+		}
+	}
+	pause(ctx, gap)
+	return nil
+}
+
+// tallylog runs one command in a process of its own. Its output goes to the admin's log.
+func (r *run) tallylog(args ...string) error {
+	n := node{part: part{Dir: r.Dir, Role: admin, Args: args}, command: r.Command}
+	if err := n.start(); err != nil {
+		return err
+	}
+	return n.process.Wait()
+}
+
+func runCommand(args []string) {
+	os.Args = append([]string{"tallylog"}, args...)
+	fmt.Println(time.Now().Format(time.TimeOnly), os.Args)
+	os.Exit(cli.Main())
+}
+
+// govern runs a command with the approvals of every member.
+func (r *run) govern(args ...string) error {
+	return r.tallylog(append(args, "--profile", clusterDir(r.Dir).Profile(), "--timeout", (2 * longestFault).String())...)
+}
+
+// configure repeats a command until the configuration is as wanted, since a fault can leave its outcome unknown.
+func (r *run) configure(ctx context.Context, wanted func(*tallylog.ClusterInfo) bool, args ...string) error {
+	return await(ctx, fmt.Sprint(args, " to take force"), func(ctx context.Context) bool {
+		info, err := r.client.DescribeCluster(ctx)
+		return err == nil && (wanted(info) || r.govern(args...) == nil)
+	})
+}
+
+func (r *run) createTopic(ctx context.Context, name string, flags ...string) error {
+	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool {
+		return slices.ContainsFunc(c.Topics, func(t tallylog.TopicConfig) bool { return t.Name == name })
+	}, append([]string{"topic", "create", name, "--lanes", "1", "--writers", "*", "--readers", "*"}, flags...)...)
+}
+
+func hasGroup(c *tallylog.ClusterInfo, name string) bool {
+	return slices.ContainsFunc(c.Groups, func(g tallylog.GroupConfig) bool { return g.Name == name })
+}
+
+func (r *run) createGroup(ctx context.Context, name, topic string) error {
+	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return hasGroup(c, name) }, "group", "create", name, "--topic", topic, "--members", "*")
+}
+
+// obtain asks until it has an answer.
+func obtain[T any](ctx context.Context, what string, ask func(context.Context) (T, error)) (answer T, _ error) {
+	var unanswered error
+	if err := await(ctx, what, func(ctx context.Context) bool {
+		answer, unanswered = ask(ctx)
+		return unanswered == nil
+	}); err != nil {
+		return answer, fmt.Errorf("%w: %w", err, unanswered)
+	}
+	return answer, nil
+}

@@ -1,0 +1,52 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"github.com/tallyway/tallylog"
+)
+
+// loseAndRecover wipes f+1 disks at once, and follows docs/recovery.md. One is a liar's, so every
+// quorum had an honest broker that is still whole, and nothing that was acknowledged may be lost.
+func (r *run) loseAndRecover(ctx context.Context) error {
+	r.turns[broker].Lock()
+	defer r.turns[broker].Unlock()
+	lost := slices.Concat(r.liars[:1], r.honest[len(r.honest)-faulty:])
+	if err := inTurn(ctx, r.awaitWhole, toEach(lost, (*node).kill)); err != nil {
+		return err
+	}
+	outage := Entry{Kind: Outage, Began: now(), Note: "lost disks"}
+	if err := each(lost, func(n *node) error { return errors.Join(n.withConfig(removeData), n.start()) }); err != nil {
+		return err
+	}
+	pause(ctx, longestFault)
+	status, err := obtain(ctx, "the status", r.client.Status)
+	if err != nil {
+		return err
+	}
+	r.note(outage)
+	plan := filepath.Join(r.Dir, "recovery.plan")
+	if err := await(ctx, "the cluster to be recovered", func(ctx context.Context) bool {
+		// A plan may take effect after its command has given up.
+		return r.govern("recover", "plan", "--out", plan) == nil && r.govern("recover", "sign", plan) == nil && r.govern("recover", "apply", plan) == nil ||
+			r.describe(ctx) != nil
+	}); err != nil {
+		return err
+	}
+	r.note(Entry{Kind: Recovered, Began: outage.Began, Brokers: indexes(lost), Status: &status})
+	return inTurn(ctx, r.awaitWhole, r.awaitFlow)
+}
+
+// recoveryIsCalledFor: with more than f disks lost, the status asks for a recovery, and appends are acknowledged
+// again after it. The other checks show that nothing was acknowledged meanwhile, and nothing lost.
+func (j *judge) recoveryIsCalledFor() {
+	for _, e := range j.of[Recovered] {
+		j.require(slices.ContainsFunc(e.Status.Problems, func(p tallylog.Problem) bool { return p.Kind == tallylog.ProblemRecovery }),
+			"brokers %v had lost their disks, and the status showed only %v", e.Brokers, e.Status.Problems)
+		j.require(slices.ContainsFunc(j.of[Answered], func(a Entry) bool { return a.Outcome == Done && j.sends[send{a.Session, a.Number}].At > e.At }),
+			"nothing was acknowledged after the recovery")
+	}
+}
