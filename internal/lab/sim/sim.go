@@ -103,7 +103,10 @@ type run struct {
 }
 
 // Run plays one seed. If log is not nil, it gets every process's log and every fault.
-func Run(seed uint64, log io.Writer) (result Result) {
+func Run(seed uint64, log io.Writer) Result { return play(seed, log, (*run).playSeed) }
+
+// play runs a script in a new world.
+func play(seed uint64, log io.Writer, script func(*run)) (result Result) {
 	result = Result{Seed: seed, Fired: map[string]int{}}
 	w := simhost.New(seed)
 	w.Log = log
@@ -117,21 +120,25 @@ func Run(seed uint64, log io.Writer) (result Result) {
 			result.Fired[name] = int(count)
 		}
 	}()
+	script(r)
+	return result
+}
+
+func (r *run) playSeed() {
 	r.plan = drawPlan(r.rand)
 	r.planUpgrade()
-	result.Plan = r.plan.String()
-	r.log.Info(result.Plan)
+	r.result.Plan = r.plan.String()
+	r.log.Info(r.result.Plan)
 	r.build()
 	r.storm()
 	r.settle()
 	r.topics.settle()
 	r.judge()
 	r.contest()
-	return result
 }
 
-func (r *run) build() {
-	r.keys = r.plan.keys()
+func (r *run) buildServers(keys *identitytest.Keys) {
+	r.keys = keys
 	r.addMeter()
 	r.Latency, r.Scheduling, r.Work = r.plan.latency, r.plan.scheduling, r.plan.work
 	r.exported = identity.NewTrust(r.keys.Cluster)
@@ -143,6 +150,10 @@ func (r *run) build() {
 	for i := range r.plan.relays {
 		r.addRelay(i)
 	}
+}
+
+func (r *run) build() {
+	r.buildServers(r.plan.keys())
 	for i := range r.plan.producers {
 		r.addOutbox(i)
 	}
