@@ -266,7 +266,7 @@ func (c *conn) deliver() {
 
 func (c *conn) read() {
 	w := c.network.world
-	for len(c.inbox) > 0 && c.inbox[0].due <= w.now && c.reading() && !c.isCut() {
+	for len(c.inbox) > 0 && c.inbox[0].due <= w.now && c.reading() && !c.isCut() && w.spent < timeSlice {
 		p := c.inbox[0]
 		c.inbox[0], c.inbox = packet{}, c.inbox[1:]
 		if p.end != nil {

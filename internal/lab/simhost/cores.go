@@ -2,6 +2,9 @@ package simhost
 
 import "time"
 
+// timeSlice is how long a connection's reader goes on to further frames before it gives up its core, as in Go.
+const timeSlice = 10 * time.Millisecond
+
 // Costs is the time of one core that each kind of work takes. All else is free.
 type Costs struct {
 	Wake        time.Duration // a turn of a loop or of a connection's reader, or a call of Go

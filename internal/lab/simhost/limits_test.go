@@ -163,6 +163,14 @@ func TestAFrameLeavesAfterTheWorkBeforeItAndCostsBothEnds(t *testing.T) {
 	wantTimes(t, p.arrivals, (1+2+4+2*8)*ms+2<<10+(1+4+2*16)*ms)
 }
 
+func TestAReaderWithABacklogLetsOtherWorkIn(t *testing.T) {
+	w := newBare()
+	p := w.connect("a", nil, nil, &simhost.Cores{Count: 1, Costs: simhost.Costs{Frame: 4 * ms}})
+	p.send(make([]int, 7)...)
+	w.RunFor(time.Second)
+	wantTimes(t, p.arrivals, 12*ms, 12*ms, 12*ms, 24*ms, 24*ms, 24*ms, 28*ms)
+}
+
 func TestWorkThatWaitsForACoreEndsOrFreezesWithItsProcess(t *testing.T) {
 	w, cores := newBare(), &simhost.Cores{Count: 1, Costs: simhost.Costs{Wake: 10 * ms}}
 	var began []time.Duration
