@@ -11,7 +11,7 @@ import (
 
 const (
 	// IdleStep is how far time must have moved for that alone to be worth a block.
-	IdleStep = 200 * time.Millisecond
+	IdleStep = 400 * time.Millisecond
 
 	// Bounds of one member's queue in a pool.
 	queueRequests = 2048

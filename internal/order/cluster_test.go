@@ -53,6 +53,7 @@ type broker struct {
 	checkpoint uint64 // the height that it starts from
 	reports    int
 	behind     bool
+	hasty      bool // it leads with no regard to the pace
 	failure    error
 }
 
@@ -131,6 +132,9 @@ func (c *cluster) decided(b *broker, d *control.Decided) {
 		c.t.Fatalf("broker %d went from height %d to %d", b.id, b.height, block.Height)
 	}
 	b.height = block.Height
+	if b.hasty {
+		b.order.SkipPause()
+	}
 	if block.Height <= uint64(len(c.chain)) {
 		if c.chain[block.Height-1].Hash != block.Hash {
 			c.t.Fatalf("broker %d forked at height %d", b.id, block.Height)

@@ -53,9 +53,9 @@ func (o *Order) valid(b *agree.Block) bool {
 
 func (o *Order) height() uint64 { return o.state.Height() + 1 }
 
-// takeAgreement steps a peer's message, or holds it until its height.
+// takeAgreement steps a peer's message, or holds it until its time.
 func (o *Order) takeAgreement(p *peer, m opened) {
-	if m.message.Claim().Height <= o.height() {
+	if !o.isEarly(m.message) {
 		o.step(m)
 		return
 	}
@@ -68,10 +68,19 @@ func (o *Order) takeAgreement(p *peer, m opened) {
 	}
 }
 
-// stepEarly steps one held message whose height has come, if there is one.
+// isEarly reports whether a message is for a later height, or proposes a block too soon after the last.
+func (o *Order) isEarly(m *agree.Message) bool {
+	height := m.Claim().Height
+	if height == o.height() && height != o.proposal.height && m.Vote != nil && m.Block != nil {
+		return !o.reached(o.pace.vote)
+	}
+	return height > o.height()
+}
+
+// stepEarly steps one held message whose time has come, if there is one.
 func (o *Order) stepEarly() bool {
 	for _, p := range o.peers {
-		if len(p.early) > 0 && p.early[0].message.Claim().Height <= o.height() {
+		if len(p.early) > 0 && !o.isEarly(p.early[0].message) {
 			m := p.early[0]
 			p.early = slices.Delete(p.early, 0, 1)
 			o.step(m)
@@ -95,6 +104,7 @@ func (o *Order) step(m opened) {
 
 // settle does all that has become possible, and then starts one sync for all of it.
 func (o *Order) settle() {
+	o.wake()
 	o.drain()
 	o.dropAbandoned()
 	for more := true; more; {
@@ -141,7 +151,7 @@ func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
 		}
 		o.log.afterSync(func() {
 			frame := &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: s.Message.Wire()}}
-			if s.To == agree.Everyone && o.reporter.unsent {
+			if s.To == agree.Everyone && o.reporter.unsent && o.until(o.pace.report) == 0 {
 				frame.Report = o.outgoingReport()
 			}
 			o.send(s.To, frame)
@@ -169,7 +179,7 @@ func (o *Order) lead() bool {
 	switch {
 	case o.core.Leader() == o.self && !o.core.Complained() && (o.resigned || !o.voting && o.othersSuffice()):
 		o.core.Complain()
-	case o.core.MayPropose() && o.rested():
+	case o.core.MayPropose() && o.reached(o.pace.propose):
 		if o.reporter.stale {
 			o.signReport()
 		}
@@ -177,7 +187,6 @@ func (o *Order) lead() bool {
 		if block == nil {
 			return false
 		}
-		o.rest.since = o.clock.now()
 		o.noteProposal(block.Height)
 		o.core.Propose(agreeBlock(block))
 	default:
@@ -198,6 +207,7 @@ func (o *Order) apply(block *control.Block) {
 		return
 	}
 	o.cfg.Trust.Set(decided.Cluster)
+	o.ticker.worked = len(decided.Bundles)+len(block.Requests) > 0
 	o.cfg.Decided(decided)
 	o.noteRejoins(decided)
 }
@@ -210,6 +220,9 @@ func (o *Order) outdated() error { return o.cfg.Trust.NewestRules.Cover(o.state.
 func (o *Order) enterHeight() {
 	o.cfg.Trust.Set(o.state.Cluster())
 	o.setStopwatch()
+	if o.proposal.height != o.state.Height() {
+		o.restartPace()
+	}
 	o.pool.Prune(o.state)
 	o.restoreVotes()
 	o.followSeams()

@@ -13,3 +13,6 @@ func (o *Order) Early() (n int) {
 	}
 	return n
 }
+
+// SkipPause has a leader propose the next block at once. Call it from the callback Decided.
+func (o *Order) SkipPause() { o.pace.propose = 0 }

@@ -7,16 +7,14 @@ import (
 )
 
 var (
-	blockPaceGauge = &measure.Gauge{Name: "order_block_pace_seconds", Help: "The time that a leader leaves between blocks for want of processors."}
-	latenessGauge  = &measure.Gauge{Name: "order_timer_lateness_seconds", Help: "How late this broker's timers are, which sets that time."}
+	blockPaceGauge = &measure.Gauge{Name: "order_block_pace_seconds", Help: "The least time that a leader leaves between blocks."}
 	timeoutGauge   = &measure.Gauge{Name: "order_timeout_seconds", Help: "How long this broker now waits for the leader."}
 )
 
 // showControls publishes what agreement's controllers ask for.
 func (o *Order) showControls(timeout time.Duration) {
 	m := o.cfg.Loop.Measures()
-	m.Show(blockPaceGauge, o.Shortage().Seconds())
-	m.Show(latenessGauge, o.lateness.mean.Seconds())
+	m.Show(blockPaceGauge, o.pace.propose.Seconds())
 	m.Show(timeoutGauge, timeout.Seconds())
 }
 
@@ -29,6 +27,8 @@ type firstProposal struct {
 func (o *Order) noteProposal(height uint64) {
 	if o.proposal.height != height {
 		o.proposal = firstProposal{height, o.cfg.Loop.Now()}
+		o.restartPace()
+		o.planReport()
 	}
 }
 

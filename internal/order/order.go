@@ -22,12 +22,6 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-const (
-	tickPeriod = 25 * time.Millisecond
-	// beatPeriod is that of pings, and of reports when there is nothing new to report.
-	beatPeriod = 100 * time.Millisecond
-)
-
 // Config is what Order needs. Only Lied may be nil.
 type Config struct {
 	Loop       loop.Loop
@@ -75,8 +69,8 @@ type Order struct {
 	proposal firstProposal
 	reporter reporter
 	watch    watch
-	rest     rest
-	lateness lateness
+	pace     pace
+	ticker   ticker
 	catchUp  catchUp
 	rejoin   rejoin
 	seams    []seam // that it has crossed in this run
@@ -99,7 +93,7 @@ func New(cfg Config) (*Order, error) {
 		return nil, errors.New("the broker's key and certificate are not those of one member")
 	}
 	o := &Order{cfg: cfg, self: cfg.Notary.Broker, state: cfg.State, pool: control.NewPool(cluster.Size())}
-	o.clock = awakeClock{loop: cfg.Loop, ticked: cfg.Loop.Now()}
+	o.clock = awakeClock{loop: cfg.Loop, ticked: cfg.Loop.Now(), planned: tickPeriod}
 	o.log = &voteLog{loop: cfg.Loop, votes: cfg.Votes, logger: cfg.Log, fatal: cfg.Fatal, synced: o.settle}
 	o.core = agree.New(agree.Config{
 		Notary:  cfg.Notary,
@@ -111,44 +105,17 @@ func New(cfg Config) (*Order, error) {
 	}
 	o.watch = newWatch()
 	o.startClock()
-	o.reporter.alarm, o.rest.alarm = loop.NewAlarm(cfg.Loop, o.report), loop.NewAlarm(cfg.Loop, o.settle)
+	o.reporter.alarm, o.pace.alarm = loop.NewAlarm(cfg.Loop, o.report), loop.NewAlarm(cfg.Loop, o.settle)
 	o.publish()
 	o.replay(o.start)
 	return o, nil
 }
 
 func (o *Order) start() {
-	o.lateness.watch(o.cfg.Loop)
 	o.beginRejoin()
 	o.connect()
 	o.report()
-	loop.Every(o.cfg.Loop, tickPeriod, o.tick)
-	loop.Every(o.cfg.Loop, beatPeriod, o.beat)
-}
-
-func (o *Order) tick() {
-	o.clock.tick()
-	o.tendRejoin()
-	o.tendWatch()
-	o.tendCatchUp()
-	o.settle()
-}
-
-func (o *Order) beat() {
-	now, timeout := o.clock.now(), o.timeout()
-	o.ping()
-	o.closeSilent()
-	o.publishHealth()
-	o.showControls(timeout)
-	if now-o.reporter.sent >= beatPeriod/2 {
-		o.report()
-	}
-	if now-o.stirred >= timeout {
-		o.stirred = now
-		o.dispatch(o.core.Standing(), agree.Everyone)
-	}
-	o.log.hurry()
-	o.settle()
+	o.startTicking()
 }
 
 // Submit offers a request for ordering. One that cannot be taken now is dropped, and

@@ -1,100 +1,66 @@
 package order
 
 import (
-	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// maxDelay caps a measured round trip or sync.
-const maxDelay = 2 * time.Second
+const (
+	// A block costs every broker the same votes, syncs and signatures whatever it orders, so the
+	// gap from one proposal to the next bounds that cost. An event waits for half of it on
+	// average, unless the cluster is quiet or a height takes longer anyway.
+	minGap, maxGap = 8 * time.Millisecond, 40 * time.Millisecond
+	// A height's messages queue for about one and a half round trips. A gap of gapPerQueue
+	// times a round trip's queueing leaves the queues time to empty between heights.
+	gapPerQueue = 4
+	// voteGap is well under minGap, so that an honest leader's proposal seldom waits for it.
+	voteGap = 5 * time.Millisecond
+	// reportMargin allows for a late timer, so that a report is not just too late for its block.
+	reportMargin = time.Millisecond
+)
 
-// awakeClock counts only the time in which the loop has been running, so that a
-// broker that was paused blames nobody for it.
-type awakeClock struct {
-	loop   loop.Loop
-	ticked time.Time
-	total  time.Duration
+// schedule is when the steps towards a block may be taken, counted from the last proposal.
+type schedule struct {
+	// report is when brokers tell the leader what they hold. It is zero if heights are slower than the pace.
+	report time.Duration
+	// vote is the earliest that a follower takes a proposal. Members' shares of requests are
+	// for each block, so a hostile leader must not be able to multiply blocks.
+	vote    time.Duration
+	propose time.Duration
 }
 
-func (c *awakeClock) now() time.Duration {
-	return c.total + min(c.loop.Now().Sub(c.ticked), 2*tickPeriod)
+// scheduleFor sets the pace of blocks. The lead is the time that a proposal takes to reach a
+// follower and its report to come back, and queueing is a round trip's time above its least.
+func scheduleFor(lead, queueing time.Duration) schedule {
+	gap := min(max(gapPerQueue*queueing, minGap), maxGap)
+	return schedule{report: max(gap-lead-reportMargin, 0), vote: voteGap, propose: gap}
 }
 
-func (c *awakeClock) tick() { c.total, c.ticked = c.now(), c.loop.Now() }
-
-// explained is the longest that an honest leader needs to get something decided:
-// it hears of it, ends the height in hand, and runs another. A height is three
-// messages and three syncs.
-func explained(roundTrip, sync time.Duration) time.Duration {
-	return 4*min(max(roundTrip, 0), maxDelay) + 6*min(max(sync, 0), maxDelay)
+// pace holds the schedule that follows the last proposal.
+type pace struct {
+	schedule
+	since time.Duration
+	alarm *loop.Alarm
 }
 
-// delays is what the last second's pings of one link explain. Pings wait in the same
-// queues and loops as votes, so they feel a starved machine as well as distance.
-type delays struct {
-	samples   []time.Duration
-	answered  time.Duration // when the last answered ping was sent
-	roundTrip time.Duration // of that ping
+// restartPace follows a height's first proposal, or its decision if this broker saw none.
+func (o *Order) restartPace() {
+	// Liars may look quick to followers and slow from here, so only f+1 brokers' queueing is sure to be allowed for.
+	queueing := o.ranked(o.state.Cluster().Witnesses(), 0, (*delays).queueing)
+	o.pace.since, o.pace.schedule = o.clock.now(), scheduleFor(o.quorumDelay((*delays).typical)/4, queueing)
 }
 
-func (d *delays) add(now, sent, sync time.Duration) {
-	d.answered = min(max(d.answered, sent), now)
-	d.roundTrip = now - d.answered
-	d.samples = append(d.samples, explained(now-sent, sync))
-	if len(d.samples) > int(time.Second/beatPeriod) {
-		d.samples = slices.Delete(d.samples, 0, 1)
+// until returns what is left of a part of the schedule.
+func (o *Order) until(step time.Duration) time.Duration {
+	return max(o.pace.since+step-o.clock.now(), 0)
+}
+
+// reached reports whether a part of the schedule has passed. If not, the loop is woken when it has.
+func (o *Order) reached(step time.Duration) bool {
+	wait := o.until(step)
+	if wait > 0 && !o.pace.alarm.IsSet() {
+		o.pace.alarm.Within(wait)
 	}
-}
-
-// typical is the mean of the samples.
-func (d *delays) typical(time.Duration) time.Duration {
-	var sum time.Duration
-	for _, s := range d.samples {
-		sum += s
-	}
-	return sum / time.Duration(len(d.samples))
-}
-
-// worst counts a ping that is still unanswered too.
-func (d *delays) worst(now time.Duration) time.Duration {
-	return max(slices.Max(d.samples), explained(now-d.answered-beatPeriod, 0))
-}
-
-// quorumDelay returns a measure of the (2f+1)-th fastest broker, which f liars cannot
-// raise above that of an honest one. Without so many, it takes the slowest there is.
-func (o *Order) quorumDelay(measure func(*delays, time.Duration) time.Duration) time.Duration {
-	return o.rankedDelay(o.state.Cluster().Quorum(), measure)
-}
-
-// rankedDelay returns a measure of the broker with that rank among the fastest, or this one's own if that is more.
-func (o *Order) rankedDelay(rank int, measure func(*delays, time.Duration) time.Duration) time.Duration {
-	now := o.clock.now()
-	own := explained(0, o.log.syncTime())
-	all := []time.Duration{own}
-	for _, p := range o.peers {
-		if p.link != nil && len(p.link.delays.samples) > 0 {
-			all = append(all, measure(&p.link.delays, now))
-		}
-	}
-	slices.Sort(all)
-	return max(own, all[min(len(all), rank)-1])
-}
-
-func (o *Order) pingFrame() *wire.OrderFrame {
-	ping := &wire.OrderPing{Nonce: uint64(o.clock.now()), Height: o.height(), Voting: o.core.Voting()}
-	return &wire.OrderFrame{Content: &wire.OrderFrame_Ping{Ping: ping}}
-}
-
-func (o *Order) ping() { o.send(agree.Everyone, o.pingFrame()) }
-
-func (o *Order) takePing(p *peer, ping *wire.OrderPing) {
-	p.voting = ping.GetVoting()
-	p.wasIdle = p.wasIdle || !p.voting
-	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime()), Lateness: int64(o.lateness.mean)}
-	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Pong{Pong: pong}})
-	o.noteHeight(p, ping.GetHeight())
+	return wait == 0
 }

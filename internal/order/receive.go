@@ -32,8 +32,7 @@ type link struct {
 	asked    atomic.Bool // for decisions, with no answer yet
 	askedFor uint64
 	delays   delays
-	lateness time.Duration // as the peer last said
-	unpaid   atomic.Int64  // the work of frames whose steps have not run
+	unpaid   atomic.Int64 // the work of frames whose steps have not run
 }
 
 // arrival is a frame that has been parsed and checked.
@@ -97,7 +96,6 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 	case *wire.OrderFrame_Pong:
 		a.step = func() {
 			l.delays.add(o.clock.now(), time.Duration(c.Pong.GetNonce()), time.Duration(c.Pong.GetSyncTime()))
-			l.lateness = time.Duration(c.Pong.GetLateness())
 		}
 	case *wire.OrderFrame_Seam:
 		return l.checkSeam(c.Seam.GetCertificate(), v.cluster, a)

@@ -109,7 +109,7 @@ func (o *Order) startVoting(why string) {
 	o.cfg.Log.Info("voting", "height", o.height(), "because", why)
 	o.voting = true
 	o.core.StartVoting()
-	o.ping()
+	o.ping(o.pingFrame())
 	o.publish()
 	o.cfg.Rejoined()
 }

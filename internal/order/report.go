@@ -13,8 +13,8 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// The leader reads reports just after it decides, so a busy broker sends them with its
-// votes, at no cost in packets. These are the least times before one goes by itself.
+// A broker reports once for each block, when the pace says. Later news goes with its votes, at
+// no cost in packets. These are the least times before such news goes by itself.
 const (
 	idleReportGap = 2 * time.Millisecond
 	busyReportGap = 20 * time.Millisecond
@@ -58,7 +58,11 @@ func (o *Order) planReport() {
 	if o.core.Voting() && (o.core.HasProposal() || o.pool.HasBundles(o.state)) {
 		gap = busyReportGap
 	}
-	if wait := r.sent + gap - o.clock.now(); wait > 0 {
+	wait := r.sent + gap - o.clock.now()
+	if o.pace.report > 0 && r.sent < o.pace.since+o.pace.report {
+		wait = o.until(o.pace.report)
+	}
+	if wait > 0 {
 		r.alarm.Within(wait)
 	} else {
 		o.report()

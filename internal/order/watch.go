@@ -25,8 +25,9 @@ const (
 
 	// A leader is slow in a window if the mean wait is over twice what is explained,
 	// plus slowMargin. It gets a complaint once slow windows lead by slowWindows.
+	// The margin covers the least gap between blocks, and what is explained covers a longer one.
 	slowWindow  = 400 * time.Millisecond
-	slowMargin  = 8 * time.Millisecond
+	slowMargin  = minGap
 	slowWindows = 4
 )
 
@@ -156,9 +157,11 @@ func (o *Order) judgeWait(wait time.Duration) {
 		w.shared = true
 		o.sendDue(agree.Everyone)
 	}
-	// A live leader pings whatever else it waits for, so silence gets less time than lateness.
+	// A live leader answers pings whatever else it waits for, so silence gets less time than lateness.
 	leader := o.peers[o.core.Leader()]
-	absent := leader.dropped || o.clock.now()-leader.heard >= w.stretch(baseTimeout+o.quorumDelay((*delays).worst)/2)
+	// While all was idle, nothing called for an answer.
+	silence := o.clock.now() - max(leader.heard, o.ticker.busySince)
+	absent := leader.dropped || silence >= w.stretch(baseTimeout+o.quorumDelay((*delays).worst)/2)
 	if w.awaited == 0 && wait >= timeout {
 		w.awaited = o.peersHeight()
 	}
