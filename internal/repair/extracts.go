@@ -18,7 +18,7 @@ func (k *keeper) keepExtracts(pause time.Duration) {
 		return err
 	}, func(error) {
 		k.fillExtracts(gaps, false, func(progress bool) {
-			wait := keepPeriod
+			wait := idlePeriod
 			switch {
 			case progress:
 				wait, pause = 0, 0

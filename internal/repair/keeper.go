@@ -15,6 +15,8 @@ const (
 	// Each period the keeper looks for gaps, and scrubs this many bytes.
 	keepPeriod = 100 * time.Millisecond
 	scrubStep  = 2 << 20
+	// With no gap and nothing to scrub, it looks this often for damage that reads have found.
+	idlePeriod = 500 * time.Millisecond
 	// After a pass the scrub rests ten times as long as that took, within these bounds.
 	minRest, maxRest = 10 * time.Second, time.Hour
 	// Gaps that could not be filled are tried again after a pause that doubles.
@@ -28,13 +30,15 @@ type keeper struct {
 	peers []*peer
 	quiet map[string]time.Time // until when each warning is not repeated
 
+	nextRound          *loop.Alarm // not set during a round
 	retry, rest        time.Time
 	pause, scrubbedFor time.Duration
 }
 
 func startKeeper(cfg *Config, peers []*peer) *keeper {
 	k := &keeper{cfg: cfg, peers: peers, quiet: map[string]time.Time{}}
-	cfg.Loop.After(keepPeriod, k.round)
+	k.nextRound = loop.NewAlarm(cfg.Loop, k.round)
+	k.nextRound.Within(keepPeriod)
 	cfg.Loop.After(keepPeriod, func() { k.keepExtracts(0) })
 	return k
 }
@@ -53,7 +57,7 @@ func (k *keeper) onDisk(work func() error, then func(error)) {
 
 func (k *keeper) round() {
 	if k.cfg.Loop.Now().Before(k.retry) {
-		k.scrub()
+		k.scrub(keepPeriod)
 		return
 	}
 	k.fillBelow(math.MaxUint64, func(whole bool) {
@@ -64,7 +68,11 @@ func (k *keeper) round() {
 			k.pause = loop.Backoff(k.pause, minRetry, maxRetry)
 			k.retry = k.cfg.Loop.Now().Add(k.pause)
 		}
-		k.scrub()
+		if whole {
+			k.scrub(idlePeriod)
+		} else {
+			k.scrub(keepPeriod)
+		}
 	})
 }
 
@@ -74,6 +82,9 @@ func (k *keeper) retrySoon() {
 		k.retry = soon
 	}
 	k.pause = 0
+	if k.nextRound.IsSet() {
+		k.nextRound.Within(keepPeriod)
+	}
 }
 
 // fillBelow tries every gap below a height, and reports whether none was left.
@@ -123,10 +134,11 @@ func (k *keeper) warn(gap store.Gap, err error) {
 	}
 }
 
-func (k *keeper) scrub() {
+// scrub ends a round. If the scrub is resting, the next round comes after wait.
+func (k *keeper) scrub(wait time.Duration) {
 	l := k.cfg.Loop
 	if l.Now().Before(k.rest) {
-		l.After(keepPeriod, k.round)
+		k.nextRound.Within(wait)
 		return
 	}
 	var finished bool
@@ -138,6 +150,6 @@ func (k *keeper) scrub() {
 		if finished {
 			k.rest, k.scrubbedFor = l.Now().Add(min(max(10*k.scrubbedFor, minRest), maxRest)), 0
 		}
-		l.After(keepPeriod, k.round)
+		k.nextRound.Within(keepPeriod)
 	})
 }

@@ -14,7 +14,8 @@ import (
 // those gaps are filled or have expired. Later gaps do not hold them.
 type skipped struct {
 	store *store.Store
-	jumps []jump // by rising height
+	alarm *loop.Alarm // set while there are jumps
+	jumps []jump      // by rising height
 	known map[batch.Ref]bool
 }
 
@@ -26,8 +27,8 @@ type jump struct {
 
 func startSkipped(cfg *Config) *skipped {
 	s := &skipped{store: cfg.Store, known: map[batch.Ref]bool{}}
+	s.alarm = loop.NewAlarm(cfg.Loop, s.sweep)
 	s.add(cfg.Streams)
-	loop.Every(cfg.Loop, keepPeriod, s.sweep)
 	return s
 }
 
@@ -39,6 +40,7 @@ func (s *skipped) add(streams control.Streams) {
 	}
 	if len(passed) > 0 {
 		s.jumps = append(s.jumps, jump{s.store.Latest().Height, slices.Clone(passed)})
+		s.alarm.Within(keepPeriod)
 	}
 }
 
@@ -49,5 +51,8 @@ func (s *skipped) sweep() {
 			delete(s.known, ref)
 		}
 		s.jumps = slices.Delete(s.jumps, 0, 1)
+	}
+	if len(s.jumps) > 0 {
+		s.alarm.Within(keepPeriod)
 	}
 }
