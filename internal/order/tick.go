@@ -87,8 +87,8 @@ func (o *Order) beat() {
 		o.stirred = now
 		o.dispatch(o.core.Standing(), agree.Everyone)
 	}
-	// A decision is synced with the next block's votes, unless none comes.
-	if now-o.catchUp.moved >= idleBeatPeriod {
+	// A decision that ordered nothing is synced with the next block's votes, unless none comes.
+	if o.ticker.worked || now-o.catchUp.moved >= idleBeatPeriod {
 		o.log.hurry()
 	}
 }
