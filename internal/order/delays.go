@@ -10,8 +10,12 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// maxDelay caps a measured round trip or sync.
-const maxDelay = 2 * time.Second
+const (
+	// maxDelay caps a measured round trip or sync.
+	maxDelay = 2 * time.Second
+	// The least round trip is forgotten over leastMemory pings, so a longer route does not pass for a queue.
+	leastMemory = 128
+)
 
 // awakeClock counts only the time in which the loop has been running, so that a
 // broker that was paused blames nobody for it.
@@ -41,7 +45,7 @@ func explained(roundTrip, sync time.Duration) time.Duration {
 // queues and loops as votes, so they feel a starved machine as well as distance.
 type delays struct {
 	samples   []sample
-	least     time.Duration // of all its round trips
+	least     time.Duration // of its recent round trips
 	answered  time.Duration // when the last answered ping was sent
 	roundTrip time.Duration // of that ping
 	// The latest ping was sent at pinged, and one that went after every earlier one was answered at resumed.
@@ -63,6 +67,7 @@ func (d *delays) add(now, sent, sync time.Duration) {
 	if len(d.samples) == 0 || d.roundTrip < d.least {
 		d.least = d.roundTrip
 	}
+	d.least += (d.roundTrip - d.least) / leastMemory
 	d.samples = append(d.samples, sample{now, d.roundTrip, explained(now-sent, sync)})
 	for len(d.samples) > int(time.Second/beatPeriod) || now-d.samples[0].at > time.Second {
 		d.samples = slices.Delete(d.samples, 0, 1)

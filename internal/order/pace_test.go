@@ -59,6 +59,16 @@ func TestBlocksAreFewerWhileMessagesQueue(t *testing.T) {
 	c.wantTerm(c.brokers[3], 0)
 }
 
+func TestALongerRouteDoesNotPassForAQueueForLong(t *testing.T) {
+	t.Parallel()
+	c := idle(t)
+	c.load(300 * time.Millisecond)
+	c.Latency = simhost.Delay{Min: 3 * time.Millisecond, Max: 3 * time.Millisecond}
+	leader := c.brokers[0].order
+	c.await(2*time.Second, "a longer gap", func() bool { return leader.Shortage() > 0 })
+	c.await(30*time.Second, "the least gap", func() bool { return leader.Shortage() == 0 })
+}
+
 // The leader then takes the one slow broker for part of every quorum, and its followers do not.
 func TestLiarsThatLookSlowOnlyToTheLeaderCannotMakeItRestTooLong(t *testing.T) {
 	t.Parallel()
