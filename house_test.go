@@ -29,7 +29,7 @@ func TestNothingThatShipsLinksTheLab(t *testing.T) {
 
 // The simulator can replay only code that reaches the machine through loop, transport and disk.
 func TestSimulatedCodeDoesNotReachTheMachine(t *testing.T) {
-	cores := []string{"agree", "control", "state", "group", "quorum"}
+	cores := []string{"agree", "control", "state", "group", "quorum", "fetch/verify"}
 	parts := []string{
 		"answer", "broker", "client", "evidence", "execute", "fair", "feed", "fetch", "front", "intake", "measure", "order",
 		"presence", "producer", "query", "recovery", "relay", "repair", "worker",

@@ -22,29 +22,26 @@ const (
 
 // live reports whether the source is sending the lane's newest events, not a backlog.
 func (t *track) live() bool {
-	m, n := t.pending(), len(t.entries)
-	return m != nil && !m.onDemand && (n == 0 || t.entries[n-1].Origin.Time-t.entries[0].Origin.Time <= int64(liveSpan))
+	claim := t.Pending()
+	return claim != nil && !claim.OnDemand && t.Span() <= liveSpan
 }
 
 // live takes any one source's word, so that liars cannot buy themselves time.
 func (c *cursor) live() bool { return slices.ContainsFunc(c.tracks, (*track).live) }
 
 func (c *cursor) awaitsOldEvents() bool {
-	return !c.live() && slices.ContainsFunc(c.tracks, func(t *track) bool { return t.pending() != nil })
+	return !c.live() && slices.ContainsFunc(c.tracks, func(t *track) bool { return t.Pending() != nil })
 }
 
 // behind reports whether the lane is catching up.
 func (c *cursor) behind(now time.Time) bool { return now.Before(c.behindUntil) }
 
-// noteBacklog is called just before events up to end are released.
-func (c *cursor) noteBacklog(end uint64, now time.Time) {
-	reachedHead := func(t *track) bool {
-		return t.claimed.End == end && len(t.marks) > 0 && !t.marks[len(t.marks)-1].onDemand
-	}
+// noteBacklog is called after each release.
+func (c *cursor) noteBacklog(sentLive bool, now time.Time) {
 	switch {
-	case slices.ContainsFunc(c.tracks, reachedHead):
+	case slices.ContainsFunc(c.tracks, (*track).EndsAtBlock):
 		c.behindUntil = time.Time{}
-	case !c.live():
+	case !sentLive:
 		c.behindUntil, c.fetcher.choice.backlogAt = now.Add(lastStretch), now
 	}
 }

@@ -23,25 +23,49 @@ const (
 	loadAge = time.Second
 )
 
-// choice is the state of choosing sources. A source is never swapped blindly:
-// a spare is added on trial, and review then drops whichever did worst.
-type choice struct {
-	home    []*source // the fetcher's even share of the brokers, until the start is over
-	waiting bool      // for startGrace to pass
+// phase is the state of choosing sources. A source that may be sound is never swapped blindly:
+// a spare is added on trial, and the trial ends by dropping whichever source did worst.
+type phase uint8
 
-	tick     time.Duration // of a typical source
-	delayed  bool          // most brokers are
-	addedAt  time.Time
-	wariness int // doubles patience, after trials that found nothing wrong
+const (
+	starting phase = iota // it waits for its home sources, and uses no other
+	short                 // it has fewer than f+1 sources, and takes any that it can get
+	steady                // it has f+1, and adds a spare if something is held up or a survey finds cause
+	onTrial               // it has more, and drops one at a time once nothing is held up
+)
+
+func (f *Fetcher) phase() phase {
+	switch {
+	case f.choice.home != nil:
+		return starting
+	case len(f.active) < f.witnesses():
+		return short
+	case len(f.active) == f.witnesses():
+		return steady
+	}
+	return onTrial
+}
+
+// choice is what a fetcher keeps for choosing sources.
+type choice struct {
+	home    []*source // its even share of the brokers; nil once it has started
+	waiting bool      // the timer for startGrace is set
+	leaving *source   // the active source that is to make way for one with less load, or nil
+
+	// What the brokers' statuses add up to. No f of them can move these past every honest one's.
+	tick    time.Duration
+	share   uint64 // never zero
+	delayed bool
+
+	addedAt  time.Time // of the latest spare
+	wariness int       // doubles patience, after trials that found nothing wrong
 	easedAt  time.Time
 	review   *loop.Alarm
 
 	backlogAt   time.Time // when old events were last verified
-	share       uint64    // of a typical source
 	lanesBehind int       // at the last survey
-
-	heights  [2]uint64 // that an honest broker had reached at the last two surveys
-	received uint64    // since the last survey
+	heights     [2]uint64 // that an honest broker had reached at the last two surveys
+	received    uint64    // the cost of the events verified since the last survey
 }
 
 func (f *Fetcher) startChoosing() {
@@ -66,10 +90,10 @@ func (f *Fetcher) surveyLater() {
 
 // fill brings the active sources up to f+1.
 func (f *Fetcher) fill() {
-	if f.choice.home != nil && !f.start() {
+	if f.phase() == starting && !f.start() {
 		return
 	}
-	for len(f.active) < f.witnesses() {
+	for f.phase() == short {
 		s := f.spare(true)
 		if s == nil {
 			return // every status tries again
@@ -91,7 +115,7 @@ func (f *Fetcher) start() bool {
 		// The first of them carries the bytes, whichever answered first.
 		if f.cfg.Copies == wire.Copies_COPIES_DIGEST {
 			for _, s := range c.home[1:] {
-				s.headsOnly = true
+				s.role = attesting
 			}
 		}
 		c.home = nil
@@ -109,14 +133,15 @@ func (f *Fetcher) start() bool {
 
 // assignRoles leaves one source sending bytes, where the group asks for no more.
 func (f *Fetcher) assignRoles() {
-	if f.cfg.Copies != wire.Copies_COPIES_DIGEST || len(f.active) != f.witnesses() {
+	if f.cfg.Copies != wire.Copies_COPIES_DIGEST || f.phase() != steady {
 		return
 	}
 	carried := false
 	for _, s := range f.active {
-		if !s.headsOnly {
-			s.headsOnly, carried = carried, true
+		if s.role == carrying && carried {
+			s.role = attesting
 		}
+		carried = carried || s.role == carrying
 	}
 }
 
@@ -127,7 +152,7 @@ func (f *Fetcher) spare(orSuspect bool) *source {
 	var good, suspect []*source
 	for _, s := range f.sources {
 		switch {
-		case s.active || !s.usable():
+		case s.active() || !s.usable():
 		case !s.suspect(now):
 			good = append(good, s)
 		case orSuspect && now.Sub(s.endedAt) >= minRest:
@@ -165,27 +190,17 @@ func (f *Fetcher) survey() {
 	c.lanesBehind = quorum.Count(f.cursors, func(c *cursor) bool { return c.behind(now) || c.awaitsOldEvents() })
 	f.markStale()
 	f.dismissDefaulters(now)
-	if len(f.active) != f.witnesses() {
+	if f.phase() != steady {
 		return
 	}
 	spare := f.spare(false)
 	switch {
 	case spare == nil:
-	case slices.ContainsFunc(f.active, func(s *source) bool { return s.stale || f.habituallyLate(s) && !f.crowded(spare) }):
+	case slices.ContainsFunc(f.active, func(s *source) bool { return s.stale || f.habituallyLate(s) }):
 		f.try(spare, oneLags)
 	default:
 		f.balance(spare, own)
 	}
-}
-
-// crowded reports whether a broker already sends a quarter more than the median.
-// Leaving a late source for it would only make it late too.
-func (f *Fetcher) crowded(s *source) bool {
-	loads := make([]uint64, len(f.sources))
-	for i, other := range f.sources {
-		loads[i] = other.status.GetLoad()
-	}
-	return s.status.Load > busyLoad && float64(s.status.Load) > 1.25*float64(quorum.Median(loads))
 }
 
 // markStale finds brokers that have not reached a height that an honest one had a second
@@ -219,6 +234,6 @@ func (f *Fetcher) balance(spare *source, own uint64) {
 	heavy, light := float64(busiest.status.Load)-float64(own), float64(spare.status.Load)+float64(own)
 	if heavy > busyLoad && heavy > 1.15*light && f.loop.Rand().Float64() < (heavy-light)/heavy/4 {
 		f.try(spare, evenLoad)
-		busiest.leaving = true
+		f.choice.leaving = busiest
 	}
 }

@@ -76,7 +76,7 @@ func TestAnEventThatOnlyALiarClaimsCostsItItsPlace(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0)
 	r.flow(50*ms, 0)
-	head := lane.Head{End: c.next[0], Chain: c.cursor(0).verified.Chain}
+	head := lane.Head{End: c.next[0], Chain: c.cursor(0).verifier.Verified().Chain}
 	invented := statetest.Event(0, "invented")
 	entry := lane.Entry{Event: invented.Append(nil)}
 	entry.Chain = head.Next(entry.Origin, new(lane.Leaf(new(entry.Event.Digest())))).Chain
@@ -257,7 +257,7 @@ func TestANewSourceSendsUncommittedEventsOnlyOnceACommitNeedsIt(t *testing.T) {
 		r.brokers[2].process.Kill()
 		r.flow(50*ms, 0)
 		newest := c.active[len(c.active)-1]
-		if from := c.cursor(0).trackOf(newest).from; from < 80 || c.next[0] != 100 {
+		if from := c.cursor(0).trackOf(newest).From(); from < 80 || c.next[0] != 100 {
 			t.Fatalf("the new source began at %d, and the lane is at %d", from, c.next[0])
 		}
 		c.vouching[0] = false
@@ -290,7 +290,7 @@ func TestASoundSourceThatMakesWayStaysForTheNextCommitSoThatNothingIsSentAgain(t
 	c.vouching[0] = true // so that it does not commit
 	r.flow(100*ms, 0)
 	c.try(c.sources[5], heldUp)
-	c.sources[2].leaving = true
+	c.choice.leaving = c.sources[2]
 	newest := c.cursor(0).trackOf(c.sources[5])
 	if r.flow(time.Second, 0); len(c.active) != 4 {
 		t.Fatalf("before the commit, the sources are %v", c.sourceIDs())

@@ -18,7 +18,6 @@ const (
 // window is a track's flow control. Every amount is a sum of delivery.Cost.
 type window struct {
 	spent, credit uint64 // since the subscription began
-	ahead         uint64 // spent past the verified end
 	needs         uint64 // for its next event, and not yet granted
 	starved       bool   // it was refused that, with nothing else to show
 	owes          uint64 // the event that it got a loan for
@@ -45,10 +44,10 @@ func (w *window) spend(cost uint64) {
 
 // held is how much of its lane's share a track has filled.
 func (t *track) held() uint64 {
-	if t.known < t.cursor.verified.End {
+	if t.Known() < t.cursor.end() {
 		return 0 // what it sends is only hashed, so a slow handler must not hold it up
 	}
-	return t.ahead + t.cursor.readyCost
+	return t.Ahead() + t.cursor.readyCost
 }
 
 // deserved is the credit that would fill the lane's share.
@@ -77,7 +76,7 @@ func (c *cursor) grant() {
 				c.excusedUntil = c.fetcher.loop.Now()
 			}
 		}
-		t.starved = t.needs > 0 && t.pending() == nil
+		t.starved = t.needs > 0 && t.Pending() == nil
 	}
 }
 
@@ -109,7 +108,7 @@ func (c *cursor) leaveLine() {
 // repay passes the lane's loan on once nothing is held or expected under it.
 func (c *cursor) repay() {
 	l := c.loan
-	if l == nil || c.readyCost > 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.ahead > 0 || t.owes > 0 }) {
+	if l == nil || c.readyCost > 0 || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.Ahead() > 0 || t.owes > 0 }) {
 		return
 	}
 	c.loan = nil

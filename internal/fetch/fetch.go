@@ -1,6 +1,6 @@
 // Package fetch is a consumer's end of delivery. It streams lanes from f+1 sources,
-// releases an event only once their signed heads agree on it, and replaces a source
-// that lies, lags or will not vouch.
+// and replaces a source that lies, lags or will not vouch. Package verify alone decides
+// which events to trust, so a mistake here can delay an event but not let a false one through.
 //
 // Call a Fetcher's methods on its client's loop. Callbacks run there too, never
 // inside a call, and never after Close. The caller must Take what is ready, or the
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/fetch/verify"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
@@ -36,10 +37,7 @@ type Config struct {
 }
 
 // Event is a verified event.
-type Event struct {
-	Event  lane.Event
-	Origin lane.Origin
-}
+type Event = verify.Event
 
 // Fetcher is one worker's or reader's lanes of one topic.
 type Fetcher struct {
@@ -105,7 +103,8 @@ func (f *Fetcher) cursor(number uint32) *cursor {
 // Open starts a lane at an offset, in place of any earlier opening. A reader's epoch is 0.
 func (f *Fetcher) Open(number uint32, epoch, from uint64) {
 	f.Drop(number)
-	c := &cursor{fetcher: f, number: number, epoch: epoch, committed: from, verified: lane.Head{End: from}}
+	verifier := verify.NewLane(lane.ID{Topic: f.cfg.Topic, Number: number}, from, f.witnesses())
+	c := &cursor{fetcher: f, number: number, epoch: epoch, committed: from, verifier: verifier}
 	i, _ := f.find(number)
 	f.cursors = slices.Insert(f.cursors, i, c)
 	for _, s := range f.active {
@@ -125,7 +124,7 @@ func (f *Fetcher) Take(number uint32) (first uint64, events []Event) {
 	events, c.ready, c.readyCost, c.awaited = c.ready, nil, 0, len(c.ready) == 0
 	c.repay()
 	c.grant()
-	return c.verified.End - uint64(len(events)), events
+	return c.end() - uint64(len(events)), events
 }
 
 // Oversized reports whether Take would return more than the lane's share of memory.
@@ -137,7 +136,7 @@ func (f *Fetcher) Oversized(number uint32) bool {
 // Committed says that no voucher will be needed below offset.
 func (f *Fetcher) Committed(number uint32, offset uint64) {
 	if c := f.cursor(number); c != nil {
-		c.committed = max(c.committed, min(offset, c.verified.End))
+		c.committed = max(c.committed, min(offset, c.end()))
 		f.pursueVouchers()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/fetch/verify"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/wire"
@@ -88,9 +89,9 @@ func redeliver(t testing.TB, events int) func() {
 	}
 	cursor := c.cursor(0)
 	return func() {
-		cursor.verified, cursor.anchored = lane.Head{}, false
+		cursor.verifier = verify.NewLane(lane.ID{Topic: identitytest.TopicID}, 0, c.witnesses())
 		for _, t := range cursor.tracks {
-			t.claimed, t.known, t.spent, t.marks = lane.Head{}, 0, 0, t.marks[:0]
+			t.Copy, t.spent = cursor.verifier.Add(t.source.id, 0, delivery.NewReceipt(c.hello, 0, 1, 0)), 0
 		}
 		for i, t := range cursor.tracks {
 			c.hand(t.source, downs[i], bodies[i])

@@ -19,11 +19,11 @@ func (c *cursor) resumeAt() uint64 {
 	if c.fetcher.cfg.Group != "" {
 		return c.committed
 	}
-	return c.verified.End
+	return c.end()
 }
 
-// makeDo is for when something is held up, and there is no other broker to ask.
-func (f *Fetcher) makeDo() {
+// workAroundGaps is for when something is held up, and there is no other broker to ask.
+func (f *Fetcher) workAroundGaps() {
 	for _, c := range f.cursors {
 		c.passGaps()
 		c.askIfTrimmed()
@@ -38,11 +38,11 @@ func (f *Fetcher) makeDo() {
 // passGaps asks sources that are stuck at an event that is no longer needed to go on past it.
 // All must then send bytes, since one source's heads may lie beyond another's gap.
 func (c *cursor) passGaps() {
-	if !slices.ContainsFunc(c.tracks, func(t *track) bool { return t.denied }) {
+	if !slices.ContainsFunc(c.tracks, func(t *track) bool { return t.denies() }) {
 		return
 	}
 	for _, t := range slices.Clone(c.tracks) {
-		if t.headsOnly || t.denied && t.known < c.resumeAt() {
+		if t.headsOnly || t.denies() && t.Known() < c.resumeAt() {
 			c.restart(t)
 		}
 	}
@@ -51,12 +51,12 @@ func (c *cursor) passGaps() {
 // askIfTrimmed is for a reader whose next events some sources sent just before retention took them, and others
 // call removed. Neither side has f+1, so the first are asked again. Ever more rarely, since the others may be lying.
 func (c *cursor) askIfTrimmed() {
-	if c.fetcher.cfg.Group != "" || !slices.ContainsFunc(c.tracks, func(t *track) bool { return t.trimmedTo > c.verified.End }) {
+	if c.fetcher.cfg.Group != "" || !slices.ContainsFunc(c.tracks, func(t *track) bool { return t.trimmedTo > c.end() }) {
 		return
 	}
 	now, wait := c.fetcher.loop.Now(), claimLife<<c.reasked
 	for _, t := range slices.Clone(c.tracks) {
-		if m := t.pending(); m != nil && now.Sub(m.arrived) > wait {
+		if m := t.Pending(); m != nil && now.Sub(m.Arrived) > wait {
 			c.restart(t)
 			c.reasked++
 		}
@@ -72,9 +72,9 @@ func (r *voucherRequest) settleForLess(f *Fetcher) {
 		var stop uint64 // the furthest that falls short
 		for _, t := range n.cursor.tracks {
 			switch {
-			case !t.denied || !t.coversUncommitted() || t.shown.to >= n.to:
-			case t.shown.to > n.cursor.committed:
-				stop = max(stop, t.shown.to)
+			case !t.denies() || !t.coversUncommitted() || t.Shown().To >= n.to:
+			case t.Shown().To > n.cursor.committed:
+				stop = max(stop, t.Shown().To)
 			default:
 				oneLane = true // another lane may need this source
 			}

@@ -47,7 +47,7 @@ func (f *Fetcher) showSpares(spares int) {
 // Handling says that the consumer begins on a lane's events below an offset, which ends their wait.
 func (f *Fetcher) Handling(number uint32, end uint64) {
 	if c := f.cursor(number); c != nil {
-		f.loop.Measures().Observe(measure.HandlerWait, c.unhandled.TakeAllBut(c.verified.End-end), f.loop.Now())
+		f.loop.Measures().Observe(measure.HandlerWait, c.unhandled.TakeAllBut(c.end()-end), f.loop.Now())
 	}
 }
 
@@ -62,7 +62,7 @@ func (v verdict) reason() reason {
 	switch {
 	case v.fault > 0:
 		return lostTrial
-	case v.source.leaving:
+	case v.leaving:
 		return evenLoad
 	}
 	return notNeeded

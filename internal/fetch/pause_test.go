@@ -28,14 +28,14 @@ func TestAConsumerThatIsShortOfProcessorsGetsFewerFramesUntilItIsNot(t *testing.
 		r.consume(1, 0).vouching[0] = true
 	}
 	for range 4 {
-		flow(surveyPeriod-30*ms)
+		flow(surveyPeriod - 30*ms)
 		r.clients[0].Freeze()
-		flow(60*ms)
+		flow(60 * ms)
 		r.clients[0].Thaw()
 	}
 	takes := func() int {
 		c.takes = 0
-		flow(200*ms)
+		flow(200 * ms)
 		return c.takes
 	}
 	short := takes()

@@ -113,7 +113,7 @@ func (f *Fetcher) review() {
 	}
 	sinceAdded := now.Sub(f.choice.addedAt)
 	switch {
-	case h.missing == 0 && len(f.active) > f.witnesses() && sinceAdded >= max(trialLength, 2*f.patience()):
+	case h.missing == 0 && f.phase() == onTrial && sinceAdded >= max(trialLength, 2*f.patience()):
 		f.endTrial(now)
 	case h.missing > 0 && sinceAdded >= h.gap:
 		f.reinforce(h.missing, now)
@@ -122,7 +122,7 @@ func (f *Fetcher) review() {
 	if h.left > 0 {
 		f.reviewIn(h.left)
 	}
-	if h.missing > 0 || len(f.active) > f.witnesses() {
+	if h.missing > 0 || f.phase() == onTrial {
 		f.reviewIn(f.patience() / 2)
 	}
 }
@@ -141,13 +141,13 @@ func (c *cursor) holdup(now time.Time) holdup {
 	var since time.Time
 	claims, able := 0, 0
 	for _, t := range c.tracks {
-		if !t.denied {
+		if !t.denies() {
 			able++
 		}
-		if m := t.pending(); m != nil {
+		if m := t.Pending(); m != nil {
 			claims++
-			if since.IsZero() || m.arrived.Before(since) {
-				since = m.arrived
+			if since.IsZero() || m.Arrived.Before(since) {
+				since = m.Arrived
 			}
 		}
 	}
@@ -165,7 +165,7 @@ func (f *Fetcher) reinforce(missing int, now time.Time) {
 	for range missing {
 		s := f.spare(true)
 		if s == nil {
-			f.makeDo()
+			f.workAroundGaps()
 			break
 		}
 		f.try(s, heldUp)
@@ -179,13 +179,13 @@ func (f *Fetcher) reinforce(missing int, now time.Time) {
 // have not confirmed.
 func (f *Fetcher) dismissLoneClaims(now time.Time) {
 	for _, c := range f.cursors {
-		claims := slices.DeleteFunc(slices.Clone(c.tracks), func(t *track) bool { return t.pending() == nil })
-		willing := quorum.Count(c.tracks, func(t *track) bool { return !t.denied && !t.starved })
+		claims := slices.DeleteFunc(slices.Clone(c.tracks), func(t *track) bool { return t.Pending() == nil })
+		willing := quorum.Count(c.tracks, func(t *track) bool { return !t.denies() && !t.starved })
 		if len(claims) >= f.witnesses() || willing < f.cluster().Quorum() {
 			continue
 		}
 		for _, t := range claims {
-			if c.waitedSince(t.pending().arrived, now) > max(claimLife, c.patience(now)) {
+			if c.waitedSince(t.Pending().Arrived, now) > max(claimLife, c.patience(now)) {
 				f.dismiss(t.source, unconfirmed)
 			}
 		}

@@ -15,7 +15,16 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// source is the link to one broker. It delivers only while it is active.
+// role is what a fetcher uses a source for.
+type role uint8
+
+const (
+	idle      role = iota // it has no track, and only sends statuses
+	carrying              // it has a track in every lane, and sends the bytes
+	attesting             // the same, but a level track sends only signed heads
+)
+
+// source is the link to one broker.
 type source struct {
 	fetcher *Fetcher
 	id      wire.MemberID
@@ -26,10 +35,9 @@ type source struct {
 	height uint64
 	quiet  int // surveys since its last frame
 
-	active    bool
-	headsOnly bool
-	changed   []uint32 // lanes whose subscription it has yet to hear of
-	asked     []ask    // vouchers that it owes, oldest first
+	role    role
+	changed []uint32 // lanes whose subscription it has yet to hear of
+	asked   []ask    // vouchers that it owes, oldest first
 	standing
 }
 
@@ -52,11 +60,13 @@ func (s *source) opened(conn transport.Conn) transport.Handler {
 	}
 	return transport.Handler{Receive: receive, Closed: func(error) {
 		s.status, s.height = nil, 0
-		if s.active && !f.closed {
+		if s.active() && !f.closed {
 			f.dismiss(s, disconnected)
 		}
 	}}
 }
+
+func (s *source) active() bool { return s.role != idle }
 
 // serving reports whether the broker is connected, has recovered and admits this consumer.
 func (s *source) serving() bool { return s.status != nil && s.status.Refusal == nil }
@@ -151,7 +161,7 @@ func (s *source) probe() {
 }
 
 func (f *Fetcher) activate(s *source, why reason) {
-	s.active, s.headsOnly = true, false
+	s.role = carrying
 	s.begin(f.loop.Now(), f.best())
 	f.active = append(f.active, s)
 	f.noteChange(measure.AddedSource, s, why)
@@ -161,7 +171,10 @@ func (f *Fetcher) activate(s *source, why reason) {
 }
 
 func (f *Fetcher) deactivate(s *source, why reason) {
-	s.active, s.asked = false, nil
+	s.role, s.asked = idle, nil
+	if f.choice.leaving == s {
+		f.choice.leaving = nil
+	}
 	s.endedAt = f.loop.Now()
 	f.active = slices.DeleteFunc(f.active, func(other *source) bool { return other == s })
 	f.noteChange(measure.DroppedSource, s, why)
@@ -176,7 +189,7 @@ func (f *Fetcher) deactivate(s *source, why reason) {
 
 // dismiss drops a source for a fault of its own, and finds another.
 func (f *Fetcher) dismiss(s *source, why reason) {
-	if s.active {
+	if s.active() {
 		s.shun(f.loop.Now(), faultShun)
 		f.deactivate(s, why)
 		f.fill()

@@ -36,12 +36,11 @@ type standing struct {
 	shunFor      time.Duration
 	shunnedUntil time.Time
 	stale        bool // it executes far behind the others
-	leaving      bool // it is to make way for a broker with less load
 }
 
 // begin takes the best record of the other sources, since a blank one would make them all look bad.
 func (s *standing) begin(now time.Time, best record) {
-	s.beganAt, s.lapsedAt, s.record, s.leaving = now, now, best, false
+	s.beganAt, s.lapsedAt, s.record = now, now, best
 }
 
 func (s *standing) sample(lag time.Duration, now time.Time, patience time.Duration) {

@@ -19,7 +19,8 @@ const (
 type verdict struct {
 	source *source
 	// fault is zero for a source that kept up. Otherwise more is worse.
-	fault time.Duration
+	fault   time.Duration
+	leaving bool
 }
 
 // endTrial drops the worst source that the others can do without. With nothing to
@@ -27,7 +28,7 @@ type verdict struct {
 func (f *Fetcher) endTrial(now time.Time) {
 	verdicts := make([]verdict, len(f.active))
 	for i, s := range f.active {
-		verdicts[len(verdicts)-1-i] = verdict{s, f.fault(s, now)}
+		verdicts[len(verdicts)-1-i] = verdict{s, f.fault(s, now), s == f.choice.leaving}
 	}
 	slices.SortStableFunc(verdicts, func(a, b verdict) int { return cmp.Compare(b.rank(), a.rank()) })
 	i := slices.IndexFunc(verdicts, func(v verdict) bool { return f.dispensable(v.source, now) })
@@ -38,18 +39,16 @@ func (f *Fetcher) endTrial(now time.Time) {
 	switch c := &f.choice; {
 	case worst.fault > 0:
 		worst.source.shun(now, lateShun)
-	case !worst.source.leaving && now.Sub(c.easedAt) > trialLength:
+	case !worst.leaving && now.Sub(c.easedAt) > trialLength:
 		c.wariness, c.easedAt = min(c.wariness+1, maxWariness), now
 	}
 	f.deactivate(worst.source, worst.reason())
 	f.assignRoles()
-	for _, s := range f.active {
-		s.leaving = false
-	}
+	f.choice.leaving = nil
 }
 
 func (v verdict) rank() time.Duration {
-	if v.source.leaving {
+	if v.leaving {
 		return v.fault + 1
 	}
 	return v.fault
@@ -67,21 +66,21 @@ func (f *Fetcher) fault(s *source, now time.Time) (fault time.Duration) {
 	}
 	for _, c := range f.cursors {
 		if t := c.trackOf(s); t != nil && t.failing(now) {
-			fault = max(fault, now.Sub(t.outrunFrom))
+			fault = max(fault, now.Sub(t.leftAt))
 		}
 	}
 	return fault
 }
 
 func (t *track) failing(now time.Time) bool {
-	return t.denied || !t.outrunFrom.IsZero() && now.Sub(t.outrunFrom) > t.cursor.fetcher.patience()
+	return t.denies() || t.progress != level && now.Sub(t.leftAt) > t.cursor.fetcher.patience()
 }
 
 // dispensable reports whether every lane has f+1 good tracks without s, and bytes from one.
 func (f *Fetcher) dispensable(s *source, now time.Time) bool {
 	return !slices.ContainsFunc(f.cursors, func(c *cursor) bool {
 		good := func(t *track) bool { return t.source != s && !t.failing(now) }
-		carries := func(t *track) bool { return good(t) && !t.source.headsOnly }
+		carries := func(t *track) bool { return good(t) && t.source.role == carrying }
 		return !c.stopped && (quorum.Count(c.tracks, good) < f.witnesses() || !slices.ContainsFunc(c.tracks, carries))
 	})
 }

@@ -54,7 +54,7 @@ func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
 	r := &voucherRequest{done: done, short: map[uint32]uint64{}, since: f.loop.Now(), asked: make([]bool, len(f.sources))}
 	for _, span := range spans {
 		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
-			r.needs = append(r.needs, need{c, min(span.To, c.verified.End)})
+			r.needs = append(r.needs, need{c, min(span.To, c.end())})
 		}
 	}
 	f.vouchers = append(f.vouchers, r)
@@ -103,22 +103,25 @@ func (f *Fetcher) pursue(r *voucherRequest) {
 func (s *source) cannotVouch(n need) bool { return !n.cursor.trackOf(s).coversUncommitted() }
 
 // coversUncommitted is always true of a reader's track, as it needs no voucher.
-func (t *track) coversUncommitted() bool { return t.receipt == nil || t.from <= t.cursor.committed }
+func (t *track) coversUncommitted() bool {
+	return t.cursor.fetcher.cfg.Group == "" || t.From() <= t.cursor.committed
+}
 
 func (r *voucherRequest) has(s *source) bool {
 	return slices.ContainsFunc(r.got, func(v *wire.Signed) bool { return v.Broker == uint32(s.id) })
 }
 
 func (s *source) ask(r *voucherRequest) {
-	if slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.trackOf(s).shown.to < n.to }) {
+	if slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.trackOf(s).Shown().To < n.to }) {
 		return
 	}
 	receipts := &wire.FeedReceipts{Id: s.fetcher.newID()}
 	for _, n := range r.needs {
 		t := n.cursor.trackOf(s)
+		shown := t.Shown()
 		receipts.Lanes = append(receipts.Lanes, &wire.FeedReceipt{
-			Lane: n.cursor.number, Epoch: n.cursor.epoch, From: t.from, To: t.shown.to,
-			Hash: bytes.Clone(t.shown.hash[:]), Seal: t.shown.seal,
+			Lane: n.cursor.number, Epoch: n.cursor.epoch, From: t.From(), To: shown.To,
+			Hash: shown.Hash[:], Seal: shown.Seal,
 		})
 		// Credit that goes along seldom needs a message of its own.
 		s.changed = append(s.changed, n.cursor.number)

@@ -1,0 +1,45 @@
+package verify
+
+import "time"
+
+// These show how far a copy has come, for choosing sources. They change nothing.
+
+// From is the offset at which the copy began.
+func (c *Copy) From() uint64 { return c.from }
+
+// Known is how far the broker's signed heads are backed by events.
+func (c *Copy) Known() uint64 { return c.known }
+
+// Ahead is the cost of what the broker has sent or claimed past the verified end.
+func (c *Copy) Ahead() uint64 { return c.ahead }
+
+// Shown is the receipt for the events from From on, for a copy that has one.
+func (c *Copy) Shown() Shown { return c.shown }
+
+// Pending returns the first head that is not yet verified, or nil.
+func (c *Copy) Pending() *Claim {
+	for i := range c.claims {
+		if c.claims[i].head.End > c.lane.verified.End {
+			return &c.claims[i]
+		}
+	}
+	return nil
+}
+
+// Agrees reports whether the copy has reached the verified end, by the verified events.
+func (c *Copy) Agrees() bool {
+	return c.known >= c.lane.verified.End && c.base == c.lane.verified.Chain
+}
+
+// EndsAtBlock reports whether the broker's last head is the verified one, and is that of a block.
+func (c *Copy) EndsAtBlock() bool {
+	return c.claimed.End == c.lane.verified.End && len(c.claims) > 0 && !c.claims[len(c.claims)-1].OnDemand
+}
+
+// Span is the block time that the copy's unverified events cover.
+func (c *Copy) Span() time.Duration {
+	if len(c.entries) == 0 {
+		return 0
+	}
+	return time.Duration(c.entries[len(c.entries)-1].Origin.Time - c.entries[0].Origin.Time)
+}
