@@ -52,15 +52,13 @@ type choice struct {
 	waiting bool      // the timer for startGrace is set
 	leaving *source   // the active source that is to make way for one with less load, or nil
 
-	// What the brokers' statuses add up to. No f of them can move these past every honest one's.
-	tick    time.Duration
-	share   uint64 // never zero
-	delayed bool
+	// What is typical of the brokers. No f of them can move these past every honest one's.
+	tick, roundTrip time.Duration
+	share           uint64 // never zero
+	delayed         bool
 
-	addedAt  time.Time // of the latest spare
-	wariness int       // doubles patience, after trials that found nothing wrong
-	easedAt  time.Time
-	review   *loop.Alarm
+	addedAt time.Time // of the latest spare
+	review  *loop.Alarm
 
 	backlogAt   time.Time // when old events were last verified
 	lanesBehind int       // at the last survey
@@ -69,7 +67,7 @@ type choice struct {
 }
 
 func (f *Fetcher) startChoosing() {
-	f.choice.share = f.typicalShare()
+	f.findTypical()
 	f.choice.review = loop.NewAlarm(f.loop, f.unlessClosed(f.review))
 	// Worker ids are consecutive, so a group spreads evenly with no coordination.
 	first := cmp.Or(uint64(f.cfg.Worker), uint64(f.loop.Rand().Uint32()))
@@ -180,9 +178,6 @@ func (f *Fetcher) survey() {
 	c, now := &f.choice, f.loop.Now()
 	own := c.received * uint64(time.Second/surveyPeriod)
 	c.received = 0
-	if c.wariness > 0 && now.Sub(c.easedAt) > warinessFades {
-		c.wariness, c.easedAt = c.wariness-1, now
-	}
 	for _, s := range f.sources {
 		s.probe()
 	}

@@ -20,19 +20,9 @@ const (
 	urgentGap = 5 * time.Millisecond
 	// claimLife is how long a head may stand that nobody confirms, with every broker asked.
 	claimLife = time.Second
-
-	maxWariness   = 1
-	warinessFades = 3 * time.Second
+	// patiencePerQueueing allows for one source queueing for much longer than the best does on average.
+	patiencePerQueueing = 8
 )
-
-// typicalTick is a pacing that no f sources can stretch.
-func (f *Fetcher) typicalTick() time.Duration {
-	ticks := make([]time.Duration, len(f.sources))
-	for i, s := range f.sources {
-		ticks[i] = s.tick()
-	}
-	return quorum.Reached(f.witnesses(), ticks)
-}
 
 // skew is how far apart honest sources may send an event. Where most brokers are delayed, each is
 // late now and then, and a spare would only add to their work.
@@ -44,20 +34,19 @@ func (f *Fetcher) skew() time.Duration {
 }
 
 func (f *Fetcher) patience() time.Duration {
-	return max(basePatience+f.skew()*3/2, minPatience) << f.choice.wariness
+	return max(basePatience+f.skew()*3/2+f.choice.roundTrip/2, minPatience, patiencePerQueueing*f.best().queueing)
 }
 
-// voucherPatience grows faster with wariness, since it must cover a round trip however long.
-func (f *Fetcher) voucherPatience() time.Duration { return 2 * f.patience() << f.choice.wariness }
+func (f *Fetcher) voucherPatience() time.Duration { return 2*f.patience() + f.choice.roundTrip }
 
-// best is the least lag and fewest lapses among the active sources. Where a busy
+// best is the least of each figure among the active sources. Where a busy
 // machine or network makes every source look late, none is to blame.
 func (f *Fetcher) best() (best record) {
 	for i, s := range f.active {
 		if i == 0 {
 			best = s.record
 		}
-		best = record{min(best.lag, s.lag), min(best.lapses, s.lapses)}
+		best = record{min(best.lag, s.lag), min(best.lapses, s.lapses), min(best.queueing, s.queueing)}
 	}
 	return best
 }

@@ -3,7 +3,6 @@ package fetch
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -197,8 +196,7 @@ func (f *Fetcher) dismiss(s *source, why reason) {
 }
 
 func (f *Fetcher) heardStatus(s *source) {
-	f.choice.tick, f.choice.share = f.typicalTick(), f.typicalShare()
-	f.choice.delayed = 2*quorum.Count(f.sources, func(other *source) bool { return other.status.GetDelayed() }) > len(f.sources)
+	f.findTypical()
 	if s.serving() {
 		f.started = f.started || quorum.Count(f.sources, func(other *source) bool { return other.status.GetSubscribed() }) >= f.witnesses()
 		f.fill()
@@ -217,11 +215,6 @@ func (f *Fetcher) heardStatus(s *source) {
 			c.fail(client.RefusalError(s.status.Refusal))
 		}
 	}
-}
-
-// tick is the source's pacing, as far as it can be believed.
-func (s *source) tick() time.Duration {
-	return min(max(time.Duration(s.status.GetTick()), 0), delivery.MaxTick)
 }
 
 var errProtocol = errors.New("the source broke the protocol")

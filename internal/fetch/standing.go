@@ -25,13 +25,17 @@ type record struct {
 	// lag is a moving average of how long after the first source it delivers an event.
 	lag    time.Duration
 	lapses int
+	// queueing is a moving average of how much longer than roundTrip its vouchers take. If even the
+	// best source has some, the consumer itself is slow, or every broker is.
+	queueing time.Duration
 }
 
 // standing is what a fetcher remembers of a source.
 type standing struct {
 	beganAt, endedAt time.Time
 	record
-	lapsedAt time.Time
+	lapsedAt  time.Time
+	roundTrip time.Duration // the least that a voucher has taken; zero before the first
 
 	shunFor      time.Duration
 	shunnedUntil time.Time
@@ -49,6 +53,12 @@ func (s *standing) sample(lag time.Duration, now time.Time, patience time.Durati
 	}
 	// One pause, however long, must not pass for a habit.
 	s.lag += (min(max(lag, 0), patience) - s.lag) / 16
+}
+
+// timeVoucher takes how long one took.
+func (s *standing) timeVoucher(took, patience time.Duration) {
+	s.roundTrip = shorter(s.roundTrip, took)
+	s.queueing += (min(took-s.roundTrip, patience) - s.queueing) / 4
 }
 
 func (s *standing) lapse(now time.Time) {

@@ -1,26 +1,9 @@
 package fetch
 
-import (
-	"math"
-	"time"
-
-	"github.com/tallyway/tallylog/internal/quorum"
-)
+import "time"
 
 // Brokers ration old events, and each tells the consumer its share. A lane that advances at half
 // that pace is not held up, however far ahead one source is: a spare would be rationed too.
-
-// typicalShare lies between the shares of two honest brokers, so a liar's own word excuses nothing.
-func (f *Fetcher) typicalShare() uint64 {
-	shares := make([]uint64, len(f.sources))
-	for i, s := range f.sources {
-		shares[i] = math.MaxUint64
-		if share := s.status.GetShare(); share > 0 {
-			shares[i] = share
-		}
-	}
-	return quorum.Median(shares)
-}
 
 // timeFor is how long a source may take to send old events of that cost on each lane that is behind.
 func (f *Fetcher) timeFor(cost uint64) time.Duration {

@@ -36,11 +36,8 @@ func (f *Fetcher) endTrial(now time.Time) {
 		return
 	}
 	worst := verdicts[i]
-	switch c := &f.choice; {
-	case worst.fault > 0:
+	if worst.fault > 0 {
 		worst.source.shun(now, lateShun)
-	case !worst.leaving && now.Sub(c.easedAt) > trialLength:
-		c.wariness, c.easedAt = min(c.wariness+1, maxWariness), now
 	}
 	f.deactivate(worst.source, worst.reason())
 	f.assignRoles()

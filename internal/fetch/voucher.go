@@ -143,9 +143,11 @@ func (s *source) vouched(answer *wire.FeedVoucher) error {
 		return errProtocol
 	}
 	s.asked = slices.Delete(s.asked, 0, 1)
-	if now := f.loop.Now(); now.Sub(a.at) > f.voucherPatience() {
+	now := f.loop.Now()
+	if now.Sub(a.at) > f.voucherPatience() {
 		s.lapse(now)
 	}
+	s.timeVoucher(now.Sub(a.at), min(f.patience(), flowingPatience))
 	if len(a.request.got) < f.witnesses() {
 		a.request.got = append(a.request.got, answer.Voucher)
 	}

@@ -30,7 +30,6 @@ type broker struct {
 	keys    *identitytest.Keys
 	log     *statetest.Log
 	accused []uint64
-	delayed bool
 }
 
 func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
@@ -40,8 +39,7 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 	process := b.world.Machine(b.keys.Cluster.Member(0).Address).Start(trust, credential)
 	p := presence.New(presence.Config{
 		Loop: process.Loop, Network: process.Network, Trust: trust, Credential: credential, Log: process.Log,
-		Delayed: func() bool { return b.delayed },
-		Submit:  func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
+		Submit: func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
 	})
 	b.log.Executed = func(_ *control.Decided, outcome *state.Outcome) {
 		outcome.Steady = b.world.Now().UnixNano()
@@ -74,6 +72,7 @@ func (b *broker) wantAccused(when string, want ...uint64) {
 type caller struct {
 	*simhost.Process
 	conn     transport.Conn
+	slow     bool
 	answers  int
 	versions []uint64
 }
@@ -82,7 +81,7 @@ func (b *broker) call(credential *identity.Credential, worker uint64) *caller {
 	c := &caller{Process: b.world.Machine("worker").Start(identity.NewTrust(b.keys.Cluster), credential)}
 	c.Network.Dial(c.Loop, presence.Channel, transport.Target{Address: b.keys.Cluster.Member(0).Address}, func(conn transport.Conn) transport.Handler {
 		c.conn = conn
-		beat := func() { transport.Send(conn, &wire.Heartbeat{Worker: worker}) }
+		beat := func() { transport.Send(conn, &wire.Heartbeat{Worker: worker, Slow: c.slow}) }
 		beat()
 		loop.Every(c.Loop, timeout/6, beat)
 		return transport.Handler{Receive: transport.Decoding(func(update *wire.PresenceUpdate, _ []byte) (func(), error) {
@@ -145,10 +144,10 @@ func TestSilenceCountsSoonerAfterAHangUp(t *testing.T) {
 	b.wantAccused("after a freeze", 1)
 }
 
-func TestADelayedBrokerWaitsLongerForAHeartbeatButNotForEver(t *testing.T) {
+func TestAWorkerThatSaysItIsSlowHasLongerUnlessItHangsUp(t *testing.T) {
 	b, c, credential := working(t)
 	killed := b.call(credential, b.join(credential))
-	b.delayed = true
+	c.slow, killed.slow = true, true
 	b.decide(time.Second)
 	c.Freeze()
 	killed.Kill()

@@ -16,9 +16,9 @@ const (
 	// outage is a gap between blocks after which every worker gets a fresh start:
 	// whatever stopped the cluster may have cut the workers off too.
 	outage = time.Second
-	// delayedSlowdown is how much slower silence counts while the broker is delayed. Heartbeats are
-	// then late too, and moving a healthy worker's lanes would only add work.
-	delayedSlowdown = 4
+	// slowTimeouts is how many session timeouts a worker has that says it is slow. Moving its lanes
+	// would only add work, and a hostile one gains nothing: it could keep its session anyway.
+	slowTimeouts = 4
 	// lookEvery spaces out the passes over all workers.
 	lookEvery = 25 * time.Millisecond
 	// restateEvery is how often a statement is renewed while the silence lasts.
@@ -33,31 +33,26 @@ const (
 type silence struct {
 	now, lookedAt time.Time
 	steady        int64
-	excused       time.Duration // all the time that has not counted, for being delayed
 	watches       map[wire.WorkerID]*watch
 }
 
 type watch struct {
-	caller       *caller   // that was last heard
-	heardAt      time.Time // as counted
+	caller       *caller // that was last heard
+	heardAt      time.Time
+	slow         bool      // as it said then
 	hungUpAt     time.Time // zero unless that caller's connection has closed
 	statedAt     time.Time
 	accusedUntil int64 // in steady time
 }
 
-func (s *silence) tick(now time.Time, steady int64, delayed bool) {
+func (s *silence) tick(now time.Time, steady int64) {
 	if now.Sub(s.now) > outage {
 		for _, w := range s.watches {
-			w.heardAt, w.hungUpAt = s.counted(now), time.Time{}
+			w.heardAt, w.hungUpAt = now, time.Time{}
 		}
-	} else if delayed {
-		s.excused += now.Sub(s.now) - now.Sub(s.now)/delayedSlowdown
 	}
 	s.now, s.steady = now, steady
 }
-
-// counted reads a time on the clock by which silence counts. That never runs faster than the real one, which leases rely on.
-func (s *silence) counted(t time.Time) time.Time { return t.Add(-s.excused) }
 
 // follow watches exactly the live sessions.
 func (s *silence) follow(workers group.Workers) {
@@ -67,7 +62,7 @@ func (s *silence) follow(workers group.Workers) {
 	})
 	for w := range workers.All() {
 		if s.watches[w.ID] == nil {
-			s.watches[w.ID] = &watch{heardAt: s.counted(s.now)}
+			s.watches[w.ID] = &watch{heardAt: s.now}
 		}
 	}
 }
@@ -77,7 +72,7 @@ func (s *silence) follow(workers group.Workers) {
 // still end the session.
 func (s *silence) heard(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
-	w.caller, w.heardAt, w.hungUpAt = c, s.counted(now), time.Time{}
+	w.caller, w.heardAt, w.slow, w.hungUpAt = c, now, c.unanswered.Slow, time.Time{}
 	return s.steady >= w.accusedUntil
 }
 
@@ -95,8 +90,11 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	s.lookedAt = s.now
 	for worker := range workers.All() {
 		w, timeout := s.watches[worker.ID], time.Duration(cluster.Group(worker.Group).GetSessionTimeout())
+		if w.slow {
+			timeout *= slowTimeouts
+		}
 		gone := !w.hungUpAt.IsZero() && s.now.Sub(w.hungUpAt) >= hangUpGrace
-		if (gone || s.counted(s.now).Sub(w.heardAt) >= timeout) && s.now.Sub(w.statedAt) >= restateEvery {
+		if (gone || s.now.Sub(w.heardAt) >= timeout) && s.now.Sub(w.statedAt) >= restateEvery {
 			silent = append(silent, uint64(worker.ID))
 		}
 	}

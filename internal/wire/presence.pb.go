@@ -26,6 +26,7 @@ type Heartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"` // the worker's own clock, which the answer repeats
+	Slow          bool                   `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`   // its heartbeats have been late, so it asks for more time until the next
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +73,13 @@ func (x *Heartbeat) GetStamp() int64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 // PresenceUpdate is all that a broker sends on the presence channel.
@@ -131,10 +139,11 @@ var File_presence_proto protoreflect.FileDescriptor
 
 const file_presence_proto_rawDesc = "" +
 	"\n" +
-	"\x0epresence.proto\x12\btallylog\x1a\vgroup.proto\"9\n" +
+	"\x0epresence.proto\x12\btallylog\x1a\vgroup.proto\"M\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"s\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x12\n" +
+	"\x04slow\x18\x03 \x01(\bR\x04slow\"s\n" +
 	"\x0ePresenceUpdate\x124\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x14.tallylog.AssignmentR\n" +

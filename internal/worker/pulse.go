@@ -16,15 +16,22 @@ import (
 const (
 	periodTenths = 3
 	leaseTenths  = 8
+	// A worker is slow if a heartbeat that was due so long ago is not yet answered by 2f+1 brokers.
+	slowTenths = 1
 )
+
+// slowBeats is how many heartbeats say so after each such one.
+const slowBeats = 8
 
 // pulse sends one session's heartbeats, and learns its assignments and its lease.
 type pulse struct {
-	links  *links
-	worker wire.WorkerID
-	began  time.Time
-	lease  time.Duration
-	timer  loop.Timer
+	links   *links
+	worker  wire.WorkerID
+	began   time.Time
+	lease   time.Duration
+	tenth   time.Duration // of the session timeout
+	timer   loop.Timer
+	slowFor int // heartbeats
 	// assigned gets each newer assignment. resumed says that a lapsed lease is good again.
 	assigned func(*wire.Assignment)
 	resumed  func()
@@ -46,12 +53,11 @@ type brokerWord struct {
 
 func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func()) *pulse {
 	p := &pulse{
-		links: ls, worker: worker, began: ls.client.Loop.Now(), lease: timeout / 10 * leaseTenths,
+		links: ls, worker: worker, began: ls.client.Loop.Now(), lease: timeout / 10 * leaseTenths, tenth: timeout / 10,
 		assigned: assigned, resumed: resumed, brokers: make([]brokerWord, len(ls.links)),
 	}
 	ls.pulse = p
-	p.timer = loop.Every(ls.client.Loop, timeout/10*periodTenths, p.beat)
-	p.beat()
+	p.beat(p.began)
 	return p
 }
 
@@ -68,16 +74,40 @@ func (p *pulse) leasedUntil() time.Time { return p.began.Add(time.Duration(p.lea
 func (p *pulse) leased() bool { return p.now().Before(p.leasedUntil()) }
 
 func (p *pulse) heartbeat() *wire.Heartbeat {
-	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(p.now().Sub(p.began))}
+	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(p.now().Sub(p.began)), Slow: p.slowFor > 0}
 }
 
-func (p *pulse) beat() {
+// beat sends the heartbeat that was due then, and sees how soon it is answered.
+func (p *pulse) beat(due time.Time) {
+	l, sent := p.links.client.Loop, p.now()
+	if p.slowFor = max(p.slowFor-1, 0); sent.Sub(due) > slowTenths*p.tenth {
+		p.slowFor = slowBeats
+	}
+	reached := p.send()
+	p.timer = l.After(slowTenths*p.tenth, func() {
+		need := p.links.client.Trust.Cluster().Quorum()
+		// Brokers that are out of reach are no sign of slowness.
+		if reached >= need && quorum.Count(p.brokers, func(word brokerWord) bool { return !word.answered.Before(sent) }) < need {
+			known := p.slowFor > 0
+			if p.slowFor = slowBeats; !known {
+				p.send() // while it still can
+			}
+		}
+		next := sent.Add(periodTenths * p.tenth)
+		p.timer = l.After(next.Sub(p.now()), func() { p.beat(next) })
+	})
+}
+
+// send returns how many brokers it has connections to.
+func (p *pulse) send() (reached int) {
 	head := wire.Encode(p.heartbeat())
 	for _, link := range p.links.links {
 		if conn := link.Conn(); conn != nil {
 			conn.Send(head)
+			reached++
 		}
 	}
+	return reached
 }
 
 func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash) {
