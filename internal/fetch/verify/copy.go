@@ -69,11 +69,12 @@ func (c *Copy) Receive(p *Part, now time.Time) error {
 		return errMalformed
 	}
 	m := Claim{Arrived: now, OnDemand: p.onDemand, head: p.head, root: p.root, path: p.Path, seal: p.Seal}
-	if p.Count() == 0 {
+	switch {
+	case p.Count() == 0:
 		c.ahead += p.Cost
-	} else if c.known == c.claimed.End && c.hashEvents(p) == p.head {
+	case c.known == c.claimed.End && c.hashEvents(p) == p.head:
 		c.note(&m)
-	} else {
+	default:
 		c.lane.Remove(c.broker) // it may now hold events that nobody signed for
 		return errMalformed
 	}
