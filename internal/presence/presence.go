@@ -45,7 +45,9 @@ type Config struct {
 	Credential *identity.Credential
 	// Submit hands a request to agreement. It is called on Loop.
 	Submit func(*identity.Request)
-	Log    *slog.Logger
+	// Delayed, if set, says whether new events are being held up. It is called on Loop.
+	Delayed func() bool
+	Log     *slog.Logger
 }
 
 // Presence keeps in touch with every worker of every group.
@@ -80,7 +82,7 @@ func (p *Presence) Executed(block *state.Executed) {
 	// Only these are kept, so that a waiting step holds on to no payloads.
 	workers, cluster, steady := block.Workers, block.Cluster, block.Steady
 	p.config.Loop.Post(func() {
-		p.silence.tick(p.config.Loop.Now(), steady)
+		p.silence.tick(p.config.Loop.Now(), steady, p.config.Delayed != nil && p.config.Delayed())
 		changed := !workers.Same(p.workers)
 		p.workers = workers
 		if changed {

@@ -30,6 +30,7 @@ type broker struct {
 	keys    *identitytest.Keys
 	log     *statetest.Log
 	accused []uint64
+	delayed bool
 }
 
 func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
@@ -39,7 +40,8 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 	process := b.world.Machine(b.keys.Cluster.Member(0).Address).Start(trust, credential)
 	p := presence.New(presence.Config{
 		Loop: process.Loop, Network: process.Network, Trust: trust, Credential: credential, Log: process.Log,
-		Submit: func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
+		Delayed: func() bool { return b.delayed },
+		Submit:  func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
 	})
 	b.log.Executed = func(_ *control.Decided, outcome *state.Outcome) {
 		outcome.Steady = b.world.Now().UnixNano()
@@ -144,10 +146,16 @@ func TestSilenceCountsSoonerAfterAHangUp(t *testing.T) {
 	b.wantAccused("after a freeze", 1)
 }
 
-func TestAWorkerThatSaysItIsSlowHasLongerUnlessItHangsUp(t *testing.T) {
+func TestAWorkerHasLongerWhileEitherEndIsSlowUnlessItHangsUp(t *testing.T) {
+	t.Run("worker", func(t *testing.T) { testSlowness(t, true, false) })
+	t.Run("broker", func(t *testing.T) { testSlowness(t, false, true) })
+	t.Run("both", func(t *testing.T) { testSlowness(t, true, true) })
+}
+
+func testSlowness(t *testing.T, slow, delayed bool) {
 	b, c, credential := working(t)
 	killed := b.call(credential, b.join(credential))
-	c.slow, killed.slow = true, true
+	c.slow, killed.slow, b.delayed = slow, slow, delayed
 	b.decide(time.Second)
 	c.Freeze()
 	killed.Kill()

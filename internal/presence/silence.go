@@ -16,8 +16,9 @@ const (
 	// outage is a gap between blocks after which every worker gets a fresh start:
 	// whatever stopped the cluster may have cut the workers off too.
 	outage = time.Second
-	// slowTimeouts is how many session timeouts a worker has that says it is slow. Moving its lanes
-	// would only add work, and a hostile one gains nothing: it could keep its session anyway.
+	// slowTimeouts is the most session timeouts that a worker has while it says that it is slow, or
+	// while the broker is delayed. Moving its lanes would only add work. A hostile worker gains
+	// nothing, since it could keep its session anyway.
 	slowTimeouts = 4
 	// lookEvery spaces out the passes over all workers.
 	lookEvery = 25 * time.Millisecond
@@ -33,23 +34,27 @@ const (
 type silence struct {
 	now, lookedAt time.Time
 	steady        int64
+	delayedFor    time.Duration // in all
 	watches       map[wire.WorkerID]*watch
 }
 
 type watch struct {
 	caller       *caller // that was last heard
 	heardAt      time.Time
-	slow         bool      // as it said then
-	hungUpAt     time.Time // zero unless that caller's connection has closed
+	slow         bool          // as it said then
+	delayedFor   time.Duration // the broker's total then
+	hungUpAt     time.Time     // zero unless that caller's connection has closed
 	statedAt     time.Time
 	accusedUntil int64 // in steady time
 }
 
-func (s *silence) tick(now time.Time, steady int64) {
+func (s *silence) tick(now time.Time, steady int64, delayed bool) {
 	if now.Sub(s.now) > outage {
 		for _, w := range s.watches {
-			w.heardAt, w.hungUpAt = now, time.Time{}
+			w.heardAt, w.hungUpAt, w.delayedFor = now, time.Time{}, s.delayedFor
 		}
+	} else if delayed {
+		s.delayedFor += now.Sub(s.now)
 	}
 	s.now, s.steady = now, steady
 }
@@ -62,7 +67,7 @@ func (s *silence) follow(workers group.Workers) {
 	})
 	for w := range workers.All() {
 		if s.watches[w.ID] == nil {
-			s.watches[w.ID] = &watch{heardAt: s.now}
+			s.watches[w.ID] = &watch{heardAt: s.now, delayedFor: s.delayedFor}
 		}
 	}
 }
@@ -72,7 +77,8 @@ func (s *silence) follow(workers group.Workers) {
 // still end the session.
 func (s *silence) heard(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
-	w.caller, w.heardAt, w.slow, w.hungUpAt = c, now, c.unanswered.Slow, time.Time{}
+	w.caller, w.heardAt, w.hungUpAt = c, now, time.Time{}
+	w.slow, w.delayedFor = c.unanswered.Slow, s.delayedFor
 	return s.steady >= w.accusedUntil
 }
 
@@ -80,6 +86,14 @@ func (s *silence) hungUp(c *caller, now time.Time) {
 	if w := s.watches[c.worker]; w != nil && w.caller == c {
 		w.caller, w.hungUpAt = nil, now
 	}
+}
+
+// allowed is how long a worker may go unheard. Leases rely on its being at least the timeout.
+func (s *silence) allowed(w *watch, timeout time.Duration) time.Duration {
+	if w.slow {
+		return slowTimeouts * timeout
+	}
+	return min(timeout+s.delayedFor-w.delayedFor, slowTimeouts*timeout)
 }
 
 // accuse returns the workers to call silent now, by rising id.
@@ -90,11 +104,8 @@ func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (sile
 	s.lookedAt = s.now
 	for worker := range workers.All() {
 		w, timeout := s.watches[worker.ID], time.Duration(cluster.Group(worker.Group).GetSessionTimeout())
-		if w.slow {
-			timeout *= slowTimeouts
-		}
 		gone := !w.hungUpAt.IsZero() && s.now.Sub(w.hungUpAt) >= hangUpGrace
-		if (gone || s.now.Sub(w.heardAt) >= timeout) && s.now.Sub(w.statedAt) >= restateEvery {
+		if (gone || s.now.Sub(w.heardAt) >= s.allowed(w, timeout)) && s.now.Sub(w.statedAt) >= restateEvery {
 			silent = append(silent, uint64(worker.ID))
 		}
 	}
