@@ -53,7 +53,7 @@ func (c *cursor) patience(now time.Time) time.Duration {
 	case c.live() && !c.behind(now):
 		return f.patience()
 	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:
-		return max(flowingPatience, f.timeFor(delivery.MinPortion))
+		return max(flowingPatience, f.patience(), f.timeFor(delivery.MinPortion))
 	}
 	return max(f.patience(), backlogPatience, f.timeFor(delivery.MinPortion))
 }

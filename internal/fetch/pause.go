@@ -17,10 +17,15 @@ const (
 	pausePerLateness = 16
 )
 
+// shortage is how long work may wait on a machine whose timers run so late on average.
+func shortage(lateness time.Duration) time.Duration {
+	return pausePerLateness * max(lateness-usualLateness, 0)
+}
+
 // pauseFor is the time to ask for between frames, when timers run so late on average.
 // It goes by powers of two, so that the sources seldom need to be told.
 func pauseFor(lateness time.Duration) time.Duration {
-	pause := pausePerLateness * max(lateness-usualLateness, 0) / time.Millisecond
+	pause := shortage(lateness) / time.Millisecond
 	return min(time.Duration(1<<bits.Len64(uint64(pause))/2)*time.Millisecond, delivery.MaxTick)
 }
 

@@ -46,6 +46,23 @@ func TestAConsumerThatIsShortOfProcessorsGetsFewerFramesUntilItIsNot(t *testing.
 	}
 }
 
+func TestAConsumerThatIsFarTooBusyAddsNoSpareForACopyThatIsASecondLate(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	for range 8 {
+		r.world.RunFor(10 * ms)
+		r.clients[0].Freeze()
+		r.idle(600 * ms)
+		r.clients[0].Thaw()
+	}
+	r.brokers[2].process.Freeze()
+	r.flow(900*ms, 0)
+	r.brokers[2].process.Thaw()
+	if c.mustCatchUp(100 * ms); !c.choice.addedAt.IsZero() {
+		t.Fatal("a spare was tried")
+	}
+}
+
 func TestOnlyAMajorityOfDelayedBrokersMakesAConsumerWaitLonger(t *testing.T) {
 	for delayed, wantSpare := range map[int]bool{3: true, 4: false} {
 		r := newRig(t, setup{})

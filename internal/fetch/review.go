@@ -24,13 +24,14 @@ const (
 	patiencePerQueueing = 8
 )
 
-// skew is how far apart honest sources may send an event. Where most brokers are delayed, each is
-// late now and then, and a spare would only add to their work.
+// skew is how far apart honest sources' copies may come. Where most brokers are delayed, or the
+// consumer is too busy to read its connections in turn, a spare would only add to the work.
 func (f *Fetcher) skew() time.Duration {
+	skew := max(f.choice.tick, shortage(f.lateness))
 	if f.choice.delayed {
-		return delivery.MaxTick
+		return max(skew, delivery.MaxTick)
 	}
-	return max(f.choice.tick, f.pause)
+	return skew
 }
 
 func (f *Fetcher) patience() time.Duration {
