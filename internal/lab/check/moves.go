@@ -68,10 +68,25 @@ func (j *judge) misbehaved(member int, before time.Duration) bool {
 	return false
 }
 
-// capped reports whether a move takes a lane from a member that may be at the ceiling.
+// capped reports whether a move takes a lane from a member that may be above the ceiling, for one below it.
 func (j *judge) capped(old, next *Tenure) bool {
 	from, to := j.stays[old.Worker], j.stays[next.Worker]
-	return from != nil && to != nil && from.Member != to.Member && j.oversized(from.Member, old, next)
+	if from == nil || to == nil || from.Member == to.Member || !j.oversized(from.Member, old, next) {
+		return false
+	}
+	most, fewest := 0, 0
+	for _, s := range j.all.Stays {
+		if s.Member != from.Member && s.Member != to.Member {
+			continue
+		}
+		ever, always := j.lanesHeld(Owner{Group: old.Group, Worker: s.Worker}, old.LastCall-j.rules.MoveWindow, next.FirstCall)
+		if s.Member == from.Member {
+			most += ever
+		} else {
+			fewest += always
+		}
+	}
+	return most >= fewest+2
 }
 
 // oversized reports whether a member had over twice the others' average of workers around a

@@ -47,3 +47,15 @@ func TestShortStaysThatAreFarApartExplainNoMove(t *testing.T) {
 		t.Error(v.Violations)
 	}
 }
+
+func TestAnOversizedMemberWithNoMoreLanesThanTheTakersExplainsNoMove(t *testing.T) {
+	s := newStory(16)
+	s.Stays[1].Member = 2
+	for i := range 40 {
+		s.Stays = append(s.Stays, &Stay{Worker: fmt.Sprint("extra-", i), Member: 2})
+	}
+	s.regain(2, 2)
+	if v := s.judge(); len(v.Violations) != 1 {
+		t.Error(v.Violations)
+	}
+}
