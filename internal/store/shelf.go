@@ -116,7 +116,7 @@ type shelf struct {
 	sound      keys       // with a chapter file that is not known to be damaged
 	incomplete keys       // that lack a bundle
 	lost       map[bundlelog.Place]key
-	placings   int // counts putPlaces, so that places read before one are not cached
+	placings   int // counts putPlaces, so that places read before one are neither cached nor blamed
 }
 
 func newShelf(folder disk.FS, names []string) *shelf {
@@ -177,9 +177,11 @@ func (s *shelf) noteChapter(k key, err error) error {
 }
 
 // noteLost makes a gap of one bundle of a chapter, or with the zero Place, of whichever have none.
-func (s *shelf) noteLost(k key, p bundlelog.Place) {
+// It does nothing, and returns false, if places were put since the caller counted placings.
+func (s *shelf) noteLost(k key, p bundlelog.Place, placings int) (current bool) {
 	s.locked(func() {
-		if _, kept := s.known.at(k.height); !kept || len(s.lost) >= maxLost {
+		current = placings == s.placings
+		if _, kept := s.known.at(k.height); !current || !kept || len(s.lost) >= maxLost {
 			return
 		}
 		if _, noted := s.incomplete.at(k.height); !noted {
@@ -189,6 +191,12 @@ func (s *shelf) noteLost(k key, p bundlelog.Place) {
 			s.lost[p] = k
 		}
 	})
+	return current
+}
+
+func (s *shelf) countPlacings() (placings int) {
+	s.locked(func() { placings = s.placings })
+	return placings
 }
 
 func (s *shelf) isLost(p bundlelog.Place) (lost bool) {

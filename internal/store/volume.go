@@ -104,8 +104,7 @@ func (s *shelf) open(k key) (*volume, error) {
 	if v, ok := s.volumes.Get(k); ok {
 		return v, nil
 	}
-	var placings int
-	s.locked(func() { placings = s.placings })
+	placings := s.countPlacings()
 	v, err := s.readVolume(k)
 	s.locked(func() {
 		if err == nil && placings == s.placings {
@@ -127,6 +126,7 @@ func (s *shelf) readVolume(k key) (*volume, error) {
 	if k.topic != 0 {
 		return &volume{table: table, filed: f, batches: chapter.Table(table).Batches()}, nil
 	}
+	placings := s.countPlacings()
 	section, _, err := disk.ReadChecked(s.fs, k.name(kindPlaces))
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return nil, err
@@ -134,7 +134,9 @@ func (s *shelf) readVolume(k key) (*volume, error) {
 	places, ok := decodePlaces(section, table)
 	if err != nil || !ok {
 		places = make([]bundlelog.Place, f.Bundles())
-		s.noteLost(k, bundlelog.Place{})
+		if !s.noteLost(k, bundlelog.Place{}, placings) {
+			return s.readVolume(k)
+		}
 	}
 	return &volume{table, places, f, sync.OnceValue(chapter.Table(table).Index), nil}, nil
 }
@@ -177,10 +179,20 @@ func (v *volume) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
 	}
 	p := v.place(log, index)
 	b, err := log.ReadAt(v.table.At(index).Ref, p)
-	if v.filed != nil && IsAbsent(err) {
-		v.filed.shelf.noteLost(keyOf(v.filed.Summary), p)
+	if v.filed == nil || !IsAbsent(err) {
+		return b, err
 	}
-	return b, err
+	// The chapter may have been mended since its places were read.
+	s, k := v.filed.shelf, keyOf(v.filed.Summary)
+	placings := s.countPlacings()
+	now, openErr := s.open(k)
+	if openErr != nil {
+		return nil, openErr
+	}
+	if now.places[index] != v.places[index] || !s.noteLost(k, p, placings) {
+		return now.readBundle(log, index)
+	}
+	return nil, err
 }
 
 // parseBundle is like readBundle. For an extract, the bundle has only the one batch.
