@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // service is a channel that this process answers.
@@ -19,14 +20,14 @@ type service struct {
 	loop     loop.Loop
 	channel  Channel
 	open     Opener
-	accounts []*account // by member
+	accounts map[Account]*account
 }
 
 // Serve implements Network.
 func (t *TLS) Serve(l loop.Loop, ch Channel, open Opener) {
-	s := &service{loop: l, channel: ch, open: open}
-	for range t.config.Trust.Cluster().Size() {
-		s.accounts = append(s.accounts, newAccount(ch.Up))
+	s := &service{loop: l, channel: ch, open: open, accounts: map[Account]*account{}}
+	for member := range wire.MemberID(t.config.Trust.Cluster().Size()) {
+		s.accounts[Account{member, false}], s.accounts[Account{member, true}] = newAccount(ch.Up), newAccount(ch.Up)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -100,7 +101,7 @@ func (t *TLS) judge(c *tlsConn) (*service, error) {
 	if c.peer, err = t.admit(member, state, s.channel.Callers); err != nil {
 		return nil, err
 	}
-	c.account, c.in, c.out = s.accounts[member], s.channel.Up, s.channel.Down
+	c.account, c.in, c.out = s.accounts[s.channel.AccountOf(c.peer)], s.channel.Up, s.channel.Down
 	return s, s.channel.CheckConns(int(c.account.conns.Load()))
 }
 

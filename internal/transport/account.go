@@ -10,7 +10,7 @@ import (
 // connections that hold more than their share are closed.
 const maxMemberQueue = 512 << 20
 
-// account is what one member's callers on one channel use together, so that more
+// account is what the callers of one Account use together, so that more
 // connections gain a member no more memory, and no more of the loop. A dialled
 // connection has one to itself.
 type account struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // The rules in this file hold for every Network, real or simulated.
@@ -57,13 +58,25 @@ func (l Limits) CheckFrame(head, body int) error {
 }
 
 // ReadBudget bounds the frames that were read and are not yet handled, of one dialled
-// connection or of all of a member's callers on a channel.
+// connection or of one Account.
 func (l Limits) ReadBudget() int { return max(32<<20, 4*(l.Head+l.Body)) }
 
 // ReadCost is what a frame takes of ReadBudget, so that fewer than 256 wait for the loop.
 func (l Limits) ReadCost(frameSize int) int { return frameSize + l.ReadBudget()/256 }
 
-// CheckConns returns an error if a member with so many connections may have no more.
+// Account names the callers on a channel that share its limits. A member's admins have their
+// own, so that the thief of another of its keys cannot keep out a revocation.
+type Account struct {
+	Member wire.MemberID
+	Admins bool
+}
+
+// AccountOf returns the account of a caller.
+func (ch Channel) AccountOf(peer identity.Peer) Account {
+	return Account{peer.Member, (peer.Roles & ch.Callers).Has(identity.Admin)}
+}
+
+// CheckConns returns an error if an account with so many connections may have no more.
 func (ch Channel) CheckConns(open int) error {
 	if limit := cmp.Or(ch.Conns, DefaultConns); open >= limit {
 		return fmt.Errorf("a member may have %d connections to %s", limit, ch.Name)
