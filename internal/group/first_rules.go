@@ -43,6 +43,6 @@ func (gs *Groups) leaveFirstRules(env Env) {
 		for _, l := range g.Lanes {
 			l.Suspicion = nil
 		}
-		g.unsettled = true
+		g.noteWorkersChanged(env) // they may have, without a new version
 	}
 }

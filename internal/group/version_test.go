@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -39,4 +40,18 @@ func TestOneVersionOfAGroupHasOneContent(t *testing.T) {
 			seen[now.Version] = now
 		}
 	})
+}
+
+// Under the first rules, a worker without lanes left without a new version.
+func TestTheUpgradeEndsAVersionThatHadSeveralContents(t *testing.T) {
+	c := newCrowd(newFixture(t, 1, underFirstRules), 1, 1)
+	spare := c.add(6, idle)
+	c.block()
+	before := c.describe()
+	c.expire(spare.client)
+	c.block()
+	c.change(func(c *wire.Cluster) { c.Rules = uint32(identity.NewestRules) })
+	if now := c.describe(); len(now.Workers) == len(before.Workers) || now.Version <= before.Version {
+		t.Errorf("before the upgrade it was %v, and now it is %v", before, now)
+	}
 }
