@@ -9,8 +9,9 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// A broker with new keys or a new address is out until its operator restarts it with an
-// exported cluster file, and exporting takes a quorum. So no more than f may be out at once.
+// A broker with new keys is out until its operator restarts it with an exported cluster
+// file, and exporting takes a quorum. So no more than f may be out at once. Only a report under
+// a new broker key shows that it is back, so a new CA must come with one.
 
 // changedMembers lists those whose keys or address differ between two configurations.
 func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
@@ -23,10 +24,17 @@ func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
 	return changed
 }
 
-// CheckOneMember refuses a next configuration that changes the keys or addresses of several members.
+// CheckOneMember refuses a next configuration that changes the keys or addresses of several
+// members, or one's CA without its broker key.
 func CheckOneMember(c, next *identity.Cluster) error {
-	if changed := changedMembers(c, next); len(changed) > 1 {
+	changed := changedMembers(c, next)
+	if len(changed) > 1 {
 		return fmt.Errorf("a proposal may change the keys or address of one member, and this changes those of %d", len(changed))
+	}
+	for _, id := range changed {
+		if a, b := c.Member(id), next.Member(id); !bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) {
+			return fmt.Errorf("a new CA for %s needs a new broker key too", a.GetName())
+		}
 	}
 	return nil
 }

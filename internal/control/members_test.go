@@ -47,3 +47,23 @@ func TestChangesOfKeysInARowLeaveAQuorum(t *testing.T) {
 		t.Errorf("with one broker back: %v", refusal)
 	}
 }
+
+// A broker whose CA is replaced is out too, yet it signs reports until its links are closed.
+func TestChangesOfCAsInARowLeaveAQuorum(t *testing.T) {
+	c, fresh := newChain(), identitytest.New(7, 2)
+	newCA := func(m wire.MemberID) func(*wire.Cluster) {
+		return func(next *wire.Cluster) { next.Members[m].Ca = fresh.Cluster.Member(m).Ca }
+	}
+	newCard := func(m wire.MemberID) func(*wire.Cluster) {
+		return func(next *wire.Cluster) {
+			newCA(m)(next)
+			newBrokerKeys(fresh, m)(next)
+		}
+	}
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), newCA(6))), wire.Refusal_INVALID)
+	for _, member := range []wire.MemberID{5, 6} {
+		c.Decide(nil, c.Change(newCard(member))...)
+		c.Decide(nil)
+	}
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), newCard(4))), wire.Refusal_CONFLICT)
+}

@@ -46,7 +46,8 @@ func TestOpenSessionsObeyLaterChanges(t *testing.T) {
 			return l.Change(func(c *wire.Cluster) { c.Topics[0].Writers = []uint32{0} })
 		},
 		"CA replaced": func(l *statetest.Log, _ *statetest.Producer) []*identity.Request {
-			l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Members[6].Ca = identitytest.New(7, 2).Authority(6).Certificate })...)
+			fresh := identitytest.New(7, 2).Cluster.Member(6)
+			l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Members[6].Ca, c.Members[6].BrokerKey = fresh.Ca, fresh.BrokerKey })...)
 			return nil // the next block's reports confirm it
 		},
 	} {

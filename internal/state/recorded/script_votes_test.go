@@ -95,10 +95,13 @@ func (s *script) keyChanges() {
 	p := s.OpenProducer(6, "replaced")
 	s.join(6, identitytest.Group, diligent)
 	s.ask(s.Revoke(s.Keys.Credential(6, identity.Reader)))
+	s.ask(s.Propose(s.admin(0), func(c *wire.Cluster) { c.Members[6].Ca = others.Authority(6).Certificate }))
 	for _, edit := range []func(*wire.Cluster){
 		func(c *wire.Cluster) { c.Members[5].Address = "moved:7400" },
 		func(c *wire.Cluster) { c.Members[5].BrokerKey = others.Key("new").Public().(ed25519.PublicKey) },
-		func(c *wire.Cluster) { c.Members[6].Ca = others.Authority(6).Certificate },
+		func(c *wire.Cluster) {
+			c.Members[6].Ca, c.Members[6].BrokerKey = others.Authority(6).Certificate, others.Cluster.Member(6).BrokerKey
+		},
 	} {
 		s.run(nil, append(s.Change(edit), s.Propose(s.admin(5), noChange))...)
 		s.work(snapshotEvery)
