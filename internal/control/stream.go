@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -60,6 +61,19 @@ func (v Streams) Closed(id wire.StreamID) bool {
 
 // All yields the open streams by rising id.
 func (v Streams) All() iter.Seq[Stream] { return slices.Values(v.open) }
+
+// Unordered returns the part of some holdings that can still be ordered. A broker may have freed the rest.
+func (v Streams) Unordered(holdings []*wire.Holding) (rest []*wire.Holding) {
+	for _, h := range holdings {
+		id := wire.StreamID(h.Stream)
+		s, _ := v.Get(id)
+		first := max(h.First, s.Next)
+		if passed := (first - h.First) * proof.Size; !v.Closed(id) && passed < uint64(len(h.Hashes)) {
+			rest = append(rest, &wire.Holding{Stream: h.Stream, First: first, Hashes: h.Hashes[passed:]})
+		}
+	}
+	return rest
+}
 
 // advanced returns the streams after these bundles are ordered.
 func (v Streams) advanced(bundles []batch.Ref, elapsed int64) Streams {

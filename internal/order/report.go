@@ -82,7 +82,7 @@ func (o *Order) signReport() {
 	r.stale = false
 	body := &wire.Report{
 		Height: o.state.Height(), Clock: wire.Time(o.cfg.Loop.Wall()), Steady: o.Steady(),
-		Holdings: r.holdings, Executed: r.executed, Root: r.root,
+		Holdings: o.state.Streams().Unordered(r.holdings), Executed: r.executed, Root: r.root,
 		Confirmation: o.state.Confirmation(o.cfg.Notary),
 		Checkpoint:   r.disk.Checkpoint.Height, CheckpointHash: slices.Clone(r.disk.Checkpoint.Hash[:]),
 		LacksChapters: r.disk.LacksChapters, Room: r.disk.Room,
