@@ -28,3 +28,10 @@ A revoked client stops sending as soon as it is told, so its check mostly shows 
 
 The lab's checker had come to excuse a move after any seven short stays of a member, however far apart, and any move away from a member with many workers.
 It now follows the allowance of six a minute, and needs the giver's member to have had two lanes more than the taker's. One run of `rogue-workers` still passes.
+
+## A write that seemed to need no quorum
+
+On a crowded machine, the command's script `events` once had a line acknowledged just after it had sent SIGSTOP to two of four brokers. A process's other threads
+run on until the one that takes the signal gets a core. To tell that from a fault, I stopped three of seven brokers and wrote at once, in turn with and without
+waiting for every thread to show as stopped. Lowering their main threads' priority showed nothing: none of 241 writes was acknowledged. With those threads held
+to one busy core, 26 of 63 were acknowledged without the wait, and 0 of 62 with it. The script now waits for the stop.

@@ -144,7 +144,12 @@ func start(ts *testscript.TestScript, _ bool, args []string) {
 func signal(ts *testscript.TestScript, _ bool, args []string) {
 	signals := map[string]os.Signal{"TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL, "STOP": syscall.SIGSTOP}
 	for _, name := range args[1:] {
-		ts.Check(ts.Value(processesKey{}).(processes)[name].Signal(signals[args[0]]))
+		p := ts.Value(processesKey{}).(processes)[name]
+		ts.Check(p.Signal(signals[args[0]]))
+		if args[0] == "STOP" { // its other threads run on until the one that takes the signal gets a core
+			_, err := syscall.Wait4(p.PID(), nil, syscall.WUNTRACED, nil)
+			ts.Check(err)
+		}
 	}
 }
 
