@@ -53,7 +53,7 @@ type Core struct {
 
 	floor   uint64 // the first term that counts, after a Resume
 	resumed uint64 // the height of that
-	least   uint64 // the first term whose votes count at this height
+	least   uint64 // no vote of an earlier term counts at this height, whatever the floor
 
 	changes, writes, accepts tally
 	proposal                 *Message   // of the latest round that had a good one
@@ -83,7 +83,7 @@ func (c *Core) Applied() {
 }
 
 func (c *Core) enter(decided, term uint64) {
-	c.height, c.base, c.term, c.least = decided+1, term, term, max(term, c.floor)
+	c.height, c.base, c.term, c.least = decided+1, term, term, term
 	if c.skip != nil && c.skip.Term < term {
 		c.skip = nil
 	}
@@ -156,7 +156,7 @@ func (c *Core) Step(m *Message) {
 		c.skipTerms(m.Certificate)
 	case claim.Kind == Complaint:
 		c.takeComplaint(m.Vote)
-	case claim.Height != c.height || claim.Term < c.least: // a liar may have kept what a recovery gave up
+	case claim.Height != c.height || claim.Term < max(c.least, c.floor): // a liar may have kept what a recovery gave up
 		return
 	case m.Vote == nil:
 		if m.certifies(Accept, c.height) {

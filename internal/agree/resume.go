@@ -8,7 +8,7 @@ package agree
 // for its own, unless it has a later one. That is a certificate of WRITEs with its block, or nil.
 func (c *Core) Resume(floor uint64, lock *Message) {
 	c.floor, c.resumed = max(c.floor, floor), c.height
-	c.IgnoreBefore(floor)
+	c.forgetAccepts(floor)
 	if lock != nil && lock.certifies(Write, c.height) && (c.lock == nil || c.lock.Certificate.Term < lock.Certificate.Term) {
 		c.lock = lock
 	}
@@ -19,12 +19,35 @@ func (c *Core) Resume(floor uint64, lock *Message) {
 // IgnoreBefore makes the votes and decisions of earlier terms count no longer at this height.
 func (c *Core) IgnoreBefore(term uint64) {
 	c.least = max(c.least, term)
+	c.forgetAccepts(term)
+}
+
+func (c *Core) forgetAccepts(before uint64) {
 	for voter, m := range c.accepts {
-		if m != nil && m.Vote.Term < c.least {
+		if m != nil && m.Vote.Term < before {
 			c.accepts[voter] = nil
 		}
 	}
 }
+
+// Floor returns the first term that counts since a Resume, or 0.
+func (c *Core) Floor() uint64 { return c.floor }
+
+// Concede takes a decision of a term before the floor, and reports whether it did. The caller must
+// know that the cluster stands by it. A core that may have helped to decide another block since refuses.
+func (c *Core) Concede(m *Message) bool {
+	if m.Vote != nil || !m.certifies(Accept, c.height) || m.Certificate.Term < c.least || m.Certificate.Term >= c.floor {
+		return false
+	}
+	if c.lock != nil && c.lock.Certificate.Term >= c.floor && c.lock.Block.Hash != m.Block.Hash {
+		return false
+	}
+	c.decide(m.Certificate, m.Block)
+	return true
+}
+
+// DropFloor undoes a Resume that the others did not join. The broker must have forgotten no vote at this height or above.
+func (c *Core) DropFloor() { c.floor = 0 }
 
 // Proofs returns the core's lock and its latest quorum of complaints. Either may be nil.
 func (c *Core) Proofs() (lock, skip *Message) {

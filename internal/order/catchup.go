@@ -129,6 +129,7 @@ func (o *Order) takeDecisions(l *link, decisions []opened, gone bool) bool {
 	before := o.height()
 	for _, d := range decisions {
 		o.step(d)
+		o.concede(d)
 	}
 	if gone {
 		l.peer.gone = l.askedFor

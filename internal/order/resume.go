@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
@@ -113,6 +114,26 @@ func (o *Order) resumeAbove(r Resumption) error {
 		o.startVoting("a recovery plan lets it")
 	}
 	return nil
+}
+
+// concede takes a decision that a recovery has had this broker ignore, if the cluster stands by it.
+// Votes can complete a block while a plan is on its way, and those who have it never vote at its height again.
+func (o *Order) concede(decision opened) {
+	if o.core.Floor() == 0 || decision.cluster != o.state.Cluster() {
+		return
+	}
+	// The rest are no quorum without this broker. An honest peer that has another block has shown its seam.
+	past := quorum.Count(o.peers, func(p *peer) bool { return p.link != nil && p.height > o.height() })
+	outvoted := past+1 >= o.state.Cluster().Quorum()
+	next := o.rejoin.resumption
+	replanned := next != nil && next.GetTerm() > o.core.Floor() && next.GetHeight() >= o.height()
+	if !outvoted && !replanned || !o.core.Concede(decision.message) {
+		return
+	}
+	o.drain()
+	if outvoted && !o.rejoin.lost {
+		o.core.DropFloor()
+	}
 }
 
 // awaitsCheckpoint reports whether a statement names a checkpoint that this broker has yet to reach.

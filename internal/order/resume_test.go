@@ -18,6 +18,12 @@ import (
 
 // recover plans from the accounts of some brokers, and has them resume.
 func (c *cluster) recover(brokers ...*broker) *wire.RecoveryStatement {
+	s := c.plan(brokers...)
+	c.resume(s, brokers...)
+	return s
+}
+
+func (c *cluster) plan(brokers ...*broker) *wire.RecoveryStatement {
 	var answers []*wire.RecoveryAnswer
 	accounts, challenge := make([]*wire.RecoveryAccount, len(c.brokers)), make([]byte, len(c.brokers)*identity.NonceSize)
 	for _, b := range brokers {
@@ -34,10 +40,13 @@ func (c *cluster) recover(brokers ...*broker) *wire.RecoveryStatement {
 	}
 	plan, err := recovery.NewPlan(c.keys.Cluster, answers)
 	c.must(err)
-	for _, b := range brokers {
-		b.order.Resume(order.Resumption{RecoveryStatement: plan.Statement, Authorised: func(*identity.Cluster) error { return nil }}, c.must)
-	}
 	return plan.Statement
+}
+
+func (c *cluster) resume(s *wire.RecoveryStatement, brokers ...*broker) {
+	for _, b := range brokers {
+		b.order.Resume(order.Resumption{RecoveryStatement: s, Authorised: func(*identity.Cluster) error { return nil }}, c.must)
+	}
 }
 
 // withhold turns the frames of agreement that lose picks into harmless ones.

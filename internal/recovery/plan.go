@@ -142,8 +142,17 @@ func (p *Plan) chooseBlocks() []*agree.Message {
 	latest := lastTerm(blocks)
 	s.Term += max(latest, lastTerm(p.proofs(agree.Complaint, (*wire.RecoveryAccount).GetSkip)))
 
-	// What an earlier recovery gave up may be higher, but is a gap behind in terms.
-	blocks = slices.DeleteFunc(blocks, func(m *agree.Message) bool { return order.Supersedes(latest, m.Certificate.Term) })
+	// What an earlier recovery gave up may be higher, but is a gap behind in terms. A block
+	// that is locked again in the latest term was not given up, and whoever has decided it votes for it no more.
+	renewed := map[proof.Hash]bool{}
+	for _, m := range blocks {
+		if m.Certificate.Term == latest {
+			renewed[m.Block.Hash] = true
+		}
+	}
+	blocks = slices.DeleteFunc(blocks, func(m *agree.Message) bool {
+		return order.Supersedes(latest, m.Certificate.Term) && !renewed[m.Block.Hash]
+	})
 	for _, m := range blocks {
 		decided := m.Certificate.Height
 		if m.Certificate.Kind == agree.Write {
