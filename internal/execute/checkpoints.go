@@ -150,14 +150,14 @@ func (cs *checkpoints) tend() {
 	cs.noteCondition()
 	st := cs.cfg.Store
 	stable := max(cs.hashes.stable(), st.Stable())
-	kept := uint64(blocksKept)
+	kept, needed := uint64(blocksKept), st.Proven()
 	if !st.MayKeepOldBlocks() {
-		kept = 0
+		kept, needed = 0, stable
 	}
 	cs.cfg.Stable(stable - min(stable, kept))
 	var err error
 	cs.cfg.Loop.Go(func() {
-		err = errors.Join(st.Trim(st.History.Floor(), stable), st.Tend())
+		err = errors.Join(st.Trim(min(st.History.Floor(), needed), stable), st.Tend())
 	}, func() {
 		if err != nil {
 			cs.cfg.Fatal(fmt.Errorf("tending the data folder: %w", err))

@@ -97,6 +97,8 @@ func (e *Executor) execute(b readyBlock) error {
 		return err
 	}
 	e.cfg.Store.History.Add(outcome)
+	proven, _ := b.block.ProvenCheckpoint(e.cfg.Trust.Cluster().Witnesses())
+	e.cfg.Store.NoteProven(proven)
 	e.cfg.Executed(&state.Executed{Outcome: outcome, Signed: e.cfg.Notary.Sign(identity.DomainRoot, outcome.Root)})
 	e.cfg.Loop.Measures().Observe(measure.Execution, measure.Cohort{Since: b.since, Events: batch.EventCount(b.bundles)}, e.cfg.Loop.Now())
 	e.retention.note(e.cfg.Loop.Now(), outcome)

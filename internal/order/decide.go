@@ -198,6 +198,7 @@ func (o *Order) apply(block *control.Block) {
 		return
 	}
 	o.cfg.Trust.Set(decided.Cluster)
+	o.noteProven(decided.Block)
 	o.cfg.Decided(decided)
 	o.noteRejoins(decided)
 }

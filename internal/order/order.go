@@ -79,6 +79,7 @@ type Order struct {
 	lateness lateness
 	catchUp  catchUp
 	rejoin   rejoin
+	proven   proven
 	seams    []seam // that it has crossed in this run
 
 	voting, resigned bool

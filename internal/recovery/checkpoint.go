@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/agree"
@@ -13,12 +12,8 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-const (
-	// maxOffered is twice the checkpoints that a broker keeps.
-	maxOffered = 8
-	// maxCheckpointBytes is the most that one protobuf message may hold.
-	maxCheckpointBytes = math.MaxInt32
-)
+// maxOffered is well above the checkpoints that a broker keeps.
+const maxOffered = 8
 
 // Backers is, for each checkpoint, the brokers that have signed for it.
 type Backers map[store.Checkpoint]map[wire.MemberID]bool
@@ -69,7 +64,7 @@ func (p *Plan) chooseCheckpoints(blocks []*agree.Message) {
 		return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(b.Height, a.Height))
 	})
 	for _, o := range offers {
-		if len(backers[o.Checkpoint]) >= p.Cluster.Witnesses() && o.Height <= p.Statement.GetHeight() && o.Size <= maxCheckpointBytes {
+		if len(backers[o.Checkpoint]) >= p.Cluster.Witnesses() && o.Height <= p.Statement.GetHeight() && o.Size <= store.MaxCheckpointBytes {
 			p.Statement.Checkpoints = append(p.Statement.Checkpoints, o.Wire())
 		}
 	}

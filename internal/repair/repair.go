@@ -59,6 +59,8 @@ type Config struct {
 	Delayed func() bool
 	// MembersChanges returns the proofs of all changes of keys, from any goroutine.
 	MembersChanges func() []*wire.MembersChange
+	// ProvenSinceLoss, if set, may return a checkpoint at or past a height for which one holder is enough.
+	ProvenSinceLoss func(height uint64) store.Checkpoint
 	// Fetched gets a proven checkpoint. No other is fetched until done is called, from any loop.
 	Fetched func(snapshot *store.Snapshot, done func())
 }

@@ -28,6 +28,8 @@ type transfer struct {
 	busy   bool
 	// proven is by a recovery plan. Its zero Offer is the turn of an ordinary attempt.
 	proven []store.Offer
+	// blocksTurn is set for every other attempt without one of those, which asks what the blocks prove.
+	blocksTurn bool
 }
 
 // poll collects offers. A checkpoint is proved by f+1 of them, since one is honest. To
@@ -54,6 +56,12 @@ func (t *transfer) start(need uint64) {
 	}
 	t.busy = true
 	p, left := &poll{cluster: t.cfg.Trust.Cluster(), need: need, proven: t.nextProven(need)}, len(t.peers)
+	if p.proven.Height == 0 && t.cfg.ProvenSinceLoss != nil {
+		if t.blocksTurn {
+			p.proven.Checkpoint = t.cfg.ProvenSinceLoss(need)
+		}
+		t.blocksTurn = !t.blocksTurn
+	}
 	for _, from := range t.peers {
 		t.askOffer(from, func(offer *wire.Signed) {
 			p.add(from, offer) // a late answer may still spare the fetching of chapters
@@ -224,6 +232,7 @@ func (t *transfer) copyUnsettled(p *poll, gap store.Gap, copied func()) {
 }
 
 // checkpointDownload takes all pieces from one peer, since only the whole can be checked.
+// If the offer has no size, a short piece is the last.
 type checkpointDownload struct {
 	offer    store.Offer
 	content  []byte
@@ -235,7 +244,11 @@ func (d *checkpointDownload) next() *wire.RepairAsk {
 }
 
 func (d *checkpointDownload) take(a answer) verdict {
-	if left := d.offer.Size - uint64(len(d.content)); uint64(len(a.body)) == min(left, pieceSize) {
+	left, got := cmp.Or(d.offer.Size, store.MaxCheckpointBytes)-uint64(len(d.content)), uint64(len(a.body))
+	if d.offer.Size == 0 && got < pieceSize {
+		left = got
+	}
+	if got == min(left, pieceSize) {
 		d.content = append(d.content, a.body...)
 		if left > pieceSize {
 			return askAgain

@@ -8,15 +8,17 @@ import (
 )
 
 // recentChapters bounds the search for a filed bundle. A peer that needs an older
-// one takes a checkpoint instead.
-const recentChapters = 8
+// one takes a checkpoint instead. It may have to take the proven one, so the search goes
+// back to that, within reason.
+const recentChapters, maxChaptersSearched = 8, 64
 
 // Bundles is the payloads. A bundle is loose from Append until the checkpoint after
 // its block is written, or until Discard.
 type Bundles struct {
 	*bundlelog.Log
-	shelf *shelf
-	low   func() bool
+	shelf  *shelf
+	low    func() bool
+	proven func() uint64
 }
 
 // Append is the log's, but leaves the last of the room for mending.
@@ -37,7 +39,10 @@ func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
 		return bundle, err
 	}
 	present := b.shelf.present()
-	for i := len(present) - 1; i >= max(len(present)-recentChapters, 0); i-- {
+	for i := len(present) - 1; i >= max(len(present)-maxChaptersSearched, 0); i-- {
+		if i < len(present)-recentChapters && present[i].height <= b.proven() {
+			break
+		}
 		v, err := b.shelf.open(present[i])
 		if errors.Is(err, ErrDamaged) {
 			continue

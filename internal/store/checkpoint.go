@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,9 @@ const checkpointPrefix = "checkpoint-"
 // newestKept checkpoints stay beside the stable one, so that damage to one costs little,
 // and peers that write theirs at different moments still offer one in common.
 const newestKept = 3
+
+// MaxCheckpointBytes is the most that one protobuf message may hold.
+const MaxCheckpointBytes = math.MaxInt32
 
 // Checkpoint names the state and all history as of a height. Its hash is the same on
 // every honest broker. The zero Checkpoint is the start of the cluster.
@@ -217,7 +221,7 @@ func (s *Store) file(summary *chapter.Summary, body []byte, places []bundlelog.P
 
 func (s *Store) commit(snapshot *Snapshot, manifest *wire.BundleManifest) error {
 	stored := &wire.StoredCheckpoint{
-		Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Stable: s.Stable(), Copied: s.copied.Load(),
+		Content: snapshot.content(), Manifest: manifest, Floor: s.History.Floor(), Stable: s.Stable(), Copied: s.copied.Load(), Proven: s.Proven(),
 		// Damage is noted only in memory, so after a restart the scrub must come to it again.
 		Scrubbed: min(s.scrub.done.Load(), s.WholeThrough()),
 	}
@@ -243,6 +247,7 @@ func (s *Store) Install(snapshot *Snapshot) error {
 	if err := s.commit(snapshot, s.Bundles.Manifest(nil)); err != nil {
 		return err
 	}
+	s.NoteProven(snapshot.Height)
 	s.History.restart(snapshot.summary)
 	return nil
 }
@@ -267,7 +272,7 @@ func (s *Store) Trim(floor, stable uint64) error {
 		oldestKept = s.checkpoints[upToLatest-newestKept]
 	}
 	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(height uint64) bool {
-		old := height < oldestKept && height != stable
+		old := height < oldestKept && height != stable && height != s.Proven()
 		if old {
 			err = errors.Join(err, disk.Erode(s.reserve, checkpointName(height)))
 		}

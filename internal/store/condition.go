@@ -43,6 +43,13 @@ func (s *Store) NoteStable(height uint64) { s.raise(&s.stable, height) }
 // than stable, since a broker may write a checkpoint without them. It does not block.
 func (s *Store) NoteCopied(height uint64) { s.raise(&s.copied, height) }
 
+// NoteProven says that f+1 reports in a decided block name a checkpoint. Were the other disks lost,
+// their brokers could take it from this one alone, so it stays, with all after it. It does not block.
+func (s *Store) NoteProven(height uint64) { s.raise(&s.proven, height) }
+
+// Proven returns the highest checkpoint given to NoteProven, or installed. It does not block.
+func (s *Store) Proven() uint64 { return s.proven.Load() }
+
 func (s *Store) raise(known *atomic.Uint64, height uint64) {
 	for old := known.Load(); old < height && height <= s.Latest().Height && !known.CompareAndSwap(old, height); {
 		old = known.Load()

@@ -5,6 +5,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,6 +59,7 @@ type Store struct {
 	checkpoints    []uint64               // heights, rising
 	recent         atomic.Pointer[[]mark] // the newest few that are known to be sound; never empty
 	stable, copied atomic.Uint64          // kept in each checkpoint
+	proven         atomic.Uint64          // likewise
 	scrub          scrubber
 	extracting     extracting
 }
@@ -131,7 +133,7 @@ func load(folder disk.FS, names []string) (*Store, error) {
 	}
 	// A chapter that was mended since the checkpoint may have taken in any loose bundle.
 	log.File(log.Loose(), top)
-	s.Bundles = &Bundles{log, s.shelf, s.IsLow}
+	s.Bundles = &Bundles{log, s.shelf, s.IsLow, s.Proven}
 	s.History = &History{bundles: log, shelf: s.shelf, extracts: newExtracts(s.shelf, names), open: chapter.NewDraft(summary)}
 	s.History.floor.Store(stored.GetFloor())
 	if summary != nil {
@@ -140,6 +142,7 @@ func load(folder disk.FS, names []string) (*Store, error) {
 	s.scrub.done.Store(stored.GetScrubbed())
 	s.stable.Store(stored.GetStable())
 	s.copied.Store(stored.GetCopied())
+	s.proven.Store(cmp.Or(stored.GetProven(), stored.GetStable()))
 	return s, nil
 }
 

@@ -424,6 +424,7 @@ type StoredCheckpoint struct {
 	Scrubbed      uint64                 `protobuf:"varint,4,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"` // height that the scrub has reached
 	Stable        uint64                 `protobuf:"varint,5,opt,name=stable,proto3" json:"stable,omitempty"`     // the highest checkpoint then known to be stable
 	Copied        uint64                 `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`     // the highest up to which 2f+1 brokers had all chapters
+	Proven        uint64                 `protobuf:"varint,7,opt,name=proven,proto3" json:"proven,omitempty"`     // the highest that f+1 reports in a decided block name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +497,13 @@ func (x *StoredCheckpoint) GetStable() uint64 {
 func (x *StoredCheckpoint) GetCopied() uint64 {
 	if x != nil {
 		return x.Copied
+	}
+	return 0
+}
+
+func (x *StoredCheckpoint) GetProven() uint64 {
+	if x != nil {
+		return x.Proven
 	}
 	return 0
 }
@@ -683,14 +691,15 @@ const file_store_proto_rawDesc = "" +
 	"\x06_count\"C\n" +
 	"\x11CheckpointContent\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\fR\asummary\"\xe1\x01\n" +
+	"\asummary\x18\x02 \x01(\fR\asummary\"\xf9\x01\n" +
 	"\x10StoredCheckpoint\x125\n" +
 	"\acontent\x18\x01 \x01(\v2\x1b.tallylog.CheckpointContentR\acontent\x124\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x18.tallylog.BundleManifestR\bmanifest\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x1a\n" +
 	"\bscrubbed\x18\x04 \x01(\x04R\bscrubbed\x12\x16\n" +
 	"\x06stable\x18\x05 \x01(\x04R\x06stable\x12\x16\n" +
-	"\x06copied\x18\x06 \x01(\x04R\x06copied\"\xc0\x01\n" +
+	"\x06copied\x18\x06 \x01(\x04R\x06copied\x12\x16\n" +
+	"\x06proven\x18\a \x01(\x04R\x06proven\"\xc0\x01\n" +
 	"\x0eBundleManifest\x12!\n" +
 	"\fscan_segment\x18\x01 \x01(\x04R\vscanSegment\x12\x1f\n" +
 	"\vscan_offset\x18\x02 \x01(\rR\n" +
