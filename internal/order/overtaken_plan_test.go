@@ -23,7 +23,7 @@ func (c *cluster) holdBack(kind wire.Vote_Kind) {
 // Broker 3 dies after a wait, before they have decided. A second plan must bring the rest together.
 func (c *cluster) overtake(s *wire.RecoveryStatement, wait time.Duration) {
 	height := s.Height + 1
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+	c.edit = func(_, to wire.MemberID, frame *wire.OrderFrame) {
 		claim, err := agree.Peek(frame.GetAgreement())
 		if answer := frame.GetDecisions(); answer != nil {
 			answer.Decisions = nil
