@@ -208,6 +208,7 @@ func (o *Order) apply(block *control.Block) {
 	}
 	o.cfg.Trust.Set(decided.Cluster)
 	o.ticker.worked = len(decided.Bundles)+len(block.Requests) > 0
+	o.noteProven(decided.Block)
 	o.cfg.Decided(decided)
 	o.noteRejoins(decided)
 }

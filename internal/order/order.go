@@ -73,6 +73,7 @@ type Order struct {
 	ticker   ticker
 	catchUp  catchUp
 	rejoin   rejoin
+	proven   proven
 	seams    []seam // that it has crossed in this run
 
 	voting, resigned bool
