@@ -1,0 +1,44 @@
+# A worker that is short of processors asks for less, and blames nobody
+
+## The problem
+
+With the clearing scenario at 20,000 events/s on too few processors, healthy workers lost lanes. I expected the rules for stalled lanes to be the cause.
+In one run on a shared machine 1,010 went for silence, and 198 for stalling. Workers also added about 1,800 spares in 12 s.
+
+A profile of the clients' process put a third of its time in opening frames, mostly their signatures. Credit bounds bytes, and a frame held about three events.
+So frames queued at the worker for seconds, with its heartbeats among them, and every copy that was read late looked like a slow source.
+
+## Fewer frames
+
+| Option | Result |
+|---|---|
+| Credit in frames | Not built. A window small enough to matter costs an acknowledgement for every few frames, and slows a distant consumer that is not in trouble |
+| Rarer turns whenever frames are thin | Not built. It lengthens every wait on a machine with time to spare |
+| The consumer asks for a pause, by how late its timers run | Chosen. It sends nothing more while all is well |
+
+With the pause switched off in `7445cb9`, on 14 processors with a second group catching up, that group caught up in one run of three, and 0, 171 and 209 lanes were lost.
+With it the group caught up in all three, and 46, 52 and 53 were lost. The multiple of 16 is a first guess, and was not tuned.
+
+## Silence
+
+I first made silence count more slowly while the broker was delayed. In those runs 0, 0 and 29 lanes were lost, against 15, 170 and 197 before.
+But the starved machine is often only the worker's, so I replaced that rule by a flag in the heartbeat. That was a mistake: the flag alone gave
+the 46 to 53 above, mostly for silence. Blocks had also become more frequent by then, so the comparison is not clean. Both rules now apply, up to four timeouts together.
+A worker that freezes on a busy machine is therefore replaced after as much as 12 s, where it was 3 s. A killed one is replaced as soon as before.
+
+## The rules for choosing sources
+
+These are counts from the simulated host. The two doublings were switched off in the same run.
+
+| Rule | With | Without | Outcome |
+|---|---|---|---|
+| Doubling patience after a needless trial: spares in 10 s, with the third source 15, 25 and 35 ms away | 14, 11, 3 | 17, 11, 3 | Deleted |
+| Not moving to a broker with a quarter more load than the median | No test or figure depends on it | | Deleted |
+| Doubling a shun: stalls that two liars cause in 40 tries | 7 | 17 | Kept |
+| Patience follows the best source's queueing: spares in 20 s of random delays up to 150 ms | 4 | 70 | New |
+| Patience includes half a round trip: sources in use, with the third 35 ms away | 3.3 | 6.9 | New |
+
+The last was a fault that I was not looking for. The 3 spares in the first row are few only because that worker kept all seven sources for good.
+A reader asks for no voucher, so it measures no round trip, and I expect that it still does this.
+
+Queueing is taken from the best source, and one source is honest, so liars cannot raise it. I considered the best source's lag instead, but liars can raise that by sending early.
