@@ -49,6 +49,8 @@ type Config struct {
 	Steady func() int64
 	// Accused gets what a member says is evidence of a lie.
 	Accused func(by wire.MemberID, e *wire.Evidence)
+	// Query answers a question about a relay, later and on any loop.
+	Query func(from wire.MemberID, q *wire.RelayQuery, reply func(*wire.RelayNews))
 }
 
 // Front answers one broker's clients.
@@ -148,6 +150,10 @@ func (f *Front) open(c transport.Conn) transport.Handler {
 func (f *Front) receive(c transport.Conn, call *wire.FrontCall) (func(), error) {
 	if e := call.GetAccuse(); e != nil {
 		return func() { f.config.Accused(c.Peer().Member, e) }, nil
+	}
+	if q := call.GetRelays(); q != nil {
+		reply := func(news *wire.RelayNews) { f.config.Loop.Post(func() { f.reply(c, &wire.FrontReply{Relays: news}) }) }
+		return func() { f.config.Query(c.Peer().Member, q, reply) }, nil
 	}
 	signed := call.GetSubmit()
 	if signed == nil {

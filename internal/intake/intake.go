@@ -61,7 +61,8 @@ type Intake struct {
 	puller  *puller
 	backlog *backlog
 	relays  *relays
-	decided uint64 // height
+	queries [][]func() // that wait for the next block, by the member that asked
+	decided uint64     // height
 	delayed atomic.Bool
 }
 
@@ -69,6 +70,7 @@ type Intake struct {
 func New(cfg Config) *Intake {
 	in := &Intake{cfg: cfg}
 	members := cfg.Trust.Cluster().Size()
+	in.queries = make([][]func(), members)
 	in.writer = newWriter(&in.cfg, members, in.written)
 	shares := newShares(&in.cfg)
 	in.streams = newStreams(&in.cfg, members, in.writer, shares)
@@ -136,6 +138,7 @@ func (in *Intake) Reported(r *control.Report) {
 func (in *Intake) Executed(ex *state.Executed) {
 	in.cfg.Loop.Post(func() {
 		in.relays.answer(ex)
+		in.answerQueries()
 		in.backlog.executed(ex.Bundles)
 	})
 }

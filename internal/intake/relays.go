@@ -191,8 +191,11 @@ func (rs *relays) throttleMember(member wire.MemberID) {
 }
 
 // pastWindow reports whether a stream has more than its share in flight, and can move on unaided.
-func (rs *relays) pastWindow(s *stream) bool {
-	return rs.window.exceeded(s.ID) && (s.Next > rs.executed[s.ID] || s.slots[s.Next] != nil)
+func (rs *relays) pastWindow(s *stream) bool { return rs.window.exceeded(s.ID) && rs.moving(s) }
+
+// moving reports whether a stream's next bundle to be executed is ordered, or is here.
+func (rs *relays) moving(s *stream) bool {
+	return s.Next > rs.executed[s.ID] || s.slots[s.Next] != nil
 }
 
 // fit holds a relay while its stream is past the window, unless it owes an ordered bundle,

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -51,17 +50,17 @@ type load struct {
 // Every queue on the way to execution holds a part of them, so by Little's law this
 // bounds the delay that a flood causes, whichever resource is short.
 type window struct {
-	faulty        int
-	flights       map[wire.StreamID]*flight
-	loads         []load  // by member
-	level         float64 // the most that one member may have
-	landed        int     // bytes since the last tick
-	rate          float64 // bytes a second
-	typical, best time.Duration
+	faulty  int
+	flights map[wire.StreamID]*flight
+	loads   []load  // by member
+	level   float64 // the most that one member may have
+	landed  int     // bytes since the last tick
+	rate    float64 // bytes a second
+	delays  *delays
 }
 
 func newWindow(members, faulty int) *window {
-	return &window{faulty: faulty, flights: map[wire.StreamID]*flight{}, loads: make([]load, members), level: minWindow}
+	return &window{faulty: faulty, flights: map[wire.StreamID]*flight{}, loads: make([]load, members), level: minWindow, delays: newDelays(members, faulty)}
 }
 
 func (w *window) add(member wire.MemberID, b *batch.Bundle, now time.Time) {
@@ -81,10 +80,12 @@ func (w *window) add(member wire.MemberID, b *batch.Bundle, now time.Time) {
 
 // executed takes a stream's bundles below next out of flight, and learns from their times.
 func (w *window) executed(id wire.StreamID, next uint64, now time.Time) {
+	if w.flights[id] == nil {
+		return
+	}
+	member := w.flights[id].member
 	for _, b := range w.remove(id, next) {
-		took := now.Sub(b.arrived)
-		w.typical += (took - w.typical) / 32
-		w.best = min(cmp.Or(w.best, took), max(w.typical, took))
+		w.delays.add(member, now.Sub(b.arrived))
 		w.landed += b.bytes
 	}
 }
@@ -121,11 +122,11 @@ func (w *window) exceeded(id wire.StreamID) bool {
 }
 
 // patience is how long a bundle may take before the cluster counts as delayed.
-func (w *window) patience() time.Duration { return 2*w.best + windowSlack }
+func (w *window) patience() time.Duration { return 2*w.delays.least() + windowSlack }
 
 // delayed reports whether batches are coming, and taking long.
 func (w *window) delayed(now time.Time) bool {
-	return w.typical > w.patience() && w.senders(now, time.Second) > 0
+	return w.delays.typical > w.patience() && w.senders(now, time.Second) > 0
 }
 
 // senders counts the members that have brought a batch within a time.
@@ -142,6 +143,11 @@ func (w *window) tick(now time.Time) {
 		l.average += (float64(l.bytes) - l.average) / smoothing
 		demands[i] = max(l.average, float64(l.bytes))
 	}
+	inFlight := 0
+	for _, l := range w.loads {
+		inFlight += l.bytes
+	}
+	w.delays.tick(inFlight <= minWindow)
 	slices.Sort(demands)
 	var modest float64
 	for _, demand := range demands[:len(demands)-w.faulty] {

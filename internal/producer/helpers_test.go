@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/lane"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/producer"
@@ -25,6 +26,7 @@ type sender struct {
 	t       *testing.T
 	cluster *brokertest.Cluster
 	core    *client.Client
+	machine *simhost.Machine
 	lane    uint32
 	tickets []producer.Ticket
 	dials   int // of relays
@@ -62,7 +64,8 @@ func (n tappedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targ
 func open(t *testing.T, c *brokertest.Cluster, member wire.MemberID, name string, edits ...func(*wire.ToProducer)) *sender {
 	t.Helper()
 	s := &sender{t: t, cluster: c, lane: uint32(member)}
-	s.core, _ = c.Client(member, identity.Producer)
+	core, process := c.Client(member, identity.Producer)
+	s.core, s.machine = core, process.Machine
 	s.core.Network = tappedNetwork{s.core.Network, &s.dials, edits}
 	resolved := func(*producer.Batch) { s.longest, s.last = max(s.longest, c.Elapsed()-s.last), c.Elapsed() }
 	producer.Open(producer.Config{Client: s.core, Name: name, Resolved: resolved}, 5*time.Second, func(p *producer.Producer, err error) {

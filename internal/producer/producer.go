@@ -111,6 +111,9 @@ func (p *Producer) upkeep() {
 	if current == p.renewedWith && p.loop.Now().Sub(p.renewedAt) < keepAliveAfter {
 		return
 	}
+	if p.route.watch.stalled() {
+		return // and so is the time by which sessions end
+	}
 	renew := &wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: &wire.RenewProducer{Session: uint64(p.session)}}}
 	c.Submit(renew, upkeepEvery, func(_ *wire.Result, err error) {
 		if !errors.Is(err, client.ErrUnknown) {

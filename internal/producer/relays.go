@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/wire"
 )
@@ -47,6 +48,17 @@ type blameKey struct {
 
 func newRelays(p *Producer, streams []*wire.StreamInfo, turn uint32) *relays {
 	return &relays{p: p, streams: streams, turn: int(turn), blames: map[blameKey]blame{}}
+}
+
+// learn takes the brokers' list. One that liars may have cut short only adds to what is known.
+func (rs *relays) learn(news client.RelayNews) {
+	known := rs.streams
+	rs.streams = news.Streams
+	for _, old := range known {
+		if !news.Complete && !slices.ContainsFunc(rs.streams, func(s *wire.StreamInfo) bool { return s.Id == old.Id }) {
+			rs.streams = append(rs.streams, old)
+		}
+	}
 }
 
 func (rs *relays) blame(s *wire.StreamInfo) {

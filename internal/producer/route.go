@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/identity"
 	"github.com/tallyway/tallylog/internal/loop"
 	"github.com/tallyway/tallylog/internal/transport"
@@ -12,14 +13,12 @@ import (
 )
 
 const (
-	minRedial, maxRedial = 5 * time.Millisecond, 250 * time.Millisecond
-	reviewEvery          = 5 * time.Second
+	minRedial, maxRedial  = 5 * time.Millisecond, 250 * time.Millisecond
+	reviewEvery, askEvery = time.Second, 5 * time.Second
 	// A producer whose results take over slowAfter looks for a quicker relay of its own
 	// member. It does so by lot, so that a relay sheds some producers and not all.
-	shedEvery        = time.Second
-	shedOneIn        = 3
-	slowAfter        = 250 * time.Millisecond
-	describeDeadline = 5 * time.Second
+	slowAfter = 250 * time.Millisecond
+	shedOneIn = 3
 )
 
 // Channel carries batches to a relay, and their results back.
@@ -43,29 +42,24 @@ type route struct {
 	attempt int
 	redial  time.Duration
 	// better is a relay to move to once nothing is in flight.
-	better           *wire.StreamInfo
-	whyBetter        reason
-	review, shedding loop.Timer
-	describing       bool
-	requestTrip      time.Duration // what the last request took, which no relay had a part in
+	better    *wire.StreamInfo
+	whyBetter reason
+	reviews   loop.Timer
+	reviewed  time.Time // when a review last asked the brokers
 }
 
 func newRoute(p *Producer, relays *relays) *route {
-	r := &route{p: p, relays: relays}
-	r.watch = newWatch(p, func() {
-		r.noteLeaving(silent)
-		r.leave()
-	})
-	r.review = loop.Every(p.loop, reviewEvery, r.reconsider)
-	r.shedding = loop.Every(p.loop, shedEvery, r.shed)
+	r := &route{p: p, relays: relays, reviewed: p.loop.Now()}
+	r.watch = newWatch(r)
+	r.reviews = loop.Every(p.loop, reviewEvery, r.review)
 	r.dial(r.relays.choose())
 	return r
 }
 
 func (r *route) dial(to *wire.StreamInfo) {
 	r.hangUp()
-	r.watch.restart()
 	r.current, r.better = to, nil
+	r.watch.restart()
 	if to == nil {
 		r.leave()
 		return
@@ -126,7 +120,7 @@ func (r *route) leave() {
 	r.hangUp()
 	r.relays.blame(r.current)
 	r.current = nil
-	r.describe()
+	r.watch.ask() // a new relay may be the cure
 	attempt := r.attempt
 	r.p.loop.After(r.redial, func() {
 		if attempt == r.attempt {
@@ -135,21 +129,6 @@ func (r *route) leave() {
 		}
 	})
 	r.redial = loop.Backoff(r.redial, minRedial, maxRedial)
-}
-
-// describe learns of new relays and of new keys, either of which may be the cure.
-func (r *route) describe() {
-	if r.describing {
-		return
-	}
-	r.describing = true
-	started := r.p.loop.Now()
-	r.p.cfg.Client.Describe(describeDeadline, func(info *wire.ClusterInfo, err error) {
-		r.describing = false
-		if err == nil {
-			r.relays.streams, r.requestTrip = info.GetStreams(), r.p.loop.Now().Sub(started)
-		}
-	})
 }
 
 func (r *route) send(b *Batch) {
@@ -180,15 +159,32 @@ func (r *route) guest() bool {
 // moving reports whether new batches must wait for a move to a better relay.
 func (r *route) moving() bool { return r.better != nil }
 
-// reconsider moves to a better relay. Unless this one is slow, it waits until nothing is
-// in flight, so that nothing is sent twice.
-func (r *route) reconsider() {
-	if r.current == nil || r.relays.rank(r.current) == ownStandalone {
+// review asks for news of relays now and then, unless this is the best that there can be.
+func (r *route) review() {
+	if r.current == nil || r.watch.judging() {
 		return
 	}
-	r.describe()
+	home := r.relays.rank(r.current) == ownStandalone
+	if home && r.watch.typical < slowAfter {
+		return
+	}
+	if r.p.loop.Now().Sub(r.reviewed) >= askEvery {
+		r.reviewed = r.p.loop.Now()
+		r.watch.ask()
+	} else if home {
+		r.shed()
+	}
+}
+
+// reconsider moves to a better relay. Unless this one is slow, it waits until nothing is
+// in flight, so that nothing is sent twice.
+func (r *route) reconsider(news client.RelayNews) {
+	r.relays.learn(news)
+	if r.conn == nil {
+		return
+	}
 	// Another member's relay may be answering just often enough to keep its guests.
-	slow := r.guest() && r.slow()
+	slow := r.guest() && r.watch.slow()
 	why := betterRelay
 	if slow {
 		why = slowRelay
@@ -202,29 +198,19 @@ func (r *route) reconsider() {
 	}
 }
 
-// slow reports whether batches take far longer than requests, which use no relay.
-func (r *route) slow() bool { return r.requestTrip > 0 && r.watch.typical > 4*r.requestTrip+minGrace }
-
 // shed moves from a slow relay of the producer's own member to the next, once nothing is in flight.
 func (r *route) shed() {
-	if r.current == nil || r.better != nil || r.watch.typical < slowAfter || r.relays.rank(r.current) != ownStandalone {
-		return
-	}
-	if r.requestTrip == 0 {
-		r.describe()
-	}
-	if len(r.p.inFlight) == 0 || !r.slow() || r.p.loop.Rand().IntN(shedOneIn) > 0 {
+	if r.better != nil || len(r.p.inFlight) == 0 || !r.watch.slow() || r.p.loop.Rand().IntN(shedOneIn) > 0 {
 		return
 	}
 	r.relays.turn++
 	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
-		r.better, r.whyBetter, r.requestTrip = next, slowRelay, 0
+		r.better, r.whyBetter = next, slowRelay
 	}
 }
 
 func (r *route) close() {
 	r.hangUp()
-	r.review.Stop()
-	r.shedding.Stop()
-	r.watch.stop()
+	r.reviews.Stop()
+	r.watch.close()
 }

@@ -1,46 +1,61 @@
 package producer
 
 import (
-	"errors"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/loop"
 )
 
 const (
-	minPatience  = 100 * time.Millisecond
-	maxPatience  = 5 * time.Second
-	minGrace     = 50 * time.Millisecond
-	pingDeadline = 5 * time.Second
+	minPatience = 100 * time.Millisecond
+	maxPatience = 5 * time.Second
+	minGrace    = 50 * time.Millisecond
 )
 
-// watch tells a bad relay from a stalled or full cluster. When a relay has been silent
-// for longer than its batches usually take, the watch sends a request straight to the
-// brokers. Only if that is executed, and the relay is silent still, is the relay left.
-// So a leader change causes no resending, and neither does a cluster that is merely slow.
+// watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
+// longer than its batches usually take, the watch asks the brokers about it. They answer once
+// the relay cannot be waiting for them. Only if it is silent still is it left. So a stall of any
+// length costs one unordered call to each broker, and causes no resending.
 type watch struct {
 	p       *Producer
-	leave   func()
+	route   *route
+	alarm   *loop.Alarm
 	typical time.Duration // from sending a batch to its result
 	heard   time.Time     // when the relay last answered, or was dialled
 	allowed time.Duration // the silence that the relay has asked for
-	stop    func()        // ends the wait or ping in progress
-	armed   bool
+
+	asked  time.Time
+	cancel func() // nil unless the brokers owe an answer
+	// By their last answer, a result should take expected, and a relay that was silent
+	// when they were asked must have spoken by due. Both are zero for a new relay.
+	expected time.Duration
+	due      time.Time
 }
 
-func newWatch(p *Producer, leave func()) *watch { return &watch{p: p, leave: leave, stop: func() {}} }
+func newWatch(r *route) *watch {
+	w := &watch{p: r.p, route: r}
+	w.alarm = loop.NewAlarm(r.p.loop, w.check)
+	return w
+}
 
 // restart gives a new relay its full time.
 func (w *watch) restart() {
-	w.stop()
-	w.heard, w.allowed, w.armed = w.p.loop.Now(), 0, false
+	w.heard, w.allowed, w.expected, w.due = w.p.loop.Now(), 0, 0, time.Time{}
 	w.arm()
+}
+
+func (w *watch) close() {
+	w.alarm.Stop()
+	if w.cancel != nil {
+		w.cancel()
+	}
 }
 
 func (w *watch) answered(b *Batch) {
 	w.heard = w.p.loop.Now()
-	w.typical += (w.heard.Sub(b.sentAt) - w.typical) / 8
+	// One stall must not make the relay look slow after it.
+	w.typical += (min(w.heard.Sub(b.sentAt), 2*w.typical+minPatience) - w.typical) / 8
 }
 
 func (w *watch) patience() time.Duration {
@@ -48,7 +63,7 @@ func (w *watch) patience() time.Duration {
 }
 
 // allow takes word from the member's own relay, the only one that may ask for time. A slow
-// pace means thousands of producers, who would otherwise all ping at once.
+// pace means thousands of producers, who would otherwise all ask the brokers at once.
 func (w *watch) allow(pace time.Duration, wait bool) {
 	w.allowed = 3 * pace
 	if wait {
@@ -65,54 +80,57 @@ func (w *watch) overdue() time.Duration {
 	return w.p.loop.Now().Sub(w.p.inFlight[0].sentAt) - 2*w.typical
 }
 
-// silence is how long the relay has owed an answer and given none.
-func (w *watch) silence() time.Duration {
-	if len(w.p.inFlight) == 0 {
-		return 0
-	}
-	now := w.p.loop.Now()
-	return min(now.Sub(w.p.inFlight[0].sentAt), now.Sub(w.heard))
-}
+// slow reports whether results take far longer than the brokers' own delay explains.
+func (w *watch) slow() bool { return w.expected > 0 && w.typical > 4*w.expected+minGrace }
 
-func (w *watch) after(d time.Duration, f func()) { w.stop = w.p.loop.After(d, f).Stop }
+// stalled reports whether the brokers are waiting for a block, or are out of reach.
+func (w *watch) stalled() bool { return w.cancel != nil && w.p.loop.Now().Sub(w.asked) > minPatience }
+
+// judging reports whether the relay is being given its last chance to speak.
+func (w *watch) judging() bool { return w.heard.Before(w.asked) && w.p.loop.Now().Before(w.due) }
 
 func (w *watch) arm() {
-	if w.armed || len(w.p.inFlight) == 0 {
+	if !w.alarm.IsSet() {
+		w.check()
+	}
+}
+
+func (w *watch) check() {
+	if len(w.p.inFlight) == 0 || w.route.current == nil {
 		return
 	}
-	w.armed = true
-	if wait := w.patience() - w.silence(); wait > 0 {
-		w.after(wait, w.rearm)
-	} else {
-		w.ping()
+	now := w.p.loop.Now()
+	silence := min(now.Sub(w.p.inFlight[0].sentAt), now.Sub(w.heard))
+	switch {
+	case silence < w.patience():
+		w.alarm.Within(w.patience() - silence)
+	case w.due.IsZero() || silence < now.Sub(w.asked):
+		w.ask()
+	case now.Before(w.due):
+		w.alarm.Within(w.due.Sub(now))
+	default:
+		// If no relay can answer, as when disks are full, each is given longer than the last.
+		w.typical = w.patience()
+		w.route.noteLeaving(silent)
+		w.route.leave()
 	}
 }
 
-func (w *watch) rearm() {
-	w.armed = false
-	w.arm()
-}
-
-func (w *watch) ping() {
-	started := w.p.loop.Now()
-	request := &wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}}
-	w.stop = w.p.cfg.Client.Submit(request, pingDeadline, func(_ *wire.Result, err error) {
-		if errors.Is(err, client.ErrUnknown) {
-			w.after(minGrace, w.rearm)
-			return
+// ask asks the brokers about the relay, unless they still owe an answer.
+func (w *watch) ask() {
+	if w.cancel != nil {
+		return
+	}
+	about, attempt := w.route.current, w.route.attempt
+	w.asked, w.due = w.p.loop.Now(), time.Time{}
+	w.cancel = w.p.cfg.Client.AskOfRelay(about, func(news client.RelayNews) {
+		w.cancel = nil
+		if now := w.p.loop.Now(); attempt == w.route.attempt {
+			// The batch may have missed the block that brought the answer.
+			w.expected = now.Sub(w.asked) + min(news.Delay, maxPatience)
+			w.due = now.Add(min(max(2*w.expected, minGrace), maxPatience))
 		}
-		// A batch takes about one more trip than a request, and more behind a backlog.
-		took := w.p.loop.Now().Sub(started)
-		w.after(min(max(minGrace, 2*took), maxPatience), func() { w.judge(started) })
+		w.route.reconsider(news)
+		w.check()
 	})
-}
-
-func (w *watch) judge(pinged time.Time) {
-	if w.silence() < w.p.loop.Now().Sub(pinged) {
-		w.rearm()
-		return
-	}
-	// If no relay can answer, as when disks are full, each is given longer than the last.
-	w.typical = w.patience()
-	w.leave()
 }

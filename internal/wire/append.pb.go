@@ -84,6 +84,129 @@ func (x *ToProducer) GetEarlier() [][]byte {
 	return nil
 }
 
+// RelayQuery names the relay that a producer uses. It is not ordered. A broker answers at once
+// if none of that relay's bundles wait there, and otherwise when it next executes a block.
+type RelayQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayQuery) Reset() {
+	*x = RelayQuery{}
+	mi := &file_append_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayQuery) ProtoMessage() {}
+
+func (x *RelayQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_append_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayQuery.ProtoReflect.Descriptor instead.
+func (*RelayQuery) Descriptor() ([]byte, []int) {
+	return file_append_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayQuery) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RelayQuery) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *RelayQuery) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// RelayNews is one broker's unsigned answer to a RelayQuery.
+type RelayNews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Streams       []*StreamInfo          `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"` // that are open
+	Delay         int64                  `protobuf:"varint,3,opt,name=delay,proto3" json:"delay,omitempty"`    // from a bundle's arrival to its execution
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayNews) Reset() {
+	*x = RelayNews{}
+	mi := &file_append_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayNews) ProtoMessage() {}
+
+func (x *RelayNews) ProtoReflect() protoreflect.Message {
+	mi := &file_append_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayNews.ProtoReflect.Descriptor instead.
+func (*RelayNews) Descriptor() ([]byte, []int) {
+	return file_append_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RelayNews) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RelayNews) GetStreams() []*StreamInfo {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *RelayNews) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
 // ToIntake is what a relay sends a broker: first the stream, then bundles as bodies.
 type ToIntake struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -94,7 +217,7 @@ type ToIntake struct {
 
 func (x *ToIntake) Reset() {
 	*x = ToIntake{}
-	mi := &file_append_proto_msgTypes[1]
+	mi := &file_append_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +229,7 @@ func (x *ToIntake) String() string {
 func (*ToIntake) ProtoMessage() {}
 
 func (x *ToIntake) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[1]
+	mi := &file_append_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +242,7 @@ func (x *ToIntake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToIntake.ProtoReflect.Descriptor instead.
 func (*ToIntake) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{1}
+	return file_append_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ToIntake) GetStream() uint64 {
@@ -142,7 +265,7 @@ type ToRelay struct {
 
 func (x *ToRelay) Reset() {
 	*x = ToRelay{}
-	mi := &file_append_proto_msgTypes[2]
+	mi := &file_append_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +277,7 @@ func (x *ToRelay) String() string {
 func (*ToRelay) ProtoMessage() {}
 
 func (x *ToRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[2]
+	mi := &file_append_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +290,7 @@ func (x *ToRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToRelay.ProtoReflect.Descriptor instead.
 func (*ToRelay) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{2}
+	return file_append_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ToRelay) GetRoot() *Signed {
@@ -209,7 +332,7 @@ type BundleOutcome struct {
 
 func (x *BundleOutcome) Reset() {
 	*x = BundleOutcome{}
-	mi := &file_append_proto_msgTypes[3]
+	mi := &file_append_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +344,7 @@ func (x *BundleOutcome) String() string {
 func (*BundleOutcome) ProtoMessage() {}
 
 func (x *BundleOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[3]
+	mi := &file_append_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +357,7 @@ func (x *BundleOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleOutcome.ProtoReflect.Descriptor instead.
 func (*BundleOutcome) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{3}
+	return file_append_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BundleOutcome) GetNumber() uint64 {
@@ -273,7 +396,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_append_proto_msgTypes[4]
+	mi := &file_append_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +408,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[4]
+	mi := &file_append_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +421,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{4}
+	return file_append_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamStatus) GetClosed() bool {
@@ -356,7 +479,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_append_proto_msgTypes[5]
+	mi := &file_append_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +491,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_append_proto_msgTypes[5]
+	mi := &file_append_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +504,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_append_proto_rawDescGZIP(), []int{5}
+	return file_append_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pull) GetStream() uint64 {
@@ -409,12 +532,21 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\fsigned.proto\"d\n" +
+	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"d\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
 	"\x04pace\x18\x02 \x01(\x03R\x04pace\x12\x18\n" +
-	"\aearlier\x18\x03 \x03(\fR\aearlier\"\"\n" +
+	"\aearlier\x18\x03 \x03(\fR\aearlier\"V\n" +
+	"\n" +
+	"RelayQuery\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"i\n" +
+	"\tRelayNews\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
+	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x12\x14\n" +
+	"\x05delay\x18\x03 \x01(\x03R\x05delay\"\"\n" +
 	"\bToIntake\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\"\xaa\x01\n" +
 	"\aToRelay\x12$\n" +
@@ -451,29 +583,33 @@ func file_append_proto_rawDescGZIP() []byte {
 	return file_append_proto_rawDescData
 }
 
-var file_append_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_append_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_append_proto_goTypes = []any{
 	(*ToProducer)(nil),    // 0: tallylog.ToProducer
-	(*ToIntake)(nil),      // 1: tallylog.ToIntake
-	(*ToRelay)(nil),       // 2: tallylog.ToRelay
-	(*BundleOutcome)(nil), // 3: tallylog.BundleOutcome
-	(*StreamStatus)(nil),  // 4: tallylog.StreamStatus
-	(*Pull)(nil),          // 5: tallylog.Pull
-	(*Proven)(nil),        // 6: tallylog.Proven
-	(*Signed)(nil),        // 7: tallylog.Signed
-	(*Path)(nil),          // 8: tallylog.Path
+	(*RelayQuery)(nil),    // 1: tallylog.RelayQuery
+	(*RelayNews)(nil),     // 2: tallylog.RelayNews
+	(*ToIntake)(nil),      // 3: tallylog.ToIntake
+	(*ToRelay)(nil),       // 4: tallylog.ToRelay
+	(*BundleOutcome)(nil), // 5: tallylog.BundleOutcome
+	(*StreamStatus)(nil),  // 6: tallylog.StreamStatus
+	(*Pull)(nil),          // 7: tallylog.Pull
+	(*Proven)(nil),        // 8: tallylog.Proven
+	(*StreamInfo)(nil),    // 9: tallylog.StreamInfo
+	(*Signed)(nil),        // 10: tallylog.Signed
+	(*Path)(nil),          // 11: tallylog.Path
 }
 var file_append_proto_depIdxs = []int32{
-	6, // 0: tallylog.ToProducer.result:type_name -> tallylog.Proven
-	7, // 1: tallylog.ToRelay.root:type_name -> tallylog.Signed
-	3, // 2: tallylog.ToRelay.bundles:type_name -> tallylog.BundleOutcome
-	4, // 3: tallylog.ToRelay.status:type_name -> tallylog.StreamStatus
-	8, // 4: tallylog.BundleOutcome.path:type_name -> tallylog.Path
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: tallylog.ToProducer.result:type_name -> tallylog.Proven
+	9,  // 1: tallylog.RelayNews.streams:type_name -> tallylog.StreamInfo
+	10, // 2: tallylog.ToRelay.root:type_name -> tallylog.Signed
+	5,  // 3: tallylog.ToRelay.bundles:type_name -> tallylog.BundleOutcome
+	6,  // 4: tallylog.ToRelay.status:type_name -> tallylog.StreamStatus
+	11, // 5: tallylog.BundleOutcome.path:type_name -> tallylog.Path
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_append_proto_init() }
@@ -481,15 +617,16 @@ func file_append_proto_init() {
 	if File_append_proto != nil {
 		return
 	}
+	file_request_proto_init()
 	file_signed_proto_init()
-	file_append_proto_msgTypes[4].OneofWrappers = []any{}
+	file_append_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_append_proto_rawDesc), len(file_append_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,6 +79,7 @@ type FrontCall struct {
 	//	*FrontCall_Status
 	//	*FrontCall_Accuse
 	//	*FrontCall_MembersAfter
+	//	*FrontCall_Relays
 	Call          isFrontCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -157,6 +158,15 @@ func (x *FrontCall) GetMembersAfter() uint64 {
 	return 0
 }
 
+func (x *FrontCall) GetRelays() *RelayQuery {
+	if x != nil {
+		if x, ok := x.Call.(*FrontCall_Relays); ok {
+			return x.Relays
+		}
+	}
+	return nil
+}
+
 type isFrontCall_Call interface {
 	isFrontCall_Call()
 }
@@ -177,6 +187,10 @@ type FrontCall_MembersAfter struct {
 	MembersAfter uint64 `protobuf:"varint,3,opt,name=members_after,json=membersAfter,proto3,oneof"` // a version, to ask for the next change of keys or addresses
 }
 
+type FrontCall_Relays struct {
+	Relays *RelayQuery `protobuf:"bytes,20,opt,name=relays,proto3,oneof"`
+}
+
 func (*FrontCall_Submit) isFrontCall_Call() {}
 
 func (*FrontCall_Status) isFrontCall_Call() {}
@@ -184,6 +198,8 @@ func (*FrontCall_Status) isFrontCall_Call() {}
 func (*FrontCall_Accuse) isFrontCall_Call() {}
 
 func (*FrontCall_MembersAfter) isFrontCall_Call() {}
+
+func (*FrontCall_Relays) isFrontCall_Call() {}
 
 // FrontReply is what a broker sends on the request channel. The first one on a
 // connection has no result or status.
@@ -196,6 +212,7 @@ type FrontReply struct {
 	Status        *BrokerStatus          `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	MembersChange *MembersChange         `protobuf:"bytes,6,opt,name=members_change,json=membersChange,proto3" json:"members_change,omitempty"` // with version 0 if there is none
 	Rules         uint32                 `protobuf:"varint,15,opt,name=rules,proto3" json:"rules,omitempty"`                                    // that its configuration puts in force
+	Relays        *RelayNews             `protobuf:"bytes,20,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +294,13 @@ func (x *FrontReply) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *FrontReply) GetRelays() *RelayNews {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
 }
 
 // ResultHeading is the part of a Result that a client reads before it is proved.
@@ -759,13 +783,14 @@ var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
 	"\n" +
-	"\vfront.proto\x12\btallylog\x1a\x0eevidence.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xb5\x01\n" +
+	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\x0eevidence.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xe5\x01\n" +
 	"\tFrontCall\x121\n" +
 	"\x06submit\x18\x01 \x01(\v2\x17.tallylog.SignedRequestH\x00R\x06submit\x12\x18\n" +
 	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12,\n" +
 	"\x06accuse\x18\t \x01(\v2\x12.tallylog.EvidenceH\x00R\x06accuse\x12%\n" +
-	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfterB\x06\n" +
-	"\x04call\"\x82\x02\n" +
+	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfter\x12.\n" +
+	"\x06relays\x18\x14 \x01(\v2\x14.tallylog.RelayQueryH\x00R\x06relaysB\x06\n" +
+	"\x04call\"\xaf\x02\n" +
 	"\n" +
 	"FrontReply\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x18\n" +
@@ -774,7 +799,8 @@ const file_front_proto_rawDesc = "" +
 	"\x05asked\x18\x04 \x01(\x04R\x05asked\x12.\n" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
 	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\x12\x14\n" +
-	"\x05rules\x18\x0f \x01(\rR\x05rules\")\n" +
+	"\x05rules\x18\x0f \x01(\rR\x05rules\x12+\n" +
+	"\x06relays\x18\x14 \x01(\v2\x13.tallylog.RelayNewsR\x06relays\")\n" +
 	"\rResultHeading\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\xe0\b\n" +
 	"\fBrokerStatus\x12\x16\n" +
@@ -861,23 +887,27 @@ var file_front_proto_goTypes = []any{
 	(*BrokerLink)(nil),      // 6: tallylog.BrokerLink
 	(*SignedRequest)(nil),   // 7: tallylog.SignedRequest
 	(*Evidence)(nil),        // 8: tallylog.Evidence
-	(*Proven)(nil),          // 9: tallylog.Proven
-	(*MembersChange)(nil),   // 10: tallylog.MembersChange
+	(*RelayQuery)(nil),      // 9: tallylog.RelayQuery
+	(*Proven)(nil),          // 10: tallylog.Proven
+	(*MembersChange)(nil),   // 11: tallylog.MembersChange
+	(*RelayNews)(nil),       // 12: tallylog.RelayNews
 }
 var file_front_proto_depIdxs = []int32{
 	7,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
 	8,  // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
-	9,  // 2: tallylog.FrontReply.result:type_name -> tallylog.Proven
-	4,  // 3: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
-	10, // 4: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
-	0,  // 5: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	6,  // 6: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
-	5,  // 7: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 2: tallylog.FrontCall.relays:type_name -> tallylog.RelayQuery
+	10, // 3: tallylog.FrontReply.result:type_name -> tallylog.Proven
+	4,  // 4: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
+	11, // 5: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
+	12, // 6: tallylog.FrontReply.relays:type_name -> tallylog.RelayNews
+	0,  // 7: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
+	6,  // 8: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
+	5,  // 9: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -885,6 +915,7 @@ func file_front_proto_init() {
 	if File_front_proto != nil {
 		return
 	}
+	file_append_proto_init()
 	file_evidence_proto_init()
 	file_request_proto_init()
 	file_signed_proto_init()
@@ -893,6 +924,7 @@ func file_front_proto_init() {
 		(*FrontCall_Status)(nil),
 		(*FrontCall_Accuse)(nil),
 		(*FrontCall_MembersAfter)(nil),
+		(*FrontCall_Relays)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
