@@ -29,6 +29,10 @@ func TestRelaysThatChatterCannotPutOffPullsForEver(t *testing.T) {
 		}
 		return r
 	})
+	// While three members' bundles are late, it is this broker's link that is full, and pulls would fill it further.
+	if world.RunFor(200 * time.Millisecond); len(puller.pulls) > 0 {
+		t.Errorf("%d bundles are being pulled already", len(puller.pulls))
+	}
 	if !world.RunUntil(stuckAfter, func() bool { return len(puller.pulls) == 3 }) {
 		t.Errorf("%d of 3 missing bundles are being pulled", len(puller.pulls))
 	}

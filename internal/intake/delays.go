@@ -22,6 +22,7 @@ type delays struct {
 }
 
 type memberDelays struct {
+	typical time.Duration
 	sum     time.Duration // since the last tick
 	count   int
 	latest  time.Duration // the mean of the last tick that had any
@@ -35,15 +36,17 @@ func newDelays(members, faulty int) *delays {
 
 func (d *delays) add(member wire.MemberID, took time.Duration) {
 	d.typical += (took - d.typical) / 32
-	d.members[member].sum += took
-	d.members[member].count++
+	m := &d.members[member]
+	m.sum, m.count = m.sum+took, m.count+1
+	// One stall must not slow the member's pace for long after it.
+	m.typical += (min(took, patience(m.typical, easyQueueing)) - m.typical) / 8
 }
 
-// tick ages the least delays only while calm. A standing backlog would otherwise come to pass for distance.
-func (d *delays) tick(calm bool) {
-	if calm {
-		d.calm += tickEvery
-	}
+// age counts time towards forgetting the least delays. None passes during a backlog,
+// which would otherwise come to pass for distance.
+func (d *delays) age(by time.Duration) { d.calm += by }
+
+func (d *delays) tick() {
 	for i := range d.members {
 		m := &d.members[i]
 		if m.count > 0 {

@@ -39,7 +39,7 @@ func (in *Intake) pullRoom(s *stream) uint64 {
 	if in.payer(s).valve.InDebt() || in.relays.pastWindow(s) {
 		return 0
 	}
-	return uint64(min(minWindow/cmp.Or(s.largest, batch.MaxBytes), maxGapPulls))
+	return uint64(min(easyWindow/cmp.Or(s.largest, batch.MaxBytes), maxGapPulls))
 }
 
 // pulled takes a verified bundle from a peer. An unordered one costs its stream's member what

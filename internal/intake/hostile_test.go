@@ -157,7 +157,7 @@ func TestARestartedBrokerKnowsHowFarAStreamWasExecuted(t *testing.T) {
 	}
 }
 
-func TestAFloodWaitsOutsideTheBrokersUnlessItIsAlone(t *testing.T) {
+func TestAFloodWaitsOutsideTheBrokersEvenIfItIsAlone(t *testing.T) {
 	for _, alone := range []bool{true, false} {
 		c := start(t)
 		flooder, other := rogueOf(t, c, 3), rogueOf(t, c, 2)
@@ -180,7 +180,7 @@ func TestAFloodWaitsOutsideTheBrokersUnlessItIsAlone(t *testing.T) {
 			}
 			c.RunFor(5 * time.Millisecond)
 		}
-		if waiting := flooder.conns[0].Queued() >> 20; alone != (waiting == 0) || !alone && waiting < count/3 {
+		if waiting := flooder.conns[0].Queued() >> 20; waiting < count/3 {
 			t.Errorf("alone is %v, and %d of %d MiB were left unread", alone, waiting, count)
 		}
 		for _, node := range c.Nodes[4:] {

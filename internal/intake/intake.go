@@ -47,8 +47,8 @@ type Config struct {
 	Ready func(*control.Block, []*batch.Bundle)
 	// Stuck says that the bundles of the block at height cannot be had.
 	Stuck func(height uint64)
-	// Shortage returns the time between blocks that a want of processors calls for.
-	Shortage func() time.Duration
+	// BlockGap returns the time that the leader leaves between blocks.
+	BlockGap func() time.Duration
 	// ProposedAt, if set, is called within Decided, and returns when that block was proposed.
 	ProposedAt func() time.Time
 }

@@ -7,7 +7,7 @@ import (
 )
 
 var (
-	windowGauge  = &measure.Gauge{Name: "intake_window_bytes", Help: "The most that one member may have here and not yet executed, or +Inf."}
+	windowGauge  = &measure.Gauge{Name: "intake_window_bytes", Help: "The most that one member may have here and not yet executed."}
 	delayedGauge = &measure.Gauge{Name: "intake_delayed", Help: "1 if new events take much longer to be executed than they can."}
 	pullsGauge   = &measure.Gauge{Name: "intake_pulls", Help: "Bundles being pulled from peers."}
 	paceGauge    = &measure.Gauge{Name: "intake_pace_seconds", Help: "The least time between one producer's batches that the member's relays are told."}

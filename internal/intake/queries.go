@@ -19,12 +19,11 @@ func (in *Intake) Query(from wire.MemberID, q *wire.RelayQuery, reply func(*wire
 			answer()
 			return
 		}
-		waiting := append(in.queries[from], answer)
-		if len(waiting) > maxQueries {
-			waiting[0]()
-			waiting = waiting[1:]
+		if len(in.queries[from]) == maxQueries {
+			in.queries[from][0]()
+			in.queries[from] = in.queries[from][1:]
 		}
-		in.queries[from] = waiting
+		in.queries[from] = append(in.queries[from], answer)
 	})
 }
 

@@ -220,6 +220,7 @@ func (rs *relays) tick() {
 	for id := range rs.window.flights {
 		if rs.streams.open[id] == nil {
 			rs.window.remove(id, math.MaxUint64)
+			delete(rs.window.flights, id)
 		}
 	}
 	rs.window.tick(rs.cfg.Loop.Now())
@@ -243,9 +244,11 @@ func (rs *relays) sendStatus(r *relayConn) {
 
 // takeStatus returns what a relay must be told of its stream, which the caller sends.
 func (rs *relays) takeStatus(r *relayConn) *wire.StreamStatus {
+	delay := rs.window.delays.members[r.member].typical
 	status := &wire.StreamStatus{
-		Executed: rs.executed[r.stream], Pace: int64(rs.shares.of[r.member].pace), Shortage: int64(rs.cfg.Shortage()),
-		Streams: rs.streams.count(r.member),
+		Executed: rs.executed[r.stream], Pace: int64(rs.shares.of[r.member].pace), BlockGap: int64(rs.cfg.BlockGap()),
+		Streams: rs.streams.count(r.member), Grant: rs.window.grant(r.member, r.stream),
+		Least: int64(rs.window.least), Delay: int64(delay), Late: rs.window.late(delay),
 	}
 	if s := rs.stream(r); s == nil {
 		status.Closed = r.stream != 0 && rs.streams.view.Closed(r.stream)

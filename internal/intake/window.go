@@ -1,7 +1,7 @@
 package intake
 
 import (
-	"math"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,24 +12,35 @@ import (
 )
 
 const (
-	minWindow = 8 << 20
-	// windowSlack is how much longer than twice its best a bundle may take while the window still grows.
-	windowSlack = 30 * time.Millisecond
-	// windowFactor times what all but the f busiest members have in flight always fits.
-	// A slow cluster raises that as much as anyone's, and f floods cannot outgrow it.
-	// It leaves room for one member of seven to send half of all traffic.
-	windowFactor = 2.75
-	// aloneAfter is how long others must have sent no batch before a member has no limit.
+	// aloneAfter is how long others must have sent no batch before a member cannot be a flood.
 	aloneAfter = 5 * time.Second
 	// smoothing is the number of ticks that averages span.
 	smoothing = 4
+	// hastening is how much sooner the least delay is forgotten while the narrowest window is full.
+	hastening = 10
 )
 
-// flight is the bundles that one stream's relay has brought, and that are not yet executed.
+// traffic follows the bytes that have been brought and are not yet executed.
+type traffic struct {
+	bytes   int
+	average float64
+	landed  int     // bytes executed since the last tick
+	rate    float64 // bytes a second
+}
+
+func (t *traffic) tick() {
+	t.average += (float64(t.bytes) - t.average) / smoothing
+	t.rate += (float64(t.landed)/tickEvery.Seconds() - t.rate) / smoothing
+	t.landed = 0
+}
+
+func (t *traffic) demand() float64 { return max(t.average, float64(t.bytes)) }
+
+// flight is the bundles of one stream that are not yet executed.
 type flight struct {
+	traffic
 	member  wire.MemberID
 	bundles []flying
-	bytes   int
 }
 
 type flying struct {
@@ -40,27 +51,27 @@ type flying struct {
 
 // load is the sum of one member's flights.
 type load struct {
-	bytes   int
-	streams int // that have any
-	average float64
+	traffic
+	streams int       // that have any bundles
 	active  time.Time // when it last brought a batch
+	part    float64   // of its share, for one stream
 }
 
-// window bounds the bytes in flight, and splits them max-min fairly among members.
-// Every queue on the way to execution holds a part of them, so by Little's law this
-// bounds the delay that a flood causes, whichever resource is short.
+// window keeps account of the bytes in flight, for the rules in credit.go.
 type window struct {
 	faulty  int
 	flights map[wire.StreamID]*flight
 	loads   []load  // by member
 	level   float64 // the most that one member may have
-	landed  int     // bytes since the last tick
-	rate    float64 // bytes a second
 	delays  *delays
+	least   time.Duration
 }
 
 func newWindow(members, faulty int) *window {
-	return &window{faulty: faulty, flights: map[wire.StreamID]*flight{}, loads: make([]load, members), level: minWindow, delays: newDelays(members, faulty)}
+	return &window{
+		faulty: faulty, flights: map[wire.StreamID]*flight{}, loads: slices.Repeat([]load{{part: minWindow}}, members),
+		level: minWindow, delays: newDelays(members, faulty),
+	}
 }
 
 func (w *window) add(member wire.MemberID, b *batch.Bundle, now time.Time) {
@@ -68,6 +79,8 @@ func (w *window) add(member wire.MemberID, b *batch.Bundle, now time.Time) {
 	if f == nil {
 		f = &flight{member: member}
 		w.flights[b.Stream] = f
+	}
+	if len(f.bundles) == 0 {
 		w.loads[member].streams++
 	}
 	f.bundles = append(f.bundles, flying{b.Number, len(b.Bytes), now})
@@ -80,20 +93,18 @@ func (w *window) add(member wire.MemberID, b *batch.Bundle, now time.Time) {
 
 // executed takes a stream's bundles below next out of flight, and learns from their times.
 func (w *window) executed(id wire.StreamID, next uint64, now time.Time) {
-	if w.flights[id] == nil {
-		return
-	}
-	member := w.flights[id].member
 	for _, b := range w.remove(id, next) {
-		w.delays.add(member, now.Sub(b.arrived))
-		w.landed += b.bytes
+		f := w.flights[id]
+		w.delays.add(f.member, now.Sub(b.arrived))
+		f.landed += b.bytes
+		w.loads[f.member].landed += b.bytes
 	}
 }
 
 // remove takes a stream's bundles below next out of flight.
 func (w *window) remove(id wire.StreamID, next uint64) (removed []flying) {
 	f := w.flights[id]
-	if f == nil {
+	if f == nil || len(f.bundles) == 0 {
 		return nil
 	}
 	f.bundles = slices.DeleteFunc(f.bundles, func(b flying) bool {
@@ -105,10 +116,18 @@ func (w *window) remove(id wire.StreamID, next uint64) (removed []flying) {
 		return b.number < next
 	})
 	if len(f.bundles) == 0 {
-		delete(w.flights, id)
 		w.loads[f.member].streams--
 	}
 	return removed
+}
+
+// grant returns the bytes that a stream's relay may have sent and not yet executed.
+func (w *window) grant(member wire.MemberID, id wire.StreamID) int64 {
+	var rate float64
+	if f := w.flights[id]; f != nil {
+		rate = f.rate
+	}
+	return grant(w.loads[member].part, rate, w.least)
 }
 
 // exceeded reports whether a stream has more than an even part of a share that is used up.
@@ -121,12 +140,12 @@ func (w *window) exceeded(id wire.StreamID) bool {
 	return float64(l.bytes) > w.level && float64(f.bytes*l.streams) > w.level
 }
 
-// patience is how long a bundle may take before the cluster counts as delayed.
-func (w *window) patience() time.Duration { return 2*w.delays.least() + windowSlack }
+// late reports whether a delay shows a queue.
+func (w *window) late(delay time.Duration) bool { return delay > patience(w.least, easyQueueing) }
 
 // delayed reports whether batches are coming, and taking long.
 func (w *window) delayed(now time.Time) bool {
-	return w.delays.typical > w.patience() && w.senders(now, time.Second) > 0
+	return w.late(w.delays.typical) && w.senders(now, time.Second) > 0
 }
 
 // senders counts the members that have brought a batch within a time.
@@ -135,27 +154,40 @@ func (w *window) senders(now time.Time, within time.Duration) int {
 }
 
 func (w *window) tick(now time.Time) {
-	w.rate += (float64(w.landed)/tickEvery.Seconds() - w.rate) / smoothing
-	w.landed = 0
-	demands := make([]float64, len(w.loads))
-	for i := range w.loads {
-		l := &w.loads[i]
-		l.average += (float64(l.bytes) - l.average) / smoothing
-		demands[i] = max(l.average, float64(l.bytes))
+	p := pressure{least: w.least, faulty: w.faulty}
+	if w.senders(now, aloneAfter) == 1 {
+		p.faulty = 0
 	}
 	inFlight := 0
-	for _, l := range w.loads {
+	for i := range w.loads {
+		l := &w.loads[i]
 		inFlight += l.bytes
+		l.tick()
+		p.rate, p.demands = p.rate+l.rate, append(p.demands, l.demand())
 	}
-	w.delays.tick(inFlight <= minWindow)
-	slices.Sort(demands)
-	var modest float64
-	for _, demand := range demands[:len(demands)-w.faulty] {
-		modest += demand
+	w.level = p.share()
+	w.split()
+	switch {
+	case inFlight <= minWindow/2:
+		w.delays.age(tickEvery)
+	case p.size() <= minWindow:
+		// No window can shorten this delay, so the cluster itself has become slower.
+		w.delays.age(hastening * tickEvery)
 	}
-	budget := max(minWindow, windowFactor*modest, w.rate*w.patience().Seconds())
-	w.level = fair.Level(budget, demands)
-	if w.senders(now, aloneAfter) == 1 {
-		w.level = math.Inf(1) // a member that is alone delays nobody
+	w.delays.tick()
+	w.least = w.delays.least()
+}
+
+// split shares out each member's part of the window among its streams.
+func (w *window) split() {
+	demands := make([][]float64, len(w.loads))
+	for f := range maps.Values(w.flights) {
+		f.tick()
+		demands[f.member] = append(demands[f.member], f.demand())
+	}
+	for member := range w.loads {
+		// Every member is offered all that the others leave, so a part that rose at once would overshoot.
+		l, part := &w.loads[member], fair.Level(w.level, demands[member])
+		l.part = min(part, l.part+(part-l.part)/smoothing)
 	}
 }

@@ -45,11 +45,9 @@ func TestTheWindowHoldsFloodsAndNoOtherMember(t *testing.T) {
 		first, then time.Duration
 		over        []int
 	}{
-		"two floods that cause a delay":     {floods, quick, slow, []int{5, 6}},
-		"two floods that cause none":        {floods, quick, quick, nil},
-		"two floods between distant sites":  {floods, 8 * quick, 8 * quick, nil},
-		"uneven members on slow machines":   {[]int{120, 90, 70, 50, 40, 30, 20}, quick, slow, nil},
-		"half of all from one, on the same": {[]int{210, 35, 35, 35, 35, 35, 35}, quick, slow, nil},
+		"two floods that cause a delay":    {floods, quick, slow, []int{5, 6}},
+		"two floods that cause none":       {floods, quick, quick, nil},
+		"two floods between distant sites": {floods, 8 * quick, 8 * quick, nil},
 	} {
 		if over, delayed := overWindow(c.rates, c.first, c.then); !slices.Equal(over, c.over) || delayed != (c.then > c.first) {
 			t.Errorf("%s: members %v are held, not %v; delayed is %v", name, over, c.over, delayed)

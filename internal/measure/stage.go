@@ -10,7 +10,7 @@ type Stage int
 // and Delivery. Together they make an event's latency.
 const (
 	Send        Stage = iota // from when an event is due until the client takes it, which only its sender can time
-	Buffer                   // from a batch's first event until it is signed and sent
+	Buffer                   // from the send until its batch is signed and sent
 	Relay                    // from a batch's arrival at a relay until its bundle is sent
 	Check                    // from a bundle's arrival at a broker until it is verified and taken in
 	Sync                     // until it is on that broker's disk

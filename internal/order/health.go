@@ -23,6 +23,9 @@ type Health struct {
 // Health is at most a beat old. It is nil until the vote log has been replayed.
 func (o *Order) Health() *Health { return o.health.Load() }
 
+// BlockGap is the time that the leader leaves between blocks.
+func (o *Order) BlockGap() time.Duration { return minGap + o.Shortage() }
+
 // Shortage is that of Health.
 func (o *Order) Shortage() time.Duration {
 	if h := o.Health(); h != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/measure"
 )
 
 const (
@@ -25,7 +26,7 @@ type Batch struct {
 	size    int
 	lanes   []uint32
 	sealed  *batch.Batch
-	begunAt time.Time
+	added   measure.Cohort
 	sentAt  time.Time
 
 	done    chan struct{}
@@ -125,6 +126,7 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 		}
 		b.cursor = append(b.cursor[:0], cursor...)
 	}
+	b.added.Join(measure.Cohort{Since: bf.now(), Events: len(events)})
 	b.size += size
 	bf.bytes += size
 	if fresh && !bf.awaited || b.size >= fullBytes {
@@ -145,7 +147,6 @@ func (bf *buffer) open(size, events int) (b *Batch, fresh bool) {
 	b = &Batch{
 		builder: batch.NewBuilder(max(size, min(bf.lastBytes, fullBytes)*5/4)),
 		lanes:   make([]uint32, 0, max(events, bf.lastEvents*5/4)),
-		begunAt: bf.now(),
 		done:    make(chan struct{}),
 	}
 	bf.batches = append(bf.batches, b)

@@ -1,6 +1,7 @@
 package producer_test
 
 import (
+	"sort"
 	"testing"
 	"time"
 
@@ -129,4 +130,9 @@ func (s *sender) expectAllOnceInOrder() {
 			s.t.Fatalf("event %d has offset %d", i, offsets[0])
 		}
 	}
+}
+
+// waiting returns the tickets that have no outcome yet.
+func (s *sender) waiting() []producer.Ticket {
+	return s.tickets[sort.Search(len(s.tickets), func(i int) bool { return !final(s.tickets[i]) }):]
 }

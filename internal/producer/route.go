@@ -59,6 +59,7 @@ func newRoute(p *Producer, relays *relays) *route {
 func (r *route) dial(to *wire.StreamInfo) {
 	r.hangUp()
 	r.current, r.better = to, nil
+	r.p.grant = 0
 	r.watch.restart()
 	if to == nil {
 		r.leave()
@@ -96,7 +97,8 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
 		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
 		if r.current != nil && !r.guest() {
-			r.watch.allow(r.p.pace, len(results) == 0)
+			r.p.grant = int(min(m.Grant, maxBuffered))
+			r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), len(results) == 0)
 		}
 		for _, result := range results {
 			if err := r.p.settle(result); err != nil {
@@ -166,6 +168,7 @@ func (r *route) review() {
 	}
 	home := r.relays.rank(r.current) == ownStandalone
 	if home && r.watch.typical < slowAfter {
+		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
 		return
 	}
 	if r.p.loop.Now().Sub(r.reviewed) >= askEvery {

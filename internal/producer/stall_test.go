@@ -157,10 +157,11 @@ func TestSilentLiarsAndABrokenLinkCannotKeepAProducerAtAFrozenRelay(t *testing.T
 	lieOfRelays(c, func() *wire.RelayNews { return nil })
 	relay := c.Relay(1)
 	s := open(t, c, 1, "")
+	load(c, 100*time.Millisecond, s)
 	c.Cut(s.machine, c.Nodes[4].Machine)
 	relay.Freeze()
 	ticket := s.send(nil)
-	c.Await("the event is appended", 4*time.Second, func() bool { return final(ticket) })
+	c.Await("the event is appended", 2500*time.Millisecond, func() bool { return final(ticket) })
 }
 
 func TestAProducerLearnsOfANewRelay(t *testing.T) {

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	minPatience = 100 * time.Millisecond
-	maxPatience = 5 * time.Second
-	minGrace    = 50 * time.Millisecond
+	minPatience, maxPatience = 100 * time.Millisecond, 5 * time.Second
+	minGrace, maxGrace       = 50 * time.Millisecond, time.Second
 )
 
 // watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
@@ -22,6 +21,7 @@ type watch struct {
 	route   *route
 	alarm   *loop.Alarm
 	typical time.Duration // from sending a batch to its result
+	worst   time.Duration // of those times, of late
 	heard   time.Time     // when the relay last answered, or was dialled
 	allowed time.Duration // the silence that the relay has asked for
 
@@ -54,18 +54,21 @@ func (w *watch) close() {
 
 func (w *watch) answered(b *Batch) {
 	w.heard = w.p.loop.Now()
+	took := w.heard.Sub(b.sentAt)
 	// One stall must not make the relay look slow after it.
-	w.typical += (min(w.heard.Sub(b.sentAt), 2*w.typical+minPatience) - w.typical) / 8
+	w.typical += (min(took, 2*w.typical+minPatience) - w.typical) / 8
+	w.worst = max(w.worst-w.worst/64, min(took, maxGrace))
 }
 
 func (w *watch) patience() time.Duration {
 	return min(max(2*w.typical, w.allowed, minPatience), maxPatience)
 }
 
-// allow takes word from the member's own relay, the only one that may ask for time. A slow
-// pace means thousands of producers, who would otherwise all ask the brokers at once.
-func (w *watch) allow(pace time.Duration, wait bool) {
-	w.allowed = 3 * pace
+// allow takes word from the member's own relay, the only one that may ask for time. It speaks
+// seldom when it has thousands of producers, who would otherwise all ask the brokers at once.
+func (w *watch) allow(every time.Duration, wait bool) {
+	// On a starved machine some results take many times the usual, through no fault of the relay.
+	w.allowed = 3 * max(every, w.worst)
 	if wait {
 		w.heard = w.p.loop.Now()
 	}
@@ -128,7 +131,7 @@ func (w *watch) ask() {
 		if now := w.p.loop.Now(); attempt == w.route.attempt {
 			// The batch may have missed the block that brought the answer.
 			w.expected = now.Sub(w.asked) + min(news.Delay, maxPatience)
-			w.due = now.Add(min(max(2*w.expected, minGrace), maxPatience))
+			w.due = now.Add(min(max(2*w.expected, minGrace), maxGrace))
 		}
 		w.route.reconsider(news)
 		w.check()

@@ -1,19 +1,15 @@
 package relay
 
 import (
-	"time"
-
 	"github.com/tallyway/tallylog/internal/proof"
 	"github.com/tallyway/tallylog/internal/state"
 	"github.com/tallyway/tallylog/internal/transport"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// A message of results costs its producer f+1 signature checks, and no consumer waits
-// for it. So while more are sure to come, results gather and share one proof.
+// While more results are sure to come, they gather and share one proof. These keep
+// what gathers a small part of a producer's window.
 const (
-	answerSpacing = 40 * time.Millisecond
-	// These keep what gathers a small part of a producer's window.
 	maxGatheredBytes   = 4 << 10
 	maxGatheredPayload = 1 << 20
 )
@@ -50,14 +46,15 @@ func (r *Relay) answer(s sent, b *provenBundle, index int) {
 		r.tell(p)
 	}
 	*g = gathered{append(g.leaves, leaf), g.bytes + len(leaf), g.payload + len(s.batch.Bytes), b, index}
-	if p.unanswered--; p.unanswered == 0 || g.bytes > maxGatheredBytes || g.payload > maxGatheredPayload {
+	p.unansweredBytes -= len(s.batch.Bytes)
+	if p.unansweredBytes == 0 || g.bytes > maxGatheredBytes || g.payload > min(maxGatheredPayload, r.producerGrant/2) {
 		r.tell(p)
 	}
 }
 
 // tellDue sends the results that have gathered to the producers whose turn has come.
 func (r *Relay) tellDue() {
-	due := r.loop.Now().Add(-min(r.affordable(), answerSpacing) - r.shortage)
+	due := r.loop.Now().Add(-r.paces.answers)
 	for _, m := range r.members {
 		for _, p := range m.producers {
 			if len(p.gathered.leaves) > 0 && !p.told.After(due) {
@@ -67,10 +64,13 @@ func (r *Relay) tellDue() {
 	}
 }
 
-// tell sends a producer its pace, and any results that have gathered.
+// tell sends a producer its pace and grant, and any results that have gathered.
 func (r *Relay) tell(p *producerConn) {
 	p.pace = r.paceOf(p)
 	m := &wire.ToProducer{Pace: int64(p.pace)}
+	if p.member.own {
+		m.Grant, m.Wait = int64(r.producerGrant), int64(r.nextWord())
+	}
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)
 	}

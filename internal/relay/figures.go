@@ -26,7 +26,7 @@ func (r *Relay) publishFigures() {
 		}
 	}
 	if s := r.stream; s != nil {
-		f.Outstanding, f.Trip = s.bytes, s.trips.typical
+		f.Outstanding, f.Trip = s.bytes, s.trip
 	}
 	r.figures.Store(&f)
 }

@@ -18,9 +18,7 @@ const (
 	// beyond its share.
 	SpareParts = 4
 	// A member's window is the bytes that it may have here without a result.
-	minGuestWindow     = 256 << 10
-	restingGuestWindow = 2 << 20
-	maxGuestWindow     = windowBytes / 2
+	minGuestWindow = 256 << 10
 	// windowsPerSecond makes the window a rate too. One batch can be many times the least window.
 	windowsPerSecond = 10
 )
@@ -39,9 +37,9 @@ type member struct {
 
 func newMember(l loop.Loop, own bool, batches rate.Limit) *member {
 	return &member{
-		own: own, valve: fair.NewValve(l), window: restingGuestWindow,
+		own: own, valve: fair.NewValve(l), window: minGuestWindow,
 		batches: rate.NewLimiter(batches, 1+int(batches/2)),
-		bytes:   rate.NewLimiter(windowsPerSecond*restingGuestWindow, restingGuestWindow),
+		bytes:   rate.NewLimiter(windowsPerSecond*minGuestWindow, maxWaiting),
 	}
 }
 
@@ -59,14 +57,16 @@ func (m *member) charge(batches, bytes int) {
 	}
 }
 
-// adjust narrows a guest's window while bundles are slow to be ordered, and otherwise widens it as needed.
-func (m *member) adjust(now time.Time, congested bool, batches rate.Limit) {
-	switch {
-	case congested:
-		m.window = max(m.window*3/4, minGuestWindow)
-	case m.window < restingGuestWindow || m.outstanding > m.window/2 || m.bytes.TokensAt(now) < 0:
-		m.window = min(m.window*5/4, maxGuestWindow)
+// guestWindow is the window of each member's guests, which is the least while bundles are late.
+func (s *stream) guestWindow() int {
+	if s.late {
+		return minGuestWindow
 	}
+	return min(s.grant, windowBytes/2)
+}
+
+func (m *member) adjust(now time.Time, window int, batches rate.Limit) {
+	m.window = window
 	m.bytes.SetLimitAt(now, rate.Limit(windowsPerSecond*m.window))
 	m.batches.SetLimitAt(now, batches)
 	m.batches.SetBurstAt(now, 1+int(batches/2))
@@ -80,9 +80,11 @@ func (m *member) guestPace() time.Duration {
 // admitGuests pauses the guests whose windows are full, and reports whether any batch may be sent.
 func (r *Relay) admitGuests() bool {
 	// A cluster that is slow for everyone raises the host's bytes too, and so its guests'.
-	host := r.members[r.Client.Credential.Member].outstanding
+	host := r.host().outstanding
+	// Half of the grant is kept for the host, whose batches then never wait for guests' results.
+	crowded := r.stream.bytes-host > r.stream.grant/2
 	for id, m := range r.members {
-		m.paused = !m.own && m.outstanding > max(m.window, host/2)
+		m.paused = !m.own && (crowded || m.outstanding > max(m.window, host/2))
 		r.waiting.Pause(wire.MemberID(id), m.paused)
 	}
 	return r.waiting.Len() > 0

@@ -130,7 +130,7 @@ func TestAGuestCannotFillItsHostsStream(t *testing.T) {
 }
 
 func TestProducersAreToldToWaitBehindTheirOwnMembersBacklog(t *testing.T) {
-	if most, reassured := pour(t, 0, 28); most < 20<<20 || reassured == 0 {
+	if most, reassured := pour(t, 0, 28); most < 2<<20 || most > 8<<20 || reassured == 0 {
 		t.Errorf("the host had %d MiB outstanding, and was told %d times to wait", most>>20, reassured)
 	}
 }

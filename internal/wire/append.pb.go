@@ -28,7 +28,10 @@ type ToProducer struct {
 	Result *Proven                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"` // a BatchResult
 	Pace   int64                  `protobuf:"varint,2,opt,name=pace,proto3" json:"pace,omitempty"`    // the least time between small batches
 	// The BatchResults before it, oldest first. Each is proved by the next one's link to it.
-	Earlier       [][]byte `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier [][]byte `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Only a relay of the producer's own member is believed about these.
+	Grant         int64 `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"` // the bytes that may be sent and have no result, or 0 for any
+	Wait          int64 `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`   // it waits for the brokers' credit, and will speak again this soon
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +85,20 @@ func (x *ToProducer) GetEarlier() [][]byte {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *ToProducer) GetGrant() int64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
+func (x *ToProducer) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
 }
 
 // RelayQuery names the relay that a producer uses. It is not ordered. A broker answers at once
@@ -383,13 +400,18 @@ func (x *BundleOutcome) GetPath() *Path {
 
 // StreamStatus is one broker's unsigned view of a stream.
 type StreamStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Closed        bool                   `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
-	Executed      uint64                 `protobuf:"varint,2,opt,name=executed,proto3" json:"executed,omitempty"`   // results below this number have been sent, or never will be
-	Resend        *uint64                `protobuf:"varint,3,opt,name=resend,proto3,oneof" json:"resend,omitempty"` // the first of the bundles that it dropped or never got
-	Pace          int64                  `protobuf:"varint,4,opt,name=pace,proto3" json:"pace,omitempty"`
-	Shortage      int64                  `protobuf:"varint,5,opt,name=shortage,proto3" json:"shortage,omitempty"` // the time between blocks that a want of processors calls for
-	Streams       uint32                 `protobuf:"varint,6,opt,name=streams,proto3" json:"streams,omitempty"`   // that the member has open, which share what it can spare for guests
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Closed   bool                   `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	Executed uint64                 `protobuf:"varint,2,opt,name=executed,proto3" json:"executed,omitempty"`   // results below this number have been sent, or never will be
+	Resend   *uint64                `protobuf:"varint,3,opt,name=resend,proto3,oneof" json:"resend,omitempty"` // the first of the bundles that it dropped or never got
+	Pace     int64                  `protobuf:"varint,4,opt,name=pace,proto3" json:"pace,omitempty"`
+	BlockGap int64                  `protobuf:"varint,5,opt,name=block_gap,json=blockGap,proto3" json:"block_gap,omitempty"` // the time that the leader leaves between blocks
+	Streams  uint32                 `protobuf:"varint,6,opt,name=streams,proto3" json:"streams,omitempty"`                   // that the member has open, which share what it can spare for guests
+	Grant    int64                  `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`                       // the bytes that may be sent and not yet executed
+	// From a bundle's arrival to its execution: with no queue, and now for this member's.
+	Least         int64 `protobuf:"varint,8,opt,name=least,proto3" json:"least,omitempty"`
+	Delay         int64 `protobuf:"varint,9,opt,name=delay,proto3" json:"delay,omitempty"`
+	Late          bool  `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"` // that delay shows a queue
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,9 +474,9 @@ func (x *StreamStatus) GetPace() int64 {
 	return 0
 }
 
-func (x *StreamStatus) GetShortage() int64 {
+func (x *StreamStatus) GetBlockGap() int64 {
 	if x != nil {
-		return x.Shortage
+		return x.BlockGap
 	}
 	return 0
 }
@@ -464,6 +486,34 @@ func (x *StreamStatus) GetStreams() uint32 {
 		return x.Streams
 	}
 	return 0
+}
+
+func (x *StreamStatus) GetGrant() int64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetLeast() int64 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *StreamStatus) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // Pull names a bundle. A broker sends it to ask, and gets it back with the bundle
@@ -532,12 +582,14 @@ var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
 	"\n" +
-	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"d\n" +
+	"\fappend.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\x8e\x01\n" +
 	"\n" +
 	"ToProducer\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.tallylog.ProvenR\x06result\x12\x12\n" +
 	"\x04pace\x18\x02 \x01(\x03R\x04pace\x12\x18\n" +
-	"\aearlier\x18\x03 \x03(\fR\aearlier\"V\n" +
+	"\aearlier\x18\x03 \x03(\fR\aearlier\x12\x14\n" +
+	"\x05grant\x18\x04 \x01(\x03R\x05grant\x12\x12\n" +
+	"\x04wait\x18\x05 \x01(\x03R\x04wait\"V\n" +
 	"\n" +
 	"RelayQuery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
@@ -557,14 +609,19 @@ const file_append_proto_rawDesc = "" +
 	"\rBundleOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\"\n" +
-	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xb4\x01\n" +
+	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\x8b\x02\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x1a\n" +
 	"\bexecuted\x18\x02 \x01(\x04R\bexecuted\x12\x1b\n" +
 	"\x06resend\x18\x03 \x01(\x04H\x00R\x06resend\x88\x01\x01\x12\x12\n" +
-	"\x04pace\x18\x04 \x01(\x03R\x04pace\x12\x1a\n" +
-	"\bshortage\x18\x05 \x01(\x03R\bshortage\x12\x18\n" +
-	"\astreams\x18\x06 \x01(\rR\astreamsB\t\n" +
+	"\x04pace\x18\x04 \x01(\x03R\x04pace\x12\x1b\n" +
+	"\tblock_gap\x18\x05 \x01(\x03R\bblockGap\x12\x18\n" +
+	"\astreams\x18\x06 \x01(\rR\astreams\x12\x14\n" +
+	"\x05grant\x18\a \x01(\x03R\x05grant\x12\x14\n" +
+	"\x05least\x18\b \x01(\x03R\x05least\x12\x14\n" +
+	"\x05delay\x18\t \x01(\x03R\x05delay\x12\x12\n" +
+	"\x04late\x18\n" +
+	" \x01(\bR\x04lateB\t\n" +
 	"\a_resend\"J\n" +
 	"\x04Pull\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +

@@ -1,0 +1,75 @@
+package relay_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/wire"
+)
+
+func TestTwoBrokersGrantsCanNeitherHoldARelayBackNorLetItFlood(t *testing.T) {
+	for _, lie := range []int64{math.MinInt64, math.MaxInt64} {
+		c := start(t)
+		r := host(c, func(core *client.Client) {
+			core.Network = lyingNetwork{core.Network, func(_ wire.MemberID, m *wire.ToRelay) {
+				if m.Status != nil {
+					m.Status.Grant, m.Status.Delay, m.Status.Least, m.Status.Late = lie, lie, -lie, true
+				}
+			}}
+		})
+		c.RunFor(200 * time.Millisecond)
+		for _, node := range c.Nodes[:3] {
+			node.Freeze()
+		}
+		core, _ := c.Client(0, identity.Producer)
+		flood(core, r.Advertise, 5*time.Millisecond, batchOf(core, lane.MaxEventSize/8))
+		c.RunFor(time.Second)
+		if sent := r.Figures().Outstanding >> 10; sent < 1024 || sent > 1536 {
+			t.Errorf("with two grants of %d, the relay sent %d KiB", lie, sent)
+		}
+	}
+}
+
+func TestGuestsGetHalfOfTheGrantAndLessWhileBundlesAreLate(t *testing.T) {
+	for syncTime, most := range map[time.Duration]int{0: 600 << 10, 25 * time.Millisecond: 350 << 10} {
+		c := start(t)
+		r := host(c, func(*client.Client) {})
+		c.RunFor(200 * time.Millisecond)
+		for _, node := range c.Nodes {
+			node.Machine.SyncTime = syncTime
+		}
+		trickle(c, r, 50)
+		for _, node := range c.Nodes[:3] {
+			node.Freeze()
+		}
+		guest, _ := c.Client(6, identity.Producer)
+		flood(guest, r.Advertise, 5*time.Millisecond, batchOf(guest, 128<<10))
+		c.RunFor(time.Second)
+		if sent := r.Figures().Outstanding; sent < most/2 || sent > most {
+			t.Errorf("with syncs of %v, the guest has %d KiB outstanding", syncTime, sent>>10)
+		}
+	}
+}
+
+func TestABrokerThatFallsBehindIsSkipped(t *testing.T) {
+	c := start(t)
+	r := host(c, func(*client.Client) {})
+	c.RunFor(200 * time.Millisecond)
+	slow := c.Nodes[(c.Nodes[0].Broker.Status().GetLeader()+1)%7]
+	read := slow.Usage.With(simhost.Party{Channel: relay.StreamChannel.Name, Member: 0, Calls: true})
+	slow.Freeze()
+	core, _ := c.Client(0, identity.Producer)
+	flood(core, r.Advertise, 5*time.Millisecond, batchOf(core, lane.MaxEventSize/8))
+	c.RunFor(500 * time.Millisecond)
+	slow.Thaw()
+	c.RunFor(5 * time.Millisecond)
+	if sent := r.Figures().Bytes; sent < 8<<20 || read.Read < 1<<19 || read.Read > 3<<20 {
+		t.Errorf("of %d KiB, %d were queued for the frozen broker", sent>>10, read.Read>>10)
+	}
+}

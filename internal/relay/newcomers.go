@@ -1,0 +1,51 @@
+package relay
+
+import "time"
+
+// Brokers take a while to count producers that start at once, and one-event batches
+// meanwhile would leave a backlog of seconds. So a relay spaces newcomers by their number.
+const (
+	newcomerFor     = 600 * time.Millisecond
+	pacePerNewcomer = 350 * time.Microsecond
+	// A pace is worth a frame of its own once it is this much more than twice the last.
+	noticeMargin = 10 * time.Millisecond
+)
+
+// paceOf returns the time that a producer should leave between batches.
+func (r *Relay) paceOf(p *producerConn) time.Duration {
+	pace := r.paces.batches
+	switch {
+	case p.heard.IsZero(): // all that are connected may be about to start
+		pace = max(pace, time.Duration(len(p.member.producers))*pacePerNewcomer)
+	case r.isNewcomer(p):
+		pace = max(pace, time.Duration(p.member.newcomers)*pacePerNewcomer)
+	}
+	if !p.member.own {
+		pace = max(pace, p.member.guestPace())
+	}
+	return pace
+}
+
+func (r *Relay) isNewcomer(p *producerConn) bool { return r.loop.Now().Sub(p.began) < newcomerFor }
+
+// notice notes a producer's batch, and tells it at once if it should send far less often.
+func (r *Relay) notice(p *producerConn) {
+	now := r.loop.Now()
+	if now.Sub(p.heard) > newcomerFor {
+		p.began = now
+		p.member.newcomers++
+	}
+	p.heard = now
+	if r.paceOf(p) > 2*p.pace+noticeMargin {
+		r.tell(p)
+	}
+}
+
+func (r *Relay) countNewcomers(m *member) {
+	m.newcomers = 0
+	for _, p := range m.producers {
+		if r.isNewcomer(p) {
+			m.newcomers++
+		}
+	}
+}
