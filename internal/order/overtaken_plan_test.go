@@ -40,15 +40,21 @@ func (c *cluster) overtake(s *wire.RecoveryStatement, wait time.Duration) {
 	if c.RunFor(2 * time.Second); c.brokers[1].height >= height {
 		c.t.Fatal("broker 1 took a block of the old terms on the word of one peer")
 	}
+	if !c.plan(c.brokers[:3]...).Needed() {
+		c.t.Fatal("no broker is marked, and so admins would be refused a second plan")
+	}
 	c.recover(c.brokers[:3]...)
 	c.awaitProgress(30*time.Second, c.brokers[:3]...)
+	if c.plan(c.brokers[:3]...).Needed() {
+		c.t.Error("a plan is said to be needed once the cluster has gone on")
+	}
 }
 
 func TestAPlanCountsALateDecisionOfABlockThatIsLockedAgain(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
 	c.holdBack(agree.Accept)
-	s := c.plan(c.brokers...)
+	s := c.plan(c.brokers...).Statement
 	if s.Lock == nil {
 		t.Fatal("the plan keeps no block")
 	}
@@ -59,7 +65,7 @@ func TestALaterPlanJoinsBrokersThatALateDecisionSplit(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
 	c.holdBack(agree.Write)
-	s := c.plan(c.brokers...)
+	s := c.plan(c.brokers...).Statement
 	if s.Lock != nil {
 		t.Fatal("the plan keeps a block")
 	}
@@ -70,7 +76,7 @@ func TestABrokerThatAloneTookAPlanFollowsTheOthersAndVotesAgain(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)
 	c.holdBack(agree.Write)
-	c.resume(c.plan(c.brokers...), c.brokers[3])
+	c.resume(c.plan(c.brokers...).Statement, c.brokers[3])
 	c.RunFor(100 * time.Millisecond)
 	c.edit = nil
 	c.awaitProgress(20*time.Second, c.brokers...)

@@ -18,12 +18,12 @@ import (
 
 // recover plans from the accounts of some brokers, and has them resume.
 func (c *cluster) recover(brokers ...*broker) *wire.RecoveryStatement {
-	s := c.plan(brokers...)
+	s := c.plan(brokers...).Statement
 	c.resume(s, brokers...)
 	return s
 }
 
-func (c *cluster) plan(brokers ...*broker) *wire.RecoveryStatement {
+func (c *cluster) plan(brokers ...*broker) *recovery.Plan {
 	var answers []*wire.RecoveryAnswer
 	accounts, challenge := make([]*wire.RecoveryAccount, len(c.brokers)), make([]byte, len(c.brokers)*identity.NonceSize)
 	for _, b := range brokers {
@@ -40,7 +40,7 @@ func (c *cluster) plan(brokers ...*broker) *wire.RecoveryStatement {
 	}
 	plan, err := recovery.NewPlan(c.keys.Cluster, answers)
 	c.must(err)
-	return plan.Statement
+	return plan
 }
 
 func (c *cluster) resume(s *wire.RecoveryStatement, brokers ...*broker) {

@@ -186,6 +186,13 @@ func lastTerm(proofs []*agree.Message) (term uint64) {
 	return term
 }
 
+// Needed reports whether there is anything to recover from: a marked broker, or an earlier plan that
+// brokers took and in whose terms nothing is decided. A late block may have cleared the marks and split them.
+func (p *Plan) Needed() bool {
+	entered := lastTerm(p.proofs(agree.Complaint, (*wire.RecoveryAccount).GetSkip))
+	return len(p.Marked()) > 0 || order.Supersedes(entered, lastTerm(p.proofs(agree.Accept, (*wire.RecoveryAccount).GetDecision)))
+}
+
 // Unheard lists the brokers that gave no account.
 func (p *Plan) Unheard() []wire.MemberID {
 	return p.brokers(func(a *wire.RecoveryAccount) bool { return a == nil })

@@ -94,7 +94,7 @@ func (s *rescuer) watch() {
 
 func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	r := s.run
-	if err != nil || len(plan.Marked()) == 0 || slices.ContainsFunc(s.survivors, func(b *brokerNode) bool { return !slices.Contains(plan.Whole(), b.id) }) {
+	if err != nil || !plan.Needed() || slices.ContainsFunc(s.survivors, func(b *brokerNode) bool { return !slices.Contains(plan.Whole(), b.id) }) {
 		s.watch()
 		return
 	}
