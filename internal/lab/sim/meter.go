@@ -69,7 +69,11 @@ func (m *meter) countOnLoop(domain identity.Domain) {
 		return
 	}
 	for _, b := range m.run.brokers {
-		if b.process == m.step.Process && b.character.honest() {
+		if b.process != m.step.Process || !b.character.honest() {
+			continue
+		}
+		// The first rules go on past a bad voucher, which is then checked in execution.
+		if domain != identity.DomainVoucher || !m.run.upgrade.mayExecuteFirstRules(b) {
 			m.run.violate(BoundedCost, "%s checked over %d signatures in one step of a loop, the last of them for %s", b.Address, maxStepChecks, domain)
 		}
 	}

@@ -21,9 +21,6 @@ var firstRulesFaults = []string{
 	"wild-clock", "client-clock", "leave", "zombie", "failing-pulls", "ambush", "old-votes-rot",
 }
 
-// firstRulesUnbounded are the floods whose cost only later rules bound.
-var firstRulesUnbounded = []string{"flood-commits", "flood-last-results"}
-
 // upgrade is the members' way from the first rules to the newest.
 type upgrade struct {
 	run      *run
@@ -37,7 +34,7 @@ type upgrade struct {
 // planUpgrade draws nothing, so the other seeds are as they would be without it.
 func (r *run) planUpgrade() {
 	p := &r.plan
-	unbounded := p.flood != nil && slices.Contains(firstRulesUnbounded, p.flood.name)
+	unbounded := p.flood == &hoard // the first rules do not bound what it takes
 	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0 || unbounded}
 	if !r.upgrade.done {
 		p.rules, r.upgrade.switched = identity.FirstRules, math.MaxUint64
@@ -139,6 +136,11 @@ func (u *upgrade) leftBehind(b *brokerNode, err error) bool {
 
 // inForce reports whether the newest rules are known to have come before a block.
 func (u *upgrade) inForce(height uint64) bool { return height > u.switched }
+
+// mayExecuteFirstRules reports whether a broker is not yet known to be past the upgrade.
+func (u *upgrade) mayExecuteFirstRules(b *brokerNode) bool {
+	return b.broker.Status().Executed < u.switched
+}
 
 func (u *upgrade) left() error {
 	if !u.done {
