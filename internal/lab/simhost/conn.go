@@ -27,7 +27,6 @@ type conn struct {
 	network *network
 	loop    loop.Loop
 	other   *conn
-	serves  string // the channel's name, at the server's end
 	peer    identity.Peer
 	roles   identity.Roles // of which the peer needs one
 	in, out transport.Limits
