@@ -117,6 +117,7 @@ func TestARelayKeepsNoPaddingOfResultsThatWaitForWitnesses(t *testing.T) {
 			node.Freeze()
 		}
 		trickle(c, r, 20)
+		c.RunUntil(time.Second, func() bool { return number >= 10 }) // each padded root costs a redial
 		if held := simhost.Held(r) >> 20; number < 10 || held > 4 {
 			t.Errorf("after %d padded %s, the relay holds %d MiB", number, name, held)
 		}
