@@ -34,4 +34,36 @@ and fixed it before any case had passed on the new.
 - I counted a stall from the start of the workers' processes, which gave 2.1 s on the new code, a second of it before any worker had an event. The lab counts a stall only under
   an owner, so it now counts from a lane's first grant. That turned a narrow miss into a pass, and left the old code's figures as they were.
 
+## On the new flow control
+
+This is `aa986ec`. No lane was lost in these runs.
+
+| Case | Seeds | Result | Goals |
+|---|---|---|---|
+| Twice the cores | 8 | 99 to 112% of a peak of about 630/s, and normal as soon as the backlog drains | Met |
+| Outage | 8 | Requests are 0.7 to 0.8 of normal, and all is normal in 3.3 to 3.7 s | Met |
+| A group far behind | 8 | It gains 1.5 to 2.2 times as fast as events arrive. The longest stall is about 1.5 s in six seeds, and 2.2 and 3.2 s in two | Missed. The leader did not change, and I did not trace it further |
+| Twice the links | 3 | 76 to 82% of a peak of about 730/s | Missed |
+| Many clients | 3 | p99 is 1.0 s | Missed |
+
+A share can pass 100% because the peak is measured in steps of two seconds while the delay is still growing, which understates it.
+
+The next two findings are from drafts of that code, with one seed unless stated.
+
+**The links.** Brokers pulled 2.7 MB/s of the 16 that their links can send, and in that seed workers lost 22 lanes. The window never falls below 4 MiB, which is a second of such a link.
+So bundles queue for longer than a broker waits before it pulls them, and each pull makes the queue longer.
+
+| Change | Share of the peak | Pulled, MB/s |
+|---|---|---|
+| None | 75% | 2.7 |
+| Wait 1 s for an ordered bundle | 75% | 2.8 |
+| Wait 1 s for an unordered one (two seeds) | 106%, 87% | |
+| Wait 5 s for either | 106% | 0 |
+| An eighth of `minWindow`, `easyWindow` and `startGrant` | 106% | 0 |
+
+I kept none. Longer waits let a hostile relay hold up execution, and smaller floors need measuring on fast links, which I did not do.
+
+**Many clients.** All processes together check 4,900 signatures a second, which takes 1.25 of the two cores. Brokers' checks of bundles and batches are the largest part. p99 is 577 ms on three cores,
+326 on four and 115 on six, and the cluster still fills 7.6 of eight. Whether 250 ms can be reached on two, I do not know.
+
 The cases are not among the seeds. One costs as much as 15 to 30 of them, so it could run in only one seed of a hundred.

@@ -36,12 +36,14 @@ type overload struct {
 	script func(l *load, rate int) []figure
 	rate   int
 	site   site
+	// unmet leaves it to the benchmark, since the product misses one of its goals.
+	unmet bool
 }
 
 var overloads = []overload{
 	{
 		// A broker sends 5/4 of all events' bytes: 3/4 as a relay and 2/4 to workers. So its link can carry 800 a second.
-		name: "TwiceTheLinks", script: twiceTheCapacity, rate: 800,
+		name: "TwiceTheLinks", script: twiceTheCapacity, rate: 800, unmet: true,
 		site: site{lanes: 32, producers: 16, workers: 8, eventBytes: 4 << 10, roundTrip: time.Millisecond, lateAfter: 500 * time.Millisecond, brokerLink: 4 << 20},
 	},
 	{
@@ -50,11 +52,11 @@ var overloads = []overload{
 		site: site{lanes: 32, producers: 16, workers: 8, eventBytes: 4 << 10, lateAfter: 500 * time.Millisecond, slower: 4, heavier: 35, sharedCores: 4},
 	},
 	{
-		name: "GroupFarBehind", script: groupFarBehind, rate: 1000,
+		name: "GroupFarBehind", script: groupFarBehind, rate: 1000, unmet: true,
 		site: site{lanes: 256, producers: 16, workers: 32, eventBytes: 1 << 10, lateAfter: 2 * time.Second, slower: 16, sharedCores: 2},
 	},
 	{
-		name: "ManyClients", script: manyClients, rate: 1250,
+		name: "ManyClients", script: manyClients, rate: 1250, unmet: true,
 		site: site{lanes: 128, producers: 52, workers: 76, eventBytes: 1 << 10, lateAfter: 500 * time.Millisecond, slower: 8, sharedCores: 2},
 	},
 	{
@@ -77,6 +79,22 @@ func (o overload) measure(t testing.TB, seed uint64) (figures []figure) {
 		t.Error(v)
 	}
 	return figures
+}
+
+func TestOverloadPasses(t *testing.T) {
+	for _, o := range overloads {
+		if o.unmet {
+			continue
+		}
+		t.Run(o.name, func(t *testing.T) {
+			t.Parallel()
+			for _, f := range o.measure(t, 1) {
+				if !f.met() {
+					t.Error(f)
+				}
+			}
+		})
+	}
 }
 
 // BenchmarkOverload logs the figures of every case, for one seed an iteration.
