@@ -26,6 +26,9 @@ But the starved machine is often only the worker's, so I replaced that rule by a
 the 46 to 53 above, mostly for silence. Blocks had also become more frequent by then, so the comparison is not clean. Both rules now apply, up to four timeouts together.
 A worker that freezes on a busy machine is therefore replaced after as much as 12 s, where it was 3 s. A killed one is replaced as soon as before.
 
+On 8 processors the clearing scenario still misses its goal. `3737678` had a p99 of 3.1 s, 4.1 s and never, and its report counted 1, 4 and 47 lanes lost, none for silence.
+They went for stalling or at a handoff's deadline. `a6ce092` had lost 450 to 642, though beside a second cluster. The servers take 5.8 of the 8 processors, and all 510 clients get the rest.
+
 ## The rules for choosing sources
 
 These are counts from the simulated host. The two doublings were switched off in the same run.

@@ -41,9 +41,13 @@ The second column includes the first step of [a starved worker](a-starved-worker
 | From events behind | 208,000, 322,000, 327,000 | 198,000, 223,000, 240,000 |
 | That group's longest stall, s | 3.8, 2.8, 5.0 | 1.7, 4.3, 5.3 |
 
+With all the changes (`3737678`), the machine to itself, 22 s of load and the group 10 s late, it caught up in 9.0, 9.3 and 10.2 s from 237,000, 251,000 and 236,000 events behind.
+That is a gain of 23,000 to 27,000 a second. No lane was lost. Its longest stalls were 3.1, 1.7 and 1.9 s, and the first group's 2.2, 3.0 and 1.8 s, so the goal of 2 s is missed.
+On a shared machine that left the run about half of its processors, the same scenario still collapsed, and 573 lanes were lost.
+
 On the simulated host, 14 workers with rationed sources and one unrationed source catch up in 8 s with no spare. When the share is ignored they do not, and the first uses all seven brokers.
 
 ## What is left
 
 Events much larger than 16 KiB make a round longer than the consumer expects, so it may still add spares. A reader that follows the end of a lane
-under a ration is timed as if it were not rationed. The lab's workers share one process, and the stalls above are mostly that process's.
+under a ration is timed as if it were not rationed. The lab's workers share one process, and I suspect that process of the remaining stalls.
