@@ -1,0 +1,54 @@
+# One pace of blocks, and an idle broker that sleeps
+
+This replaces the timers' lateness of [a cluster that is short of processors](short-of-processors.md).
+
+## The problem
+
+Blocks followed each other at once, until a timer that ran a hundred times a second on every broker found that the machine was full. Members' shares of
+requests are for each block, so nothing bounded what a leader could give them. An idle broker used 12% of a core and wrote 120 KB a second.
+Its profile had no hot spot: it was 3,500 thread switches a second, for timers, pings, reports and relays' statuses.
+
+All figures are from short single runs on 8 cores of a machine that other work kept busy, unless stated. Counts are reliable, and times are rough.
+
+## A fixed gap
+
+| Gap, at 2,000 events/s from 14 producers | Blocks a second | A broker's cores | p50 / p99 in ms |
+|---|---|---|---|
+| By lateness, as it was | 64 | 0.76 | 38 / 65 |
+| 1 ms | 80 | 0.77 | 35 / 61 |
+| 10 ms | 93 | 0.73 | 26 / 58 |
+| 15 ms | 63 | 0.75 | 32 / 67 |
+| 20 ms | 48 | 0.80 | 30 / 82 |
+
+I expected the cores to fall with the blocks. They did not: the 8 cores were full in every row, and batches and bundles took what blocks gave up.
+With those paced too, a broker still used 0.78 of a core at 112 blocks a second, of which I reckon 3 ms a block from the profile. So on this machine the goal of 0.3
+needs well under 50 blocks a second, and a p99 of 30 ms needs more. It is missed. The clearing scenario at 20,000/s on 8 cores collapsed at fixed gaps of
+1, 10, 20 and 40 ms alike, before deliveries and batches had their new paces.
+
+The least gap is 8 ms, since that is the margin that followers already gave any leader. I first wrote code that excused a leader its pause. With the code
+taken out no test failed, so it went, and a hostile leader has no more time than before. At 10 ms, requests that came every 10 ms never made up a delay.
+
+## A longer gap on a full machine
+
+The earlier entry measured that a shared machine wants 25 to 35 ms between blocks, so a fixed gap would have given that up. The gap is now four times the queueing in pings,
+which brokers send anyway. That entry doubts that queues can tell full links from full processors. On full links a ping took 2 to 3 ms at the median, which gives
+a gap near the 10 ms that a height takes there. I have not measured that on separate machines.
+
+Followers take no proposal within 5 ms of the last. Any two heights share an honest voter, so that binds a hostile leader. In simulation, one that never paused made 600 blocks a
+second without the rule, and at most 200 with it.
+
+Reports rode with votes, which is too early when a pause follows. A broker now sends one just in time for the next proposal.
+
+## Idle
+
+| An idle broker | Core | Thread switches a second | Written to disk a second |
+|---|---|---|---|
+| As it was | 12.2% | 3,470 | 120 KB |
+| Agreement sleeps; a block every 400 ms; an empty block is synced with the next one's votes | 7.4% | 1,980 | 48 KB |
+| And repair looks twice a second, and an idle relay gets one status a second | 3.6% | 810 | 46 KB |
+
+The goals of 2% and 10 KB are missed. A block costs two syncs and about 20 KB, so 10 KB needs one every two seconds. But stopwatches stop one second past the last block, and
+brokers take a gap of a second for an outage, so that would change the design of time. I left the tending of the data folder at ten times a second, because it frees space a little at a time
+and measures rates by counting its turns.
+
+I first let every decision wait for the next block's sync. The tests of `salvage` then lost the last events of a stopped cluster, so only empty blocks wait.
