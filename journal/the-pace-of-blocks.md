@@ -1,6 +1,6 @@
 # One pace of blocks, and an idle broker that sleeps
 
-This replaces the timers' lateness of [a cluster that is short of processors](short-of-processors.md).
+This builds on [a cluster that is short of processors](short-of-processors.md).
 
 ## The problem
 
@@ -30,9 +30,16 @@ taken out no test failed, so it went, and a hostile leader has no more time than
 
 ## A longer gap on a full machine
 
-The earlier entry measured that a shared machine wants 25 to 35 ms between blocks, so a fixed gap would have given that up. The gap is now four times the queueing in pings,
-which brokers send anyway. That entry doubts that queues can tell full links from full processors. On full links a ping took 2 to 3 ms at the median, which gives
-a gap near the 10 ms that a height takes there. I have not measured that on separate machines.
+The earlier entry measured that a shared machine wants 25 to 35 ms between blocks, so a fixed gap would have given that up. I tried to do without the lateness of
+timers, with a gap of four times the queueing in pings. It lost, on 32 cores of their own with the clearing scenario at 50,000/s, in three alternating runs of 10 s:
+
+| Signal | Blocks a second | p99 in ms |
+|---|---|---|
+| Lateness (`5add73e`) | 26, 24, 26 | 195, 195, 147 |
+| Queueing in pings (`67a453d`) | 44, 37, 52 | 225, 238, 215 |
+
+As that entry had warned, a rule that follows queues needs them, and so keeps the machine full. So lateness stays as the input. It is now taken from the tick that a busy broker
+has anyway, and has no timer of its own.
 
 Followers take no proposal within 5 ms of the last. Any two heights share an honest voter, so that binds a hostile leader. In simulation, one that never paused made 600 blocks a
 second without the rule, and at most 200 with it.

@@ -6,16 +6,11 @@ import (
 
 	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/quorum"
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-const (
-	// maxDelay caps a measured round trip or sync.
-	maxDelay = 2 * time.Second
-	// The least round trip is forgotten over leastMemory pings, so a longer route does not pass for a queue.
-	leastMemory = 128
-)
+// maxDelay caps a measured round trip or sync.
+const maxDelay = 2 * time.Second
 
 // awakeClock counts only the time in which the loop has been running, so that a
 // broker that was paused blames nobody for it.
@@ -45,14 +40,13 @@ func explained(roundTrip, sync time.Duration) time.Duration {
 // queues and loops as votes, so they feel a starved machine as well as distance.
 type delays struct {
 	samples   []sample
-	least     time.Duration // of its recent round trips
 	answered  time.Duration // when the last answered ping was sent
 	roundTrip time.Duration // of that ping
 	// The latest ping was sent at pinged, and one that went after every earlier one was answered at resumed.
 	pinged, resumed time.Duration
 }
 
-type sample struct{ at, roundTrip, explained time.Duration }
+type sample struct{ at, explained time.Duration }
 
 func (d *delays) notePing(sent time.Duration) {
 	if d.answered >= d.pinged {
@@ -64,11 +58,7 @@ func (d *delays) notePing(sent time.Duration) {
 func (d *delays) add(now, sent, sync time.Duration) {
 	d.answered = min(max(d.answered, sent), now)
 	d.roundTrip = now - d.answered
-	if len(d.samples) == 0 || d.roundTrip < d.least {
-		d.least = d.roundTrip
-	}
-	d.least += (d.roundTrip - d.least) / leastMemory
-	d.samples = append(d.samples, sample{now, d.roundTrip, explained(now-sent, sync)})
+	d.samples = append(d.samples, sample{now, explained(now-sent, sync)})
 	for len(d.samples) > int(time.Second/beatPeriod) || now-d.samples[0].at > time.Second {
 		d.samples = slices.Delete(d.samples, 0, 1)
 	}
@@ -95,24 +85,16 @@ func (d *delays) worst(now time.Duration) time.Duration {
 	return worst
 }
 
-// queueing is how far the median round trip is above the least. One pause does not move it.
-func (d *delays) queueing(time.Duration) time.Duration {
-	trips := make([]time.Duration, len(d.samples))
-	for i, s := range d.samples {
-		trips[i] = s.roundTrip
-	}
-	return quorum.Median(trips) - d.least
-}
-
 // quorumDelay returns a measure of the (2f+1)-th fastest broker, which f liars cannot
 // raise above that of an honest one. Without so many, it takes the slowest there is.
 func (o *Order) quorumDelay(measure func(*delays, time.Duration) time.Duration) time.Duration {
-	return o.ranked(o.state.Cluster().Quorum(), explained(0, o.log.syncTime()), measure)
+	return o.rankedDelay(o.state.Cluster().Quorum(), measure)
 }
 
-// ranked returns a measure of the broker with that rank among the fastest, or this one's own if that is more.
-func (o *Order) ranked(rank int, own time.Duration, measure func(*delays, time.Duration) time.Duration) time.Duration {
+// rankedDelay returns a measure of the broker with that rank among the fastest, or this one's own if that is more.
+func (o *Order) rankedDelay(rank int, measure func(*delays, time.Duration) time.Duration) time.Duration {
 	now := o.clock.now()
+	own := explained(0, o.log.syncTime())
 	all := []time.Duration{own}
 	for _, p := range o.peers {
 		if p.link != nil && len(p.link.delays.samples) > 0 {
@@ -140,7 +122,7 @@ func (o *Order) ping(frame *wire.OrderFrame) {
 func (o *Order) takePing(p *peer, ping *wire.OrderPing) {
 	p.voting = ping.GetVoting()
 	p.wasIdle = p.wasIdle || !p.voting
-	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime())}
+	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime()), Lateness: int64(o.lateness.mean)}
 	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Pong{Pong: pong}})
 	o.noteHeight(p, ping.GetHeight())
 }

@@ -10,7 +10,7 @@ import (
 type Health struct {
 	// SyncTime is what a sync of the vote log typically takes.
 	SyncTime time.Duration
-	// Shortage is what queueing adds to the time between blocks.
+	// Shortage is the time to leave between blocks for want of processors, or zero.
 	Shortage time.Duration
 	// Links has the peers that were heard from lately.
 	Links []*wire.BrokerLink
@@ -35,7 +35,7 @@ func (o *Order) Shortage() time.Duration {
 }
 
 func (o *Order) publishHealth() {
-	h := &Health{SyncTime: o.log.syncTime(), Shortage: max(o.pace.propose-minGap, 0), MustRejoin: o.rejoin.lost}
+	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost}
 	for _, p := range o.peers {
 		if p.id != o.self && o.isLive(p) {
 			h.Links = append(h.Links, &wire.BrokerLink{Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip)})

@@ -8,6 +8,7 @@ import (
 
 var (
 	blockPaceGauge = &measure.Gauge{Name: "order_block_pace_seconds", Help: "The least time that a leader leaves between blocks."}
+	latenessGauge  = &measure.Gauge{Name: "order_timer_lateness_seconds", Help: "How late this broker's timers are, which lengthens that time."}
 	timeoutGauge   = &measure.Gauge{Name: "order_timeout_seconds", Help: "How long this broker now waits for the leader."}
 )
 
@@ -15,6 +16,7 @@ var (
 func (o *Order) showControls(timeout time.Duration) {
 	m := o.cfg.Loop.Measures()
 	m.Show(blockPaceGauge, o.pace.propose.Seconds())
+	m.Show(latenessGauge, o.lateness.mean.Seconds())
 	m.Show(timeoutGauge, timeout.Seconds())
 }
 

@@ -71,6 +71,7 @@ type Order struct {
 	watch    watch
 	pace     pace
 	ticker   ticker
+	lateness lateness
 	catchUp  catchUp
 	rejoin   rejoin
 	proven   proven

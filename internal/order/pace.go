@@ -11,9 +11,10 @@ const (
 	// gap from one proposal to the next bounds that cost. An event waits for half of it on
 	// average, unless the cluster is quiet or a height takes longer anyway.
 	minGap, maxGap = 8 * time.Millisecond, 40 * time.Millisecond
-	// A height's messages queue for about one and a half round trips. A gap of gapPerQueue
-	// times a round trip's queueing leaves the queues time to empty between heights.
-	gapPerQueue = 4
+	// easyLateness is more than a busy broker's timers show on a machine of its own.
+	easyLateness = 40 * time.Microsecond
+	// gapPerLateness is high, so that work is spaced well before it queues.
+	gapPerLateness = 500
 	// voteGap is well under minGap, so that an honest leader's proposal seldom waits for it.
 	voteGap = 5 * time.Millisecond
 	// reportMargin allows for a late timer, so that a report is not just too late for its block.
@@ -30,11 +31,33 @@ type schedule struct {
 	propose time.Duration
 }
 
-// scheduleFor sets the pace of blocks. The lead is the time that a proposal takes to reach a
-// follower and its report to come back, and queueing is a round trip's time above its least.
-func scheduleFor(lead, queueing time.Duration) schedule {
-	gap := min(max(gapPerQueue*queueing, minGap), maxGap)
-	return schedule{report: max(gap-lead-reportMargin, 0), vote: voteGap, propose: gap}
+// conditions are what the pace follows.
+type conditions struct {
+	lateness time.Duration // of the median broker's timers
+	// lead is the time that a proposal takes to reach a follower, and its report to come back.
+	lead time.Duration
+	// explained is a wait that links and disks explain to every honest follower.
+	explained time.Duration
+}
+
+// shortage is the time to leave between blocks for want of processors, or zero.
+func (c conditions) shortage() time.Duration {
+	return min(max(c.lateness-easyLateness, 0)*gapPerLateness, maxGap)
+}
+
+// schedule sets the pace of blocks. Followers allow no time for it, so it stays within what they accept of any leader.
+func (c conditions) schedule() schedule {
+	gap := min(max(c.shortage(), minGap), minGap+c.explained*3/2)
+	return schedule{report: max(gap-c.lead-reportMargin, 0), vote: voteGap, propose: gap}
+}
+
+func (o *Order) conditions() conditions {
+	return conditions{
+		lateness: o.medianLateness(),
+		lead:     o.quorumDelay((*delays).typical) / 4,
+		// Liars may look quick to followers and slow from here, so only f+1 brokers' delay is sure to be allowed.
+		explained: o.rankedDelay(o.state.Cluster().Witnesses(), (*delays).typical),
+	}
 }
 
 // pace holds the schedule that follows the last proposal.
@@ -46,9 +69,7 @@ type pace struct {
 
 // restartPace follows a height's first proposal, or its decision if this broker saw none.
 func (o *Order) restartPace() {
-	// Liars may look quick to followers and slow from here, so only f+1 brokers' queueing is sure to be allowed for.
-	queueing := o.ranked(o.state.Cluster().Witnesses(), 0, (*delays).queueing)
-	o.pace.since, o.pace.schedule = o.clock.now(), scheduleFor(o.quorumDelay((*delays).typical)/4, queueing)
+	o.pace.since, o.pace.schedule = o.clock.now(), o.conditions().schedule()
 }
 
 // until returns what is left of a part of the schedule.

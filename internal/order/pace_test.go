@@ -47,38 +47,46 @@ func TestFollowersDoNotLetAHastyLeaderMultiplyBlocks(t *testing.T) {
 	}
 }
 
-func TestBlocksAreFewerWhileMessagesQueue(t *testing.T) {
-	t.Parallel()
-	c := quick(t)
-	c.Scheduling = simhost.Delay{Min: time.Millisecond, Max: 2 * time.Millisecond}
-	c.Latency = simhost.Delay{Min: 2 * time.Millisecond, Max: 3 * time.Millisecond}
-	c.RunFor(3 * time.Second)
-	if blocks := c.blocksInASecond(); blocks > 45 {
-		t.Errorf("%d blocks a second", blocks)
+// starved returns a busy cluster in which the timers of the leader and the next few run late.
+func starved(t *testing.T, brokers int, prepare func(*cluster)) *cluster {
+	c := newCluster(t, 7, 1)
+	for _, b := range c.brokers[:brokers] {
+		b.TimerLag = 4 * time.Millisecond
 	}
-	c.wantTerm(c.brokers[3], 0)
+	prepare(c)
+	c.run()
+	c.load(2 * time.Millisecond)
+	return c
 }
 
-func TestALongerRouteDoesNotPassForAQueueForLong(t *testing.T) {
+func TestBlocksAreFewerOnlyIfMostBrokersAreShortOfProcessors(t *testing.T) {
 	t.Parallel()
-	c := idle(t)
-	c.load(300 * time.Millisecond)
-	c.Latency = simhost.Delay{Min: 3 * time.Millisecond, Max: 3 * time.Millisecond}
-	leader := c.brokers[0].order
-	c.await(2*time.Second, "a longer gap", func() bool { return leader.Shortage() > 0 })
-	c.await(30*time.Second, "the least gap", func() bool { return leader.Shortage() == 0 })
+	blocks := func(brokers int) int {
+		c := starved(t, brokers, func(*cluster) {})
+		c.RunFor(3 * time.Second)
+		c.wantTerm(c.brokers[3], 0)
+		return len(c.chain)
+	}
+	if usual, few, most := blocks(0), blocks(3), blocks(4); most > usual/2 || few < usual*3/4 {
+		t.Errorf("%d blocks with time to spare, %d with three brokers starved, and %d with four", usual, few, most)
+	}
 }
 
 // The leader then takes the one slow broker for part of every quorum, and its followers do not.
 func TestLiarsThatLookSlowOnlyToTheLeaderCannotMakeItRestTooLong(t *testing.T) {
 	t.Parallel()
-	c := quick(t)
-	c.brokers[4].Latency = 20 * time.Millisecond
-	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
-		if pong := frame.GetPong(); pong != nil && from >= 5 && to == 0 {
-			pong.Nonce, pong.SyncTime = 0, int64(time.Second)
+	c := starved(t, 4, func(c *cluster) {
+		c.Latency.Max, c.Work.Max = 200*time.Microsecond, 100*time.Microsecond
+		for _, b := range c.brokers {
+			b.SyncTime = 100 * time.Microsecond
 		}
-	}
+		c.brokers[4].SyncTime = 20 * time.Millisecond
+		c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+			if pong := frame.GetPong(); pong != nil && from >= 5 && to == 0 {
+				pong.SyncTime = int64(time.Second)
+			}
+		}
+	})
 	c.RunFor(5 * time.Second)
 	c.wantTerm(c.brokers[3], 0)
 }

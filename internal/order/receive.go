@@ -32,7 +32,8 @@ type link struct {
 	asked    atomic.Bool // for decisions, with no answer yet
 	askedFor uint64
 	delays   delays
-	unpaid   atomic.Int64 // the work of frames whose steps have not run
+	lateness time.Duration // as the peer last said
+	unpaid   atomic.Int64  // the work of frames whose steps have not run
 }
 
 // arrival is a frame that has been parsed and checked.
@@ -96,6 +97,7 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 	case *wire.OrderFrame_Pong:
 		a.step = func() {
 			l.delays.add(o.clock.now(), time.Duration(c.Pong.GetNonce()), time.Duration(c.Pong.GetSyncTime()))
+			l.lateness = time.Duration(c.Pong.GetLateness())
 		}
 	case *wire.OrderFrame_Seam:
 		return l.checkSeam(c.Seam.GetCertificate(), v.cluster, a)

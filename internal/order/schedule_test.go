@@ -8,16 +8,16 @@ import (
 func TestSchedule(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		lead, queueing time.Duration
-		want           schedule
+		conditions
+		want schedule
 	}{
-		"one site":         {2 * ms, 0, schedule{5 * ms, 5 * ms, 8 * ms}},
-		"busy links":       {4 * ms, 2 * ms, schedule{3 * ms, 5 * ms, 8 * ms}},
-		"distant sites":    {60 * ms, ms, schedule{0, 5 * ms, 8 * ms}},
-		"a shared machine": {9 * ms, 6 * ms, schedule{14 * ms, 5 * ms, 24 * ms}},
-		"a starved one":    {time.Second, time.Second, schedule{0, 5 * ms, 40 * ms}},
+		"one site":         {conditions{0, 2 * ms, 8 * ms}, schedule{5 * ms, 5 * ms, 8 * ms}},
+		"a busy machine":   {conditions{easyLateness, 4 * ms, 16 * ms}, schedule{3 * ms, 5 * ms, 8 * ms}},
+		"distant sites":    {conditions{0, 60 * ms, 200 * ms}, schedule{0, 5 * ms, 8 * ms}},
+		"a shared machine": {conditions{ms, 9 * ms, 30 * ms}, schedule{30 * ms, 5 * ms, 40 * ms}},
+		"strict followers": {conditions{ms, ms, 4 * ms}, schedule{12 * ms, 5 * ms, 14 * ms}},
 	} {
-		if got := scheduleFor(c.lead, c.queueing); got != c.want {
+		if got := c.schedule(); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
 		}
 	}

@@ -21,6 +21,7 @@ const (
 type ticker struct {
 	alarm     *loop.Alarm // nil until the log is replayed
 	asleep    bool
+	due       time.Time     // when the next tick should come; zero if the broker has slept since the last
 	beaten    time.Duration // when the last beat was
 	busySince time.Duration // when the broker was last found idle
 	worked    bool          // the last block ordered a bundle or a request
@@ -42,6 +43,9 @@ func (o *Order) wake() {
 }
 
 func (o *Order) tick() {
+	if due := o.ticker.due; !due.IsZero() {
+		o.lateness.add(o.cfg.Loop.Now().Sub(due))
+	}
 	o.wake()
 	o.clock.tick(tickPeriod)
 	o.tendRejoin()
@@ -55,11 +59,12 @@ func (o *Order) tick() {
 	o.settle()
 
 	next := min(o.idleFor(), t.beaten+idleBeatPeriod-now)
+	t.alarm.Stop()
 	if t.asleep = next > 0; t.asleep {
-		t.alarm.Stop()
+		t.due = time.Time{}
 		o.clock.tick(max(next, tickPeriod))
 	} else {
-		next = tickPeriod
+		next, t.due = tickPeriod, o.cfg.Loop.Now().Add(tickPeriod)
 	}
 	t.alarm.Within(next)
 }

@@ -593,6 +593,7 @@ type OrderPong struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	SyncTime      int64                  `protobuf:"varint,2,opt,name=sync_time,json=syncTime,proto3" json:"sync_time,omitempty"` // what the sender's vote log takes of late
+	Lateness      int64                  `protobuf:"varint,3,opt,name=lateness,proto3" json:"lateness,omitempty"`                 // of the sender's timers, which shows a shortage of processors
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +638,13 @@ func (x *OrderPong) GetNonce() uint64 {
 func (x *OrderPong) GetSyncTime() int64 {
 	if x != nil {
 		return x.SyncTime
+	}
+	return 0
+}
+
+func (x *OrderPong) GetLateness() int64 {
+	if x != nil {
+		return x.Lateness
 	}
 	return 0
 }
@@ -784,10 +792,11 @@ const file_agree_proto_rawDesc = "" +
 	"\tOrderPing\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06voting\x18\x03 \x01(\bR\x06voting\"D\n" +
+	"\x06voting\x18\x03 \x01(\bR\x06voting\"Z\n" +
 	"\tOrderPong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1b\n" +
-	"\tsync_time\x18\x02 \x01(\x03R\bsyncTimeJ\x04\b\x03\x10\x04\"$\n" +
+	"\tsync_time\x18\x02 \x01(\x03R\bsyncTime\x12\x1a\n" +
+	"\blateness\x18\x03 \x01(\x03R\blateness\"$\n" +
 	"\n" +
 	"OrderFetch\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"W\n" +

@@ -82,7 +82,7 @@ func misreport(l *liar, told func()) {
 			c.Ping.Height = height
 		case *wire.OrderFrame_Pong:
 			c.Pong.Nonce -= uint64(delay)
-			c.Pong.SyncTime = int64(delay)
+			c.Pong.SyncTime, c.Pong.Lateness = int64(delay), int64(delay)
 		case *wire.OrderFrame_Decisions:
 			c.Decisions.Decisions, c.Decisions.Gone = nil, true
 		case nil:
