@@ -14,6 +14,9 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
+// A relay that has sent no bundle for idleAfter gets a status only every idleStatusEvery.
+const idleAfter, idleStatusEvery = 200 * time.Millisecond, time.Second
+
 // maxUnwritten is how much of one member's may wait for the disk before its relays are held.
 const maxUnwritten = 8 << 20
 
@@ -30,6 +33,8 @@ type relayConn struct {
 	next     uint64        // one past the last number that it sent
 	dropped  bool          // something that it sent since the last status was not kept
 	heard    time.Time     // when it last sent a bundle
+	told     time.Time     // when it was last sent a status
+	granted  int64         // by that status
 	answered bool          // a status has gone with results since the last tick
 	// overtaken is the bytes of its latest run of bundles that pulls brought first.
 	overtaken int
@@ -231,11 +236,19 @@ func (rs *relays) tick() {
 		}
 	}
 	for _, r := range rs.conns {
-		if !r.answered {
+		if !r.answered && !rs.mayWait(r) {
 			rs.sendStatus(r)
 		}
 		r.answered = false
 	}
+}
+
+// mayWait reports whether a relay that has had nothing to send can do without a status for now.
+func (rs *relays) mayWait(r *relayConn) bool {
+	now := rs.cfg.Loop.Now()
+	return r.started && !r.dropped && !r.shut && !r.past && rs.stream(r) != nil && r.next <= rs.executed[r.stream] &&
+		r.granted == rs.window.grant(r.member, r.stream) &&
+		now.Sub(r.heard) >= idleAfter && now.Sub(r.told) < idleStatusEvery
 }
 
 func (rs *relays) sendStatus(r *relayConn) {
@@ -256,7 +269,7 @@ func (rs *relays) takeStatus(r *relayConn) *wire.StreamStatus {
 		status.Resend = &from
 		r.started, r.next = true, from
 	}
-	r.dropped = false
+	r.dropped, r.told, r.granted = false, rs.cfg.Loop.Now(), status.Grant
 	return status
 }
 
