@@ -52,7 +52,7 @@ Reports rode with votes, which is too early when a pause follows. A broker now s
 |---|---|---|---|
 | As it was | 12.2% | 3,470 | 120 KB |
 | Agreement sleeps; a block every 400 ms; an empty block is synced with the next one's votes | 7.4% | 1,980 | 48 KB |
-| And repair looks twice a second, and an idle relay gets one status a second | 3.6% | 810 | 46 KB |
+| And repair looks twice a second, and an idle relay gets one status a second | 3.4% | 890 | 41 KB |
 
 The goals of 2% and 10 KB are missed. A block costs two syncs and about 20 KB, so 10 KB needs one every two seconds. But stopwatches stop one second past the last block, and
 brokers take a gap of a second for an outage, so that would change the design of time. I left the tending of the data folder at ten times a second, because it frees space a little at a time
