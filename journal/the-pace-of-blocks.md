@@ -59,3 +59,6 @@ brokers take a gap of a second for an outage, so that would change the design of
 and measures rates by counting its turns.
 
 I first let every decision wait for the next block's sync. The tests of `salvage` then lost the last events of a stopped cluster, so only empty blocks wait.
+
+The pause also showed a waste in the vote log. A block of 510 KiB filled its file, and the votes that followed took another, so the reserve for votes held only eight such
+blocks. A file now has room for the votes after its first frame.

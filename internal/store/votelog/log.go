@@ -23,6 +23,8 @@ const MarkName = "must-rejoin"
 const (
 	minSegment = 256 << 10
 	maxSegment = 4 << 20
+	// votesRoom is left after a frame that starts a file. Else a large block's votes would take a file of their own.
+	votesRoom = 32 << 10
 	// Votes get an eighth of a small disk, and whole files are freed, so that must hold many.
 	fewestSegments = 128
 	stopSpacing    = 128 << 10
@@ -111,7 +113,7 @@ func (l *Log) append(records []Record, body []byte) error {
 	need := int64(2*sealSize + len(body))
 	fresh := tail.closed || tail.end+need > tail.Size
 	if fresh {
-		seg, err := l.advance(need)
+		seg, err := l.advance(need + votesRoom)
 		if err != nil {
 			return err
 		}
