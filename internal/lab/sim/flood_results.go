@@ -13,17 +13,20 @@ import (
 	"github.com/tallyway/tallylog/internal/wire"
 )
 
-// linkedAfter is when every relay has reached every broker. Until then it may miss results.
+// linkedAfter is how soon every relay has reached a broker that starts. Until then it may miss results.
 const linkedAfter = 2 * time.Second
 
 // skipResults has the member's broker leave out every other bundle's results, while a producer
 // keeps the victim's relay busy. A producer that is dropped sends all that is in flight again.
 func skipResults(f *flooder) func() {
 	drops := 0
+	unlinked := func(b *brokerNode) bool {
+		return b.id != f.member && (!b.alive() || f.run.Elapsed() <= b.restarted+linkedAfter)
+	}
 	f.run.brokers[f.member].wrapCallers(relay.StreamChannel, func(c transport.Conn) transport.Conn { return &skippingConn{c} })
 	f.victim.wrapCallers(producer.Channel, func(c transport.Conn) transport.Conn {
 		return &droppedConn{c, func() {
-			if f.run.Elapsed() > linkedAfter {
+			if !slices.ContainsFunc(f.run.brokers, unlinked) {
 				drops++
 			}
 		}}

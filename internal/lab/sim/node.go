@@ -24,6 +24,7 @@ type node struct {
 	process    *simhost.Process
 	gone       bool // for good
 	downUntil  time.Duration
+	restarted  time.Duration // when it last did so
 	// leave, if the program sets it, ends it in good order.
 	leave func()
 }
@@ -44,6 +45,9 @@ func (n *node) supervise() {
 func (n *node) alive() bool { return n.process != nil && n.process.Alive() }
 
 func (n *node) start() {
+	if n.process != nil {
+		n.restarted = n.run.Elapsed()
+	}
 	n.trust = identity.NewTrust(n.cluster)
 	n.process, n.leave = n.Start(n.trust, n.credential), nil
 	n.program(n.process, n.trust)
