@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Change is one edit of the shared configuration, for [Admin.Propose]. In access

@@ -10,8 +10,8 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/tallyway/tallylog/internal/devnet"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 // dialDeadCluster returns a client whose every dial fails.

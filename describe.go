@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // These are the parts of the configuration that all members share.

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/dispute"
-	"github.com/tallyway/tallylog/internal/evidence"
-	"github.com/tallyway/tallylog/internal/fetch"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
 // Finding is what a proof shows. Exactly one of Event and Lie is set.

@@ -5,12 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/dispute"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
-	"github.com/tallyway/tallylog/internal/query"
-	"github.com/tallyway/tallylog/internal/state/statetest"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
 func TestAProofHoldsUnderTheKeysOfOneTime(t *testing.T) {
@@ -34,7 +34,7 @@ func TestAProofHoldsUnderTheKeysOfOneTime(t *testing.T) {
 			}},
 		}
 		for _, signer := range signers {
-			a.Attestations = append(a.Attestations, signer.Sign(query.DomainAttestation, query.Attestation(a.Query, a.Answer)))
+			a.Attestations = append(a.Attestations, signer.Sign(evidence.DomainAttestation, evidence.Attestation(a.Query, a.Answer)))
 		}
 		return verify(third, []*identity.Cluster{second, keys.Cluster}, dispute.EncodeEvent(&wire.EventProof{Event: a}))
 	}

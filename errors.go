@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // Every failed send or request matches exactly one of these two, by errors.Is.

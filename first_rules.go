@@ -3,8 +3,8 @@ package tallylog
 import (
 	"context"
 
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // keepToPresentGroupOfFirstRules is for records that carry no id. Each group of a name then

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // GroupInfo is a group as of one block.

@@ -3,7 +3,7 @@ package tallylog
 import (
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 func TestEveryOffenceHasAReasonToShow(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tallyway/tallylog/internal/wire"
-	"github.com/tallyway/tallylog/internal/worker"
+	"github.com/tallyway/tallylog/internal/client/worker"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Fence is a fencing token. A lane has one owner an epoch, and epochs only rise, so a

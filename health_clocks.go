@@ -3,7 +3,7 @@ package tallylog
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // maxSkew is how far clocks may differ, beyond what a round trip leaves unknown.

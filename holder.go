@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallyway/tallylog/internal/wire"
-	"github.com/tallyway/tallylog/internal/worker"
+	"github.com/tallyway/tallylog/internal/client/worker"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // HolderConfig says which group to join. All but Topic and Name is required. The functions are

@@ -1,47 +1,145 @@
 package tallylog_test
 
 import (
+	"bytes"
+	"encoding/json"
+	"go/ast"
+	"go/parser"
+	"go/token"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 )
 
-const module = "github.com/tallyway/tallylog/"
+const (
+	module   = "github.com/tallyway/tallylog"
+	internal = module + "/internal/"
+	// public stands for this package among the layers, which are the folders under internal.
+	public = "public"
+)
 
-func list(t *testing.T, args ...string) []string {
-	t.Helper()
-	out, err := exec.CommandContext(t.Context(), "go", append([]string{"list"}, args...)...).Output()
-	if err != nil {
-		t.Fatalf("go list %v: %v", args, err)
+// below lists the layers that each may import, beside itself.
+var below = map[string][]string{
+	"format":   {},
+	"host":     {"format"},
+	"core":     {"format"},
+	"config":   {"format", "core"},
+	"protocol": {"format", "host", "core"},
+	"client":   {"format", "host", "core", "protocol"},
+	"relay":    {"format", "host", "core", "protocol", "client"},
+	"broker":   {"format", "host", "core", "protocol", "client", "relay"},
+	"server":   {"format", "host", "core", "config", "protocol", "client", "relay", "broker"},
+	public:     {"format", "host", "core", "config", "protocol", "client"},
+	"tool":     {"format", "host", "core", "config", "protocol", "client", "broker", "server", public},
+}
+
+type goPackage struct {
+	ImportPath, Dir        string
+	GoFiles, Imports, Deps []string
+}
+
+func layerOf(path string) string {
+	if path == module {
+		return public
 	}
-	return strings.Fields(string(out))
+	within, ok := strings.CutPrefix(path, internal)
+	if layer, _, _ := strings.Cut(within, "/"); ok {
+		return layer
+	}
+	return ""
+}
+
+// shipped returns the packages of this module that users' programs or the tallylog command link.
+func shipped(t *testing.T) (all []goPackage) {
+	t.Helper()
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-json=ImportPath,Dir,GoFiles,Imports,Deps", ".", "./tallytest", "./cmd/tallylog").Output()
+	for decoder := json.NewDecoder(bytes.NewReader(out)); err == nil && decoder.More(); {
+		var p goPackage
+		if err = decoder.Decode(&p); strings.HasPrefix(p.ImportPath, module) {
+			all = append(all, p)
+		}
+	}
+	if err != nil || len(all) == 0 {
+		t.Fatalf("go list: %v", err)
+	}
+	return all
 }
 
 func TestNothingThatShipsLinksTheLab(t *testing.T) {
-	for _, dependency := range list(t, "-deps", ".", "./cmd/tallylog") {
-		forTests := []string{module + "internal/lab", "nats-io", "IBM/sarama", "segmentio/kafka-go"}
-		if slices.ContainsFunc(forTests, func(name string) bool { return strings.Contains(dependency, name) }) {
-			t.Errorf("the product links %s", dependency)
+	forTests := []string{internal + "lab", "nats-io", "IBM/sarama", "segmentio/kafka-go"}
+	for _, p := range shipped(t) {
+		for _, dependency := range p.Imports {
+			if slices.ContainsFunc(forTests, func(name string) bool { return strings.Contains(dependency, name) }) {
+				t.Errorf("%s links %s", p.ImportPath, dependency)
+			}
 		}
 	}
 }
 
-// The simulator can replay only code that reaches the machine through loop, transport and disk.
-func TestSimulatedCodeDoesNotReachTheMachine(t *testing.T) {
-	cores := []string{"agree", "control", "state", "group", "quorum", "fetch/verify"}
-	parts := []string{
-		"answer", "broker", "client", "evidence", "execute", "fair", "feed", "fetch", "front", "intake", "measure", "order",
-		"presence", "producer", "query", "recovery", "relay", "repair", "worker",
-	}
-	for _, name := range slices.Concat(cores, parts) {
-		banned := []string{"os", "net", "crypto/rand", "context"}
-		if slices.Contains(cores, name) {
-			banned = append(banned, module+"internal/loop", module+"internal/transport", module+"internal/disk")
+func TestNoLayerImportsOneAboveIt(t *testing.T) {
+	for _, p := range shipped(t) {
+		layer := layerOf(p.ImportPath)
+		allowed, known := below[layer]
+		if layer != "" && !known {
+			t.Errorf("%s is in no layer", p.ImportPath)
 		}
-		for _, imported := range list(t, "-f", `{{join .Imports " "}}`, "./internal/"+name) {
+		for _, imported := range p.Imports {
+			if other := layerOf(imported); known && other != "" && other != layer && !slices.Contains(allowed, other) {
+				t.Errorf("%s imports %s", p.ImportPath, imported)
+			}
+		}
+	}
+}
+
+// clockCalls are the functions of package time that read the machine's clock or wait for it.
+var clockCalls = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+
+// The simulator can replay only code that reaches the machine through the host layer, and
+// brokers agree only if their cores do not reach it at all.
+func TestSimulatedCodeDoesNotReachTheMachine(t *testing.T) {
+	for _, p := range shipped(t) {
+		layer := layerOf(p.ImportPath)
+		if !slices.Contains([]string{"core", "protocol", "client", "relay", "broker"}, layer) {
+			continue
+		}
+		banned := []string{"os", "net", "context"}
+		// A segment's tag must be a secret, and no decision depends on its value.
+		if !strings.HasSuffix(p.ImportPath, "/segment") {
+			banned = append(banned, "crypto/rand")
+		}
+		if layer == "core" {
+			banned = append(banned, "math/rand", "math/rand/v2", "runtime", "log", "log/slog")
+		}
+		for _, imported := range p.Imports {
 			if slices.Contains(banned, imported) {
-				t.Errorf("%s imports %s", name, imported)
+				t.Errorf("%s imports %s", p.ImportPath, imported)
+			}
+		}
+		for _, name := range p.GoFiles {
+			checkPure(t, filepath.Join(p.Dir, name), layer == "core")
+		}
+	}
+}
+
+func checkPure(t *testing.T, path string, core bool) {
+	positions := token.NewFileSet()
+	file, err := parser.ParseFile(positions, path, nil, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for node := range ast.Preorder(file) {
+		switch node := node.(type) {
+		case *ast.GoStmt:
+			t.Errorf("%s starts a goroutine", positions.Position(node.Pos()))
+		case *ast.ChanType:
+			if core {
+				t.Errorf("%s has a channel", positions.Position(node.Pos()))
+			}
+		case *ast.SelectorExpr:
+			if from, ok := node.X.(*ast.Ident); ok && from.Name == "time" && slices.Contains(clockCalls, node.Sel.Name) {
+				t.Errorf("%s calls time.%s", positions.Position(node.Pos()), node.Sel.Name)
 			}
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 func TestOneBrokerCanNeitherHideNorInventLateLanes(t *testing.T) {

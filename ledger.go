@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // HistoryFilter picks entries of a group's history. Only Group must be set.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/query"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -21,7 +21,7 @@ type hookedConn struct {
 }
 
 func (c hookedConn) Write(b []byte) (int, error) {
-	if bytes.Contains(b, []byte(query.Channel.Name)) {
+	if bytes.Contains(b, []byte(channel.Query.Name)) {
 		c.beforeQuery()
 	}
 	return c.Conn.Write(b)

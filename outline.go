@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // quorumPatience is how long an ordered answer may take before an unordered one will do.

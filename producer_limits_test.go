@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/batch"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/tallytest"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 // ReachRelay dials a relay as a producer would, and hangs up. It returns nil if a relay
@@ -23,7 +23,7 @@ func (c *Client) ReachRelay(ctx context.Context, relay RelayInfo) error {
 			return transport.Handler{}
 		}
 		target := transport.Target{Member: member, Address: relay.Address}
-		c.network.Dial(c.loop, producer.Channel, target, hangUp, func(err error) { done(struct{}{}, err) })
+		c.network.Dial(c.loop, channel.Produce, target, hangUp, func(err error) { done(struct{}{}, err) })
 		return nil
 	})
 	// A relay turns away all but producers, but only once it has shown who it is.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/fetch"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 )
 
 // Header is a named value that travels with an event.

@@ -3,9 +3,9 @@ package tallylog
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/fetch"
-	"github.com/tallyway/tallylog/internal/measure"
-	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const loopName = "client"

@@ -10,8 +10,8 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // statusTimeout is the longest that Status waits for a silent broker.

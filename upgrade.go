@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/quorum"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // NewestRules is the latest version of the rules that this package has. On a cluster that

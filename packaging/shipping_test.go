@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/devnet/devnettest"
+	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
 )
 
 // jobTimeout bounds a job that must end. It is no measure of speed.

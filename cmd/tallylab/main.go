@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyway/tallylog/internal/decimal"
+	"github.com/tallyway/tallylog/internal/tool/decimal"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyway/tallylog/internal/heap"
+	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/lab/sim"
 )
 
@@ -39,7 +39,7 @@ func simCommand() *cobra.Command {
 			if count == 0 {
 				return errors.New("--seeds must be at least 1")
 			}
-			heap.Floor()
+			gc.Floor()
 			debug.SetGCPercent(simGCPercent)
 			summary := simSummary{out: cmd.OutOrStdout(), fired: map[string]int{}, began: time.Now()}
 			if logged {

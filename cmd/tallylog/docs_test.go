@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/devnet/devnettest"
+	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
 )
 
 // fence matches the blocks of a page that are run, and those that show what the one

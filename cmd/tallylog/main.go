@@ -4,11 +4,11 @@ package main
 import (
 	"os"
 
-	"github.com/tallyway/tallylog/internal/cli"
-	"github.com/tallyway/tallylog/internal/heap"
+	"github.com/tallyway/tallylog/internal/host/gc"
+	"github.com/tallyway/tallylog/internal/tool/cli"
 )
 
 func main() {
-	heap.Floor()
+	gc.Floor()
 	os.Exit(cli.Main())
 }

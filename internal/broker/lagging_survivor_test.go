@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/repair"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/repair"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // noRepair is a network on which a broker can fetch no checkpoint.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/group"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (
@@ -38,7 +38,7 @@ func (o *outlook) with(f *state.Figures) *outlook {
 // fullIn returns when the disk will refuse bundles at the recent rate, or 0 if it will
 // not. It goes by what is ordered and by the settings: free space alone falls for
 // hours between two steps of retention, on a disk that will never fill.
-func (o *outlook) fullIn(usage store.Usage, settings *wire.Settings) time.Duration {
+func (o *outlook) fullIn(usage datadir.Usage, settings *wire.Settings) time.Duration {
 	span := time.Duration(o.latest.Time - o.oldest.Time)
 	if span < minSpan || o.latest.Bytes == o.oldest.Bytes {
 		return 0

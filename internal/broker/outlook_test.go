@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/group"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const megabyte = 1 << 20
@@ -22,7 +22,7 @@ func grown(o *outlook, lasting time.Duration, rate uint64, g group.Figures) *out
 
 func TestADiskIsSaidToFillOnlyIfRetentionWillNotSaveIt(t *testing.T) {
 	start := (*outlook)(nil).with(&state.Figures{})
-	usage := store.Usage{Bundles: 400 * megabyte, Room: 600 * megabyte}
+	usage := datadir.Usage{Bundles: 400 * megabyte, Room: 600 * megabyte}
 	keep := func(bytes uint64, age time.Duration) *wire.Settings {
 		return &wire.Settings{RetentionBytes: bytes, RetentionAge: int64(age)}
 	}
@@ -48,7 +48,7 @@ func TestADiskIsSaidToFillOnlyIfRetentionWillNotSaveIt(t *testing.T) {
 }
 
 func TestEachTopicFillsADiskByItsOwnRateAndAge(t *testing.T) {
-	usage, held := store.Usage{Bundles: 400 * megabyte, Room: 600 * megabyte}, []group.Figures{{Holding: true}}
+	usage, held := datadir.Usage{Bundles: 400 * megabyte, Room: 600 * megabyte}, []group.Figures{{Holding: true}}
 	settings := &wire.Settings{RetentionBytes: 1 << 40, RetentionAge: int64(time.Minute)}
 	busy := state.TopicFigures{Bytes: 540 * megabyte, Age: int64(time.Minute)}
 	for name, c := range map[string]struct {

@@ -6,18 +6,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
-	"github.com/tallyway/tallylog/internal/execute"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/execute"
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // loaded is a cluster with one producer, and no group to hold data back.
@@ -79,7 +79,7 @@ func (l *loaded) expectWhole(id int) {
 	// The disk says which bundles are loose only as of a checkpoint.
 	height = l.status(id).Checkpoint
 	l.Await("the next checkpoint", 2*time.Minute, func() bool { return l.status(id).Checkpoint > height && l.status(id).MissingBlocks == 0 })
-	found, err := store.Inspect(l.Nodes[id].Disk, func(_, _ int) error { return nil })
+	found, err := datadir.Inspect(l.Nodes[id].Disk, func(_, _ int) error { return nil })
 	if err != nil || len(found.Problems) > 0 || found.Events != int64(l.acked) {
 		l.t.Errorf("after %d events: %+v, %v", l.acked, found, err)
 	}
@@ -93,7 +93,7 @@ func (l *loaded) leaked(id int) []batch.Ref {
 	l.t.Helper()
 	scratch := simhost.NewDisk(0)
 	scratch.Restore(l.Nodes[id].Machine.Disk.Snapshot())
-	st, err := store.Open(scratch.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
+	st, err := datadir.Open(scratch.Mount(), l.Keys.Cluster.ID, wire.MemberID(id))
 	if err != nil {
 		l.t.Fatal(err)
 	}

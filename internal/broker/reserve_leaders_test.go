@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/liar"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // The blocks of rounds that fail are in vote logs too, and bring no checkpoint nearer.

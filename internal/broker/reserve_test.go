@@ -11,10 +11,10 @@ import (
 	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/disk"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // leave has another program take all but so many free bytes of every disk.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/fetch"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // The limit is in simulated time, so it tests the timeouts and not the machine.

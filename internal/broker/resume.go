@@ -1,13 +1,13 @@
 package broker
 
 import (
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/recovery"
+	"github.com/tallyway/tallylog/internal/broker/resume"
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
 // serveRecovery lets admins bring back a cluster that has lost more than f disks.
 func (b *Broker) serveRecovery(l loop.Loop) {
-	recovery.Serve(recovery.Config{
+	resume.Serve(resume.Config{
 		Loop: l, Network: b.cfg.Network, Trust: b.cfg.Trust, Notary: b.cfg.Notary,
 		Order: b.order, Store: b.store, Executed: b.executed.Load, Proven: b.repair.Proven,
 	})

@@ -8,11 +8,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/client/survey"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/recovery"
-	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
 func (l *loaded) wipe(ids ...wire.MemberID) {
@@ -30,7 +31,7 @@ func (l *loaded) plan(signers int) *recovery.Plan {
 	l.t.Helper()
 	admin, _ := l.Client(0, identity.Admin)
 	var plan *recovery.Plan
-	recovery.Gather(admin, l.Keys.Cluster, time.Second, func(p *recovery.Plan, _ []error, err error) {
+	survey.Gather(admin, l.Keys.Cluster, time.Second, func(p *recovery.Plan, _ []error, err error) {
 		if plan = p; err != nil {
 			l.t.Fatal(err)
 		}
@@ -51,7 +52,7 @@ func (l *loaded) plan(signers int) *recovery.Plan {
 func (l *loaded) apply(plan *recovery.Plan) (refusals []error) {
 	l.t.Helper()
 	admin, _ := l.Client(1, identity.Admin)
-	recovery.Deliver(admin, plan, time.Second, func(all []error) { refusals = all })
+	survey.Deliver(admin, plan, time.Second, func(all []error) { refusals = all })
 	l.Await("the brokers answer", 5*time.Second, func() bool { return refusals != nil })
 	return refusals
 }
@@ -102,7 +103,7 @@ func TestMarkedBackupsAreRecoveredFromWithAMemberOutOfReach(t *testing.T) {
 	for id := range wire.MemberID(3) {
 		disk := l.Nodes[id].Machine.Disk
 		disk.Restore(backups[id])
-		folder, err := store.Open(disk.Mount(), l.Keys.Cluster.ID, id)
+		folder, err := datadir.Open(disk.Mount(), l.Keys.Cluster.ID, id)
 		if err != nil || folder.Votes.SetMustRejoin(true) != nil {
 			t.Fatal("cannot mark the folder: ", err)
 		}

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/tallyway/tallylog/internal/order"
+	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/release"
 	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/release"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // Status is the broker's own account of itself.

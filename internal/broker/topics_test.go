@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/fetch"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/query"
-	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/client/query"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (
@@ -103,7 +103,7 @@ func (l *loaded) replaceEveryDisk() {
 
 func (l *loaded) expectExtracted(events int64) {
 	l.t.Helper()
-	found, err := store.Inspect(l.Nodes[3].Disk, func(_, _ int) error { return nil })
+	found, err := datadir.Inspect(l.Nodes[3].Disk, func(_, _ int) error { return nil })
 	if err != nil || len(found.Problems) > 0 || found.ExtractedEvents != events {
 		l.t.Errorf("the last broker should have %d events in extracts: %+v, %v", events, found, err)
 	}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Each small event takes a page, which the first rules do not count. A full disk takes no

@@ -3,10 +3,10 @@ package client
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyway/tallylog/internal/evidence"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
 // accusation is what the client holds against a broker.

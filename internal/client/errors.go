@@ -3,7 +3,7 @@ package client
 import (
 	"errors"
 
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Every failed write or request matches exactly one of these two.

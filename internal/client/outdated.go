@@ -3,8 +3,8 @@ package client
 import (
 	"errors"
 
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/quorum"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
 // outdated returns identity.ErrOutdated once f+1 brokers say that they follow rules that

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // A failed dial has no callback, so a poll looks for those this often.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // Unwelcome returns ErrDenied, with a broker's reason, while 2f+1 brokers refuse the

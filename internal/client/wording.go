@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/quorum"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // wordsPatience is how long a proven refusal waits for enough brokers to word it alike.

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/devnet"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/member"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/member"
 )
 
 func check(t testing.TB, err error) {

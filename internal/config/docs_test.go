@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 func TestEverySettingIsInTheDocsWithItsDefault(t *testing.T) {

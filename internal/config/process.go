@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Everyone stands for all members in an access list.

@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"github.com/tallyway/tallylog/internal/proof"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // While more results are sure to come, they gather and share one proof. These keep
@@ -35,7 +35,7 @@ type gathered struct {
 
 func (g *gathered) leadsTo(leaf []byte) bool {
 	var next wire.BatchResult
-	return wire.Decode(leaf, &next) == nil && state.Follows(&next, g.leaves[len(g.leaves)-1])
+	return wire.Decode(leaf, &next) == nil && batch.Follows(&next, g.leaves[len(g.leaves)-1])
 }
 
 // answer gives a producer the result of a bundle's batch, now or with later ones.

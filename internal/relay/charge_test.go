@@ -4,24 +4,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/batch/batchtest"
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/batch/batchtest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 // flood has a producer send a relay of member 0 a frame every period, and dial again when it must.
 func flood(core *client.Client, address string, period time.Duration, frame []byte) {
-	link := transport.Keep(core.Loop, core.Network, producer.Channel, func() transport.Target { return transport.Target{Address: address} },
+	link := transport.Keep(core.Loop, core.Network, channel.Produce, func() transport.Target { return transport.Target{Address: address} },
 		func(transport.Conn) transport.Handler { return transport.Handler{} })
 	loop.Every(core.Loop, period, func() {
 		if conn := link.Conn(); conn != nil && conn.Queued() == 0 {
@@ -35,7 +34,7 @@ func batchOf(core *client.Client, size int) []byte {
 }
 
 func fromProducers(p *simhost.Process, member wire.MemberID) *simhost.Traffic {
-	return p.Usage.With(simhost.Party{Channel: producer.Channel.Name, Member: member, Calls: true})
+	return p.Usage.With(simhost.Party{Channel: channel.Produce.Name, Member: member, Calls: true})
 }
 
 func withBudget(t *testing.T, batchesPerSecond uint32) *brokertest.Cluster {
@@ -106,7 +105,7 @@ func TestABrokerCannotKeepARelayReading(t *testing.T) {
 		return transport.Handler{Receive: func(transport.Frame) (func(), error) { return nil, nil }}
 	})
 	c.RunFor(time.Second)
-	if read := c.Nodes[0].Usage.With(simhost.Party{Channel: relay.StreamChannel.Name, Member: 6}).Read >> 20; read < 8 || read > 40 {
+	if read := c.Nodes[0].Usage.With(simhost.Party{Channel: channel.Stream.Name, Member: 6}).Read >> 20; read < 8 || read > 40 {
 		t.Errorf("the relay read %d MiB in a second", read)
 	}
 }

@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/fair"
+	"github.com/tallyway/tallylog/internal/host/fair"
 )
 
 const (

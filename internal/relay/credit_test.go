@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 func TestTwoBrokersGrantsCanNeitherHoldARelayBackNorLetItFlood(t *testing.T) {
@@ -62,7 +62,7 @@ func TestABrokerThatFallsBehindIsSkipped(t *testing.T) {
 	r := host(c, func(*client.Client) {})
 	c.RunFor(200 * time.Millisecond)
 	slow := c.Nodes[(c.Nodes[0].Broker.Status().GetLeader()+1)%7]
-	read := slow.Usage.With(simhost.Party{Channel: relay.StreamChannel.Name, Member: 0, Calls: true})
+	read := slow.Usage.With(simhost.Party{Channel: channel.Stream.Name, Member: 0, Calls: true})
 	slow.Freeze()
 	core, _ := c.Client(0, identity.Producer)
 	flood(core, r.Advertise, 5*time.Millisecond, batchOf(core, lane.MaxEventSize/8))

@@ -10,16 +10,16 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // lyingNetwork lets lie change what brokers 5 and 6 tell a relay.
@@ -31,7 +31,7 @@ type lyingNetwork struct {
 func (n lyingNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
 	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler {
 		h := open(c)
-		if receive := h.Receive; ch.Name == relay.StreamChannel.Name && to.Member >= 5 {
+		if receive := h.Receive; ch.Name == channel.Stream.Name && to.Member >= 5 {
 			h.Receive = transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
 				n.lie(to.Member, m)
 				return receive(transport.Frame{Head: wire.Encode(m)})
@@ -54,7 +54,7 @@ func host(c *brokertest.Cluster, edit func(*client.Client)) *relay.Relay {
 func trickle(c *brokertest.Cluster, r *relay.Relay, count int) (results int) {
 	core, _ := c.Client(0, identity.Producer)
 	var conn transport.Conn
-	core.Network.Dial(core.Loop, producer.Channel, transport.Target{Address: r.Advertise}, func(opened transport.Conn) transport.Handler {
+	core.Network.Dial(core.Loop, channel.Produce, transport.Target{Address: r.Advertise}, func(opened transport.Conn) transport.Handler {
 		conn = opened
 		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
 			return func() {
@@ -105,7 +105,7 @@ func TestARelayKeepsNoPaddingOfResultsThatWaitForWitnesses(t *testing.T) {
 				}
 				var leaf, body []byte
 				pad(&leaf, &body)
-				tree := state.ResultTree([][]byte{leaf}).Root()
+				tree := batch.ResultTree([][]byte{leaf}).Root()
 				body = append(body, wire.Encode(&wire.Root{Tree: tree[:]})...)
 				signature, _ := c.Keys.Cluster.Sign(c.Keys.Credential(6, identity.Broker).Signer, identity.DomainRoot, body)
 				m.Root = &wire.Signed{Broker: 6, Body: body, Signature: signature}

@@ -5,16 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/batch/batchtest"
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/producer"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/batch/batchtest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 func start(t *testing.T) *brokertest.Cluster {
@@ -25,7 +25,7 @@ func start(t *testing.T) *brokertest.Cluster {
 func impersonate(c *brokertest.Cluster, id wire.MemberID, open transport.Opener) {
 	c.Nodes[id].Kill()
 	p := c.Nodes[id].Machine.Start(identity.NewTrust(c.Keys.Cluster), c.Keys.Credential(id, identity.Broker))
-	p.Network.Serve(p.Loop, relay.StreamChannel, open)
+	p.Network.Serve(p.Loop, channel.Stream, open)
 }
 
 // submit sends member 0's embedded relay one batch, under the sender's own key or not, and
@@ -36,7 +36,7 @@ func submit(c *brokertest.Cluster, ownKey bool) (answered bool) {
 	if !ownKey {
 		signer = c.Keys.Credential(1, identity.Producer)
 	}
-	core.Network.Dial(core.Loop, producer.Channel, core.Target(0), func(conn transport.Conn) transport.Handler {
+	core.Network.Dial(core.Loop, channel.Produce, core.Target(0), func(conn transport.Conn) transport.Handler {
 		conn.Send(nil, batchtest.Batch(c.Keys.Cluster, signer, batch.Terms{}).Bytes)
 		return transport.Handler{
 			Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
@@ -102,7 +102,7 @@ func pour(t *testing.T, from wire.MemberID, count int) (most, reassured int) {
 	core, _ := c.Client(from, identity.Producer)
 	large := batchtest.Batch(c.Keys.Cluster, core.Credential, batch.Terms{}, lane.Fields{Value: make([]byte, lane.MaxEventSize)})
 	results := 0
-	core.Network.Dial(core.Loop, producer.Channel, transport.Target{Address: process.Machine.Address}, func(conn transport.Conn) transport.Handler {
+	core.Network.Dial(core.Loop, channel.Produce, transport.Target{Address: process.Machine.Address}, func(conn transport.Conn) transport.Handler {
 		for range count {
 			conn.Send(nil, large.Bytes)
 		}

@@ -5,11 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/delivery"
-	"github.com/tallyway/tallylog/internal/proof"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
 var errBadResults = errors.New("a broker sent results that its root does not cover")
@@ -46,7 +45,7 @@ func (s *stream) check(from wire.MemberID, m *wire.ToRelay) ([]claim, error) {
 		if len(outcome.Results) > batch.MaxBatches || wire.MemberID(m.Root.Broker) != from {
 			return nil, errBadResults
 		}
-		claims[i] = claim{root: m.Root, outcome: outcome, tree: state.ResultTree(outcome.Results)}
+		claims[i] = claim{root: m.Root, outcome: outcome, tree: batch.ResultTree(outcome.Results)}
 		if top, ok := proof.Climb(claims[i].tree.Root(), outcome.Path); !ok || delivery.Root(top) != root {
 			return nil, errBadResults
 		}

@@ -11,11 +11,11 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/devnet"
-	"github.com/tallyway/tallylog/internal/devnet/devnettest"
-	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/server"
-	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
 )
 
 const (

@@ -5,22 +5,22 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/disk"
-	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // CreateData makes the data folder of a broker in a cluster that has never run. Used
 // at any later time, it makes a broker that has forgotten its votes and does not know.
 func CreateData(cfg *config.Broker) error {
-	return withData(cfg, func(dir *disk.Dir) error { return store.Create(dir, cfg.Cluster.ID, cfg.Credential.Member) })
+	return withData(cfg, func(dir *disk.Dir) error { return datadir.Create(dir, cfg.Cluster.ID, cfg.Credential.Member) })
 }
 
 // MarkRestored records that a stopped broker's data may be old, so that it will not
 // vote until the others have ordered its rejoin.
 func MarkRestored(cfg *config.Broker) error {
 	return withData(cfg, func(dir *disk.Dir) error {
-		s, err := store.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
+		s, err := datadir.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
 		if err != nil {
 			return err
 		}
@@ -34,7 +34,7 @@ func withData(cfg *config.Broker, use func(*disk.Dir) error) error {
 	if err != nil {
 		return err
 	}
-	if err = use(dir); errors.Is(err, store.ErrForeign) {
+	if err = use(dir); errors.Is(err, datadir.ErrForeign) {
 		err = fmt.Errorf("%s: %w", cfg.Data, err)
 	}
 	return errors.Join(err, dir.Close())

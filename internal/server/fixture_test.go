@@ -16,10 +16,10 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
-	"github.com/tallyway/tallylog/internal/disk"
-	"github.com/tallyway/tallylog/internal/member"
-	"github.com/tallyway/tallylog/internal/store"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/member"
 )
 
 // The fixture is a cluster of four that the first release stopped in good order, with keys that
@@ -60,7 +60,7 @@ func TestDataFoldersOfAnEarlierBuildOpenWhole(t *testing.T) {
 func wantWhole(t *testing.T, data string) {
 	folder, err := disk.OpenDir(data)
 	check(t, err)
-	found, err := store.Inspect(folder, func(int, int) error { return nil })
+	found, err := datadir.Inspect(folder, func(int, int) error { return nil })
 	check(t, errors.Join(err, folder.Close()))
 	if len(found.Problems) > 0 || found.Events == 0 || found.Loose == 0 || found.Votes.Height <= found.Checkpoint.Height {
 		t.Fatalf("%s should be sound, with events before its checkpoint, and bundles and votes after it: %+v", data, found)

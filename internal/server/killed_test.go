@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 // killedFixture is four brokers of the first release, killed under load while one was a

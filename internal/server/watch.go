@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/monitor"
+	"github.com/tallyway/tallylog/internal/server/monitor"
 )
 
 const scrapeTimeout = 10 * time.Second

@@ -22,13 +22,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyway/tallylog/internal/devnet"
-	"github.com/tallyway/tallylog/internal/heap"
+	"github.com/tallyway/tallylog/internal/host/gc"
 	"github.com/tallyway/tallylog/internal/lab/clock"
 	"github.com/tallyway/tallylog/internal/lab/load"
 	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/report"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 const (
@@ -40,7 +40,7 @@ const (
 )
 
 func main() {
-	heap.Floor() // as Tallylog's servers and load have
+	gc.Floor() // as Tallylog's servers and load have
 	var changes []string
 	var synced, asJSON bool
 	root := &cobra.Command{

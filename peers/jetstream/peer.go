@@ -11,10 +11,10 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/lab/load"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
-	"github.com/tallyway/tallylog/internal/lane"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 const (

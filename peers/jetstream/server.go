@@ -10,10 +10,10 @@ import (
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/spf13/cobra"
 
-	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/lab/clock"
 	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 const host = "127.0.0.1"

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 // fillAndDrain has producers fill the disks while the group has no worker, and faults give

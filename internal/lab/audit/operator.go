@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/cli"
+	"github.com/tallyway/tallylog/internal/tool/cli"
 )
 
 // Operation is something that the members' admins do amid the faults, with tallylog's commands.

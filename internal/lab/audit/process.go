@@ -11,7 +11,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 // node is a place in the run, which one process after another fills.

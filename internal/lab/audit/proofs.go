@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 // proveAny asks for a proof of some event or, one time in four, of a rejected one.

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 const remadeGroup = "review"

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 const stolenName = "stolen"

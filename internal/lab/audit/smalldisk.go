@@ -5,7 +5,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 const (

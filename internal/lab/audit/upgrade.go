@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 // upgrade goes without the liars, either of whom could otherwise hold it up for ever.

@@ -7,15 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/batch/batchtest"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/batch/batchtest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/costly"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/state/statetest"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // hostile is member 6 of seven, in a cluster with a topic of the most lanes.

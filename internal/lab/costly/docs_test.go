@@ -1,6 +1,7 @@
 package costly_test
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"regexp"
@@ -11,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/costly"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 var repository = os.DirFS("../../..")
@@ -51,12 +52,13 @@ func operations() []string {
 }
 
 func channels(t *testing.T) (names []string) {
-	files, err := fs.Glob(repository, "internal/*/*.go")
-	if err != nil {
+	layers, layersErr := fs.Glob(repository, "internal/*/*.go")
+	files, err := fs.Glob(repository, "internal/*/*/*.go")
+	if err := errors.Join(layersErr, err); err != nil {
 		t.Fatal(err)
 	}
 	declaration := regexp.MustCompile(`Channel\{\s*Name: +"tallylog/(\w+)/`)
-	for _, file := range files {
+	for _, file := range append(layers, files...) {
 		for _, match := range declaration.FindAllStringSubmatch(read(t, file), -1) {
 			names = append(names, match[1])
 		}
@@ -75,7 +77,7 @@ func TestAllThatCanBeSentHasAStatedCost(t *testing.T) {
 			t.Errorf("docs/costs.md does not say what `%s` costs, or what bounds it for each member", name)
 		}
 	}
-	for _, match := range regexp.MustCompile("`(\\w+/\\w+\\.go)`").FindAllStringSubmatch(page, -1) {
+	for _, match := range regexp.MustCompile("`([\\w/]+/\\w+\\.go)`").FindAllStringSubmatch(page, -1) {
 		read(t, "internal/"+match[1])
 	}
 }

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/delivery"
-	"github.com/tallyway/tallylog/internal/evidence"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/proof"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
 // BenchmarkFrame times what is done off the loop for the dearest frames that carry no bundle.

@@ -5,16 +5,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/batch"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 // These floods speak the protocols themselves, since the client would keep to its pace.
@@ -93,7 +93,7 @@ func (f flooder) stream(c *client.Client, places int, batches []*batch.Batch) {
 			return
 		}
 		packer := batch.Packer{Cluster: c.Trust.Cluster(), Signer: c.Credential.Signer, Key: c.Credential.Peer.Key, Stream: wire.StreamID(result.GetStream().GetId())}
-		f.pump(c, relay.StreamChannel, func(conn transport.Conn) (transport.Handler, func() bool) {
+		f.pump(c, channel.Stream, func(conn transport.Conn) (transport.Handler, func() bool) {
 			var next, executed uint64
 			transport.Send(conn, &wire.ToIntake{Stream: uint64(packer.Stream)})
 			follow := transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
@@ -143,7 +143,7 @@ func badSignatures(ctx context.Context, f flooder) error {
 		}
 		request.Signed.Body = append(slices.Clone(request.Signed.Body), request.Signed.Body...)
 		call := wire.Encode(&wire.FrontCall{Call: &wire.FrontCall_Submit{Submit: request.Signed}})
-		f.pump(c, client.Channel, func(conn transport.Conn) (transport.Handler, func() bool) {
+		f.pump(c, channel.Request, func(conn transport.Conn) (transport.Handler, func() bool) {
 			return transport.Handler{}, func() bool { conn.Send(call); return true }
 		})
 		return nil
@@ -158,7 +158,7 @@ func connections(ctx context.Context, f flooder) error {
 			var dial func()
 			dial = func() {
 				f.count()
-				c.Network.Dial(c.Loop, client.Channel, c.Target(id), func(conn transport.Conn) transport.Handler {
+				c.Network.Dial(c.Loop, channel.Request, c.Target(id), func(conn transport.Conn) transport.Handler {
 					if open = append(open, conn); len(open) > held {
 						open[0].Close()
 						open = open[1:]

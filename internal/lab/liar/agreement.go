@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/agree"
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/order"
-	"github.com/tallyway/tallylog/internal/proof"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // slowLead is how long a slow leader sits on each proposal. What is due may wait for

@@ -6,13 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/intake"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/intake"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 const (
@@ -27,7 +26,7 @@ const (
 
 // filterBundles has the embedded relay send a broker only the bundles that keep accepts.
 func (l *liar) filterBundles(told func(), open func(to wire.MemberID) (keep func(bundle []byte) bool)) {
-	l.tap(relay.StreamChannel, func(c link) tap {
+	l.tap(channel.Stream, func(c link) tap {
 		if c.served {
 			return tap{}
 		}
@@ -67,7 +66,7 @@ func sendGaps(l *liar, told func()) {
 
 // replayBatches has its relay submit an earlier batch again after each new one.
 func replayBatches(l *liar, told func()) {
-	l.tap(producer.Channel, func(link) tap {
+	l.tap(channel.Produce, func(link) tap {
 		var seen []transport.Frame
 		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
 			fresh, err := receive(f)
@@ -90,7 +89,7 @@ func replayBatches(l *liar, told func()) {
 
 // skipBatches has its relay lose every third batch, and submit those that follow it.
 func skipBatches(l *liar, told func()) {
-	l.tap(producer.Channel, func(link) tap {
+	l.tap(channel.Produce, func(link) tap {
 		count := 0
 		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
 			if count++; count%3 == 0 {
@@ -104,7 +103,7 @@ func skipBatches(l *liar, told func()) {
 
 // forgeResults has its relay move an event in a result that shares a later one's proof.
 func forgeResults(l *liar, told func()) {
-	l.tap(producer.Channel, func(c link) tap {
+	l.tap(channel.Produce, func(c link) tap {
 		return tap{out: func(f transport.Frame) {
 			var m wire.ToProducer
 			var first wire.BatchResult
@@ -155,7 +154,7 @@ func forgeBundles(l *liar, told func()) {
 // floodPulls asks every other broker for a bundle again and again, and throws the answers away.
 func floodPulls(l *liar, told func()) {
 	var wanted atomic.Pointer[[]byte] // an encoded wire.Pull
-	l.tap(relay.StreamChannel, func(link) tap {
+	l.tap(channel.Stream, func(link) tap {
 		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
 			if len(f.Body) > 0 && wanted.Load() == nil {
 				if b, err := batch.ParseBundle(f.Body); err == nil {

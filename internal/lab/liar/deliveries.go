@@ -3,11 +3,11 @@ package liar
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/delivery"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/proof"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
 // deceit changes what one consumer is about to be sent, and returns the new body.

@@ -3,7 +3,7 @@ package liar
 import (
 	"strings"
 
-	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // bundleFiles starts the names of the files that hold payloads.

@@ -10,15 +10,15 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/tallyway/tallylog/internal/agree"
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/delivery"
-	"github.com/tallyway/tallylog/internal/group"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/query"
-	"github.com/tallyway/tallylog/internal/repair"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/repair"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
 // garbleOneIn leaves most frames alone, so that conversations get far before they go wrong.
@@ -26,7 +26,7 @@ const garbleOneIn = 8
 
 var statementDomains = []identity.Domain{
 	agree.DomainVote, control.DomainReport, control.DomainConfirmation, identity.DomainRoot,
-	delivery.DomainHeads, group.DomainVoucher, query.DomainAttestation, repair.DomainOffer,
+	delivery.DomainHeads, group.DomainVoucher, evidence.DomainAttestation, repair.DomainOffer,
 }
 
 // garble spoils some frames on every channel, and signs whatever of its own it has

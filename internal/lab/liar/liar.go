@@ -13,12 +13,12 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tallyway/tallylog/internal/disk"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/loop"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/server"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // lies has every lie by name. Each function is given the way to count it.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/presence"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 // slanderPeriod is how often live workers are called silent. Statements are dated that
@@ -21,7 +21,7 @@ const slanderPeriod = 500 * time.Millisecond
 func callSilent(l *liar, told func()) {
 	core := client.New(client.Config{Loop: l.Loop.Fork(), Network: l.Network, Trust: l.Trust, Credential: l.Credential})
 	var heard []uint64
-	l.tap(presence.Channel, func(link) tap {
+	l.tap(channel.Presence, func(link) tap {
 		return tap{in: func(f transport.Frame, _ receiver) (func(), error) {
 			var beat wire.Heartbeat
 			err := wire.Decode(f.Head, &beat)
@@ -49,7 +49,7 @@ func callSilent(l *liar, told func()) {
 // misleadWorkers tells each worker that it owns lane 0, or that its session is over, and
 // promises it a lease without end. All of a gang tell a worker the same.
 func misleadWorkers(l *liar, told func()) {
-	l.tap(presence.Channel, func(c link) tap {
+	l.tap(channel.Presence, func(c link) tap {
 		return tap{out: func(f transport.Frame) {
 			var update wire.PresenceUpdate
 			if wire.Decode(f.Head, &update) != nil || update.Answer == nil {

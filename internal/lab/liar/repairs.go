@@ -3,9 +3,9 @@ package liar
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/repair"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/repair"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // answerRepairs changes each answer to a peer's repair, and sends it unless change returns false.

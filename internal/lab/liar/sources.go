@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/delivery"
-	"github.com/tallyway/tallylog/internal/group"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
 // dripDelay is short enough that no single delivery looks like a failure.

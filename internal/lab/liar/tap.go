@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/transport"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // link is one tapped connection. Sending on it goes past the tap.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/clock"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 func uncommitted(l tallylog.GroupLane) bool { return l.Committed < l.End }

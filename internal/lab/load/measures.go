@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/measure"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 var (

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/devnet"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/record"
 	"github.com/tallyway/tallylog/internal/lab/scenario"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
 // replay reads old events as fast as it can. The checker compares them with all the others.

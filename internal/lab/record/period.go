@@ -11,8 +11,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/lab/clock"
-	"github.com/tallyway/tallylog/internal/measure"
 )
 
 // periodLength is about how much of a killed process's measures is lost.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/record"
-	"github.com/tallyway/tallylog/internal/measure"
 )
 
 // pathOf reports on one second that each of two brokers measured and saved.

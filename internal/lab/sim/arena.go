@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/quorum"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (

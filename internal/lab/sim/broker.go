@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
-	"github.com/tallyway/tallylog/internal/disk"
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // ampleDisk is more room than any run needs.
@@ -50,7 +50,7 @@ func (r *run) addBroker(id wire.MemberID) {
 	b := &brokerNode{id: id, character: r.plan.characters[id], notary: r.keys.Notary(id)}
 	b.node = r.newNode(r.keys.Cluster.Member(id).Address, r.keys.Credential(id, identity.Broker), b.start)
 	b.SyncTime = r.plan.syncTime
-	if err := store.Create(b.Disk.Mount(), r.keys.Cluster.ID, id); err != nil {
+	if err := datadir.Create(b.Disk.Mount(), r.keys.Cluster.ID, id); err != nil {
 		r.violate(StaysUp, "%s: %v", b.Address, err)
 	}
 	r.brokers = append(r.brokers, b)
@@ -160,12 +160,12 @@ func (b *brokerNode) rollBack(lasts time.Duration) {
 	}
 }
 
-func (b *brokerNode) open(folder disk.FS) (*store.Store, error) {
-	return store.Open(folder, b.run.keys.Cluster.ID, b.id)
+func (b *brokerNode) open(folder disk.FS) (*datadir.Dir, error) {
+	return datadir.Open(folder, b.run.keys.Cluster.ID, b.id)
 }
 
 // openCopy opens a snapshot of its disk, and leaves the disk alone.
-func (b *brokerNode) openCopy(snapshot simhost.Snapshot) (*store.Store, error) {
+func (b *brokerNode) openCopy(snapshot simhost.Snapshot) (*datadir.Dir, error) {
 	scratch := simhost.NewDisk(0)
 	scratch.Restore(snapshot)
 	return b.open(scratch.Mount())

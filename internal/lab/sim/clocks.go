@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // TrueTime says that whatever clocks do, deadlines' time never runs fast, no event is removed

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/client/worker"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
-	"github.com/tallyway/tallylog/internal/wire"
-	"github.com/tallyway/tallylog/internal/worker"
 )
 
 // FairLanes holds when no member gets most lanes by opening sessions or through others'

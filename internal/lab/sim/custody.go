@@ -8,13 +8,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/state"
-	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // These are checked on sound brokers, in the seeds that are about jumps.
@@ -172,7 +172,7 @@ func (b *brokerNode) sight() sighting {
 	return sighting{s.Latest().Height, s.History.Floor(), b.passedOver(s)}
 }
 
-func (b *brokerNode) passedOver(s *store.Store) []batch.Ref {
+func (b *brokerNode) passedOver(s *datadir.Dir) []batch.Ref {
 	_, encoded, readErr := s.LatestCheckpoint()
 	ordering, err := state.ControlOf(b.run.keys.Cluster, encoded)
 	if err := errors.Join(readErr, err); err != nil {

@@ -3,8 +3,8 @@ package sim
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // OneGroup holds when a version of a group has one content, the epochs of a name never fall,

@@ -6,11 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/agree"
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/recovery"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/client/survey"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
 const rescueEvery = time.Second
@@ -83,7 +84,7 @@ func (s *rescuer) watch() {
 		s.admin.Trust.Set(r.exported.Cluster())
 		switch {
 		case r.witness.height == height:
-			recovery.Gather(s.admin, r.keys.Cluster, 4*rescueEvery, s.planned)
+			survey.Gather(s.admin, r.keys.Cluster, 4*rescueEvery, s.planned)
 		case len(s.signed) > 0 && !r.calm:
 			s.deliver(pick(r.rand, s.signed)) // anyone who has seen a plan can replay it
 		default:
@@ -110,5 +111,5 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 }
 
 func (s *rescuer) deliver(plan *recovery.Plan) {
-	recovery.Deliver(s.admin, plan, 4*rescueEvery, func([]error) { s.watch() })
+	survey.Deliver(s.admin, plan, 4*rescueEvery, func([]error) { s.watch() })
 }

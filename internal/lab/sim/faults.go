@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/agree"
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // fault is one kind of trouble. It strikes for about the given time, and returns

@@ -3,14 +3,13 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/batch"
-	"github.com/tallyway/tallylog/internal/batch/batchtest"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/batch/batchtest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 const (
@@ -34,7 +33,7 @@ func (f *flooder) openStream(address string, to []*brokerNode, fill func() []*ba
 		s.packer = f.packer(wire.StreamID(result.GetStream().GetId()))
 		var ready []transport.Conn
 		for _, b := range to {
-			f.Keep(relay.StreamChannel, b.id, func(c transport.Conn) transport.Handler {
+			f.Keep(channel.Stream, b.id, func(c transport.Conn) transport.Handler {
 				transport.Send(c, &wire.ToIntake{Stream: uint64(s.packer.Stream)})
 				return transport.Handler{Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
 					s.executed = max(s.executed, m.GetStatus().GetExecuted())
@@ -96,7 +95,7 @@ func (f *flooder) signatures() (perSecond float64, burst int) {
 // takes all that comes. That makes f+1 reports, so the rest pull.
 func withholdBundles(f *flooder) func() {
 	own, cluster := f.run.brokers[f.member], f.Trust.Cluster()
-	own.wrapCallers(relay.StreamChannel, func(c transport.Conn) transport.Conn { return &unheldConn{c} })
+	own.wrapCallers(channel.Stream, func(c transport.Conn) transport.Conn { return &unheldConn{c} })
 	var streams []*floodStream
 	for _, b := range f.run.brokers[:f.member] {
 		streams = append(streams, f.openStream("to-"+b.Address, []*brokerNode{own, b}, f.tinyBatches))
@@ -121,7 +120,7 @@ func (unheldConn) Hold(bool) {}
 // strayBundles sends sound bundles of a stream that was never opened.
 func strayBundles(f *flooder) func() {
 	parts, _ := f.packer(1<<40).Pack(0, f.tinyBatches()) // the cheap scheme cannot fail
-	conn := f.keep(relay.StreamChannel, f.victim.id)
+	conn := f.keep(channel.Stream, f.victim.id)
 	f.pump(conn, transport.Frame{Body: slices.Concat(parts...)})
 	return func() {
 		perSecond, burst := f.signatures()
@@ -132,10 +131,10 @@ func strayBundles(f *flooder) func() {
 
 // crowdRelays sends tiny batches through the victim's relay, at the victim's expense.
 func crowdRelays(f *flooder) func() {
-	f.pump(f.keep(producer.Channel, f.victim.id), transport.Frame{Body: f.batch(0, 1).Bytes})
+	f.pump(f.keep(channel.Produce, f.victim.id), transport.Frame{Body: f.batch(0, 1).Bytes})
 	return func() {
 		_, budget := f.signatures()
-		f.mustCostAtMost(float64(budget)/8, budget/8+readAhead, f.traffic(f.victim, producer.Channel).Checks, "of its host's signatures")
+		f.mustCostAtMost(float64(budget)/8, budget/8+readAhead, f.traffic(f.victim, channel.Produce).Checks, "of its host's signatures")
 	}
 }
 

@@ -5,16 +5,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/delivery"
+	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/order"
-	"github.com/tallyway/tallylog/internal/presence"
-	"github.com/tallyway/tallylog/internal/query"
-	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
 // The rates in this file are stated again, so that a wrong one in the product shows.
@@ -57,7 +54,7 @@ func (f *flooder) redial(ch transport.Channel, head []byte) {
 }
 
 func (f *flooder) traffic(b *brokerNode, ch transport.Channel) *simhost.Traffic {
-	return b.process.Usage.With(simhost.Party{Channel: ch.Name, Member: f.member, Calls: ch.Name != relay.StreamChannel.Name})
+	return b.process.Usage.With(simhost.Party{Channel: ch.Name, Member: f.member, Calls: ch.Name != channel.Stream.Name})
 }
 
 // bytesAtMost returns a check of what the victim reads and sends. It may save up a second's
@@ -76,20 +73,20 @@ func forgedCall() []byte {
 func padCalls(f *flooder) func() {
 	// The last of a message's alternatives counts.
 	head := slices.Concat(forgedCall(), wire.Encode(&wire.FrontCall{Call: &wire.FrontCall_Status{Status: 1}}))
-	f.pump(f.keep(client.Channel, f.victim.id), transport.Frame{Head: head})
-	return f.bytesAtMost(client.Channel, 16*mib)
+	f.pump(f.keep(channel.Request, f.victim.id), transport.Frame{Head: head})
+	return f.bytesAtMost(channel.Request, 16*mib)
 }
 
 func forgeCalls(f *flooder) func() {
-	f.redial(client.Channel, forgedCall())
-	return f.bytesAtMost(client.Channel, 16*mib)
+	f.redial(channel.Request, forgedCall())
+	return f.bytesAtMost(channel.Request, 16*mib)
 }
 
 func padQueries(f *flooder) func() {
 	records := &wire.RecordsQuery{Group: sandbox, Topic: uint32(sandboxTopic), Request: make([]byte, padding)}
 	call := &wire.QueryCall{Query: &wire.Query{Attest: true, Question: &wire.Query_Records{Records: records}}}
-	f.pump(f.keep(query.Channel, f.victim.id), transport.Frame{Head: wire.Encode(call)})
-	return f.bytesAtMost(query.Channel, 64*mib)
+	f.pump(f.keep(channel.Query, f.victim.id), transport.Frame{Head: wire.Encode(call)})
+	return f.bytesAtMost(channel.Query, 64*mib)
 }
 
 func padHellos(f *flooder) func() {
@@ -103,9 +100,9 @@ func reaskAssignments(f *flooder) func() {
 	f.submit(f.author().Requests()["join"](), func(result *wire.Result) {
 		own := transport.Frame{Head: wire.Encode(&wire.Heartbeat{Worker: result.GetGroup().GetWorker()})}
 		other := transport.Frame{Head: wire.Encode(&wire.Heartbeat{Worker: 1 << 40})}
-		f.pump(f.keep(presence.Channel, f.victim.id), slices.Repeat([]transport.Frame{own, other}, 4)...)
+		f.pump(f.keep(channel.Presence, f.victim.id), slices.Repeat([]transport.Frame{own, other}, 4)...)
 		for _, b := range f.run.brokers[1:] {
-			conn := f.keep(presence.Channel, b.id, own.Head)
+			conn := f.keep(channel.Presence, b.id, own.Head)
 			loop.Every(f.Loop, 100*pumpEvery, func() {
 				if c := conn(); c != nil {
 					c.Send(own.Head)
@@ -113,7 +110,7 @@ func reaskAssignments(f *flooder) func() {
 			})
 		}
 	})
-	return f.bytesAtMost(presence.Channel, 4*mib)
+	return f.bytesAtMost(channel.Presence, 4*mib)
 }
 
 func breakAgreementLinks(f *flooder) func() {
@@ -124,9 +121,9 @@ func breakAgreementLinks(f *flooder) func() {
 // padResults answers every relay that calls with frames about no stream of its own.
 func padResults(f *flooder) func() {
 	frame := transport.Frame{Head: wire.Encode(&wire.ToRelay{Root: &wire.Signed{Body: make([]byte, padding)}})}
-	f.Network.Serve(f.Loop, relay.StreamChannel, func(c transport.Conn) transport.Handler {
+	f.Network.Serve(f.Loop, channel.Stream, func(c transport.Conn) transport.Handler {
 		f.pump(func() transport.Conn { return c }, frame)
 		return transport.Handler{}
 	})
-	return f.bytesAtMost(relay.StreamChannel, 16*mib)
+	return f.bytesAtMost(channel.Stream, 16*mib)
 }

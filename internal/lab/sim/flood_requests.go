@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/costly"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 func (f *flooder) author() *costly.Author {
@@ -32,7 +32,7 @@ func submitRequests(f *flooder) func() {
 	for _, op := range some(f.run.rand, slices.Sorted(maps.Keys(requests)), 0.5) {
 		repeat(op)
 	}
-	return f.bytesAtMost(client.Channel, 16*mib)
+	return f.bytesAtMost(channel.Request, 16*mib)
 }
 
 // submitCommits owns a lane with an event, and fills its share of a block with commits of that.
@@ -57,5 +57,5 @@ func submitCommits(f *flooder) func() {
 			})
 		})
 	})
-	return f.bytesAtMost(client.Channel, 16*mib)
+	return f.bytesAtMost(channel.Request, 16*mib)
 }

@@ -4,13 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 // linkedAfter is how soon every relay has reached a broker that starts. Until then it may miss results.
@@ -23,15 +22,15 @@ func skipResults(f *flooder) func() {
 	unlinked := func(b *brokerNode) bool {
 		return b.id != f.member && (!b.alive() || f.run.Elapsed() <= b.restarted+linkedAfter)
 	}
-	f.run.brokers[f.member].wrapCallers(relay.StreamChannel, func(c transport.Conn) transport.Conn { return &skippingConn{c} })
-	f.victim.wrapCallers(producer.Channel, func(c transport.Conn) transport.Conn {
+	f.run.brokers[f.member].wrapCallers(channel.Stream, func(c transport.Conn) transport.Conn { return &skippingConn{c} })
+	f.victim.wrapCallers(channel.Produce, func(c transport.Conn) transport.Conn {
 		return &droppedConn{c, func() {
 			if !slices.ContainsFunc(f.run.brokers, unlinked) {
 				drops++
 			}
 		}}
 	})
-	conn, small := f.keep(producer.Channel, f.victim.id), f.batch(0, 1)
+	conn, small := f.keep(channel.Produce, f.victim.id), f.batch(0, 1)
 	loop.Every(f.Loop, 10*pumpEvery, func() {
 		if c := conn(); c != nil {
 			c.Send(nil, small.Bytes)

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/quorum"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const exportEvery = 300 * time.Millisecond

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
-	"github.com/tallyway/tallylog/internal/intake"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/relay"
-	"github.com/tallyway/tallylog/internal/repair"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/intake"
+	"github.com/tallyway/tallylog/internal/broker/repair"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 // jumpsOneIn is how rarely a seed is about checkpoint jumps and refills.
@@ -171,7 +171,7 @@ type failingNetwork struct {
 }
 
 func (n failingNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	if ch.Name == relay.StreamChannel.Name {
+	if ch.Name == channel.Stream.Name {
 		open = n.failing(open, &n.broker.jumps.deafUntil)
 	}
 	n.Network.Serve(l, ch, open)

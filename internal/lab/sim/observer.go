@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/client/query"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/query"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 const (

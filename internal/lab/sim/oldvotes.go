@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/agree"
-	"github.com/tallyway/tallylog/internal/disk"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // rotOldVotes damages, on every sound broker, a vote that a checkpoint and a later decision

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/lab/simhost"

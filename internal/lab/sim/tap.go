@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/order"
-	"github.com/tallyway/tallylog/internal/transport"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // watchedNetwork sends on the order channel only the frames that pass.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/liar"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // TermsInTurn says that keys stolen no more than f at a time make no honest broker skip far ahead.

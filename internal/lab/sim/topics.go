@@ -10,16 +10,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client"
-	"github.com/tallyway/tallylog/internal/disk"
-	"github.com/tallyway/tallylog/internal/identity"
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/check"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
-	"github.com/tallyway/tallylog/internal/lane"
-	"github.com/tallyway/tallylog/internal/loop"
-	"github.com/tallyway/tallylog/internal/producer"
-	"github.com/tallyway/tallylog/internal/store"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // Plans with several topics add these checks.
@@ -233,7 +233,7 @@ func (t *topics) checkFolder(b *brokerNode) (check.Promise, error) {
 	}
 	scratch := simhost.NewDisk(0)
 	scratch.Restore(snapshot)
-	found, err := store.Inspect(scratch.Mount(), func(_, _ int) error { return nil })
+	found, err := datadir.Inspect(scratch.Mount(), func(_, _ int) error { return nil })
 	if err != nil {
 		return StoredByAll, err
 	}
@@ -250,7 +250,7 @@ func (t *topics) checkFolder(b *brokerNode) (check.Promise, error) {
 }
 
 // countedBytes returns what all kept history counts for at the latest checkpoint, and the floor of chapters.
-func countedBytes(s *store.Store) (counted int64, floor uint64) {
+func countedBytes(s *datadir.Dir) (counted int64, floor uint64) {
 	var snapshot wire.StateSnapshot
 	if _, encoded, err := s.LatestCheckpoint(); err != nil || wire.Decode(encoded, &snapshot) != nil {
 		return 0, math.MaxUint64
@@ -264,7 +264,7 @@ func countedBytes(s *store.Store) (counted int64, floor uint64) {
 }
 
 // readKept checks a lane's first events, as far as the checkpoint has them.
-func readKept(s *store.Store, id lane.ID, count int) error {
+func readKept(s *datadir.Dir, id lane.ID, count int) error {
 	for offset := 0; offset < count; {
 		run, err := s.History.ReadLane(id, uint64(offset), math.MaxInt32)
 		if err != nil || len(run.Entries) == 0 {

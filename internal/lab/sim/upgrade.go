@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/control"
-	"github.com/tallyway/tallylog/internal/identity"
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // One seed in upgradeEvery starts under the first rules, and upgrades during its storm.

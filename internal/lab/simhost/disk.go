@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 const defaultCapacity = 1 << 40

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"unsafe"
 
-	"github.com/tallyway/tallylog/internal/disk"
+	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
 // mount is one process's disk.FS. The disk's lock guards it and its files.

@@ -3,7 +3,7 @@ package simhost
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/wire"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // Usage is what a process has spent since it started. It is counted whether or not

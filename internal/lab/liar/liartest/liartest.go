@@ -7,9 +7,9 @@ import (
 	"log/slog"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/liar"
 	"github.com/tallyway/tallylog/internal/server"
-	"github.com/tallyway/tallylog/internal/wire"
 )
 
 // Run runs the broker whose settings are at path until ctx ends, lying all the while.

@@ -1,0 +1,178 @@
+package datadir
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// extracts is the history that topics keep at or below the floor of chapters. Each topic's
+// extracts are on a shelf of their own, and each is proved by the next.
+type extracts struct {
+	chapters *shelf
+	floors   atomic.Pointer[wire.Floors] // nil under the first rules
+	newest   atomic.Pointer[newestExtracts]
+
+	mu      sync.Mutex // never held during a disk call
+	shelves map[wire.TopicID]*shelf
+}
+
+// newestExtracts names each topic's last extract at or below a height, topic 1 first.
+type newestExtracts struct {
+	height uint64
+	links  []extract.Link
+}
+
+func newExtracts(chapters *shelf, names []string) *extracts {
+	x := &extracts{chapters: chapters, shelves: map[wire.TopicID]*shelf{}}
+	for _, name := range names {
+		if k, ok := parseExtractKey(name); ok {
+			s := x.shelf(k.topic)
+			s.known = append(s.known, k)
+			s.sound = s.known
+		}
+	}
+	return x
+}
+
+func (x *extracts) shelf(topic wire.TopicID) *shelf {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.shelves[topic] == nil {
+		x.shelves[topic] = &shelf{fs: x.chapters.fs, summaries: x.chapters.summaries, volumes: x.chapters.volumes}
+	}
+	return x.shelves[topic]
+}
+
+// topics returns those that may have any extract, in order.
+func (x *extracts) topics() []wire.TopicID {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return slices.Sorted(maps.Keys(x.shelves))
+}
+
+// floor returns a topic's floor, unless there is no such topic or the first rules are in force.
+func (x *extracts) floor(topic wire.TopicID) (uint64, bool) {
+	if floors := x.floors.Load().GetTopics(); topic > 0 && int64(topic) <= int64(len(floors)) {
+		return floors[topic-1], true
+	}
+	return 0, false
+}
+
+// kept returns a topic's sound extracts above its floor.
+func (x *extracts) kept(topic wire.TopicID) keys {
+	floor, ok := x.floor(topic)
+	if !ok {
+		return nil
+	}
+	present := x.shelf(topic).present()
+	return present[present.above(floor):]
+}
+
+// noneBetween reports whether a topic is known to keep nothing above one height and at or below another.
+func (x *extracts) noneBetween(topic wire.TopicID, above, upTo uint64) bool {
+	floor, ok := x.floor(topic)
+	if above = max(above, floor); !ok || max(above, x.floors.Load().GetAll()) >= upTo {
+		return true
+	}
+	newest := x.newest.Load()
+	return newest != nil && newest.height >= upTo && (int(topic) > len(newest.links) || newest.links[topic-1].Height <= above)
+}
+
+// find is History.find, for a goal that is met before the oldest chapter here, whose passage it is given.
+func (x *extracts) find(id lane.ID, met goal, oldest passage, floor uint64) (p passage, err error) {
+	kept := x.kept(id.Topic)
+	var found *filed
+	if len(kept) > 0 {
+		if found, err = x.shelf(id.Topic).search(kept, id, met); err != nil {
+			return passage{}, err
+		}
+	}
+	if found == nil {
+		var top uint64
+		if len(kept) > 0 {
+			top = kept[len(kept)-1].height
+		}
+		if oldest.After <= floor && x.noneBetween(id.Topic, top, floor) {
+			return oldest, ErrTrimmed
+		}
+		return passage{}, ErrMissing
+	}
+	topicFloor, _ := x.floor(id.Topic)
+	switch p.Extent, p.rowsAt = found.Lane(id); {
+	case met.holds(p.Extent):
+		p.volume, err = found.shelf.open(keyOf(found.Summary))
+		return p, err
+	case p.After <= topicFloor:
+		return p, ErrTrimmed
+	}
+	return passage{}, ErrMissing
+}
+
+// visitShelves calls visit with each topic that should have extracts, its floor and its newest.
+func (x *extracts) visitShelves(visit func(topic wire.TopicID, floor uint64, newest extract.Link)) {
+	newest := x.newest.Load()
+	if newest == nil {
+		return
+	}
+	for i, link := range newest.links {
+		if floor, ok := x.floor(wire.TopicID(i + 1)); ok && link.Height > floor {
+			visit(wire.TopicID(i+1), floor, link)
+		}
+	}
+}
+
+// visitGaps calls visit with each run of absent extracts.
+func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64)) {
+	x.visitShelves(func(topic wire.TopicID, floor uint64, newest extract.Link) {
+		x.shelf(topic).visitGaps(floor, newest.Height, func(top, bottom uint64, _ bool, _ *key) bool {
+			visit(topic, top, bottom)
+			return true
+		})
+	})
+}
+
+// trim removes the oldest few extracts of each topic that its floor has passed, up to a height.
+func (x *extracts) trim(upTo uint64) (err error) {
+	for _, topic := range x.topics() {
+		floor, _ := x.floor(topic)
+		err = errors.Join(err, x.shelf(topic).trim(min(floor, upTo)))
+	}
+	return err
+}
+
+// ExtractGap is an extract that is absent or damaged.
+type ExtractGap struct {
+	Topic wire.TopicID
+	extract.Link
+}
+
+// ExtractGaps returns the newest extract of each run of absent ones.
+func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
+	x := s.History.extracts
+	x.visitShelves(func(topic wire.TopicID, floor uint64, newest extract.Link) {
+		for below := newest.Height + 1; err == nil; {
+			var gap Gap
+			var found bool
+			if gap, found, err = x.shelf(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, below); !found {
+				break
+			}
+			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}}), gap.Height
+		}
+	})
+	return gaps, err
+}
+
+func (x *extracts) filedAt(topic wire.TopicID, height uint64) (*filed, error) {
+	k, ok := x.kept(topic).at(height)
+	if !ok {
+		return nil, ErrMissing
+	}
+	return x.shelf(topic).summary(k)
+}

@@ -1,0 +1,168 @@
+package datadir
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Chapter is the finished history between two checkpoints, not yet written.
+type Chapter = chapter.Draft
+
+// History is every executed event and group record that is still kept.
+type History struct {
+	bundles  *bundlelog.Log
+	shelf    *shelf
+	extracts *extracts
+	floor    atomic.Uint64 // of the chapters here; raised with mu held
+
+	mu    sync.Mutex // never held during a disk call
+	cut   []*Chapter
+	open  *chapter.Draft
+	steps control.Steps
+}
+
+// Add appends the next executed block. It does not block.
+func (h *History) Add(o *state.Outcome) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.open.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors})
+	h.steps = o.Steps
+	h.follow(o.Floor, o.Floors)
+}
+
+// follow takes the agreed floors. Chapters up to the first need no extracts, so may go at once.
+func (h *History) follow(all uint64, floors *wire.Floors) {
+	h.extracts.floors.Store(floors)
+	h.floor.Store(max(h.floor.Load(), all))
+}
+
+// raiseFloor reports whether the floor was below a height.
+func (h *History) raiseFloor(height uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	below := h.floor.Load() < height
+	if below {
+		h.floor.Store(height)
+	}
+	return below
+}
+
+// Cut ends the chapter at the last block added. The chapter stays in memory until it
+// is given to WriteCheckpoint. Cut does not block.
+func (h *History) Cut() *Chapter {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c := h.open
+	h.cut, h.open = append(h.cut, c), c.Next()
+	return c
+}
+
+// Floor returns the height at and below which chapters may be gone. It does not block.
+func (h *History) Floor() uint64 { return h.floor.Load() }
+
+// Wanted reports whether peers must still have the chapter at a height. If not, Floor passes
+// it once the extracts are here. It does not block.
+func (h *History) Wanted(height uint64) bool { return height > h.extracts.floors.Load().GetChapters() }
+
+// FloorOf returns the height at and below which a topic's history may be gone. It does not block.
+func (h *History) FloorOf(topic wire.TopicID) uint64 {
+	if floor, ok := h.extracts.floor(topic); ok {
+		return floor
+	}
+	return h.Floor()
+}
+
+func (h *History) written(c *Chapter) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.cut = slices.DeleteFunc(h.cut, func(d *Chapter) bool { return d == c })
+}
+
+// restart drops the chapters in memory, and goes on from a later one.
+func (h *History) restart(summary *chapter.Summary) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.cut, h.open = nil, chapter.NewDraft(summary)
+	h.follow(summary.Floors.GetAll(), summary.Floors)
+}
+
+// inMemory visits, with the lock held, the first chapter in memory that matches, or else the last.
+func (h *History) inMemory(match func(*chapter.Draft) bool, visit func(*chapter.Draft)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := slices.IndexFunc(h.cut, match); i >= 0 {
+		visit(h.cut[i])
+	} else {
+		visit(h.open)
+	}
+}
+
+// Records returns a topic's group records of all blocks above a height and up to through, in
+// order, perhaps among other topics'. That is about 128 KiB of them at most, or none. Call
+// again with through for more: it stops rising at the last block executed.
+func (h *History) Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error) {
+	span, through, err := h.recordsAbove(topic, above)
+	if err != nil {
+		return nil, 0, err
+	}
+	if records, err = span.Decode(); err != nil {
+		return nil, 0, errors.Join(ErrDamaged, err)
+	}
+	return slices.DeleteFunc(records, func(r *wire.GroupRecord) bool { return r.Height <= above }), max(through, above), nil
+}
+
+func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.Records, through uint64, err error) {
+	if height < h.FloorOf(topic) {
+		return nil, 0, ErrTrimmed
+	}
+	found := false
+	h.inMemory(func(d *chapter.Draft) bool { return d.Height > height }, func(d *chapter.Draft) {
+		if found = d.After <= height; found {
+			span, through = d.RecordsAbove(height)
+		}
+	})
+	if found {
+		return span, through, nil
+	}
+	floor, from, among := h.Floor(), h.shelf, h.shelf.present()
+	if height < floor {
+		if h.extracts.noneBetween(topic, height, floor) {
+			return nil, floor, nil
+		}
+		from, among = h.extracts.shelf(topic), h.extracts.kept(topic)
+	}
+	i := among.above(height)
+	if i == len(among) || among[i].after > height {
+		return nil, 0, ErrMissing
+	}
+	f, err := from.summary(among[i])
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, r := range f.Records {
+		if r.Through > height {
+			span, err = f.readChecked(r.Span)
+			return span, r.Through, err
+		}
+	}
+	return nil, f.Height, nil
+}
+
+// HeightBefore returns a height at or below which every block that a topic keeps is older
+// than a time. It is the start of a chapter or extract, so some older blocks may follow it.
+func (h *History) HeightBefore(topic wire.TopicID, time int64) (uint64, error) {
+	p, err := h.find(lane.ID{Topic: topic}, reaching(h.Since(time)))
+	if errors.Is(err, ErrTrimmed) {
+		err = nil
+	}
+	return max(p.After, h.FloorOf(topic)), err
+}

@@ -1,0 +1,181 @@
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/datadir/votelog"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+// Inspection is what a data folder holds, and what is wrong with it.
+type Inspection struct {
+	Label      *Label // nil if neither copy can be read
+	Votes      votelog.Condition
+	Checkpoint control.Checkpoint // the newest sound one
+	Floor      uint64
+	// Chapters, Events and Bundles count the history between Floor and Checkpoint.
+	Chapters, Events, Bundles int64
+	Loose                     int
+	// Extracts counts what topics keep at or below Floor, and ExtractedEvents their events.
+	Extracts, ExtractedEvents int64
+	// Bytes is the pages that all of that history takes, in its own files and in segments.
+	Bytes int64
+	// Problems is empty for a folder that is sound and whole.
+	Problems []string
+}
+
+func (in *Inspection) problem(format string, args ...any) {
+	in.Problems = append(in.Problems, fmt.Sprintf(format, args...))
+}
+
+// Inspect checks every byte that a stopped broker would rely on, and changes nothing.
+// It calls progress as it goes through the chapters; an error from that ends it.
+func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection, error) {
+	in := &Inspection{}
+	if err := in.readLabel(folder); err != nil {
+		return nil, err
+	}
+	names, err := folder.List()
+	if err != nil {
+		return nil, err
+	}
+	if in.Votes, err = votelog.Check(folder, names); err != nil {
+		return nil, err
+	} else if in.Votes.Lost {
+		in.problem("the vote log has lost synced records, so the broker will vote only after a rejoin")
+	}
+	s, err := load(folder, names)
+	if err != nil {
+		return nil, err
+	}
+	// Chapters may have gone since the checkpoint that names the floor.
+	if oldest, _, err := s.oldestChapter(s.History.Floor()); oldest != nil {
+		s.passAbsent(oldest)
+	} else if err != nil && !IsAbsent(err) {
+		return nil, err
+	}
+	in.Checkpoint, in.Floor = s.Latest(), s.History.Floor()
+	if err := errors.Join(in.checkCheckpoints(s), in.checkLoose(s), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
+		return nil, err
+	}
+	s.visitGaps(func(top, bottom uint64, absent bool, _ *key) bool {
+		if absent {
+			in.problem("the index of blocks %d to %d is missing or damaged", bottom+1, top)
+		} else {
+			in.problem("bundles of blocks %d to %d are missing or damaged", bottom+1, top)
+		}
+		return true
+	})
+	return in, nil
+}
+
+func (in *Inspection) readLabel(folder disk.FS) error {
+	data, err := disk.ReadFile(folder, labelName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: it has no file named %s, so it is not a broker's", ErrForeign, labelName)
+	} else if err != nil {
+		return err
+	}
+	label, readable := parseLabel(data)
+	if readable {
+		if err := label.checkFormat(); err != nil {
+			return err
+		}
+		in.Label = &label
+	}
+	if !bytes.Equal(data, label.file()) {
+		in.problem("%s is damaged", labelName)
+	}
+	return nil
+}
+
+func (in *Inspection) checkCheckpoints(s *Dir) error {
+	for _, height := range s.checkpoints {
+		if _, err := s.ReadCheckpoint(height); IsAbsent(err) {
+			in.problem("%s is damaged", checkpointName(height))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *Inspection) checkLoose(s *Dir) error {
+	unreadable := s.Bundles.Holes()
+	for _, ref := range s.Bundles.Loose() {
+		if _, err := s.Bundles.Read(ref); IsAbsent(err) {
+			unreadable++
+		} else if err != nil {
+			return err
+		} else {
+			in.Loose++
+		}
+	}
+	if unreadable > 0 {
+		in.problem("bundles since the last checkpoint are damaged, or torn by a power loss, in %d places", unreadable)
+	}
+	return nil
+}
+
+// checkChapters goes from the newest down, since each is proved by the one after it.
+func (in *Inspection) checkChapters(s *Dir, progress func(done, total int) error) error {
+	present := s.shelf.present()
+	kept := present[present.above(in.Floor):present.above(max(in.Checkpoint.Height, in.Floor))]
+	newer := &chapter.Summary{Bounds: chapter.Bounds{After: in.Checkpoint.Height}, Previous: s.latest().chapter}
+	for i, k := range slices.Backward(kept) {
+		if err := progress(len(kept)-1-i, len(kept)); err != nil {
+			return err
+		}
+		summary, err := in.scrub(s, k)
+		if IsAbsent(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if newer.After == k.height && newer.Previous != summary.Hash {
+			in.problem("%s is not the chapter that later history names", k.name(kindChapter))
+		}
+		in.Chapters, in.Events, in.Bundles = in.Chapters+1, in.Events+summary.Events(), in.Bundles+int64(summary.Bundles())
+		newer = summary
+	}
+	return nil
+}
+
+func (in *Inspection) checkExtracts(s *Dir) error {
+	x := s.History.extracts
+	for _, topic := range x.topics() {
+		for _, k := range x.kept(topic) {
+			if summary, err := in.scrub(s, k); err != nil && !IsAbsent(err) {
+				return err
+			} else if err == nil && k.height <= in.Floor {
+				in.Extracts, in.ExtractedEvents = in.Extracts+1, in.ExtractedEvents+summary.Events()
+			}
+		}
+	}
+	x.visitGaps(func(topic wire.TopicID, top, bottom uint64) {
+		in.problem("what topic %d keeps of blocks %d to %d is missing or damaged", topic, bottom+1, top)
+	})
+	return nil
+}
+
+// scrub checks a chapter or extract, and counts its bytes.
+func (in *Inspection) scrub(s *Dir, k key) (*chapter.Summary, error) {
+	if err := s.scrubOpen(k); err != nil {
+		return nil, err
+	}
+	summary := s.scrub.current.filed.Summary
+	in.Bytes += s.scrub.current.bytes()
+	for s.scrub.current != nil {
+		if _, err := s.scrubStep(); err != nil && !IsAbsent(err) {
+			return nil, err
+		}
+	}
+	return summary, nil
+}

@@ -1,0 +1,116 @@
+package datadir
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+const (
+	// Bundles leave a quarter of the disk free, up to this much.
+	maxReserve = 1 << 30
+	// Half of that is for votes alone, up to this much. Votes are freed only at a stable
+	// checkpoint, so it must hold all that valid blocks can take from one checkpoint to the
+	// next, and the block that passes the limit. It holds twice that, since votes go on while
+	// a checkpoint is written, and twice again for the votes themselves and half-empty files.
+	maxVoteReserve = 4 * (state.MaxBlockBytesPerCheckpoint + control.MaxBlockBytes)
+
+	minBallast = 1 << 20
+)
+
+// reserve is the room that bundles leave for votes, chapters and checkpoints. Other programs
+// do not leave it, nor would those three leave each other any, so two ballast files hold part
+// of it. The reserve is the FS for all but votes.
+type reserve struct {
+	*ballast
+	votes *ballast
+	seen  atomic.Pointer[space]
+	// votesHad is the most that the vote log and its ballast have held. Only tend uses it.
+	votesHad int64
+}
+
+func newReserve(folder disk.FS) *reserve {
+	return &reserve{ballast: &ballast{FS: folder, name: "ballast"}, votes: &ballast{FS: folder, name: "ballast-votes"}}
+}
+
+// space is the free and total bytes of the disk, and those of the ballast files.
+type space struct{ free, total, held int64 }
+
+func (s space) reserved() int64 { return min(s.total/4, maxReserve) }
+
+func (s space) forVotes() int64 { return min(s.reserved()/2, maxVoteReserve) }
+
+// room is the free bytes beyond the reserve.
+func (s space) room() int64 { return s.free + min(s.held-s.reserved(), 0) }
+
+// forNew is the room that new bundles may take. The rest is for mending gaps, which may be
+// all that keeps a group from committing, and so retention from freeing anything.
+func (s space) forNew() int64 { return s.room() - s.reserved()/2 }
+
+func (r *reserve) measure() (s space, err error) {
+	if s.free, s.total, err = r.Space(); err == nil {
+		s.held = r.size.Load() + r.votes.size.Load()
+		r.seen.Store(&s)
+	}
+	return s, err
+}
+
+// lastSeen does not block.
+func (r *reserve) lastSeen() space { return *cmp.Or(r.seen.Load(), &space{}) }
+
+// spares reports whether some bytes can be taken without touching the reserve.
+func (r *reserve) spares(size int64) bool {
+	s, err := r.measure()
+	return err == nil && size <= s.room()
+}
+
+// tend sizes the ballast files, given the bytes of the vote log and of bundles. While the
+// disk has plenty of room, they hold only what would last until the next checkpoint.
+func (r *reserve) tend(votes, bundles int64) error {
+	s, err := r.measure()
+	if err != nil {
+		return err
+	}
+	forVotes, forRest := min(max(2*votes, minBallast), s.forVotes()), min(max(bundles/16, minBallast), s.reserved()/2)
+	if s.forNew() < s.reserved() {
+		forVotes, forRest = s.forVotes(), max(forRest, s.reserved()/4)
+	}
+	// If another program has left little, each gets a share. What votes once had stays theirs.
+	left := s.free + s.held + votes
+	forVotes, forRest = min(forVotes, max(left/2, r.votesHad)), min(forRest, left/4)
+	err = errors.Join(r.votes.hold(forVotes-votes, forVotes/16), r.hold(forRest, forRest/2))
+	r.votesHad = max(r.votesHad, min(votes+r.votes.size.Load(), forVotes))
+	if err == nil {
+		_, err = r.measure()
+	}
+	return err
+}
+
+// Tend makes the next files ready, so that no append waits for one, and keeps the
+// reserve of space. Calls must not overlap. A broker must stop if one fails.
+func (s *Dir) Tend() error {
+	err := errors.Join(s.Votes.Tend(), s.Bundles.Tend())
+	if s.IsLow() {
+		_, shedErr := s.Votes.Shed()
+		err = errors.Join(err, shedErr)
+	}
+	bundles, _ := s.Bundles.Bytes()
+	votes, released := s.Votes.Bytes()
+	err = errors.Join(err, s.reserve.tend(votes+released, bundles))
+	if s.reserve.lastSeen().room() < 0 {
+		_, shedErr := s.Bundles.Shed()
+		err = errors.Join(err, shedErr)
+	}
+	return err
+}
+
+// MayKeepOldBlocks reports whether there is room for blocks that a stable checkpoint covers.
+// It does not block.
+func (s *Dir) MayKeepOldBlocks() bool {
+	votes, _ := s.Votes.Bytes()
+	return !s.IsLow() && votes <= s.reserve.lastSeen().forVotes()/2
+}

@@ -1,0 +1,140 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"iter"
+	"syscall"
+
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+// A segment holds frames, with anything at all between and after them. Numbers
+// are little-endian.
+//
+//	u64 the segment's tag
+//	u32 length of the body
+//	u32 CRC-32C of the length and the body
+//	body
+//
+// The tag is random, secret and part of the file's name. So a reader finds the next
+// frame after damage by searching for it, no payload can pass for a frame, and
+// renaming a file empties it.
+const (
+	// Overhead is the size of a frame with no body.
+	Overhead = 16
+	// MaxBody bounds a frame's body.
+	MaxBody = 64 << 20
+
+	tagSize = 8
+	// maxGap is how far past a frame Scan looks for the next.
+	maxGap = 32 << 20
+	// A scan's reads double in size between these.
+	scanStep, maxScanStep = 256 << 10, 8 << 20
+)
+
+var le = binary.LittleEndian
+
+// AppendFrame adds to b a frame of this segment whose body is the parts, joined.
+func (s Segment) AppendFrame(b []byte, parts ...[]byte) []byte {
+	start := len(b)
+	b = le.AppendUint64(le.AppendUint64(b, s.tag), 0)
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	frame := b[start:]
+	le.PutUint32(frame[tagSize:], uint32(len(frame)-Overhead))
+	le.PutUint32(frame[tagSize+4:], checksum(frame))
+	return b
+}
+
+// Body checks one whole frame.
+func (s Segment) Body(frame []byte) ([]byte, bool) {
+	if len(frame) < Overhead || le.Uint64(frame) != s.tag || le.Uint32(frame[tagSize+4:]) != checksum(frame) {
+		return nil, false
+	}
+	return frame[Overhead:], true
+}
+
+func checksum(frame []byte) uint32 {
+	return disk.Checksum(disk.Checksum(0, frame[tagSize:tagSize+4]), frame[Overhead:])
+}
+
+// Begun reports whether a frame, sound or not, starts at an offset.
+func (s Segment) Begun(f io.ReaderAt, offset int64) bool {
+	w := window{file: f, end: offset + tagSize}
+	return le.Uint64(w.from(offset, tagSize)) == s.tag
+}
+
+// Frame is a sound frame's place and body.
+type Frame struct {
+	Offset int64
+	Body   []byte
+}
+
+// End is the offset just past the frame.
+func (f Frame) End() int64 { return f.Offset + Overhead + int64(len(f.Body)) }
+
+// Scan yields the sound frames of a file between two offsets, and passes
+// over all else, unreadable sectors included. A body is the caller's to keep.
+func (s Segment) Scan(f io.ReaderAt, from, to int64) iter.Seq2[Frame, error] {
+	return func(yield func(Frame, error) bool) {
+		w := window{file: f, end: to}
+		tag := le.AppendUint64(nil, s.tag)
+		for at, last := from, from; at+Overhead <= to && at-last < maxGap && w.err == nil; {
+			ahead := w.from(at, Overhead)
+			if skip := bytes.Index(ahead, tag); skip != 0 {
+				if skip < 0 {
+					skip = len(ahead) - tagSize + 1
+				}
+				at += int64(skip)
+				continue
+			}
+			size := Overhead + int64(le.Uint32(ahead[tagSize:]))
+			if size <= min(to-at, Overhead+MaxBody) {
+				if body, ok := s.Body(w.from(at, size)[:size:size]); ok {
+					if !yield(Frame{at, body}, nil) {
+						return
+					}
+					at, last = at+size, at+size
+					continue
+				}
+			}
+			at++
+		}
+		if w.err != nil {
+			yield(Frame{}, w.err)
+		}
+	}
+}
+
+// window reads a file forward in large, aligned steps. What cannot be read shows as zeros.
+type window struct {
+	file       io.ReaderAt
+	start, end int64
+	bytes      []byte
+	err        error
+}
+
+// from returns at least n bytes that start at an offset.
+func (w *window) from(at, n int64) []byte {
+	if at+n > w.start+int64(len(w.bytes)) {
+		step := min(max(2*int64(len(w.bytes)), scanStep), maxScanStep)
+		w.start = at - at%disk.Align
+		w.bytes = disk.Buffer(disk.RoundUp(min(at+max(n, step), w.end)) - w.start)
+		if err := disk.ReadFull(w.file, w.bytes, w.start); errors.Is(err, syscall.EIO) {
+			w.salvage()
+		} else if !errors.Is(err, io.ErrUnexpectedEOF) {
+			w.err = errors.Join(w.err, err)
+		}
+	}
+	return w.bytes[at-w.start:]
+}
+
+func (w *window) salvage() {
+	for done := 0; done < len(w.bytes); done += disk.Align {
+		_, _ = w.file.ReadAt(w.bytes[done:][:disk.Align], w.start+int64(done)) // a bad page fails its frame's checksum
+	}
+}

@@ -1,0 +1,51 @@
+package datadir
+
+import (
+	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Usage is the state of a data folder, for operators.
+type Usage struct {
+	// Free and Total are the bytes of the whole disk, as of the last Tend.
+	Free, Total int64
+	// Room is the bytes that new bundles can still take, and Bundles those that they have.
+	Room, Bundles int64
+	// Low is set while new bundles are refused.
+	Low bool
+	// MissingBlocks counts the blocks of kept history whose chapters or extracts lack anything.
+	MissingBlocks uint64
+	// Scrubbed is the height that the scrub has reached, and ScrubPasses counts the
+	// times that it has checked everything since the start.
+	Scrubbed, ScrubPasses uint64
+}
+
+// Usage does not block.
+func (s *Dir) Usage() Usage {
+	space := s.reserve.lastSeen()
+	used, _ := s.Bundles.Bytes()
+	return Usage{
+		Free: space.free, Total: space.total, Room: max(s.roomForNew(), 0), Bundles: used, Low: s.IsLow(),
+		MissingBlocks: s.missingBlocks(),
+		Scrubbed:      s.scrub.done.Load(), ScrubPasses: s.scrub.passes.Load(),
+	}
+}
+
+func (s *Dir) missingBlocks() (blocks uint64) {
+	s.visitGaps(func(top, bottom uint64, _ bool, _ *key) bool {
+		blocks += top - bottom
+		return true
+	})
+	s.History.extracts.visitGaps(func(_ wire.TopicID, top, bottom uint64) { blocks += top - bottom })
+	return blocks
+}
+
+// IsLow is Usage().Low, at less cost.
+func (s *Dir) IsLow() bool { return s.roomForNew() < 0 }
+
+func (s *Dir) roomForNew() int64 { return s.reserve.lastSeen().forNew() + s.Bundles.Spare() }
+
+// IsFull reports whether there is too little room even to mend history.
+func (s *Dir) IsFull() bool {
+	return s.reserve.lastSeen().room()+s.Bundles.Spare() < bundlelog.MinSegment
+}

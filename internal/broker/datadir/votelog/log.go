@@ -1,0 +1,284 @@
+// Package votelog keeps agreement's votes and blocks. A vote may be sent only after
+// Append has returned, and the log may be trusted only while MustRejoin is false.
+// After any error from Append but disk.ErrFull, the broker must stop.
+package votelog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/segment"
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+// MarkName is the file whose presence forbids the broker to trust its vote log.
+const MarkName = "must-rejoin"
+
+const (
+	minSegment = 256 << 10
+	maxSegment = 4 << 20
+	// votesRoom is left after a frame that starts a file. Else a large block's votes would take a file of their own.
+	votesRoom = 32 << 10
+	// Votes get an eighth of a small disk, and whole files are freed, so that must hold many.
+	fewestSegments = 128
+	stopSpacing    = 128 << 10
+)
+
+// Log is safe for concurrent use. Its calls block.
+type Log struct {
+	fs     disk.FS
+	series *segment.Series
+	marked atomic.Bool
+
+	appending sync.Mutex
+	next      uint64 // sequence number
+	wholeFrom uint64 // as in the last synced frame
+	failed    error
+
+	mu        sync.Mutex // never held during a disk call
+	files     []file
+	trimBelow uint64
+}
+
+// file is a segment that holds synced frames.
+type file struct {
+	segment.Segment
+	lastStart, end int64 // of the last frame
+	lastSequence   uint64
+	topHeight      uint64
+	stops          []stop
+	closed         bool // it takes no more frames
+}
+
+// stop is a place from which Scan may start, for heights above all that came before.
+type stop struct {
+	offset    int64
+	topHeight uint64
+}
+
+func (f *file) seek(height uint64) (offset int64) {
+	for _, s := range f.stops {
+		if s.topHeight < height {
+			offset = s.offset
+		}
+	}
+	return offset
+}
+
+func (f *file) note(sequence uint64, records []Record, end int64) {
+	if f.end/stopSpacing != end/stopSpacing {
+		f.stops = append(f.stops, stop{f.end, f.topHeight})
+	}
+	f.lastSequence, f.lastStart, f.end = sequence, f.end, end
+	for _, r := range records {
+		f.topHeight = max(f.topHeight, r.Height)
+	}
+}
+
+// Append writes the records with one sync. A crash keeps all of them or none.
+func (l *Log) Append(records []Record) error {
+	body := encodeRecords(records)
+	if len(body) > segment.MaxBody-headerSize {
+		return fmt.Errorf("vote log: %d bytes are too many for one append", len(body))
+	}
+	l.appending.Lock()
+	defer l.appending.Unlock()
+	if l.failed == nil {
+		if err := l.append(records, body); errors.Is(err, disk.ErrFull) {
+			return err
+		} else if err != nil {
+			l.failed = fmt.Errorf("vote log: %w", err)
+		}
+	}
+	return l.failed
+}
+
+func (l *Log) append(records []Record, body []byte) error {
+	l.releaseExpired()
+	tail, expired, top := l.survey()
+	h := header{sequence: l.next, wholeFrom: l.wholeFrom}
+	if len(expired) > 0 {
+		h.wholeFrom = max(h.wholeFrom, expired[len(expired)-1].lastSequence+1)
+	}
+	// A broker that fetches lost blocks again writes decisions below its latest votes.
+	if slices.ContainsFunc(records, func(r Record) bool { return r.Decides && r.Height >= top }) {
+		h.wholeFrom = h.sequence
+	}
+	need := int64(2*sealSize + len(body))
+	fresh := tail.closed || tail.end+need > tail.Size
+	if fresh {
+		seg, err := l.advance(need + votesRoom)
+		if err != nil {
+			return err
+		}
+		tail = file{Segment: seg}
+	}
+	h.newestSegment = l.series.Newest()
+	frame := tail.AppendFrame(make([]byte, 0, sealSize+len(body)), h.encode(), body)
+	if err := l.write(tail, frame, h); err != nil {
+		return err
+	}
+	tail.note(l.next, records, tail.end+int64(len(frame)))
+	l.next, l.wholeFrom = l.next+1, h.wholeFrom
+
+	l.mu.Lock()
+	if fresh {
+		l.files = append(l.files, tail)
+		l.releaseUnused()
+	}
+	l.files[len(l.files)-1] = tail
+	l.mu.Unlock()
+	l.releaseExpired()
+	return nil
+}
+
+// advance removes released files for room, if none is large enough to be used again.
+func (l *Log) advance(need int64) (segment.Segment, error) {
+	for {
+		seg, err := l.series.Advance(need)
+		if !disk.IsFull(err) {
+			return seg, err
+		}
+		if shed, err := l.series.Shed(); err != nil || !shed {
+			return seg, cmp.Or(err, disk.ErrFull)
+		}
+	}
+}
+
+// survey returns the last file, the first files that Trim has made needless, and the highest height.
+func (l *Log) survey() (tail file, expired []file, top uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, f := range l.files {
+		tail, top = f, max(top, f.topHeight)
+	}
+	// The highest records stay, in case the checkpoint that covers them is damaged.
+	for i, f := range l.files {
+		if i == len(expired) && f.Number != tail.Number && f.topHeight < min(l.trimBelow, top) {
+			expired = append(expired, f)
+		}
+	}
+	return tail, expired, top
+}
+
+// releaseExpired gives up the needless files that a synced frame says may be missing.
+// It needs no room, so a log that has filled its disk can still be trimmed.
+func (l *Log) releaseExpired() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.files) > 1 && l.files[0].topHeight < l.trimBelow && l.files[0].lastSequence < l.wholeFrom {
+		l.series.Release(l.files[0].Number)
+		l.files = l.files[1:]
+	}
+}
+
+// releaseUnused gives up the files that were made ready, and then passed over as too small.
+func (l *Log) releaseUnused() {
+	for _, seg := range l.series.All() {
+		_, used := slices.BinarySearchFunc(l.files, seg.Number, func(f file, number uint64) int { return cmp.Compare(f.Number, number) })
+		if !used {
+			l.series.Release(seg.Number) // which spares those after the tail
+		}
+	}
+}
+
+func (l *Log) write(tail file, frame []byte, h header) error {
+	return disk.With(l.fs, tail.Name(), disk.Cached, func(f disk.File) error {
+		if _, err := f.WriteAt(frame, tail.end); err != nil {
+			return err
+		}
+		if err := f.Sync(); err != nil {
+			return err
+		}
+		h.sequence, h.seal = h.sequence+1, true
+		_, err := f.WriteAt(tail.AppendFrame(nil, h.encode()), tail.end+int64(len(frame)))
+		return err
+	})
+}
+
+// Scan yields the records at or above a height, in the order of their appending.
+// It passes over damaged ones.
+func (l *Log) Scan(fromHeight uint64) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		l.mu.Lock()
+		files := slices.Clone(l.files)
+		l.mu.Unlock()
+		for _, f := range files {
+			if f.topHeight < fromHeight {
+				continue
+			}
+			more := true
+			err := l.frames(f.Segment, f.seek(fromHeight), f.end, func(_ header, records []Record, _ int64) bool {
+				for _, r := range records {
+					more = more && (r.Height < fromHeight || yield(r, nil))
+				}
+				return more
+			})
+			if err != nil && more && !errors.Is(err, fs.ErrNotExist) { // else trimmed meanwhile
+				yield(Record{}, err)
+				return
+			}
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+// frames visits the sound frames in part of a segment, until visit returns false.
+func (l *Log) frames(seg segment.Segment, from, to int64, visit func(h header, records []Record, end int64) bool) error {
+	return disk.With(l.fs, seg.Name(), disk.Cached, func(f disk.File) error {
+		for frame, err := range seg.Scan(f, from, to) {
+			if err != nil {
+				return err
+			}
+			if h, records, ok := decode(frame.Body); ok && !visit(h, records, frame.End()) {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// Trim lets records below a height go, whole files at a time. It does not block.
+func (l *Log) Trim(below uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trimBelow = max(l.trimBelow, below)
+}
+
+// Tend makes the next file ready, so that Append need not.
+func (l *Log) Tend() error { return l.series.Tend() }
+
+// Shed removes one released file, and reports whether there was one.
+func (l *Log) Shed() (bool, error) { return l.series.Shed() }
+
+// Bytes returns the size of the files in use, and of those that wait to be used again.
+// It does not block.
+func (l *Log) Bytes() (used, released int64) { return l.series.Bytes() }
+
+// MustRejoin reports whether the log may lack votes that were sent. It does not block.
+func (l *Log) MustRejoin() bool { return l.marked.Load() }
+
+// SetMustRejoin sets or clears the mark durably.
+func (l *Log) SetMustRejoin(marked bool) error {
+	l.appending.Lock()
+	defer l.appending.Unlock()
+	var err error
+	switch {
+	case marked == l.marked.Load():
+		return nil
+	case marked:
+		err = disk.WriteFile(l.fs, MarkName)
+	default:
+		err = errors.Join(disk.Discard(l.fs, MarkName), l.fs.SyncDir())
+	}
+	l.marked.Store(marked || err != nil)
+	return err
+}

@@ -1,0 +1,12 @@
+package votelog
+
+import "github.com/tallyway/tallylog/internal/host/disk"
+
+// OpenView reads the log among a folder's names for Scan alone, and changes nothing.
+func OpenView(folder disk.FS, names []string) (*Log, error) {
+	l, err := newLog(folder, names)
+	if err == nil {
+		_, err = l.load()
+	}
+	return l, err
+}

@@ -1,0 +1,140 @@
+// Package execute is the part of a broker that runs decided blocks. It signs each
+// block's root, keeps history and checkpoints, and stops the broker if its roots or
+// checkpoints differ from the others'. Methods are safe from any loop.
+package execute
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
+)
+
+// Config wires an Executor. Its callbacks run on Loop.
+type Config struct {
+	Loop   loop.Loop
+	Trust  *identity.Trust
+	Notary *identity.Notary
+	Store  *datadir.Dir
+	// Machine is as of the checkpoint that the broker starts from.
+	Machine *state.Machine
+	Log     *slog.Logger
+	Fatal   func(error)
+	// Executed gets each block's outcome, after History has it.
+	Executed func(*state.Executed)
+	// Skipped gets the bundles of a block that an installed checkpoint covers.
+	Skipped func([]*batch.Bundle)
+	// Flush calls back, on any loop, once the blocks up to a height, and all bundles
+	// executed so far, are written.
+	Flush func(height uint64, done func())
+	// Checkpointed gets the condition of the disk, at each checkpoint and several times a second.
+	Checkpointed func(datadir.Condition)
+	// Behind says, again and again, that a checkpoint at or past height is the quickest way on.
+	Behind func(height uint64)
+	// Stable gets a height that no broker needs earlier blocks to start from.
+	Stable func(height uint64)
+}
+
+// Executor runs blocks in order.
+type Executor struct {
+	cfg         Config
+	roots       *comparison
+	checkpoints *checkpoints
+	lag         *lag
+	retention   retentionLog
+	// Blocks wait while a checkpoint is installed, or while the disk is far behind.
+	waiting    []readyBlock
+	installing bool
+}
+
+type readyBlock struct {
+	block   *control.Block
+	bundles []*batch.Bundle
+	since   time.Time
+}
+
+// New returns an executor that waits for the block after Machine's.
+func New(cfg Config) *Executor {
+	e := &Executor{cfg: cfg, retention: retentionLog{log: cfg.Log}}
+	e.roots = newComparison("root", cfg.Trust.Cluster(), cfg.Notary.Broker)
+	e.checkpoints = startCheckpoints(&e.cfg, e.run)
+	e.lag = newLag(&e.cfg)
+	loop.Every(cfg.Loop, lagPeriod, e.lag.check)
+	return e
+}
+
+// Execute runs the next block.
+func (e *Executor) Execute(block *control.Block, bundles []*batch.Bundle) {
+	ready := readyBlock{block, bundles, e.cfg.Loop.Now()}
+	e.cfg.Loop.Post(func() {
+		e.waiting = append(e.waiting, ready)
+		e.run()
+	})
+}
+
+func (e *Executor) run() {
+	for len(e.waiting) > 0 && !e.installing && !e.checkpoints.backedUp() {
+		next := e.waiting[0]
+		e.waiting[0], e.waiting = readyBlock{}, e.waiting[1:]
+		if next.block.Height <= e.cfg.Machine.Height() {
+			e.cfg.Skipped(next.bundles)
+		} else if err := e.execute(next); err != nil {
+			e.cfg.Fatal(err)
+			return
+		}
+	}
+}
+
+func (e *Executor) execute(b readyBlock) error {
+	outcome := e.cfg.Machine.Execute(b.block, b.bundles)
+	if err := e.roots.own(outcome.Height, outcome.Root.Tree); err != nil {
+		return err
+	}
+	e.cfg.Store.History.Add(outcome)
+	proven, _ := b.block.ProvenCheckpoint(e.cfg.Trust.Cluster().Witnesses())
+	e.cfg.Store.NoteProven(proven)
+	e.cfg.Executed(&state.Executed{Outcome: outcome, Signed: e.cfg.Notary.Sign(identity.DomainRoot, outcome.Root)})
+	e.cfg.Loop.Measures().Observe(measure.Execution, measure.Cohort{Since: b.since, Events: batch.EventCount(b.bundles)}, e.cfg.Loop.Now())
+	e.retention.note(e.cfg.Loop.Now(), outcome)
+	if outcome.Checkpoint {
+		e.checkpoints.take()
+	}
+	return nil
+}
+
+// Install jumps to a proven checkpoint and the machine restored from it, unless
+// execution has passed it meanwhile. Once it is durable, done says which. Calls must
+// not overlap.
+func (e *Executor) Install(snapshot *datadir.Snapshot, machine *state.Machine, done func(jumped bool)) {
+	e.cfg.Loop.Post(func() {
+		if snapshot.Height <= e.cfg.Machine.Height() {
+			done(false)
+			return
+		}
+		e.installing = true
+		e.checkpoints.install(snapshot, func() {
+			e.cfg.Machine, e.installing = machine, false
+			done(true)
+		})
+	})
+}
+
+// Reported takes a peer's report, which says what it has executed and checkpointed.
+func (e *Executor) Reported(r *control.Report) {
+	e.cfg.Loop.Post(func() {
+		e.lag.note(r)
+		err := e.roots.peer(r.Broker(), r.Body.GetExecuted(), r.Body.GetRoot())
+		if err == nil {
+			err = e.checkpoints.reported(r)
+		}
+		if err != nil {
+			e.cfg.Fatal(err)
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+const (
+	// catchUpFactor makes an owner that is behind gain as fast as events arrive, whatever others read.
+	catchUpFactor = 2
+	// maxEarned bounds what an owner that takes nothing saves up on one lane.
+	maxEarned = 1 << 20
+)
+
+// allowance is what a subscription may be sent free of charge, if it is the lane's owner's. It
+// follows what is appended to the lane, so that traffic is bounded, and it never gives way.
+type allowance struct {
+	earned uint64 // and not yet spent
+	from   uint64 // all events from this offset on are covered
+}
+
+// behind reports whether the subscription's next event is older than those that its allowance covers.
+func (s *subscription) behind() bool { return s.next < s.allowance.from }
+
+// earn takes a run that was appended.
+func (s *subscription) earn(run *lane.Run, cost uint64) {
+	a := &s.allowance
+	if a.earned > maxEarned {
+		a.earned, a.from = maxEarned, run.Before.End
+	}
+	if s.behind() {
+		cost *= catchUpFactor
+	}
+	a.earned += cost
+}
+
+// spend returns how much is free of the part that was just sent from first on, in a lane with
+// that end. What is spent on old events no longer covers new ones.
+func (s *subscription) spend(first, cost, end uint64) (free uint64) {
+	a := &s.allowance
+	if first < a.from && cost > 0 {
+		a.from = end
+	}
+	free = min(cost, a.earned)
+	a.earned -= free
+	if s.next == end {
+		a.earned = 0
+	}
+	return free
+}
+
+// unparkIfHot lets an owner spend its earnings before they outgrow what it may save up.
+func (s *subscription) unparkIfHot() {
+	if c := s.consumer; s.state == parked && s.allowance.earned >= maxEarned/8 && s.ownedIn(c.grants()) {
+		c.parked = slices.DeleteFunc(c.parked, func(other *subscription) bool { return other == s })
+		s.makeDue()
+	}
+}
+
+// unparkOwned lets an owner spend the earnings of all its lanes, in one frame.
+func (c *consumer) unparkOwned() {
+	if len(c.parked) == 0 {
+		return
+	}
+	grants := c.grants()
+	c.parked = slices.DeleteFunc(c.parked, func(s *subscription) bool {
+		free := s.allowance.earned >= delivery.MinPortion && s.ownedIn(grants)
+		if free {
+			s.makeDue()
+		}
+		return free
+	})
+	if len(c.due) > 0 {
+		c.flushSoon()
+	}
+}
+
+// grants returns the lanes that the consumer owns. Of a worker's connections, only the newest owns any.
+func (c *consumer) grants() []*wire.Grant {
+	id := wire.WorkerID(c.hello.Worker)
+	w, live := c.feed.block.Workers.Get(id)
+	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group {
+		return nil
+	}
+	if newest := c.feed.workers[id]; newest != nil && newest.serial > c.serial {
+		return nil
+	}
+	c.feed.workers[id] = c
+	return w.Assignment.GetGrants()
+}
+
+func (s *subscription) ownedIn(grants []*wire.Grant) bool {
+	_, owned := slices.BinarySearchFunc(grants, s.lane.Number, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) })
+	return owned
+}

@@ -1,0 +1,80 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// flooded returns a delayed broker, and a worker whose member is in debt for seconds to come.
+func flooded(t *testing.T) (*rig, *peer) {
+	r := newRig(t, Config{Delayed: func() bool { return true }})
+	r.fullReads = true
+	p := r.worker()
+	r.RunFor(2 * time.Second) // so that paid traffic is at its least
+	for range 100 {
+		r.feed.accounts[1].spend(1 << 20)
+	}
+	return r, p
+}
+
+func TestEveryLaneOfAThrottledOwnerAdvancesEachSecondAndGainsAsFastAsEventsArrive(t *testing.T) {
+	r, p := flooded(t)
+	var lanes []uint32
+	for n := range uint32(identitytest.Lanes) {
+		lanes = append(lanes, n)
+	}
+	r.append(1000, slices.Repeat(lanes, 200)...)
+	r.RunFor(ms)
+	p.subscribe(plenty, lanes...)
+	const perSecond = 40
+	ends := make([]uint64, len(lanes))
+	for second := uint64(1); second <= 4; second++ {
+		p.deliveries = nil
+		for range perSecond {
+			r.append(1000, lanes...)
+			r.RunFor(time.Second / perSecond)
+		}
+		for _, down := range p.deliveries {
+			for _, part := range down.Parts {
+				ends[part.Lane] = part.End
+			}
+		}
+		// It may have a survey's earnings in hand.
+		if least := 2*perSecond*second - perSecond/2; slices.Min(ends) < least || len(p.deliveries) > 8 {
+			t.Fatalf("after %d s the lanes are at %v, and the last second took %d frames", second, ends, len(p.deliveries))
+		}
+	}
+}
+
+func TestSmallAppendsDoNotPayForLargeOldEvents(t *testing.T) {
+	r, p := flooded(t)
+	r.append(900_000, 0)
+	for id := range uint64(8) {
+		transport.Send(p.conn, &wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: id + 1, Epoch: 1, Credit: plenty}}})
+		r.RunFor(5 * ms)
+		r.append(70_000, 0)
+		r.RunFor(2 * statusPeriod)
+	}
+	if p.bytes > 0 {
+		t.Fatalf("it was sent %d bytes", p.bytes)
+	}
+}
+
+func TestAConsumerIsToldItsShareOfWhatItsMemberMayBeSent(t *testing.T) {
+	r, _ := flooded(t)
+	r.append(1000, 0)
+	var readers []*peer
+	for range 4 {
+		p := r.reader(1)
+		p.subscribe(plenty, 0)
+		readers = append(readers, p)
+	}
+	if r.RunFor(time.Second); readers[0].status.Share != minPaid/4 {
+		t.Fatalf("got %v", readers[0].status)
+	}
+}

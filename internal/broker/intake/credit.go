@@ -1,0 +1,56 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/fair"
+)
+
+const (
+	// Bundles count as delayed once they take easyQueueing longer than twice their least time.
+	// Members that send far more than the rest are held from there on, and all from maxQueueing.
+	easyQueueing, maxQueueing = 30 * time.Millisecond, 150 * time.Millisecond
+	// minWindow keeps a slow cluster going, and is what it starts from after a stall.
+	minWindow = 4 << 20
+	// No member is taken for a flood while all together have less than easyWindow.
+	easyWindow = 8 << 20
+	// floodFactor times what all but the f busiest members have in flight is no flood either.
+	// It leaves room for one member of seven to send half of all traffic.
+	floodFactor = 2.75
+	// startGrant is what a stream may send beyond what its own rate has earned.
+	startGrant = 1 << 20
+)
+
+// pressure is what a receiver knows of its own progress.
+type pressure struct {
+	rate  float64       // bytes executed in a second
+	least time.Duration // from a bundle's arrival to its execution
+	// demands are the bytes that each member has in flight. Up to faulty of them may be
+	// floods, unless there is no other sender for them to delay.
+	demands []float64
+	faulty  int
+}
+
+// patience is the time that a bundle may take, given the least and the queueing that is allowed.
+func patience(least, queueing time.Duration) time.Duration { return 2*least + queueing }
+
+// size returns the bytes that may be in flight. By Little's law, a rate times a delay keeps
+// the wait to that delay whichever resource is short, and grows for as long as there is less.
+func (p pressure) size() float64 {
+	var modest float64
+	for _, demand := range slices.Sorted(slices.Values(p.demands))[:len(p.demands)-p.faulty] {
+		modest += demand
+	}
+	easy := max(easyWindow, floodFactor*modest, p.rate*patience(p.least, easyQueueing).Seconds())
+	return min(easy, max(minWindow, p.rate*patience(p.least, maxQueueing).Seconds()))
+}
+
+// share returns the most that one member may have, when the window is split max-min fairly.
+func (p pressure) share() float64 { return fair.Level(p.size(), p.demands) }
+
+// grant returns what one of a member's streams may have sent and not yet executed. The receiver
+// cannot see what queues on a full link, so the stream's own rate bounds its part too.
+func grant(part, rate float64, least time.Duration) int64 {
+	return int64(min(part, startGrant+rate*patience(least, maxQueueing).Seconds()))
+}

@@ -1,0 +1,132 @@
+package intake
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	mib = 1 << 20
+	ms  = time.Millisecond
+)
+
+func TestTheWindowIsARateTimesADelay(t *testing.T) {
+	even, flood := slices.Repeat([]float64{20 * mib}, 7), []float64{mib, mib, mib, mib, mib, 50 * mib, 50 * mib}
+	for name, c := range map[string]struct {
+		pressure
+		wantSize, wantShare float64
+	}{
+		"a stall":                 {pressure{0, 10 * ms, even, 2}, 4, 4.0 / 7},
+		"too much from everyone":  {pressure{100 * mib, 25 * ms, even, 2}, 20, 20.0 / 7},
+		"too much from two":       {pressure{200 * mib, 25 * ms, flood, 2}, 16, 5.5},
+		"the same, more slowly":   {pressure{100 * mib, 25 * ms, flood, 2}, 13.75, 4.375},
+		"too much from one alone": {pressure{100 * mib, 25 * ms, []float64{0, 0, 0, 50 * mib}, 0}, 20, 20},
+		"distant sites":           {pressure{400 * mib, 175 * ms, even, 2}, 200, 80},
+	} {
+		near := func(got, want float64) bool { return got > 0.999*want*mib && got < 1.001*want*mib }
+		if !near(c.size(), c.wantSize) || !near(c.share(), c.wantShare) {
+			t.Errorf("%s: the window is %.2f MiB, and a share %.2f", name, c.size()/mib, c.share()/mib)
+		}
+	}
+}
+
+// model is a cluster that executes bundles in turn, and members that send as their grants allow.
+type model struct {
+	offered  []float64 // MiB a second, by stream; the seven members have them in turn
+	capacity float64   // of execution
+	link     float64   // on the way in, or 0 for no limit
+	// A bundle takes first this long with no queue, and after 5 s that long.
+	first, then time.Duration
+	// hasty members have their bundles arrive just as they are executed.
+	hasty int
+}
+
+// run returns each stream's rate and the longest time from sending to execution, in the last 2 s of a run.
+func (m model) run(length time.Duration) (rates []float64, longest time.Duration) {
+	type bundle struct {
+		stream              wire.StreamID
+		number              uint64
+		sent, arrives, ends time.Duration
+	}
+	const size, step, measured = 128 << 10, 5 * ms, 2 * time.Second
+	n := len(m.offered)
+	w, start, payload := newWindow(7, 2), time.Unix(0, 0), make([]byte, size)
+	sent, outstanding, rates := make([]uint64, n), make([]int64, n), make([]float64, n)
+	var coming, executing []bundle
+	var linkFree, free time.Duration
+	takes := func(rate float64) time.Duration { return seconds(size / (rate * mib)) }
+	for now := step; now <= length; now += step {
+		least := m.first
+		if now > 5*time.Second {
+			least = m.then
+		}
+		for i := range n {
+			id := wire.StreamID((i + int(now/step)) % n)
+			for float64(sent[id]*size) < m.offered[id]*mib*now.Seconds() && outstanding[id] < w.grant(wire.MemberID(id%7), id) {
+				if linkFree = max(linkFree, now); m.link > 0 {
+					linkFree += takes(m.link)
+				}
+				free = max(free, linkFree) + takes(m.capacity)
+				coming = append(coming, bundle{id, sent[id], now, linkFree, free + least})
+				sent[id], outstanding[id] = sent[id]+1, outstanding[id]+size
+			}
+		}
+		add := func(b bundle, at time.Duration) {
+			ref := batch.Ref{Stream: b.stream, Number: b.number}
+			w.add(wire.MemberID(b.stream%7), &batch.Bundle{Ref: ref, Bytes: payload, Batches: make([]batch.Batch, 1)}, start.Add(at))
+		}
+		for ; len(coming) > 0 && coming[0].arrives <= now; coming = coming[1:] {
+			if executing = append(executing, coming[0]); int(coming[0].stream) < n-m.hasty {
+				add(coming[0], now)
+			}
+		}
+		for ; len(executing) > 0 && executing[0].ends <= now; executing = executing[1:] {
+			b := executing[0]
+			if int(b.stream) >= n-m.hasty {
+				add(b, now-ms)
+			}
+			w.executed(b.stream, b.number+1, start.Add(now))
+			if outstanding[b.stream] -= size; now > length-measured {
+				rates[b.stream] += float64(size) / mib / measured.Seconds()
+				longest = max(longest, now-b.sent)
+			}
+		}
+		if now%tickEvery == 0 {
+			w.tick(start.Add(now))
+		}
+	}
+	return rates, longest
+}
+
+func TestGrantsKeepAClusterFullAndItsQueueShort(t *testing.T) {
+	uneven, bigMember := []float64{120, 90, 70, 50, 40, 30, 20}, []float64{210, 35, 35, 35, 35, 35, 35}
+	fairShares := []float64{32, 32, 32, 32, 32, 30, 20}
+	for name, c := range map[string]struct {
+		model
+		length  time.Duration
+		least   []float64 // rates, give or take a tenth
+		longest time.Duration
+	}{
+		"twice the capacity, for long":   {model{uneven, 210, 0, 20 * ms, 20 * ms, 0}, time.Minute, fairShares, 350 * ms},
+		"twice what the link carries":    {model{slices.Repeat([]float64{20}, 21), 2000, 210, 20 * ms, 20 * ms, 0}, 10 * time.Second, slices.Repeat([]float64{5}, 21), 900 * ms},
+		"two floods":                     {model{[]float64{17, 13, 10, 7, 5, 400, 400}, 210, 0, 20 * ms, 20 * ms, 0}, 10 * time.Second, []float64{17, 13, 10, 7, 5, 79, 79}, 120 * ms},
+		"one member alone":               {model{[]float64{400, 0, 0, 0, 0, 0, 0}, 2000, 0, 50 * ms, 50 * ms, 0}, 10 * time.Second, []float64{400}, 100 * ms},
+		"distant sites":                  {model{uneven, 2000, 0, 300 * ms, 300 * ms, 0}, 10 * time.Second, uneven, 400 * ms},
+		"the same, with two that hasten": {model{uneven, 2000, 0, 300 * ms, 300 * ms, 2}, 10 * time.Second, uneven[:5], 400 * ms},
+		"machines that become slow":      {model{uneven, 2000, 0, 20 * ms, 500 * ms, 0}, 20 * time.Second, uneven, 1300 * ms},
+		"half of all from one, on those": {model{bigMember, 2000, 0, 20 * ms, 500 * ms, 0}, 20 * time.Second, bigMember, 1300 * ms},
+	} {
+		rates, longest := c.run(c.length)
+		t.Logf("%s: %.0f, %v", name, rates, longest)
+		for member, least := range c.least {
+			if rates[member] < 0.9*least || longest > c.longest {
+				t.Errorf("%s: members got %.0f MiB a second, and waited up to %v", name, rates, longest)
+				break
+			}
+		}
+	}
+}

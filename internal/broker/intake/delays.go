@@ -1,0 +1,79 @@
+package intake
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A least delay is forgotten after one or two spans of forgetAfter without a backlog.
+const forgetAfter = 10 * time.Second
+
+// delays follows the time from a bundle's arrival to its execution, which is the one measure of a
+// slow cluster. A hostile relay chooses its own bundles' times, so each member's are kept apart,
+// and the (f+1)-th highest counts. Even an idle relay sends a bundle now and then.
+type delays struct {
+	faulty  int
+	members []memberDelays
+	typical time.Duration // of all bundles
+	calm    time.Duration // spent without a backlog in this span
+}
+
+type memberDelays struct {
+	typical time.Duration
+	sum     time.Duration // since the last tick
+	count   int
+	latest  time.Duration // the mean of the last tick that had any
+	least   time.Duration // of those means, in this span
+	earlier time.Duration // and in the one before
+}
+
+func newDelays(members, faulty int) *delays {
+	return &delays{faulty: faulty, members: make([]memberDelays, members)}
+}
+
+func (d *delays) add(member wire.MemberID, took time.Duration) {
+	d.typical += (took - d.typical) / 32
+	m := &d.members[member]
+	m.sum, m.count = m.sum+took, m.count+1
+	// One stall must not slow the member's pace for long after it.
+	m.typical += (min(took, patience(m.typical, easyQueueing)) - m.typical) / 8
+}
+
+// age counts time towards forgetting the least delays. None passes during a backlog,
+// which would otherwise come to pass for distance.
+func (d *delays) age(by time.Duration) { d.calm += by }
+
+func (d *delays) tick() {
+	for i := range d.members {
+		m := &d.members[i]
+		if m.count > 0 {
+			m.latest, m.sum, m.count = m.sum/time.Duration(m.count), 0, 0
+			m.least, m.earlier = min(cmp.Or(m.least, m.latest), m.latest), cmp.Or(m.earlier, m.latest)
+		}
+		if d.calm >= forgetAfter {
+			m.earlier, m.least = m.least, m.latest
+		}
+	}
+	d.calm %= forgetAfter
+}
+
+// least is the delay that no queue has a part in.
+func (d *delays) least() time.Duration {
+	return d.ranked(func(m memberDelays) time.Duration { return min(m.least, m.earlier) })
+}
+
+// usual is the delay now, as far as no f members can have made it up.
+func (d *delays) usual() time.Duration {
+	return d.ranked(func(m memberDelays) time.Duration { return m.latest })
+}
+
+func (d *delays) ranked(of func(memberDelays) time.Duration) time.Duration {
+	all := make([]time.Duration, len(d.members))
+	for i, m := range d.members {
+		all[i] = of(m)
+	}
+	return quorum.Reached(d.faulty+1, all)
+}

@@ -1,0 +1,53 @@
+package intake
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// maxQueries bounds one member's queries that wait for a block. Past it, the oldest is answered early.
+const maxQueries = 16384
+
+// Query answers a member's producer, on the intake's loop, once the relay that it names cannot be
+// waiting for this broker: at once if none of its bundles wait here, and otherwise at the next block.
+func (in *Intake) Query(from wire.MemberID, q *wire.RelayQuery, reply func(*wire.RelayNews)) {
+	in.cfg.Loop.Post(func() {
+		number := q.Number // so that no address is kept
+		answer := func() { reply(in.news(number)) }
+		if !in.hasBundlesOf(wire.MemberID(q.Member), q.Address) {
+			answer()
+			return
+		}
+		if len(in.queries[from]) == maxQueries {
+			in.queries[from][0]()
+			in.queries[from] = in.queries[from][1:]
+		}
+		in.queries[from] = append(in.queries[from], answer)
+	})
+}
+
+// hasBundlesOf reports whether a relay has brought bundles that could be executed, and are not yet.
+func (in *Intake) hasBundlesOf(member wire.MemberID, address string) bool {
+	return slices.ContainsFunc(in.streams.ids, func(id wire.StreamID) bool {
+		s := in.streams.open[id]
+		return s.Member == member && s.Address == address && in.relays.moving(s)
+	})
+}
+
+func (in *Intake) answerQueries() {
+	for member, waiting := range in.queries {
+		for _, answer := range waiting {
+			answer()
+		}
+		in.queries[member] = nil
+	}
+}
+
+func (in *Intake) news(number uint64) *wire.RelayNews {
+	news := &wire.RelayNews{Number: number, Delay: int64(in.relays.window.delays.usual())}
+	for s := range in.streams.view.All() {
+		news.Streams = append(news.Streams, s.Info())
+	}
+	return news
+}

@@ -1,0 +1,56 @@
+package intake
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// overWindow has each member send so many MiB a second to a cluster that takes first one
+// time to execute them and then another. It returns those that end up past the window.
+func overWindow(rates []int, first, then time.Duration) (over []int, delayed bool) {
+	w, start := newWindow(len(rates), 2), time.Unix(0, 0)
+	payload, now := make([]byte, 32<<20), start
+	const ticks = 200
+	for tick := range uint64(ticks) {
+		now = now.Add(tickEvery)
+		trip := uint64(first / tickEvery)
+		if tick >= ticks/2 {
+			trip = uint64(then / tickEvery)
+		}
+		for member, rate := range rates {
+			ref := batch.Ref{Stream: wire.StreamID(member), Number: tick}
+			b := &batch.Bundle{Ref: ref, Bytes: payload[:rate<<20/int(time.Second/tickEvery)], Batches: make([]batch.Batch, 1)}
+			w.add(wire.MemberID(member), b, now)
+			w.executed(ref.Stream, max(tick+1, trip)-trip, now)
+		}
+		w.tick(now)
+	}
+	for member := range rates {
+		if w.exceeded(wire.StreamID(member)) {
+			over = append(over, member)
+		}
+	}
+	return over, w.delayed(now)
+}
+
+func TestTheWindowHoldsFloodsAndNoOtherMember(t *testing.T) {
+	const quick, slow = 50 * time.Millisecond, time.Second
+	floods := []int{17, 13, 10, 7, 5, 200, 200}
+	for name, c := range map[string]struct {
+		rates       []int
+		first, then time.Duration
+		over        []int
+	}{
+		"two floods that cause a delay":    {floods, quick, slow, []int{5, 6}},
+		"two floods that cause none":       {floods, quick, quick, nil},
+		"two floods between distant sites": {floods, 8 * quick, 8 * quick, nil},
+	} {
+		if over, delayed := overWindow(c.rates, c.first, c.then); !slices.Equal(over, c.over) || delayed != (c.then > c.first) {
+			t.Errorf("%s: members %v are held, not %v; delayed is %v", name, over, c.over, delayed)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package order
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// timekeeper holds this broker's side of the cluster's time.
+type timekeeper struct {
+	began     time.Time
+	stopwatch atomic.Pointer[control.Stopwatch]
+	pooledAt  time.Duration // no request has waited in the pool, with no block, since before this
+
+	behind []int64 // how far each broker's calendar was behind this one's at its last report
+	ahead  atomic.Int64
+}
+
+func (o *Order) startClock() {
+	o.time.began, o.time.behind = o.cfg.Loop.Now(), make([]int64, len(o.peers))
+	o.time.stopwatch.Store(&control.Stopwatch{})
+	o.setStopwatch()
+}
+
+func (o *Order) uptime() time.Duration { return o.cfg.Loop.Now().Sub(o.time.began) }
+
+// setStopwatch follows each change of the control state.
+func (o *Order) setStopwatch() {
+	o.time.pooledAt = o.uptime()
+	o.time.stopwatch.Store(new(o.time.stopwatch.Load().After(o.state, o.time.pooledAt)))
+}
+
+// Steady guesses the next block's steady time.
+func (o *Order) Steady() int64 {
+	return o.time.stopwatch.Load().Read(o.uptime(), wire.Time(o.cfg.Loop.Wall()))
+}
+
+// dropAbandoned stands in for expiry during an outage, when steady time stands still.
+// Authors that still wait send their requests again.
+func (o *Order) dropAbandoned() {
+	if now := o.uptime(); now-o.time.pooledAt >= control.Lifetime {
+		o.time.pooledAt = now
+		o.pool.DropRequests()
+	}
+}
+
+// compareClocks notes the calendar in another broker's report.
+func (o *Order) compareClocks(r *control.Report) {
+	o.time.behind[r.Broker()] = wire.Time(o.cfg.Loop.Wall()) - max(r.Body.GetClock(), 0)
+	o.time.ahead.Store(quorum.Median(o.time.behind))
+}
+
+// ClockAhead is how far this broker's calendar is ahead of the middle one of all brokers.
+// It is too high by the time that a report takes to arrive.
+func (o *Order) ClockAhead() time.Duration { return time.Duration(o.time.ahead.Load()) }

@@ -1,0 +1,266 @@
+package order
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Bounds of one peer's messages for later heights. The oldest go first: the blocks
+// that they are about can be fetched, and the newest may be needed for a quorum.
+const (
+	maxEarly      = 64
+	maxEarlyBytes = 2 * maxFrame
+)
+
+// opened is a message with the keys that it was checked under.
+type opened struct {
+	message *agree.Message
+	cluster *identity.Cluster
+	size    int
+}
+
+// open checks a message's signatures. It is safe from any goroutine.
+func (o *Order) open(cluster *identity.Cluster, w *wire.Agreement) (opened, error) {
+	m, err := agree.Open(cluster, w, func(encoded []byte) (*agree.Block, error) {
+		b, err := control.OpenBlock(cluster, encoded, &o.cache)
+		if err != nil {
+			return nil, err
+		}
+		return agreeBlock(b), nil
+	})
+	return opened{m, cluster, len(w.Block) + len(w.LeaderSignature)}, err
+}
+
+func agreeBlock(b *control.Block) *agree.Block {
+	return &agree.Block{Height: b.Height, Term: b.Term, Hash: b.Hash, Bytes: b.Bytes, Content: b}
+}
+
+func controlBlock(b *agree.Block) *control.Block { return b.Content.(*control.Block) }
+
+func (o *Order) valid(b *agree.Block) bool {
+	o.noteProposal(b.Height)
+	err := o.state.Check(controlBlock(b))
+	if err != nil {
+		o.cfg.Log.Debug("refused a proposal", "height", b.Height, "term", b.Term, "error", err)
+	}
+	return err == nil
+}
+
+func (o *Order) height() uint64 { return o.state.Height() + 1 }
+
+// takeAgreement steps a peer's message, or holds it until its time.
+func (o *Order) takeAgreement(p *peer, m opened) {
+	if !o.isEarly(m.message) {
+		o.step(m)
+		return
+	}
+	p.early = append(p.early, m)
+	for bytes, i := 0, len(p.early)-1; i >= 0; i-- {
+		if bytes += p.early[i].size; bytes > maxEarlyBytes || len(p.early)-i > maxEarly {
+			p.early = slices.Delete(p.early, 0, i+1)
+			break
+		}
+	}
+}
+
+// isEarly reports whether a message is for a later height, or proposes a block too soon after the last.
+func (o *Order) isEarly(m *agree.Message) bool {
+	height := m.Claim().Height
+	if height == o.height() && height != o.proposal.height && m.Vote != nil && m.Block != nil {
+		return !o.reached(o.pace.vote)
+	}
+	return height > o.height()
+}
+
+// stepEarly steps one held message whose time has come, if there is one.
+func (o *Order) stepEarly() bool {
+	for _, p := range o.peers {
+		if len(p.early) > 0 && !o.isEarly(p.early[0].message) {
+			m := p.early[0]
+			p.early = slices.Delete(p.early, 0, 1)
+			o.step(m)
+			return true
+		}
+	}
+	return false
+}
+
+// step checks a message again if a block has changed the configuration since it was opened.
+func (o *Order) step(m opened) {
+	if cluster := o.state.Cluster(); m.cluster != cluster {
+		var err error
+		if m, err = o.open(cluster, m.message.Wire()); err != nil {
+			return
+		}
+	}
+	o.core.Step(m.message)
+	o.drain()
+}
+
+// settle does all that has become possible, and then starts one sync for all of it.
+func (o *Order) settle() {
+	o.wake()
+	o.drain()
+	o.dropAbandoned()
+	for more := true; more; {
+		more = o.stepEarly() || o.lead()
+	}
+	o.publish()
+	o.log.flush()
+	for _, p := range o.peers {
+		p.meter.SetFull(o.log.bytes > maxUnsynced)
+	}
+}
+
+// drain carries out the core's output. It must follow each call that can decide.
+func (o *Order) drain() {
+	out := o.core.Take()
+	if o.outdated() != nil {
+		return
+	}
+	for _, record := range out.Records {
+		o.log.add(record, o.height())
+	}
+	o.dispatch(out.Sends, agree.Everyone)
+	for _, lie := range out.Lies {
+		o.exposed(lie)
+	}
+	if out.Decision != nil {
+		o.catchUp.keep(out.Decision)
+		o.noteSeam(out.Decision)
+		o.noteVotes(out.Decision.Certificate.Votes)
+		o.apply(controlBlock(out.Decision.Block))
+		o.enterHeight()
+		o.core.Applied()
+		o.drain()
+	}
+}
+
+// dispatch sends, once all before it is synced, what is meant for one broker or for any.
+func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
+	for _, s := range sends {
+		if s.To == agree.Everyone {
+			s.To = only
+		} else if only != agree.Everyone && s.To != only {
+			continue
+		}
+		o.log.afterSync(func() {
+			frame := &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: s.Message.Wire()}}
+			if s.To == agree.Everyone && o.reporter.unsent && o.until(o.pace.report) == 0 {
+				frame.Report = o.outgoingReport()
+			}
+			o.send(s.To, frame)
+			if s.To == agree.Everyone || s.To == o.self {
+				o.stepOwn(s.Message)
+			}
+		})
+	}
+}
+
+// stepOwn checks the broker's own vote like any other. If its signer failed, that vote
+// would spoil the certificates that it shows to others.
+func (o *Order) stepOwn(m *agree.Message) {
+	if m.Vote == nil || !o.core.Stage().Needs(m.Vote.Claim) {
+		return
+	}
+	if _, err := agree.OpenVote(o.state.Cluster(), m.Vote.Signed); err == nil {
+		o.core.Step(m)
+		o.drain()
+	}
+}
+
+// lead proposes or resigns, and reports whether it did.
+func (o *Order) lead() bool {
+	switch {
+	case o.core.Leader() == o.self && !o.core.Complained() && (o.resigned || !o.voting && o.othersSuffice()):
+		o.core.Complain()
+	case o.core.MayPropose() && o.reached(o.pace.propose):
+		if o.reporter.stale {
+			o.signReport()
+		}
+		block := o.pool.Build(o.state, o.core.Stage().Term)
+		if block == nil {
+			return false
+		}
+		o.noteProposal(block.Height)
+		o.core.Propose(agreeBlock(block))
+	default:
+		return false
+	}
+	o.drain()
+	return true
+}
+
+// apply hands on a decided block before it is durable here: a quorum has its lock on disk.
+func (o *Order) apply(block *control.Block) {
+	if o.outdated() != nil {
+		return
+	}
+	decided := o.state.Apply(block)
+	if err := o.outdated(); err != nil {
+		o.cfg.Fatal(fmt.Errorf("block %d: %w", block.Height, err))
+		return
+	}
+	o.cfg.Trust.Set(decided.Cluster)
+	o.ticker.worked = len(decided.Bundles)+len(block.Requests) > 0
+	o.noteProven(decided.Block)
+	o.cfg.Decided(decided)
+	o.noteRejoins(decided)
+}
+
+// outdated says if this build lacks the rules in force. The broker then neither votes nor
+// hands on a block, not even the one that brought those rules, which ends under them.
+func (o *Order) outdated() error { return o.cfg.Trust.NewestRules.Cover(o.state.Cluster().Rules()) }
+
+// enterHeight follows each change of the control state.
+func (o *Order) enterHeight() {
+	o.cfg.Trust.Set(o.state.Cluster())
+	o.setStopwatch()
+	if o.proposal.height != o.state.Height() {
+		o.restartPace()
+	}
+	o.pool.Prune(o.state)
+	o.restoreVotes()
+	o.followSeams()
+	o.checkDue()
+	o.renewReport()
+	o.planReport()
+	o.catchUp.moved = o.clock.now()
+}
+
+// publish shows other goroutines where the loop is.
+func (o *Order) publish() {
+	now := view{Stage: o.core.Stage(), cluster: o.state.Cluster(), leader: o.core.Leader(), voting: o.core.Voting()}
+	before := o.view.Load()
+	if before != nil && *before == now {
+		return
+	}
+	next := now
+	o.view.Store(&next)
+	// A censor keeps heights moving, which must not stop a complaint from being sent again.
+	if !o.core.Complained() {
+		o.stirred = o.clock.now()
+	}
+	if before != nil && before.Term != now.Term {
+		o.cfg.Log.Info("new leader", "leader", now.leader, "term", now.Term, "height", now.Height)
+		o.watch.restart(o.clock.now())
+	}
+}
+
+// exposed reports at most one lie of a broker a term.
+func (o *Order) exposed(lie agree.Lie) {
+	p, term := o.peers[lie.First.Voter()], o.core.Stage().Term
+	if term < p.exposeFrom {
+		return
+	}
+	p.exposeFrom = term + 1
+	o.cfg.Log.Warn("a broker voted twice", "peer", p.id, "height", lie.First.Height, "term", lie.First.Term)
+	if o.cfg.Lied != nil {
+		o.cfg.Lied(lie.First.Signed, lie.Second.Signed)
+	}
+}

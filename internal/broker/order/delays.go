@@ -1,0 +1,128 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// maxDelay caps a measured round trip or sync.
+const maxDelay = 2 * time.Second
+
+// awakeClock counts only the time in which the loop has been running, so that a
+// broker that was paused blames nobody for it.
+type awakeClock struct {
+	loop    loop.Loop
+	ticked  time.Time
+	planned time.Duration // from then to the next tick
+	total   time.Duration
+}
+
+func (c *awakeClock) now() time.Duration {
+	return c.total + min(c.loop.Now().Sub(c.ticked), c.planned+tickPeriod)
+}
+
+func (c *awakeClock) tick(next time.Duration) {
+	c.total, c.ticked, c.planned = c.now(), c.loop.Now(), next
+}
+
+// explained is the longest that an honest leader needs to get something decided:
+// it hears of it, ends the height in hand, and runs another. A height is three
+// messages and three syncs.
+func explained(roundTrip, sync time.Duration) time.Duration {
+	return 4*min(max(roundTrip, 0), maxDelay) + 6*min(max(sync, 0), maxDelay)
+}
+
+// delays is what the last second's pings of one link explain. Pings wait in the same
+// queues and loops as votes, so they feel a starved machine as well as distance.
+type delays struct {
+	samples   []sample
+	answered  time.Duration // when the last answered ping was sent
+	roundTrip time.Duration // of that ping
+	// The latest ping was sent at pinged, and one that went after every earlier one was answered at resumed.
+	pinged, resumed time.Duration
+}
+
+type sample struct{ at, explained time.Duration }
+
+func (d *delays) notePing(sent time.Duration) {
+	if d.answered >= d.pinged {
+		d.resumed = sent
+	}
+	d.pinged = sent
+}
+
+func (d *delays) add(now, sent, sync time.Duration) {
+	d.answered = min(max(d.answered, sent), now)
+	d.roundTrip = now - d.answered
+	d.samples = append(d.samples, sample{now, explained(now-sent, sync)})
+	for len(d.samples) > int(time.Second/beatPeriod) || now-d.samples[0].at > time.Second {
+		d.samples = slices.Delete(d.samples, 0, 1)
+	}
+}
+
+// typical is the mean of the samples.
+func (d *delays) typical(time.Duration) time.Duration {
+	var sum time.Duration
+	for _, s := range d.samples {
+		sum += s.explained
+	}
+	return sum / time.Duration(len(d.samples))
+}
+
+// worst counts a ping that is still unanswered too.
+func (d *delays) worst(now time.Duration) time.Duration {
+	var worst time.Duration
+	if d.answered < d.pinged {
+		worst = explained(now-max(d.answered+beatPeriod, d.resumed), 0)
+	}
+	for _, s := range d.samples {
+		worst = max(worst, s.explained)
+	}
+	return worst
+}
+
+// quorumDelay returns a measure of the (2f+1)-th fastest broker, which f liars cannot
+// raise above that of an honest one. Without so many, it takes the slowest there is.
+func (o *Order) quorumDelay(measure func(*delays, time.Duration) time.Duration) time.Duration {
+	return o.rankedDelay(o.state.Cluster().Quorum(), measure)
+}
+
+// rankedDelay returns a measure of the broker with that rank among the fastest, or this one's own if that is more.
+func (o *Order) rankedDelay(rank int, measure func(*delays, time.Duration) time.Duration) time.Duration {
+	now := o.clock.now()
+	own := explained(0, o.log.syncTime())
+	all := []time.Duration{own}
+	for _, p := range o.peers {
+		if p.link != nil && len(p.link.delays.samples) > 0 {
+			all = append(all, measure(&p.link.delays, now))
+		}
+	}
+	slices.Sort(all)
+	return max(own, all[min(len(all), rank)-1])
+}
+
+func (o *Order) pingFrame() *wire.OrderFrame {
+	ping := &wire.OrderPing{Nonce: uint64(o.clock.now()), Height: o.height(), Voting: o.core.Voting()}
+	return &wire.OrderFrame{Content: &wire.OrderFrame_Ping{Ping: ping}}
+}
+
+func (o *Order) ping(frame *wire.OrderFrame) {
+	for _, p := range o.peers {
+		if p.link != nil {
+			p.link.delays.notePing(time.Duration(frame.GetPing().GetNonce()))
+		}
+	}
+	o.send(agree.Everyone, frame)
+}
+
+func (o *Order) takePing(p *peer, ping *wire.OrderPing) {
+	p.voting = ping.GetVoting()
+	p.wasIdle = p.wasIdle || !p.voting
+	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime()), Lateness: int64(o.lateness.mean)}
+	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Pong{Pong: pong}})
+	o.noteHeight(p, ping.GetHeight())
+}

@@ -1,0 +1,181 @@
+// Package order is a broker's agreement loop. It runs the agree core over links to
+// the other brokers and a vote log, fills blocks from a pool of reports and requests,
+// watches the leader, and catches up and rejoins after a start.
+//
+// The caller owns checkpoints: it starts Order from the latest, calls Flush before it
+// writes one and Trim when one is stable, and answers Behind with Install. Callbacks run
+// on Order's loop.
+package order
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// Config is what Order needs. Only Lied may be nil.
+type Config struct {
+	Loop       loop.Loop
+	Network    transport.Network
+	Trust      *identity.Trust // moved forward at each decision
+	Notary     *identity.Notary
+	Credential *identity.Credential
+	Votes      *datadir.Votes
+	// State is that of the latest checkpoint. Order takes it over.
+	State *control.State
+	Log   *slog.Logger
+	// Fatal gets an error of the vote log. No vote is sent after it.
+	Fatal func(error)
+
+	// Decided gets each block after State in order, those in the vote log first.
+	Decided func(*control.Decided)
+	// Reported gets each report of another broker.
+	Reported func(*control.Report)
+	// Behind says, again and again, that a checkpoint at or past height is the only
+	// way on, or much the fastest.
+	Behind func(height uint64)
+	// Rejoined says, once, that the broker has begun to vote.
+	Rejoined func()
+	// Lied gets two votes for which agree.Contradiction holds.
+	Lied func(first, second *wire.Signed)
+}
+
+// Order is one broker's agreement loop. Its methods are safe from any goroutine.
+type Order struct {
+	cfg    Config
+	self   wire.MemberID
+	cache  control.Cache
+	view   atomic.Pointer[view]
+	health atomic.Pointer[Health]
+
+	state   *control.State
+	pool    *control.Pool
+	core    *agree.Core
+	log     *voteLog
+	peers   []*peer // every broker, this one too, which is never connected
+	clock   awakeClock
+	stirred time.Duration // when the round last changed, or its messages were sent again
+
+	time     timekeeper
+	proposal firstProposal
+	reporter reporter
+	watch    watch
+	pace     pace
+	ticker   ticker
+	lateness lateness
+	catchUp  catchUp
+	rejoin   rejoin
+	proven   proven
+	seams    []seam // that it has crossed in this run
+
+	voting, resigned bool
+}
+
+// view is what other goroutines may know of the loop.
+type view struct {
+	agree.Stage
+	cluster *identity.Cluster
+	leader  wire.MemberID
+	voting  bool
+}
+
+// New starts by replaying the vote log.
+func New(cfg Config) (*Order, error) {
+	cluster := cfg.State.Cluster()
+	if cfg.Notary.Broker != cfg.Credential.Member || cluster.Member(cfg.Notary.Broker) == nil {
+		return nil, errors.New("the broker's key and certificate are not those of one member")
+	}
+	o := &Order{cfg: cfg, self: cfg.Notary.Broker, state: cfg.State, pool: control.NewPool(cluster.Size())}
+	o.clock = awakeClock{loop: cfg.Loop, ticked: cfg.Loop.Now(), planned: tickPeriod}
+	o.log = &voteLog{loop: cfg.Loop, votes: cfg.Votes, logger: cfg.Log, fatal: cfg.Fatal, synced: o.settle}
+	o.core = agree.New(agree.Config{
+		Notary:  cfg.Notary,
+		Cluster: func() *identity.Cluster { return o.state.Cluster() },
+		Valid:   o.valid,
+	}, o.state.Height(), o.state.Term())
+	for id := range wire.MemberID(cluster.Size()) {
+		o.peers = append(o.peers, newPeer(cfg.Loop, id))
+	}
+	o.watch = newWatch()
+	o.startClock()
+	o.reporter.alarm, o.pace.alarm = loop.NewAlarm(cfg.Loop, o.report), loop.NewAlarm(cfg.Loop, o.settle)
+	o.publish()
+	o.replay(o.start)
+	return o, nil
+}
+
+func (o *Order) start() {
+	o.beginRejoin()
+	o.connect()
+	o.report()
+	o.startTicking()
+}
+
+// Submit offers a request for ordering. One that cannot be taken now is dropped, and
+// its author sends it again. The broker's own go to all, as a client's do.
+func (o *Order) Submit(r *identity.Request) {
+	o.cache.AddRequest(r)
+	o.cfg.Loop.Post(func() {
+		o.submit(r)
+		o.settle()
+	})
+}
+
+func (o *Order) submit(r *identity.Request) {
+	_ = o.pool.AddRequest(o.state, r)
+	if r.Peer.Key == o.cfg.Credential.Peer.Key {
+		o.send(agree.Everyone, &wire.OrderFrame{Content: &wire.OrderFrame_Request{Request: r.Signed}})
+	}
+}
+
+// Install takes over the control state of a stable checkpoint, unless it is no later
+// than the last block decided. Either way, Decided then goes on from the later one.
+func (o *Order) Install(state *control.State) {
+	o.cfg.Loop.Post(func() {
+		if state.Height() <= o.state.Height() {
+			return
+		}
+		o.state = state
+		o.core.Jump(state.Height(), state.Term())
+		o.catchUp.forget()
+		o.enterHeight()
+		o.settle()
+	})
+}
+
+// Flush calls done once the blocks decided up to a height are synced. A checkpoint must wait for
+// it: a broker that restarts above a block can no longer vote for it, so must be able to prove it.
+func (o *Order) Flush(height uint64, done func()) {
+	o.cfg.Loop.Post(func() {
+		o.log.afterDecision(height, done)
+		o.settle()
+	})
+}
+
+// Trim lets the blocks and votes below a height go.
+func (o *Order) Trim(below uint64) { o.cfg.Votes.Trim(below) }
+
+// Status returns the height of the last decided block, the current term and its
+// leader, and whether this broker votes.
+func (o *Order) Status() (height, term uint64, leader wire.MemberID, voting bool) {
+	v := o.view.Load()
+	return v.Height - 1, v.Term, v.leader, v.voting
+}
+
+// Resign gives up leading, now and whenever this broker's turn comes again. It goes
+// on voting. The handover is done when Status names another leader.
+func (o *Order) Resign() {
+	o.cfg.Loop.Post(func() {
+		o.resigned = true
+		o.settle()
+	})
+}

@@ -1,0 +1,114 @@
+package order_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// quick returns a busy cluster in which a height takes about a millisecond.
+func quick(t *testing.T) *cluster {
+	c := newCluster(t, 7, 1)
+	c.Latency = simhost.Delay{Max: 200 * time.Microsecond}
+	c.Work, c.Scheduling = simhost.Delay{Max: 50 * time.Microsecond}, simhost.Delay{}
+	for _, b := range c.brokers {
+		b.SyncTime = 50 * time.Microsecond
+	}
+	c.run()
+	c.load(2 * time.Millisecond)
+	return c
+}
+
+func (c *cluster) blocksInASecond() int {
+	before := len(c.chain)
+	c.RunFor(time.Second)
+	return len(c.chain) - before
+}
+
+func TestALeaderKeepsThePaceAndItsPlace(t *testing.T) {
+	t.Parallel()
+	c := quick(t)
+	c.RunFor(2 * time.Second)
+	if blocks := c.blocksInASecond(); blocks < 100 || blocks > 126 {
+		t.Errorf("%d blocks a second", blocks)
+	}
+	c.wantTerm(c.brokers[3], 0)
+}
+
+func TestFollowersDoNotLetAHastyLeaderMultiplyBlocks(t *testing.T) {
+	t.Parallel()
+	c := quick(t)
+	c.brokers[0].hasty = true
+	if blocks := c.blocksInASecond(); blocks < 150 || blocks > 201 {
+		t.Errorf("%d blocks a second", blocks)
+	}
+}
+
+// starved returns a busy cluster in which the timers of the leader and the next few run late.
+func starved(t *testing.T, brokers int, prepare func(*cluster)) *cluster {
+	c := newCluster(t, 7, 1)
+	for _, b := range c.brokers[:brokers] {
+		b.TimerLag = 4 * time.Millisecond
+	}
+	prepare(c)
+	c.run()
+	c.load(2 * time.Millisecond)
+	return c
+}
+
+func TestBlocksAreFewerOnlyIfMostBrokersAreShortOfProcessors(t *testing.T) {
+	t.Parallel()
+	blocks := func(brokers int) int {
+		c := starved(t, brokers, func(*cluster) {})
+		c.RunFor(3 * time.Second)
+		c.wantTerm(c.brokers[3], 0)
+		return len(c.chain)
+	}
+	if usual, few, most := blocks(0), blocks(3), blocks(4); most > usual/2 || few < usual*3/4 {
+		t.Errorf("%d blocks with time to spare, %d with three brokers starved, and %d with four", usual, few, most)
+	}
+}
+
+// The leader then takes the one slow broker for part of every quorum, and its followers do not.
+func TestLiarsThatLookSlowOnlyToTheLeaderCannotMakeItRestTooLong(t *testing.T) {
+	t.Parallel()
+	c := starved(t, 4, func(c *cluster) {
+		c.Latency.Max, c.Work.Max = 200*time.Microsecond, 100*time.Microsecond
+		for _, b := range c.brokers {
+			b.SyncTime = 100 * time.Microsecond
+		}
+		c.brokers[4].SyncTime = 20 * time.Millisecond
+		c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+			if pong := frame.GetPong(); pong != nil && from >= 5 && to == 0 {
+				pong.SyncTime = int64(time.Second)
+			}
+		}
+	})
+	c.RunFor(5 * time.Second)
+	c.wantTerm(c.brokers[3], 0)
+}
+
+func TestBrokersReportOnceForEachBlock(t *testing.T) {
+	t.Parallel()
+	c := quick(t)
+	c.openStream()
+	blocks, reports := len(c.chain), c.brokers[0].reports
+	var hashes []byte
+	const bundles = 200
+	for range bundles {
+		hash := proof.Sum(proof.KindBundle, hashes)
+		hashes = append(hashes, hash[:]...)
+		for _, b := range c.brokers {
+			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}})
+		}
+		c.RunFor(time.Millisecond)
+	}
+	c.await(12*time.Millisecond, "the last bundle", func() bool { return c.bundles == bundles })
+	blocks, reports = len(c.chain)-blocks, c.brokers[0].reports-reports
+	if most := 6 * (blocks + 4); reports > most {
+		t.Errorf("the leader got %d reports in %d blocks, want at most %d", reports, blocks, most)
+	}
+}

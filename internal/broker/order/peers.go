@@ -1,0 +1,137 @@
+package order
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+const (
+	maxFrame = control.MaxBlockBytes + 2*answerBytes
+	// maxFields is more than any frame needs: the largest is an answer full of certificates.
+	maxFields = answerBlocks * 4 * identity.MaxMembers
+	// deadAfter, or a few timeouts if that is longer, ends a silent connection. A new
+	// one works at once after a partition, where an old one would wait for TCP.
+	deadAfter = time.Second
+)
+
+var limits = transport.Limits{Head: maxFrame, Queue: 3 * maxFrame}
+
+// Channel carries wire.OrderFrame both ways. Of two brokers, the later one dials.
+var Channel = transport.Channel{
+	Name: "tallylog/order/2", Callers: identity.Broker, Server: identity.Broker, Up: limits, Down: limits,
+}
+
+// peer is what this broker knows of another. All that a peer says of itself may be a lie.
+type peer struct {
+	id      wire.MemberID
+	meter   fair.Meter
+	link    *link         // nil while down
+	dropped bool          // its last link closed
+	heard   time.Duration // when it last sent anything
+
+	height     uint64 // the one that it is deciding
+	checkpoint uint64
+	voting     bool
+	wasIdle    bool        // it has said in this run that it does not vote
+	answered   bool        // it has said hello in this run
+	newest     *agree.Vote // its own, perhaps unchecked
+	seams      []seam      // that this broker has yet to come to
+	early      []opened    // for later heights
+
+	freeFrom   uint64        // the first height whose block it has yet to send
+	exposeFrom uint64        // the first term in which it has not been caught lying
+	gone       uint64        // the last height that it said it does not have
+	restUntil  time.Duration // when it may be asked for decisions again
+	serving    bool          // the vote log is being read for it
+}
+
+func newPeer(l loop.Loop, id wire.MemberID) *peer {
+	return &peer{id: id, meter: fair.NewMeter(l, workPerSecond, workBurst)}
+}
+
+func (o *Order) connect() {
+	o.cfg.Network.Serve(o.cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
+		if c.Peer().Member <= o.self || o.peers[c.Peer().Member].meter.InDebt() {
+			c.Close()
+			return transport.Handler{}
+		}
+		return o.opened(c)
+	})
+	for id := range o.self {
+		transport.KeepBroker(o.cfg.Loop, o.cfg.Network, Channel, o.cfg.Trust, id, o.opened)
+	}
+}
+
+// opened makes a connection its peer's only one, and sends all that the peer may have missed.
+func (o *Order) opened(c transport.Conn) transport.Handler {
+	p := o.peers[c.Peer().Member]
+	if p.link != nil {
+		p.link.conn.Close()
+	}
+	l := &link{order: o, peer: p, conn: c, delays: delays{answered: o.clock.now()}}
+	p.link, p.dropped, p.heard, p.height = l, false, o.clock.now(), 0
+	p.meter.Add(c)
+
+	hello := &wire.OrderHello{}
+	if p.newest != nil {
+		hello.YourNewestVote = p.newest.Signed
+	}
+	o.sendSeams(p.id, o.seams...)
+	o.send(p.id, o.pingFrame())
+	o.send(p.id, &wire.OrderFrame{Report: o.reporter.latest.Signed})
+	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Hello{Hello: hello}})
+	o.dispatch(o.core.Standing(), p.id)
+	o.settle()
+
+	return transport.Handler{Receive: l.receive, Closed: func(err error) {
+		p.meter.Remove(c)
+		p.meter.Charge(linkWork + int(l.unpaid.Load()))
+		if p.link == l {
+			o.cfg.Log.Debug("lost a broker", "peer", p.id, "error", err)
+			p.link, p.dropped = nil, true
+		}
+	}}
+}
+
+// send writes a frame to one other broker, or to all.
+func (o *Order) send(to wire.MemberID, frame *wire.OrderFrame) {
+	head := wire.Marshal(frame)
+	for _, p := range o.peers {
+		if p.link != nil && (to == agree.Everyone || to == p.id) {
+			p.link.conn.Send(head)
+		}
+	}
+}
+
+func (o *Order) closeSilent() {
+	limit := max(deadAfter, 3*o.timeout())
+	for _, p := range o.peers {
+		if p.link != nil && o.clock.now()-p.heard > limit {
+			p.link.conn.Close()
+		}
+	}
+}
+
+func (o *Order) isLive(p *peer) bool {
+	return p.id == o.self || p.link != nil && o.clock.now()-p.heard < deadAfter
+}
+
+// quorumSaysItVotes rests on peers' own word, so liars can make it wrong either way.
+func (o *Order) quorumSaysItVotes() bool {
+	return quorum.Count(o.peers, o.isVoting) >= o.state.Cluster().Quorum()
+}
+
+func (o *Order) isVoting(p *peer) bool {
+	if p.id == o.self {
+		return o.core.Voting()
+	}
+	return o.isLive(p) && p.voting
+}

@@ -1,0 +1,200 @@
+package order
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// A peer may cause this much work, in rough microseconds of one core. Past it, its
+// frames wait unread. An honest peer at full load causes under a third of it.
+const (
+	workPerSecond = 400_000
+	workBurst     = 400_000
+	frameWork     = 10
+	signatureWork = 40
+	bytesPerWork  = 50
+	// linkWork is for a new connection, which is sent all that it may have missed.
+	linkWork = 4000
+)
+
+// link is one connection to a peer.
+type link struct {
+	order    *Order
+	peer     *peer
+	conn     transport.Conn
+	asked    atomic.Bool // for decisions, with no answer yet
+	askedFor uint64
+	delays   delays
+	lateness time.Duration // as the peer last said
+	unpaid   atomic.Int64  // the work of frames whose steps have not run
+}
+
+// arrival is a frame that has been parsed and checked.
+type arrival struct {
+	work   int
+	report *control.Report // may be nil
+	step   func()          // may be nil
+}
+
+// receive runs off the loop. A bad signature costs the peer work but not its link,
+// because a broker that is behind may not know that peer's new key yet.
+func (l *link) receive(f transport.Frame) (func(), error) {
+	frame, a := new(wire.OrderFrame), &arrival{work: frameWork + len(f.Head)/bytesPerWork}
+	defer func() { l.unpaid.Add(int64(a.work)) }()
+	if err := wire.DecodeAtMost(maxFields, f.Head, frame); err != nil {
+		return nil, err
+	}
+	o, p := l.order, l.peer
+	if err := l.check(frame, o.view.Load(), a); err != nil {
+		return nil, err
+	}
+	l.checkReport(frame.Report, a)
+	return func() {
+		if p.link != l {
+			return
+		}
+		l.unpaid.Add(-int64(a.work))
+		p.heard = o.clock.now()
+		if a.report != nil {
+			o.takeReport(a.report)
+		}
+		if a.step != nil {
+			a.step()
+		}
+		o.settle()
+		p.meter.Charge(a.work)
+	}, nil
+}
+
+func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
+	o, p := l.order, l.peer
+	switch c := frame.Content.(type) {
+	case *wire.OrderFrame_Agreement:
+		return l.checkAgreement(c.Agreement, v, a)
+	case *wire.OrderFrame_Request:
+		a.work += 2 * signatureWork
+		if r, err := o.cache.OpenRequest(v.cluster, c.Request); err == nil {
+			a.step = func() { _ = o.pool.AddRequest(o.state, r) } // its author sends it again
+		}
+	case *wire.OrderFrame_Due:
+		return l.checkDue(c.Due, v.cluster, a)
+	case *wire.OrderFrame_Hello:
+		a.work += signatureWork
+		own, err := agree.OpenVote(v.cluster, c.Hello.GetYourNewestVote())
+		if err != nil || own.Voter() != o.self {
+			own = nil
+		}
+		a.step = func() { o.takeHello(p, own) }
+	case *wire.OrderFrame_Ping:
+		a.step = func() { o.takePing(p, c.Ping) }
+	case *wire.OrderFrame_Pong:
+		a.step = func() {
+			l.delays.add(o.clock.now(), time.Duration(c.Pong.GetNonce()), time.Duration(c.Pong.GetSyncTime()))
+			l.lateness = time.Duration(c.Pong.GetLateness())
+		}
+	case *wire.OrderFrame_Seam:
+		return l.checkSeam(c.Seam.GetCertificate(), v.cluster, a)
+	case *wire.OrderFrame_Fetch:
+		a.step = func() { o.serve(p, c.Fetch.GetHeight()) }
+	case *wire.OrderFrame_Decisions:
+		return l.checkDecisions(c.Decisions, v, a)
+	default:
+		if frame.Report == nil {
+			return errors.New("frame of an unknown kind")
+		}
+	}
+	return nil
+}
+
+// checkReport uses the newest keys, since a broker that is far behind needs reports to find a checkpoint.
+func (l *link) checkReport(signed *wire.Signed, a *arrival) {
+	if signed == nil {
+		return
+	}
+	a.work += signatureWork
+	if r, err := l.order.cache.OpenReport(l.order.cfg.Trust.Cluster(), signed); err == nil && r.Broker() == l.peer.id {
+		a.report = r
+	}
+}
+
+// checkAgreement checks no signature of a message that can no longer matter.
+func (l *link) checkAgreement(w *wire.Agreement, v *view, a *arrival) error {
+	o, p := l.order, l.peer
+	claim, err := agree.Peek(w)
+	if err != nil {
+		return err
+	}
+	var m opened
+	if v.Needs(claim) {
+		a.work += signatureWork * (1 + len(w.Certificate) + len(w.Changes))
+		m, _ = o.open(v.cluster, w)
+	}
+	a.step = func() {
+		if w.Vote != nil && wire.MemberID(w.Vote.Broker) == p.id {
+			o.noteVotes([]*agree.Vote{{Claim: claim, Signed: w.Vote}})
+		}
+		// One block a height is free, so that full blocks cannot slow an honest leader.
+		if len(w.Block) > 0 && claim.Height >= p.freeFrom && claim.Height < o.height()+maxEarly {
+			p.freeFrom, a.work = claim.Height+1, frameWork
+		}
+		if m.message != nil {
+			o.takeAgreement(p, m)
+		}
+		o.noteHeight(p, claim.Height)
+	}
+	return nil
+}
+
+func (l *link) checkDue(w *wire.OrderDue, cluster *identity.Cluster, a *arrival) error {
+	if len(w.GetReports()) > cluster.Size() || len(w.GetRequests()) > control.DuePerMember*cluster.Size() {
+		return errors.New("too much evidence")
+	}
+	o := l.order
+	a.work += signatureWork * (len(w.GetReports()) + len(w.GetRequests()))
+	var reports []*control.Report
+	for _, signed := range w.GetReports() {
+		if r, err := o.cache.OpenReport(cluster, signed); err == nil {
+			reports = append(reports, r)
+		}
+	}
+	var requests []*identity.Request
+	for _, signed := range w.GetRequests() {
+		if r, err := o.cache.OpenRequest(cluster, signed); err == nil {
+			requests = append(requests, r)
+		}
+	}
+	a.step = func() { o.pool.AddEvidence(l.peer.id, reports, requests) }
+	return nil
+}
+
+func (l *link) checkDecisions(w *wire.OrderDecisions, v *view, a *arrival) error {
+	if !l.asked.Load() || len(w.GetDecisions()) > answerBlocks {
+		return errors.New("decisions that were not asked for")
+	}
+	var decisions []opened
+	for _, d := range w.GetDecisions() {
+		if claim, err := agree.Peek(d); err == nil && claim.Height < v.Height {
+			continue
+		}
+		m, _ := l.order.open(v.cluster, d)
+		if m.message == nil {
+			break // it may need keys that an earlier block brings
+		}
+		decisions = append(decisions, m)
+	}
+	a.step = func() {
+		if l.order.takeDecisions(l, decisions, w.GetGone()) {
+			a.work = frameWork
+		} else {
+			a.work += signatureWork * v.cluster.Size() * len(decisions)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package order
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+const (
+	// rejoinPeriod is how often a broker that does not vote yet asks again.
+	rejoinPeriod = 250 * time.Millisecond
+	// stallTimeouts without a decision show that the others cannot decide alone. It
+	// leaves them time to replace this broker as their leader.
+	stallTimeouts = 3
+)
+
+// rejoin is the way from a start to voting. A broker cannot see that its disk is old,
+// so it votes only above a block that holds a nonce of this run, where no earlier run
+// can have voted. It trusts its log instead only if the others cannot decide alone.
+type rejoin struct {
+	past    *past // nil until the log is read
+	nonce   []byte
+	next    time.Duration // when to ask again
+	lost    bool          // the log may lack votes that were sent
+	marking bool          // a write of the must-rejoin mark is under way
+
+	resumption   *Resumption // that waits for this broker to catch up
+	storingSeams bool        // a write of them is under way
+}
+
+func (o *Order) beginRejoin() {
+	o.rejoin.nonce = loop.Random(o.cfg.Loop, identity.NonceSize)
+	if o.cfg.Votes.MustRejoin() {
+		o.rejoin.lost = true
+		o.cfg.Log.Info("the vote log cannot be trusted, so this broker votes only once the others have let it rejoin")
+	}
+}
+
+// hasRejoined is false for a marked broker that votes by leave of a recovery plan.
+func (o *Order) hasRejoined() bool { return o.voting && !o.rejoin.lost }
+
+func (o *Order) tendRejoin() {
+	o.tendResumption()
+	switch {
+	case o.hasRejoined():
+	case o.mayTrustLog():
+		o.startVoting("the others cannot decide without it, and its vote log is intact")
+	case o.clock.now() >= o.rejoin.next && quorum.Count(o.peers, o.isLive) >= o.state.Cluster().Quorum():
+		o.rejoin.next = o.clock.now() + rejoinPeriod
+		o.askToRejoin()
+	}
+}
+
+// askToRejoin dates its request by the others' reports, since its own blocks may be old.
+func (o *Order) askToRejoin() {
+	now := o.pool.Steady(o.state)
+	request, err := o.cfg.Credential.SignRequest(o.state.Cluster(), &wire.Request{
+		Nonce: o.rejoin.nonce, Expires: now + int64(control.Lifetime), Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
+	})
+	if err != nil {
+		o.cfg.Log.Error("cannot sign a request to rejoin", "error", err)
+		return
+	}
+	o.submit(request)
+}
+
+func (o *Order) noteRejoins(decided *control.Decided) {
+	for _, r := range decided.Rejoined {
+		if o.hasRejoined() || o.rejoin.nonce == nil || !bytes.Equal(r.Body.GetNonce(), o.rejoin.nonce) {
+			continue
+		}
+		if !o.voting {
+			o.startVoting("its rejoin was ordered")
+		}
+		// The log is whole again once it shows that all its lost heights are decided.
+		o.rejoin.lost = false
+		o.log.afterSync(o.storeMark)
+	}
+}
+
+func (o *Order) mayTrustLog() bool {
+	cluster := o.state.Cluster()
+	answered := quorum.Count(o.peers, func(p *peer) bool { return p.answered || p.id == o.self })
+	if o.rejoin.lost || answered < cluster.Quorum() || o.height() < o.rejoin.past.reached || o.isBehind() {
+		return false
+	}
+	// It takes f+1 peers that have not been voting, so that liars alone cannot cut the wait short.
+	idle := quorum.Count(o.peers, func(p *peer) bool { return p.wasIdle })
+	if answered == cluster.Size() && (o.isFirstLeader() || !o.quorumSaysItVotes() && idle >= cluster.Witnesses()) {
+		return true
+	}
+	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.timeout()
+}
+
+// othersSuffice reports whether the brokers that vote could order this one's rejoin.
+func (o *Order) othersSuffice() bool { return !o.isFirstLeader() && o.quorumSaysItVotes() }
+
+// isFirstLeader reports whether the others are waiting for this broker's first block of a new cluster.
+func (o *Order) isFirstLeader() bool { return o.height() == 1 && o.core.Leader() == o.self }
+
+func (o *Order) startVoting(why string) {
+	o.cfg.Log.Info("voting", "height", o.height(), "because", why)
+	o.voting = true
+	o.core.StartVoting()
+	o.ping(o.pingFrame())
+	o.publish()
+	o.cfg.Rejoined()
+}
+
+// takeHello takes a peer's answer to the question that every start asks.
+func (o *Order) takeHello(p *peer, own *agree.Vote) {
+	if !p.answered {
+		p.answered = true
+		o.catchUp.moved = o.clock.now() // it cannot have had the request to rejoin yet
+		o.rejoin.next = 0
+	}
+	if !o.voting && own != nil && o.rejoin.past.lacks(own.Claim) {
+		o.distrustLog(fmt.Sprintf("broker %d holds a vote of height %d that it lacks", p.id, own.Height))
+	}
+}
+
+func (o *Order) distrustLog(why string) {
+	if !o.rejoin.lost {
+		o.cfg.Log.Warn("the vote log is old or damaged, so this broker votes only once the others have let it rejoin", "because", why)
+		o.rejoin.lost = true
+		o.storeMark()
+	}
+}
+
+// storeMark brings the mark on disk into line with rejoin.lost, one write at a time.
+func (o *Order) storeMark() {
+	lost := o.rejoin.lost
+	if o.rejoin.marking || lost == o.cfg.Votes.MustRejoin() {
+		return
+	}
+	o.rejoin.marking = true
+	var err error
+	o.cfg.Loop.Go(func() { err = o.cfg.Votes.SetMustRejoin(lost) }, func() {
+		if err != nil {
+			o.cfg.Fatal(fmt.Errorf("writing the must-rejoin mark: %w", err))
+			return
+		}
+		o.rejoin.marking = false
+		o.log.afterSync(o.storeMark)
+	})
+}
+
+// noteVotes remembers each broker's newest vote, to show it after its next start.
+func (o *Order) noteVotes(votes []*agree.Vote) {
+	for _, v := range votes {
+		if p := o.peers[v.Voter()]; p.newest == nil || v.Compare(p.newest.Claim) > 0 {
+			p.newest = v
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package order_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/control/controltest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// complainForEver has a broker's next pings carry its complaint of the last term there is.
+func (c *cluster) complainForEver(id wire.MemberID) {
+	complaint := agree.Sign(c.keys.Notary(id), agree.Claim{Kind: agree.Complaint, Term: math.MaxUint64})
+	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+		if from == id && frame.GetPing() != nil {
+			frame.Content = &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: complaint.Signed}}
+		}
+	}
+	c.RunFor(150 * time.Millisecond)
+	c.edit = nil
+}
+
+// replaceKey has the members approve a new key for a broker, which then starts on an empty disk.
+func (c *cluster) replaceKey(b *broker) {
+	b.process.Kill()
+	b.Disk.Wipe()
+	key := c.keys.Key(fmt.Sprint("replacement-", b.id))
+	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}
+	for _, r := range chain.Change(func(next *wire.Cluster) { next.Members[b.id].BrokerKey = key.Public().(ed25519.PublicKey) }) {
+		c.submit(r, c.brokers...)
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.RunFor(500 * time.Millisecond)
+
+	state := c.stateAt(uint64(len(c.chain)))
+	trust, credential := identity.NewTrust(state.Cluster()), c.keys.Credential(b.id, identity.Broker)
+	b.process, b.height = b.Start(trust, credential), state.Height()
+	folder, err := datadir.Open(b.process.Disk, c.keys.Cluster.ID, b.id)
+	c.must(err)
+	b.order, err = order.New(order.Config{
+		Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential,
+		Notary: identity.NewNotary(c.keys.Cluster, b.id, key), Votes: folder.Votes, State: state, Log: b.process.Log,
+		Fatal: func(err error) { c.t.Error(err) }, Decided: func(d *control.Decided) { c.decided(b, d) },
+		Reported: func(*control.Report) {}, Behind: func(uint64) {}, Rejoined: func() {},
+	})
+	c.must(err)
+	c.awaitVoting(3*time.Second, b)
+}
+
+// Only one member is hostile at a time, and each has its key replaced before the next turns.
+func TestComplaintsUnderReplacedKeysCountNoLonger(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	for _, id := range []wire.MemberID{6, 5} {
+		c.complainForEver(id)
+		c.replaceKey(c.brokers[id])
+		c.awaitProgress(time.Second, c.brokers...)
+	}
+	c.complainForEver(4)
+
+	c.RunFor(time.Second)
+	blocks := len(c.chain)
+	if c.RunFor(10 * time.Second); len(c.chain) == blocks {
+		t.Errorf("one complaint under a current key stopped agreement at height %d", blocks)
+	}
+}

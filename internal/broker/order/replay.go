@@ -1,0 +1,149 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// replayWidth is how many blocks of the log are opened at once.
+const replayWidth = 64
+
+// past is what the vote log says of the broker's earlier runs.
+type past struct {
+	// reached is the first height not known to be decided. Blocks below it may be
+	// missing, if a checkpoint was installed and then lost in a crash.
+	reached uint64
+	records []*wire.Agreement // own votes at that height, and their grounds
+	newest  agree.Claim       // of those votes
+	shown   []*wire.Signed    // the votes of the last certificate
+}
+
+// lacks reports whether the broker once cast a vote that its log does not account for.
+func (p *past) lacks(vote agree.Claim) bool {
+	return vote.Height >= p.reached && vote.Compare(p.newest) > 0
+}
+
+func (p *past) add(e entry) {
+	height := max(e.height, e.claim.Height)
+	if e.isDecision() {
+		height++
+	}
+	if height > p.reached {
+		*p = past{reached: height, shown: p.shown}
+	}
+	if len(e.record.Certificate) > 0 && e.claim.Kind != agree.Complaint {
+		p.shown = e.record.Certificate
+	}
+	if height == p.reached && !e.isDecision() {
+		p.records = append(p.records, e.record)
+		if e.record.Vote != nil {
+			p.newest = e.claim
+		}
+	}
+}
+
+// readLog returns the decided blocks that follow on from a height, and the rest of
+// what the log knows. It blocks.
+func readLog(votes *datadir.Votes, from uint64) (blocks [][]byte, _ *past, _ error) {
+	p := &past{reached: from}
+	for e, err := range scan(votes, from) {
+		if err != nil {
+			return nil, nil, err
+		}
+		p.add(e)
+		if e.isDecision() && e.height == from+uint64(len(blocks)) && len(e.record.Block) > 0 {
+			blocks = append(blocks, e.record.Block)
+		}
+	}
+	return blocks, p, nil
+}
+
+// replay applies the blocks in the vote log, and then calls done.
+func (o *Order) replay(done func()) {
+	var (
+		blocks [][]byte
+		before *past
+		seams  []seam
+		err    error
+	)
+	from := o.height()
+	o.cfg.Loop.Go(func() {
+		if seams, err = readSeams(o.cfg.Votes); err == nil {
+			blocks, before, err = readLog(o.cfg.Votes, from)
+		}
+	}, func() {
+		if err != nil {
+			o.cfg.Fatal(fmt.Errorf("reading the vote log: %w", err))
+			return
+		}
+		o.seams = seams
+		o.applyAll(blocks, func() {
+			o.resume(before)
+			done()
+			o.settle()
+		})
+	})
+}
+
+// applyAll checks the signatures of many blocks side by side, which is most of a
+// restart's time, and applies each as soon as it can, so that execution starts too.
+func (o *Order) applyAll(encoded [][]byte, done func()) {
+	if len(encoded) == 0 {
+		done()
+		return
+	}
+	n, cluster := min(len(encoded), replayWidth), o.state.Cluster()
+	blocks, errs, left := make([]*control.Block, n), make([]error, n), n
+	for i := range n {
+		o.cfg.Loop.Go(func() { blocks[i], errs[i] = control.OpenBlock(cluster, encoded[i], &o.cache) }, func() {
+			if left--; left > 0 {
+				return
+			}
+			if err := errors.Join(errs...); err != nil {
+				o.cfg.Fatal(fmt.Errorf("replaying the vote log: %w", err))
+				return
+			}
+			for _, block := range blocks {
+				if block.Height == o.height() { // unless a checkpoint was installed meanwhile
+					o.apply(block)
+				}
+			}
+			o.applyAll(encoded[n:], done)
+		})
+	}
+}
+
+func (o *Order) resume(before *past) {
+	for _, signed := range before.shown {
+		if claim, err := agree.ReadClaim(signed); err == nil {
+			o.noteVotes([]*agree.Vote{{Claim: claim, Signed: signed}})
+		}
+	}
+	o.rejoin.past = before
+	o.core.Jump(o.state.Height(), o.state.Term())
+	o.enterHeight()
+}
+
+// restoreVotes gives the core its votes back when it reaches their height.
+func (o *Order) restoreVotes() {
+	before := o.rejoin.past
+	if before == nil || before.reached != o.height() {
+		return
+	}
+	for _, record := range before.records {
+		m, err := o.open(o.state.Cluster(), record)
+		if err != nil && len(record.GetVote().GetSignature()) == 0 {
+			continue // complaints under keys since replaced, or a vote that the signer failed
+		}
+		if err != nil || m.message.Block == nil && m.message.Claim().NamesBlock() {
+			o.distrustLog("a record of its last votes cannot be read")
+			return
+		}
+		o.core.Restore(m.message)
+	}
+}

@@ -1,0 +1,129 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// A broker reports once for each block, when the pace says. Later news goes with its votes, at
+// no cost in packets. These are the least times before such news goes by itself.
+const (
+	idleReportGap = 2 * time.Millisecond
+	busyReportGap = 20 * time.Millisecond
+)
+
+// reporter holds what goes in this broker's next report.
+type reporter struct {
+	holdings []*wire.Holding
+	executed uint64
+	disk     datadir.Condition
+	root     []byte
+
+	latest *control.Report // nil until the log is replayed
+	stale  bool            // holdings have changed since latest
+	unsent bool            // holdings have changed since a report went out
+	sent   time.Duration
+	alarm  *loop.Alarm // set while a report is planned
+}
+
+// Hold reports, as soon as it may, all the unordered bundles that are synced here.
+// The holdings must not change afterward.
+func (o *Order) Hold(holdings []*wire.Holding) {
+	o.cfg.Loop.Post(func() {
+		r := &o.reporter
+		r.holdings, r.stale, r.unsent = holdings, true, true
+		if !r.alarm.IsSet() {
+			o.planReport()
+		}
+		o.settle()
+	})
+}
+
+// planReport sends the news by itself, now or later, unless a vote takes it first.
+func (o *Order) planReport() {
+	r := &o.reporter
+	r.alarm.Stop()
+	if !r.unsent {
+		return
+	}
+	gap := idleReportGap
+	if o.core.Voting() && (o.core.HasProposal() || o.pool.HasBundles(o.state)) {
+		gap = busyReportGap
+	}
+	wait := r.sent + gap - o.clock.now()
+	if o.pace.report > 0 && r.sent < o.pace.since+o.pace.report {
+		wait = o.until(o.pace.report)
+	}
+	if wait > 0 {
+		r.alarm.Within(wait)
+	} else {
+		o.report()
+	}
+}
+
+// Progress sets what later reports say of execution.
+func (o *Order) Progress(executed uint64, root proof.Hash) {
+	o.cfg.Loop.Post(func() { o.reporter.executed, o.reporter.root = executed, root[:] })
+}
+
+// Checkpointed sets what later reports say of the disk. It must not wait for a block: there may
+// be no room for one until a checkpoint is stable.
+func (o *Order) Checkpointed(disk datadir.Condition) {
+	o.cfg.Loop.Post(func() { o.reporter.disk = disk })
+}
+
+// signReport makes a new report, and counts it here.
+func (o *Order) signReport() {
+	r := &o.reporter
+	r.stale = false
+	body := &wire.Report{
+		Height: o.state.Height(), Clock: wire.Time(o.cfg.Loop.Wall()), Steady: o.Steady(),
+		Holdings: o.state.Streams().Unordered(r.holdings), Executed: r.executed, Root: r.root,
+		Confirmation: o.state.Confirmation(o.cfg.Notary),
+		Checkpoint:   r.disk.Checkpoint.Height, CheckpointHash: slices.Clone(r.disk.Checkpoint.Hash[:]),
+		LacksChapters: r.disk.LacksChapters, Room: r.disk.Room,
+	}
+	// An upgrade may stop the brokers whose votes this one needs to rejoin.
+	if o.voting {
+		body.NewestRules = uint32(o.cfg.Trust.NewestRules)
+	}
+	if o.state.Cluster().Rules() == identity.FirstRules {
+		body.BundleBytes = r.disk.BundleBytes
+	}
+	r.latest = control.SignReport(o.state.Cluster(), o.cfg.Notary, body)
+	o.cache.AddReport(r.latest)
+	o.pool.AddReport(r.latest)
+}
+
+// outgoingReport returns a new report, which the caller must send to all.
+func (o *Order) outgoingReport() *wire.Signed {
+	r := &o.reporter
+	r.alarm.Stop()
+	r.sent, r.unsent = o.clock.now(), false
+	o.signReport()
+	return r.latest.Signed
+}
+
+func (o *Order) report() { o.send(agree.Everyone, &wire.OrderFrame{Report: o.outgoingReport()}) }
+
+// renewReport replaces this broker's report at once if the last block ended it.
+func (o *Order) renewReport() {
+	if r := &o.reporter; r.latest != nil && !o.state.Counts(r.latest) && o.cfg.Notary.InForce(o.state.Cluster()) {
+		r.stale, r.unsent = true, true
+	}
+}
+
+func (o *Order) takeReport(r *control.Report) {
+	o.pool.AddReport(r)
+	o.peers[r.Broker()].checkpoint = r.Body.GetCheckpoint()
+	o.compareClocks(r)
+	o.cfg.Reported(r)
+}

@@ -1,0 +1,219 @@
+package order_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control/controltest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
+)
+
+// recover plans from the accounts of some brokers, and has them resume.
+func (c *cluster) recover(brokers ...*broker) *wire.RecoveryStatement {
+	s := c.plan(brokers...).Statement
+	c.resume(s, brokers...)
+	return s
+}
+
+func (c *cluster) plan(brokers ...*broker) *recovery.Plan {
+	var answers []*wire.RecoveryAnswer
+	accounts, challenge := make([]*wire.RecoveryAccount, len(c.brokers)), make([]byte, len(c.brokers)*identity.NonceSize)
+	for _, b := range brokers {
+		b.order.Account(func(account *wire.RecoveryAccount, changes []*wire.MembersChange) {
+			accounts[b.id] = account
+			copy(challenge[b.id*identity.NonceSize:], account.GetNonce())
+			answers = append(answers, &wire.RecoveryAnswer{Changes: changes})
+		})
+	}
+	c.await(time.Second, "accounts", func() bool { return len(answers) == len(brokers) })
+	for i, b := range brokers {
+		accounts[b.id].Challenge = challenge
+		answers[i].Account = c.keys.Notary(b.id).Sign(recovery.DomainAccount, accounts[b.id])
+	}
+	plan, err := recovery.NewPlan(c.keys.Cluster, answers)
+	c.must(err)
+	return plan
+}
+
+func (c *cluster) resume(s *wire.RecoveryStatement, brokers ...*broker) {
+	for _, b := range brokers {
+		b.order.Resume(order.Resumption{RecoveryStatement: s, Authorised: func(*identity.Cluster) error { return nil }}, c.must)
+	}
+}
+
+// withhold turns the frames of agreement that lose picks into harmless ones.
+func (c *cluster) withhold(lose func(from, to wire.MemberID, claim agree.Claim) bool) {
+	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+		if claim, err := agree.Peek(frame.GetAgreement()); err == nil && lose(from, to, claim) {
+			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+		}
+	}
+}
+
+// Brokers 0 to 2 decide a block and lose their disks. Only 3 and 4 have locked it, and
+// their CHANGEs never arrive, so the marked ones and the two that know nothing are the quorum.
+func TestRecoveryKeepsABlockThatOnlyLostBrokersKnewDecided(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	last := uint64(len(c.chain)) + 3
+	c.withhold(func(_, to wire.MemberID, claim agree.Claim) bool {
+		return claim.Height >= last && (to >= 5 || to >= 3 && claim.Kind == agree.Accept)
+	})
+	c.await(time.Second, "the last block", func() bool { return len(c.chain) == int(last) })
+	for _, b := range c.brokers[:3] {
+		b.Disk.Wipe()
+	}
+	c.withhold(func(from, _ wire.MemberID, claim agree.Claim) bool {
+		return claim.Height == last && (from == 3 || from == 4)
+	})
+	c.start(c.brokers[:3]...)
+	c.RunFor(3 * time.Second)
+	if s := c.recover(c.brokers...); s.Height != last-1 || s.Lock == nil {
+		t.Fatalf("the plan names height %d, want %d and a lock", s.Height, last-1)
+	}
+	c.awaitProgress(5*time.Second, c.brokers...) // which fails on a fork
+}
+
+// giveUpBlocks has brokers 5 and 6 decide blocks with 0 to 2, which then lose their disks. The other five recover without them.
+func giveUpBlocks(t *testing.T) (*cluster, *wire.RecoveryStatement) {
+	c := running(t, 7, 1)
+	c.Partition(c.brokers[3].Machine, c.brokers[4].Machine)
+	c.RunFor(300 * time.Millisecond)
+	for _, b := range c.brokers[5:] {
+		b.process.Kill()
+	}
+	for _, b := range c.brokers[:3] {
+		b.Disk.Wipe()
+	}
+	c.Heal()
+	c.start(c.brokers[:3]...)
+	c.RunFor(3 * time.Second)
+	c.withhold(func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Kind == agree.Accept })
+	s := c.recover(c.brokers[:5]...)
+	if int(s.Height)+5 > len(c.chain) {
+		t.Fatalf("the plan gives up only the blocks from %d to %d", s.Height, len(c.chain))
+	}
+	c.RunFor(100 * time.Millisecond)
+	return c, s
+}
+
+func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t)
+	liars, honest := c.brokers[5:], c.brokers[:5]
+	c.start(liars...) // which show their blocks before any new one is decided
+	c.RunFor(2 * time.Second)
+	for _, b := range honest {
+		if b.height != s.Height {
+			t.Fatalf("broker %d went on from block %d to %d of the old history", b.id, s.Height, b.height)
+		}
+	}
+	for _, b := range liars {
+		b.process.Kill()
+	}
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(20*time.Second, honest...)
+}
+
+func TestABrokerThatHoldsGivenUpBlocksStopsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t)
+	late := c.brokers[5]
+	late.checkpoint = late.height
+	state := c.stateAt(late.height)
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(5*time.Second, c.brokers[:5]...)
+	c.startFrom(late, state)
+	c.await(time.Second, "the broker to stop", func() bool { return late.failure != nil })
+	if !errors.Is(late.failure, order.ErrGivenUp) || late.voting() {
+		t.Errorf("it stopped with %v, voting %v", late.failure, late.voting())
+	}
+}
+
+func TestABrokerThatMissedARecoveryIsNotLedIntoTheOldHistory(t *testing.T) {
+	t.Parallel()
+	missRecovery(t, func(*cluster) {})
+}
+
+func TestBrokersRememberARecoveryAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	missRecovery(t, func(c *cluster) {
+		c.RunFor(time.Second) // until the marks are cleared
+		for _, b := range c.brokers[:5] {
+			b.process.Kill()
+		}
+		c.start(c.brokers[:5]...)
+		c.awaitProgress(20*time.Second, c.brokers[:5]...)
+	})
+}
+
+// missRecovery starts an empty broker, beside a liar, once the others have recovered and then done something.
+func missRecovery(t *testing.T, meanwhile func(*cluster)) {
+	c, s := giveUpBlocks(t)
+	liar, late := c.brokers[5], c.brokers[6]
+	folder, err := datadir.OpenView(liar.Disk.Mount())
+	c.must(err)
+	var old []*wire.Agreement
+	for record, err := range order.Certified(folder.Votes, 1) {
+		if claim, _ := agree.Peek(record); err == nil && claim.Kind == agree.Accept {
+			old = append(old, record)
+		}
+	}
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(5*time.Second, c.brokers[:5]...)
+	meanwhile(c)
+	// Broker 0 stands for a liar that kept the old blocks, and is the only one to give any.
+	lying := true
+	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+		if answer := frame.GetDecisions(); answer != nil && lying {
+			if answer.Decisions = nil; from == 0 {
+				answer.Decisions = old[:min(len(old), 64)]
+			}
+		}
+	}
+	late.Disk.Wipe()
+	c.start(late)
+	c.RunFor(2 * time.Second) // which fails on a fork
+	if late.height != s.Height {
+		t.Fatalf("it is at height %d, not %d", late.height, s.Height)
+	}
+	lying = false
+	c.awaitVoting(3*time.Second, late)
+}
+
+func TestRecoveryProvesALastBlockThatReplacedAKey(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}
+	// Broker 3's vote is in every certificate, since 5 and 6 are away.
+	for _, b := range c.brokers[5:] {
+		b.process.Kill()
+	}
+	for _, r := range chain.Change(func(next *wire.Cluster) { next.Members[3].BrokerKey = c.keys.Key("new").Public().(ed25519.PublicKey) }) {
+		c.submit(r, c.brokers...)
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.RunFor(time.Second)
+	last := uint64(len(c.chain))
+	if c.stateAt(last).Cluster().Version() == c.stateAt(last-1).Cluster().Version() {
+		t.Fatal("the last block changed no key")
+	}
+	for _, b := range []*broker{c.brokers[0], c.brokers[5], c.brokers[6]} {
+		b.Disk.Wipe()
+		c.start(b)
+	}
+	c.RunFor(3 * time.Second)
+	heard := slices.Delete(slices.Clone(c.brokers), 3, 4)
+	if s := c.recover(heard...); s.Height != last {
+		t.Fatalf("the plan names height %d, not %d", s.Height, last)
+	}
+	c.awaitProgress(5*time.Second, heard...)
+}

@@ -1,0 +1,134 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+const (
+	// maxSeams is those of the last few recoveries, which have one or two each.
+	maxSeams = 8
+	// maxVoteBytes is about twice a signed vote.
+	maxVoteBytes = 256
+)
+
+// ErrGivenUp stops a broker that was not heard for a recovery, and had decided later blocks.
+var ErrGivenUp = errors.New("the data folder holds blocks that the cluster gave up in a recovery")
+
+// A seam is the ACCEPTs of a block that was decided a recovery later than the block before it.
+// The recovery may have given up another block of that height, which proves itself just as well.
+// So brokers show their seams to all peers, and one that missed the recovery takes the later block.
+type seam struct {
+	agree.Claim
+	certificate []*wire.Signed // perhaps unchecked
+}
+
+func addSeam(seams []seam, s seam) []seam { return append(seams[max(len(seams)-maxSeams+1, 0):], s) }
+
+// noteSeam looks at a decision before it is applied.
+func (o *Order) noteSeam(decision *agree.Message) {
+	if agree.Supersedes(decision.Certificate.Term, o.state.Term()) {
+		s := seam{decision.Certificate.Claim, decision.Wire().Certificate}
+		o.seams = addSeam(o.seams, s)
+		o.sendSeams(agree.Everyone, s)
+		o.storeSeams()
+	}
+}
+
+// storeSeams brings the disk into line with o.seams, one write at a time. A peer may be away for longer than the vote log lasts.
+func (o *Order) storeSeams() {
+	if o.rejoin.storingSeams {
+		return
+	}
+	o.rejoin.storingSeams = true
+	stored, last := new(wire.OrderDecisions), o.seams[len(o.seams)-1].Claim
+	for _, s := range o.seams {
+		stored.Decisions = append(stored.Decisions, &wire.Agreement{Certificate: s.certificate})
+	}
+	var err error
+	o.cfg.Loop.Go(func() { err = o.cfg.Votes.SetSeams(wire.Encode(stored)) }, func() {
+		o.rejoin.storingSeams = false
+		switch {
+		case disk.IsFull(err):
+			o.cfg.Loop.After(fullRetry, o.storeSeams)
+		case err != nil:
+			o.cfg.Fatal(fmt.Errorf("storing the votes for the first block after a recovery: %w", err))
+		case o.seams[len(o.seams)-1].Claim != last:
+			o.storeSeams()
+		}
+	})
+}
+
+// readSeams blocks.
+func readSeams(votes *datadir.Votes) (seams []seam, _ error) {
+	var stored wire.OrderDecisions
+	encoded, err := votes.Seams()
+	if err := errors.Join(err, wire.Decode(encoded, &stored)); err != nil {
+		return nil, err
+	}
+	for _, w := range stored.GetDecisions() {
+		if claim, err := agree.Peek(w); err == nil {
+			seams = addSeam(seams, seam{claim, w.GetCertificate()})
+		}
+	}
+	return seams, nil
+}
+
+func (o *Order) sendSeams(to wire.MemberID, seams ...seam) {
+	for _, s := range seams {
+		o.send(to, &wire.OrderFrame{Content: &wire.OrderFrame_Seam{Seam: &wire.Agreement{Certificate: s.certificate}}})
+	}
+}
+
+// checkSeam charges now for the checks and the read that a seam may cause later.
+func (l *link) checkSeam(certificate []*wire.Signed, cluster *identity.Cluster, a *arrival) error {
+	claim, err := agree.Peek(&wire.Agreement{Certificate: certificate})
+	oversized := func(s *wire.Signed) bool { return proto.Size(s) > maxVoteBytes }
+	if err != nil || len(certificate) > cluster.Size() || slices.ContainsFunc(certificate, oversized) {
+		return errors.New("a seam that is no certificate")
+	}
+	a.work += signatureWork*len(certificate) + scanWork
+	a.step = func() {
+		l.peer.seams = addSeam(l.peer.seams, seam{claim, certificate})
+		l.order.followSeams()
+	}
+	return nil
+}
+
+// followSeams acts on the peers' seams that this broker has come to. Only then does it know the keys to check them with.
+func (o *Order) followSeams() {
+	for _, p := range o.peers {
+		p.seams = slices.DeleteFunc(p.seams, func(s seam) bool {
+			if s.Height <= o.height() && agree.Supersedes(s.Term, o.state.Term()) {
+				o.followSeam(s)
+			}
+			return s.Height <= o.height()
+		})
+	}
+}
+
+func (o *Order) followSeam(s seam) {
+	m, err := agree.Open(o.state.Cluster(), &wire.Agreement{Certificate: s.certificate}, nil)
+	if err != nil || m.Certificate.Claim != s.Claim || s.Kind != agree.Accept {
+		return
+	}
+	if s.Height == o.height() {
+		o.core.IgnoreBefore(s.Term - agree.RecoveryGap/2)
+		return
+	}
+	o.readDecision(s.Height, func(own *wire.Agreement) {
+		if claim, err := agree.Peek(own); err == nil && claim.Block != s.Block && agree.Supersedes(s.Term, claim.Term) {
+			o.cfg.Fatal(fmt.Errorf("%w, from height %d on: move it aside, since tallylog recover export can read their events there, "+
+				"and start the broker on an empty one", ErrGivenUp, s.Height))
+		}
+	})
+}

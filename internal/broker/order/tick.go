@@ -1,0 +1,99 @@
+package order
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+const (
+	// tickPeriod is that of all timeouts, while there is anything to wait for.
+	tickPeriod = 25 * time.Millisecond
+	// beatPeriod is that of pings, and of reports when there is nothing new to report.
+	beatPeriod = 100 * time.Millisecond
+	// idleBeatPeriod is the longest between two beats. An idle broker beats sooner, once time alone calls for a block.
+	idleBeatPeriod = control.IdleStep + beatPeriod
+)
+
+// ticker runs the loop's timeouts. It sleeps while the broker is idle.
+type ticker struct {
+	alarm     *loop.Alarm // nil until the log is replayed
+	asleep    bool
+	due       time.Time     // when the next tick should come; zero if the broker has slept since the last
+	beaten    time.Duration // when the last beat was
+	busySince time.Duration // when the broker was last found idle
+	worked    bool          // the last block ordered a bundle or a request
+}
+
+func (o *Order) startTicking() {
+	o.ticker.alarm = loop.NewAlarm(o.cfg.Loop, o.tick)
+	o.ticker.alarm.Within(tickPeriod)
+}
+
+// wake follows each event, since any may bring something to wait for.
+func (o *Order) wake() {
+	if t := &o.ticker; t.asleep {
+		t.asleep = false
+		o.clock.tick(tickPeriod)
+		t.busySince = o.clock.now()
+		t.alarm.Within(tickPeriod)
+	}
+}
+
+func (o *Order) tick() {
+	if due := o.ticker.due; !due.IsZero() {
+		o.lateness.add(o.cfg.Loop.Now().Sub(due))
+	}
+	o.wake()
+	o.clock.tick(tickPeriod)
+	o.tendRejoin()
+	o.tendWatch()
+	o.tendCatchUp()
+	t, now := &o.ticker, o.clock.now()
+	if since := now - t.beaten; since >= idleBeatPeriod || since >= beatPeriod && o.idleFor() <= 0 {
+		t.beaten = now
+		o.beat()
+	}
+	o.settle()
+
+	next := min(o.idleFor(), t.beaten+idleBeatPeriod-now)
+	t.alarm.Stop()
+	if t.asleep = next > 0; t.asleep {
+		t.due = time.Time{}
+		o.clock.tick(max(next, tickPeriod))
+	} else {
+		next, t.due = tickPeriod, o.cfg.Loop.Now().Add(tickPeriod)
+	}
+	t.alarm.Within(next)
+}
+
+// idleFor returns how long it is until time alone calls for a block, or 0 if the broker waits for anything else.
+func (o *Order) idleFor() time.Duration {
+	if o.ticker.worked || !o.hasRejoined() || o.isBehind() || o.core.HasProposal() || o.core.Complained() ||
+		o.watch.due != nil || o.pool.Due(o.state) != nil {
+		return 0
+	}
+	return control.IdleStep - time.Duration(o.Steady()-o.state.Steady())
+}
+
+func (o *Order) beat() {
+	now, timeout := o.clock.now(), o.timeout()
+	frame := o.pingFrame()
+	if now-o.reporter.sent >= beatPeriod/2 {
+		frame.Report = o.outgoingReport()
+	}
+	o.ping(frame)
+	o.closeSilent()
+	o.publishHealth()
+	o.showControls(timeout)
+	if now-o.stirred >= timeout {
+		o.stirred = now
+		o.dispatch(o.core.Standing(), agree.Everyone)
+	}
+	// A decision that ordered nothing is synced with the next block's votes, unless none comes.
+	if o.ticker.worked || now-o.catchUp.moved >= idleBeatPeriod {
+		o.log.hurry()
+	}
+}

@@ -1,0 +1,218 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+const (
+	// lazyBytes is how much may wait for a sync that nothing needs yet.
+	lazyBytes = 1 << 20
+	// maxUnsynced is how much may wait for a slow disk before no more is read from peers.
+	maxUnsynced = 16 << 20
+	// fullRetry is the wait for room on a disk that has none even for votes.
+	fullRetry = time.Second
+)
+
+// voteLog gathers records into one sync for all that is waiting.
+//
+// Each record is a wire.Agreement. One that is about the same block as the last
+// record with a block leaves it out, so a block is written once a height.
+type voteLog struct {
+	loop   loop.Loop
+	votes  *datadir.Votes
+	logger *slog.Logger
+	fatal  func(error)
+	synced func()
+
+	queue     []datadir.VoteRecord
+	bytes     int
+	waiting   []func()
+	hurried   bool
+	lastBlock proof.Hash
+
+	decided, durable uint64 // heights of the latest decisions added and synced
+	flushes          []flush
+
+	busy         bool
+	began, ended time.Time // of the latest sync
+	typical      time.Duration
+}
+
+// flush waits for the decision at a height to be synced.
+type flush struct {
+	height uint64
+	done   func()
+}
+
+// add queues a record. A skip names no height, so it is filed under the current one.
+func (l *voteLog) add(m *agree.Message, current uint64) {
+	w := m.Wire()
+	if m.Block != nil {
+		if m.Block.Hash == l.lastBlock {
+			w.Block = nil
+		}
+		l.lastBlock = m.Block.Hash
+	}
+	height := m.Claim().Height
+	if height == 0 {
+		height = current
+	}
+	data := wire.Encode(w)
+	record := datadir.VoteRecord{Height: height, Data: data, Decides: entry{claim: m.Claim(), record: w}.isDecision()}
+	if record.Decides {
+		l.decided = height
+	}
+	l.queue, l.bytes = append(l.queue, record), l.bytes+len(data)
+}
+
+// afterSync runs f, within a later flush, once all records added so far are durable.
+func (l *voteLog) afterSync(f func()) { l.waiting = append(l.waiting, f) }
+
+// afterDecision runs f once the decisions added so far, up to a height, are durable. Later
+// records do not hold it up: there may be no room for them until f has led to a checkpoint.
+func (l *voteLog) afterDecision(height uint64, f func()) {
+	if height = min(height, l.decided); height <= l.durable {
+		f()
+		return
+	}
+	l.flushes = append(l.flushes, flush{height, f})
+	l.hurry()
+}
+
+// hurry makes the next flush sync even if nothing waits for it.
+func (l *voteLog) hurry() { l.hurried = len(l.queue) > 0 }
+
+// flush starts a sync if one is needed and none is running.
+func (l *voteLog) flush() {
+	if l.busy || len(l.waiting) == 0 && !l.hurried && l.bytes < lazyBytes {
+		return
+	}
+	records, waiting := l.queue, l.waiting
+	l.queue, l.bytes, l.waiting, l.hurried = nil, 0, nil, false
+	l.busy, l.began = true, l.loop.Now()
+	if len(records) == 0 {
+		l.release(waiting)
+		return
+	}
+	l.write(records, len(records), waiting)
+}
+
+// write appends the first count records, and then the rest. It leaves busy set until all
+// are durable, so nothing is sent meanwhile.
+func (l *voteLog) write(records []datadir.VoteRecord, count int, waiting []func()) {
+	var err error
+	l.loop.Go(func() { err = l.votes.Append(records[:count]) }, func() {
+		switch {
+		case errors.Is(err, datadir.ErrFull):
+			l.writeLess(records, count, waiting)
+		case err != nil:
+			l.fatal(fmt.Errorf("storing votes: %w", err))
+		case count < len(records):
+			l.noteDurable(records[:count])
+			l.write(records[count:], len(records)-count, waiting)
+		default:
+			l.typical = l.faded()
+			l.ended = l.loop.Now()
+			l.typical += (l.ended.Sub(l.began) - l.typical) / 8
+			l.noteDurable(records)
+			l.release(waiting)
+		}
+	})
+}
+
+// writeLess tries the records up to the first decision by themselves, or else waits for room.
+func (l *voteLog) writeLess(records []datadir.VoteRecord, tried int, waiting []func()) {
+	if first := slices.IndexFunc(records[:tried-1], func(r datadir.VoteRecord) bool { return r.Decides }); first >= 0 {
+		l.write(records, first+1, waiting)
+		return
+	}
+	l.logger.Error("the disk has no room for votes; free some space")
+	l.loop.After(fullRetry, func() {
+		l.began = l.loop.Now()
+		l.write(records, len(records), waiting)
+	})
+}
+
+func (l *voteLog) noteDurable(records []datadir.VoteRecord) {
+	for _, r := range records {
+		if r.Decides {
+			l.durable = r.Height
+		}
+	}
+	for len(l.flushes) > 0 && l.flushes[0].height <= l.durable {
+		done := l.flushes[0].done
+		l.flushes = l.flushes[1:]
+		done()
+	}
+}
+
+func (l *voteLog) release(waiting []func()) {
+	for _, f := range waiting {
+		f()
+	}
+	l.busy = false
+	l.synced()
+}
+
+// syncTime is what a sync takes of late, or the age of one that is taking longer.
+func (l *voteLog) syncTime() time.Duration {
+	if l.busy {
+		return max(l.faded(), l.loop.Now().Sub(l.began))
+	}
+	return l.faded()
+}
+
+// faded is the typical time, halved for each fadeEvery that the log has been idle.
+// Else one long sync would keep timeouts long for just as long as nothing is decided.
+func (l *voteLog) faded() time.Duration {
+	const fadeEvery = 500 * time.Millisecond
+	idleUntil := l.loop.Now()
+	if l.busy {
+		idleUntil = l.began
+	}
+	return l.typical >> (idleUntil.Sub(l.ended) / fadeEvery)
+}
+
+// entry is a record read back, with its block put in again and no signature checked.
+type entry struct {
+	height uint64
+	claim  agree.Claim
+	record *wire.Agreement
+}
+
+func (e entry) isDecision() bool { return e.record.Vote == nil && e.claim.Kind == agree.Accept }
+
+// scan reads the log from a height. It blocks.
+func scan(votes *datadir.Votes, from uint64) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		var last entry // with a block
+		for r, err := range votes.Scan(from) {
+			e := entry{height: r.Height, record: new(wire.Agreement)}
+			if err == nil {
+				err = wire.Decode(r.Data, e.record)
+			}
+			if err == nil {
+				e.claim, err = agree.Peek(e.record)
+			}
+			if len(e.record.Block) > 0 {
+				last = e
+			} else if last.record != nil && last.claim.Block == e.claim.Block {
+				e.record.Block = last.record.Block
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
+	}
+}

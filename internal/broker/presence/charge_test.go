@@ -1,0 +1,27 @@
+package presence_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// A connection that names another worker and then its own again is sent the whole assignment anew.
+func TestAskingForAnAssignmentCostsItsSize(t *testing.T) {
+	b := newBroker(t, func(c *wire.Cluster) { c.Topics[0].Lanes = identity.MaxLanes })
+	credential := b.keys.Credential(1, identity.Worker)
+	worker := b.join(credential)
+	c := b.call(credential, worker)
+	b.decide(blockPeriod)
+	loop.Every(c.Loop, time.Millisecond, func() {
+		transport.Send(c.conn, &wire.Heartbeat{Worker: worker + 1})
+		transport.Send(c.conn, &wire.Heartbeat{Worker: worker})
+	})
+	if b.decide(time.Second); len(c.versions) < 10 || len(c.versions) > 300 {
+		t.Errorf("%d assignments of %d lanes were sent in a second", len(c.versions), identity.MaxLanes)
+	}
+}

@@ -1,0 +1,154 @@
+// Package presence is the broker's end of a worker's session. It answers heartbeats,
+// pushes assignments, and tells the cluster which workers it no longer hears.
+//
+// Nothing here is signed or ordered but the statements of silence. A worker believes
+// an assignment once f+1 brokers have sent it on their own connections.
+//
+// Once its broker has caught up, the caller passes every block to Executed, in order.
+package presence
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+const (
+	// allowance is what each member may spend in a second. Past it, its connections are not read.
+	allowance     = 16384 * heartbeatCost
+	heartbeatCost = 256
+	// grantCost is for each lane of an assignment that a heartbeat asks for.
+	grantCost = 16
+)
+
+// Config is what a Presence runs with.
+type Config struct {
+	Loop       loop.Loop
+	Network    transport.Network
+	Trust      *identity.Trust
+	Credential *identity.Credential
+	// Submit hands a request to agreement. It is called on Loop.
+	Submit func(*identity.Request)
+	// Delayed, if set, says whether new events are being held up. It is called on Loop.
+	Delayed func() bool
+	Log     *slog.Logger
+}
+
+// Presence keeps in touch with every worker of every group.
+type Presence struct {
+	config  Config
+	workers group.Workers
+	callers []*caller
+	meters  []fair.Meter // by member
+	silence silence
+}
+
+// caller is one connection from a worker.
+type caller struct {
+	conn       transport.Conn
+	worker     wire.WorkerID
+	unanswered *wire.Heartbeat
+	sent       uint64 // version of the last assignment pushed
+}
+
+// New starts answering workers.
+func New(config Config) *Presence {
+	p := &Presence{config: config, silence: silence{watches: map[wire.WorkerID]*watch{}}}
+	for range config.Trust.Cluster().Size() {
+		p.meters = append(p.meters, fair.NewMeter(config.Loop, allowance, allowance))
+	}
+	config.Network.Serve(config.Loop, channel.Presence, p.open)
+	return p
+}
+
+// Executed takes the next block. It is safe from any loop.
+func (p *Presence) Executed(block *state.Executed) {
+	// Only these are kept, so that a waiting step holds on to no payloads.
+	workers, cluster, steady := block.Workers, block.Cluster, block.Steady
+	p.config.Loop.Post(func() {
+		p.silence.tick(p.config.Loop.Now(), steady, p.config.Delayed != nil && p.config.Delayed())
+		changed := !workers.Same(p.workers)
+		p.workers = workers
+		if changed {
+			p.refresh()
+		}
+		if silent := p.silence.accuse(cluster, workers); len(silent) > 0 {
+			p.submit(cluster, &wire.Silence{Time: steady, Workers: silent})
+		}
+	})
+}
+
+func (p *Presence) open(conn transport.Conn) transport.Handler {
+	c, meter := &caller{conn: conn}, p.meters[conn.Peer().Member]
+	p.callers = append(p.callers, c)
+	return meter.Handle(conn, heartbeatCost, transport.Handler{
+		Receive: transport.Decoding(func(beat *wire.Heartbeat, _ []byte) (func(), error) {
+			return func() {
+				if id := wire.WorkerID(beat.Worker); id != c.worker {
+					c.worker, c.sent = id, 0
+				}
+				c.unanswered = beat
+				meter.Charge(grantCost * p.update(c))
+			}, nil
+		}),
+		Closed: func(error) {
+			p.callers = slices.DeleteFunc(p.callers, func(other *caller) bool { return other == c })
+			p.silence.hungUp(c, p.config.Loop.Now())
+		},
+	})
+}
+
+// refresh acts on a change of sessions.
+func (p *Presence) refresh() {
+	p.silence.follow(p.workers)
+	for _, c := range p.callers {
+		p.update(c)
+	}
+}
+
+// update sends a caller its assignment if that is new, and answers its heartbeat. One
+// for a session that this broker has yet to execute waits for it. It returns how many grants it sent.
+func (p *Presence) update(c *caller) (grants int) {
+	var assignment *wire.Assignment
+	var answer *wire.Heartbeat
+	if w, live := p.workers.Get(c.worker); live && w.Is(c.conn.Peer()) {
+		assignment = w.Assignment
+		if c.unanswered != nil && p.silence.heard(c, p.config.Loop.Now()) {
+			answer = c.unanswered
+		}
+		c.unanswered = nil
+	} else if c.sent != group.EndedVersion {
+		assignment = p.workers.Ended(c.worker)
+	}
+	if assignment.GetVersion() > c.sent {
+		c.sent = assignment.Version
+		transport.Send(c.conn, &wire.PresenceUpdate{Assignment: assignment, Answer: answer})
+		return len(assignment.Grants)
+	}
+	if answer != nil {
+		transport.Send(c.conn, &wire.PresenceUpdate{Answer: answer})
+	}
+	return 0
+}
+
+// submit signs a statement of silence, and hands it to agreement.
+func (p *Presence) submit(cluster *identity.Cluster, statement *wire.Silence) {
+	request, err := p.config.Credential.SignRequest(cluster, &wire.Request{
+		Nonce:   loop.Random(p.config.Loop, identity.NonceSize),
+		Expires: statement.Time + int64(2*group.SilenceLifetime),
+		Op:      &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}}},
+	})
+	if err != nil {
+		p.config.Log.Error("cannot sign a statement of silence", "error", err)
+		return
+	}
+	p.config.Submit(request)
+}

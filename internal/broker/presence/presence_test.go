@@ -1,0 +1,238 @@
+package presence_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/presence"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+const (
+	blockPeriod = 100 * time.Millisecond
+	timeout     = 3 * time.Second
+)
+
+// broker is one Presence, fed by a real state machine.
+type broker struct {
+	t       testing.TB
+	world   *simhost.World
+	keys    *identitytest.Keys
+	log     *statetest.Log
+	accused []uint64
+	delayed bool
+}
+
+func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
+	b := &broker{t: t, world: simhost.New(1), keys: identitytest.New(4, 1, edits...).Cheap()}
+	b.log = statetest.New(b.keys)
+	trust, credential := identity.NewTrust(b.keys.Cluster), b.keys.Credential(0, identity.Broker)
+	process := b.world.Machine(b.keys.Cluster.Member(0).Address).Start(trust, credential)
+	p := presence.New(presence.Config{
+		Loop: process.Loop, Network: process.Network, Trust: trust, Credential: credential, Log: process.Log,
+		Delayed: func() bool { return b.delayed },
+		Submit:  func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
+	})
+	b.log.Executed = func(_ *control.Decided, outcome *state.Outcome) {
+		outcome.Steady = b.world.Now().UnixNano()
+		p.Executed(&state.Executed{Outcome: outcome})
+	}
+	return b
+}
+
+// decide lets time pass while blocks are decided.
+func (b *broker) decide(d time.Duration) {
+	for range d / blockPeriod {
+		b.log.Execute(nil)
+		b.world.RunFor(blockPeriod)
+	}
+}
+
+func (b *broker) join(credential *identity.Credential) uint64 {
+	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group}}}
+	return b.log.Do(credential, &wire.Request{Op: &wire.Request_Group{Group: join}}).GetGroup().Worker
+}
+
+func (b *broker) wantAccused(when string, want ...uint64) {
+	b.t.Helper()
+	if got := slices.Compact(b.accused); !slices.Equal(got, want) {
+		b.t.Fatalf("%s, the broker called %v silent, want %v", when, got, want)
+	}
+}
+
+// caller sends heartbeats in a worker's name, and keeps what comes back.
+type caller struct {
+	*simhost.Process
+	conn     transport.Conn
+	slow     bool
+	answers  int
+	versions []uint64
+}
+
+func (b *broker) call(credential *identity.Credential, worker uint64) *caller {
+	c := &caller{Process: b.world.Machine("worker").Start(identity.NewTrust(b.keys.Cluster), credential)}
+	c.Network.Dial(c.Loop, channel.Presence, transport.Target{Address: b.keys.Cluster.Member(0).Address}, func(conn transport.Conn) transport.Handler {
+		c.conn = conn
+		beat := func() { transport.Send(conn, &wire.Heartbeat{Worker: worker, Slow: c.slow}) }
+		beat()
+		loop.Every(c.Loop, timeout/6, beat)
+		return transport.Handler{Receive: transport.Decoding(func(update *wire.PresenceUpdate, _ []byte) (func(), error) {
+			if update.Answer != nil {
+				c.answers++
+			}
+			if update.Assignment != nil {
+				c.versions = append(c.versions, update.Assignment.Version)
+			}
+			return nil, nil
+		})}
+	}, func(err error) { b.t.Fatal(err) })
+	return c
+}
+
+// working returns a broker with one worker, whose id is 1.
+func working(t testing.TB) (*broker, *caller, *identity.Credential) {
+	b := newBroker(t)
+	credential := b.keys.Credential(1, identity.Worker)
+	c := b.call(credential, b.join(credential))
+	b.decide(time.Second)
+	return b, c, credential
+}
+
+func TestEachAssignmentIsPushedOnceWithoutBeingAskedFor(t *testing.T) {
+	b, c, credential := working(t)
+	b.join(credential)
+	b.world.RunFor(10 * time.Millisecond)
+	if !slices.Equal(c.versions, []uint64{1, 2}) || c.answers < 2 {
+		t.Errorf("the worker got versions %v and %d answers", c.versions, c.answers)
+	}
+}
+
+func TestAHeartbeatWaitsForItsJoinToBeExecuted(t *testing.T) {
+	b := newBroker(t)
+	credential := b.keys.Credential(1, identity.Worker)
+	c := b.call(credential, 1)
+	if b.decide(blockPeriod); len(c.versions) > 0 {
+		t.Fatalf("a session that has yet to begin got versions %v", c.versions)
+	}
+	b.join(credential)
+	if b.world.RunFor(10 * time.Millisecond); c.answers != 1 || len(c.versions) != 1 {
+		t.Errorf("the worker got versions %v and %d answers", c.versions, c.answers)
+	}
+}
+
+func TestSilenceCountsSoonerAfterAHangUp(t *testing.T) {
+	b, c, _ := working(t)
+	c.Kill()
+	b.decide(300 * time.Millisecond)
+	b.wantAccused("just after a kill")
+	b.decide(300 * time.Millisecond)
+	b.wantAccused("after a kill", 1)
+
+	b, c, _ = working(t)
+	c.Freeze()
+	b.decide(timeout - time.Second)
+	b.wantAccused("early in a freeze")
+	b.decide(time.Second + 2*blockPeriod)
+	b.wantAccused("after a freeze", 1)
+}
+
+func TestAWorkerHasLongerWhileEitherEndIsSlowUnlessItHangsUp(t *testing.T) {
+	t.Run("worker", func(t *testing.T) { testSlowness(t, true, false) })
+	t.Run("broker", func(t *testing.T) { testSlowness(t, false, true) })
+	t.Run("both", func(t *testing.T) { testSlowness(t, true, true) })
+}
+
+func testSlowness(t *testing.T, slow, delayed bool) {
+	b, c, credential := working(t)
+	killed := b.call(credential, b.join(credential))
+	c.slow, killed.slow, b.delayed = slow, slow, delayed
+	b.decide(time.Second)
+	c.Freeze()
+	killed.Kill()
+	b.decide(600 * time.Millisecond)
+	b.wantAccused("after a kill", 2)
+	b.decide(3 * timeout)
+	b.wantAccused("three sessions into a freeze", 2)
+	if b.decide(timeout); !slices.Contains(b.accused, 1) {
+		t.Error("a frozen worker is never called silent")
+	}
+}
+
+func TestAWorkerThatDialsAgainIsNotCalledSilent(t *testing.T) {
+	b, old, credential := working(t)
+	old.Kill()
+	b.decide(200 * time.Millisecond)
+	halfOpen := b.call(credential, 1)
+	b.decide(time.Second)
+	halfOpen.Freeze()
+	b.call(credential, 1)
+	b.decide(blockPeriod)
+	halfOpen.Kill()
+	b.decide(2 * timeout)
+	b.wantAccused("after two new connections")
+}
+
+func TestAnOutageCountsAgainstNoWorker(t *testing.T) {
+	b, c, _ := working(t)
+	c.Kill()
+	b.world.RunFor(time.Minute)
+	b.decide(timeout - blockPeriod)
+	b.wantAccused("within a session of the outage's end")
+	b.decide(3 * blockPeriod)
+	b.wantAccused("a session later", 1)
+}
+
+func TestNoLeaseIsRenewedWhileTheBrokersOwnStatementCounts(t *testing.T) {
+	b, c, credential := working(t)
+	c.Kill()
+	b.decide(600 * time.Millisecond)
+	b.wantAccused("after a kill", 1)
+	back := b.call(credential, 1)
+	if b.decide(group.SilenceLifetime - 300*time.Millisecond); back.answers > 0 {
+		t.Fatal("an accused worker was answered")
+	}
+	if b.decide(time.Second); back.answers == 0 {
+		t.Error("the worker is still not answered")
+	}
+}
+
+func TestNobodyElseKeepsASessionAliveOrEndsIt(t *testing.T) {
+	b, c, _ := working(t)
+	b.call(b.keys.Credential(1, identity.Worker), 1)
+	impostor := b.call(b.keys.Credential(2, identity.Worker), 1)
+	b.decide(time.Second)
+	impostor.Kill()
+	b.decide(timeout)
+	b.wantAccused("after an impostor hung up")
+	c.Freeze()
+	b.decide(timeout + time.Second)
+	b.wantAccused("with only an impostor left", 1)
+	if impostor.answers > 0 || len(impostor.versions) > 0 {
+		t.Error("the impostor was answered")
+	}
+}
+
+func FuzzHeartbeat(f *testing.F) {
+	f.Add(wire.Encode(&wire.Heartbeat{Worker: 1, Stamp: -1}))
+	f.Add(wire.Encode(&wire.Heartbeat{Worker: 1 << 63}))
+	f.Add([]byte{0xff})
+	f.Fuzz(func(t *testing.T, head []byte) {
+		b, _, _ := working(t)
+		stranger := b.call(b.keys.Credential(2, identity.Worker), 0)
+		b.decide(blockPeriod)
+		stranger.conn.Send(head)
+		b.decide(time.Second)
+		b.wantAccused("after a stranger's frame")
+	})
+}

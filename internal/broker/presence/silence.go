@@ -1,0 +1,119 @@
+package presence
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// hangUpGrace is how long a worker whose connection closed has to dial again.
+	hangUpGrace = 400 * time.Millisecond
+	// outage is a gap between blocks after which every worker gets a fresh start:
+	// whatever stopped the cluster may have cut the workers off too.
+	outage = time.Second
+	// slowTimeouts is the most session timeouts that a worker has while it says that it is slow, or
+	// while the broker is delayed. Moving its lanes would only add work. A hostile worker gains
+	// nothing, since it could keep its session anyway.
+	slowTimeouts = 4
+	// lookEvery spaces out the passes over all workers.
+	lookEvery = 25 * time.Millisecond
+	// restateEvery is how often a statement is renewed while the silence lasts.
+	restateEvery = group.SilenceLifetime / 4
+	// maxAccused bounds one statement. The rest go in the next.
+	maxAccused = 4096
+)
+
+// silence measures how long each worker has gone unheard. Its clock is the local time
+// of the latest block, so nobody is judged while none is decided, and no leader can
+// hurry it.
+type silence struct {
+	now, lookedAt time.Time
+	steady        int64
+	delayedFor    time.Duration // in all
+	watches       map[wire.WorkerID]*watch
+}
+
+type watch struct {
+	caller       *caller // that was last heard
+	heardAt      time.Time
+	slow         bool          // as it said then
+	delayedFor   time.Duration // the broker's total then
+	hungUpAt     time.Time     // zero unless that caller's connection has closed
+	statedAt     time.Time
+	accusedUntil int64 // in steady time
+}
+
+func (s *silence) tick(now time.Time, steady int64, delayed bool) {
+	if now.Sub(s.now) > outage {
+		for _, w := range s.watches {
+			w.heardAt, w.hungUpAt, w.delayedFor = now, time.Time{}, s.delayedFor
+		}
+	} else if delayed {
+		s.delayedFor += now.Sub(s.now)
+	}
+	s.now, s.steady = now, steady
+}
+
+// follow watches exactly the live sessions.
+func (s *silence) follow(workers group.Workers) {
+	maps.DeleteFunc(s.watches, func(id wire.WorkerID, _ *watch) bool {
+		_, live := workers.Get(id)
+		return !live
+	})
+	for w := range workers.All() {
+		if s.watches[w.ID] == nil {
+			s.watches[w.ID] = &watch{heardAt: s.now, delayedFor: s.delayedFor}
+		}
+	}
+}
+
+// heard notes a live session's heartbeat, and reports whether it may be answered. An
+// answer renews a lease, so none is given while this broker's own statement could
+// still end the session.
+func (s *silence) heard(c *caller, now time.Time) bool {
+	w := s.watches[c.worker]
+	w.caller, w.heardAt, w.hungUpAt = c, now, time.Time{}
+	w.slow, w.delayedFor = c.unanswered.Slow, s.delayedFor
+	return s.steady >= w.accusedUntil
+}
+
+func (s *silence) hungUp(c *caller, now time.Time) {
+	if w := s.watches[c.worker]; w != nil && w.caller == c {
+		w.caller, w.hungUpAt = nil, now
+	}
+}
+
+// allowed is how long a worker may go unheard. Leases rely on its being at least the timeout.
+func (s *silence) allowed(w *watch, timeout time.Duration) time.Duration {
+	if w.slow {
+		return slowTimeouts * timeout
+	}
+	return min(timeout+s.delayedFor-w.delayedFor, slowTimeouts*timeout)
+}
+
+// accuse returns the workers to call silent now, by rising id.
+func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (silent []uint64) {
+	if s.now.Sub(s.lookedAt) < lookEvery {
+		return nil
+	}
+	s.lookedAt = s.now
+	for worker := range workers.All() {
+		w, timeout := s.watches[worker.ID], time.Duration(cluster.Group(worker.Group).GetSessionTimeout())
+		gone := !w.hungUpAt.IsZero() && s.now.Sub(w.hungUpAt) >= hangUpGrace
+		if (gone || s.now.Sub(w.heardAt) >= s.allowed(w, timeout)) && s.now.Sub(w.statedAt) >= restateEvery {
+			silent = append(silent, uint64(worker.ID))
+		}
+	}
+	slices.Sort(silent)
+	silent = silent[:min(len(silent), maxAccused)]
+	for _, id := range silent {
+		w := s.watches[wire.WorkerID(id)]
+		w.statedAt, w.accusedUntil = s.now, s.steady+int64(group.SilenceLifetime)
+	}
+	return silent
+}

@@ -1,0 +1,156 @@
+package queries
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A page of records ends at pageBytes, or after pageReads reads of the history.
+const (
+	pageBytes = 256 << 10
+	pageReads = 32
+)
+
+func refuse(code wire.Refusal_Code, reason string) *wire.QueryAnswer {
+	return &wire.QueryAnswer{Refusal: wire.Refuse(code, "%s", reason)}
+}
+
+// deny returns nil if the peer may ask about the topic.
+func (s *Server) deny(peer identity.Peer, topic wire.TopicID, roles identity.Roles) *wire.QueryAnswer {
+	switch {
+	case !peer.Roles.Has(roles):
+		return refuse(wire.Refusal_DENIED, "that takes one of these roles: "+roles.String())
+	case !s.cfg.Trust.Cluster().MayRead(peer.Member, topic):
+		return refuse(wire.Refusal_DENIED, "the member may not read the topic")
+	}
+	return nil
+}
+
+const historyRoles = identity.Reader | identity.Worker | identity.Admin
+
+func (s *Server) offsets(peer identity.Peer, q *wire.OffsetsQuery) (*wire.QueryAnswer, error) {
+	topic := wire.TopicID(q.Topic)
+	if denial := s.deny(peer, topic, historyRoles); denial != nil {
+		return denial, nil
+	}
+	lanes := s.cfg.Trust.Cluster().Topic(topic).GetLanes()
+	answer := &wire.QueryAnswer{}
+	for i, r := range q.Lanes {
+		if r.Lane >= lanes || i > 0 && r.Lane <= q.Lanes[i-1].Lane {
+			return refuse(wire.Refusal_INVALID, "the lanes must be the topic's, in rising order"), nil
+		}
+		offset, err := s.cfg.History.OffsetAt(lane.ID{Topic: topic, Number: r.Lane}, q.Time)
+		if err != nil {
+			return nil, err
+		}
+		answer.Offsets = append(answer.Offsets, min(max(offset, r.From), r.To))
+	}
+	return answer, nil
+}
+
+func (s *Server) event(peer identity.Peer, q *wire.EventQuery) (*wire.QueryAnswer, error) {
+	id := lane.ID{Topic: wire.TopicID(q.Topic), Number: q.Lane}
+	if denial := s.deny(peer, id.Topic, identity.Reader); denial != nil {
+		return denial, nil
+	}
+	source, err := s.cfg.History.SourceOf(id, q.Offset)
+	if err != nil {
+		return nil, err
+	}
+	run, err := s.cfg.History.ReadLane(id, q.Offset, 1)
+	if err != nil {
+		return nil, err
+	}
+	b, entry := source.Batch, run.Entries[0]
+	facts := &wire.EventFacts{
+		Event: entry.Event, Member: uint32(entry.Origin.Member), Height: source.Height, Time: entry.Origin.Time,
+		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(),
+		TopicName: s.cfg.Trust.Cluster().Topic(id.Topic).GetName(),
+	}
+	for i := range b.Events {
+		facts.Leaves = append(facts.Leaves, b.Events[i].Leaf[:]...)
+	}
+	return &wire.QueryAnswer{Event: facts}, nil
+}
+
+func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery) (*wire.QueryAnswer, error) {
+	topic := wire.TopicID(q.Topic)
+	if denial := s.deny(peer, topic, historyRoles); denial != nil {
+		return denial, nil
+	}
+	if s.cfg.Trust.Cluster().Group(q.Group).GetTopic() != q.Topic {
+		return refuse(wire.Refusal_NOT_FOUND, "the topic has no such group"), nil
+	}
+	above := max(q.From.GetHeight(), 1) - 1
+	if q.Since > 0 {
+		before, err := s.cfg.History.HeightBefore(topic, q.Since)
+		if err != nil {
+			return nil, err
+		}
+		// At the floor, it may stand for older blocks that were wanted and are gone.
+		if before > s.cfg.History.FloorOf(topic) {
+			above = max(above, before)
+		}
+	}
+	p, since := page{query: q, answer: &wire.QueryAnswer{}}, s.cfg.History.Since(q.Since)
+	for reads := 0; above < height; reads++ {
+		if reads == pageReads {
+			p.answer.Next = &wire.RecordsPlace{Height: above + 1}
+			break
+		}
+		records, through, err := s.cfg.History.Records(topic, above)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			if r.Height <= height && since(r.Height, r.Time) && matches(q, r) && !p.add(r) {
+				return p.answer, nil
+			}
+		}
+		above = through
+	}
+	return p.answer, nil
+}
+
+// page is an answer being filled with records.
+type page struct {
+	query  *wire.RecordsQuery
+	answer *wire.QueryAnswer
+	bytes  int
+	// The height of the last record offered, and how many of that height came before it.
+	height uint64
+	index  uint32
+}
+
+// add takes the next matching record, or reports that the page is full.
+func (p *page) add(r *wire.GroupRecord) bool {
+	p.index++
+	if r.Height != p.height {
+		p.height, p.index = r.Height, 0
+	}
+	if from := p.query.From; r.Height == from.GetHeight() && p.index < from.GetSkip() {
+		return true
+	}
+	if p.bytes >= pageBytes {
+		p.answer.Next = &wire.RecordsPlace{Height: p.height, Skip: p.index}
+		return false
+	}
+	p.bytes += proto.Size(r)
+	p.answer.Records = append(p.answer.Records, r)
+	return true
+}
+
+func matches(q *wire.RecordsQuery, r *wire.GroupRecord) bool {
+	// An earlier group of the name may have been of a topic that the asker may not read.
+	return r.Group == q.Group && (r.Topic == q.Topic || r.Topic == 0) && r.Kind == q.Kind &&
+		(q.Lane == nil || r.Lane == *q.Lane) &&
+		(q.Member == nil || r.Worker != 0 && r.Member == *q.Member) &&
+		(q.Offset == nil || r.From <= *q.Offset && *q.Offset < r.To) &&
+		(len(q.Request) == 0 || bytes.Equal(r.Request, q.Request)) &&
+		(q.Worker == 0 || r.Worker == q.Worker || r.Previous == q.Worker)
+}

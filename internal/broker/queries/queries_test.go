@@ -1,0 +1,211 @@
+package queries
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/query"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+)
+
+const height = 100
+
+// history has records at rising heights, and gives one height's at each read.
+type history struct {
+	records []*wire.GroupRecord
+	floor   uint64
+	err     error
+}
+
+func (h *history) Records(_ wire.TopicID, above uint64) ([]*wire.GroupRecord, uint64, error) {
+	if above < h.floor {
+		return nil, 0, datadir.ErrTrimmed
+	}
+	return slices.DeleteFunc(slices.Clone(h.records), func(r *wire.GroupRecord) bool { return r.Height != above+1 }), above + 1, h.err
+}
+
+func (h *history) FloorOf(wire.TopicID) uint64                      { return h.floor }
+func (h *history) HeightBefore(wire.TopicID, int64) (uint64, error) { return h.floor, nil }
+func (*history) OffsetAt(lane.ID, int64) (uint64, error)            { return 7, nil }
+
+func (*history) Since(time int64) func(uint64, int64) bool { return control.Steps{}.Since(time) }
+
+func (*history) SourceOf(lane.ID, uint64) (datadir.Source, error) {
+	return datadir.Source{}, datadir.ErrMissing
+}
+
+func (*history) ReadLane(lane.ID, uint64, int) (lane.Run, error) {
+	return lane.Run{}, datadir.ErrMissing
+}
+
+type rig struct {
+	*simhost.World
+	keys      *identitytest.Keys
+	histories []*history
+	servers   []*Server
+}
+
+// newRig starts seven brokers whose commit of offset i is at the height heights[i].
+func newRig(heights ...uint64) *rig {
+	keys := identitytest.New(7, 1, func(c *wire.Cluster) {
+		c.Topics[0].Readers, c.Groups[0].Members = []uint32{0}, []uint32{0}
+	}).Cheap()
+	r := &rig{World: simhost.New(1), keys: keys}
+	var records []*wire.GroupRecord
+	for i, h := range heights {
+		records = append(records, &wire.GroupRecord{
+			Group: identitytest.Group, Height: h, From: uint64(i), To: uint64(i + 1), Reason: strings.Repeat("x", 2000),
+		})
+	}
+	for id := range wire.MemberID(7) {
+		trust, h := identity.NewTrust(keys.Cluster), &history{records: records}
+		p := r.Machine(keys.Cluster.Member(id).Address).Start(trust, keys.Credential(id, identity.Broker))
+		s := New(Config{
+			Loop: p.Loop, Network: p.Network, Trust: trust, Notary: keys.Notary(id), History: h,
+			Evidence: evidence.NewKeeper(evidence.Config{Loop: p.Loop, Trust: trust, Disk: p.Disk, Log: p.Log}),
+		})
+		s.Executed(height)
+		r.histories, r.servers = append(r.histories, h), append(r.servers, s)
+	}
+	return r
+}
+
+func (r *rig) ask(member wire.MemberID, role identity.Roles, q *wire.Query) (result *wire.Attested, err error) {
+	trust, credential := identity.NewTrust(r.keys.Cluster), r.keys.Credential(member, role)
+	p := r.Machine("client").Start(trust, credential)
+	defer p.Kill()
+	ended := false
+	core := client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})
+	query.NewClient(core).Ask(q, 2*time.Second, func(a *wire.Attested, e error) { result, err, ended = a, e, true })
+	r.RunUntil(time.Minute, func() bool { return ended })
+	return result, err
+}
+
+func commits(from *wire.RecordsPlace) *wire.Query {
+	return &wire.Query{Height: height, Attest: true, Question: &wire.Query_Records{
+		Records: &wire.RecordsQuery{Group: identitytest.Group, Topic: uint32(identitytest.TopicID), From: from},
+	}}
+}
+
+func TestPagesHoldEachRecordOnceDespiteLiarsAndLaggards(t *testing.T) {
+	// More at one height than a page holds, a long quiet stretch, and one past the height asked for.
+	heights := slices.Concat([]uint64{1}, slices.Repeat([]uint64{2}, 300), []uint64{3, 90, height, height + 1})
+	r := newRig(heights...)
+	r.histories[0].records, r.histories[1].records = nil, nil
+	r.histories[2].err = datadir.ErrMissing
+	r.servers[3].Executed(height - 1)
+	var next uint64
+	for from := (&wire.RecordsPlace{}); from != nil; {
+		page, err := r.ask(0, identity.Worker, commits(from))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := evidence.VerifyAttested(r.keys.Cluster, page); err != nil {
+			t.Fatal(err)
+		}
+		for _, record := range page.Answer.Records {
+			if record.From != next {
+				t.Fatalf("got offset %d, want %d", record.From, next)
+			}
+			next++
+		}
+		from = page.Answer.Next
+	}
+	if int(next) != len(heights)-1 {
+		t.Fatalf("got %d records of %d", next, len(heights)-1)
+	}
+}
+
+func TestAnAttestedAnswerHasSignaturesToSpare(t *testing.T) {
+	r := newRig(1)
+	if page, err := r.ask(0, identity.Reader, commits(nil)); err != nil || len(page.Attestations) != r.keys.Cluster.Quorum() {
+		t.Fatalf("got %v, %v", page, err)
+	}
+}
+
+func TestARecordIsFoundByItsRequest(t *testing.T) {
+	r, q := newRig(1, 1, 1), commits(nil)
+	r.histories[0].records[1].Request, q.GetRecords().Request = []byte("id"), []byte("id") // all brokers share the records
+	if page, err := r.ask(0, identity.Reader, q); err != nil || len(page.Answer.Records) != 1 || page.Answer.Records[0].From != 1 {
+		t.Fatalf("got %v, %v", page, err)
+	}
+}
+
+func TestRecordsOfAnEarlierGroupOfAnotherTopicAreLeftOut(t *testing.T) {
+	r := newRig(1, 1)
+	r.histories[0].records[0].Topic, r.histories[0].records[1].Topic = 2, uint32(identitytest.TopicID)
+	if page, err := r.ask(0, identity.Reader, commits(nil)); err != nil || len(page.Answer.Records) != 1 || page.Answer.Records[0].From != 1 {
+		t.Fatalf("got %v, %v", page, err)
+	}
+}
+
+func TestItTakesAnHonestBrokerToCallHistoryTrimmed(t *testing.T) {
+	r := newRig(1)
+	r.histories[0].floor, r.histories[1].floor = 5, 5
+	if page, err := r.ask(0, identity.Reader, commits(nil)); err != nil || len(page.Answer.Records) != 1 {
+		t.Fatalf("got %v, %v", page, err)
+	}
+	for _, h := range r.histories {
+		h.floor = 5
+	}
+	if _, err := r.ask(0, identity.Reader, commits(nil)); !errors.Is(err, client.ErrTrimmed) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestTwoBrokersAreNotBelieved(t *testing.T) {
+	r := newRig(1)
+	for _, s := range r.servers[2:] {
+		s.Executed(0)
+	}
+	if page, err := r.ask(0, identity.Reader, commits(nil)); err == nil {
+		t.Fatalf("got %v", page)
+	}
+}
+
+func TestQueriesNeedARoleAndTheTopicsAccessList(t *testing.T) {
+	r := newRig(1)
+	offsets := &wire.Query{Question: &wire.Query_Offsets{Offsets: &wire.OffsetsQuery{Topic: uint32(identitytest.TopicID)}}}
+	event := &wire.Query{Question: &wire.Query_Event{Event: &wire.EventQuery{Topic: uint32(identitytest.TopicID)}}}
+	for _, q := range []*wire.Query{commits(nil), offsets, event} {
+		_, outsider := r.ask(1, identity.Reader, q)
+		_, producer := r.ask(0, identity.Producer, q)
+		if !errors.Is(outsider, client.ErrDenied) || !errors.Is(producer, client.ErrDenied) {
+			t.Errorf("%v: got %v and %v", q, outsider, producer)
+		}
+	}
+	if _, err := r.ask(0, identity.Worker, event); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a worker asking for any event got %v", err)
+	}
+}
+
+func FuzzQueries(f *testing.F) {
+	f.Add(wire.Encode(commits(&wire.RecordsPlace{Height: 2, Skip: 1})))
+	f.Add(wire.Encode(&wire.Query{Question: &wire.Query_EvidenceAgainst{EvidenceAgainst: 99}}))
+	f.Add(wire.Encode(&wire.Query{Question: &wire.Query_Offsets{Offsets: &wire.OffsetsQuery{Topic: 1, Lanes: []*wire.LaneRange{{To: 3}}}}}))
+	r := newRig(1, 2, 2)
+	peer := r.keys.Credential(0, identity.Reader).Peer
+	f.Fuzz(func(t *testing.T, data []byte) {
+		q := &wire.Query{}
+		if wire.Decode(data, q) != nil {
+			return
+		}
+		first, _ := r.servers[0].answer(peer, q)
+		if second, _ := r.servers[1].answer(peer, q); !proto.Equal(first, second) {
+			t.Fatalf("honest brokers answered %v and %v", first, second)
+		}
+	})
+}

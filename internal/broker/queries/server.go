@@ -1,0 +1,153 @@
+// Package queries is a broker's end of the query channel. An answer depends only on
+// the query and on replicated history, so that honest brokers' answers match.
+package queries
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+)
+
+const (
+	maxRunning = 2
+	// Every query counts as at least queryCharge bytes, of maxWaiting for each member.
+	queryCharge = 16 << 10
+	maxWaiting  = 8 << 20
+	// bytesPerSecond covers a member's queries and their answers. Past it, its queries wait unread.
+	bytesPerSecond = 64 << 20
+	// decodedBytes is about the most memory that a byte of a query decodes into.
+	decodedBytes = 32
+	maxFields    = 5 * identity.MaxLanes
+)
+
+// History is the part of a datadir.History that queries read. Its calls block.
+type History interface {
+	FloorOf(topic wire.TopicID) uint64
+	HeightBefore(topic wire.TopicID, time int64) (uint64, error)
+	Since(time int64) func(height uint64, time int64) bool
+	Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error)
+	OffsetAt(id lane.ID, time int64) (uint64, error)
+	ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error)
+	SourceOf(id lane.ID, offset uint64) (datadir.Source, error)
+}
+
+// Config is what a Server needs.
+type Config struct {
+	Loop     loop.Loop
+	Network  transport.Network
+	Trust    *identity.Trust
+	Notary   *identity.Notary
+	History  History
+	Evidence *evidence.Keeper
+}
+
+// Server answers queries. Members take turns at it.
+type Server struct {
+	cfg      Config
+	executed atomic.Uint64
+	last     atomic.Pointer[lastBlock]
+	queue    *fair.Queue[job]
+	running  int
+	meters   []fair.Meter // by member
+}
+
+type job struct {
+	conn transport.Conn
+	call *wire.QueryCall
+}
+
+// New answers the query channel.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, queue: fair.NewQueue[job](cfg.Trust.Cluster().Size())}
+	for range cfg.Trust.Cluster().Size() {
+		s.meters = append(s.meters, fair.NewMeter(cfg.Loop, bytesPerSecond, bytesPerSecond/4))
+	}
+	cfg.Network.Serve(cfg.Loop, channel.Query, s.accept)
+	return s
+}
+
+// Executed takes each block's height, once History has the block. It is safe from any loop.
+func (s *Server) Executed(height uint64) { s.executed.Store(height) }
+
+func (s *Server) accept(conn transport.Conn) transport.Handler {
+	meter := s.meters[conn.Peer().Member]
+	charge := func(queries, bytes int) { meter.Charge(chargeFor(queries, bytes)) }
+	return meter.Valve.Handle(conn, charge, transport.Handler{Receive: func(f transport.Frame) (func(), error) {
+		call, size := &wire.QueryCall{}, len(f.Head)
+		err := wire.DecodeAtMost(maxFields, f.Head, call)
+		if err == nil && call.Query != nil && wire.Dropped(f.Head, call) {
+			call.Query.Question = nil // so that it is refused as unknown
+		}
+		return func() { s.enqueue(job{conn, call}, chargeFor(1, size)) }, err
+	}})
+}
+
+func chargeFor(queries, bytes int) int { return max(queries*queryCharge, bytes*decodedBytes) }
+
+func (s *Server) enqueue(j job, charge int) {
+	member := j.conn.Peer().Member
+	if s.executed.Load() < j.call.Query.GetHeight() || s.queue.Bytes(member) >= maxWaiting {
+		transport.Send(j.conn, &wire.QueryReply{Id: j.call.Id})
+		return
+	}
+	s.queue.Push(member, j, charge)
+	s.start()
+}
+
+func (s *Server) start() {
+	for s.running < maxRunning && s.queue.Len() > 0 {
+		j := s.queue.Take(1, 0)[0]
+		s.running++
+		var head []byte
+		s.cfg.Loop.Go(func() {
+			head = wire.Encode(s.reply(j))
+			j.conn.Send(head)
+		}, func() {
+			s.meters[j.conn.Peer().Member].Charge(len(head))
+			s.running--
+			s.start()
+		})
+	}
+}
+
+// reply runs off the loop.
+func (s *Server) reply(j job) *wire.QueryReply {
+	q := j.call.Query
+	answer, err := s.answer(j.conn.Peer(), q)
+	switch {
+	case errors.Is(err, datadir.ErrTrimmed):
+		answer = &wire.QueryAnswer{Trimmed: true}
+	case err != nil:
+		return &wire.QueryReply{Id: j.call.Id}
+	}
+	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer}
+	if q.GetAttest() {
+		reply.Attestation = s.cfg.Notary.Sign(evidence.DomainAttestation, evidence.Attestation(q, answer))
+	}
+	return reply
+}
+
+func (s *Server) answer(peer identity.Peer, query *wire.Query) (*wire.QueryAnswer, error) {
+	switch q := query.GetQuestion().(type) {
+	case *wire.Query_Offsets:
+		return s.offsets(peer, q.Offsets)
+	case *wire.Query_Records:
+		return s.records(peer, query.Height, q.Records)
+	case *wire.Query_Event:
+		return s.event(peer, q.Event)
+	case *wire.Query_Outline:
+		return s.outline(peer, q.Outline)
+	case *wire.Query_EvidenceAgainst:
+		return &wire.QueryAnswer{Evidence: s.cfg.Evidence.Against(wire.MemberID(q.EvidenceAgainst))}, nil
+	}
+	return refuse(wire.Refusal_INVALID, "the broker does not know this question"), nil
+}

@@ -1,0 +1,39 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// FuzzAnswers checks that no download takes anything but what it asked for.
+func FuzzAnswers(f *testing.F) {
+	keys := identitytest.New(4, 1).Cheap()
+	bundle := datadirtest.NewScript(keys, 3, 5, 10).Blocks[2].Bundles[0]
+	f.Add(wire.Encode(&wire.RepairAnswer{Sizes: []uint32{uint32(len(bundle.Bytes))}}), bundle.Bytes)
+	f.Add([]byte{}, wire.Encode(&wire.CheckpointContent{Summary: wire.Encode(&wire.ChapterSummary{Height: 1})}))
+	f.Fuzz(func(t *testing.T, head, body []byte) {
+		a := answer{&wire.RepairAnswer{}, body}
+		if wire.Decode(head, a.head) != nil {
+			return
+		}
+		bundles := &bundlesDownload{cluster: keys.Cluster, wanted: []datadir.Wanted{{Bundle: chapter.Bundle{Ref: bundle.Ref}}}}
+		if bundles.take(a) == complete && string(bundles.got[0].Bundle.Bytes) != string(bundle.Bytes) {
+			t.Error("another bundle was taken")
+		}
+		for _, d := range []download{&summaryDownload{}, &checkpointDownload{offer: control.Offer{Size: uint64(len(body))}}} {
+			if d.take(a) == complete {
+				t.Errorf("%T took bytes with another hash", d)
+			}
+		}
+		p := &poll{cluster: keys.Cluster}
+		if p.add(&peer{}, a.head.Offer); len(p.claims) > 0 {
+			t.Error("an unsigned offer counted")
+		}
+	})
+}

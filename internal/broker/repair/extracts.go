@@ -1,0 +1,88 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// keepExtracts fetches absent and damaged extracts, for as long as the broker runs. It goes
+// on beside the rest of the keeper's work, since chapters may be waiting for them to go.
+func (k *keeper) keepExtracts(pause time.Duration) {
+	var gaps []datadir.ExtractGap
+	k.onDisk(func() (err error) {
+		gaps, err = k.cfg.Store.ExtractGaps()
+		return err
+	}, func(error) {
+		k.fillExtracts(gaps, false, func(progress bool) {
+			wait := idlePeriod
+			switch {
+			case progress:
+				wait, pause = 0, 0
+			case len(gaps) == 0:
+				pause = 0
+			default:
+				pause = loop.Backoff(pause, minRetry, maxRetry)
+				wait = pause
+			}
+			k.cfg.Loop.After(wait, func() { k.keepExtracts(pause) })
+		})
+	})
+}
+
+func (k *keeper) fillExtracts(gaps []datadir.ExtractGap, progress bool, done func(progress bool)) {
+	if len(gaps) == 0 {
+		done(progress)
+		return
+	}
+	d := &extractDownload{gap: gaps[0]}
+	next := func(err error) {
+		k.warn(datadir.Gap{Height: d.gap.Height}, err)
+		k.paced(int64(len(d.body)), func() { k.fillExtracts(gaps[1:], progress || err == nil, done) })()
+	}
+	fetch(k.cfg.Loop, d, k.peers, func(ok bool) {
+		if ok {
+			k.onDisk(func() error { return k.cfg.Store.PutExtract(d.summary, d.body) }, next)
+		} else {
+			next(errNotSupplied)
+		}
+	})
+}
+
+// extractDownload takes all pieces from one peer, since only the whole can be checked.
+type extractDownload struct {
+	gap     datadir.ExtractGap
+	summary *chapter.Summary
+	body    []byte
+}
+
+func (d *extractDownload) next() *wire.RepairAsk {
+	ask := &wire.RepairAsk{Kind: wire.RepairAsk_SUMMARY, Topic: uint32(d.gap.Topic), Height: d.gap.Height}
+	if d.summary != nil {
+		ask.Kind, ask.Piece = wire.RepairAsk_PIECE, uint32(len(d.body)/pieceSize)
+	}
+	return ask
+}
+
+func (d *extractDownload) take(a answer) verdict {
+	var err error
+	switch {
+	case d.summary == nil:
+		if d.summary, err = chapter.ParseExtractSummary(a.body, d.gap.Topic, d.gap.Link); err == nil {
+			d.body = make([]byte, 0, d.summary.BodySize)
+			return askAgain
+		}
+	case d.summary.Holds(len(d.body)/pieceSize, a.body):
+		if d.body = append(d.body, a.body...); int64(len(d.body)) < d.summary.BodySize {
+			return askAgain
+		}
+		if d.summary, d.body, err = chapter.CheckExtract(d.summary, d.body); err == nil {
+			return complete
+		}
+	}
+	d.summary, d.body = nil, nil
+	return tryAnother
+}

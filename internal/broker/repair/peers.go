@@ -1,0 +1,176 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+const (
+	firstDelay = 10 * time.Millisecond
+	// A peer has four times its usual delay to answer, within these bounds.
+	minTimeout, maxTimeout = time.Second, 30 * time.Second
+	// failureDelay is what an answer that was of no use counts for.
+	failureDelay = 200 * time.Millisecond
+)
+
+// answer is what a peer sent. It is empty if the peer lacks the data or did not answer.
+type answer struct {
+	head *wire.RepairAnswer
+	body []byte
+}
+
+// peer is a broker that can be asked.
+type peer struct {
+	id      wire.MemberID
+	loop    loop.Loop
+	link    *transport.Link
+	delay   time.Duration // smoothed
+	waiting []*call
+}
+
+type call struct {
+	asked time.Time
+	timer loop.Timer
+	done  func(answer)
+}
+
+func dialPeers(cfg *Config, connected func(*peer)) []*peer {
+	var peers []*peer
+	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
+		if id == cfg.Notary.Broker {
+			continue
+		}
+		p := &peer{id: id, loop: cfg.Loop, delay: firstDelay}
+		p.link = transport.KeepBroker(cfg.Loop, cfg.Network, Channel, cfg.Trust, id, func(c transport.Conn) transport.Handler {
+			connected(p)
+			return p.open(c)
+		})
+		peers = append(peers, p)
+	}
+	return peers
+}
+
+func (p *peer) open(c transport.Conn) transport.Handler {
+	return transport.Handler{
+		Receive: func(f transport.Frame) (func(), error) {
+			a := answer{&wire.RepairAnswer{}, f.Body}
+			return func() {
+				if len(p.waiting) == 0 {
+					c.Close()
+					return
+				}
+				p.finish(a)
+			}, wire.DecodeAtMost(maxAnswerFields, f.Head, a.head)
+		},
+		Closed: func(error) {
+			for len(p.waiting) > 0 {
+				p.finish(answer{})
+			}
+		},
+	}
+}
+
+func (p *peer) ready() bool { return p.link.Conn() != nil && len(p.waiting) < maxAsked }
+
+// ask calls done once, and never before it returns.
+func (p *peer) ask(m *wire.RepairAsk, done func(answer)) {
+	if !p.ready() {
+		p.loop.Post(func() { done(answer{}) })
+		return
+	}
+	conn := p.link.Conn()
+	transport.Send(conn, m)
+	p.waiting = append(p.waiting, &call{p.loop.Now(), p.loop.After(p.timeout(), conn.Close), done})
+}
+
+func (p *peer) timeout() time.Duration { return min(max(4*p.cost(), minTimeout), maxTimeout) }
+
+func (p *peer) finish(a answer) {
+	c := p.waiting[0]
+	p.waiting = slices.Delete(p.waiting, 0, 1)
+	c.timer.Stop()
+	p.observe(p.loop.Now().Sub(c.asked))
+	c.done(a)
+}
+
+// observe believes a long delay at once, and a short one slowly.
+func (p *peer) observe(delay time.Duration) { p.delay = max(delay, p.delay+(delay-p.delay)/4) }
+
+func (p *peer) cost() time.Duration { return p.delay * time.Duration(1+len(p.waiting)) }
+
+// verdict is what a download makes of an answer.
+type verdict int
+
+const (
+	tryAnother verdict = iota
+	askAgain
+	complete
+)
+
+// download is something to be had from peers.
+type download interface {
+	next() *wire.RepairAsk
+	// take checks an answer to next, and keeps what is sound. An empty one gives tryAnother.
+	// It runs off the loop.
+	take(answer) verdict
+}
+
+// fetch tries each peer once, the quickest first, and reports whether the download is complete.
+// One that slows down is left for last, since a long download may have to come whole from it.
+func fetch(l loop.Loop, d download, peers []*peer, done func(ok bool)) {
+	var left []*peer
+	tryEach(l, d, peers, func(p *peer) { left = append(left, p) }, func(ok bool) {
+		if ok || len(left) == 0 {
+			done(ok)
+		} else {
+			tryEach(l, d, left, nil, done)
+		}
+	})
+}
+
+// tryEach leaves a peer that has become far slower than the next, and passes it to slow, unless that is nil.
+func tryEach(l loop.Loop, d download, untried []*peer, slow func(*peer), done func(ok bool)) {
+	untried = slices.DeleteFunc(slices.Clone(untried), func(p *peer) bool { return !p.ready() })
+	if len(untried) == 0 {
+		l.Post(func() { done(false) })
+		return
+	}
+	slices.SortStableFunc(untried, func(a, b *peer) int { return cmp.Compare(a.cost(), b.cost()) })
+	p, others := untried[0], untried[1:]
+	var take func(answer)
+	take = func(a answer) {
+		var v verdict
+		l.Go(func() { v = d.take(a) }, func() {
+			switch {
+			case v == complete:
+				done(true)
+			case v == tryAnother:
+				p.observe(max(p.delay, failureDelay))
+				tryEach(l, d, others, slow, done)
+			case slow != nil && len(others) > 0 && p.delay > others[0].timeout():
+				slow(p)
+				take(answer{})
+			default:
+				p.ask(d.next(), take)
+			}
+		})
+	}
+	p.ask(d.next(), take)
+}
+
+// fetchAll runs at least one download side by side, and reports whether all are complete.
+func fetchAll[D download](l loop.Loop, downloads []D, peers []*peer, done func(ok bool)) {
+	left, all := len(downloads), true
+	for _, d := range downloads {
+		fetch(l, d, peers, func(ok bool) {
+			if left, all = left-1, all && ok; left == 0 {
+				done(all)
+			}
+		})
+	}
+}

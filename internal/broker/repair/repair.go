@@ -1,0 +1,111 @@
+// Package repair is the part of a broker that gets stored data from its peers, and
+// gives them its own. It fetches a checkpoint when the broker is too far behind for
+// blocks, fills the gaps in history at a bounded rate, and scrubs the disk for more.
+//
+// Nothing that a peer sends is believed: a checkpoint needs f+1 brokers' signatures,
+// and its hash proves every chapter and bundle before it. The caller installs
+// checkpoints. Methods are safe from any loop.
+package repair
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+const (
+	// pieceSize is what an answer should hold, so that none holds up a link or disk for long.
+	pieceSize = chapter.PieceSize
+	// maxAnswer holds the largest bundle after a full piece, or a summary of the most lanes.
+	maxAnswer = max(pieceSize+batch.MaxBundleBytes, 128*identity.MaxTotalLanes)
+	// maxAnswerFields is far above those of the proof of a change of keys.
+	maxAnswerFields = 4096
+	// maxAsked bounds one peer's unanswered asks.
+	maxAsked = 8
+	// maxBundlesAsked bounds the disk reads for one ask.
+	maxBundlesAsked = 128
+)
+
+// Channel carries wire.RepairAsk up and wire.RepairAnswer down.
+var Channel = transport.Channel{
+	Name:    "tallylog/repair/2",
+	Callers: identity.Broker,
+	Server:  identity.Broker,
+	Up:      transport.Limits{Head: 1 << 10, Queue: 64 << 10},
+	Down:    transport.Limits{Head: 4 << 20, Body: maxAnswer, Queue: maxAsked * maxAnswer},
+}
+
+// Config wires a Repair. Its callbacks run on Loop.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Notary  *identity.Notary
+	Store   *datadir.Dir
+	// Streams are those of the checkpoint that the broker starts from.
+	Streams control.Streams
+	Log     *slog.Logger
+	// Fatal gets an error of the disk, other than damage or want of space.
+	Fatal func(error)
+	// Delayed says whether new events are being held up. It is called on Loop.
+	Delayed func() bool
+	// MembersChanges returns the proofs of all changes of keys, from any goroutine.
+	MembersChanges func() []*wire.MembersChange
+	// ProvenSinceLoss, if set, may return a checkpoint at or past a height for which one holder is enough.
+	ProvenSinceLoss func(height uint64) control.Checkpoint
+	// Fetched gets a proven checkpoint. No other is fetched until done is called, from any loop.
+	Fetched func(snapshot *datadir.Snapshot, done func())
+}
+
+// Repair is a running repair.
+type Repair struct {
+	cfg      Config
+	transfer *transfer
+	keeper   *keeper
+	skipped  *skipped
+}
+
+// New starts to serve peers, to fill gaps and to scrub.
+func New(cfg Config) *Repair {
+	r := &Repair{cfg: cfg}
+	r.transfer = &transfer{cfg: &r.cfg}
+	// A broker that missed changes of keys must learn them before it can reach everyone.
+	r.transfer.peers = dialPeers(&r.cfg, func(p *peer) {
+		r.transfer.askOffer(p, func(*wire.Signed) {})
+		r.keeper.retrySoon()
+	})
+	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
+	r.transfer.keeper = r.keeper
+	r.skipped = startSkipped(&r.cfg)
+	serve(&r.cfg)
+	return r
+}
+
+// Behind says that the broker needs a checkpoint at or past a height. It makes one
+// attempt, so call it again for as long as that is so.
+func (r *Repair) Behind(height uint64) {
+	r.cfg.Loop.Post(func() { r.transfer.start(height) })
+}
+
+// Proven names the checkpoints that a recovery plan proves, so that one holder is enough.
+// They are tried in turn.
+func (r *Repair) Proven(offers []control.Offer) {
+	r.cfg.Loop.Post(func() { r.transfer.proven = slices.Concat(offers, []control.Offer{{}}) })
+}
+
+// Installed gives the streams of a checkpoint that the broker has jumped to. Call it
+// once the writes of the bundles behind them are over.
+func (r *Repair) Installed(streams control.Streams) {
+	r.cfg.Loop.Post(func() {
+		r.skipped.add(streams)
+		r.keeper.retrySoon()
+	})
+}

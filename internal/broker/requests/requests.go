@@ -1,0 +1,209 @@
+// Package requests is the broker's end of the request channel. It passes clients'
+// requests on to be ordered, and returns each result with this broker's proof.
+package requests
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+// Each member has these limits to itself.
+const (
+	// bytesPerSecond covers calls and replies. Past it, the member's calls wait.
+	bytesPerSecond = 16 << 20
+	// minCallCost is what a small call counts as, for its signature check.
+	minCallCost = 2 << 10
+	// maxWaiting bounds the requests whose results are awaited. Past it, calls are
+	// ignored until their clients send them again.
+	maxWaiting = 16384
+)
+
+// maxCallFields is more than the fullest call has, which is evidence with the most witnesses.
+const maxCallFields = 8 * identity.MaxMembers
+
+const (
+	// tidyEvery is how often expired requests are forgotten.
+	tidyEvery = time.Second
+	// maxDrift is how wrong clients' idea of steady time may get before they are told it again.
+	maxDrift = control.Lifetime / 4
+)
+
+// Config is what a Server runs with. It calls the functions on Loop.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Submit  func(*identity.Request)
+	Status  func() *wire.BrokerStatus
+	// Steady guesses the next block's steady time, or returns 0 if it cannot.
+	Steady func() int64
+	// Accused gets what a member says is evidence of a lie.
+	Accused func(by wire.MemberID, e *wire.Evidence)
+	// Query answers a question about a relay, later and on any loop.
+	Query func(from wire.MemberID, q *wire.RelayQuery, reply func(*wire.RelayNews))
+}
+
+// Server answers one broker's clients.
+type Server struct {
+	config  Config
+	members []*member
+	steady  int64 // of the last executed block
+	told    int64 // steady time, as all clients were last told
+	toldAt  time.Time
+	changes []*wire.MembersChange
+	version uint64 // of the configuration, as clients were last told
+}
+
+type member struct {
+	meter   fair.Meter
+	waiting map[identity.RequestID]waiter
+	recent  recent
+}
+
+type waiter struct {
+	conn    transport.Conn
+	expires int64
+}
+
+// New starts serving the request channel.
+func New(config Config) *Server {
+	cluster := config.Trust.Cluster()
+	s := &Server{config: config, version: cluster.Version(), told: config.Steady(), toldAt: config.Loop.Now()}
+	for range cluster.Size() {
+		s.members = append(s.members, &member{
+			meter:   fair.NewMeter(config.Loop, bytesPerSecond, bytesPerSecond/4),
+			waiting: map[identity.RequestID]waiter{},
+			recent:  newRecent(),
+		})
+	}
+	config.Network.Serve(config.Loop, channel.Request, s.open)
+	config.Network.Serve(config.Loop, channel.Members, s.open)
+	loop.Every(config.Loop, tidyEvery, s.tidy)
+	return s
+}
+
+// Executed takes each block's results, in order. It is safe from any loop.
+func (s *Server) Executed(e *state.Executed) {
+	// Copied out, so that the queued step does not keep the block's payloads.
+	answers, signed, steady, changes := e.Answers, e.Signed, e.Steady, e.MembersChanges
+	s.config.Loop.Post(func() {
+		s.steady, s.changes = steady, changes
+		for _, a := range answers {
+			m, result := s.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}, Reason: a.Reason}
+			m.recent.add(a.Request, result)
+			if w, ok := m.waiting[a.Request]; ok {
+				delete(m.waiting, a.Request)
+				s.reply(w.conn, &wire.FrontReply{Result: result})
+			}
+		}
+		s.announce()
+	})
+}
+
+// Announce says that Config.Steady has begun to know the time. It is safe from any loop.
+func (s *Server) Announce() { s.config.Loop.Post(s.announce) }
+
+// announce tells every client of a new configuration, and when steady time has not kept
+// pace with their clocks, as in an outage.
+func (s *Server) announce() {
+	version, steady, now := s.config.Trust.Cluster().Version(), s.config.Steady(), s.config.Loop.Now()
+	drift := time.Duration(steady-s.told) - now.Sub(s.toldAt)
+	if version != s.version || steady != 0 && drift.Abs() >= maxDrift {
+		s.version, s.told, s.toldAt = version, steady, now
+		for _, m := range s.members {
+			for _, c := range m.meter.Conns() {
+				s.reply(c, &wire.FrontReply{})
+			}
+		}
+	}
+}
+
+func (s *Server) tidy() {
+	for _, m := range s.members {
+		maps.DeleteFunc(m.waiting, func(_ identity.RequestID, w waiter) bool { return w.expires < s.steady })
+	}
+	s.announce()
+}
+
+func (s *Server) open(c transport.Conn) transport.Handler {
+	m := s.members[c.Peer().Member]
+	s.reply(c, &wire.FrontReply{})
+	return m.meter.Handle(c, minCallCost, transport.Handler{Receive: func(frame transport.Frame) (func(), error) {
+		call := new(wire.FrontCall)
+		if err := wire.DecodeAtMost(maxCallFields, frame.Head, call); err != nil {
+			return nil, err
+		}
+		return s.receive(c, call)
+	}})
+}
+
+func (s *Server) receive(c transport.Conn, call *wire.FrontCall) (func(), error) {
+	if e := call.GetAccuse(); e != nil {
+		return func() { s.config.Accused(c.Peer().Member, e) }, nil
+	}
+	if q := call.GetRelays(); q != nil {
+		reply := func(news *wire.RelayNews) { s.config.Loop.Post(func() { s.reply(c, &wire.FrontReply{Relays: news}) }) }
+		return func() { s.config.Query(c.Peer().Member, q, reply) }, nil
+	}
+	signed := call.GetSubmit()
+	if signed == nil {
+		return func() { s.reply(c, s.answer(call)) }, nil
+	}
+	request, err := s.config.Trust.Cluster().OpenRequest(signed)
+	if err != nil {
+		return nil, err
+	}
+	// Results are for their authors alone, and each member spends its own share.
+	if peer := c.Peer(); request.Peer.Member != peer.Member || request.Peer.Key != peer.Key {
+		return nil, errors.New("request in another's name")
+	}
+	return func() { s.submit(c, request) }, nil
+}
+
+// answer replies to a call that is not a request.
+func (s *Server) answer(call *wire.FrontCall) *wire.FrontReply {
+	if call.GetStatus() > 0 {
+		return &wire.FrontReply{Asked: call.GetStatus(), Status: s.config.Status()}
+	}
+	for _, change := range s.changes {
+		if change.Version > call.GetMembersAfter() {
+			return &wire.FrontReply{MembersChange: change}
+		}
+	}
+	return &wire.FrontReply{MembersChange: &wire.MembersChange{}}
+}
+
+func (s *Server) submit(c transport.Conn, r *identity.Request) {
+	m := s.members[r.Peer.Member]
+	if result := m.recent.results[r.ID]; result != nil {
+		s.reply(c, &wire.FrontReply{Result: result})
+		return
+	}
+	_, again := m.waiting[r.ID]
+	if again {
+		// It may be stuck because the client's idea of the time is wrong.
+		s.reply(c, &wire.FrontReply{})
+	}
+	if again || len(m.waiting) < maxWaiting || control.IsRevocation(r) && len(m.waiting) < maxWaiting+control.RevocationRoom {
+		m.waiting[r.ID] = waiter{c, min(r.Body.Expires, max(s.steady, s.config.Steady())+int64(control.MaxLifetime))}
+		s.config.Submit(r)
+	}
+}
+
+func (s *Server) reply(c transport.Conn, r *wire.FrontReply) {
+	r.Clock, r.Version = s.config.Steady(), s.version
+	r.Rules = uint32(s.config.Trust.Cluster().Rules())
+	head := wire.Marshal(r)
+	c.Send(head)
+	s.members[c.Peer().Member].meter.Charge(len(head))
+}

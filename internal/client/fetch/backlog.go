@@ -1,0 +1,59 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+// Old events come from disks, and only as fast as each broker has room for them. So sources
+// send them lane by lane and out of step, and a spare would do no better.
+const (
+	// backlogPatience is how long an old event may lack copies, and flowingPatience the same
+	// while other old events are being verified.
+	backlogPatience = 500 * time.Millisecond
+	flowingPatience = 2 * time.Second
+	// liveSpan is the most block time that a source's unverified events cover, if they are new.
+	liveSpan = 2 * time.Second
+	// lastStretch is how long the other sources have to reach a lane's end, once the first has.
+	lastStretch = 5 * time.Second
+)
+
+// live reports whether the source is sending the lane's newest events, not a backlog.
+func (t *track) live() bool {
+	claim := t.Pending()
+	return claim != nil && !claim.OnDemand && t.Span() <= liveSpan
+}
+
+// live takes any one source's word, so that liars cannot buy themselves time.
+func (c *cursor) live() bool { return slices.ContainsFunc(c.tracks, (*track).live) }
+
+func (c *cursor) awaitsOldEvents() bool {
+	return !c.live() && slices.ContainsFunc(c.tracks, func(t *track) bool { return t.Pending() != nil })
+}
+
+// behind reports whether the lane is catching up.
+func (c *cursor) behind(now time.Time) bool { return now.Before(c.behindUntil) }
+
+// noteBacklog is called after each release.
+func (c *cursor) noteBacklog(sentLive bool, now time.Time) {
+	switch {
+	case slices.ContainsFunc(c.tracks, (*track).EndsAtBlock):
+		c.behindUntil = time.Time{}
+	case !sentLive:
+		c.behindUntil, c.fetcher.choice.backlogAt = now.Add(lastStretch), now
+	}
+}
+
+// patience is how long the lane's next event may lack copies.
+func (c *cursor) patience(now time.Time) time.Duration {
+	f := c.fetcher
+	switch {
+	case c.live() && !c.behind(now):
+		return f.patience()
+	case c.behind(now) || now.Sub(f.choice.backlogAt) < flowingPatience:
+		return max(flowingPatience, f.patience(), f.timeFor(delivery.MinPortion))
+	}
+	return max(f.patience(), backlogPatience, f.timeFor(delivery.MinPortion))
+}

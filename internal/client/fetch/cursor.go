@@ -1,0 +1,211 @@
+package fetch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/fetch/verify"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+// cursor is the consumer's place in one lane.
+type cursor struct {
+	fetcher   *Fetcher
+	number    uint32
+	epoch     uint64
+	committed uint64
+
+	verifier *verify.Lane // has one copy for each track
+	tracks   []*track     // one for each active source
+	disputed bool         // two tracks disagree past the verified end
+	reasked  uint         // tracks that askIfTrimmed has restarted
+	stopped  bool
+
+	behindUntil time.Time // zero once it has caught up
+
+	ready     []Event
+	readyCost uint64
+	unhandled measure.Cohort // the verified events that the consumer has not begun on
+	awaited   bool           // the last Take found nothing
+	loan      *lender        // that it has a loan from, if any
+	inLine    *lender        // that it waits for, if any
+	// excusedUntil ends the waiting that is no source's fault, but that of credit or of a throttle.
+	excusedUntil time.Time
+}
+
+// end is the offset up to which the lane is verified.
+func (c *cursor) end() uint64 { return c.verifier.Verified().End }
+
+// trackOf returns nil if the lane is not open at the source. The cursor may be nil.
+func (c *cursor) trackOf(s *source) *track {
+	if c != nil {
+		for _, t := range c.tracks {
+			if t.source == s {
+				return t
+			}
+		}
+	}
+	return nil
+}
+
+// addTrack subscribes at a source, from the first event that is not verified.
+func (c *cursor) addTrack(s *source) { c.addTrackFrom(s, c.end()) }
+
+func (c *cursor) addTrackFrom(s *source, from uint64) {
+	if c.stopped {
+		return
+	}
+	f := c.fetcher
+	var receipt *delivery.Receipt
+	if f.cfg.Group != "" {
+		receipt = delivery.NewReceipt(f.hello, c.number, c.epoch, from)
+	}
+	t := &track{Copy: c.verifier.Add(s.id, from, receipt), cursor: c, source: s, id: f.newID()}
+	if from < c.end() {
+		t.fallBehind(resending, f.loop.Now())
+	} else {
+		t.headsOnly = s.role == attesting
+	}
+	c.tracks = append(c.tracks, t)
+	s.change(c.number)
+}
+
+func (c *cursor) removeTrack(s *source) {
+	if t := c.trackOf(s); t != nil {
+		c.tracks = slices.DeleteFunc(c.tracks, func(other *track) bool { return other == t })
+		c.verifier.Remove(s.id)
+		s.change(c.number)
+		c.disputed = false
+		c.repay()
+	}
+}
+
+func (c *cursor) stop() {
+	c.stopped = true
+	c.leaveLine()
+	for len(c.tracks) > 0 {
+		c.removeTrack(c.tracks[0].source)
+	}
+}
+
+func (c *cursor) fail(err error) {
+	if !c.stopped {
+		c.stop()
+		c.tell(func() { c.fetcher.cfg.Failed(c.number, err) })
+	}
+}
+
+// tell runs a callback later, if this opening of the lane still stands.
+func (c *cursor) tell(callback func()) {
+	c.fetcher.post(func() {
+		if c.fetcher.cursor(c.number) == c {
+			callback()
+		}
+	})
+}
+
+// checkTrimmed acts on a start of the lane that f+1 sources bear out.
+func (c *cursor) checkTrimmed() {
+	var start uint64
+	for _, t := range c.tracks {
+		if quorum.Count(c.tracks, func(other *track) bool { return other.trimmedTo >= t.trimmedTo }) >= c.fetcher.witnesses() {
+			start = max(start, t.trimmedTo)
+		}
+	}
+	if start > c.end() {
+		c.fail(fmt.Errorf("lane %d, offset %d: %w", c.number, c.end(), client.ErrTrimmed))
+		return
+	}
+	// Retention never passes a group, so a commit went through whose result was lost.
+	c.committed = max(c.committed, start)
+	for _, t := range slices.Clone(c.tracks) {
+		if t.From() < t.trimmedTo && t.trimmedTo <= c.committed {
+			c.restart(t)
+		}
+	}
+}
+
+// advance releases what f+1 tracks now agree on, and deals with those that do not.
+func (c *cursor) advance() {
+	f := c.fetcher
+	from, live := c.end(), c.live()
+	for _, t := range c.tracks {
+		t.noteOffer()
+	}
+	var found verify.Findings
+	c.ready, found = c.verifier.Advance(c.ready)
+	if c.disputed = found.Disputed; c.end() > from {
+		c.released(int(c.end()-from), found.Cost, live)
+	}
+	for _, liar := range found.Liars {
+		f.cfg.Client.Accuse(liar.Broker, liar.Evidence)
+		f.dismiss(f.sources[liar.Broker], lied)
+	}
+	c.mendTracks()
+	c.grant()
+	if c.disputed {
+		f.reviewUrgently()
+	} else {
+		f.reviewSoon()
+	}
+}
+
+// released follows up the last so many ready events. live says whether a source sent them as new ones.
+func (c *cursor) released(count int, cost uint64, live bool) {
+	f, first := c.fetcher, c.firstArrival()
+	if len(c.ready) == count {
+		c.tell(c.announce)
+	}
+	c.readyCost += cost
+	f.choice.received += cost
+	f.released.Join(measure.Cohort{Since: first, Events: count})
+	c.unhandled.Join(measure.Cohort{Since: f.loop.Now(), Events: count})
+	c.grade(cost, first, live)
+}
+
+func (c *cursor) announce() {
+	if len(c.ready) > 0 {
+		c.fetcher.cfg.Ready(c.number)
+	}
+}
+
+// mendTracks brings each track's role up to date with how far it has come.
+func (c *cursor) mendTracks() {
+	f := c.fetcher
+	for i := len(c.tracks) - 1; i >= 0; i-- {
+		t := c.tracks[i]
+		if t.Known() < c.end() {
+			if t.headsOnly {
+				c.restart(t)
+			}
+			continue
+		}
+		if t.progress == trailing || t.progress == resending {
+			t.caughtUp(f.loop.Now())
+		}
+		if t.source.role == attesting && !t.headsOnly && f.phase() == steady {
+			t.headsOnly = true
+			t.source.change(c.number)
+		}
+	}
+}
+
+// restart has a source send bytes again, since the events that would back its heads are gone.
+func (c *cursor) restart(old *track) {
+	t := c.rewind(old.source)
+	t.headsOnly, t.progress, t.leftAt = false, level, time.Time{}
+	if old.progress != level {
+		t.fallBehind(resending, old.leftAt)
+	}
+}
+
+// rewind subscribes at a source again.
+func (c *cursor) rewind(s *source) *track {
+	c.removeTrack(s)
+	c.addTrackFrom(s, c.resumeAt())
+	return c.trackOf(s)
+}

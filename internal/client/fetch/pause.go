@@ -1,0 +1,42 @@
+package fetch
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+// Credit bounds bytes, but a consumer's work goes by frames. One that is short of processors would
+// queue them until its heartbeats were late too. So it asks its sources for fewer and fuller ones.
+const (
+	// usualLateness is how late timers may run on a machine that has time to spare.
+	usualLateness = 2 * time.Millisecond
+	// pausePerLateness is high because a machine must have some idle time to be quick.
+	pausePerLateness = 16
+)
+
+// shortage is how long work may wait on a machine whose timers run so late on average.
+func shortage(lateness time.Duration) time.Duration {
+	return pausePerLateness * max(lateness-usualLateness, 0)
+}
+
+// pauseFor is the time to ask for between frames, when timers run so late on average.
+// It goes by powers of two, so that the sources seldom need to be told.
+func pauseFor(lateness time.Duration) time.Duration {
+	pause := shortage(lateness) / time.Millisecond
+	return min(time.Duration(1<<bits.Len64(uint64(pause))/2)*time.Millisecond, delivery.MaxTick)
+}
+
+// noteLateness takes how late one of the fetcher's timers ran.
+func (f *Fetcher) noteLateness(late time.Duration) {
+	// One long stop of the process must not pass for a shortage.
+	f.lateness += (min(late, delivery.MaxTick/2) - f.lateness) / 4
+	if pause := pauseFor(f.lateness); pause != f.pause {
+		f.pause = pause
+		for _, s := range f.active {
+			s.send(&wire.FeedUp{Pause: new(int64(pause))})
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+func TestThePauseFollowsHowLateTimersRun(t *testing.T) {
+	for lateness, want := range map[time.Duration]time.Duration{0: 0, 2 * ms: 0, 3 * ms: 16 * ms, 7 * ms: 64 * ms, time.Second: delivery.MaxTick} {
+		if got := pauseFor(lateness); got != want {
+			t.Errorf("timers that run %v late give a pause of %v, want %v", lateness, got, want)
+		}
+	}
+}
+
+func TestAConsumerThatIsShortOfProcessorsGetsFewerFramesUntilItIsNot(t *testing.T) {
+	r := newRig(t, setup{})
+	flow := func(d time.Duration) {
+		for range d / blockTime {
+			r.log.Advance(blockTime) // by which brokers find the gap between blocks
+			r.flow(blockTime, 0)
+		}
+	}
+	c := r.consume(1, 0)
+	for range 10 { // since a few consumers are never slowed
+		r.consume(1, 0).vouching[0] = true
+	}
+	for range 4 {
+		flow(surveyPeriod - 30*ms)
+		r.clients[0].Freeze()
+		flow(60 * ms)
+		r.clients[0].Thaw()
+	}
+	takes := func() int {
+		c.takes = 0
+		flow(200 * ms)
+		return c.takes
+	}
+	short := takes()
+	r.idle(8 * time.Second)
+	flow(time.Second)
+	if later := takes(); short > 40/3 || later < 39 || !c.choice.addedAt.IsZero() {
+		t.Fatalf("40 blocks came in %d frames, and later in %d; a spare was last tried at %v", short, later, c.choice.addedAt)
+	}
+}
+
+func TestAConsumerThatIsFarTooBusyAddsNoSpareForACopyThatIsASecondLate(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	for range 8 {
+		r.world.RunFor(10 * ms)
+		r.clients[0].Freeze()
+		r.idle(600 * ms)
+		r.clients[0].Thaw()
+	}
+	r.brokers[2].process.Freeze()
+	r.flow(900*ms, 0)
+	r.brokers[2].process.Thaw()
+	if c.mustCatchUp(100 * ms); !c.choice.addedAt.IsZero() {
+		t.Fatal("a spare was tried")
+	}
+}
+
+func TestOnlyAMajorityOfDelayedBrokersMakesAConsumerWaitLonger(t *testing.T) {
+	for delayed, wantSpare := range map[int]bool{3: true, 4: false} {
+		r := newRig(t, setup{})
+		for _, b := range r.brokers[:delayed] {
+			b.delayed = true
+		}
+		c := r.consume(1, 0)
+		r.idle(time.Second)
+		for _, b := range r.brokers[1:4] {
+			b.process.Freeze()
+			r.flow(150*ms, 0)
+			b.process.Thaw()
+		}
+		if c.mustCatchUp(100 * ms); c.choice.addedAt.IsZero() == wantSpare {
+			t.Errorf("with %d delayed, a spare was last tried at %v", delayed, c.choice.addedAt)
+		}
+	}
+}

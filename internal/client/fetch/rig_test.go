@@ -1,0 +1,393 @@
+package fetch
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/broker/requests"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+)
+
+const (
+	brokers   = 7
+	blockTime = 5 * time.Millisecond
+)
+
+// setup is how a rig differs from seven honest brokers with 16 lanes.
+type setup struct {
+	seed       uint64
+	lanes      uint32
+	copies     wire.Copies
+	cacheBytes int64
+	// loadEach, if set, is the load that brokers report for each of their consumers.
+	loadEach uint64
+	lies     map[wire.MemberID]string
+}
+
+// rig is real feeds on a simulated network, all given the blocks of one state machine.
+type rig struct {
+	setup
+	t         testing.TB
+	world     *simhost.World
+	keys      *identitytest.Keys
+	log       *statetest.Log
+	brokers   []*broker
+	consumers []*consumer
+	truth     map[uint32][]lane.Entry
+	appended  map[uint32][]time.Time
+	lying     bool
+	tally     liar.Tally
+	accused   map[wire.MemberID]int // evidence handed in
+	clients   []*simhost.Process
+}
+
+type broker struct {
+	dawdle   time.Duration
+	delayed  bool                   // its new events are held up
+	misstate func(*wire.FeedStatus) // if set, it changes each status
+	rig      *rig
+	process  *simhost.Process
+	trust    *identity.Trust
+	feed     *feed.Feed
+	latest   feed.Block
+	cutOff   bool                               // from the other brokers, so that it executes nothing
+	gap      bool                               // its disk has nothing
+	start    uint64                             // of every lane
+	lacks    func(lane uint32, offset int) bool // if set, the holes in what its disk has
+}
+
+func newRig(t testing.TB, s setup) *rig {
+	keys := identitytest.New(brokers, 1, func(c *wire.Cluster) {
+		c.Topics[0].Lanes, c.Groups[0].Copies = max(s.lanes, identitytest.Lanes), s.copies
+	}).Cheap()
+	r := &rig{
+		setup: s, t: t, world: simhost.New(s.seed), keys: keys, log: statetest.New(keys), lying: true,
+		truth: map[uint32][]lane.Entry{}, appended: map[uint32][]time.Time{}, accused: map[wire.MemberID]int{},
+	}
+	for id := range wire.MemberID(brokers) {
+		r.brokers = append(r.brokers, r.startBroker(id))
+	}
+	r.log.Executed = r.executed
+	r.log.Advance(blockTime)
+	return r
+}
+
+func (r *rig) startBroker(id wire.MemberID) *broker {
+	b := &broker{rig: r, trust: identity.NewTrust(r.keys.Cluster)}
+	p := r.world.Machine(r.keys.Cluster.Member(id).Address).Start(b.trust, r.keys.Credential(id, identity.Broker))
+	network := p.Network
+	if lie := r.lies[id]; lie != "" {
+		network, _ = liar.Wrap(liar.Config{
+			Loop: p.Loop, Network: p.Network, Trust: b.trust, Notary: r.keys.Notary(id),
+			Lies: []string{lie}, Active: func() bool { return r.lying }, Tally: &r.tally,
+		})
+	}
+	network = dawdling{network, &b.dawdle}
+	network = misstating{network, &b.misstate}
+	if r.loadEach > 0 {
+		// This spares a test the real bytes.
+		b.misstate = func(s *wire.FeedStatus) { s.Load = r.loadEach * uint64(r.loads()[id]) }
+	}
+	b.process = p
+	b.feed = feed.New(feed.Config{
+		Loop: p.Loop, Network: network, Trust: b.trust, Notary: r.keys.Notary(id), History: b, CacheBytes: r.cacheBytes, Log: p.Log,
+		Delayed: func() bool { return b.delayed },
+	})
+	b.feed.SetServing(true)
+	requests.New(requests.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge})
+	return b
+}
+
+func (r *rig) judge(_ wire.MemberID, e *wire.Evidence) {
+	broker := wire.MemberID(e.Broker)
+	if _, err := evidence.Verify(r.keys.Cluster, e); err != nil || r.lies[broker] == "" {
+		r.t.Fatalf("bad evidence against broker %d: %v", broker, err)
+	}
+	r.accused[broker]++
+}
+
+func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
+	for _, run := range o.Runs {
+		n := run.Lane.Number
+		r.truth[n] = append(r.truth[n], run.Entries...)
+		r.appended[n] = append(r.appended[n], slices.Repeat([]time.Time{r.world.Now()}, len(run.Entries))...)
+	}
+	for id, b := range r.brokers {
+		if !b.cutOff {
+			block := feed.BlockOf(r.log.Signed(wire.MemberID(id), o))
+			block.Lanes = trimmed{block.Lanes, b.start}
+			b.latest = block
+			b.feed.Publish(block)
+		}
+	}
+}
+
+// loads counts each broker's consumers.
+func (r *rig) loads() []int {
+	counts := make([]int, brokers)
+	for _, c := range r.consumers {
+		for _, id := range c.sourceIDs() {
+			counts[id]++
+		}
+	}
+	return counts
+}
+
+// misstating is a network that changes a feed's statuses.
+type misstating struct {
+	transport.Network
+	edit *func(*wire.FeedStatus)
+}
+
+type misstatingConn struct {
+	transport.Conn
+	edit *func(*wire.FeedStatus)
+}
+
+func (n misstating) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&misstatingConn{c, n.edit}) })
+}
+
+func (c *misstatingConn) Send(head []byte, body ...[]byte) {
+	var down wire.FeedDown
+	if edit := *c.edit; edit != nil && wire.Decode(head, &down) == nil && down.Status != nil {
+		edit(down.Status)
+		head = wire.Encode(&down)
+	}
+	c.Conn.Send(head, body...)
+}
+
+type trimmed struct {
+	feed.Lanes
+	start uint64
+}
+
+func (t trimmed) Start(lane.ID) uint64 { return t.start }
+
+func (b *broker) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
+	lacks := func(offset int) bool { return b.gap || b.lacks != nil && b.lacks(id.Number, offset) }
+	if lacks(int(from)) {
+		return lane.Run{}, errors.New("missing")
+	}
+	whole := lane.Run{Entries: b.rig.truth[id.Number]}
+	to := int(from)
+	for ; to < len(whole.Entries) && maxBytes > 0 && !lacks(to); to++ {
+		maxBytes -= len(whole.Entries[to].Event)
+	}
+	return lane.Run{Lane: id, Before: whole.Head(int(from)), Entries: whole.Entries[from:to]}, nil
+}
+
+func (r *rig) hasHoles() bool {
+	return slices.ContainsFunc(r.brokers, func(b *broker) bool { return b.lacks != nil })
+}
+
+// append runs one block with so many events of a size in each lane.
+func (r *rig) append(count, size int, lanes ...uint32) {
+	var events []lane.Fields
+	for _, n := range lanes {
+		for i := range count {
+			events = append(events, statetest.Event(n, fmt.Sprintf("%*d", min(size, 1_000_000), len(r.truth[n])+i)))
+		}
+	}
+	r.log.Append(events...)
+}
+
+// flow appends two events to each lane at every block.
+func (r *rig) flow(d time.Duration, lanes ...uint32) {
+	for range d / blockTime {
+		r.append(2, 100, lanes...)
+		r.world.RunFor(blockTime)
+	}
+}
+
+// idle makes empty blocks, as a quiet cluster does.
+func (r *rig) idle(d time.Duration) {
+	const period = 200 * time.Millisecond
+	for range d / period {
+		r.log.Advance(period)
+		r.world.RunFor(period)
+	}
+}
+
+// consumer checks all that it is given against the truth. As a worker, it also commits.
+type consumer struct {
+	*Fetcher
+	paced     bool // one commit does not lead straight to the next
+	rig       *rig
+	next      map[uint32]uint64
+	committed map[uint32]uint64
+	paused    map[uint32]bool
+	failures  map[uint32]error
+	vouching  map[uint32]bool
+	takes     int
+	// The longest waits since they were last reset.
+	delay, vouchDelay time.Duration
+}
+
+func (r *rig) client(roles identity.Roles) *client.Client {
+	trust, credential := identity.NewTrust(r.keys.Cluster), r.keys.Credential(0, roles)
+	p := r.world.Machine(credential.Peer.Name).Start(trust, credential)
+	r.clients = append(r.clients, p)
+	return client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})
+}
+
+// consume starts a reader, for worker 0, or a worker, whose home sources are the brokers from its id on.
+func (r *rig) consume(worker wire.WorkerID, lanes ...uint32) *consumer {
+	c := &consumer{
+		rig: r, next: map[uint32]uint64{}, committed: map[uint32]uint64{},
+		paused: map[uint32]bool{}, failures: map[uint32]error{}, vouching: map[uint32]bool{},
+	}
+	cfg := Config{
+		Client: r.client(identity.Reader | identity.Worker), Topic: identitytest.TopicID, Copies: r.copies, Worker: worker,
+		Ready: c.take, Failed: func(n uint32, err error) { c.failures[n] = err },
+	}
+	if worker != 0 {
+		cfg.Group = identitytest.Group
+	}
+	c.Fetcher = New(cfg)
+	r.consumers = append(r.consumers, c)
+	for _, n := range lanes {
+		c.open(n, 0)
+	}
+	return c
+}
+
+func (c *consumer) open(n uint32, from uint64) {
+	c.next[n], c.committed[n] = from, from
+	c.Open(n, 1, from)
+}
+
+func (c *consumer) take(n uint32) {
+	if c.paused[n] {
+		return
+	}
+	r := c.rig
+	c.takes++
+	first, events := c.Take(n)
+	if first != c.next[n] {
+		r.t.Fatalf("lane %d went on at %d, not %d", n, first, c.next[n])
+	}
+	for i, e := range events {
+		offset := int(first) + i
+		if want := r.truth[n][offset]; !bytes.Equal(e.Event, want.Event) || e.Origin != want.Origin {
+			r.t.Fatalf("lane %d has a false event at %d", n, offset)
+		}
+		c.delay = max(c.delay, r.world.Now().Sub(r.appended[n][offset]))
+	}
+	c.next[n] += uint64(len(events))
+	c.commit(n)
+}
+
+func (c *consumer) commit(n uint32) {
+	if c.cfg.Worker == 0 || c.vouching[n] || c.committed[n] == c.next[n] {
+		return
+	}
+	c.vouching[n] = true
+	span, began := Span{n, c.committed[n], c.next[n]}, c.rig.world.Now()
+	c.Vouch([]Span{span}, func(v Vouched) {
+		if to, short := v.Short[n]; short {
+			if span.To = to; !c.rig.hasHoles() {
+				c.rig.t.Fatalf("the vouchers stop short, at %d", to)
+			}
+		}
+		c.checkVouchers(span, v.Vouchers)
+		c.vouchDelay = max(c.vouchDelay, c.rig.world.Now().Sub(began))
+		// A commit takes a while to be ordered, so a new source has something to fetch again.
+		c.loop.After(4*blockTime, func() {
+			c.vouching[n], c.committed[n] = false, span.To
+			c.Committed(n, span.To)
+			if !c.paced {
+				c.commit(n)
+			}
+		})
+	})
+}
+
+func (c *consumer) checkVouchers(span Span, vouchers []*wire.Signed) {
+	signers := map[uint32]bool{}
+	for _, signed := range vouchers {
+		var v wire.Voucher
+		covers := func(r *wire.VouchedRange) bool {
+			return r.Lane == span.Lane && r.Epoch == 1 && r.From <= span.From && r.To >= span.To
+		}
+		if c.cluster().Open(group.DomainVoucher, signed, &v) == nil && v.Worker == uint64(c.cfg.Worker) && slices.ContainsFunc(v.Ranges, covers) {
+			signers[signed.Broker] = true
+		}
+	}
+	if len(signers) < c.witnesses() {
+		c.rig.t.Fatalf("only %d brokers vouched for %+v", len(signers), span)
+	}
+}
+
+func (c *consumer) caughtUp() bool {
+	for n, next := range c.next {
+		if !c.paused[n] && (next != uint64(len(c.rig.truth[n])) || c.cfg.Worker != 0 && c.committed[n] != next) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *consumer) mustCatchUp(limit time.Duration) {
+	c.rig.t.Helper()
+	for end := c.rig.world.Now().Add(limit); !c.caughtUp(); c.rig.world.RunFor(blockTime) {
+		if c.rig.world.Now().After(end) {
+			c.rig.t.Fatalf("not caught up after %v, with sources %v", limit, c.sourceIDs())
+		}
+	}
+}
+
+func (c *consumer) sourceIDs() (ids []wire.MemberID) {
+	for _, s := range c.active {
+		ids = append(ids, s.id)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (c *consumer) mustAvoid(bad ...wire.MemberID) {
+	c.rig.t.Helper()
+	ids := c.sourceIDs()
+	if len(ids) != c.witnesses() || slices.ContainsFunc(bad, func(id wire.MemberID) bool { return slices.Contains(ids, id) }) {
+		c.rig.t.Fatalf("the sources are %v, want three that are not %v", ids, bad)
+	}
+}
+
+func (c *consumer) mustHaveWaitedAtMost(limit time.Duration) {
+	c.rig.t.Helper()
+	if c.delay > limit {
+		c.rig.t.Fatalf("an event waited %v of simulated time, want at most %v", c.delay, limit)
+	}
+	c.delay = 0
+}
+
+func lanesUpTo(n uint32) (lanes []uint32) {
+	for i := range n {
+		lanes = append(lanes, i)
+	}
+	return lanes
+}
+
+func bothCopies(t *testing.T, test func(t *testing.T, copies wire.Copies)) {
+	for _, copies := range []wire.Copies{wire.Copies_COPIES_FULL, wire.Copies_COPIES_DIGEST} {
+		t.Run(copies.String(), func(t *testing.T) { test(t, copies) })
+	}
+}

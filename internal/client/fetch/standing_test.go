@@ -1,0 +1,69 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Liars that state no load draw the consumer back each time that their shun ends.
+func TestLiarsThatWithholdNowAndThenGetEverFewerChances(t *testing.T) {
+	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+	for id, b := range r.brokers {
+		if r.lies[wire.MemberID(id)] == "" {
+			b.misstate = func(s *wire.FeedStatus) { s.Load = 100 << 20 }
+		}
+	}
+	c, stalls := r.consume(1, 0), 0
+	for range 40 {
+		for i := range 30 {
+			r.lying = i >= 25
+			r.append(1, 100, 0)
+			r.world.RunFor(100 * ms)
+		}
+		if c.delay > 15*ms {
+			stalls++
+		}
+		c.delay = 0
+	}
+	if t.Logf("they held the lane up in %d of 40 tries", stalls); stalls > 10 {
+		t.Fail()
+	}
+}
+
+func TestAWorkerWhoseEveryConnectionQueuesAddsFewSpares(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	r.flow(200*ms, 0)
+	spares, last := 0, c.choice.addedAt
+	for range 100 {
+		for _, b := range r.brokers {
+			b.process.Machine.Latency = time.Duration(r.world.Rand().IntN(150)) * ms
+		}
+		r.append(1, 100, 0)
+		if r.world.RunFor(200 * ms); c.choice.addedAt != last {
+			spares, last = spares+1, c.choice.addedAt
+		}
+	}
+	if t.Logf("it added %d spares, and has %d sources", spares, len(c.active)); spares > 10 || len(c.active) > c.witnesses()+1 {
+		t.Fail()
+	}
+}
+
+func TestAWorkerThatMustUseADistantSourceDoesNotKeepEverySpare(t *testing.T) {
+	r := newRig(t, setup{})
+	for _, b := range r.brokers[2:] {
+		b.process.Machine.Latency = 35 * ms
+	}
+	c := r.consume(1, 0)
+	r.flow(4*time.Second, 0)
+	sources := 0
+	for range 40 {
+		r.flow(50*ms, 0)
+		sources += len(c.active)
+	}
+	if t.Logf("it had %.1f sources on average", float64(sources)/40); sources > 40*(c.witnesses()+1) {
+		t.Fail()
+	}
+}

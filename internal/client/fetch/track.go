@@ -1,0 +1,97 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/fetch/verify"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+// progress is where a track stands against the others of its lane.
+type progress uint8
+
+const (
+	// A level track has sent all that is verified. Only such a track is timed at each release.
+	level progress = iota
+	// A trailing track was level until the others verified more. It is timed when it is level again.
+	trailing
+	// A resending track is behind for a reason that says nothing of its source's speed.
+	resending
+	// A denied track's source says that it cannot send the next event.
+	denied
+)
+
+// track is one lane's subscription at one source.
+type track struct {
+	*verify.Copy
+	cursor    *cursor
+	source    *source
+	id        uint64 // of the subscription
+	headsOnly bool   // it was asked for no more bytes
+	trimmedTo uint64 // where its source says that the lane now starts
+	window
+
+	progress progress
+	leftAt   time.Time // when it stopped being level; zero exactly while it is
+	// offeredAt is when the copy's first unverified head came, as of the start of the latest
+	// advance. It is zero if there was none.
+	offeredAt time.Time
+}
+
+// fallBehind puts the track in a state other than level.
+func (t *track) fallBehind(p progress, since time.Time) {
+	if t.progress == level {
+		t.leftAt = since
+	}
+	t.progress = p
+}
+
+func (t *track) denies() bool { return t.progress == denied }
+
+// resume is for a sign that the source is sending.
+func (t *track) resume() {
+	if t.denies() {
+		t.progress = resending
+	}
+}
+
+// subscription is what the source should now be told.
+func (t *track) subscription() *wire.FeedSubscription {
+	// The first credit waits until here, so that lanes opened together share the budget.
+	t.credit = max(t.credit, t.deserved())
+	c := t.cursor
+	return &wire.FeedSubscription{Lane: c.number, Id: t.id, Epoch: c.epoch, From: t.From(), Credit: t.credit, HeadsOnly: t.headsOnly}
+}
+
+func (t *track) receive(p *verify.Part) error {
+	if p.Cost > t.credit-t.spent || p.Count() == 0 && !t.headsOnly {
+		return errProtocol
+	}
+	if err := t.Receive(p, t.cursor.fetcher.loop.Now()); err != nil {
+		return err
+	}
+	t.resume()
+	t.spend(p.Cost)
+	return nil
+}
+
+func (t *track) notice(n *wire.FeedNotice) error {
+	c := t.cursor
+	switch reason := n.Reason.(type) {
+	case *wire.FeedNotice_Needs:
+		if reason.Needs > delivery.MaxCost {
+			return errProtocol
+		}
+		t.needs = reason.Needs
+		t.resume()
+		c.grant()
+		return nil
+	case *wire.FeedNotice_Trimmed:
+		t.trimmedTo = reason.Trimmed
+	}
+	t.fallBehind(denied, c.fetcher.loop.Now())
+	c.checkTrimmed()
+	c.fetcher.reviewUrgently()
+	return nil
+}

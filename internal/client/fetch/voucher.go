@@ -1,0 +1,155 @@
+package fetch
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+// Span is the offsets [From, To) of a lane.
+type Span struct {
+	Lane     uint32
+	From, To uint64
+}
+
+// Vouched is the answer to Vouch.
+type Vouched struct {
+	Vouchers []*wire.Signed
+	// Short gives, by lane, the end of what they cover where that is less than was asked for.
+	Short map[uint32]uint64
+}
+
+// voucherRequest is one call of Vouch.
+type voucherRequest struct {
+	needs   []need
+	short   map[uint32]uint64 // by lane: where a span was cut
+	done    func(Vouched)
+	since   time.Time
+	overdue bool
+	asked   []bool // by broker
+	got     []*wire.Signed
+}
+
+// need is for vouchers from a cursor's committed offset up to to.
+type need struct {
+	cursor *cursor
+	to     uint64
+}
+
+// ask is receipts sent to a source.
+type ask struct {
+	request  *voucherRequest
+	receipts *wire.FeedReceipts
+	at       time.Time
+}
+
+// Vouch gets vouchers from f+1 distinct brokers, each covering every span, and takes
+// as long as that needs. Spans must have been taken. It leaves out whatever is
+// committed or dropped meanwhile, so there may be no voucher at all. Where gaps in
+// brokers' histories leave no f+1 with all of it, it settles for less.
+func (f *Fetcher) Vouch(spans []Span, done func(Vouched)) {
+	r := &voucherRequest{done: done, short: map[uint32]uint64{}, since: f.loop.Now(), asked: make([]bool, len(f.sources))}
+	for _, span := range spans {
+		if c := f.cursor(span.Lane); c != nil && span.From < span.To {
+			r.needs = append(r.needs, need{c, min(span.To, c.end())})
+		}
+	}
+	f.vouchers = append(f.vouchers, r)
+	f.pursueVouchers()
+	f.reviewSoon()
+}
+
+// pursueVouchers asks each source as soon as it has delivered enough to vouch.
+func (f *Fetcher) pursueVouchers() {
+	f.vouchers = slices.DeleteFunc(f.vouchers, func(r *voucherRequest) bool {
+		r.needs = slices.DeleteFunc(r.needs, func(n need) bool { return n.cursor.stopped || n.to <= n.cursor.committed })
+		if len(r.needs) == 0 || len(r.got) >= f.witnesses() {
+			f.post(func() { r.done(Vouched{r.got, r.short}) })
+			return true
+		}
+		f.pursue(r)
+		return false
+	})
+}
+
+// pursue has newer sources send the uncommitted events too, but only once the others will
+// not do. Most are spares that are gone by then.
+func (f *Fetcher) pursue(r *voucherRequest) {
+	able := len(r.got)
+	for _, s := range f.active {
+		if r.has(s) || slices.ContainsFunc(r.needs, s.cannotVouch) {
+			continue
+		}
+		able++
+		if !r.asked[s.id] {
+			s.ask(r)
+		}
+	}
+	if able >= f.witnesses() && !r.overdue {
+		return
+	}
+	for _, s := range f.active {
+		for _, n := range r.needs {
+			if !r.has(s) && s.cannotVouch(n) {
+				n.cursor.rewind(s)
+			}
+		}
+	}
+}
+
+func (s *source) cannotVouch(n need) bool { return !n.cursor.trackOf(s).coversUncommitted() }
+
+// coversUncommitted is always true of a reader's track, as it needs no voucher.
+func (t *track) coversUncommitted() bool {
+	return t.cursor.fetcher.cfg.Group == "" || t.From() <= t.cursor.committed
+}
+
+func (r *voucherRequest) has(s *source) bool {
+	return slices.ContainsFunc(r.got, func(v *wire.Signed) bool { return v.Broker == uint32(s.id) })
+}
+
+func (s *source) ask(r *voucherRequest) {
+	if slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.trackOf(s).Shown().To < n.to }) {
+		return
+	}
+	receipts := &wire.FeedReceipts{Id: s.fetcher.newID()}
+	for _, n := range r.needs {
+		t := n.cursor.trackOf(s)
+		shown := t.Shown()
+		receipts.Lanes = append(receipts.Lanes, &wire.FeedReceipt{
+			Lane: n.cursor.number, Epoch: n.cursor.epoch, From: t.From(), To: shown.To,
+			Hash: shown.Hash[:], Seal: shown.Seal,
+		})
+		// Credit that goes along seldom needs a message of its own.
+		s.changed = append(s.changed, n.cursor.number)
+	}
+	r.asked[s.id] = true
+	s.asked = append(s.asked, ask{r, receipts, s.fetcher.loop.Now()})
+	up := s.changes()
+	up.Receipts = receipts
+	s.send(up)
+}
+
+// vouched takes an answer. A source must answer in order, and skip nothing.
+func (s *source) vouched(answer *wire.FeedVoucher) error {
+	if len(s.asked) == 0 || answer.Id < s.asked[0].receipts.Id {
+		return nil // asked before the source was last dropped
+	}
+	f, a := s.fetcher, s.asked[0]
+	if !bytes.Equal(answer.Voucher.Body, wire.Encode(delivery.Voucher(f.hello, f.cfg.Client.Credential.Peer.Key, a.receipts))) {
+		return errProtocol
+	}
+	s.asked = slices.Delete(s.asked, 0, 1)
+	now := f.loop.Now()
+	if now.Sub(a.at) > f.voucherPatience() {
+		s.lapse(now)
+	}
+	s.timeVoucher(now.Sub(a.at), min(f.patience(), flowingPatience))
+	if len(a.request.got) < f.witnesses() {
+		a.request.got = append(a.request.got, answer.Voucher)
+	}
+	return nil
+}

@@ -1,0 +1,213 @@
+package producer
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+const (
+	// maxBuffered bounds the bytes of events that have no outcome yet.
+	maxBuffered = channel.ProducerBuffer
+	// fullBytes is the size at which a batch goes without waiting for the pace.
+	fullBytes = 128 << 10
+)
+
+// Batch is events that share one outcome.
+type Batch struct {
+	builder *batch.Builder
+	cursor  []byte   // nil to keep the last
+	short   [32]byte // holds a short cursor, so that setting one allocates nothing
+	size    int
+	lanes   []uint32
+	sealed  *batch.Batch
+	added   measure.Cohort
+	sentAt  time.Time
+
+	done    chan struct{}
+	offsets []uint64
+	err     error
+}
+
+func (b *Batch) finish(offsets []uint64, err error) {
+	b.builder, b.sealed, b.offsets, b.err = nil, nil, offsets, err
+	close(b.done)
+}
+
+// Ticket is the events of one Add within their batch.
+type Ticket struct {
+	Batch      *Batch
+	start, end int
+}
+
+// Done closes once the outcome is final.
+func (t Ticket) Done() <-chan struct{} { return t.Batch.done }
+
+// Outcome returns each event's lane and offset, or an error that matches
+// client.ErrRefused or client.ErrUnknown. Call it only once Done has closed.
+func (t Ticket) Outcome() (lanes []uint32, offsets []uint64, err error) {
+	if t.Batch.err != nil {
+		return nil, nil, t.Batch.err
+	}
+	return t.Batch.lanes[t.start:t.end], t.Batch.offsets[t.start:t.end], nil
+}
+
+// buffer holds the batches that are not sealed yet. It has a lock, and not a loop,
+// so that adding an event wakes no goroutine.
+type buffer struct {
+	wake func() // called when a batch begins or fills
+	now  func() time.Time
+
+	mu      sync.Mutex
+	batches []*Batch // all but the last are full
+	bytes   int      // of these and those in flight
+	awaited bool     // the producer will look again without being woken
+	room    chan struct{}
+	err     error
+	// The last batch's size is the guess for the next one's.
+	lastBytes, lastEvents int
+}
+
+func newBuffer(wake func(), now func() time.Time) *buffer { return &buffer{wake: wake, now: now} }
+
+// sizeWithinLimits returns the encoded size of events, or says which limit they pass.
+func sizeWithinLimits(cursor []byte, events []lane.Fields) (int, error) {
+	overLimit := func(format string, args ...any) (int, error) {
+		return 0, fmt.Errorf("%w: %w: %s", client.ErrRefused, client.ErrLimit, fmt.Sprintf(format, args...))
+	}
+	size := 0
+	for i := range events {
+		n := events[i].Size()
+		if n > lane.MaxEventSize {
+			return overLimit("an event has %d bytes, and the most is 1 MiB (%d)", n, lane.MaxEventSize)
+		}
+		size += lane.EventOverhead + n
+	}
+	switch {
+	case len(cursor) > batch.MaxCursor:
+		return overLimit("the cursor has %d bytes, and the most is %d", len(cursor), batch.MaxCursor)
+	case len(events) > batch.MaxEvents:
+		return overLimit("one send has %d events, and the most is %d", len(events), batch.MaxEvents)
+	case size > batch.MaxEventBytes:
+		return overLimit("one send has %d bytes, and the most is %d", size, batch.MaxEventBytes)
+	}
+	return size, nil
+}
+
+func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struct{}, error) {
+	size, err := sizeWithinLimits(cursor, events)
+	if err != nil {
+		return Ticket{}, nil, err
+	}
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	if bf.err != nil {
+		return Ticket{}, nil, bf.err
+	}
+	if bf.bytes+size > maxBuffered {
+		if bf.room == nil {
+			bf.room = make(chan struct{})
+		}
+		return Ticket{}, bf.room, nil
+	}
+	b, fresh := bf.open(size, len(events))
+	for i := range events {
+		b.builder.Add(&events[i])
+		b.lanes = append(b.lanes, events[i].Lane.Number)
+	}
+	if cursor != nil {
+		if b.cursor == nil {
+			b.cursor = b.short[:0]
+		}
+		b.cursor = append(b.cursor[:0], cursor...)
+	}
+	b.added.Join(measure.Cohort{Since: bf.now(), Events: len(events)})
+	b.size += size
+	bf.bytes += size
+	if fresh && !bf.awaited || b.size >= fullBytes {
+		bf.wake()
+	}
+	return Ticket{b, len(b.lanes) - len(events), len(b.lanes)}, nil, nil
+}
+
+// open returns a batch with room for so many more bytes and events.
+func (bf *buffer) open(size, events int) (b *Batch, fresh bool) {
+	if n := len(bf.batches); n > 0 {
+		b = bf.batches[n-1]
+		if b.size < fullBytes && b.size+size <= batch.MaxEventBytes && len(b.lanes)+events <= batch.MaxEvents {
+			return b, false
+		}
+		bf.lastBytes, bf.lastEvents = b.size, len(b.lanes)
+	}
+	b = &Batch{
+		builder: batch.NewBuilder(max(size, min(bf.lastBytes, fullBytes)*5/4)),
+		lanes:   make([]uint32, 0, max(events, bf.lastEvents*5/4)),
+		done:    make(chan struct{}),
+	}
+	bf.batches = append(bf.batches, b)
+	return b, true
+}
+
+// take removes the oldest batch if it is full or due. A caller for whom none is due
+// yet must come back when one is, since a new batch will not wake it.
+func (bf *buffer) take(due bool) *Batch {
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	bf.awaited = !due
+	if len(bf.batches) == 0 {
+		return nil
+	}
+	b := bf.batches[0]
+	if !due && len(bf.batches) == 1 && b.size < fullBytes && bf.err == nil {
+		return nil
+	}
+	bf.batches[0], bf.batches = nil, bf.batches[1:]
+	bf.lastBytes, bf.lastEvents = b.size, len(b.lanes)
+	return b
+}
+
+func (bf *buffer) release(b *Batch) {
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	bf.bytes -= b.size
+	bf.signal()
+}
+
+func (bf *buffer) signal() {
+	if bf.room != nil {
+		close(bf.room)
+		bf.room = nil
+	}
+}
+
+func (bf *buffer) empty() bool {
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	return len(bf.batches) == 0
+}
+
+// stop makes every later add fail with err, unless an earlier error does.
+func (bf *buffer) stop(err error) {
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	if bf.err == nil {
+		bf.err = err
+	}
+	bf.signal()
+}
+
+// close stops the buffer, and empties it.
+func (bf *buffer) close(err error) []*Batch {
+	bf.stop(err)
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	unsent := bf.batches
+	bf.batches = nil
+	return unsent
+}

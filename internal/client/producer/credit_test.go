@@ -1,0 +1,103 @@
+package producer_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// fill adds so many batches' worth of events at once.
+func (s *sender) fill(batches int) {
+	for range batches {
+		ticket, room, err := s.Add(nil, s.event(128<<10))
+		if err != nil || room != nil {
+			s.t.Fatalf("the event was not taken: %v", err)
+		}
+		s.tickets = append(s.tickets, ticket)
+	}
+}
+
+func slowDisks(c *brokertest.Cluster, syncTime time.Duration) {
+	for _, node := range c.Nodes {
+		node.Machine.SyncTime = syncTime
+	}
+}
+
+func TestABacklogWaitsAtItsProducersAndMovesNone(t *testing.T) {
+	c := start(t)
+	c.Relay(1)
+	var senders []*sender
+	for lane := range uint32(4) {
+		senders = append(senders, open(t, c, 1, ""))
+		senders[lane].lane = lane
+	}
+	load(c, 200*time.Millisecond, senders...)
+	slowDisks(c, 40*time.Millisecond)
+	for _, s := range senders {
+		s.fill(40)
+	}
+	c.RunFor(time.Second)
+	sent := 0
+	for _, s := range senders {
+		s.Abandon()
+		sent += quorum.Count(s.tickets, func(t producer.Ticket) bool { return errors.Is(s.outcome(t), client.ErrUnknown) })
+	}
+	if sent < 8 || sent > 64 {
+		t.Errorf("%d batches were under way", sent)
+	}
+	for _, s := range senders {
+		if s.dials != 1 {
+			t.Errorf("a producer dialled %d relays", s.dials)
+		}
+	}
+}
+
+func TestAnotherMembersRelayCannotSlowAProducerByItsGrant(t *testing.T) {
+	c := start(t)
+	c.Nodes[1].Kill()
+	s := open(t, c, 1, "", func(m *wire.ToProducer) { m.Grant = 1 })
+	load(c, time.Second, s)
+	s.expectAllOnceInOrder()
+	slowDisks(c, 40*time.Millisecond)
+	s.fill(4)
+	c.RunFor(50 * time.Millisecond)
+	if s.Abandon(); !errors.Is(s.outcome(s.tickets[len(s.tickets)-1]), client.ErrUnknown) {
+		t.Error("the last batch was not sent")
+	}
+}
+
+func TestAGuestSoonLeavesARelayThatAnswersEverMoreSlowly(t *testing.T) {
+	c := start(t)
+	hostile := c.Relay(2)
+	c.Nodes[1].Kill()
+	s := open(t, c, 1, "")
+	load(c, 200*time.Millisecond, s)
+	for range 65 {
+		hostile.Machine.Latency += 2 * time.Millisecond
+		load(c, 100*time.Millisecond, s)
+	}
+	last := s.send(nil)
+	c.Await("it has a quick result", 100*time.Millisecond, func() bool { return final(last) })
+}
+
+// On a starved machine, brokers' answers can overtake the results that a relay has sent.
+func TestAProducerStaysAtItsOwnRelayIfThatIsOftenBrieflyLate(t *testing.T) {
+	c := start(t)
+	relay := c.Relay(1)
+	s := open(t, c, 1, "")
+	for _, pause := range []time.Duration{120, 300, 200, 300} {
+		load(c, 100*time.Millisecond, s)
+		relay.Freeze()
+		load(c, pause*time.Millisecond, s)
+		relay.Thaw()
+	}
+	if s.expectAllOnceInOrder(); s.dials != 1 {
+		t.Errorf("%d relays were dialled", s.dials)
+	}
+}

@@ -1,0 +1,78 @@
+package producer_test
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// offer has the senders add 4 KiB events for a time, at so many MiB a second in all.
+// It returns the MiB a second that were acknowledged meanwhile.
+func offer(c *brokertest.Cluster, rate int, d time.Duration, senders []*sender) float64 {
+	acknowledged := func() (n int) {
+		for _, s := range senders {
+			n += len(s.tickets) - len(s.waiting())
+		}
+		return n
+	}
+	before := acknowledged()
+	for i := range int(d.Seconds() * float64(rate<<8)) {
+		s := senders[i%len(senders)]
+		ticket, room, err := s.Add(nil, s.event(4<<10))
+		if err != nil || room != nil {
+			s.t.Fatalf("the event was not taken: %v", err)
+		}
+		s.tickets = append(s.tickets, ticket)
+		c.RunFor(time.Second / time.Duration(rate<<8))
+	}
+	return float64(acknowledged()-before) / 256 / d.Seconds()
+}
+
+// timeRequests keeps a request under way, and notes the longest that one took.
+func timeRequests(c *brokertest.Cluster) (longest *time.Duration) {
+	core, _ := c.Client(0, identity.Reader)
+	longest = new(time.Duration)
+	loop.Every(core.Loop, 200*time.Millisecond, func() {
+		began := c.Elapsed()
+		core.Submit(&wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}}, time.Minute, func(*wire.Result, error) {
+			*longest = max(*longest, c.Elapsed()-began)
+		})
+	})
+	return longest
+}
+
+var offered = flag.Int("offered", 26, "MiB a second that overloaded brokers are offered")
+
+func TestTwiceWhatBrokersCanTakeCostsThemNoneOfTheirRate(t *testing.T) {
+	const capacity = 13 // MiB a second, the most that these cores take at any offered rate
+	c := brokertest.StartCounted(t, identitytest.New(7, 1), 1)
+	var senders []*sender
+	for member := range wire.MemberID(7) {
+		c.Relay(member)
+		c.Relay(member)
+		for range 4 {
+			senders = append(senders, open(t, c, member, ""))
+		}
+	}
+	for _, node := range c.Nodes {
+		node.Machine.Cores = &simhost.Cores{Count: 2, Costs: simhost.ServerCosts(60)}
+	}
+	offer(c, capacity/2, time.Second, senders)
+	request := timeRequests(c)
+	offer(c, *offered, 2*time.Second, senders)
+	rate, moves := offer(c, *offered, 4*time.Second, senders), -len(senders)
+	for _, s := range senders {
+		moves += s.dials
+	}
+	t.Logf("%.1f MiB a second and %d moves, and a request took up to %v", rate, moves, *request)
+	if rate < 0.9*capacity || moves > 0 || *request > time.Second {
+		t.Fail()
+	}
+}

@@ -1,0 +1,41 @@
+package producer
+
+import (
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// refusalError words the refusal of a batch. Only its code is proven, and all else would
+// come by way of a relay, so the producer works out the cause from what it knows itself.
+func (p *Producer) refusalError(b *batch.Batch, refusal *wire.Refusal) error {
+	if refusal.GetReason() == "" {
+		refusal = &wire.Refusal{Code: refusal.GetCode(), Reason: p.cause(b, refusal.GetCode())}
+	}
+	return client.RefusalError(refusal)
+}
+
+func (p *Producer) cause(b *batch.Batch, code wire.Refusal_Code) string {
+	c := p.cfg.Client
+	cluster, holder := c.Trust.Cluster(), c.Credential.Current().Peer
+	if err := cluster.Admits(holder, p.loop.Wall().UnixNano()); err != nil && code == wire.Refusal_DENIED {
+		return err.Error()
+	}
+	if own := batch.CheckLanes(cluster, holder.Member, b); own != nil && own.Code == code {
+		return own.Reason
+	}
+	switch code {
+	case wire.Refusal_DENIED:
+		return fmt.Sprintf("certificate %s has been revoked or has expired, or its member may no longer write to the topic", holder.Name)
+	case wire.Refusal_FENCED:
+		return fmt.Sprintf("producer %s was opened again", p.cfg.Name)
+	case wire.Refusal_NOT_FOUND:
+		return fmt.Sprintf("the producer's session ended after %v without an append", state.SessionIdle)
+	case wire.Refusal_CONFLICT:
+		return fmt.Sprintf("another batch was appended as sequence %d", b.Sequence)
+	}
+	return ""
+}

@@ -1,0 +1,207 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+const (
+	minRedial, maxRedial  = 5 * time.Millisecond, 250 * time.Millisecond
+	reviewEvery, askEvery = time.Second, 5 * time.Second
+	// A producer whose results take over slowAfter looks for a quicker relay of its own
+	// member. It does so by lot, so that a relay sheds some producers and not all.
+	slowAfter = 250 * time.Millisecond
+	shedOneIn = 3
+)
+
+// route is a producer's connection to the relay that it uses now.
+type route struct {
+	p       *Producer
+	relays  *relays
+	watch   *watch
+	current *wire.StreamInfo
+	conn    transport.Conn
+	// attempt counts connections, so that an old one's callbacks do nothing.
+	attempt int
+	redial  time.Duration
+	// better is a relay to move to once nothing is in flight.
+	better    *wire.StreamInfo
+	whyBetter reason
+	reviews   loop.Timer
+	reviewed  time.Time // when a review last asked the brokers
+}
+
+func newRoute(p *Producer, relays *relays) *route {
+	r := &route{p: p, relays: relays, reviewed: p.loop.Now()}
+	r.watch = newWatch(r)
+	r.reviews = loop.Every(p.loop, reviewEvery, r.review)
+	r.dial(r.relays.choose())
+	return r
+}
+
+func (r *route) dial(to *wire.StreamInfo) {
+	r.hangUp()
+	r.current, r.better = to, nil
+	r.p.grant = 0
+	r.watch.restart()
+	if to == nil {
+		r.leave()
+		return
+	}
+	attempt := r.attempt
+	trouble := func(err error) {
+		if attempt == r.attempt {
+			r.noteLeaving(connectionFailed, "error", err)
+			r.leave()
+		}
+	}
+	target := transport.Target{Member: wire.MemberID(to.Member), Address: to.Address}
+	r.p.cfg.Client.Network.Dial(r.p.loop, channel.Produce, target, func(c transport.Conn) transport.Handler {
+		if attempt != r.attempt {
+			c.Close()
+			return transport.Handler{}
+		}
+		r.conn = c
+		for _, b := range r.p.inFlight {
+			r.send(b)
+		}
+		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+			return r.receive(m, trouble)
+		}), Closed: trouble}
+	}, trouble)
+}
+
+func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error) {
+	results, err := openResults(r.p.cfg.Client.Trust.Cluster(), m)
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
+		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
+		if r.current != nil && !r.guest() {
+			r.p.grant = int(min(m.Grant, maxBuffered))
+			r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), len(results) == 0)
+		}
+		for _, result := range results {
+			if err := r.p.settle(result); err != nil {
+				trouble(err)
+				return
+			}
+		}
+	}, nil
+}
+
+func (r *route) hangUp() {
+	r.attempt++
+	if r.conn != nil {
+		r.conn.Close()
+		r.conn = nil
+	}
+}
+
+// leave gives up on the relay, and sends all that is in flight through another.
+func (r *route) leave() {
+	r.hangUp()
+	r.relays.blame(r.current)
+	r.current = nil
+	r.watch.ask() // a new relay may be the cure
+	attempt := r.attempt
+	r.p.loop.After(r.redial, func() {
+		if attempt == r.attempt {
+			r.dial(r.relays.choose())
+			r.p.flow()
+		}
+	})
+	r.redial = loop.Backoff(r.redial, minRedial, maxRedial)
+}
+
+func (r *route) send(b *Batch) {
+	if r.conn != nil {
+		r.conn.Send(nil, b.sealed.Bytes)
+	}
+	r.watch.arm()
+}
+
+func (r *route) answered(b *Batch) {
+	r.redial = 0
+	r.watch.answered(b)
+	if r.better != nil && len(r.p.inFlight) == 0 {
+		r.move()
+	}
+}
+
+// move goes to the better relay.
+func (r *route) move() {
+	r.noteLeaving(r.whyBetter, "next", r.better.Address)
+	r.dial(r.better)
+}
+
+func (r *route) guest() bool {
+	return wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
+}
+
+// moving reports whether new batches must wait for a move to a better relay.
+func (r *route) moving() bool { return r.better != nil }
+
+// review asks for news of relays now and then, unless this is the best that there can be.
+func (r *route) review() {
+	if r.current == nil || r.watch.judging() {
+		return
+	}
+	home := r.relays.rank(r.current) == ownStandalone
+	if home && r.watch.typical < slowAfter {
+		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
+		return
+	}
+	if r.p.loop.Now().Sub(r.reviewed) >= askEvery {
+		r.reviewed = r.p.loop.Now()
+		r.watch.ask()
+	} else if home {
+		r.shed()
+	}
+}
+
+// reconsider moves to a better relay. Unless this one is slow, it waits until nothing is
+// in flight, so that nothing is sent twice.
+func (r *route) reconsider(news client.RelayNews) {
+	r.relays.learn(news)
+	if r.conn == nil {
+		return
+	}
+	// Another member's relay may be answering just often enough to keep its guests.
+	slow := r.guest() && r.watch.slow()
+	why := betterRelay
+	if slow {
+		why = slowRelay
+		r.relays.blame(r.current)
+	}
+	if best := r.relays.choose(); best != nil && r.relays.rank(best) < r.relays.rank(r.current) {
+		r.better, r.whyBetter = best, why
+		if slow || len(r.p.inFlight) == 0 {
+			r.move()
+		}
+	}
+}
+
+// shed moves from a slow relay of the producer's own member to the next, once nothing is in flight.
+func (r *route) shed() {
+	if r.better != nil || len(r.p.inFlight) == 0 || !r.watch.slow() || r.p.loop.Rand().IntN(shedOneIn) > 0 {
+		return
+	}
+	r.relays.turn++
+	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
+		r.better, r.whyBetter = next, slowRelay
+	}
+}
+
+func (r *route) close() {
+	r.hangUp()
+	r.reviews.Stop()
+	r.watch.close()
+}

@@ -1,0 +1,139 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+const (
+	minPatience, maxPatience = 100 * time.Millisecond, 5 * time.Second
+	minGrace, maxGrace       = 50 * time.Millisecond, time.Second
+)
+
+// watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
+// longer than its batches usually take, the watch asks the brokers about it. They answer once
+// the relay cannot be waiting for them. Only if it is silent still is it left. So a stall of any
+// length costs one unordered call to each broker, and causes no resending.
+type watch struct {
+	p       *Producer
+	route   *route
+	alarm   *loop.Alarm
+	typical time.Duration // from sending a batch to its result
+	worst   time.Duration // of those times, of late
+	heard   time.Time     // when the relay last answered, or was dialled
+	allowed time.Duration // the silence that the relay has asked for
+
+	asked  time.Time
+	cancel func() // nil unless the brokers owe an answer
+	// By their last answer, a result should take expected, and a relay that was silent
+	// when they were asked must have spoken by due. Both are zero for a new relay.
+	expected time.Duration
+	due      time.Time
+}
+
+func newWatch(r *route) *watch {
+	w := &watch{p: r.p, route: r}
+	w.alarm = loop.NewAlarm(r.p.loop, w.check)
+	return w
+}
+
+// restart gives a new relay its full time.
+func (w *watch) restart() {
+	w.heard, w.allowed, w.expected, w.due = w.p.loop.Now(), 0, 0, time.Time{}
+	w.arm()
+}
+
+func (w *watch) close() {
+	w.alarm.Stop()
+	if w.cancel != nil {
+		w.cancel()
+	}
+}
+
+func (w *watch) answered(b *Batch) {
+	w.heard = w.p.loop.Now()
+	took := w.heard.Sub(b.sentAt)
+	// One stall must not make the relay look slow after it.
+	w.typical += (min(took, 2*w.typical+minPatience) - w.typical) / 8
+	w.worst = max(w.worst-w.worst/64, min(took, maxGrace))
+}
+
+func (w *watch) patience() time.Duration {
+	return min(max(2*w.typical, w.allowed, minPatience), maxPatience)
+}
+
+// allow takes word from the member's own relay, the only one that may ask for time. It speaks
+// seldom when it has thousands of producers, who would otherwise all ask the brokers at once.
+func (w *watch) allow(every time.Duration, wait bool) {
+	// On a starved machine some results take many times the usual, through no fault of the relay.
+	w.allowed = 3 * max(every, w.worst)
+	if wait {
+		w.heard = w.p.loop.Now()
+	}
+}
+
+// overdue is how far the oldest batch has waited past twice the usual time. Less
+// means nothing, since a relay sends several results together.
+func (w *watch) overdue() time.Duration {
+	if len(w.p.inFlight) == 0 {
+		return 0
+	}
+	return w.p.loop.Now().Sub(w.p.inFlight[0].sentAt) - 2*w.typical
+}
+
+// slow reports whether results take far longer than the brokers' own delay explains.
+func (w *watch) slow() bool { return w.expected > 0 && w.typical > 4*w.expected+minGrace }
+
+// stalled reports whether the brokers are waiting for a block, or are out of reach.
+func (w *watch) stalled() bool { return w.cancel != nil && w.p.loop.Now().Sub(w.asked) > minPatience }
+
+// judging reports whether the relay is being given its last chance to speak.
+func (w *watch) judging() bool { return w.heard.Before(w.asked) && w.p.loop.Now().Before(w.due) }
+
+func (w *watch) arm() {
+	if !w.alarm.IsSet() {
+		w.check()
+	}
+}
+
+func (w *watch) check() {
+	if len(w.p.inFlight) == 0 || w.route.current == nil {
+		return
+	}
+	now := w.p.loop.Now()
+	silence := min(now.Sub(w.p.inFlight[0].sentAt), now.Sub(w.heard))
+	switch {
+	case silence < w.patience():
+		w.alarm.Within(w.patience() - silence)
+	case w.due.IsZero() || silence < now.Sub(w.asked):
+		w.ask()
+	case now.Before(w.due):
+		w.alarm.Within(w.due.Sub(now))
+	default:
+		// If no relay can answer, as when disks are full, each is given longer than the last.
+		w.typical = w.patience()
+		w.route.noteLeaving(silent)
+		w.route.leave()
+	}
+}
+
+// ask asks the brokers about the relay, unless they still owe an answer.
+func (w *watch) ask() {
+	if w.cancel != nil {
+		return
+	}
+	about, attempt := w.route.current, w.route.attempt
+	w.asked, w.due = w.p.loop.Now(), time.Time{}
+	w.cancel = w.p.cfg.Client.AskOfRelay(about, func(news client.RelayNews) {
+		w.cancel = nil
+		if now := w.p.loop.Now(); attempt == w.route.attempt {
+			// The batch may have missed the block that brought the answer.
+			w.expected = now.Sub(w.asked) + min(news.Delay, maxPatience)
+			w.due = now.Add(min(max(2*w.expected, minGrace), maxGrace))
+		}
+		w.route.reconsider(news)
+		w.check()
+	})
+}

@@ -1,0 +1,120 @@
+// Package survey asks every broker for its account of a stopped cluster, and hands each the plan to recover it.
+package survey
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
+)
+
+// Gather asks every broker for its account, and gives each that much patience. Beside the plan,
+// done gets for each broker why it was not heard, or nil. Call it on the client's loop.
+//
+// The last block may be under the keys before the latest, so give the oldest configuration at hand as from.
+func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, done func(plan *recovery.Plan, unheard []error, err error)) {
+	known := c.Trust.Cluster()
+	unheard := make([]error, known.Size())
+	askAll(c, &wire.RecoveryAsk{}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
+		_, latest := recovery.FollowChanges(known, answers)
+		if c.Trust.Set(latest); latest != known {
+			Gather(c, from, patience, done) // some brokers may be at other addresses
+			return
+		}
+		challenge := make([]byte, known.Size()*identity.NonceSize)
+		for id, account := range signedAccounts(known, answers, unheard) {
+			copy(challenge[id*identity.NonceSize:][:identity.NonceSize], account.GetNonce())
+		}
+		askAll(c, &wire.RecoveryAsk{Challenge: challenge}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
+			var heard []*wire.RecoveryAnswer
+			for id, account := range signedAccounts(known, answers, unheard) {
+				if recovery.Meets(account, wire.MemberID(id), challenge) {
+					heard = append(heard, answers[id])
+				} else if unheard[id] == nil {
+					unheard[id] = errors.New("it restarted while it was being asked")
+				}
+			}
+			plan, err := recovery.NewPlan(from, heard)
+			done(plan, unheard, err)
+		})
+	})
+}
+
+// signedAccounts returns each broker's account, or nil. Where it adds a nil, it says why in unheard.
+func signedAccounts(keys *identity.Cluster, answers []*wire.RecoveryAnswer, unheard []error) []*wire.RecoveryAccount {
+	accounts := make([]*wire.RecoveryAccount, len(answers))
+	for id, answer := range answers {
+		account := new(wire.RecoveryAccount)
+		switch signed := answer.GetAccount(); {
+		case unheard[id] != nil:
+		case int(signed.GetBroker()) != id || keys.Open(recovery.DomainAccount, signed, account) != nil:
+			unheard[id] = errors.New("it did not sign this account with its current key")
+		default:
+			accounts[id] = account
+		}
+	}
+	return accounts
+}
+
+// Deliver hands a signed plan to every broker. It gives done, for each, why it did not take it, or nil.
+func Deliver(c *client.Client, plan *recovery.Plan, patience time.Duration, done func(refusals []error)) {
+	c.Trust.Set(plan.Cluster)
+	refusals := make([]error, plan.Cluster.Size())
+	askAll(c, &wire.RecoveryAsk{Recovery: plan.Signed(c.Loop.Wall())}, patience, refusals, func([]*wire.RecoveryAnswer) { done(refusals) })
+}
+
+// askAll asks the brokers that have not failed yet, and adds those that fail now.
+func askAll(c *client.Client, ask *wire.RecoveryAsk, patience time.Duration, failures []error, done func([]*wire.RecoveryAnswer)) {
+	answers, left := make([]*wire.RecoveryAnswer, len(failures)), len(failures)
+	next := func() {
+		if left--; left == 0 {
+			done(answers)
+		}
+	}
+	for id := range wire.MemberID(len(failures)) {
+		if failures[id] != nil {
+			next()
+			continue
+		}
+		askOne(c, id, ask, patience, func(answer *wire.RecoveryAnswer, err error) {
+			if answers[id], failures[id] = answer, err; answer.GetRefusal() != "" {
+				failures[id] = fmt.Errorf("%.300s", answer.GetRefusal())
+			}
+			next()
+		})
+	}
+}
+
+func askOne(c *client.Client, id wire.MemberID, ask *wire.RecoveryAsk, patience time.Duration, done func(*wire.RecoveryAnswer, error)) {
+	var conn transport.Conn
+	ended := false
+	end := func(answer *wire.RecoveryAnswer, err error) {
+		if conn != nil {
+			conn.Close()
+		}
+		if !ended {
+			ended = true
+			done(answer, err)
+		}
+	}
+	c.Loop.After(patience, func() { end(nil, fmt.Errorf("it did not answer in %v", patience.Round(time.Millisecond))) })
+	c.Network.Dial(c.Loop, channel.Recovery, c.Target(id), func(opened transport.Conn) transport.Handler {
+		if conn = opened; ended {
+			conn.Close()
+		}
+		transport.Send(conn, ask)
+		return transport.Handler{
+			Closed: func(err error) { end(nil, cmp.Or(err, errors.New("it hung up"))) },
+			Receive: transport.Decoding(func(answer *wire.RecoveryAnswer, _ []byte) (func(), error) {
+				return func() { end(answer, nil) }, nil
+			}),
+		}
+	}, func(err error) { end(nil, err) })
+}

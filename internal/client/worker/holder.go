@@ -1,0 +1,180 @@
+// Package worker is a worker's end of a group. A Holder joins, holds the lanes that it
+// is granted, and commits what its user has finished with. A Runner is the usual such
+// user: it calls a handler for each lane.
+//
+// Everything here runs on the client's loop, and no callback may block.
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
+)
+
+const (
+	requestDeadline = 10 * time.Second
+	joinPause       = 250 * time.Millisecond
+)
+
+// Config says which group to join.
+type Config struct {
+	Client      *client.Client
+	Group, Name string
+	// Topic, unless it is 0, must be that of the group.
+	Topic    wire.TopicID
+	Observer Observer
+}
+
+// Observer is told what happens to a worker. Any field may be nil.
+type Observer struct {
+	// Joined reports each new session.
+	Joined  func(wire.WorkerID)
+	Granted func(*Lane)
+	// Lost reports the end of each granted lane's epoch, released or not. The cause is
+	// CAUSE_ENDED if the Holder stopped first.
+	Lost func(*Lane, wire.Cause)
+	// Committed reports that the ledger credits [from, to) to this worker. It may follow
+	// Lost, and is missing for a commit whose outcome stayed unknown.
+	Committed func(l *Lane, from, to uint64)
+	// Stopped runs once and last, with nil after leaving in good order.
+	Stopped func(error)
+}
+
+// User is what consumes a Holder's lanes.
+type User interface {
+	// Wake says that a lane was granted, has events to take, or is wanted back.
+	Wake(*Lane)
+	// Drop says that a lane is lost. Its methods do nothing from now on.
+	Drop(*Lane, wire.Cause)
+}
+
+// Holder keeps a place in a group, and joins again whenever its session ends.
+type Holder struct {
+	Config
+	user  User
+	links *links
+
+	session          *session // nil between sessions
+	everJoined       bool
+	groupID          uint64 // of the group that it first joined
+	leaving, stopped bool
+	cancelJoin       func() // set while a join is on its way
+	commitsOnTheWay  int
+}
+
+// Hold joins a group.
+func Hold(config Config, user User) *Holder {
+	h := &Holder{Config: config, user: user}
+	h.links = newLinks(config.Client, h.Stop)
+	h.join()
+	return h
+}
+
+// Leave asks the user for every lane back, and stops once all are handed over.
+func (h *Holder) Leave() {
+	if h.leaving || h.stopped {
+		return
+	}
+	h.leaving = true
+	if h.session != nil {
+		h.session.leave()
+	}
+	h.stopIfLeft()
+}
+
+// Stop gives up at once, with err as the reason. The group sees the connections close,
+// and moves the lanes.
+func (h *Holder) Stop(err error) {
+	if h.stopped {
+		return
+	}
+	h.stopped = true
+	if h.cancelJoin != nil {
+		h.cancelJoin()
+	}
+	if h.session != nil {
+		h.session.close(wire.Cause_CAUSE_ENDED)
+		h.session = nil
+	}
+	h.links.close()
+	if h.Observer.Stopped != nil {
+		h.Observer.Stopped(err)
+	}
+}
+
+func (h *Holder) stopIfLeft() {
+	if h.leaving && h.session == nil && h.cancelJoin == nil && h.commitsOnTheWay == 0 {
+		h.Stop(nil)
+	}
+}
+
+func (h *Holder) join() {
+	if h.leaving || h.stopped {
+		return
+	}
+	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: h.Group, Name: h.Name}}}
+	h.cancelJoin = h.submit(join, func(result *wire.GroupResult, err error) {
+		h.cancelJoin = nil
+		switch {
+		case err == nil && !h.sameGroup(result):
+			h.Stop(fmt.Errorf("%w: group %q %w: the group that now has its name is another, or of another topic", client.ErrRefused, h.Group, client.ErrNotFound))
+		case err == nil:
+			h.everJoined, h.Topic, h.groupID = true, wire.TopicID(result.Config.Topic), result.GroupId
+			h.session = newSession(h, result)
+		case h.final(err):
+			h.Stop(fmt.Errorf("joining group %q: %w", h.Group, err))
+		default:
+			h.joinLater()
+		}
+	})
+}
+
+// sameGroup is false if the name has passed to a group that the user did not mean.
+func (h *Holder) sameGroup(joined *wire.GroupResult) bool {
+	return (h.Topic == 0 || h.Topic == wire.TopicID(joined.Config.Topic)) && (!h.everJoined || h.groupID == joined.GroupId)
+}
+
+// final reports whether a join failed for good. A limit is final only for a newcomer:
+// a worker that was in the group waits for room.
+func (h *Holder) final(err error) bool {
+	return errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) ||
+		errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrLimit) && !h.everJoined
+}
+
+func (h *Holder) joinLater() {
+	h.Client.Loop.After(h.jitter(joinPause), h.join)
+	h.stopIfLeft()
+}
+
+// ended is called by the session when it is over.
+func (h *Holder) ended(cause wire.Cause) {
+	h.session.close(cause)
+	h.session = nil
+	if h.leaving && cause != wire.Cause_CAUSE_LEAVE {
+		h.Stop(fmt.Errorf("the session ended before its lanes were handed over: %w", client.ErrFenced))
+		return
+	}
+	if !h.leaving {
+		why := "its session ended: " + strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))
+		h.Client.Loop.Measures().Changed(h.Client.Loop.Now(), measure.Rejoined, why, "group", h.Group, "worker", h.Name)
+	}
+	h.joinLater()
+}
+
+func (h *Holder) submit(request *wire.GroupRequest, done func(*wire.GroupResult, error)) (cancel func()) {
+	return h.Client.Submit(&wire.Request{Op: &wire.Request_Group{Group: request}}, requestDeadline, func(result *wire.Result, err error) {
+		if !h.stopped {
+			done(result.GetGroup(), err)
+		}
+	})
+}
+
+// jitter returns d, give or take a quarter, so that workers do not act in step.
+func (h *Holder) jitter(d time.Duration) time.Duration {
+	return d*3/4 + time.Duration(h.Client.Loop.Rand().Int64N(int64(d/2)+1))
+}

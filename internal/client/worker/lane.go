@@ -1,0 +1,150 @@
+package worker
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
+)
+
+// Lane is one epoch of a lane, as its owner holds it.
+type Lane struct {
+	Worker wire.WorkerID
+	Number uint32
+	Epoch  uint64
+	From   uint64 // the first offset of the epoch
+	// OnAccepted, if the user sets it, is called whenever Committed may have risen.
+	OnAccepted func()
+
+	session *session
+	wanted  wire.Cause
+	lost    bool
+
+	taken, done, committed uint64
+	rejections             []*wire.Rejection // at or above committed
+	trouble, troubleKnown  string
+	uncommitted            measure.Cohort // the events from committed up to done
+
+	released    bool // by the user
+	releasing   bool // a commit that releases it is on its way, or was accepted
+	releaseSent bool // one has been submitted, so the group may have acted on it
+}
+
+// Take returns the next verified events. It returns none while the lease has lapsed,
+// and the user is woken when that ends.
+func (l *Lane) Take() (first uint64, events []fetch.Event) {
+	if first, events = l.take(); len(events) > 0 {
+		l.session.fetcher.Handling(l.Number, l.taken)
+	}
+	return first, events
+}
+
+// take is Take for a user that tells the fetcher itself when it begins on the events.
+func (l *Lane) take() (first uint64, events []fetch.Event) {
+	if l.released || !l.Leased() {
+		return l.taken, nil
+	}
+	if _, events = l.session.fetcher.Take(l.Number); len(events) == 0 {
+		return l.taken, nil
+	}
+	first = l.taken
+	l.taken += uint64(len(events))
+	return first, events
+}
+
+// Leased reports whether work on the lane's events may start now.
+func (l *Lane) Leased() bool { return !l.lost && l.session.pulse.leased() }
+
+// LeaseEnd is when Leased turns false, by the loop's Now, unless the lease is renewed.
+// Any goroutine may call it.
+func (l *Lane) LeaseEnd() time.Time { return l.session.pulse.leasedUntil() }
+
+// Wanted reports whether the user should finish the work in hand and call Release.
+func (l *Lane) Wanted() bool { return l.wanted != wire.Cause_CAUSE_NONE }
+
+// Next is the first offset that the user has not finished with.
+func (l *Lane) Next() uint64 { return l.done }
+
+// Committed is the offset that the group is known to have accepted.
+func (l *Lane) Committed() uint64 { return l.committed }
+
+// Finish has every event below offset committed soon. It never moves back, or past
+// what was taken.
+func (l *Lane) Finish(offset uint64) {
+	if offset = min(offset, l.taken); offset > l.done && !l.released {
+		l.uncommitted.Join(measure.Cohort{Since: l.session.pulse.now(), Events: int(offset - l.done)})
+		l.done, l.trouble = offset, ""
+	}
+}
+
+// Hurry has what is finished committed without waiting for the next period.
+func (l *Lane) Hurry() {
+	l.session.hurried = true
+	l.session.flushSoon()
+}
+
+// Reject finishes the event at Next, and has it listed as rejected.
+func (l *Lane) Reject(reason string) {
+	if l.done < l.taken && !l.released {
+		l.rejections = append(l.rejections, &wire.Rejection{Offset: l.done, Reason: clip(reason)})
+		l.Finish(l.done + 1)
+	}
+}
+
+// SetTrouble shows, to all who describe the group, why the lane is stuck at Next.
+func (l *Lane) SetTrouble(trouble string) { l.trouble = clip(trouble) }
+
+// Release hands the lane back at once, with a last commit of all that is finished.
+func (l *Lane) Release() {
+	if !l.released && !l.lost {
+		l.released = true
+		l.session.flushSoon()
+	}
+}
+
+func (l *Lane) advanced() bool { return l.done != l.committed }
+
+// entry is the lane's part of a commit, with as many rejections as one may carry.
+func (l *Lane) entry() *wire.LaneCommit {
+	c := &wire.LaneCommit{
+		Lane: l.Number, Epoch: l.Epoch, Offset: l.done, Release: l.released,
+		Rejections: slices.Clone(l.rejections[:min(len(l.rejections), group.MaxRejections)]),
+	}
+	if !l.released { // the group forgets it when the lane moves
+		c.Trouble = l.trouble
+	}
+	if len(l.rejections) > group.MaxRejections {
+		cut(c, l.rejections[group.MaxRejections].Offset)
+	}
+	return c
+}
+
+// cut leaves all from an offset on, and any release, to a later commit.
+func cut(c *wire.LaneCommit, offset uint64) {
+	c.Offset, c.Release = offset, false
+	c.Rejections = slices.DeleteFunc(c.Rejections, func(r *wire.Rejection) bool { return r.Offset >= offset })
+}
+
+func (l *Lane) accepted(c *wire.LaneCommit) {
+	if c.Offset < l.committed {
+		return
+	}
+	l.session.holder.Client.Loop.Measures().Observe(measure.Commit, l.uncommitted.TakeAllBut(l.done-c.Offset), l.session.pulse.now())
+	l.committed, l.troubleKnown = c.Offset, c.Trouble
+	l.rejections = slices.DeleteFunc(l.rejections, func(r *wire.Rejection) bool { return r.Offset < c.Offset })
+	if !l.lost {
+		l.session.fetcher.Committed(l.Number, c.Offset)
+	}
+	if l.OnAccepted != nil {
+		l.OnAccepted()
+	}
+}
+
+// clip makes any text fit in a commit.
+func clip(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), group.MaxReasonBytes)], "?")
+}

@@ -1,0 +1,91 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+// shutOutSeconds is how long 2f+1 brokers must turn a worker away before it gives up. That
+// leaves time to load a renewed certificate, or to learn of brokers' new keys.
+const shutOutSeconds = 10
+
+// links are the presence connections to all brokers. They outlast sessions, so that
+// a new one has no dialling to wait for.
+type links struct {
+	client *client.Client
+	links  []*transport.Link
+	pulse  *pulse // of the session, if there is one
+	watch  loop.Timer
+}
+
+// newLinks calls shutOut if the brokers will not take the certificate, since no news
+// of the session can come then.
+func newLinks(c *client.Client, shutOut func(error)) *links {
+	ls := &links{client: c}
+	for broker := range c.Trust.Cluster().Size() {
+		open := func(conn transport.Conn) transport.Handler { return ls.open(broker, conn) }
+		ls.links = append(ls.links, c.Keep(channel.Presence, wire.MemberID(broker), open))
+	}
+	seconds := 0
+	ls.watch = loop.Every(c.Loop, time.Second, func() {
+		if err := ls.denial(); err == nil {
+			seconds = 0
+		} else if seconds++; seconds >= shutOutSeconds {
+			shutOut(fmt.Errorf("%w: %w: %w", client.ErrRefused, client.ErrDenied, err))
+		}
+	})
+	return ls
+}
+
+// denial returns one broker's reason, if 2f+1 turn the worker away.
+func (ls *links) denial() error {
+	var reasons []error
+	for _, link := range ls.links {
+		if errors.Is(link.Err(), transport.ErrDenied) {
+			reasons = append(reasons, link.Err())
+		}
+	}
+	if len(reasons) < ls.client.Trust.Cluster().Quorum() {
+		return nil
+	}
+	return reasons[0]
+}
+
+func (ls *links) open(broker int, conn transport.Conn) transport.Handler {
+	if ls.pulse != nil {
+		transport.Send(conn, ls.pulse.heartbeat())
+	}
+	return transport.Handler{
+		Receive: transport.Decoding(func(update *wire.PresenceUpdate, _ []byte) (func(), error) {
+			var hash proof.Hash
+			if update.Assignment != nil {
+				hash = proof.Sum(proof.KindAssignment, wire.Encode(update.Assignment))
+			}
+			return func() {
+				if ls.pulse != nil {
+					ls.pulse.receive(broker, update, hash)
+				}
+			}, nil
+		}),
+		Closed: func(error) {
+			if ls.pulse != nil {
+				ls.pulse.hungUp(broker)
+			}
+		},
+	}
+}
+
+func (ls *links) close() {
+	ls.watch.Stop()
+	for _, link := range ls.links {
+		link.Close()
+	}
+}

@@ -1,0 +1,159 @@
+package worker
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// These are tenths of the session timeout. A heartbeat may take the difference to be answered
+// before calls pause.
+const (
+	periodTenths = 3
+	leaseTenths  = 8
+	// A worker is slow if a heartbeat that was due so long ago is not yet answered by 2f+1 brokers.
+	slowTenths = 1
+)
+
+// slowBeats is how many heartbeats say so after each such one.
+const slowBeats = 8
+
+// pulse sends one session's heartbeats, and learns its assignments and its lease.
+type pulse struct {
+	links   *links
+	worker  wire.WorkerID
+	began   time.Time
+	lease   time.Duration
+	tenth   time.Duration // of the session timeout
+	timer   loop.Timer
+	slowFor int // heartbeats
+	// assigned gets each newer assignment. resumed says that a lapsed lease is good again.
+	assigned func(*wire.Assignment)
+	resumed  func()
+
+	brokers []brokerWord
+	version uint64 // of the assignment in force
+	// leaseEnd counts from began. It is atomic for users that work off the loop.
+	leaseEnd atomic.Int64
+}
+
+// brokerWord is what one broker last said.
+type brokerWord struct {
+	version uint64
+	hash    proof.Hash // of its assignment
+	// answered is when the heartbeat that it last answered was sent. That becomes
+	// promised once the worker has caught up with the broker's assignment.
+	answered, promised time.Time
+}
+
+func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func()) *pulse {
+	p := &pulse{
+		links: ls, worker: worker, began: ls.client.Loop.Now(), lease: timeout / 10 * leaseTenths, tenth: timeout / 10,
+		assigned: assigned, resumed: resumed, brokers: make([]brokerWord, len(ls.links)),
+	}
+	ls.pulse = p
+	p.beat(p.began)
+	return p
+}
+
+func (p *pulse) stop() {
+	p.timer.Stop()
+	p.links.pulse = nil
+	p.leaseEnd.Store(0)
+}
+
+func (p *pulse) now() time.Time { return p.links.client.Loop.Now() }
+
+func (p *pulse) leasedUntil() time.Time { return p.began.Add(time.Duration(p.leaseEnd.Load())) }
+
+func (p *pulse) leased() bool { return p.now().Before(p.leasedUntil()) }
+
+func (p *pulse) heartbeat() *wire.Heartbeat {
+	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(p.now().Sub(p.began)), Slow: p.slowFor > 0}
+}
+
+// beat sends the heartbeat that was due then, and sees how soon it is answered.
+func (p *pulse) beat(due time.Time) {
+	l, sent := p.links.client.Loop, p.now()
+	if p.slowFor = max(p.slowFor-1, 0); sent.Sub(due) > slowTenths*p.tenth {
+		p.slowFor = slowBeats
+	}
+	reached := p.send()
+	p.timer = l.After(slowTenths*p.tenth, func() {
+		need := p.links.client.Trust.Cluster().Quorum()
+		// Brokers that are out of reach are no sign of slowness.
+		if reached >= need && quorum.Count(p.brokers, func(word brokerWord) bool { return !word.answered.Before(sent) }) < need {
+			known := p.slowFor > 0
+			if p.slowFor = slowBeats; !known {
+				p.send() // while it still can
+			}
+		}
+		next := sent.Add(periodTenths * p.tenth)
+		p.timer = l.After(next.Sub(p.now()), func() { p.beat(next) })
+	})
+}
+
+// send returns how many brokers it has connections to.
+func (p *pulse) send() (reached int) {
+	head := wire.Encode(p.heartbeat())
+	for _, link := range p.links.links {
+		if conn := link.Conn(); conn != nil {
+			conn.Send(head)
+			reached++
+		}
+	}
+	return reached
+}
+
+func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash) {
+	word := &p.brokers[broker]
+	if wire.WorkerID(update.Answer.GetWorker()) == p.worker {
+		word.answered = p.began.Add(time.Duration(update.Answer.Stamp))
+	}
+	if a := update.Assignment; wire.WorkerID(a.GetWorker()) == p.worker {
+		word.version, word.hash = a.Version, hash
+		if a.Version > p.version && p.witnessed(hash) {
+			p.version = a.Version
+			p.assigned(a)
+		}
+	}
+	if p.links.pulse == p {
+		p.renew()
+	}
+}
+
+// hungUp forgets a broker's promise, since it no longer waits out the session timeout.
+func (p *pulse) hungUp(broker int) {
+	p.brokers[broker].answered, p.brokers[broker].promised = time.Time{}, time.Time{}
+	p.renew()
+}
+
+func (p *pulse) witnessed(hash proof.Hash) bool {
+	copies := quorum.Count(p.brokers, func(word brokerWord) bool { return word.hash == hash })
+	return copies >= p.links.client.Trust.Cluster().Witnesses()
+}
+
+// renew dates the lease from the latest heartbeat that 2f+1 brokers have answered.
+// A broker that knows of a newer assignment does not count, since a lane may be gone.
+func (p *pulse) renew() {
+	promises := make([]time.Time, len(p.brokers))
+	for i := range p.brokers {
+		word := &p.brokers[i]
+		if word.version <= p.version {
+			word.promised = word.answered
+		}
+		promises[i] = word.promised
+	}
+	slices.SortFunc(promises, time.Time.Compare)
+	lapsed := !p.leased()
+	end := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()].Add(p.lease)
+	p.leaseEnd.Store(int64(max(end.Sub(p.began), 0)))
+	if lapsed && p.leased() {
+		p.resumed()
+	}
+}

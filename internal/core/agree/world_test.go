@@ -1,0 +1,194 @@
+package agree
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// world is cores with imitation disks, and the messages between them. It fails the
+// test if two honest cores decide differently, or one is caught voting twice.
+type world struct {
+	t       testing.TB
+	keys    *identitytest.Keys
+	nodes   []*node
+	flying  []packet
+	decided []*Message // the first decision of each height
+	liars   []wire.MemberID
+	audit   *audit
+	// observe, if set, is told of each output before it is carried out.
+	observe func(*node, Output)
+}
+
+type node struct {
+	id             wire.MemberID
+	core           *Core
+	disk, unsynced []*Message
+	waiting        []Send
+}
+
+type packet struct {
+	from    wire.MemberID
+	to      *node
+	message *Message
+}
+
+func newWorld(t testing.TB, keys *identitytest.Keys) *world {
+	w := &world{t: t, keys: keys, audit: newAudit(t, keys.Cluster.Witnesses())}
+	for id := range wire.MemberID(keys.Cluster.Size()) {
+		w.add(id)
+	}
+	return w
+}
+
+// add starts a node. A second one with the same id is a twin.
+func (w *world) add(id wire.MemberID) {
+	n := &node{id: id}
+	w.nodes = append(w.nodes, n)
+	w.restart(n)
+}
+
+const invalidLabel = "invalid"
+
+func newBlock(height, term uint64, label string) *Block {
+	b, _ := openBlock(fmt.Appendf(nil, "%d %d %s", height, term, label))
+	return b
+}
+
+func openBlock(encoded []byte) (*Block, error) {
+	b := &Block{Bytes: encoded, Hash: proof.Sum(proof.KindBlock, encoded)}
+	var label string
+	_, err := fmt.Sscan(string(encoded), &b.Height, &b.Term, &label)
+	b.Content = label
+	return b, err
+}
+
+// restart loses all that was not synced.
+func (w *world) restart(n *node) {
+	n.unsynced, n.waiting = nil, nil
+	last := &Block{}
+	var records []*Message
+	for _, r := range n.disk {
+		if records = append(records, r); r.Vote == nil && r.Block != nil {
+			last, records = r.Block, nil
+		}
+	}
+	n.core = New(Config{
+		Notary:  w.keys.Notary(n.id),
+		Cluster: func() *identity.Cluster { return w.keys.Cluster },
+		Valid:   func(b *Block) bool { return b.Content != invalidLabel },
+	}, last.Height, last.Term)
+	for _, r := range records {
+		n.core.Restore(r)
+	}
+	n.core.StartVoting()
+	w.collect(n)
+}
+
+func (w *world) collect(n *node) {
+	out := n.core.Take()
+	if w.observe != nil {
+		w.observe(n, out)
+	}
+	n.unsynced, n.waiting = append(n.unsynced, out.Records...), append(n.waiting, out.Sends...)
+	for _, lie := range out.Lies {
+		if !slices.Contains(w.liars, lie.First.Voter()) {
+			w.t.Fatalf("honest broker %d voted %+v and %+v", lie.First.Voter(), lie.First.Claim, lie.Second.Claim)
+		}
+		if err := Contradiction(w.keys.Cluster, lie.First.Signed, lie.Second.Signed); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+	switch d := out.Decision; {
+	case d == nil:
+	case d.Block.Content == invalidLabel:
+		w.t.Fatalf("broker %d decided an invalid block", n.id)
+	case d.Block.Height > uint64(len(w.decided)):
+		w.decided = append(w.decided, d)
+	case d.Block.Hash != w.decided[d.Block.Height-1].Block.Hash:
+		w.t.Fatalf("fork: broker %d decided %q, another %q", n.id, d.Block.Bytes, w.decided[d.Block.Height-1].Block.Bytes)
+	}
+	if out.Decision != nil {
+		n.core.Applied()
+		w.collect(n)
+	}
+}
+
+// sync makes a node's records durable, and only then lets its messages go.
+func (w *world) sync(n *node) {
+	n.disk, n.unsynced = append(n.disk, n.unsynced...), nil
+	for _, s := range n.waiting {
+		if s.Message.Vote != nil && !slices.Contains(w.liars, n.id) {
+			w.audit.check(s.Message.Vote)
+		}
+		for _, to := range w.nodes {
+			if s.To == Everyone || s.To == to.id {
+				w.flying = append(w.flying, packet{n.id, to, s.Message})
+			}
+		}
+	}
+	n.waiting = nil
+}
+
+// deliver takes a message through its wire form, as a broker would.
+func (w *world) deliver(to *node, m *Message) {
+	if opened, err := Open(w.keys.Cluster, m.Wire(), openBlock); err == nil && to.core.Stage().Needs(opened.Claim()) {
+		to.core.Step(opened)
+		w.collect(to)
+	}
+}
+
+func (w *world) propose(n *node, label string) {
+	stage := n.core.Stage()
+	n.core.Propose(newBlock(stage.Height, stage.Term, label))
+	w.collect(n)
+}
+
+func (w *world) complain(n *node) {
+	n.core.Complain()
+	w.collect(n)
+}
+
+func (w *world) resend(n *node) { n.waiting = append(n.waiting, n.core.Standing()...) }
+
+// catchUp hands a node the decision of its height, if there is one.
+func (w *world) catchUp(n *node) {
+	if height := n.core.Stage().Height; height <= uint64(len(w.decided)) {
+		w.deliver(n, w.decided[height-1])
+	}
+}
+
+// flow syncs and delivers, in order, until no packet that passes is left. Packets for
+// later heights wait, as they would in a broker.
+func (w *world) flow(passes func(packet) bool) {
+	for {
+		for _, n := range w.nodes {
+			w.sync(n)
+		}
+		i := slices.IndexFunc(w.flying, func(p packet) bool {
+			return passes(p) && p.message.Claim().Height <= p.to.core.Stage().Height
+		})
+		if i < 0 {
+			return
+		}
+		p := w.flying[i]
+		w.flying = slices.Delete(w.flying, i, i+1)
+		w.deliver(p.to, p.message)
+	}
+}
+
+func (w *world) sign(voter wire.MemberID, c Claim) *Vote { return Sign(w.keys.Notary(voter), c) }
+
+// votes has each of the voters sign one claim.
+func (w *world) votes(c Claim, voters ...wire.MemberID) []*Vote {
+	var votes []*Vote
+	for _, voter := range voters {
+		votes = append(votes, w.sign(voter, c))
+	}
+	return votes
+}

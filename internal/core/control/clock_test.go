@@ -1,0 +1,253 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/control/controltest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const day = 24 * time.Hour
+
+var steps = []time.Duration{time.Hour, -time.Hour, 400 * day, -400 * day}
+
+// run decides a block every 100 ms.
+func run(c *controltest.Chain, d time.Duration) (last *control.Decided) {
+	for range d / (100 * time.Millisecond) {
+		c.Advance(100 * time.Millisecond)
+		last = c.Decide(nil)
+	}
+	return last
+}
+
+// lasting returns a credential that is valid for a time either side of now.
+func lasting(t *testing.T, c *controltest.Chain, roles identity.Roles, d time.Duration) *identity.Credential {
+	t.Helper()
+	old := c.Keys.Credential(1, roles)
+	peer := old.Peer
+	peer.NotBefore, peer.NotAfter = c.Now-int64(d), c.Now+int64(d)
+	der, err := c.Keys.Authority(1).Issue(peer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	credential, err := identity.NewCredential(c.Keys.Cluster, 1, der, old.Signer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return credential
+}
+
+func TestAStepOfEveryClockEndsNothing(t *testing.T) {
+	for _, step := range steps {
+		t.Run(step.String(), func(t *testing.T) {
+			c := newChain()
+			relay, proposer := lasting(t, c, identity.Relay, time.Minute), lasting(t, c, identity.Admin, time.Minute)
+			executed, waiting := c.Ping(admin(c, 0)), c.Ping(relay)
+			before := c.Decide(nil, c.OpenStream(relay, "relay:2"), c.Propose(proposer, addTopic), executed)
+
+			c.Skew = int64(step)
+			if during := run(c, 2*time.Second); during.Time != c.Now+c.Skew {
+				t.Errorf("block time is %v from every clock", time.Duration(during.Time-c.Now-c.Skew))
+			}
+			c.State.Apply(c.Block(c.Reports(), c.Sign(admin(c, 0), &wire.Request{Op: &wire.Request_Withdraw{}})))
+			restart(t, c)
+			c.Skew = 0
+			after := run(c, time.Second)
+
+			if elapsed := time.Duration(after.Elapsed - before.Elapsed); after.Time != c.Now || elapsed != 3*time.Second {
+				t.Errorf("block time is %v off, and 3 s count as %v", time.Duration(after.Time-c.Now), elapsed)
+			}
+			if after.Streams.Closed(2) || len(proposals(c)) != 1 {
+				t.Errorf("streams are %v, and proposals %v", slices.Collect(after.Streams.All()), proposals(c))
+			}
+			if c.State.Check(c.Block(c.Reports(), executed)) == nil {
+				t.Error("a request can execute twice")
+			}
+			if refusal := do(c, waiting).Refusal; refusal != nil {
+				t.Error(refusal)
+			}
+		})
+	}
+}
+
+func TestACertificateThatExpiresInAnOutageLosesItsStream(t *testing.T) {
+	for _, outage := range []time.Duration{20 * time.Second, 400 * day} {
+		c := newChain()
+		relay := lasting(t, c, identity.Relay, outage/2)
+		do(c, c.OpenStream(relay, "relay:2"))
+		c.Advance(outage)
+		c.Decide(nil)
+		wantUnwelcome(t, c, c.Ping(relay))
+		if outage > day { // stands for a day of blocks
+			snapshot := c.State.Snapshot()
+			snapshot.Clock.AgreedAt -= int64(day)
+			var err error
+			if c.State, err = control.Restore(c.Keys.Cluster, snapshot); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if streams := run(c, 5*time.Second).Streams; !streams.Closed(2) || streams.Closed(1) {
+			t.Errorf("after an outage of %v, streams are %v", outage, slices.Collect(streams.All()))
+		}
+	}
+}
+
+func TestTwoLiarsAndTwoWrongClocksDoNotMoveBlockTime(t *testing.T) {
+	for _, step := range steps {
+		c := newChain()
+		c.Advance(time.Second / 2)
+		right := c.Report(0)
+		c.Skew = int64(step)
+		if got := c.State.Apply(c.Block(append(c.Reports()[1:], right))); got.Time != c.Now {
+			t.Errorf("four clocks %v off moved block time by %v", step, time.Duration(got.Time-c.Now))
+		}
+	}
+}
+
+func TestALeaderOwesACorrectionAndCannotUndoIt(t *testing.T) {
+	for _, step := range steps {
+		c := newChain()
+		c.Skew = int64(step)
+		c.Decide(nil)
+		wrong := c.Reports()
+		c.Skew = 0
+		pool := poolOf(c.Reports()...)
+		due := pool.Due(c.State)
+		if c.State.Apply(c.Block(wrong)); due == nil || due.Met(c.State) {
+			t.Fatalf("with block time %v off, due is %v", step, due)
+		}
+		if lead(t, c, pool); !due.Met(c.State) {
+			t.Error("an honest leader did not meet it")
+		}
+		restart(t, c)
+		if got := c.State.Apply(c.Block(wrong)); got.Time != c.Now {
+			t.Errorf("old reports moved block time by %v", time.Duration(got.Time-c.Now))
+		}
+	}
+}
+
+func TestBlockTimeStandsStillRatherThanFallALittle(t *testing.T) {
+	c := newChain()
+	before := c.State.Time()
+	c.Skew = -int64(time.Second / 2)
+	if got := run(c, 300*time.Millisecond); got.Time != before {
+		t.Errorf("block time moved by %v", time.Duration(got.Time-before))
+	}
+	if got := run(c, time.Second); got.Time != c.Now+c.Skew || len(got.Steps) > 0 {
+		t.Errorf("block time is %v off, after the steps %v", time.Duration(got.Time-c.Now-c.Skew), got.Steps)
+	}
+}
+
+// The leader picks any reports that count, as often as it likes, while calendars step and
+// brokers restart. Two liars say what suits it.
+func TestElapsedTimeNeverGainsOnRealTime(t *testing.T) {
+	base := newChain()
+	rapid.Check(t, func(t *rapid.T) {
+		c := *base
+		restart(t, &c)
+		var now, least time.Duration // least is the lowest that elapsed less real time has been
+		var signed []*control.Report
+		stopwatches, began := make([]control.Stopwatch, 5), c.State.Elapsed()
+		for i := range stopwatches {
+			stopwatches[i] = stopwatches[i].After(c.State, now)
+		}
+		for range 60 {
+			now += rapid.SampledFrom([]time.Duration{0, 0, 100 * time.Millisecond, 900 * time.Millisecond, time.Minute}).Draw(t, "pause")
+			for broker := range wire.MemberID(7) {
+				body := &wire.Report{Height: c.State.Height(), Clock: rapid.Int64().Draw(t, "calendar"), Steady: c.State.Steady() + int64(day)}
+				if broker < 5 {
+					body.Steady = stopwatches[broker].Read(now, body.Clock)
+				}
+				signed = append(signed, control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body))
+			}
+			from := 7 * rapid.IntRange(0, len(signed)/7-1).Draw(t, "reports")
+			before := c.State.Elapsed()
+			for range rapid.IntRange(0, 3).Draw(t, "blocks") {
+				c.State.Apply(c.Block(signed[from : from+7]))
+				for i := range stopwatches {
+					stopwatches[i] = stopwatches[i].After(c.State, now)
+				}
+			}
+			restarted := rapid.IntRange(0, 4).Draw(t, "restarted")
+			stopwatches[restarted] = control.Stopwatch{}.After(c.State, now)
+
+			least = min(least, time.Duration(before-began)-now)
+			if gain := time.Duration(c.State.Elapsed()-began) - now - least; gain > time.Second {
+				t.Fatalf("elapsed time gained %v", gain)
+			}
+		}
+	})
+}
+
+func TestTimeThatJumpedUnderTheFirstRulesComesRightAfterTheSwitch(t *testing.T) {
+	c := newChain(func(c *wire.Cluster) { c.Rules = 0 })
+	current := lasting(t, c, identity.Relay, time.Hour)
+	c.Skew = int64(400 * day)
+	jumped := c.Decide(nil)
+	c.Skew = 0
+	if stuck := run(c, 2*time.Second); stuck.Time != jumped.Time || stuck.Elapsed != jumped.Elapsed {
+		t.Fatal("the first rules have changed")
+	}
+	full := c.State.Snapshot() // as after some minutes of load, since no id expires
+	full.Used = append(full.Used, &wire.UsedRequests{Second: jumped.Time/int64(time.Second) + 1, Ids: make([]byte, 16<<17)})
+	var err error
+	if c.State, err = control.Restore(c.Keys.Cluster, full); err != nil {
+		t.Fatal(err)
+	}
+	executed := c.Ping(admin(c, 0))
+	switched := c.Decide(nil, append(c.Change(func(c *wire.Cluster) { c.Rules = 2 }), executed)...)
+	if switched.Cluster.Rules() != 2 {
+		t.Fatalf("the proposal got %v", switched.Results)
+	}
+	restart(t, c)
+
+	since := c.Now + int64(time.Second)
+	after := run(c, 2*time.Second)
+	if elapsed := time.Duration(after.Elapsed - switched.Elapsed); after.Time != c.Now || after.Settled != c.Now || elapsed != 2*time.Second {
+		t.Errorf("block time is %v off, and 2 s count as %v", time.Duration(after.Time-c.Now), elapsed)
+	}
+	if c.State.Check(c.Block(c.Reports(), executed)) == nil {
+		t.Error("a request of before the switch can execute again")
+	}
+	if refusal := do(c, c.Ping(current)).Refusal; refusal != nil {
+		t.Error(refusal)
+	}
+	if is := after.Steps.Since(since); is(jumped.Height, jumped.Time) || !is(after.Height, after.Time) {
+		t.Errorf("a look-up by time is misled by the steps %v", after.Steps)
+	}
+}
+
+func TestALookUpByTimeSkipsNothingAndIgnoresAPastStep(t *testing.T) {
+	for _, step := range steps {
+		t.Run(step.String(), func(t *testing.T) {
+			c := newChain()
+			var blocks []*control.Decided
+			var moments []int64
+			for _, skew := range []time.Duration{0, step, 0} {
+				c.Skew = int64(skew)
+				for range 10 {
+					blocks, moments = append(blocks, run(c, 100*time.Millisecond)), append(moments, c.Now)
+				}
+			}
+			for i, moment := range moments {
+				since := blocks[len(blocks)-1].Steps.Since(moment)
+				var got string
+				for _, b := range blocks {
+					got += fmt.Sprint(since(b.Height, b.Time))[:1]
+				}
+				first := slices.Index([]byte(got), 't')
+				wrong := i >= 10 && i < 20 // the moment has no block of its own, so the answer may be early
+				if slices.Contains([]byte(got[max(first, 0):]), 'f') || first > i || first < i && !wrong {
+					t.Errorf("since block %d: %s", i, got)
+				}
+			}
+		})
+	}
+}

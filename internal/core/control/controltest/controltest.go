@@ -1,0 +1,162 @@
+// Package controltest makes signed reports, requests and blocks for tests. Its
+// functions panic where the real ones return errors.
+package controltest
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Start is the time of a chain's first block.
+var Start = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Chain plays all the brokers of a cluster, and decides whatever blocks it is asked to.
+type Chain struct {
+	Keys  *identitytest.Keys
+	State *control.State
+	// Now is every broker's clock. It moves only by Advance.
+	Now int64
+	// Skew is how far their calendars are ahead of that. To change it is to step them.
+	Skew int64
+
+	nonce       uint64
+	stopwatch   control.Stopwatch
+	stopwatchAt uint64 // the height that it was last set for
+	installed   uint32 // the rules that brokers say they have
+}
+
+// New returns a chain with no blocks.
+func New(keys *identitytest.Keys) *Chain {
+	return &Chain{Keys: keys, State: control.New(keys.Cluster), Now: Start.UnixNano()}
+}
+
+// Advance moves the brokers' clocks.
+func (c *Chain) Advance(d time.Duration) {
+	c.Steady()
+	c.Now += int64(d)
+}
+
+// Steady is the reading of every broker's stopwatch.
+func (c *Chain) Steady() int64 {
+	if height := c.State.Height(); height != c.stopwatchAt {
+		c.stopwatch, c.stopwatchAt = c.stopwatch.After(c.State, time.Duration(c.Now)), height
+	}
+	return c.stopwatch.Read(time.Duration(c.Now), c.Now+c.Skew)
+}
+
+// Sign fills in a nonce and, if there is none, an expiry, and signs the request.
+func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.Request {
+	c.nonce++
+	body.Nonce = binary.AppendUvarint(nil, c.nonce)
+	if body.Expires == 0 {
+		body.Expires = c.Steady() + int64(control.Lifetime)
+	}
+	r, err := author.SignRequest(c.Keys.Cluster, body)
+	if err != nil {
+		panic(err)
+	}
+	return r
+}
+
+// Report returns a broker's report that it holds those bundles now.
+func (c *Chain) Report(broker wire.MemberID, held ...batch.Ref) *control.Report {
+	body := &wire.Report{Clock: c.Now + c.Skew, Holdings: holdings(slices.SortedFunc(slices.Values(held), batch.Ref.Compare))}
+	if c.State.Cluster().Rules() > identity.FirstRules || c.installed > 0 { // or else as the release with those rules made it
+		body.Height, body.Steady = c.State.Height(), c.Steady()
+	}
+	body.NewestRules = c.installed
+	body.Confirmation = c.State.Confirmation(c.Keys.Notary(broker))
+	return control.SignReport(c.Keys.Cluster, c.Keys.Notary(broker), body)
+}
+
+// Reports returns such a report from each of the first 2f+1 brokers.
+func (c *Chain) Reports(held ...batch.Ref) []*control.Report {
+	reports := make([]*control.Report, c.Keys.Cluster.Quorum())
+	for broker := range reports {
+		reports[broker] = c.Report(wire.MemberID(broker), held...)
+	}
+	return reports
+}
+
+// Block returns a next block, which need not be valid.
+func (c *Chain) Block(reports []*control.Report, requests ...*identity.Request) *control.Block {
+	return control.NewBlock(c.State.Cluster(), c.State.Height()+1, c.State.Term(), reports, requests)
+}
+
+// Decide checks and applies a next block in which 2f+1 brokers hold those bundles.
+func (c *Chain) Decide(held []batch.Ref, requests ...*identity.Request) *control.Decided {
+	block := c.Block(c.Reports(held...), requests...)
+	if err := c.State.Check(block); err != nil {
+		panic(err)
+	}
+	return c.State.Apply(block)
+}
+
+// OpenStream returns a request for a stream whose key is the relay's own.
+func (c *Chain) OpenStream(relay *identity.Credential, address string) *identity.Request {
+	op := &wire.OpenStream{Address: address, Key: relay.Peer.Key[:]}
+	return c.Sign(relay, &wire.Request{Op: &wire.Request_OpenStream{OpenStream: op}})
+}
+
+// Ping returns a request that does nothing.
+func (c *Chain) Ping(author *identity.Credential) *identity.Request {
+	return c.Sign(author, &wire.Request{Op: &wire.Request_Ping{Ping: &wire.Ping{}}})
+}
+
+// Propose returns a request for the next version of the configuration, as edit leaves it.
+// For an upgrade, the brokers in Reports install the rules, and it goes without the others.
+func (c *Chain) Propose(admin *identity.Credential, edit func(*wire.Cluster)) *identity.Request {
+	current := c.State.Cluster()
+	op := &wire.Propose{Next: control.Unchanged(current)}
+	edit(op.Next)
+	if identity.RulesOf(op.Next) > current.Rules() {
+		c.installed = op.Next.Rules
+		for broker := current.Quorum(); broker < current.Size(); broker++ {
+			op.Without = append(op.Without, uint32(broker))
+		}
+	}
+	return c.Sign(admin, &wire.Request{Op: &wire.Request_Propose{Propose: op}})
+}
+
+// Approve returns a request that approves a proposal.
+func (c *Chain) Approve(admin *identity.Credential, proposal *identity.Request) *identity.Request {
+	return c.Sign(admin, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: proposal.ID[:]}}})
+}
+
+// Change returns the requests by which the first 2f+1 members make that next version.
+// If it changes keys or addresses, it takes force with the block after theirs.
+func (c *Chain) Change(edit func(*wire.Cluster)) []*identity.Request {
+	requests := []*identity.Request{c.Propose(c.Keys.Credential(0, identity.Admin), edit)}
+	for member := 1; member < c.Keys.Cluster.Quorum(); member++ {
+		requests = append(requests, c.Approve(c.Keys.Credential(wire.MemberID(member), identity.Admin), requests[0]))
+	}
+	return requests
+}
+
+// Revoke returns a request by which the holder's own member revokes a certificate.
+func (c *Chain) Revoke(holder *identity.Credential) *identity.Request {
+	op := &wire.Revoke{Serials: [][]byte{holder.Peer.Serial[:]}}
+	return c.Sign(c.Keys.Credential(holder.Member, identity.Admin), &wire.Request{Op: &wire.Request_Revoke{Revoke: op}})
+}
+
+// holdings joins sorted refs, at most one for a number, into the runs of a report.
+func holdings(refs []batch.Ref) []*wire.Holding {
+	var holdings []*wire.Holding
+	var last *wire.Holding
+	for _, ref := range refs {
+		if last == nil || last.Stream != uint64(ref.Stream) || last.First+uint64(len(last.Hashes)/proof.Size) != ref.Number {
+			last = &wire.Holding{Stream: uint64(ref.Stream), First: ref.Number}
+			holdings = append(holdings, last)
+		}
+		last.Hashes = append(last.Hashes, ref.Hash[:]...)
+	}
+	return holdings
+}

@@ -1,0 +1,261 @@
+package control
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// MaxProposals bounds one member's open proposals.
+	MaxProposals = 3
+	// MaxNote bounds the bytes of a proposal's note.
+	MaxNote = 1024
+
+	// Proposing and revoking check a whole configuration on the agreement loop, so a
+	// member may do so this often, after a burst.
+	changePeriod = 100 * time.Millisecond
+	changeBurst  = 64
+)
+
+// governance is the state of changes to the configuration.
+type governance struct {
+	proposals []*proposal           // oldest first; all follow the version in force
+	locked    *proposal             // carried, and waiting for brokers to confirm it
+	changes   []*wire.MembersChange // only ever appended to
+	history   []*wire.AppliedChange // likewise
+	paidAt    []int64               // elapsed time at which each member's changes stop counting
+	awaited   []uint32              // brokers that have not yet reported under their new keys
+}
+
+// proposal is named by the id of its request, which is also its first approval.
+type proposal struct {
+	*identity.Request
+	approvals []*identity.Request // one each of other members
+}
+
+// govern executes an admin's request.
+func (s *State) govern(r *identity.Request) *wire.Result {
+	// An earlier request of this block may have revoked or replaced the author.
+	if refusal := authorise(s.cluster, r, s.time); refusal != nil {
+		return &wire.Result{Refusal: refusal}
+	}
+	s.lapse()
+	var p *proposal
+	var refusal *wire.Refusal
+	switch op := r.Body.GetOp().(type) {
+	case *wire.Request_Propose:
+		p, refusal = s.propose(r)
+	case *wire.Request_Approve:
+		p, refusal = s.approve(r, op.Approve.GetProposal())
+	case *wire.Request_Withdraw:
+		refusal = s.withdraw(r.Peer.Member, op.Withdraw.GetProposal())
+	case *wire.Request_Revoke:
+		refusal = s.revoke(r.Peer.Member, op.Revoke.GetSerials())
+	}
+	if p == nil {
+		return &wire.Result{Refusal: refusal}
+	}
+	info := p.info()
+	_, waits := s.raises(p.Body.GetPropose())
+	if info.Applied = len(info.Approvers) >= s.cluster.Quorum() && !waits; info.Applied {
+		s.carry(p)
+	}
+	return &wire.Result{Value: &wire.Result_Proposal{Proposal: info}}
+}
+
+// lapse drops the proposals and approvals whose certificates are no longer admitted.
+func (s *State) lapse() {
+	s.proposals = slices.DeleteFunc(s.proposals, func(p *proposal) bool { return s.lapsed(p.Request) })
+	for _, p := range s.proposals {
+		p.approvals = slices.DeleteFunc(p.approvals, s.lapsed)
+	}
+}
+
+func (s *State) lapsed(r *identity.Request) bool {
+	return StillAdmits(s.cluster, r.Peer, s.settledTime()) != nil
+}
+
+// pace counts one costly change against a member.
+func (s *State) pace(member wire.MemberID) *wire.Refusal {
+	if !Spend(&s.paidAt[member], s.elapsed, changePeriod, changeBurst*changePeriod) {
+		return wire.Refuse(wire.Refusal_LIMIT, "a member may propose or revoke once in %v, after a burst of %d", changePeriod, changeBurst)
+	}
+	return nil
+}
+
+func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
+	op, open := r.Body.GetPropose(), 0
+	for _, p := range s.proposals {
+		if p.Peer.Member == r.Peer.Member {
+			open++
+		}
+	}
+	switch next := s.cluster.Version() + 1; {
+	case op.GetNext().GetVersion() != next:
+		return nil, wire.Refuse(wire.Refusal_CONFLICT, "the proposal is for version %d, and the next version is %d", op.GetNext().GetVersion(), next)
+	case s.locked != nil:
+		return nil, wire.Refuse(wire.Refusal_CONFLICT, "version %d has been approved, and is about to take force", next)
+	case len(op.GetNote()) > MaxNote:
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "a note may have %d bytes", MaxNote)
+	case open >= MaxProposals:
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has %d open proposals; withdraw one", MaxProposals)
+	}
+	if refusal := s.pace(r.Peer.Member); refusal != nil {
+		return nil, refusal
+	}
+	if refusal := s.checkRules(op); refusal != nil {
+		return nil, refusal
+	}
+	next, err := succeed(s.cluster, op.GetNext())
+	if err != nil {
+		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
+	}
+	if refusal := s.checkMembers(next); refusal != nil {
+		return nil, refusal
+	}
+	p := &proposal{Request: r}
+	s.proposals = append(s.proposals, p)
+	return p, nil
+}
+
+func (s *State) proposal(id []byte) (*proposal, *wire.Refusal) {
+	i := slices.IndexFunc(s.proposals, func(p *proposal) bool { return bytes.Equal(p.ID[:], id) })
+	if i < 0 {
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no such open proposal: it was applied, withdrawn, or overtaken by another")
+	}
+	return s.proposals[i], nil
+}
+
+func (s *State) approve(r *identity.Request, id []byte) (*proposal, *wire.Refusal) {
+	p, refusal := s.proposal(id)
+	if p != nil && p.Peer.Member != r.Peer.Member {
+		p.dropApproval(r.Peer.Member)
+		p.approvals = append(p.approvals, r)
+	}
+	return p, refusal
+}
+
+// withdraw takes back a member's approval, and with the proposer's the proposal too.
+func (s *State) withdraw(member wire.MemberID, id []byte) *wire.Refusal {
+	p, refusal := s.proposal(id)
+	switch {
+	case p == nil:
+		return refusal
+	case p.Peer.Member == member:
+		s.proposals = slices.DeleteFunc(s.proposals, func(other *proposal) bool { return other == p })
+	case !p.dropApproval(member):
+		return wire.Refuse(wire.Refusal_DENIED, "the member has neither made nor approved this proposal")
+	}
+	return nil
+}
+
+func (p *proposal) dropApproval(member wire.MemberID) (dropped bool) {
+	before := len(p.approvals)
+	p.approvals = slices.DeleteFunc(p.approvals, func(r *identity.Request) bool { return r.Peer.Member == member })
+	return len(p.approvals) < before
+}
+
+// carry puts a proposal in force, or locks it if it changes keys or addresses. All others
+// were for the same version, so they are void.
+func (s *State) carry(p *proposal) {
+	s.proposals = nil
+	if next := s.after(p); len(changedMembers(s.cluster, next)) == 0 {
+		s.enact(p, next)
+	} else {
+		s.locked = p
+	}
+}
+
+// after returns the cluster that a proposal for the next version makes.
+func (s *State) after(p *proposal) *identity.Cluster {
+	next, err := succeed(s.cluster, p.Body.GetPropose().GetNext())
+	if err != nil {
+		panic("control: a proposal that was valid for this version no longer is: " + err.Error())
+	}
+	return next
+}
+
+// succeed returns the cluster that a proposed configuration makes of c. Revocations
+// are each member's own: they are no part of a proposal, and last as long as their CA.
+func succeed(c *identity.Cluster, proposed *wire.Cluster) (*identity.Cluster, error) {
+	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > c.Size()+identity.MaxTopics+identity.MaxGroups {
+		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", identity.MaxTopics, identity.MaxGroups)
+	}
+	banned := 0
+	for _, m := range proposed.GetMembers() {
+		if len(m.GetRevoked()) > 0 {
+			return nil, fmt.Errorf("a proposal cannot list revoked certificates, as it does for member %.80q", m.GetName())
+		}
+		if m.GetBanned() {
+			banned++
+		}
+	}
+	if banned > c.Faulty() {
+		return nil, fmt.Errorf("at most %d members can be banned, or too few admins would be left to change anything", c.Faulty())
+	}
+	next, err := c.Next(proposed)
+	if err != nil {
+		return nil, err
+	}
+	return next.Revoking(func(m wire.MemberID) [][]byte {
+		if next.Issuer(m) != c.Issuer(m) {
+			return nil
+		}
+		return c.Member(m).GetRevoked()
+	})
+}
+
+// revoke needs no vote and keeps the version, so it cannot void others' proposals.
+func (s *State) revoke(member wire.MemberID, serials [][]byte) *wire.Refusal {
+	if len(serials) == 0 || len(serials) > identity.MaxRevoked {
+		return wire.Refuse(wire.Refusal_INVALID, "name 1 to %d serial numbers", identity.MaxRevoked)
+	}
+	if refusal := s.pace(member); refusal != nil {
+		return refusal
+	}
+	next, err := s.cluster.Revoking(func(m wire.MemberID) [][]byte {
+		if m != member {
+			return nil
+		}
+		return serials
+	})
+	if err != nil {
+		return wire.Refuse(wire.Refusal_INVALID, "%v", err)
+	}
+	s.cluster = next
+	return nil
+}
+
+func (p *proposal) info() *wire.ProposalInfo {
+	info := &wire.ProposalInfo{Id: p.ID[:], Proposer: uint32(p.Peer.Member), Approvers: []uint32{uint32(p.Peer.Member)}}
+	info.Without = p.Body.GetPropose().GetWithout()
+	for _, r := range p.approvals {
+		info.Approvers = append(info.Approvers, uint32(r.Peer.Member))
+	}
+	slices.Sort(info.Approvers)
+	return info
+}
+
+func (p *proposal) signed() *wire.MembersChange {
+	signed := &wire.MembersChange{Version: p.Body.GetPropose().GetNext().GetVersion(), Proposal: p.Signed}
+	for _, r := range p.approvals {
+		signed.Approvals = append(signed.Approvals, r.Signed)
+	}
+	return signed
+}
+
+func (s *State) listProposals() []*wire.ProposalInfo {
+	s.lapse()
+	var infos []*wire.ProposalInfo
+	for _, p := range s.proposals {
+		info := p.info()
+		info.Next, info.Note = p.Body.GetPropose().GetNext(), p.Body.GetPropose().GetNote()
+		infos = append(infos, info)
+	}
+	return infos
+}

@@ -1,0 +1,67 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// historyPageBytes ends a page of history.
+const historyPageBytes = 128 << 10
+
+// enact puts the configuration of a carried proposal in force, and records that for ever.
+func (s *State) enact(p *proposal, next *identity.Cluster) {
+	if next.Rules() > identity.FirstRules {
+		before, after := s.cluster.Config, next.Config
+		s.history = append(s.history, &wire.AppliedChange{
+			Height: s.height, Time: s.time, Proposal: p.info(), Note: p.Body.GetPropose().GetNote(),
+			Before: partsNotIn(before, after), After: partsNotIn(after, before),
+		})
+	}
+	s.cluster = next
+}
+
+// partsNotIn returns c with only those members, topics and groups that other lacks or has
+// differently. Revocations are left out, since no vote decides them.
+func partsNotIn(c, other *wire.Cluster) *wire.Cluster {
+	return &wire.Cluster{
+		Version: c.Version, Rules: c.Rules, Settings: c.Settings,
+		Members: notIn(unrevoked(c.Members), unrevoked(other.Members)), Topics: notIn(c.Topics, other.Topics), Groups: notIn(c.Groups, other.Groups),
+	}
+}
+
+type named interface {
+	proto.Message
+	GetName() string
+}
+
+func notIn[T named](list, other []T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(a T) bool {
+		return slices.ContainsFunc(other, func(b T) bool { return a.GetName() == b.GetName() && proto.Equal(a, b) })
+	})
+}
+
+func unrevoked(members []*wire.Member) []*wire.Member {
+	copies := make([]*wire.Member, len(members))
+	for i, m := range members {
+		copies[i] = proto.CloneOf(m)
+		copies[i].Revoked = nil
+	}
+	return copies
+}
+
+// historyFrom returns a page of the changes that made a version and those after it.
+func (s *State) historyFrom(version uint64) []*wire.AppliedChange {
+	first, _ := slices.BinarySearchFunc(s.history, version, func(c *wire.AppliedChange, version uint64) int {
+		return cmp.Compare(c.GetAfter().GetVersion(), version)
+	})
+	end := first
+	for bytes := 0; end < len(s.history) && bytes < historyPageBytes; end++ {
+		bytes += len(wire.Encode(s.history[end]))
+	}
+	return s.history[first:end:end]
+}

@@ -1,0 +1,73 @@
+package control
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A broker with new keys is out until its operator restarts it with an exported cluster
+// file, and exporting takes a quorum. So no more than f may be out at once. Only a report under
+// a new broker key shows that it is back, so a new CA must come with one.
+
+// changedMembers lists those whose keys or address differ between two configurations.
+func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
+	for id := range wire.MemberID(c.Size()) {
+		a, b := c.Member(id), next.Member(id)
+		if !bytes.Equal(a.GetCa(), b.GetCa()) || !bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) || a.GetAddress() != b.GetAddress() {
+			changed = append(changed, id)
+		}
+	}
+	return changed
+}
+
+// CheckOneMember refuses a next configuration that changes the keys or addresses of several
+// members, or one's CA without its broker key.
+func CheckOneMember(c, next *identity.Cluster) error {
+	changed := changedMembers(c, next)
+	if len(changed) > 1 {
+		return fmt.Errorf("a proposal may change the keys or address of one member, and this changes those of %d", len(changed))
+	}
+	for _, id := range changed {
+		if a, b := c.Member(id), next.Member(id); !bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) {
+			return fmt.Errorf("a new CA for %s needs a new broker key too", a.GetName())
+		}
+	}
+	return nil
+}
+
+// checkMembers refuses a proposal that could leave too few brokers for a quorum.
+func (s *State) checkMembers(next *identity.Cluster) *wire.Refusal {
+	if s.firstRules() {
+		return nil
+	}
+	if err := CheckOneMember(s.cluster, next); err != nil {
+		return wire.Refuse(wire.Refusal_INVALID, "%v", err)
+	}
+	changed := changedMembers(s.cluster, next)
+	if len(changed) == 0 || len(s.awaited) < max(s.cluster.Faulty(), 1) || slices.Contains(s.awaited, uint32(changed[0])) {
+		return nil
+	}
+	first := s.cluster.Member(wire.MemberID(s.awaited[0]))
+	return wire.Refuse(wire.Refusal_CONFLICT, "too many brokers have yet to start with their new keys: start that of %s first", first.GetName())
+}
+
+// await notes the brokers that the next configuration gives new keys.
+func (s *State) await(next *identity.Cluster) {
+	for _, id := range changedMembers(s.cluster, next) {
+		rekeyed := !bytes.Equal(s.cluster.Member(id).GetBrokerKey(), next.Member(id).GetBrokerKey())
+		if rekeyed && !s.firstRules() && !slices.Contains(s.awaited, uint32(id)) {
+			s.awaited = append(s.awaited, uint32(id))
+		}
+	}
+}
+
+// heardFrom notes that the signers of a block's reports have their keys.
+func (s *State) heardFrom(reports []*Report) {
+	s.awaited = slices.DeleteFunc(s.awaited, func(id uint32) bool {
+		return slices.ContainsFunc(reports, func(r *Report) bool { return r.Signed.GetBroker() == id })
+	})
+}

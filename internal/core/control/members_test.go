@@ -1,0 +1,69 @@
+package control_test
+
+import (
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+func newBrokerKeys(from *identitytest.Keys, members ...wire.MemberID) func(*wire.Cluster) {
+	return func(c *wire.Cluster) {
+		for _, m := range members {
+			c.Members[m].BrokerKey = from.Cluster.Member(m).BrokerKey
+		}
+	}
+}
+
+func TestAProposalChangesOneMembersKeysOrAddress(t *testing.T) {
+	c, fresh := newChain(), identitytest.New(7, 2)
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), newBrokerKeys(fresh, 5, 6))), wire.Refusal_INVALID)
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), func(next *wire.Cluster) {
+		rekey(fresh)(next)
+		next.Members[5].Address = "moved:1"
+	})), wire.Refusal_INVALID)
+}
+
+func TestChangesOfKeysInARowLeaveAQuorum(t *testing.T) {
+	c, fresh := newChain(), identitytest.New(7, 2)
+	for _, member := range []wire.MemberID{5, 6} {
+		c.Decide(nil, c.Change(newBrokerKeys(fresh, member))...)
+		c.Decide(nil)
+	}
+	restart(t, c)
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), newBrokerKeys(fresh, 4))), wire.Refusal_CONFLICT)
+	for name, edit := range map[string]func(*wire.Cluster){"a topic": addTopic, "a lost new key": newBrokerKeys(identitytest.New(7, 3), 6)} {
+		if refusal := do(c, c.Propose(admin(c, 1), edit)).Refusal; refusal != nil {
+			t.Errorf("%s: %v", name, refusal)
+		}
+	}
+
+	back := c.Report(6)
+	back = control.SignReport(c.State.Cluster(), identity.NewNotary(c.Keys.Cluster, 6, fresh.Key("broker-6")), back.Body)
+	c.State.Apply(c.Block(append(c.Reports(), back)))
+	if refusal := do(c, c.Propose(admin(c, 0), newBrokerKeys(fresh, 4))).Refusal; refusal != nil {
+		t.Errorf("with one broker back: %v", refusal)
+	}
+}
+
+// A broker whose CA is replaced is out too, yet it signs reports until its links are closed.
+func TestChangesOfCAsInARowLeaveAQuorum(t *testing.T) {
+	c, fresh := newChain(), identitytest.New(7, 2)
+	newCA := func(m wire.MemberID) func(*wire.Cluster) {
+		return func(next *wire.Cluster) { next.Members[m].Ca = fresh.Cluster.Member(m).Ca }
+	}
+	newCard := func(m wire.MemberID) func(*wire.Cluster) {
+		return func(next *wire.Cluster) {
+			newCA(m)(next)
+			newBrokerKeys(fresh, m)(next)
+		}
+	}
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), newCA(6))), wire.Refusal_INVALID)
+	for _, member := range []wire.MemberID{5, 6} {
+		c.Decide(nil, c.Change(newCard(member))...)
+		c.Decide(nil)
+	}
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), newCard(4))), wire.Refusal_CONFLICT)
+}

@@ -1,0 +1,70 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// smallReport is a size at which a report costs less to send than to try leaving out.
+const smallReport = 4 << 10
+
+// Counts reports whether the next block may hold a report. Its signer may since have
+// lost its disk, so a report ends with age, and when that broker rejoins.
+func (s *State) Counts(r *Report) bool {
+	height := r.Body.GetHeight()
+	fresh := height >= s.reportsFrom[r.Broker()] && s.height-min(height, s.height) < ReportLife
+	return r.current(s.cluster) && !r.padded && (fresh || s.firstRules())
+}
+
+// counting returns those of some reports that count.
+func (s *State) counting(reports []*Report) []*Report {
+	return slices.DeleteFunc(slices.Clone(reports), func(r *Report) bool { return r == nil || !s.Counts(r) })
+}
+
+// voidReports ends the reports that a broker made before the block in hand.
+func (s *State) voidReports(broker wire.MemberID) {
+	if !s.firstRules() {
+		s.reportsFrom[broker] = s.height
+	}
+}
+
+// checkReports says why the next block may not have these reports, if it may not.
+func (s *State) checkReports(reports []*Report) error {
+	for i, r := range reports {
+		switch {
+		case !s.Counts(r):
+			return fmt.Errorf("report %d of the block is padded, too old, or from before broker %d rejoined", i, r.Broker())
+		case s.firstRules():
+		case hasReport(reports[:i], r):
+			return errors.New("block has one report twice")
+		case !r.small() && s.worth(without(reports, i)) == s.worth(reports):
+			return fmt.Errorf("report %d of the block is large, and achieves nothing", i)
+		}
+	}
+	if !s.firstRules() && crowded(reports) {
+		return fmt.Errorf("block has more than %d reports of one broker", reportsPerBroker)
+	}
+	return nil
+}
+
+func (r *Report) small() bool { return len(r.Signed.GetBody()) < smallReport }
+
+func hasReport(reports []*Report, r *Report) bool {
+	return slices.ContainsFunc(reports, func(other *Report) bool {
+		return other.Broker() == r.Broker() && slices.Equal(other.Signed.GetBody(), r.Signed.GetBody())
+	})
+}
+
+func without(reports []*Report, i int) []*Report { return slices.Concat(reports[:i], reports[i+1:]) }
+
+// crowded reports whether one broker has more of the reports than a block may hold.
+func crowded(reports []*Report) bool {
+	counts := map[wire.MemberID]int{}
+	return slices.ContainsFunc(reports, func(r *Report) bool {
+		counts[r.Broker()]++
+		return counts[r.Broker()] > reportsPerBroker
+	})
+}

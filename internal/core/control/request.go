@@ -1,0 +1,224 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// MaxLifetime bounds how long after a block's steady time a request in it may expire.
+	MaxLifetime = time.Minute
+	// Lifetime is what a request should ask for. Its id is remembered for that long.
+	Lifetime = 10 * time.Second
+	// MaxRequestBytes bounds a request's body and certificate together.
+	MaxRequestBytes = 512 << 10
+
+	// A block takes no more of a member's requests once it has this many, or this weight.
+	shareRequests = 128
+	shareWeight   = 128 << 10
+	heavyWeight   = shareWeight / 4
+)
+
+// Reasons why a request cannot go in a block.
+var (
+	ErrUsed    = errors.New("request was already executed")
+	ErrExpired = errors.New("request has expired")
+	ErrTooLate = fmt.Errorf("request expires more than %v after steady time", MaxLifetime)
+	ErrTooBig  = fmt.Errorf("request is over the limit of %d bytes", MaxRequestBytes)
+	ErrBusy    = errors.New("member has used its share of requests")
+
+	ErrUnwelcome = errors.New("request's author is not admitted")
+)
+
+// rolesFor returns the roles of which a request's author needs one. An operation that
+// is not listed is open to nobody.
+func rolesFor(request *wire.Request) identity.Roles {
+	switch request.GetOp().(type) {
+	case *wire.Request_OpenStream:
+		return identity.Relay
+	case *wire.Request_Rejoin:
+		return identity.Broker
+	case *wire.Request_OpenProducer, *wire.Request_RenewProducer, *wire.Request_CloseProducer:
+		return identity.Producer
+	case *wire.Request_Propose, *wire.Request_Approve, *wire.Request_Withdraw, *wire.Request_Revoke:
+		return identity.Admin
+	case *wire.Request_Ping, *wire.Request_ListProducers, *wire.Request_DescribeCluster, *wire.Request_DescribeTopic, *wire.Request_Group:
+		// The group core knows which of its operations need which role.
+		return identity.Anyone
+	}
+	return 0
+}
+
+// authorise judges a request's author by the configuration and time of its block.
+func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusal {
+	if err := c.Admits(r.Peer, now); err != nil {
+		return wire.Refuse(wire.Refusal_DENIED, "%v", err)
+	}
+	roles := rolesFor(r.Body)
+	if roles == 0 {
+		return wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
+	}
+	if r.Unknown && c.Rules() > identity.FirstRules {
+		return wire.Refuse(wire.Refusal_INVALID, "the request has a field that version %d of the rules does not know: the cluster needs an upgrade", c.Rules())
+	}
+	if !r.Peer.Roles.Has(roles) {
+		return wire.Refuse(wire.Refusal_DENIED, "this operation needs a certificate with the role %v", roles)
+	}
+	return nil
+}
+
+// authentic reports whether a request that was opened under some version of the
+// cluster also comes from its member's CA in this one.
+func authentic(c *identity.Cluster, r *identity.Request) bool {
+	_, err := c.Authenticate(r.Peer.Member, r.Signed.GetCertificate())
+	return err == nil
+}
+
+func requestSize(r *identity.Request) int {
+	return len(r.Signed.GetBody()) + len(r.Signed.GetCertificate())
+}
+
+// footprint is about the memory that a request takes. An entry of two bytes on the wire
+// can decode to a whole struct.
+func footprint(r *identity.Request) int {
+	commit, next := r.Body.GetGroup().GetCommit(), r.Body.GetPropose().GetNext()
+	entries := len(commit.GetLanes()) + len(commit.GetVouchers()) + len(r.Body.GetRevoke().GetSerials()) +
+		len(next.GetMembers()) + len(next.GetTopics()) + len(next.GetGroups())
+	for _, lane := range commit.GetLanes() {
+		entries += len(lane.GetRejections())
+	}
+	return 2*requestSize(r) + 128*entries
+}
+
+// weight is a request's size, plus a charge for a large answer or for much work.
+func (s *State) weight(r *identity.Request) int {
+	switch op := r.Body.GetOp().(type) {
+	case *wire.Request_DescribeCluster:
+		if op.DescribeCluster.GetProposals() || op.DescribeCluster.GetMembersChanges() || op.DescribeCluster.GetHistoryFrom() > 0 {
+			return shareWeight
+		}
+		return requestSize(r) + proto.Size(s.cluster.Config)
+	case *wire.Request_ListProducers:
+		return shareWeight
+	case *wire.Request_DescribeTopic, *wire.Request_Propose, *wire.Request_Revoke:
+		return requestSize(r) + heavyWeight
+	case *wire.Request_Group:
+		if commit := op.Group.GetCommit(); commit != nil {
+			return s.commitWeight(r, commit)
+		}
+		if describe := op.Group.GetDescribe(); describe != nil {
+			return requestSize(r) + s.describeWeight(describe.GetGroup())
+		}
+	}
+	return requestSize(r)
+}
+
+// describeWeight grows with a group's lanes, so that describing the widest takes a whole share.
+func (s *State) describeWeight(group string) int {
+	if s.firstRules() {
+		return heavyWeight
+	}
+	lanes := s.cluster.Topic(wire.TopicID(s.cluster.Group(group).GetTopic())).GetLanes()
+	return max(heavyWeight, shareWeight*int(lanes)/identity.MaxLanes)
+}
+
+// pending returns nil if a request could go in a block of that time, given room.
+func (s *State) pending(r *identity.Request, now clock) error {
+	switch expires := r.Body.GetExpires(); {
+	case requestSize(r) > MaxRequestBytes:
+		return ErrTooBig
+	case expires <= now.steady:
+		return ErrExpired
+	case expires-now.steady > int64(MaxLifetime):
+		return ErrTooLate
+	case s.used.has(r):
+		return ErrUsed
+	}
+	return s.unwelcome(r, now.time)
+}
+
+// unwelcome says why a request's certificate keeps it out of a block of that time, if it
+// does. To order it and then refuse it would let a stolen key use up its member's share.
+func (s *State) unwelcome(r *identity.Request, now int64) error {
+	if s.firstRules() {
+		return nil
+	}
+	if err := s.cluster.Admits(r.Peer, now); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnwelcome, err)
+	}
+	return nil
+}
+
+// admission is the one test of which requests a block may hold. The leader fills a
+// block through it, and followers check one through it.
+type admission struct {
+	state  *State
+	now    clock
+	taken  map[identity.RequestID]bool
+	shares []share // by member
+}
+
+func (s *State) admit(now clock) *admission {
+	return &admission{s, now, map[identity.RequestID]bool{}, make([]share, s.cluster.Size())}
+}
+
+// full reports whether the block can take no more of an author's requests.
+func (a *admission) full(author identity.Peer) bool {
+	return a.shares[author.Member].full(a.state.used.counts[author.Member] - adminsRoom(author))
+}
+
+// take adds a request to the block, or says why not.
+func (a *admission) take(r *identity.Request) error {
+	if err := a.state.pending(r, a.now); err != nil {
+		return err
+	}
+	if a.taken[r.ID] {
+		return ErrUsed
+	}
+	if a.full(r.Peer) {
+		return ErrBusy
+	}
+	a.taken[r.ID] = true
+	a.shares[r.Peer.Member].add(a.state.weight(r))
+	return nil
+}
+
+// share is what one member's requests take of a block.
+type share struct{ requests, weight int }
+
+func (s *share) add(weight int) { s.requests, s.weight = s.requests+1, s.weight+weight }
+
+// full takes the number of the member's ids that were remembered before the block.
+func (s share) full(used int) bool {
+	return s.requests >= shareRequests || s.weight >= shareWeight || used+s.requests >= maxUsed
+}
+
+// spend records that a block's requests have executed.
+func (s *State) spend(requests []*identity.Request) {
+	shares := make([]share, s.cluster.Size())
+	for _, r := range requests {
+		shares[r.Peer.Member].add(s.weight(r))
+		if IsRevocation(r) {
+			s.revoked[r.Peer.Member] = s.height
+		}
+	}
+	for member, share := range shares {
+		if share.full(s.used.counts[member]) {
+			s.sated[member] = s.height
+		}
+	}
+	for _, r := range requests {
+		s.used.add(keyOf(r), r.ID[:])
+	}
+}
+
+// spent reports whether a request has executed or expired, or its author is not admitted.
+func (s *State) spent(r *identity.Request) bool {
+	return r.Body.GetExpires() <= s.steady || s.used.has(r) || s.unwelcome(r, s.time) != nil
+}

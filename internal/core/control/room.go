@@ -1,0 +1,24 @@
+package control
+
+import (
+	"cmp"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Room returns how full f+1 brokers' disks are at least, by the block's reports. Liars alone
+// cannot raise it, and a leader cannot hide what all honest brokers say.
+func (b *Block) Room(c *identity.Cluster) wire.Room {
+	return witnessed(c, b.Reports, (*wire.Report).GetRoom)
+}
+
+// witnessed returns the highest figure that f+1 brokers' reports reach.
+func witnessed[T cmp.Ordered](c *identity.Cluster, reports []*Report, figure func(*wire.Report) T) T {
+	highest := make([]T, c.Size())
+	for _, r := range reports {
+		highest[r.Broker()] = max(highest[r.Broker()], figure(r.Body))
+	}
+	return quorum.Reached(c.Witnesses(), highest)
+}

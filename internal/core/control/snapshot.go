@@ -1,0 +1,87 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Snapshot returns the state as a message that later blocks do not change.
+func (s *State) Snapshot() *wire.ControlSnapshot {
+	snapshot := &wire.ControlSnapshot{
+		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
+		LastStream: uint64(s.streams.last), Used: s.used.snapshot(),
+		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt), History: slices.Clip(s.history),
+	}
+	if !s.firstRules() {
+		snapshot.ReportsFrom, snapshot.Awaited = slices.Clone(s.reportsFrom), slices.Clone(s.awaited)
+		snapshot.Clock = s.clockSnapshot()
+	}
+	if s.locked != nil {
+		snapshot.Locked = s.locked.signed()
+	}
+	for _, p := range s.proposals {
+		snapshot.Proposals = append(snapshot.Proposals, p.signed())
+	}
+	for stream := range s.streams.All() {
+		snapshot.Streams = append(snapshot.Streams, &wire.StreamSnapshot{
+			Id: uint64(stream.ID), Holder: stream.holder.Wire(), Key: stream.Key[:], Address: stream.Address,
+			Embedded: stream.Embedded, Next: stream.Next, Active: stream.active,
+		})
+	}
+	return snapshot
+}
+
+// Restore undoes Snapshot. The caller has made sure that the snapshot is the cluster's own.
+func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State, error) {
+	if snapshot.GetCluster() == nil {
+		return nil, errors.New("snapshot has no configuration")
+	}
+	cluster, err := genesis.Next(snapshot.GetCluster())
+	if err != nil {
+		return nil, fmt.Errorf("snapshot's configuration: %w", err)
+	}
+	s := New(cluster)
+	s.height, s.term = snapshot.GetHeight(), snapshot.GetTerm()
+	s.restoreClock(snapshot)
+	copy(s.reportsFrom, snapshot.GetReportsFrom())
+	s.streams.last = wire.StreamID(snapshot.GetLastStream())
+	for _, stream := range snapshot.GetStreams() {
+		holder := identity.PeerFromWire(stream.GetHolder())
+		key, ok := identity.ToPublicKey(stream.GetKey())
+		if !ok || cluster.Member(holder.Member) == nil {
+			return nil, errors.New("snapshot has a malformed stream")
+		}
+		s.streams.open = append(s.streams.open, Stream{
+			ID: wire.StreamID(stream.GetId()), Member: holder.Member, Key: key, Address: stream.GetAddress(),
+			Embedded: stream.GetEmbedded(), Next: stream.GetNext(), holder: holder, active: stream.GetActive(),
+		})
+	}
+	if err := s.restoreGovernance(snapshot); err != nil {
+		return nil, fmt.Errorf("snapshot's proposal: %w", err)
+	}
+	if err := s.used.restore(snapshot.GetUsed()); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
+	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
+	s.history = slices.Clip(snapshot.GetHistory())
+	copy(s.paidAt, snapshot.GetChangesPaidAt())
+	for _, signed := range snapshot.GetProposals() {
+		p, err := openProposal(s.cluster, signed)
+		if err != nil {
+			return err
+		}
+		s.proposals = append(s.proposals, p)
+	}
+	if locked := snapshot.GetLocked(); locked != nil {
+		s.locked, err = openProposal(s.cluster, locked)
+	}
+	return err
+}

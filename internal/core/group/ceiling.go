@@ -1,0 +1,72 @@
+package group
+
+import (
+	"sort"
+
+	"github.com/tallyway/tallylog/internal/format/quorum"
+)
+
+const (
+	// Sessions cost nothing, so a member's ceiling is ceilingRatio times the others' average.
+	ceilingRatio = 2
+	// A small member may be honest too, so the ceiling yields before it would give a worker
+	// more than one lane in fewestWorkers. Each step of easing halves that bound.
+	fewestWorkers = 32
+	// A step of easing is taken back after easingAges stall ages.
+	easingAges = 60
+)
+
+// ceiling returns the most lanes that one member may have, given each member's number of workers.
+func ceiling(lanes int, workers []int, easing uint32) int {
+	all := 0
+	for _, n := range workers {
+		all += n
+	}
+	perWorker := divideUp(lanes, max(1, min(all, fewestWorkers<<easing)))
+	enough := sort.Search(lanes, func(ceiling int) bool {
+		room := 0
+		for _, n := range workers {
+			room += min(ceiling, n*perWorker)
+		}
+		return room >= lanes
+	})
+	return max(enough, divideUp(ceilingRatio*lanes, ceilingRatio+present(workers)-1))
+}
+
+func divideUp(a, b int) int { return (a + b - 1) / b }
+
+// present counts the members that have workers.
+func present(workers []int) int { return quorum.Count(workers, func(n int) bool { return n > 0 }) }
+
+// reviewCeiling eases the ceiling while it makes the group fall behind, and later tries without.
+func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
+	stallAge := g.config(env).StallAge
+	switch since := env.Elapsed - g.EasedAt; {
+	case since >= stallAge && fewestWorkers<<g.Easing < len(g.Workers) && g.strained(env, c, advanced):
+		g.Easing++
+	case since >= easingAges*stallAge && g.Easing > 0:
+		g.Easing--
+	default:
+		return
+	}
+	g.EasedAt, g.unsettled = env.Elapsed, true
+}
+
+// strained reports whether a member at the ceiling keeps up while most members cannot. One that
+// commits nothing does not count, since fewer lanes would not help it.
+func (g *group) strained(env Env, c census, advanced []bool) bool {
+	most := ceiling(len(g.Lanes), c.workers, g.Easing)
+	overloaded, heldBack, room := 0, 0, false
+	for member, lanes := range c.lanes {
+		switch {
+		case c.workers[member] == 0:
+		case advanced[member] && 2*c.behind[member] > lanes:
+			overloaded++
+		case g.heldBack(env, uint32(member)):
+			heldBack++
+		case lanes >= most && 2*c.late[member] < lanes:
+			room = true
+		}
+	}
+	return room && overloaded > 0 && 2*(overloaded+heldBack) > present(c.workers)
+}

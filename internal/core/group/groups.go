@@ -1,0 +1,190 @@
+// Package group is the replicated state of consumer groups: who works in each,
+// which worker owns each lane in which epoch, and how far each lane is committed.
+// It is a pure core, with no I/O, clock or dependence on map order.
+//
+// For each block, the caller passes every authentic group request to Execute, once
+// and in order, and then calls EndBlock, all with that block's Env. Execute checks
+// roles and access lists itself.
+//
+// Who gets which lane is in ceiling.go, share.go and assign.go, when a lane is taken in stall.go, and
+// what that costs its member in penalty.go.
+package group
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Env is what groups may know of the block in hand.
+type Env struct {
+	Cluster *identity.Cluster
+	Height  uint64
+	// These are the clocks of control.Decided. Time may step, so it only dates records.
+	Time, Settled, Elapsed, Steady int64
+	Lanes                          Lanes
+	// Room is that of the block.
+	Room wire.Room
+}
+
+// Lanes gives each lane's oldest kept offset and its end.
+type Lanes interface {
+	Start(lane.ID) uint64
+	End(lane.ID) uint64
+}
+
+// Changes is what one block did to the groups. It is immutable.
+type Changes struct {
+	Records []*wire.GroupRecord
+	Workers Workers
+}
+
+// Groups is the state of all groups.
+type Groups struct {
+	state *wire.GroupsSnapshot
+
+	// The rest follows from state, or lasts for one block.
+	groups    []*group // as in state.Groups
+	sessions  map[wire.WorkerID]*session
+	perMember map[wire.MemberID]int // number of sessions
+	view      Workers
+	records   []*wire.GroupRecord
+}
+
+// group is one group's state, with its indexes.
+type group struct {
+	*wire.GroupState
+	all *Groups
+
+	unsettled bool                         // workers, owners or standings changed in this block
+	changed   bool                         // the version must rise
+	moves     map[uint32]*wire.GroupRecord // of the lanes that lost their owner in this block
+	touched   map[wire.WorkerID]bool       // workers whose assignment changed in this block
+}
+
+// New returns the state of a new cluster.
+func New() *Groups {
+	return &Groups{
+		state:     &wire.GroupsSnapshot{},
+		sessions:  map[wire.WorkerID]*session{},
+		perMember: map[wire.MemberID]int{},
+	}
+}
+
+// Snapshot returns a copy of the state. Call it between blocks. Marks never change, and
+// are most of a group that lags, so they are set aside and shared, not cloned.
+func (gs *Groups) Snapshot() *wire.GroupsSnapshot {
+	var marks [][]*wire.GroupLaneMark
+	for _, g := range gs.state.Groups {
+		for _, l := range g.Lanes {
+			marks, l.Marks = append(marks, l.Marks), nil
+		}
+	}
+	snapshot := proto.CloneOf(gs.state)
+	for i, g := range gs.state.Groups {
+		for j, l := range g.Lanes {
+			l.Marks, snapshot.Groups[i].Lanes[j].Marks = marks[0], slices.Clone(marks[0])
+			marks = marks[1:]
+		}
+	}
+	return snapshot
+}
+
+// Restore returns the state that a snapshot was taken of.
+func Restore(snapshot *wire.GroupsSnapshot) (*Groups, error) {
+	gs := New()
+	proto.Merge(gs.state, snapshot)
+	for _, state := range gs.state.Groups {
+		g := gs.index(state)
+		for _, w := range state.Workers {
+			g.touched[gs.addSession(g, w).id()] = true
+		}
+		for _, l := range state.Lanes {
+			if l.Owner != 0 && g.session(l.Owner) == nil {
+				return nil, errors.New("group: the snapshot has a lane whose owner is missing")
+			}
+		}
+	}
+	gs.publish()
+	return gs, nil
+}
+
+func (gs *Groups) index(state *wire.GroupState) *group {
+	g := &group{GroupState: state, all: gs, moves: map[uint32]*wire.GroupRecord{}, touched: map[wire.WorkerID]bool{}}
+	gs.groups = append(gs.groups, g)
+	return g
+}
+
+// Execute runs one request. A refused one changes nothing.
+func (gs *Groups) Execute(env Env, request *identity.Request) (*wire.GroupResult, *wire.Refusal) {
+	gs.configure(env)
+	switch op := request.Body.GetGroup().GetOp().(type) {
+	case *wire.GroupRequest_Join:
+		return gs.join(env, request.Peer, op.Join)
+	case *wire.GroupRequest_Commit:
+		return gs.commit(env, request, op.Commit)
+	case *wire.GroupRequest_Silence:
+		return gs.silence(env, request.Peer, op.Silence)
+	case *wire.GroupRequest_Describe:
+		return gs.describe(env, request.Peer, op.Describe)
+	default:
+		return nil, wire.Refuse(wire.Refusal_INVALID, "unknown group request")
+	}
+}
+
+// EndBlock moves the lanes that must move, and returns the block's changes.
+func (gs *Groups) EndBlock(env Env) Changes {
+	gs.configure(env)
+	for _, g := range gs.groups {
+		if env.Elapsed-g.ReviewedAt >= reviewPeriod {
+			g.review(env)
+		}
+		if g.unsettled {
+			g.settle(env)
+		}
+	}
+	gs.publish()
+	changes := Changes{Records: gs.records, Workers: gs.view}
+	gs.records = nil
+	return changes
+}
+
+// Committed returns the lowest offset that any group has committed in a lane, and
+// whether any group reads it.
+func (gs *Groups) Committed(id lane.ID) (lowest uint64, read bool) {
+	for _, g := range gs.groups {
+		if wire.TopicID(g.Topic) != id.Topic || int(id.Number) >= len(g.Lanes) {
+			continue
+		}
+		if committed := g.Lanes[id.Number].Committed; !read || committed < lowest {
+			lowest, read = committed, true
+		}
+	}
+	return lowest, read
+}
+
+func (gs *Groups) named(name string) *group {
+	if i := slices.IndexFunc(gs.groups, func(g *group) bool { return g.Name == name }); i >= 0 {
+		return gs.groups[i]
+	}
+	return nil
+}
+
+func (g *group) laneID(number int) lane.ID {
+	return lane.ID{Topic: wire.TopicID(g.Topic), Number: uint32(number)}
+}
+
+// record adds an entry to the block's history.
+func (g *group) record(env Env, r *wire.GroupRecord) *wire.GroupRecord {
+	r.Group, r.Height, r.Time = g.Name, env.Height, env.Time
+	if !env.firstRules() {
+		r.GroupId, r.Topic = g.Identity.GetId(), g.Topic
+	}
+	g.all.records = append(g.all.records, r)
+	return r
+}

@@ -1,0 +1,158 @@
+package group
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// MaxNameBytes bounds a worker's name.
+	MaxNameBytes = 128
+	// SilenceLifetime is how long, in steady time, a statement of silence counts.
+	SilenceLifetime = 2 * time.Second
+	// EndedVersion is that of the assignment that ends a session, so it is above all others.
+	EndedVersion = math.MaxUint64
+	// endedKept is how many workers can still learn why their session ended.
+	endedKept = 1024
+	// movesPerMinute lets the only worker of the largest group start again every two seconds.
+	movesPerMinute = 1 << 17
+)
+
+// session is one stay of a worker in a group.
+type session struct {
+	*wire.GroupWorkerState
+	group *group
+}
+
+func (s *session) id() wire.WorkerID { return wire.WorkerID(s.Id) }
+
+func (s *session) peer() identity.Peer { return identity.PeerFromWire(s.Peer) }
+
+func (gs *Groups) addSession(g *group, state *wire.GroupWorkerState) *session {
+	s := &session{state, g}
+	gs.sessions[s.id()] = s
+	gs.perMember[wire.MemberID(s.Peer.Member)]++
+	return s
+}
+
+// session returns a live session by its id, or nil.
+func (g *group) session(id uint64) *session { return g.all.sessions[wire.WorkerID(id)] }
+
+// sessions lists the group's sessions by rising id. They may be ended meanwhile.
+func (g *group) sessions() []*session {
+	list := make([]*session, len(g.Workers))
+	for i, w := range g.Workers {
+		list[i] = g.session(w.Id)
+	}
+	return list
+}
+
+func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.GroupResult, *wire.Refusal) {
+	g, settings := gs.named(join.GetGroup()), env.Cluster.Config.Settings
+	switch {
+	case g == nil:
+		return nil, unknownGroup(join.GetGroup())
+	case !peer.Roles.Has(identity.Worker):
+		return nil, wire.Refuse(wire.Refusal_DENIED, "the certificate lacks the worker role")
+	case !env.Cluster.MayWork(peer.Member, g.Name):
+		return nil, wire.Refuse(wire.Refusal_DENIED, "member %d may not work in group %q", peer.Member, g.Name)
+	case len(join.Name) > MaxNameBytes:
+		return nil, wire.Refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
+	case gs.perMember[peer.Member] >= int(settings.MaxWorkers):
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, settings.MaxWorkers)
+	}
+	if refusal := g.chargeJoin(env, peer.Member); refusal != nil {
+		return nil, refusal
+	}
+	gs.state.LastWorker++
+	s := gs.addSession(g, &wire.GroupWorkerState{
+		Id: gs.state.LastWorker, Peer: peer.Wire(), Name: join.Name, JoinedAt: env.Elapsed,
+	})
+	g.Workers = append(g.Workers, s.GroupWorkerState)
+	g.touch(s.Id)
+	return &wire.GroupResult{Worker: s.Id, Config: g.config(env), GroupId: g.Identity.GetId(), CommitInterval: g.commitInterval(env)}, nil
+}
+
+// chargeJoin counts a join, and the lanes that it and its departure may move, since history keeps each move.
+func (g *group) chargeJoin(env Env, member wire.MemberID) *wire.Refusal {
+	standing, joinsPerMinute := g.Standings[member], env.Cluster.Config.Settings.MaxJoinsPerMinute
+	movesPaidAt, joinsPaidAt := standing.MovesPaidAt, g.all.state.JoinsPaidAt[member]
+	own := quorum.Count(g.Workers, func(w *wire.GroupWorkerState) bool { return w.Peer.Member == uint32(member) && !w.Leaving })
+	if !env.firstRules() && !spend(&movesPaidAt, env.Elapsed, movesPerMinute*int64(own+1)/int64(len(g.Lanes))) {
+		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit for the lanes that its joins move in group %q", member, g.Name)
+	}
+	if !spend(&joinsPaidAt, env.Elapsed, int64(joinsPerMinute)) {
+		return wire.Refuse(wire.Refusal_LIMIT, "member %d is at its limit of %d joins a minute", member, joinsPerMinute)
+	}
+	if !env.firstRules() && env.Room >= wire.Room_ROOM_RESERVE {
+		if refusal := g.chargeReserve(env, member, moveBytes*len(g.Lanes)/(own+1)); refusal != nil {
+			return refusal
+		}
+	}
+	standing.MovesPaidAt, g.all.state.JoinsPaidAt[member] = movesPaidAt, joinsPaidAt
+	return nil
+}
+
+func unknownGroup(name string) *wire.Refusal {
+	return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no group %.128q", name)
+}
+
+// spend takes one token from a bucket that holds perMinute and refills in a minute.
+func spend(paidAt *int64, now, perMinute int64) bool {
+	return perMinute > 0 && control.Spend(paidAt, now, time.Minute/time.Duration(perMinute), time.Minute)
+}
+
+// silence notes one broker's statement, and ends each session that 2f+1 brokers
+// have recently called silent.
+func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) (*wire.GroupResult, *wire.Refusal) {
+	if !peer.Roles.Has(identity.Broker) {
+		return nil, wire.Refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
+	}
+	until := statement.GetTime() + int64(SilenceLifetime)
+	if statement.GetTime() > env.Steady || until <= env.Steady {
+		return nil, wire.Refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
+	}
+	for _, id := range statement.GetWorkers() {
+		s := gs.sessions[wire.WorkerID(id)]
+		if s == nil {
+			continue
+		}
+		if s.SilentUntil == nil {
+			s.SilentUntil = make([]int64, env.Cluster.Size())
+		}
+		s.SilentUntil[peer.Member] = max(s.SilentUntil[peer.Member], until)
+		if quorum.Count(s.SilentUntil, func(until int64) bool { return until > env.Steady }) >= env.Cluster.Quorum() {
+			s.group.end(env, s, wire.Cause_CAUSE_SILENCE)
+		}
+	}
+	return &wire.GroupResult{}, nil
+}
+
+// end closes a session and frees its lanes.
+func (g *group) end(env Env, s *session, cause wire.Cause) {
+	for number, l := range g.Lanes {
+		if l.Owner == s.Id {
+			g.vacate(env, number, cause)
+		}
+	}
+	if cause == wire.Cause_CAUSE_LEAVE || cause == wire.Cause_CAUSE_SILENCE {
+		g.noteDeparture(env, s)
+	}
+	g.Workers = slices.DeleteFunc(g.Workers, func(w *wire.GroupWorkerState) bool { return w == s.GroupWorkerState })
+	g.noteWorkersChanged(env)
+
+	gs := g.all
+	delete(gs.sessions, s.id())
+	gs.perMember[wire.MemberID(s.Peer.Member)]--
+	gs.state.Ended = append(gs.state.Ended[max(0, len(gs.state.Ended)+1-endedKept):], endedAssignment(s.id(), cause, s.Taken))
+}
+
+func endedAssignment(id wire.WorkerID, cause wire.Cause, taken uint64) *wire.Assignment {
+	return &wire.Assignment{Worker: uint64(id), Version: EndedVersion, Ended: cause, Taken: taken}
+}

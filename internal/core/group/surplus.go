@@ -1,0 +1,102 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// History keeps a commit as it was signed, for as long as its events. These are more than
+// each part of an honest one takes.
+const (
+	envelopeBytes = identity.MaxCertificate + 256
+	voucherBytes  = 192 // without its ranges
+	entryBytes    = 32  // of a lane, a range or a rejection, without its text
+	moveBytes     = 128 // of the record of a move
+	creditBytes   = 192 // of the record of a lane or a rejection, without its text
+)
+
+// An honest commit has some surplus when it races with another, or with the loss of a lane.
+// So a member may add surplusBytes to history in each surplusPeriod.
+const (
+	surplusBytes  = 1 << 20
+	surplusPeriod = 10 * time.Minute
+)
+
+// chargeSurplus refuses a commit that would add to history more than its events account
+// for, once its member's allowance for that is used up.
+func (g *group) chargeSurplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) *wire.Refusal {
+	if env.firstRules() {
+		return nil
+	}
+	surplus := g.surplus(env, s, request, verdicts)
+	if env.Room >= wire.Room_ROOM_RESERVE {
+		return g.chargeReserve(env, wire.MemberID(s.Peer.Member), max(surplus, keptBytes(request, verdicts)))
+	}
+	if !g.spend(env, wire.MemberID(s.Peer.Member), surplus) {
+		return wire.Refuse(wire.Refusal_LIMIT, "the commit would add %d bytes to history that no event needs, and member %d is at its limit for those", surplus, s.Peer.Member)
+	}
+	return nil
+}
+
+// chargeReserve takes all of a commit or join from the allowance. Else those
+// could use up the reserve, which the commits that let history go still need.
+func (g *group) chargeReserve(env Env, member wire.MemberID, bytes int) *wire.Refusal {
+	if !g.spend(env, member, min(bytes, surplusBytes)) {
+		return wire.Refuse(wire.Refusal_LIMIT, "the brokers' disks are full, and member %d is at its limit for commits and joins until there is room", member)
+	}
+	return nil
+}
+
+func (g *group) spend(env Env, member wire.MemberID, bytes int) bool {
+	cost := time.Duration(bytes) * (surplusPeriod / surplusBytes)
+	return bytes == 0 || control.Spend(&g.all.state.SurplusPaidAt[member], env.Elapsed, cost, surplusPeriod)
+}
+
+// keptBytes is about what a commit adds to history.
+func keptBytes(request *identity.Request, verdicts []*wire.LaneVerdict) (bytes int) {
+	for i, c := range request.Body.GetGroup().GetCommit().GetLanes() {
+		if credits(verdicts[i]) {
+			bytes += creditBytes
+			for _, r := range c.Rejections {
+				bytes += creditBytes + len(r.Reason)
+			}
+		}
+	}
+	if bytes == 0 {
+		return 0
+	}
+	return bytes + proto.Size(request.Signed)
+}
+
+func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts []*wire.LaneVerdict) (surplus int) {
+	commit, witnesses := request.Body.GetGroup().GetCommit(), env.Cluster.Witnesses()
+	needed := 0
+	for i, c := range commit.Lanes {
+		verdict := verdicts[i]
+		if verdict.Code == wire.LaneVerdict_ACCEPTED && c.Release {
+			needed += entryBytes
+			if g.Lanes[c.Lane].Moving == wire.Cause_CAUSE_NONE && !s.Leaving && !commit.Leaving {
+				surplus += moveBytes
+			}
+		}
+		if !credits(verdict) {
+			continue
+		}
+		needed += (1+witnesses)*entryBytes + len(c.Trouble)
+		for _, r := range c.Rejections {
+			if r.Offset >= verdict.From {
+				needed += entryBytes + len(r.Reason)
+			}
+		}
+	}
+	if !slices.ContainsFunc(verdicts, credits) { // so it is not kept
+		return surplus
+	}
+	return surplus + max(0, proto.Size(request.Signed)-needed-envelopeBytes-witnesses*voucherBytes)
+}

@@ -1,0 +1,115 @@
+package state_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// load is blocks as they come at 400,000 events a second: every 5 ms, with ten
+// requests each.
+type load struct {
+	*statetest.Log
+	author  *identity.Credential
+	bundles []*batch.Bundle
+}
+
+func newLoad(lanes, producers, eventsPerBatch int) *load {
+	l := &load{Log: newLog(func(c *wire.Cluster) { c.Topics[0].Lanes = uint32(lanes) })}
+	l.author = l.Keys.Credential(0, identity.Reader)
+	random, value := rand.New(rand.NewPCG(1, 1)), string(make([]byte, 1000))
+	lists := make([][]*batch.Batch, max(20, producers/200))
+	for i := range producers {
+		events := make([]lane.Fields, eventsPerBatch)
+		for j := range events {
+			events[j] = statetest.Event(uint32(random.IntN(lanes)), value)
+		}
+		p := l.OpenProducer(wire.MemberID(i%l.Keys.Cluster.Size()), fmt.Sprint("p", i))
+		p.Cursor = make([]byte, 8)
+		lists[i%len(lists)] = append(lists[i%len(lists)], p.Next(events...))
+	}
+	l.bundles = l.Bundles(lists...)
+	l.Execute(l.bundles)
+	return l
+}
+
+// step executes the same events again under the next numbers, and returns the time
+// that Execute took. Execution checks no hash, so they need not be signed again.
+func (l *load) step() time.Duration {
+	refs := make([]batch.Ref, len(l.bundles))
+	for i, bundle := range l.bundles {
+		bundle.Number += uint64(len(l.bundles))
+		binary.LittleEndian.PutUint64(bundle.Hash[:], bundle.Number)
+		refs[i] = bundle.Ref
+		for j := range bundle.Batches {
+			b := &bundle.Batches[j]
+			b.Sequence, b.Acked = b.Sequence+1, max(b.Sequence, 3)-3
+		}
+	}
+	l.Advance(5 * time.Millisecond)
+	requests := make([]*identity.Request, 10)
+	for i := range requests {
+		requests[i] = l.Ping(l.author)
+	}
+	block := l.Decide(refs, requests...).Block
+	start := time.Now()
+	outcome := l.Machine.Execute(block, l.bundles)
+	took := time.Since(start)
+	if head, _ := outcome.Lanes.Head(outcome.Runs[0].Lane); head.End == 0 {
+		panic("nothing was appended")
+	}
+	return took
+}
+
+func BenchmarkExecute(b *testing.B) {
+	for _, c := range []struct{ lanes, producers, events int }{{512, 200, 10}, {512, 20, 100}, {4096, 200, 10}, {4096, 1, 1}} {
+		b.Run(fmt.Sprintf("lanes=%d/batches=%d/events=%d", c.lanes, c.producers, c.events), func(b *testing.B) {
+			l := newLoad(c.lanes, c.producers, c.events)
+			var total time.Duration
+			for b.Loop() {
+				total += l.step()
+			}
+			b.ReportMetric(float64(total)/float64(b.N), "ns/op")
+			b.ReportMetric(float64(total)/float64(b.N*c.producers*c.events), "ns/event")
+		})
+	}
+}
+
+func BenchmarkSnapshot(b *testing.B) {
+	for _, c := range []struct{ lanes, producers int }{{512, 210}, {4096, 5000}} {
+		l := newLoad(c.lanes, c.producers, 1)
+		for range 2000 { // fills the set of used request ids
+			l.step()
+		}
+		b.Run(fmt.Sprintf("take/lanes=%d/producers=%d", c.lanes, c.producers), func(b *testing.B) {
+			for b.Loop() {
+				l.Machine.Snapshot()
+			}
+		})
+		b.Run(fmt.Sprintf("encode/lanes=%d/producers=%d", c.lanes, c.producers), func(b *testing.B) {
+			snapshot := l.Machine.Snapshot()
+			for b.Loop() {
+				b.ReportMetric(float64(len(snapshot.Encode())), "bytes")
+			}
+		})
+	}
+}
+
+func TestAllocationsDoNotGrowWithEvents(t *testing.T) {
+	allocations := func(eventsPerBatch int) float64 {
+		l := newLoad(identitytest.Lanes, 4, eventsPerBatch)
+		return testing.AllocsPerRun(20, func() { l.step() })
+	}
+	if few, many := allocations(10), allocations(1000); many > few+50 {
+		t.Errorf("a block of 40 events takes %v allocations, and one of 4000 takes %v", few, many)
+	}
+}

@@ -1,0 +1,185 @@
+package state
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A topic is far past its size by this share of that size, or of an equal share of the
+// cluster's if that is more. Until then all fit in the quarter that disks have to spare.
+const farShare = 8
+
+// topicHistory is what retention knows of one topic. It has a mark only for a checkpoint
+// before which it got something.
+type topicHistory struct {
+	marks
+	disk      uint64            // that all its history so far has counted for
+	open      *wire.ExtractSeal // of what it has got since the latest checkpoint
+	removedBy wire.RetentionLimit
+}
+
+// Removal is events that one checkpoint took from a topic.
+type Removal struct {
+	Topic  string
+	Events uint64
+	Limit  wire.RetentionLimit
+}
+
+func (t *topicHistory) kept() uint64 { return t.disk - t.floor.GetDisk() }
+
+func (t *topicHistory) snapshot() *wire.TopicHistory {
+	return &wire.TopicHistory{Disk: t.disk, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy}
+}
+
+// addTopics starts the history of each topic that has none.
+func (r *retention) addTopics(c *identity.Cluster) {
+	for _, topic := range c.Config.GetTopics()[len(r.topics):] {
+		r.topics = append(r.topics, topicHistory{open: &wire.ExtractSeal{Topic: topic.GetId()}})
+	}
+}
+
+// sizeLimits returns the bytes that each topic may keep. Those with no size of their own
+// share the rest of the cluster's. If they need more, only the largest are cut, all to one size.
+func (r *retention) sizeLimits(c *identity.Cluster) []uint64 {
+	limits, left := make([]uint64, len(r.topics)), c.Config.GetSettings().GetRetentionBytes()
+	var sharing []uint64
+	for i := range r.topics {
+		if limits[i] = c.Topic(topicID(i)).GetRetentionBytes(); limits[i] == 0 {
+			sharing = append(sharing, r.topics[i].kept())
+		}
+		left -= limits[i]
+	}
+	slices.Sort(sharing)
+	for len(sharing) > 1 && sharing[0] < left/uint64(len(sharing)) {
+		left, sharing = left-sharing[0], sharing[1:]
+	}
+	for i := range limits {
+		if limits[i] == 0 {
+			limits[i] = max(left/uint64(len(sharing)), 1)
+		}
+	}
+	return limits
+}
+
+func (t *topicHistory) pastAge(env group.Env, id wire.TopicID) bool {
+	return len(t.above) > 0 && env.Elapsed-t.above[0].GetTime() >= env.Cluster.RetentionAge(id)
+}
+
+// pastSize reports whether the oldest mark has the limit after it, of so much history. Full
+// disks take no more, so then it is enough to be far past the limit. Just past it is not
+// enough, since f liars and one full disk can say that disks are full.
+func (t *topicHistory) pastSize(env group.Env, disk, limit uint64) bool {
+	if len(t.above) == 0 {
+		return false
+	}
+	share := env.Cluster.Config.GetSettings().GetRetentionBytes() / uint64(len(env.Cluster.Config.GetTopics()))
+	kept := disk - t.floor.GetDisk()
+	return disk-t.above[0].GetDisk() >= limit || env.Room >= wire.Room_ROOM_LOW && kept > limit && kept-limit > max(limit, share)/farShare
+}
+
+// removeExpired moves each topic's floor to its last mark that is past its age or its size,
+// and that its groups have committed past. Age comes first, since that may leave room for all.
+func (m *Machine) removeExpired(env group.Env, out *Outcome) {
+	r := &m.retention
+	remove := func(i int, limit wire.RetentionLimit, expired func(*topicHistory) bool) {
+		var ends []uint64
+		for t := &r.topics[i]; expired(t) && committedPast(m.groups, topicID(i), t.above[0].GetEnds()); t.raise(0) {
+			ends = t.above[0].GetEnds()
+		}
+		m.startAt(env, i, ends, limit, out)
+	}
+	for i := range r.topics {
+		remove(i, wire.RetentionLimit_RETENTION_LIMIT_AGE, func(t *topicHistory) bool { return t.pastAge(env, topicID(i)) })
+	}
+	bySize := func(env group.Env) {
+		for i, limit := range r.sizeLimits(env.Cluster) {
+			remove(i, wire.RetentionLimit_RETENTION_LIMIT_SIZE, func(t *topicHistory) bool { return t.pastSize(env, t.disk, limit) })
+		}
+	}
+	// Full disks cut below a size only if nothing else goes, which may give them room.
+	ample := env
+	ample.Room = wire.Room_ROOM_AMPLE
+	if bySize(ample); len(out.Removed) == 0 && env.Room >= wire.Room_ROOM_LOW {
+		bySize(env)
+	}
+}
+
+// startAt removes a topic's events below some offsets, if it still has any, and says so.
+func (m *Machine) startAt(env group.Env, index int, offsets []uint64, limit wire.RetentionLimit, out *Outcome) {
+	var events uint64
+	for number, offset := range offsets {
+		events += offset - min(offset, m.lanes.topics[index].starts[number])
+	}
+	if events > 0 {
+		m.lanes, m.retention.topics[index].removedBy = m.lanes.withStarts(index, offsets), limit
+		out.Removed = append(out.Removed, Removal{env.Cluster.Topic(topicID(index)).GetName(), events, limit})
+	}
+}
+
+// released reports whether history past a size is kept only for want of a checkpoint.
+// A full cluster takes no bytes, so it would otherwise stay full for a whole period.
+func (r *retention) released(env group.Env, groups *group.Groups) bool {
+	for i, limit := range r.sizeLimits(env.Cluster) {
+		if t := &r.topics[i]; t.pastSize(env, t.newest().GetDisk(), limit) && committedPast(groups, topicID(i), t.above[0].GetEnds()) {
+			return true
+		}
+	}
+	return releasedByFirstRules(env, groups, r.firstRulesMarks, r.latest.GetDisk()) ||
+		r.crowdedByFirstRules(env) && allCommittedPast(groups, r.firstRulesMarks[0])
+}
+
+// expiredEnds returns, for each topic, the offsets below which events would go next if
+// its groups had committed them. They are nil if none would.
+func (r *retention) expiredEnds(env group.Env) [][]uint64 {
+	ends := r.expiredByFirstRules(env)
+	for i, limit := range r.sizeLimits(env.Cluster) {
+		if t := &r.topics[i]; t.pastAge(env, topicID(i)) || t.pastSize(env, t.disk, limit) {
+			ends[i] = t.above[0].GetEnds()
+		}
+	}
+	return ends
+}
+
+// describe says how a topic stands against its limits.
+func (r *retention) describe(env group.Env, groups *group.Groups, id wire.TopicID) *wire.TopicRetention {
+	if int(id) > len(r.topics) {
+		return nil
+	}
+	t := &r.topics[id-1]
+	return &wire.TopicRetention{
+		KeptBytes: t.kept(), LimitBytes: r.sizeLimits(env.Cluster)[id-1], Age: env.Cluster.RetentionAge(id),
+		RemovedBy: t.removedBy, HeldLane: heldLane(groups, id, r.expiredEnds(env)[id-1]),
+	}
+}
+
+// removedSince reports whether a topic's floor is at or after a moment.
+func (r *retention) removedSince(env group.Env, steps control.Steps, id wire.TopicID, moment int64) bool {
+	var floor *wire.RetentionMark
+	if env.Cluster.Rules() == identity.FirstRules {
+		floor = r.floorByFirstRules()
+	} else if int(id) <= len(r.topics) {
+		floor = r.topics[id-1].floor
+	}
+	return moment > 0 && floor.GetHeight() > 0 && steps.Since(moment)(floor.GetHeight(), floor.GetBlockTime())
+}
+
+func committedPast(groups *group.Groups, topic wire.TopicID, ends []uint64) bool {
+	return heldLane(groups, topic, ends) == nil
+}
+
+// heldLane returns the first lane in which a group has not committed up to its end, if any.
+func heldLane(groups *group.Groups, topic wire.TopicID, ends []uint64) *uint32 {
+	for number, end := range ends {
+		if committed, read := groups.Committed(lane.ID{Topic: topic, Number: uint32(number)}); read && committed < end {
+			return new(uint32(number))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// idleWithFull is idle, while so many of the seven brokers report that their disks are full.
+func idleWithFull(l *statetest.Log, full int, d time.Duration) (last *state.Outcome) {
+	for range d / time.Second {
+		l.Advance(time.Second)
+		reports := l.Reports()
+		for broker, r := range reports[:full] {
+			body := proto.CloneOf(r.Body)
+			body.Room = wire.Room_ROOM_RESERVE
+			reports[broker] = control.SignReport(l.Keys.Cluster, l.Keys.Notary(wire.MemberID(broker)), body)
+		}
+		last = l.Machine.Execute(l.State.Apply(l.Block(reports)).Block, nil)
+	}
+	return last
+}
+
+// Two liars and one honest disk that another program has filled are enough to say so.
+func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		events, full int // of 50 kB, in one block
+		edit         func(*wire.Cluster)
+		wantKept     bool
+	}{
+		"far past the size":          {60, 3, noGroups, false},
+		"on the word of two":         {60, 2, noGroups, true},
+		"uncommitted":                {60, 3, func(*wire.Cluster) {}, true},
+		"within what disks are for":  {44, 3, noGroups, true},
+		"a topic too small to count": {1, 3, func(c *wire.Cluster) { c.Groups, c.Topics[0].RetentionBytes = nil, 16<<10 }, true},
+	} {
+		l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), c.edit)
+		events := make([]lane.Fields, c.events)
+		for i := range events {
+			events[i] = large(1)
+		}
+		l.Append(events...)
+		if kept := idleWithFull(l, c.full, 2*time.Minute).Lanes.Start(laneID(0)) == 0; kept != c.wantKept {
+			t.Errorf("%s: the events are kept: %v", name, kept)
+		}
+	}
+}
+
+func TestATopicKeepsItsSizeWhenWhatAGroupHeldGivesTheRoomBack(t *testing.T) {
+	l := newLog(retain(time.Hour, 100_000, 100_000))
+	for range 3 {
+		l.Append(large(1), large(1), large(1), large(1))
+	}
+	l.Execute(nil, l.Change(noGroups)...)
+	idleWithFull(l, 3, time.Second)
+	if start := idle(l, time.Minute).Lanes.Start(laneID(0)); start != 8 {
+		t.Errorf("the lane starts at %d of 12, want 8", start)
+	}
+}

@@ -1,0 +1,113 @@
+// Package state executes decided blocks: it appends batches to lanes, answers requests,
+// and yields one Merkle root a block. It is a pure core, so brokers that execute the
+// same blocks get the same roots and the same snapshots.
+//
+// The caller passes each decided block to Execute once and in order, with the bundles
+// that it orders, whose signatures the caller has checked. After an outcome that is a
+// checkpoint, it calls Snapshot before the next Execute. A Machine belongs to one loop.
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Machine is all replicated state as of the last executed block.
+type Machine struct {
+	// control is a replica of its own: agreement's runs ahead of execution.
+	control   *control.State
+	root      proof.Hash
+	lanes     LaneView
+	producers producers
+	groups    *group.Groups
+	retention retention
+
+	appender appender
+	scratch  wire.BatchResult
+}
+
+// New returns the state before the first block.
+func New(genesis *identity.Cluster) *Machine {
+	return &Machine{
+		control:   control.New(genesis),
+		root:      genesis.ID,
+		lanes:     newLaneView(nil).withTopics(genesis.Config.GetTopics()),
+		producers: newProducers(genesis.Size()),
+		groups:    group.New(),
+	}
+}
+
+// Height returns the height of the last executed block, or 0.
+func (m *Machine) Height() uint64 { return m.control.Height() }
+
+// Execute runs the next block: its batches, then its requests, all under the
+// configuration that held before it. The bundles are those of the block's
+// control.Decided, and Execute panics if they are not.
+func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcome {
+	cluster, elapsed := m.control.Cluster(), m.control.Elapsed()
+	d := m.control.Apply(block)
+	if !slices.EqualFunc(d.Bundles, bundles, func(ref batch.Ref, b *batch.Bundle) bool { return ref == b.Ref }) {
+		panic("state: Execute was given other bundles than its block orders")
+	}
+	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
+	env.Room = d.Block.Room(cluster)
+	out := &Outcome{
+		Height: d.Height, Time: d.Time, Steady: d.Steady, Steps: d.Steps,
+		Cluster: d.Cluster, MembersChanges: d.MembersChanges, Bundles: bundles,
+	}
+	m.executeBundles(env, out)
+	out.Answers = m.executeRequests(env, d)
+
+	env.Cluster = d.Cluster
+	m.lanes = m.lanes.withTopics(d.Cluster.Config.GetTopics())
+	changes := m.groups.EndBlock(env)
+	out.Workers, out.Records = changes.Workers, changes.Records
+	m.retention.count(d.Block, out)
+	if cluster.Rules() == identity.FirstRules {
+		m.retainByFirstRules(env, d.Block, out)
+	} else {
+		m.retention.addTopics(d.Cluster)
+		m.retention.chargeRecords(out.Records)
+		m.retain(env, d.Block, out)
+	}
+	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {
+		m.producers.sweep(env)
+		out.Figures = m.figures(env)
+	}
+	m.seal(d.Block, out)
+	return out
+}
+
+// seal builds the block's tree, and gives everything in the outcome its path. The
+// lanes hang right below the root, because theirs are the paths sent most often. One
+// leaf covers the last root, so that brokers that once differ differ from then on.
+func (m *Machine) seal(block *control.Block, out *Outcome) {
+	leaves := make([]proof.Hash, 0, len(out.Results)+len(out.Answers)+1)
+	for _, results := range out.Results {
+		leaves = append(leaves, batch.ResultTree(results.Leaves).Root())
+	}
+	for _, answer := range out.Answers {
+		leaves = append(leaves, proof.Sum(proof.KindResult, answer.Leaf))
+	}
+	results := proof.NewTree(append(leaves, proof.Sum(proof.KindState, m.root[:], block.Hash[:])))
+	top := proof.NewTree([]proof.Hash{m.lanes.tree.Root(), results.Root()})
+
+	above := top.Path(1)
+	for i := range out.Results {
+		out.Results[i].Path = proof.Join(results.Path(i), above)
+	}
+	for i := range out.Answers {
+		out.Answers[i].Path = proof.Join(results.Path(len(out.Results)+i), above)
+	}
+	root, lanes := top.Root(), m.lanes
+	lanes.above = top.Path(0)
+	m.root, out.Lanes = root, &lanes
+	out.Root = &wire.Root{Height: out.Height, Time: out.Time, Tree: root[:]}
+}

@@ -1,0 +1,205 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// SessionIdle is the elapsed time without an append that ends a session.
+	SessionIdle = 10 * time.Minute
+
+	// endedWindowLife is how long an ended session still answers repeats.
+	endedWindowLife = time.Minute
+	// namesPerProducer times max_producers bounds a member's producer names.
+	namesPerProducer = 4
+)
+
+// producers is every producer session and name.
+type producers struct {
+	last     wire.SessionID
+	sessions map[wire.SessionID]*session
+	names    map[nameKey]name
+	members  []memberUse
+}
+
+// session is one opening of a producer. Nothing that it points to is ever overwritten,
+// so a plain copy is a snapshot.
+type session struct {
+	id      wire.SessionID
+	holder  *identity.Peer
+	name    string
+	next    uint64
+	cursor  []byte
+	active  int64         // elapsed time of its last append, or of its end
+	ended   *wire.Refusal // what its later batches get
+	results [][]byte      // of the sequences just below next
+}
+
+type nameKey struct {
+	member wire.MemberID
+	name   string
+}
+
+type name struct {
+	session wire.SessionID // the latest
+	cursor  []byte         // as of the end of the last session that has ended
+}
+
+// memberUse is what counts against one member's limits.
+type memberUse struct {
+	open, names, windowBytes int
+	// ended sessions, oldest first, are kept so that their later batches get a refusal
+	// and not an unknown outcome.
+	ended []*session
+}
+
+func newProducers(members int) producers {
+	return producers{sessions: map[wire.SessionID]*session{}, names: map[nameKey]name{}, members: make([]memberUse, members)}
+}
+
+func (s *session) nameKey() nameKey { return nameKey{s.holder.Member, s.name} }
+
+// oldest returns the lowest sequence whose result is kept.
+func (s *session) oldest() uint64 { return s.next - uint64(len(s.results)) }
+
+func byEnd(a, b *session) int {
+	return cmp.Or(cmp.Compare(a.active, b.active), cmp.Compare(a.id, b.id))
+}
+
+func maxProducers(env group.Env) int { return int(env.Cluster.Config.GetSettings().GetMaxProducers()) }
+
+// openSession returns nil for a session that has ended or never was.
+func (p *producers) openSession(id wire.SessionID) *session {
+	if s := p.sessions[id]; s != nil && s.ended == nil {
+		return s
+	}
+	return nil
+}
+
+// open starts a session, and fences the last one of the same name.
+func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProducer) (*wire.OpenedProducer, *wire.Refusal) {
+	key, use := nameKey{holder.Member, op.GetName()}, &p.members[holder.Member]
+	last, known := p.names[key]
+	if key.name != "" && !known {
+		if err := identity.CheckName("producer", key.name); err != nil {
+			return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
+		}
+		if limit := namesPerProducer * maxProducers(env); use.names >= limit {
+			return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has %d producer names; run tallylog producer forget, or raise max_producers", limit)
+		}
+	}
+	if old := p.openSession(last.session); old != nil {
+		if op.GetUnlessOpen() {
+			return nil, wire.Refuse(wire.Refusal_CONFLICT, "producer %s is open: close it first, or wait %v after its process has died", key.name, SessionIdle)
+		}
+		p.end(env, old, wire.Refuse(wire.Refusal_FENCED, "producer %s was opened again", key.name))
+	} else if use.open >= maxProducers(env) {
+		return nil, wire.Refuse(wire.Refusal_LIMIT, "the member already has its %d open producers (max_producers)", maxProducers(env))
+	}
+	p.last++
+	use.open++
+	s := &session{id: p.last, holder: &holder, name: key.name, cursor: p.names[key].cursor, active: env.Elapsed}
+	p.sessions[s.id] = s
+	if key.name != "" {
+		p.names[key] = name{s.id, s.cursor}
+		if !known {
+			use.names++
+		}
+	}
+	return &wire.OpenedProducer{Session: uint64(s.id), Cursor: s.cursor, Turn: uint32(use.open)}, nil
+}
+
+// held returns a session if the peer has the key that opened it.
+func (p *producers) held(id uint64, peer identity.Peer) (*session, *wire.Refusal) {
+	s := p.sessions[wire.SessionID(id)]
+	if s == nil {
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no producer session %d", id)
+	}
+	if s.holder.Member != peer.Member || s.holder.Key != peer.Key {
+		return nil, wire.Refuse(wire.Refusal_DENIED, "producer session %d was opened with another key", id)
+	}
+	return s, nil
+}
+
+// renew puts an open session under a newer certificate for the same key.
+func (p *producers) renew(env group.Env, peer identity.Peer, op *wire.RenewProducer) *wire.Refusal {
+	s, refusal := p.held(op.GetSession(), peer)
+	if refusal != nil {
+		return refusal
+	}
+	if s.ended == nil {
+		s.holder, s.active = &peer, env.Elapsed
+	}
+	return s.ended
+}
+
+// close ends a session at its holder's wish.
+func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProducer) *wire.Refusal {
+	s, refusal := p.held(op.GetSession(), peer)
+	if refusal != nil {
+		return refusal
+	}
+	if s.ended == nil {
+		p.end(env, s, wire.Refuse(wire.Refusal_FENCED, "the producer was closed"))
+	}
+	if !op.GetForgetName() {
+		return nil
+	}
+	if p.names[s.nameKey()].session != s.id {
+		return wire.Refuse(wire.Refusal_FENCED, "producer session %d no longer has a name to forget", s.id)
+	}
+	delete(p.names, s.nameKey())
+	p.members[peer.Member].names--
+	return nil
+}
+
+// end refuses an open session's later batches for good. Its cursor stays with its name.
+func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
+	if s.name != "" {
+		p.names[s.nameKey()] = name{s.id, s.cursor}
+	}
+	s.ended, s.active, s.cursor = why, env.Elapsed, nil
+	use := &p.members[s.holder.Member]
+	use.open--
+	at, _ := slices.BinarySearchFunc(use.ended, s, byEnd)
+	use.ended = slices.Insert(use.ended, at, s)
+	for len(use.ended) > maxProducers(env) {
+		oldest := use.ended[0]
+		p.forget(oldest, len(oldest.results))
+		delete(p.sessions, oldest.id)
+		use.ended = use.ended[1:]
+	}
+}
+
+// appended moves a session past its next batch.
+func (p *producers) appended(env group.Env, s *session, b *batch.Batch, result []byte) {
+	s.next, s.active = s.next+1, env.Elapsed
+	if s.name != "" {
+		s.cursor = bytes.Clone(b.Cursor) // or it would keep the whole bundle alive
+	}
+	p.remember(env, s, b, result)
+}
+
+// sweep ends idle sessions and frees old windows. The order of visits changes nothing.
+func (p *producers) sweep(env group.Env) {
+	for _, s := range p.sessions {
+		quiet := time.Duration(env.Elapsed - s.active)
+		switch {
+		case s.ended == nil && quiet >= SessionIdle:
+			p.end(env, s, wire.Refuse(wire.Refusal_NOT_FOUND, "the producer's session ended after %v without an append", SessionIdle))
+		case s.ended != nil && quiet >= endedWindowLife:
+			p.forget(s, len(s.results))
+		}
+	}
+	for member := range p.members {
+		p.fitWindows(env, wire.MemberID(member))
+	}
+}

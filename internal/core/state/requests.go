@@ -1,0 +1,74 @@
+package state
+
+import (
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// executeRequests answers every request of a block, in order.
+func (m *Machine) executeRequests(env group.Env, d *control.Decided) []Answer {
+	answers := make([]Answer, len(d.Block.Requests))
+	for i, r := range d.Block.Requests {
+		result := d.Results[i]
+		if result == nil {
+			result = m.executeRequest(env, r)
+			if result.Refusal != nil {
+				result.Value = nil
+			}
+			result.Request = r.ID[:]
+		}
+		result.Height, result.Floor = d.Height, m.retention.floorOf(describedTopic(env.Cluster, r.Body))
+		reason := result.Refusal.GetReason()
+		result.Refusal = recorded(env.Cluster.Rules(), result.Refusal)
+		answers[i] = Answer{Request: r.ID, Member: r.Peer.Member, Leaf: wire.Encode(result), Reason: reason}
+	}
+	return answers
+}
+
+// describedTopic returns the topic that a request describes, or whose group it does, or else 0.
+func describedTopic(c *identity.Cluster, r *wire.Request) wire.TopicID {
+	if describe := r.GetGroup().GetDescribe(); describe != nil {
+		return wire.TopicID(c.Group(describe.GetGroup()).GetTopic())
+	}
+	return wire.TopicID(r.GetDescribeTopic().GetTopic())
+}
+
+// executeRequest runs a request whose certificate and role control has accepted.
+func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Result {
+	switch op := r.Body.GetOp().(type) {
+	case *wire.Request_Group:
+		result, refusal := m.groups.Execute(env, r)
+		return &wire.Result{Value: &wire.Result_Group{Group: result}, Refusal: refusal}
+	case *wire.Request_OpenProducer:
+		opened, refusal := m.producers.open(env, r.Peer, op.OpenProducer)
+		return &wire.Result{Value: &wire.Result_Producer{Producer: opened}, Refusal: refusal}
+	case *wire.Request_RenewProducer:
+		return &wire.Result{Refusal: m.producers.renew(env, r.Peer, op.RenewProducer)}
+	case *wire.Request_CloseProducer:
+		return &wire.Result{Refusal: m.producers.close(env, r.Peer, op.CloseProducer)}
+	case *wire.Request_ListProducers:
+		list, refusal := m.producers.list(env, r.Peer.Member, op.ListProducers)
+		return &wire.Result{Value: &wire.Result_Producers{Producers: list}, Refusal: refusal}
+	case *wire.Request_DescribeTopic:
+		info, refusal := m.describeTopic(env, r.Peer.Member, op.DescribeTopic)
+		return &wire.Result{Value: &wire.Result_Topic{Topic: info}, Refusal: refusal}
+	}
+	return &wire.Result{Refusal: wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")}
+}
+
+func (m *Machine) describeTopic(env group.Env, member wire.MemberID, op *wire.DescribeTopic) (*wire.TopicInfo, *wire.Refusal) {
+	c, id := env.Cluster, wire.TopicID(op.GetTopic())
+	if c.Topic(id) == nil {
+		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
+	}
+	if !c.MayRead(member, id) && !c.MayWrite(member, id) {
+		return nil, wire.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
+	}
+	topic := &m.lanes.topics[id-1]
+	return &wire.TopicInfo{
+		Starts: topic.starts, Ends: topic.ends(), Retention: m.retention.describe(env, m.groups, id),
+		RemovedSince: m.retention.removedSince(env, m.control.Steps(), id, op.GetSince()),
+	}, nil
+}

@@ -1,0 +1,73 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// SessionWindow bounds the results that a session keeps for repeats. A producer with
+	// more batches unacknowledged may never learn what became of the oldest.
+	SessionWindow = 1024
+	// MemberWindowBytes bounds all of one member's windows together.
+	MemberWindowBytes = 8 << 20
+	// resultOverhead is what keeping a result costs beyond its bytes.
+	resultOverhead = 48
+)
+
+// remember keeps the result of a session's last batch, and drops those that its producer has.
+func (p *producers) remember(env group.Env, s *session, b *batch.Batch, result []byte) {
+	s.results = append(s.results, result)
+	p.members[s.holder.Member].windowBytes += len(result) + resultOverhead
+	known := min(max(b.Acked, s.oldest()), s.next-1) - s.oldest()
+	p.forget(s, max(int(known), len(s.results)-SessionWindow))
+	if env.Cluster.Rules() == identity.FirstRules {
+		p.fitOwnWindow(s, len(b.Events))
+	}
+	p.fitWindows(env, s.holder.Member)
+}
+
+// fitWindows keeps a member within MemberWindowBytes, at the cost of the sessions that have
+// been quiet longest. Each one's last result goes last. It frees a quarter at once, so that
+// the search is rare.
+func (p *producers) fitWindows(env group.Env, member wire.MemberID) {
+	if p.members[member].windowBytes <= MemberWindowBytes || env.Cluster.Rules() == identity.FirstRules {
+		return
+	}
+	var own []*session
+	for _, s := range p.sessions {
+		if s.holder.Member == member {
+			own = append(own, s)
+		}
+	}
+	slices.SortFunc(own, byEnd)
+	for _, spared := range []int{1, 0} {
+		for _, s := range own {
+			p.forget(s, min(p.surplus(s, MemberWindowBytes*3/4), len(s.results)-spared))
+		}
+	}
+}
+
+// surplus counts the oldest results that a session must forget for its member to keep at most limit bytes.
+func (p *producers) surplus(s *session, limit int) (count int) {
+	for over := p.members[s.holder.Member].windowBytes - limit; over > 0 && count < len(s.results); count++ {
+		over -= len(s.results[count]) + resultOverhead
+	}
+	return count
+}
+
+// forget drops a session's oldest results.
+func (p *producers) forget(s *session, count int) {
+	if count <= 0 {
+		return
+	}
+	for _, result := range s.results[:count] {
+		p.members[s.holder.Member].windowBytes -= len(result) + resultOverhead
+	}
+	// A part of the old list would keep all of it in memory.
+	s.results = append([][]byte(nil), s.results[count:]...)
+}

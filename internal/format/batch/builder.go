@@ -1,0 +1,42 @@
+package batch
+
+import (
+	"crypto"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+)
+
+// MaxEventBytes is the room for encoded events in one batch.
+const MaxEventBytes = MaxBytes - headerSize - MaxCursor
+
+// Builder encodes events straight into a batch's bytes. Its caller keeps within
+// MaxEvents, MaxEventBytes and MaxCursor.
+type Builder struct {
+	bytes  []byte
+	events int
+}
+
+// NewBuilder starts a batch with room for about size bytes of events.
+func NewBuilder(size int) *Builder {
+	return &Builder{bytes: make([]byte, headerSize, headerSize+size+MaxCursor)}
+}
+
+// Add appends one event.
+func (b *Builder) Add(event *lane.Fields) {
+	b.bytes = event.Append(b.bytes)
+	b.events++
+}
+
+// Seal hashes and signs the batch. The builder must not be used again.
+func (b *Builder) Seal(c *identity.Cluster, signer crypto.Signer, terms Terms) (*Batch, error) {
+	b.bytes = append(b.bytes, terms.Cursor...)
+	terms.append(le.AppendUint32(b.bytes[:signatureSize], uint32(len(b.bytes))), b.events)
+	sealed, err := Parse(b.bytes)
+	if err != nil {
+		return nil, err
+	}
+	signature, err := c.Sign(signer, domainBatch, sealed.Hash[:])
+	copy(sealed.Bytes, signature)
+	return sealed, err
+}

@@ -1,0 +1,43 @@
+package batch
+
+import (
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// ResultTree returns the tree over one bundle's encoded results.
+func ResultTree(leaves [][]byte) proof.Tree {
+	hashes := make([]proof.Hash, len(leaves))
+	for i, leaf := range leaves {
+		hashes[i] = proof.Sum(proof.KindBatchResult, leaf)
+	}
+	return proof.NewTree(hashes)
+}
+
+// Follows reports whether a batch's result links to an encoded earlier one, so that
+// a proof of the first proves the second.
+func Follows(result *wire.BatchResult, earlier []byte) bool {
+	hash := proof.Sum(proof.KindBatchResult, earlier)
+	return string(result.GetPrevious()) == string(hash[:])
+}
+
+// CheckLanes says why a member may not append a batch's events, if it may not.
+func CheckLanes(c *identity.Cluster, member wire.MemberID, b *Batch) *wire.Refusal {
+	var topic *wire.Topic
+	for i := range b.Events {
+		id := b.Events[i].Lane
+		if topic == nil || wire.TopicID(topic.Id) != id.Topic {
+			if topic = c.Topic(id.Topic); topic == nil {
+				return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id.Topic)
+			}
+			if !c.MayWrite(member, id.Topic) {
+				return wire.Refuse(wire.Refusal_DENIED, "member %s may not write to topic %s", c.Member(member).GetName(), topic.Name)
+			}
+		}
+		if id.Number >= topic.Lanes {
+			return wire.Refuse(wire.Refusal_NOT_FOUND, "topic %s has no lane %d", topic.Name, id.Number)
+		}
+	}
+	return nil
+}

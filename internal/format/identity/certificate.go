@@ -1,0 +1,124 @@
+package identity
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// MaxCertificate bounds a certificate's DER, which travels with every request.
+const MaxCertificate = 1024
+
+// Authority is a member's CA. Its certificates are X.509 with Ed25519 keys: the
+// common name is the holder's name, and each organisational unit is a role.
+type Authority struct {
+	Certificate []byte // DER
+	Signer      crypto.Signer
+}
+
+// NewAuthority makes a self-signed CA. It never expires, since the configuration
+// says which CA is a member's.
+func NewAuthority(name string, signer crypto.Signer) (Authority, error) {
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: name},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+		KeyUsage:     x509.KeyUsageCertSign,
+		IsCA:         true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
+	der, err := x509.CreateCertificate(nil, template, template, signer.Public(), signer)
+	return Authority{der, signer}, err
+}
+
+// Issue certifies p's name, roles, key and dates, and returns the DER. If p has a serial
+// number, the new certificate is a renewal of that one, and is revoked along with it.
+func (a Authority) Issue(p Peer) ([]byte, error) {
+	if err := CheckName("certificate", p.Name); err != nil {
+		return nil, err
+	}
+	if _, err := ParseRoles(p.Roles.Names()); err != nil {
+		return nil, err
+	}
+	ca, err := x509.ParseCertificate(a.Certificate)
+	if err != nil {
+		return nil, errNotX509
+	}
+	// Certificates that differ get different serial numbers, with no counter to keep.
+	serial := sha256.Sum256(wire.Encode(p.Wire()))
+	if p.Serial != (Serial{}) {
+		copy(serial[lineageStart:], p.Serial[lineageStart:])
+	}
+	return x509.CreateCertificate(nil, &x509.Certificate{
+		SerialNumber: new(big.Int).SetBytes(serial[:len(Serial{})]),
+		Subject:      pkix.Name{CommonName: p.Name, OrganizationalUnit: p.Roles.Names()},
+		NotBefore:    time.Unix(0, p.NotBefore),
+		NotAfter:     time.Unix(0, p.NotAfter),
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+	}, ca, ed25519.PublicKey(p.Key[:]), a.Signer)
+}
+
+type certificateKey struct {
+	rules  Rules
+	member wire.MemberID
+	ca     PublicKey
+	sum    [sha256.Size]byte
+}
+
+// Authenticate checks that the member's CA signed a certificate, and nothing else.
+func (c *Cluster) Authenticate(m wire.MemberID, der []byte) (Peer, error) {
+	if c.Member(m) == nil {
+		return Peer{}, fmt.Errorf("there is no member %d", m)
+	}
+	key := certificateKey{c.Rules(), m, c.members[m].ca, sha256.Sum256(der)}
+	if peer, ok := c.certificates.Get(key); ok {
+		return peer, nil
+	}
+	peer, err := certifiedBy(key.rules, key.ca, der)
+	if err != nil {
+		return Peer{}, fmt.Errorf("member %s: %w", c.Member(m).Name, err)
+	}
+	peer.Member = m
+	c.certificates.Add(key, peer)
+	return peer, nil
+}
+
+// Issued reads a certificate that a signed. The peer's Member stays zero.
+func (a Authority) Issued(der []byte) (Peer, error) {
+	ca, err := KeyOf(a.Signer)
+	if err != nil {
+		return Peer{}, err
+	}
+	return certifiedBy(NewestRules, ca, der)
+}
+
+func certifiedBy(rules Rules, ca PublicKey, der []byte) (Peer, error) {
+	c, err := readIssued(rules, der)
+	if err != nil {
+		return Peer{}, err
+	}
+	peer := Peer{Key: c.key, Name: c.name, Issuer: ca, NotBefore: wire.Time(c.notBefore), NotAfter: wire.Time(c.notAfter)}
+	if peer.Roles, err = ParseRoles(c.units); err != nil {
+		return Peer{}, err
+	}
+	if len(c.serial) > len(peer.Serial) {
+		return Peer{}, errors.New("a certificate's serial number must fit 16 bytes")
+	}
+	copy(peer.Serial[len(peer.Serial)-len(c.serial):], c.serial)
+	if err := CheckName("certificate", peer.Name); err != nil {
+		return Peer{}, err
+	}
+	if !verifyOnce(ca, c.signed, c.signature) {
+		return Peer{}, fmt.Errorf("certificate %s is not from the current CA", peer.Name)
+	}
+	return peer, nil
+}

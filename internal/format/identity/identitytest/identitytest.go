@@ -1,0 +1,145 @@
+// Package identitytest makes clusters whose keys all follow from a seed, for tests
+// and the simulator. Its functions panic where the real ones return errors.
+package identitytest
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Every member may use the one topic and the one group.
+const (
+	Topic                = "payments"
+	TopicID wire.TopicID = 1
+	Lanes                = 16
+	Group                = "settlement"
+)
+
+// Certificates are valid from 1970 until then, whatever clock a test uses.
+var notAfter = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
+
+// Keys is a cluster with all its members' secrets. It is safe for concurrent use.
+type Keys struct {
+	Cluster *identity.Cluster
+
+	seed   uint64
+	mu     sync.Mutex
+	issued int
+}
+
+// New makes a cluster of n members, whose brokers are at broker-N:7400. Each edit
+// may change the first configuration.
+func New(n int, seed uint64, edits ...func(*wire.Cluster)) *Keys {
+	k := &Keys{seed: seed}
+	config := &wire.Cluster{
+		Version: 1, Name: "test", Rules: uint32(identity.NewestRules),
+		Settings: &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 30},
+	}
+	var all []uint32
+	for m := range wire.MemberID(n) {
+		all = append(all, uint32(m))
+		config.Members = append(config.Members, &wire.Member{
+			Name: memberName(m), Address: fmt.Sprintf("broker-%d:7400", m),
+			Ca: k.Authority(m).Certificate, BrokerKey: k.brokerKey(m).Public().(ed25519.PublicKey),
+		})
+	}
+	config.Topics = []*wire.Topic{{Id: uint32(TopicID), Name: Topic, Lanes: Lanes, Writers: slices.Clone(all), Readers: slices.Clone(all)}}
+	config.Groups = []*wire.Group{{Name: Group, Topic: uint32(TopicID), Members: all}}
+	for _, edit := range edits {
+		edit(config)
+	}
+	k.Cluster = must(identity.NewCluster(config))
+	return k
+}
+
+// Cheap swaps Ed25519 for a hash that anyone could forge, but that still fails under
+// the wrong key or for other bytes. Call it before using k.
+func (k *Keys) Cheap() *Keys {
+	k.Cluster = k.Cluster.WithScheme(CheapScheme{})
+	return k
+}
+
+// Authority returns a member's CA.
+func (k *Keys) Authority(m wire.MemberID) identity.Authority {
+	return must(identity.NewAuthority(memberName(m), k.Key(fmt.Sprint("ca-", m))))
+}
+
+// Credential issues a new key and certificate at each call. With the Broker role
+// it is always the same one, for the broker's statement key, and holds Relay too.
+func (k *Keys) Credential(m wire.MemberID, roles identity.Roles) *identity.Credential {
+	if roles.Has(identity.Broker) {
+		return k.issue(m, "broker", roles|identity.Relay, k.brokerKey(m))
+	}
+	k.mu.Lock()
+	k.issued++
+	name := fmt.Sprint("client-", k.issued)
+	k.mu.Unlock()
+	return k.issue(m, name, roles, k.Key(name))
+}
+
+func (k *Keys) issue(m wire.MemberID, name string, roles identity.Roles, key crypto.Signer) *identity.Credential {
+	der := must(k.Authority(m).Issue(identity.Peer{Name: name, Roles: roles, Key: must(identity.KeyOf(key)), NotAfter: notAfter}))
+	return must(identity.NewCredential(k.Cluster, m, der, key))
+}
+
+// Notary signs a broker's statements.
+func (k *Keys) Notary(m wire.MemberID) *identity.Notary {
+	return identity.NewNotary(k.Cluster, m, k.brokerKey(m))
+}
+
+// Key returns the same key for the same seed and label.
+func (k *Keys) Key(label string) ed25519.PrivateKey {
+	seed := sha256.Sum256(fmt.Append(nil, k.seed, "/", label))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func (k *Keys) brokerKey(m wire.MemberID) ed25519.PrivateKey { return k.Key(fmt.Sprint("broker-", m)) }
+
+// Changed returns the version after c, as edit leaves it.
+func Changed(c *identity.Cluster, edit func(*wire.Cluster)) *identity.Cluster {
+	config := proto.CloneOf(c.Config)
+	config.Version++
+	edit(config)
+	return must(c.Next(config))
+}
+
+func memberName(m wire.MemberID) string { return fmt.Sprint("bank-", m) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic("identitytest: " + err.Error())
+	}
+	return value
+}
+
+// CheapScheme is the scheme that Cheap puts in place.
+type CheapScheme struct{}
+
+// Sign implements identity.Scheme.
+func (CheapScheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) {
+	key, err := identity.KeyOf(signer)
+	return cheapSignature(key, message), err
+}
+
+// Verify implements identity.Scheme.
+func (CheapScheme) Verify(claims ...identity.Claim) bool {
+	return !slices.ContainsFunc(claims, func(c identity.Claim) bool {
+		return !bytes.Equal(c.Signature, cheapSignature(c.Key, c.Message))
+	})
+}
+
+func cheapSignature(key identity.PublicKey, message []byte) []byte {
+	sum := sha256.Sum256(message)
+	return slices.Concat(key[:], sum[:])
+}

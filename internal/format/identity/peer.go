@@ -1,0 +1,133 @@
+package identity
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Roles is a set of things that a certificate's holder may do.
+type Roles uint8
+
+// The values are part of the wire and disk formats.
+const (
+	Broker Roles = 1 << iota
+	Relay
+	Producer
+	Worker
+	Reader
+	Admin
+
+	// Clients is every role that is not a server's.
+	Clients = Producer | Worker | Reader | Admin
+	// Anyone is for channels that every role may call. No certificate holds it.
+	Anyone = Broker | Relay | Clients
+)
+
+var roleNames = []string{"broker", "relay", "producer", "worker", "reader", "admin"}
+
+// Has reports whether r holds any of the given roles.
+func (r Roles) Has(anyOf Roles) bool { return r&anyOf != 0 }
+
+// Names lists the roles as certificates and commands spell them.
+func (r Roles) Names() []string {
+	var names []string
+	for i, name := range roleNames {
+		if r.Has(1 << i) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (r Roles) String() string { return strings.Join(r.Names(), ",") }
+
+// ParseRoles accepts the sets that one certificate may hold.
+func ParseRoles(names []string) (Roles, error) {
+	var roles Roles
+	for _, name := range names {
+		i := slices.Index(roleNames, name)
+		if i < 0 {
+			return 0, fmt.Errorf("unknown role %.40q: the roles are %s", name, Anyone)
+		}
+		roles |= 1 << i
+	}
+	if roles == 0 {
+		return 0, errors.New("a certificate needs a role")
+	}
+	// A ban spares brokers, so a client must not be able to pass for one.
+	if roles.Has(Broker) && roles.Has(Clients) {
+		return 0, errors.New("a broker's certificate cannot hold a client's role")
+	}
+	return roles, nil
+}
+
+// Serial numbers a certificate among those of its CA.
+type Serial [16]byte
+
+func (s Serial) String() string { return hex.EncodeToString(s[:]) }
+
+// Peer is what a member's CA certified.
+type Peer struct {
+	Member wire.MemberID
+	Roles  Roles
+	Key    PublicKey
+	Name   string
+	Serial Serial
+	// Issuer is the CA's key, so that replacing the CA ends all that it certified.
+	Issuer              PublicKey
+	NotBefore, NotAfter int64
+}
+
+// Wire is the form that snapshots keep.
+func (p Peer) Wire() *wire.CertifiedPeer {
+	return &wire.CertifiedPeer{
+		Member: uint32(p.Member), Roles: uint32(p.Roles), Key: p.Key[:], Name: p.Name,
+		Serial: p.Serial[:], Issuer: p.Issuer[:], NotBefore: p.NotBefore, NotAfter: p.NotAfter,
+	}
+}
+
+// PeerFromWire undoes Wire. It checks nothing, so it is for trusted snapshots only.
+func PeerFromWire(w *wire.CertifiedPeer) Peer {
+	p := Peer{
+		Member: wire.MemberID(w.GetMember()), Roles: Roles(w.GetRoles()), Name: w.GetName(),
+		NotBefore: w.GetNotBefore(), NotAfter: w.GetNotAfter(),
+	}
+	copy(p.Key[:], w.GetKey())
+	copy(p.Serial[:], w.GetSerial())
+	copy(p.Issuer[:], w.GetIssuer())
+	return p
+}
+
+// Admits says why an authenticated peer is not welcome at a time, if it is not.
+// A banned member's broker is admitted; callers must refuse its embedded relay.
+func (c *Cluster) Admits(p Peer, now int64) error {
+	m := c.Member(p.Member)
+	switch {
+	case m == nil || c.members[p.Member].ca != p.Issuer:
+		return fmt.Errorf("certificate %s is not from the current CA of member %d", p.Name, p.Member)
+	case c.Revoked(p):
+		return fmt.Errorf("certificate %s of member %s is revoked", p.Name, m.Name)
+	case m.Banned && !p.Roles.Has(Broker):
+		return fmt.Errorf("the clients and relays of member %s are banned", m.Name)
+	}
+	return p.ValidAt(now)
+}
+
+// ValidAt checks only the certificate's dates.
+func (p Peer) ValidAt(now int64) error {
+	switch {
+	case now < p.NotBefore:
+		return fmt.Errorf("certificate %s is not valid before %s: check the clocks", p.Name, date(p.NotBefore))
+	case now > p.NotAfter:
+		return fmt.Errorf("certificate %s expired at %s: run tallylog cert renew", p.Name, date(p.NotAfter))
+	}
+	return nil
+}
+
+func date(nanos int64) string { return time.Unix(0, nanos).UTC().Format(time.RFC3339) }

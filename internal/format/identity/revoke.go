@@ -1,0 +1,65 @@
+package identity
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// lineage is the end of a serial number, which a renewal keeps. It is the end and not
+// the start, so that numbers which another tool counts up from 1 all differ in it.
+type lineage [10]byte
+
+const lineageStart = len(Serial{}) - len(lineage{})
+
+func (s Serial) lineage() lineage { return lineage(s[lineageStart:]) }
+
+// Serial is a number whose revocation ends every certificate for the key.
+func (k PublicKey) Serial() Serial { return Serial(k[:len(Serial{})]) }
+
+// KeyRevoked reports whether the peer's member has revoked its certificate, an earlier or
+// later renewal of that, or its key.
+func (c *Cluster) KeyRevoked(p Peer) bool {
+	m := &c.members[p.Member]
+	return m.lineages[p.Serial.lineage()] || m.lineages[p.Key.Serial().lineage()]
+}
+
+// Revoked is KeyRevoked for what is replicated. The first rules know only the certificate itself.
+func (c *Cluster) Revoked(p Peer) bool {
+	if c.Rules() == FirstRules {
+		return c.members[p.Member].revoked[p.Serial]
+	}
+	return c.KeyRevoked(p)
+}
+
+// Issuer returns the key of a member's CA.
+func (c *Cluster) Issuer(m wire.MemberID) PublicKey { return c.members[m].ca }
+
+// Revocations counts revoked certificates. Revoking needs no vote and keeps the
+// version, so within one version this only grows.
+func (c *Cluster) Revocations() (total uint64) {
+	for _, m := range c.members {
+		total += uint64(len(m.revoked))
+	}
+	return total
+}
+
+// after reports whether c is a later configuration than old.
+func (c *Cluster) after(old *Cluster) bool {
+	return cmp.Or(cmp.Compare(c.Version(), old.Version()), cmp.Compare(c.Revocations(), old.Revocations())) > 0
+}
+
+// Revoking returns the same version with more of each member's serial numbers revoked.
+func (c *Cluster) Revoking(serials func(wire.MemberID) [][]byte) (*Cluster, error) {
+	config := proto.CloneOf(c.Config)
+	for i, m := range config.Members {
+		m.Revoked = append(m.Revoked, serials(wire.MemberID(i))...)
+		slices.SortFunc(m.Revoked, bytes.Compare)
+		m.Revoked = slices.CompactFunc(m.Revoked, bytes.Equal)
+	}
+	return c.Next(config)
+}

@@ -1,0 +1,38 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Rules numbers what makes a block valid, what executing it does, and the layout of a
+// snapshot. The agreed configuration names the version in force, so that members can
+// install a release on different days and still compute the same roots.
+type Rules uint32
+
+const (
+	// FirstRules are those of a configuration that names none. They stay for as long as
+	// a folder written under them must open.
+	FirstRules Rules = 1
+	// NewestRules are the highest that this build has. A new cluster starts with them.
+	NewestRules Rules = 2
+)
+
+// ErrOutdated means that the cluster follows rules that this build does not have.
+var ErrOutdated = errors.New("upgrade tallylog")
+
+// Cover returns ErrOutdated unless a build whose newest rules are r has those in force.
+func (r Rules) Cover(inForce Rules) error {
+	if inForce > r {
+		return fmt.Errorf("%w: the cluster follows version %d of the rules, and this program has only up to version %d", ErrOutdated, inForce, r)
+	}
+	return nil
+}
+
+// RulesOf returns the version of the rules that a configuration puts in force.
+func RulesOf(config *wire.Cluster) Rules { return max(Rules(config.GetRules()), FirstRules) }
+
+// Rules returns the version of the rules in force.
+func (c *Cluster) Rules() Rules { return RulesOf(c.Config) }

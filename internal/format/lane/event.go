@@ -1,0 +1,169 @@
+package lane
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// An event's bytes are the same in a batch, on disk and in a delivery. Numbers
+// are little-endian, and a length of all ones marks a missing key or value.
+//
+//	u32 size of the whole event
+//	u32 topic, u32 lane, i64 producer's timestamp
+//	u32 key length, u32 value length
+//	key, value
+//	headers to the end, each: u32 name length, u32 value length, name, value
+const (
+	// EventOverhead is the size of an event with no key, value or headers.
+	EventOverhead = 28
+	// MaxEventSize bounds the key, value and headers of one event together.
+	MaxEventSize = 1 << 20
+
+	headerOverhead = 8
+	missing        = math.MaxUint32
+)
+
+// ErrMalformed is returned for bytes that are not an event.
+var ErrMalformed = errors.New("malformed event")
+
+var le = binary.LittleEndian
+
+// Header is a named value that travels with an event.
+type Header struct {
+	Name  string
+	Value []byte
+}
+
+// Fields is an event before it is encoded.
+type Fields struct {
+	Lane       ID
+	Timestamp  int64
+	Key, Value []byte
+	Headers    []Header
+}
+
+// Size is what counts against MaxEventSize.
+func (f *Fields) Size() int {
+	size := len(f.Key) + len(f.Value)
+	for _, h := range f.Headers {
+		size += headerOverhead + len(h.Name) + len(h.Value)
+	}
+	return size
+}
+
+// CheckTimestamp refuses a time that Unix nanoseconds cannot hold.
+func CheckTimestamp(t time.Time) error {
+	if !time.Unix(0, t.UnixNano()).Equal(t) {
+		return fmt.Errorf("a timestamp must be between the years 1678 and 2262, not in %d", t.Year())
+	}
+	return nil
+}
+
+// Append encodes the event at the end of b.
+func (f *Fields) Append(b []byte) []byte {
+	b = le.AppendUint32(b, uint32(EventOverhead+f.Size()))
+	b = le.AppendUint32(b, uint32(f.Lane.Topic))
+	b = le.AppendUint32(b, f.Lane.Number)
+	b = le.AppendUint64(b, uint64(f.Timestamp))
+	b = appendLength(appendLength(b, f.Key), f.Value)
+	b = append(append(b, f.Key...), f.Value...)
+	for _, h := range f.Headers {
+		b = appendLength(le.AppendUint32(b, uint32(len(h.Name))), h.Value)
+		b = append(append(b, h.Name...), h.Value...)
+	}
+	return b
+}
+
+func appendLength(b, field []byte) []byte {
+	if field == nil {
+		return le.AppendUint32(b, missing)
+	}
+	return le.AppendUint32(b, uint32(len(field)))
+}
+
+// Event is the bytes of one well-formed event.
+type Event []byte
+
+// CutEvent checks the event at the start of untrusted bytes, and returns what follows it.
+func CutEvent(b []byte) (e Event, rest []byte, err error) {
+	if len(b) < EventOverhead {
+		return nil, nil, ErrMalformed
+	}
+	size := int64(le.Uint32(b))
+	if size < EventOverhead || size > min(int64(len(b)), EventOverhead+MaxEventSize) {
+		return nil, nil, ErrMalformed
+	}
+	_, _, headers, ok := cutPair(b[EventOverhead-headerOverhead : size])
+	for ok && len(headers) > 0 {
+		_, _, headers, ok = cutPair(headers)
+	}
+	if !ok {
+		return nil, nil, ErrMalformed
+	}
+	return Event(b[:size:size]), b[size:], nil
+}
+
+// cutPair reads two lengths and then two fields: a key and value, or a header.
+func cutPair(b []byte) (first, second, rest []byte, ok bool) {
+	if len(b) < headerOverhead {
+		return nil, nil, nil, false
+	}
+	first, rest, firstOK := cutField(b[headerOverhead:], le.Uint32(b))
+	second, rest, secondOK := cutField(rest, le.Uint32(b[4:]))
+	return first, second, rest, firstOK && secondOK
+}
+
+func cutField(b []byte, length uint32) (field, rest []byte, ok bool) {
+	switch {
+	case length == missing:
+		return nil, b, true
+	case int64(length) > int64(len(b)):
+		return nil, nil, false
+	}
+	return b[:length:length], b[length:], true
+}
+
+// Lane returns the lane that the event is for.
+func (e Event) Lane() ID { return ID{wire.TopicID(le.Uint32(e[4:])), le.Uint32(e[8:])} }
+
+// Timestamp returns the producer's time.
+func (e Event) Timestamp() int64 { return int64(le.Uint64(e[12:])) }
+
+// KeyValue returns the key and value without copying them. A missing one is nil.
+func (e Event) KeyValue() (key, value []byte) {
+	key, value, _, _ = cutPair(e[EventOverhead-headerOverhead:])
+	return key, value
+}
+
+// Headers yields the headers in order.
+func (e Event) Headers() iter.Seq[Header] {
+	return func(yield func(Header) bool) {
+		_, _, rest, _ := cutPair(e[EventOverhead-headerOverhead:])
+		for len(rest) > 0 {
+			var name, value []byte
+			name, value, rest, _ = cutPair(rest)
+			if !yield(Header{string(name), value}) {
+				return
+			}
+		}
+	}
+}
+
+// Digest is the event's hash. It is never sent: knowing it shows that one had the bytes.
+func (e Event) Digest() proof.Hash { return sha256.Sum256(e) }
+
+// Leaf is the public hash of the event with that digest.
+func Leaf(digest *proof.Hash) proof.Hash {
+	var b [1 + proof.Size]byte
+	b[0] = byte(proof.KindEventLeaf)
+	copy(b[1:], digest[:])
+	return sha256.Sum256(b[:])
+}

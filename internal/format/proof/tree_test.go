@@ -1,0 +1,55 @@
+package proof_test
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+var hashes = rapid.Custom(func(t *rapid.T) proof.Hash {
+	return proof.Sum(proof.KindResult, rapid.SliceOf(rapid.Byte()).Draw(t, "leaf"))
+})
+
+func TestPathsLeadThroughNestedTrees(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		inner, outer := rapid.SliceOfN(hashes, 1, 40).Draw(t, "inner"), rapid.SliceOfN(hashes, 1, 40).Draw(t, "outer")
+		i, j := rapid.IntRange(0, len(inner)-1).Draw(t, "i"), rapid.IntRange(0, len(outer)-1).Draw(t, "j")
+		lower := proof.NewTree(inner)
+		outer[j] = lower.Root()
+		upper := proof.NewTree(outer)
+		path := proof.Join(lower.Path(i), upper.Path(j))
+		if root, ok := proof.Climb(inner[i], path); !ok || root != upper.Root() {
+			t.Fatal("a true leaf does not reach the root")
+		}
+		if root, _ := proof.Climb(proof.Hash{1}, path); root == upper.Root() {
+			t.Fatal("a false leaf reaches the root")
+		}
+	})
+}
+
+func TestChangingLeavesEqualsRebuilding(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		leaves := rapid.SliceOfN(hashes, 1, 70).Draw(t, "leaves")
+		before := proof.NewTree(leaves)
+		root := before.Root()
+		var changes []proof.Change
+		for _, i := range rapid.SliceOf(rapid.IntRange(0, len(leaves)-1)).Draw(t, "changed") {
+			leaves[i] = hashes.Draw(t, "new")
+			changes = append(changes, proof.Change{Index: i, Leaf: leaves[i]})
+		}
+		if before.With(changes).Root() != proof.NewTree(leaves).Root() || before.Root() != root {
+			t.Fatal("the changed tree differs from a rebuilt one, or the old tree changed")
+		}
+	})
+}
+
+func TestMalformedPathsLeadNowhere(t *testing.T) {
+	for _, path := range []*wire.Path{{Siblings: make([]byte, 31)}, {Siblings: make([]byte, 65*proof.Size)}, {Turns: 1}} {
+		if _, ok := proof.Climb(proof.Hash{}, path); ok {
+			t.Errorf("%v was accepted", path)
+		}
+	}
+}

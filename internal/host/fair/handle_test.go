@@ -1,0 +1,53 @@
+package fair_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+func TestEveryFrameIsChargedOnceWhetherOrNotItsStepRuns(t *testing.T) {
+	valve, frames, bytes := fair.NewValve(simhost.New(1).Machine("m").Start(nil, nil).Loop), 0, 0
+	var refusal error
+	h := valve.Handle(&heldConn{}, func(f, b int) { frames, bytes = frames+f, bytes+b },
+		transport.Handler{Receive: func(transport.Frame) (func(), error) { return nil, refusal }})
+	step, _ := h.Receive(transport.Frame{Head: make([]byte, 1)})
+	if step(); frames != 1 || bytes != 1 {
+		t.Errorf("a frame with no step cost %d frames and %d bytes", frames, bytes)
+	}
+	_, _ = h.Receive(transport.Frame{Body: make([]byte, 10)})
+	refusal = errors.New("malformed")
+	_, err := h.Receive(transport.Frame{Body: make([]byte, 100)})
+	if h.Closed(err); !errors.Is(err, refusal) || frames != 3 || bytes != 111 || len(valve.Conns()) > 0 {
+		t.Errorf("the connection cost %d frames and %d bytes, and ended with %v", frames, bytes, err)
+	}
+}
+
+type countingConn struct {
+	transport.Conn
+	holds *int
+}
+
+func (c countingConn) Hold(bool) { *c.holds++ }
+
+func TestIdleConnectionsDoNotMakeSmallDebtsDear(t *testing.T) {
+	w, holds := simhost.New(1), 0
+	meter := fair.NewMeter(w.Machine("m").Start(nil, nil).Loop, 1000, 100)
+	for range transport.DefaultConns {
+		meter.Add(countingConn{holds: &holds})
+	}
+	spent := 0
+	for w.Elapsed() < time.Second {
+		for ; !meter.InDebt(); spent++ {
+			meter.Charge(1)
+		}
+		w.RunFor(100 * time.Microsecond)
+	}
+	if holds > 30*transport.DefaultConns || spent < 1000 || spent > 1110 {
+		t.Errorf("spending %d took %d calls of Hold", spent, holds)
+	}
+}

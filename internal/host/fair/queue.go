@@ -1,0 +1,84 @@
+package fair
+
+import "github.com/tallyway/tallylog/internal/format/wire"
+
+// Queue keeps each member's items in order, and serves next the member that has
+// been served the fewest bytes, so a flood from one delays the others by one item.
+type Queue[T any] struct {
+	lines []line[T]
+	level int64 // bytes served to the member that went last, before it went
+}
+
+type line[T any] struct {
+	items  []sized[T]
+	bytes  int
+	served int64
+	paused bool
+}
+
+type sized[T any] struct {
+	item  T
+	bytes int
+}
+
+// NewQueue returns an empty queue for that many members.
+func NewQueue[T any](members int) *Queue[T] { return &Queue[T]{lines: make([]line[T], members)} }
+
+// Push adds an item at the end of a member's line.
+func (q *Queue[T]) Push(member wire.MemberID, item T, bytes int) {
+	l := &q.lines[member]
+	// Idle time earns no credit.
+	l.served = max(l.served, q.level)
+	l.items = append(l.items, sized[T]{item, bytes})
+	l.bytes += bytes
+}
+
+// Pause keeps a member's items from being taken, for as long as paused is true.
+func (q *Queue[T]) Pause(member wire.MemberID, paused bool) {
+	l := &q.lines[member]
+	if l.paused && !paused {
+		l.served = max(l.served, q.level)
+	}
+	l.paused = paused
+}
+
+// Len returns how many items can be taken.
+func (q *Queue[T]) Len() (n int) {
+	for i := range q.lines {
+		if l := &q.lines[i]; !l.paused {
+			n += len(l.items)
+		}
+	}
+	return n
+}
+
+// Bytes returns how much a member has waiting.
+func (q *Queue[T]) Bytes(member wire.MemberID) int { return q.lines[member].bytes }
+
+// Take removes up to count items that together fit in bytes, or one that does not.
+func (q *Queue[T]) Take(count, bytes int) []T {
+	var taken []T
+	for l := q.next(); l != nil && len(taken) < count; l = q.next() {
+		first := l.items[0]
+		if bytes -= first.bytes; bytes < 0 && len(taken) > 0 {
+			break
+		}
+		l.items[0] = sized[T]{}
+		l.items = l.items[1:]
+		l.bytes -= first.bytes
+		q.level = l.served
+		l.served += int64(first.bytes)
+		taken = append(taken, first.item)
+	}
+	return taken
+}
+
+func (q *Queue[T]) next() *line[T] {
+	var least *line[T]
+	for i := range q.lines {
+		if l := &q.lines[i]; len(l.items) > 0 && !l.paused && (least == nil || l.served < least.served) {
+			least = l
+		}
+	}
+	return least
+}

@@ -1,0 +1,84 @@
+// Package fair gives members their shares of a server's work. Its types belong to one loop.
+package fair
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// holdPerConn is the shortest hold for each connection. Holding and resuming visit them all,
+// so thousands of idle ones could otherwise make the smallest debt cost the loop a millisecond.
+const holdPerConn = 10 * time.Microsecond
+
+// Valve stops reading from a set of connections while their owner has too much
+// waiting, or has spent more than its rate allows. Nothing is dropped: the senders wait.
+type Valve struct {
+	loop  loop.Loop
+	conns []transport.Conn
+	full  bool
+	debt  loop.Timer // nil when nothing is owed
+	until time.Time
+	held  bool
+}
+
+// NewValve returns an open valve.
+func NewValve(l loop.Loop) *Valve { return &Valve{loop: l} }
+
+// Add puts a connection under the valve.
+func (v *Valve) Add(c transport.Conn) {
+	v.conns = append(v.conns, c)
+	c.Hold(v.held)
+}
+
+// Remove forgets a connection.
+func (v *Valve) Remove(c transport.Conn) {
+	v.conns = slices.DeleteFunc(v.conns, func(other transport.Conn) bool { return other == c })
+}
+
+// Conns returns the connections, oldest first. The caller must not keep or change them.
+func (v *Valve) Conns() []transport.Conn { return v.conns }
+
+// InDebt reports whether the owner has spent more than its rate allows.
+func (v *Valve) InDebt() bool { return v.debt != nil }
+
+// Held reports whether the connections are not being read.
+func (v *Valve) Held() bool { return v.held }
+
+// SetFull holds the connections for as long as full is true.
+func (v *Valve) SetFull(full bool) {
+	v.full = full
+	v.update()
+}
+
+// Charge spends cost from an allowance, and holds the connections until any debt is paid.
+func (v *Valve) Charge(allowance *rate.Limiter, cost int) {
+	now := v.loop.Now()
+	wait := Spend(allowance, now, cost)
+	if wait == 0 || now.Add(wait).Before(v.until) {
+		return
+	}
+	if v.debt != nil {
+		v.debt.Stop()
+	}
+	wait = max(wait, time.Duration(len(v.conns))*holdPerConn)
+	v.until = now.Add(wait)
+	v.debt = v.loop.After(wait, func() {
+		v.debt = nil
+		v.update()
+	})
+	v.update()
+}
+
+func (v *Valve) update() {
+	if held := v.full || v.debt != nil; held != v.held {
+		v.held = held
+		for _, c := range v.conns {
+			c.Hold(held)
+		}
+	}
+}

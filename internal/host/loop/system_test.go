@@ -1,0 +1,58 @@
+package loop_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+func TestAStoppedTimerDoesNotRunEvenIfItWasDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := loop.New()
+		var ran []string
+		l.Post(func() {
+			late := l.After(time.Millisecond, func() { ran = append(ran, "stopped") })
+			l.After(2*time.Millisecond, func() { ran = append(ran, "kept") })
+			time.Sleep(time.Second)
+			late.Stop()
+			l.Go(func() {}, func() { ran = append(ran, "done") })
+		})
+		time.Sleep(time.Minute)
+		l.Stop()
+		l.Wait()
+		if want := []string{"kept", "done"}; !slices.Equal(ran, want) {
+			t.Errorf("ran %v, want %v", ran, want)
+		}
+	})
+}
+
+func TestStopEndsForksAndTheirTickers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := loop.New()
+		fork, ticks := l.Fork(), 0
+		fork.Post(func() { loop.Every(fork, time.Second, func() { ticks++ }) })
+		time.Sleep(3500 * time.Millisecond)
+		l.Stop()
+		l.Wait()
+		time.Sleep(time.Minute)
+		if ticks != 3 {
+			t.Errorf("%d ticks, want 3", ticks)
+		}
+	})
+}
+
+// A time from time.Now steps with the calendar in all but Sub and comparisons.
+func TestNowReadsOnlyTheMonotonicClock(t *testing.T) {
+	l := loop.New()
+	defer l.Stop()
+	first := l.Now()
+	for range 1000 {
+		now := l.Now()
+		if moved, measured := time.Duration(now.UnixNano()-first.UnixNano()), now.Sub(first); moved != measured {
+			t.Fatalf("in %v, its date moved by %v", measured, moved)
+		}
+	}
+}

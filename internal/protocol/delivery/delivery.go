@@ -1,0 +1,70 @@
+// Package delivery holds what the two ends of the feed channel must agree on: its
+// limits, the cost of an event in credit, signed heads and receipts. Package feed
+// is the broker's end, and package fetch the consumer's.
+package delivery
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+const (
+	// FrameParts bounds the parts and notices of one frame.
+	FrameParts = 256
+	// FrameCost is what the events of a full frame cost. The last may pass it.
+	FrameCost = 512 << 10
+
+	// MinPortion is the least that a source reads of a lane when that lane's turn comes.
+	MinPortion = 16 << 10
+
+	// UpFields bounds what the head of a consumer's frame may decode into.
+	UpFields = 8 * identity.MaxLanes
+	// DownFields does the same for a source's.
+	DownFields = 16 * FrameParts
+
+	// bookkeeping is what a consumer spends on holding an event, beyond its bytes.
+	bookkeeping = 128
+	// MaxCost is that of the largest event.
+	MaxCost = bookkeeping + lane.EventOverhead + lane.MaxEventSize
+
+	// MaxTick is the longest that a source lets events wait, to send them together.
+	MaxTick = 200 * time.Millisecond
+
+	// OriginSize is the length of an encoded lane.Origin.
+	OriginSize = 20
+)
+
+// Channel carries wire.FeedUp and wire.FeedDown.
+var Channel = transport.Channel{
+	Name:    "tallylog/feed/2",
+	Callers: identity.Worker | identity.Reader,
+	Server:  identity.Broker,
+	Up:      transport.Limits{Head: 512 << 10, Queue: 8 << 20},
+	Down:    transport.Limits{Head: 384 << 10, Body: FrameCost + MaxCost, Queue: 8 << 20},
+}
+
+var le = binary.LittleEndian
+
+// Cost is the credit that an event uses up.
+func Cost(e lane.Event) uint64 { return uint64(len(e)) + bookkeeping }
+
+// AppendOrigin encodes an origin at the end of b.
+func AppendOrigin(b []byte, o lane.Origin) []byte {
+	b = le.AppendUint32(b, uint32(o.Member))
+	b = le.AppendUint64(b, uint64(o.Producer))
+	return le.AppendUint64(b, uint64(o.Time))
+}
+
+// Origin decodes the first OriginSize bytes of b.
+func Origin(b []byte) lane.Origin {
+	return lane.Origin{
+		Member:   wire.MemberID(le.Uint32(b)),
+		Producer: wire.SessionID(le.Uint64(b[4:])),
+		Time:     int64(le.Uint64(b[12:])),
+	}
+}

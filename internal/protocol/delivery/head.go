@@ -1,0 +1,64 @@
+package delivery
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// DomainHeads is for a wire.Root whose tree holds only the heads of one delivery.
+const DomainHeads identity.Domain = "tallylog/heads/1"
+
+// maxRootSize stops a source from padding a statement that consumers keep.
+const maxRootSize = 64
+
+// ErrUnproven means that a head is not under the root that came with it.
+var ErrUnproven = errors.New("a lane's head is not under its signed root")
+
+// SignHeads proves a delivery's heads under one new signature, for when they are
+// not all those of the latest block.
+func SignHeads(notary *identity.Notary, topic wire.TopicID, down *wire.FeedDown) {
+	leaves := make([]proof.Hash, len(down.Parts))
+	for i, p := range down.Parts {
+		leaves[i] = lane.Head{End: p.End, Chain: proof.Hash(p.Chain)}.Leaf(lane.ID{Topic: topic, Number: p.Lane})
+	}
+	tree := proof.NewTree(leaves)
+	for i, p := range down.Parts {
+		p.Path = tree.Path(i)
+	}
+	root := tree.Root()
+	down.Root, down.OnDemand = notary.Sign(DomainHeads, &wire.Root{Tree: root[:]}), true
+}
+
+// Root is the hash of a tree that a broker signed.
+type Root proof.Hash
+
+// OpenRoot checks the signature above a delivery's heads.
+func OpenRoot(c *identity.Cluster, signed *wire.Signed, onDemand bool) (Root, error) {
+	domain := identity.DomainRoot
+	if onDemand {
+		domain = DomainHeads
+	}
+	var root wire.Root
+	if err := c.Open(domain, signed, &root); err != nil {
+		return Root{}, err
+	}
+	tree, ok := proof.ToHash(root.Tree)
+	if !ok || len(signed.Body) > maxRootSize {
+		return Root{}, errors.New("malformed root")
+	}
+	return Root(tree), nil
+}
+
+// Head returns the head with an untrusted end and chain, if path leads from it to r.
+func (r Root) Head(id lane.ID, end uint64, chain []byte, path *wire.Path) (lane.Head, error) {
+	hash, isHash := proof.ToHash(chain)
+	head := lane.Head{End: end, Chain: hash}
+	if top, ok := proof.Climb(head.Leaf(id), path); !isHash || !ok || Root(top) != r {
+		return lane.Head{}, ErrUnproven
+	}
+	return head, nil
+}

@@ -1,0 +1,180 @@
+// Package dispute reads and writes the files that settle an argument between
+// members: the proof of one event, and evidence of a lie. Checking one takes only the
+// cluster file.
+package dispute
+
+import (
+	"bytes"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+)
+
+// A file is PEM, so that it survives mail and editors. The type carries the version.
+const (
+	eventType    = "TALLYLOG EVENT PROOF V1"
+	evidenceType = "TALLYLOG EVIDENCE V1"
+)
+
+// EncodeEvent returns the file for the proof of an event.
+func EncodeEvent(p *wire.EventProof) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: eventType, Bytes: wire.Encode(p)})
+}
+
+// EncodeEvidence returns the file for evidence of a lie.
+func EncodeEvidence(e *wire.Evidence) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: evidenceType, Bytes: wire.Encode(e)})
+}
+
+// Decode parses a file of either kind, and checks nothing.
+func Decode(file []byte) (*wire.EventProof, *wire.Evidence, error) {
+	block, rest := pem.Decode(bytes.TrimPrefix(file, []byte("\ufeff")))
+	if another, _ := pem.Decode(rest); another != nil {
+		return nil, nil, errors.New("the file holds more than one proof")
+	}
+	switch {
+	case block == nil:
+		return nil, nil, errors.New("the file holds no whole proof")
+	case block.Type == eventType:
+		p := &wire.EventProof{}
+		return p, nil, decodeWhole(block.Bytes, p)
+	case block.Type == evidenceType:
+		e := &wire.Evidence{}
+		return nil, e, decodeWhole(block.Bytes, e)
+	}
+	return nil, nil, fmt.Errorf("this version cannot read a %.60q", block.Type)
+}
+
+func decodeWhole(b []byte, m proto.Message) error {
+	err := wire.Decode(b, m)
+	if err == nil && wire.Dropped(b, m) {
+		return fmt.Errorf("it has a part that this program does not know, so it is damaged or you must %w", identity.ErrOutdated)
+	}
+	return err
+}
+
+// Event is what the proof of an event shows.
+type Event struct {
+	Lane   lane.ID
+	Offset uint64
+	Event  lane.Event
+	Facts  *wire.EventFacts
+	// Records are the commits and rejections that cover the event.
+	Records []*wire.GroupRecord
+	// WorkerKeys has the key that signed each record, where the proof holds its request.
+	WorkerKeys map[*wire.GroupRecord]identity.PublicKey
+}
+
+// VerifyEvent checks an untrusted proof.
+func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
+	if err := evidence.VerifyAttested(c, p.GetEvent()); err != nil {
+		return nil, err
+	}
+	asked, facts := p.Event.Query.GetEvent(), p.Event.Answer.GetEvent()
+	event, _, err := lane.CutEvent(facts.GetEvent())
+	if asked == nil || err != nil {
+		return nil, errors.New("it is not about an event")
+	}
+	e := &Event{Lane: event.Lane(), Offset: asked.Offset, Event: event, Facts: facts}
+	if !producerSigned(c, event, facts) {
+		return nil, errors.New("the producer's signature does not cover the event")
+	}
+	for _, page := range p.Records {
+		if err := evidence.VerifyAttested(c, page); err != nil {
+			return nil, fmt.Errorf("a group's record: %w", err)
+		}
+		q := page.Query.GetRecords()
+		if q == nil || q.Lane == nil || q.Offset == nil || wire.TopicID(q.Topic) != e.Lane.Topic || *q.Lane != e.Lane.Number || *q.Offset != e.Offset {
+			return nil, errors.New("a group's record is of another event")
+		}
+		for _, r := range page.Answer.GetRecords() {
+			if slices.ContainsFunc(e.Records, func(other *wire.GroupRecord) bool { return proto.Equal(r, other) }) {
+				return nil, errors.New("a group's record is given twice")
+			}
+			e.Records = append(e.Records, r)
+		}
+	}
+	if err := e.verifyRequests(c, p.Requests); err != nil {
+		return nil, err
+	}
+	return e, nil
+}
+
+// verifyRequests finds each request's records, and requires that it says what they do.
+func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte) error {
+	e.WorkerKeys = map[*wire.GroupRecord]identity.PublicKey{}
+	for _, encoded := range requests {
+		request, err := OpenRequest(c, encoded)
+		if err != nil {
+			return fmt.Errorf("a worker's request: %w", err)
+		}
+		named := func(r *wire.GroupRecord) bool { return bytes.Equal(r.Request, request.ID[:]) }
+		if !slices.ContainsFunc(e.Records, named) {
+			return errors.New("a worker's request is of no record")
+		}
+		for _, r := range e.Records {
+			if !named(r) {
+				continue
+			}
+			if !says(request, r) {
+				return errors.New("a group's record is not what its worker signed")
+			}
+			e.WorkerKeys[r] = request.Peer.Key
+		}
+		rejection := func(r *wire.GroupRecord) bool { return named(r) && r.Kind == wire.GroupRecord_REJECTION }
+		if e.rejectedIn(request) && !slices.ContainsFunc(e.Records, rejection) {
+			return errors.New("the worker rejected the event, and that record is left out")
+		}
+	}
+	return nil
+}
+
+func (e *Event) rejectedIn(request *identity.Request) bool {
+	return slices.ContainsFunc(request.Body.GetGroup().GetCommit().GetLanes(), func(l *wire.LaneCommit) bool {
+		return l.Lane == e.Lane.Number && slices.ContainsFunc(l.Rejections, func(x *wire.Rejection) bool { return x.Offset == e.Offset })
+	})
+}
+
+// OpenRequest checks a signed request as a group's history keeps it.
+func OpenRequest(c *identity.Cluster, encoded []byte) (*identity.Request, error) {
+	signed := &wire.SignedRequest{}
+	if err := wire.Decode(encoded, signed); err != nil {
+		return nil, err
+	}
+	return c.OpenRequest(signed)
+}
+
+func says(request *identity.Request, r *wire.GroupRecord) bool {
+	commit := request.Body.GetGroup().GetCommit()
+	i := slices.IndexFunc(commit.GetLanes(), func(l *wire.LaneCommit) bool { return l.Lane == r.Lane && l.Epoch == r.Epoch })
+	if i < 0 || commit.Worker != r.Worker || uint32(request.Peer.Member) != r.Member {
+		return false
+	}
+	if r.Kind == wire.GroupRecord_REJECTION {
+		return slices.ContainsFunc(commit.Lanes[i].Rejections, func(x *wire.Rejection) bool { return x.Offset == r.From && x.Reason == r.Reason })
+	}
+	return commit.Lanes[i].Offset == r.To
+}
+
+// producerSigned needs no broker's word: not even all of them could forge it.
+func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFacts) bool {
+	terms := batch.Terms{Session: wire.SessionID(facts.Session), Sequence: facts.Sequence, Acked: facts.Acked, Cursor: facts.Cursor}
+	copy(terms.Key[:], facts.Key)
+	if len(facts.Leaves)%proof.Size != 0 || len(facts.Cursor) > batch.MaxCursor {
+		return false
+	}
+	leaf := lane.Leaf(new(event.Digest()))
+	leaves := slices.Collect(slices.Chunk(facts.Leaves, proof.Size))
+	return slices.ContainsFunc(leaves, func(b []byte) bool { return proof.Hash(b) == leaf }) &&
+		terms.Signed(c, terms.Sum(facts.Leaves), facts.Signature)
+}

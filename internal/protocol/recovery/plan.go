@@ -1,0 +1,262 @@
+// Package recovery brings back a cluster in which too few brokers can vote to order the
+// others' rejoins.
+//
+// An admin gathers a signed account from each broker. A statement follows from those
+// accounts alone, so every admin who signs works it out again. With the signatures of
+// 2f+1 members, it lets the runs of the brokers that gave the accounts vote above the
+// highest block that any of them could prove.
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// DomainAccount is for a wire.RecoveryAccount.
+const DomainAccount identity.Domain = "tallylog/account/1"
+
+// Plan is a statement with all that it follows from.
+type Plan struct {
+	// Cluster has the latest keys and addresses that any broker could prove.
+	Cluster   *identity.Cluster
+	Statement *wire.RecoveryStatement
+	// Accounts is by broker, and nil for one that was not heard.
+	Accounts []*wire.RecoveryAccount
+
+	source     *wire.RecoveryPlan
+	former     *identity.Cluster // before the last change of members, which the last block may have made
+	signatures []*wire.RecoverySignature
+}
+
+// NewPlan works out the statement that untrusted answers lead to.
+func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, error) {
+	p := &Plan{source: &wire.RecoveryPlan{Answers: answers}, Accounts: make([]*wire.RecoveryAccount, known.Size())}
+	p.former, p.Cluster = FollowChanges(known, answers)
+	if err := p.openAccounts(); err != nil {
+		return nil, err
+	}
+	p.Statement = &wire.RecoveryStatement{Term: agree.RecoveryGap}
+	for _, a := range p.Accounts {
+		p.Statement.Nonces = append(p.Statement.Nonces, a.GetNonce())
+	}
+	p.chooseCheckpoints(p.chooseBlocks())
+	return p, nil
+}
+
+// FollowChanges returns the last two configurations that the answers prove. A broken proof takes nothing from the others.
+func FollowChanges(known *identity.Cluster, answers []*wire.RecoveryAnswer) (former, latest *identity.Cluster) {
+	former, latest = known, known
+	for _, a := range answers {
+		for _, change := range a.GetChanges() {
+			next, err := control.Follow(latest, change)
+			if err != nil {
+				break
+			} else if next != latest {
+				former, latest = latest, next
+			}
+		}
+	}
+	return former, latest
+}
+
+func (p *Plan) openAccounts() error {
+	var challenge []byte
+	for _, answer := range p.source.GetAnswers() {
+		account := new(wire.RecoveryAccount)
+		if p.Cluster.Open(DomainAccount, answer.GetAccount(), account) != nil || len(account.GetNonce()) != identity.NonceSize {
+			continue
+		}
+		if challenge == nil {
+			challenge = account.GetChallenge()
+		}
+		if !Meets(account, wire.MemberID(answer.GetAccount().GetBroker()), challenge) {
+			return errors.New("the brokers' accounts are of different moments")
+		}
+		p.Accounts[answer.GetAccount().GetBroker()] = account
+	}
+	if heard := p.Cluster.Size() - len(p.Unheard()); heard < p.Cluster.Quorum() {
+		return fmt.Errorf("only %d brokers gave an account, and it takes %d to go on: start those of %s",
+			heard, p.Cluster.Quorum(), strings.Join(p.Names(p.Unheard()), ", "))
+	}
+	return nil
+}
+
+// Meets reports whether an account answers a challenge that names the broker's own run. If all
+// of a plan's do, none can have been given before a loss that another tells of.
+func Meets(account *wire.RecoveryAccount, id wire.MemberID, challenge []byte) bool {
+	at := int(id) * identity.NonceSize
+	return bytes.Equal(account.GetChallenge(), challenge) && at+identity.NonceSize <= len(challenge) &&
+		bytes.Equal(challenge[at:at+identity.NonceSize], account.GetNonce())
+}
+
+// proofs returns the messages of one kind that the accounts hold with a quorum behind them.
+func (p *Plan) proofs(kind wire.Vote_Kind, of func(*wire.RecoveryAccount) *wire.Agreement) (proven []*agree.Message) {
+	for _, account := range p.Accounts {
+		if m := p.proof(kind, of(account)); m != nil {
+			proven = append(proven, m)
+		}
+	}
+	return proven
+}
+
+func (p *Plan) proof(kind wire.Vote_Kind, w *wire.Agreement) *agree.Message {
+	if len(w.GetCertificate()) == 0 {
+		return nil
+	}
+	w = &wire.Agreement{Block: w.GetBlock(), Certificate: w.GetCertificate()}
+	m, err := agree.Open(p.Cluster, w, hashBlock)
+	if err != nil && kind == agree.Accept {
+		m, err = agree.Open(p.former, w, hashBlock)
+	}
+	if err != nil || m.Certificate.Kind != kind || kind != agree.Complaint && (m.Block == nil || m.Block.Hash != m.Certificate.Block) {
+		return nil
+	}
+	return m
+}
+
+// chooseBlocks names the highest decided block and the latest lock above it. It returns all the
+// blocks in the accounts that no earlier recovery can have given up.
+func (p *Plan) chooseBlocks() []*agree.Message {
+	s := p.Statement
+	blocks := slices.Concat(p.proofs(agree.Accept, (*wire.RecoveryAccount).GetDecision), p.proofs(agree.Write, (*wire.RecoveryAccount).GetLock))
+	for _, a := range p.Accounts {
+		for _, w := range first(MaxOffered, a.GetBacking()) {
+			if m := p.proof(agree.Accept, w); m != nil {
+				blocks = append(blocks, m)
+			}
+		}
+	}
+	latest := lastTerm(blocks)
+	s.Term += max(latest, lastTerm(p.proofs(agree.Complaint, (*wire.RecoveryAccount).GetSkip)))
+
+	// What an earlier recovery gave up may be higher, but is a gap behind in terms. A block
+	// that is locked again in the latest term was not given up, and whoever has decided it votes for it no more.
+	renewed := map[proof.Hash]bool{}
+	for _, m := range blocks {
+		if m.Certificate.Term == latest {
+			renewed[m.Block.Hash] = true
+		}
+	}
+	blocks = slices.DeleteFunc(blocks, func(m *agree.Message) bool {
+		return agree.Supersedes(latest, m.Certificate.Term) && !renewed[m.Block.Hash]
+	})
+	for _, m := range blocks {
+		decided := m.Certificate.Height
+		if m.Certificate.Kind == agree.Write {
+			decided-- // as its voters had seen, though a broker that jumped there has no other proof
+		}
+		s.Height = max(s.Height, decided)
+	}
+	var lock *agree.Message
+	for _, m := range blocks {
+		if m.Certificate.Height > s.Height && (lock == nil || m.Certificate.Term > lock.Certificate.Term) {
+			lock = m
+		}
+	}
+	if lock != nil {
+		s.Lock = lock.Wire()
+	}
+	return blocks
+}
+
+func first[T any](n int, all []T) []T { return all[:min(n, len(all))] }
+
+// hashBlock checks nothing in a block, since a quorum's votes for its hash vouch for it.
+func hashBlock(encoded []byte) (*agree.Block, error) {
+	return &agree.Block{Hash: proof.Sum(proof.KindBlock, encoded), Bytes: encoded}, nil
+}
+
+func lastTerm(proofs []*agree.Message) (term uint64) {
+	for _, m := range proofs {
+		term = max(term, m.Certificate.Term)
+	}
+	return term
+}
+
+// Needed reports whether there is anything to recover from: a marked broker, or an earlier plan that
+// brokers took and in whose terms nothing is decided. A late block may have cleared the marks and split them.
+func (p *Plan) Needed() bool {
+	entered := lastTerm(p.proofs(agree.Complaint, (*wire.RecoveryAccount).GetSkip))
+	return len(p.Marked()) > 0 || agree.Supersedes(entered, lastTerm(p.proofs(agree.Accept, (*wire.RecoveryAccount).GetDecision)))
+}
+
+// Unheard lists the brokers that gave no account.
+func (p *Plan) Unheard() []wire.MemberID {
+	return p.brokers(func(a *wire.RecoveryAccount) bool { return a == nil })
+}
+
+// Marked lists the brokers that say that they may have forgotten votes.
+func (p *Plan) Marked() []wire.MemberID {
+	return p.brokers(func(a *wire.RecoveryAccount) bool { return a != nil && !a.GetWhole() })
+}
+
+// Whole lists the brokers that say that they have forgotten nothing.
+func (p *Plan) Whole() []wire.MemberID { return p.brokers((*wire.RecoveryAccount).GetWhole) }
+
+// Ahead lists the brokers that claim a block above the statement's, and could not prove it.
+func (p *Plan) Ahead() []wire.MemberID {
+	return p.brokers(func(a *wire.RecoveryAccount) bool { return a.GetHeight() > p.Statement.GetHeight() })
+}
+
+// Executed lists the brokers that say that they have executed the statement's block, and so had all its events.
+func (p *Plan) Executed() []wire.MemberID {
+	return p.brokers(func(a *wire.RecoveryAccount) bool { return a != nil && a.GetExecuted() >= p.Statement.GetHeight() })
+}
+
+// Complete lists the brokers that say that they have executed the statement's block, and have no gap in their history.
+func (p *Plan) Complete() []wire.MemberID {
+	return slices.DeleteFunc(p.Executed(), func(id wire.MemberID) bool { return p.Accounts[id].GetMissingBlocks() > 0 })
+}
+
+// LiarsToLose is how many of the whole brokers must have lied for a decided block to be
+// given up. Such a block has 2f+1 voters, and an honest, whole one would have shown it or its
+// lock. At 0, the marked and unheard brokers are a quorum by themselves.
+func (p *Plan) LiarsToLose() int {
+	return max(p.Cluster.Quorum()-quorum.Count(p.Accounts, func(a *wire.RecoveryAccount) bool { return !a.GetWhole() }), 0)
+}
+
+func (p *Plan) brokers(test func(*wire.RecoveryAccount) bool) (ids []wire.MemberID) {
+	for id, a := range p.Accounts {
+		if test(a) {
+			ids = append(ids, wire.MemberID(id))
+		}
+	}
+	return ids
+}
+
+// Names returns members' names.
+func (p *Plan) Names(ids []wire.MemberID) []string {
+	names := []string{}
+	for _, id := range ids {
+		names = append(names, p.Cluster.Member(id).GetName())
+	}
+	return names
+}
+
+// Fingerprint is the same for all who sign one statement.
+func (p *Plan) Fingerprint() string {
+	return fmt.Sprintf("%x", sha256.Sum256(wire.Encode(p.Statement)))
+}
+
+// Made is the middle of the clocks in the accounts.
+func (p *Plan) Made() time.Time {
+	var clocks []int64
+	for _, a := range p.Accounts {
+		if a != nil {
+			clocks = append(clocks, a.GetClock())
+		}
+	}
+	return time.Unix(0, quorum.Median(clocks))
+}

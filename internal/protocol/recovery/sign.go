@@ -1,0 +1,70 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const domainStatement identity.Domain = "tallylog/recovery/1"
+
+// Sign adds an admin's signature, in place of any other of its member.
+func (p *Plan) Sign(admin *identity.Credential, now time.Time) error {
+	admin, statement := admin.Current(), wire.Encode(p.Statement)
+	signature, err := p.Cluster.Sign(admin.Signer, domainStatement, statement)
+	if err != nil {
+		return err
+	}
+	s := &wire.RecoverySignature{Member: uint32(admin.Member), Certificate: admin.Certificate, Signature: signature}
+	if err := checkSignature(p.Cluster, statement, s, now); err != nil {
+		return err
+	}
+	p.signatures = slices.DeleteFunc(p.signatures, func(old *wire.RecoverySignature) bool { return old.GetMember() == s.GetMember() })
+	p.signatures = append(p.signatures, s)
+	return nil
+}
+
+// Signed returns the statement with one good signature of each member that has given one.
+func (p *Plan) Signed(now time.Time) *wire.SignedRecovery {
+	statement := wire.Encode(p.Statement)
+	return &wire.SignedRecovery{Statement: statement, Signatures: goodSignatures(p.Cluster, statement, p.signatures, now)}
+}
+
+// Authorised returns nil if the admins of 2f+1 members have signed. Certificates are judged
+// by a clock, since block time stands still while the cluster is stopped.
+func Authorised(c *identity.Cluster, r *wire.SignedRecovery, now time.Time) error {
+	if len(r.GetSignatures()) > c.Size() {
+		return errors.New("the plan has more signatures than there are members")
+	}
+	if good := len(goodSignatures(c, r.GetStatement(), r.GetSignatures(), now)); good < c.Quorum() {
+		return fmt.Errorf("the plan has valid signatures of %d members' admins, and needs %d", good, c.Quorum())
+	}
+	return nil
+}
+
+func goodSignatures(c *identity.Cluster, statement []byte, all []*wire.RecoverySignature, now time.Time) (good []*wire.RecoverySignature) {
+	for _, s := range all {
+		repeated := slices.ContainsFunc(good, func(other *wire.RecoverySignature) bool { return other.GetMember() == s.GetMember() })
+		if !repeated && checkSignature(c, statement, s, now) == nil {
+			good = append(good, s)
+		}
+	}
+	return good
+}
+
+func checkSignature(c *identity.Cluster, statement []byte, s *wire.RecoverySignature, now time.Time) error {
+	peer, err := c.Authenticate(wire.MemberID(s.GetMember()), s.GetCertificate())
+	switch {
+	case err != nil:
+		return err
+	case !peer.Roles.Has(identity.Admin):
+		return fmt.Errorf("certificate %s lacks the role admin", peer.Name)
+	case !c.Verify(peer.Key, domainStatement, statement, s.GetSignature()):
+		return identity.ErrSignature
+	}
+	return c.Admits(peer, now.UnixNano())
+}

@@ -1,0 +1,142 @@
+package monitor
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/host/release"
+	"github.com/tallyway/tallylog/internal/relay"
+)
+
+// collector describes nothing ahead, since its metrics come as the server starts.
+type collector func(scrape)
+
+func (collector) Describe(chan<- *prometheus.Desc)      {}
+func (c collector) Collect(to chan<- prometheus.Metric) { c(scrape{to: to}) }
+
+// scrape takes the metrics of one request, all with the same labels.
+type scrape struct {
+	to     chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (s scrape) of(label, value string) scrape { return scrape{s.to, prometheus.Labels{label: value}} }
+
+// add makes a counter of a name that ends in _total, and a gauge of any other.
+func (s scrape) add(name string, value float64, help string) {
+	kind := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	s.to <- prometheus.MustNewConstMetric(s.describe(name, help), kind, value)
+}
+
+func (s scrape) describe(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("tallylog_"+name, help, nil, s.labels)
+}
+
+func seconds(nanoseconds int64) float64 { return time.Duration(nanoseconds).Seconds() }
+
+func (m *Monitor) collect(s scrape) {
+	s.add("ready", measure.Flag(m.readiness().Ready), "1 if /ready succeeds.")
+	s.add("certificate_expiry_timestamp_seconds", float64(m.id.Expires().Unix()), "When this server's certificate expires.")
+	s.of("version", release.Version()).add("build_info", 1, "Always 1. Its label is the version of this server's build.")
+	s.add("newest_rules", float64(identity.NewestRules), "The latest version of the rules that this build has.")
+	s.add("quorum", float64(m.id.Cluster.Quorum()), "Brokers that must vote for anything to be written.")
+	if set := m.measures.Load(); set != nil {
+		s.measures(set.Snapshot(), m.id.Cluster.Config.GetMembers())
+	}
+	if r := m.relay.Load(); r != nil {
+		s.relay(r.Figures())
+	}
+	if b := m.broker.Load(); b != nil {
+		status := b.Status()
+		s.agreement(status)
+		s.disk(status)
+		s.peers(status, m.id.Cluster.Config.GetMembers())
+		if figures := b.Figures(); figures != nil {
+			s.state(figures)
+		}
+	}
+}
+
+func (s scrape) relay(f relay.Figures) {
+	s.add("relay_bundles_total", float64(f.Bundles), "Bundles sent.")
+	s.add("relay_batches_total", float64(f.Batches), "Producers' batches sent.")
+	s.add("relay_bytes_total", float64(f.Bytes), "Bytes of producers' batches sent.")
+	s.add("relay_producers", float64(f.Producers), "Producers connected.")
+	s.add("relay_brokers", float64(f.Brokers), "Brokers connected.")
+	s.add("relay_outstanding_bytes", float64(f.Outstanding), "Bytes sent and not yet executed.")
+	s.add("relay_trip_seconds", f.Trip.Seconds(), "Typical time from sending a bundle to its result.")
+}
+
+func (s scrape) agreement(b *wire.BrokerStatus) {
+	s.add("decided_height", float64(b.Height), "The last block decided here.")
+	s.add("executed_height", float64(b.Executed), "The last block executed here.")
+	s.add("target_height", float64(b.Target), "A height that an honest broker has decided.")
+	s.add("checkpoint_height", float64(b.Checkpoint), "The latest checkpoint written here.")
+	s.add("executed_timestamp_seconds", seconds(b.ExecutedTime), "Block time of the last block executed here.")
+	s.add("rules", float64(b.Rules), "The version of the rules in force.")
+	s.add("clock_ahead_seconds", seconds(b.AheadOfPeers), "How far this machine's clock is ahead of the brokers' middle clock.")
+	s.add("term", float64(b.Term), "Rises with each change of leader.")
+	s.add("leader", measure.Flag(b.Leader == b.Broker && b.State == wire.BrokerStatus_VOTING), "1 if this broker leads.")
+	s.add("sync_seconds", seconds(b.SyncTime), "Typical time to sync the vote log.")
+}
+
+func (s scrape) disk(b *wire.BrokerStatus) {
+	fullIn := math.Inf(1)
+	if b.DiskFullIn > 0 {
+		fullIn = seconds(b.DiskFullIn)
+	}
+	s.add("disk_free_bytes", float64(b.DiskFree), "Free space on the data folder's disk.")
+	s.add("disk_size_bytes", float64(b.DiskTotal), "Size of that disk.")
+	s.add("disk_room_bytes", float64(b.DiskRoom), "Bytes that payloads can still take.")
+	s.add("disk_low", measure.Flag(b.DiskLow), "1 if new payloads are refused.")
+	s.add("disk_full_in_seconds", fullIn, "When the room will be gone at the recent rate, or +Inf.")
+	s.add("stored_bytes", float64(b.StoredBytes), "Bytes that payloads take.")
+	s.add("missing_blocks", float64(b.MissingBlocks), "Blocks of kept history still to be fetched from peers.")
+	s.add("scrub_passes_total", float64(b.ScrubPasses), "Checks of the whole disk that have finished.")
+}
+
+func (s scrape) peers(b *wire.BrokerStatus, members []*wire.Member) {
+	voters := measure.Flag(b.State == wire.BrokerStatus_VOTING)
+	for id, member := range members {
+		if id == int(b.Broker) {
+			continue
+		}
+		peer := s.of("peer", member.GetName())
+		i := slices.IndexFunc(b.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == id })
+		voting, lied := i >= 0 && b.Links[i].Voting, slices.Contains(b.Liars, uint32(id))
+		peer.add("peer_voting", measure.Flag(voting), "1 if the peer was heard in the last second, and says that it votes.")
+		peer.add("peer_lied", measure.Flag(lied), "1 if this broker holds signed evidence against the peer.")
+		if i >= 0 {
+			peer.add("peer_round_trip_seconds", seconds(b.Links[i].RoundTrip), "The latest round trip to the peer.")
+		}
+		voters += measure.Flag(voting)
+	}
+	s.add("voters", voters, "Brokers that vote, as far as this one hears.")
+}
+
+func (s scrape) state(f *state.Figures) {
+	s.add("ordered_bytes_total", float64(f.Bytes), "Bytes of bundles and requests that the cluster has ever ordered.")
+	for topic, events := range f.Events {
+		s.of("topic", topic).add("topic_events_total", float64(events), "Events ever appended.")
+	}
+	for _, g := range f.Groups {
+		group := s.of("group", g.Name)
+		group.add("group_lag_events", float64(g.Lag), "Events not yet committed.")
+		group.add("group_lag_seconds", g.Oldest.Seconds(), "How long the oldest of them has waited.")
+		group.add("group_workers", float64(g.Workers), "Workers in the group.")
+		group.add("group_unowned_lanes", float64(g.Unowned), "Lanes with no owner.")
+		group.add("group_troubled_lanes", float64(g.Troubled), "Lanes whose handler keeps failing.")
+		group.add("group_holds_retention", measure.Flag(g.Holding), "1 if its uncommitted events keep old history on the disks.")
+	}
+}

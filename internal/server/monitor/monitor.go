@@ -1,0 +1,94 @@
+// Package monitor answers Prometheus and supervisors for one broker or relay. At each
+// request it reads snapshots that the server keeps anyway, so it costs an event nothing.
+//
+// The caller serves a Monitor over HTTP, and hands it the server once that has started.
+package monitor
+
+import (
+	"encoding/json"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/relay"
+)
+
+const maxScrapes = 4
+
+// Monitor handles /metrics, /alive, /ready and /debug/pprof/. It is safe from any goroutine.
+type Monitor struct {
+	http.Handler
+	id       config.Identity
+	broker   atomic.Pointer[broker.Broker]
+	relay    atomic.Pointer[relay.Relay]
+	measures atomic.Pointer[measure.Set]
+}
+
+// New returns a monitor of a server that is still starting.
+func New(id config.Identity) *Monitor {
+	mux := http.NewServeMux()
+	m := &Monitor{Handler: mux, id: id}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(m.collect), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.HandleFunc("GET /alive", func(w http.ResponseWriter, _ *http.Request) { reply(w, true, map[string]bool{"alive": true}) })
+	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
+		r := m.readiness()
+		reply(w, r.Ready, r)
+	})
+	serveProfiles(mux)
+	return m
+}
+
+// WatchBroker takes a broker that has started, and its embedded relay.
+func (m *Monitor) WatchBroker(b *broker.Broker) {
+	m.broker.Store(b)
+	m.relay.Store(b.Relay())
+}
+
+// WatchRelay takes a standalone relay that has started.
+func (m *Monitor) WatchRelay(r *relay.Relay) { m.relay.Store(r) }
+
+type readiness struct {
+	Ready   bool   `json:"ready"`
+	Problem string `json:"problem,omitempty"`
+	*progress
+}
+
+// progress is how far a broker has recovered. It fills in missing blocks after it is ready.
+type progress struct {
+	Executed      uint64 `json:"executed"`
+	Target        uint64 `json:"target"`
+	MissingBlocks uint64 `json:"missing_blocks"`
+}
+
+func (m *Monitor) readiness() readiness {
+	r, b := m.relay.Load(), m.broker.Load()
+	switch {
+	case b != nil:
+		s := b.Status()
+		return readiness{s.State == wire.BrokerStatus_VOTING, s.Problem, &progress{s.Executed, s.Target, s.MissingBlocks}}
+	case r == nil:
+		return readiness{Problem: "starting"}
+	case r.Figures().Brokers < m.id.Cluster.Quorum():
+		return readiness{Problem: "it reaches too few brokers"}
+	case !r.Ready():
+		return readiness{Problem: "waiting for the cluster to open its stream"}
+	}
+	return readiness{Ready: true}
+}
+
+func reply(w http.ResponseWriter, ok bool, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	if !ok {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(w).Encode(body)
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+)
+
+// tiedFlag is how dev makes sure that its brokers end with it, even if it is killed.
+const tiedFlag = "until-stdin-closes"
+
+func (a *app) broker() *cobra.Command {
+	var tied bool
+	cmd := a.brokerCommand(&cobra.Command{
+		Use:   "broker --config FILE",
+		Short: "Run one broker, with its embedded relay, in the foreground",
+		Long: `Run one broker, with its embedded relay, in the foreground.
+
+On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metrics,
+/alive and /ready on loopback, 50 ports above its own, unless its settings say otherwise.`,
+		Example: "  tallylog broker --config bank-a/broker.toml",
+	}, func(ctx context.Context, cfg *config.Broker) error {
+		if tied {
+			ctx = devnet.Tied(ctx)
+		}
+		return server.RunBroker(ctx, cfg, a.logger())
+	})
+	cmd.Flags().BoolVar(&tied, tiedFlag, false, "")
+	cmd.Flags().Lookup(tiedFlag).Hidden = true
+	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored())
+	return cmd
+}
+
+func (a *app) brokerMarkRestored() *cobra.Command {
+	return a.brokerCommand(&cobra.Command{
+		Use:   "mark-restored --config FILE",
+		Short: "Mark a data folder that came from a backup or snapshot",
+		Long: `Mark a data folder that came from a backup or snapshot, before the broker starts on it.
+
+A broker cannot see that its own disk is old, and one that has forgotten its votes
+counts as one of the faulty. Once marked, it does not vote until the other brokers
+have ordered its return and it has caught up.`,
+		Example: "  tallylog broker mark-restored --config bank-a/broker.toml",
+	}, func(_ context.Context, cfg *config.Broker) error {
+		if err := server.MarkRestored(cfg); err != nil {
+			return err
+		}
+		return a.report("marked", cfg.Data)
+	})
+}
+
+// brokerCommand completes a command that acts on one broker's settings.
+func (a *app) brokerCommand(cmd *cobra.Command, do func(context.Context, *config.Broker) error) *cobra.Command {
+	var path string
+	requiredFlag(cmd, &path, "config", "the broker's settings `FILE`")
+	cmd.Args = arguments(0)
+	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
+		cfg, err := config.LoadBroker(path)
+		if err != nil {
+			return badInput(err)
+		}
+		return do(ctx, cfg)
+	})
+	return cmd
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/tool/member"
+)
+
+func (a *app) cert() *cobra.Command {
+	return parent("cert", "Issue, list, renew and revoke a member's own certificates",
+		a.certIssue(), a.certList(), a.certRenew(), a.certRevoke())
+}
+
+type certificateView struct {
+	Name     string    `json:"name"`
+	Roles    []string  `json:"roles"`
+	Serial   string    `json:"serial"`
+	Expires  time.Time `json:"expires"`
+	Expiring bool      `json:"expiring"`
+	Revoked  *bool     `json:"revoked,omitempty"` // nil unless the cluster was asked
+}
+
+// printCertificates takes a nil revoked if that is not known.
+func (a *app) printCertificates(revoked func(identity.Peer) bool, peers ...identity.Peer) error {
+	views := make([]certificateView, len(peers))
+	for i, p := range peers {
+		expires := time.Unix(0, p.NotAfter).UTC()
+		views[i] = certificateView{p.Name, p.Roles.Names(), p.Serial.String(), expires, time.Until(expires) < config.ExpiryWarning, nil}
+		if revoked != nil {
+			views[i].Revoked = new(revoked(p))
+		}
+	}
+	return a.print(map[string]any{"certificates": views}, func(t *table) {
+		t.row("NAME", "ROLES", "SERIAL", "EXPIRES")
+		for _, v := range views {
+			t.row(v.Name, v.Roles, v.Serial, v.Expires, cmp.Or(when(v.Revoked != nil && *v.Revoked, "revoked"), when(v.Expiring, "renew it now")))
+		}
+	})
+}
+
+func validityFlag(cmd *cobra.Command, validity *time.Duration) {
+	cmd.Flags().DurationVar(validity, "valid-for", member.DefaultValidity, "how long the certificate lasts")
+}
+
+func (a *app) certIssue() *cobra.Command {
+	var advertise string
+	var roleNames []string
+	var validity time.Duration
+	cmd := &cobra.Command{
+		Use:   "issue NAME --dir FOLDER --roles ROLE,...",
+		Short: "Make a key, a certificate and a profile for a client or relay",
+		Long: `Write NAME.key, NAME.crt and NAME.toml in the member's folder. Their holder needs
+those three files and cluster.toml, and must not be given ca.key.`,
+		Example: `  tallylog cert issue outbox --dir bank-a --roles producer
+  tallylog cert issue relay-1 --dir bank-a --roles relay --advertise r1.a.example:7400`,
+		Args: arguments(1),
+	}
+	validityFlag(cmd, &validity)
+	cmd.Flags().StringSliceVar(&roleNames, "roles", nil, "relay, or any of "+identity.Clients.String())
+	cmd.Flags().StringVar(&advertise, "advertise", "", "the `HOST:PORT` at which producers reach a relay")
+	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+		roles, err := identity.ParseRoles(roleNames)
+		if err != nil {
+			return err
+		}
+		settings, err := holderSettings(f.Identity(args[0]), roles, advertise)
+		if err != nil {
+			return err
+		}
+		peer, err := f.Issue(args[0], roles, validity, settings)
+		if err != nil {
+			return err
+		}
+		note("wrote %s", f.Path(args[0]+".toml"))
+		return a.printCertificates(nil, peer)
+	})
+}
+
+func holderSettings(id config.IdentityFile, roles identity.Roles, advertise string) (config.HolderFile, error) {
+	switch {
+	case roles.Has(identity.Broker):
+		return nil, errors.New("a member has one broker certificate, which setup init makes and cert renew renews")
+	case roles == identity.Relay && advertise != "":
+		return config.RelayFile{IdentityFile: id, Advertise: advertise}, identity.CheckAddress(advertise)
+	case roles.Has(identity.Relay) || advertise != "":
+		return nil, errors.New("a relay needs --advertise and no other role, and only a relay takes --advertise")
+	}
+	return config.ProfileFile{IdentityFile: id}, nil
+}
+
+func (a *app) certList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list --dir FOLDER",
+		Short:   "List the certificates in a member's folder, when they expire, and which are revoked",
+		Example: "  tallylog cert list --dir bank-a",
+		Args:    arguments(0),
+	}
+	return a.inFolder(cmd, func(f *member.Folder, _ []string) error {
+		peers, err := f.Certificates()
+		if err != nil {
+			return err
+		}
+		revoked, err := askRevocations(cmd.Context(), f, min(a.timeout, revocationsTimeout))
+		if err != nil {
+			note("cannot tell which are revoked: %v", err)
+		}
+		return a.printCertificates(revoked, peers...)
+	})
+}
+
+func (a *app) certRenew() *cobra.Command {
+	var validity time.Duration
+	cmd := &cobra.Command{
+		Use:   "renew CERTIFICATE --dir FOLDER",
+		Short: "Replace a certificate file by a later one for the same key",
+		Long: `Replace a certificate file by a later one for the same key, name and roles.
+
+A running broker, relay or client takes it up within seconds of its arrival at the
+path that its settings name. It needs no restart and no vote.`,
+		Example: "  tallylog cert renew bank-a/broker.crt --dir bank-a",
+		Args:    arguments(1),
+	}
+	validityFlag(cmd, &validity)
+	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+		peer, err := f.Renew(args[0], validity)
+		if err != nil {
+			return err
+		}
+		return a.printCertificates(nil, peer)
+	})
+}

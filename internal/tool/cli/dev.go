@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+)
+
+const (
+	devBrokers = 7
+	devLanes   = 512
+	devCache   = 64 << 20
+)
+
+func (a *app) dev() *cobra.Command {
+	var dir string
+	var basePort uint16
+	cmd := &cobra.Command{
+		Use:   "dev --dir FOLDER",
+		Short: "Run a seven-broker cluster on this machine",
+		Long: `Run seven broker processes on loopback, until interrupted.
+
+The first run makes keys, the topic "payments" with 512 lanes, the group "settlement",
+and FOLDER/client.toml, a profile that may do everything. Later runs reuse them,
+and upgrade the cluster if an older release made it.
+A broker that dies stays dead. The folder holds every member's secrets, so it is for
+development only. Each broker serves metrics 50 ports above its own.`,
+		Example: "  tallylog dev --dir /tmp/tally\n  tallylog status --profile /tmp/tally/client.toml",
+		Args:    arguments(0),
+	}
+	requiredFlag(cmd, &dir, "dir", "the `FOLDER` for keys, settings and data")
+	cmd.Flags().Uint16Var(&basePort, "base-port", 7400, "the first of seven `PORT`s, fixed by the first run")
+	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
+		if basePort == 0 || basePort > 1<<16-devBrokers {
+			return badInputf("--base-port must be from 1 to %d", 1<<16-devBrokers)
+		}
+		lock, err := prepareDev(devnet.Dir(dir), devnet.Loopback(int(basePort), devBrokers), cmd.Flags().Changed("base-port"))
+		if err != nil {
+			return badInput(err)
+		}
+		return errors.Join(a.runDev(ctx, devnet.Dir(dir)), lock.Close())
+	})
+	return cmd
+}
+
+// prepareDev locks the folder, and lays it out on first use.
+func prepareDev(dir devnet.Dir, brokers []devnet.Server, portsGiven bool) (*disk.Dir, error) {
+	_, err := os.Stat(dir.Member(0))
+	fresh := errors.Is(err, fs.ErrNotExist)
+	if fresh {
+		// A port in use must not leave a cluster behind that is bound to it.
+		for _, broker := range brokers {
+			if err := server.CheckListen(broker.Address); err != nil {
+				return nil, fmt.Errorf("%w: choose another --base-port", err)
+			}
+		}
+	}
+	lock, err := disk.OpenDir(string(dir))
+	if err != nil {
+		return nil, err
+	}
+	if fresh {
+		err = layDev(dir, brokers)
+	} else {
+		err = checkDev(dir, brokers, portsGiven)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func layDev(dir devnet.Dir, brokers []devnet.Server) error {
+	if err := dir.Lay(devnet.Spec{Terms: devnet.DefaultTerms(devLanes), Brokers: brokers, CacheBytes: devCache, Metrics: true}); err != nil {
+		return err
+	}
+	for m := range brokers {
+		if err := createData(dir.Broker(m)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkDev(dir devnet.Dir, brokers []devnet.Server, portsGiven bool) error {
+	for m, broker := range brokers {
+		cfg, err := config.LoadBroker(dir.Broker(m))
+		if err != nil {
+			return err
+		}
+		if m == 0 && portsGiven && cfg.Advertise != broker.Address {
+			return fmt.Errorf("the cluster in %s starts at %s: leave out --base-port, or use a new folder", dir, cfg.Advertise)
+		}
+		if err := server.CheckListen(cfg.Listen); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {
+	starting, failed := context.WithCancelCause(ctx)
+	defer failed(nil)
+	var brokers []*devnet.Process
+	defer func() { devnet.Stop(brokers...) }()
+	for m := range devBrokers {
+		p, err := startDevBroker(dir, m, func(ended error) {
+			if ctx.Err() == nil {
+				note("%v", ended)
+				failed(ended)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		brokers = append(brokers, p)
+	}
+	if err := a.awaitDev(starting, dir); err != nil && ctx.Err() == nil {
+		return exitWith(exitFailed, fmt.Errorf("the cluster did not start: %w", cmp.Or(context.Cause(starting), err)))
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func startDevBroker(dir devnet.Dir, m int, ended func(error)) (*devnet.Process, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	log := filepath.Join(dir.Member(m), "log")
+	p, err := devnet.Start(exec.Command(self, "broker", "--config", dir.Broker(m), "--"+tiedFlag), log)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		how := cmp.Or(p.Wait(), errors.New("told to"))
+		ended(fmt.Errorf("broker %d stopped (%w): see %s", m, how, log))
+	}()
+	return p, config.Replace(filepath.Join(dir.Member(m), "pid"), fmt.Appendln(nil, p.PID()), config.Public)
+}
+
+// awaitDev prints the ready line once all brokers vote, an empty batch has gone
+// the whole way of an append, and the newest rules are in force.
+func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
+	a.logOnlyWarnings()
+	c, err := dial(ctx, dir.Profile())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = c.Close() }()
+	slow := time.AfterFunc(a.timeout, func() { note("not ready after %v: see %s/broker-*/log", a.timeout, dir) })
+	defer slow.Stop()
+	err = poll(ctx, func() (bool, error) {
+		status, err := c.Status(ctx)
+		if err != nil || slices.ContainsFunc(status.Brokers, notVoting) {
+			return false, err
+		}
+		return appendNothing(ctx, c) == nil, nil
+	})
+	if err == nil {
+		err = upgradeDev(ctx, c)
+	}
+	if err != nil {
+		return err
+	}
+	profile, err := filepath.Abs(dir.Profile())
+	if err != nil {
+		return err
+	}
+	return a.ready(profile, "export "+profileVariable+"="+shellQuoted(profile))
+}
+
+func shellQuoted(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
+func notVoting(b tallylog.BrokerStatus) bool { return b.State != tallylog.Voting }
+
+func appendNothing(ctx context.Context, c *tallylog.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	p, err := c.OpenProducer(ctx, "")
+	if err != nil {
+		return err
+	}
+	pending, err := p.Send(ctx, nil)
+	if err == nil {
+		_, err = pending.Wait(ctx)
+	}
+	return errors.Join(err, p.Close(ctx))
+}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+const thisMachine = "(here)"
+
+func (a *app) doctor() *cobra.Command {
+	var folder string
+	cmd := &cobra.Command{
+		Use:   "doctor",
+		Short: "Check the quorum, links, relays, clocks, certificates and sync speed",
+		Long: `Check the quorum, links, relays, clocks, certificates and sync speed, and exit with 1 if any check fails.
+
+It needs no quorum. What is shown for a broker is that broker's own word, so confirm
+a dead link at its other end. With --disk it needs no cluster: it times synced writes
+of a scratch file, which slows a broker on the same disk for a moment.`,
+		Example: "  tallylog doctor\n  tallylog doctor --disk /var/lib/tallylog",
+		Args:    arguments(0),
+	}
+	cmd.Flags().StringVar(&folder, "disk", "", "check only the disk of this `FOLDER`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if folder != "" {
+			return a.run(func(context.Context, []string) error { return a.examineDisk(folder) })(cmd, args)
+		}
+		return a.query(a.examineCluster)(cmd, args)
+	}
+	return cmd
+}
+
+func (a *app) examineDisk(folder string) error {
+	speed, err := disk.Measure(folder)
+	if err != nil {
+		return badInput(err)
+	}
+	c := checkSync(folder, speed.Sync)
+	c.Found += fmt.Sprintf("; %s/s in large synced writes", humanize.IBytes(speed.BytesPerSecond))
+	return a.printCheckups([]checkup{c})
+}
+
+func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string) error {
+	profile, err := config.LoadProfile(a.profilePath())
+	if err != nil {
+		return badInput(err)
+	}
+	// The first round trips would include the other brokers' handshakes.
+	if _, err := c.Status(ctx); err != nil {
+		return err
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	all := append(examine(status), checkCertificate(thisMachine, profile.Expires()), checkRules(status))
+	// Only a quorum can list the relays.
+	if status.Spare >= 0 {
+		all = append(all, examineRelays(ctx, c)...)
+	}
+	return a.printCheckups(all)
+}
+
+// examineRelays leaves out the embedded ones, which share their brokers' ports.
+func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
+	cluster, err := c.DescribeCluster(ctx)
+	if err != nil {
+		return []checkup{checkup{Check: "relay", Subject: thisMachine, Found: "cannot list them: " + err.Error()}.passes(false, "try tallylog status")}
+	}
+	standalone := slices.DeleteFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Embedded })
+	all := make([]checkup, len(standalone))
+	var dialling sync.WaitGroup
+	for i, relay := range standalone {
+		dialling.Go(func() { all[i] = checkRelay(relay, c.ReachRelay(ctx, relay)) })
+	}
+	dialling.Wait()
+	return all
+}
+
+func examine(status tallylog.Status) []checkup {
+	all := []checkup{checkQuorum(status)}
+	var slowest time.Duration
+	for _, b := range status.Brokers {
+		reach := checkup{Check: "reach", Subject: b.Member, Found: b.Problem}
+		if b.State == tallylog.Unreachable {
+			all = append(all, reach.passes(false, reachFix(b.Address)))
+			continue
+		}
+		reach.Found, slowest = "answers in "+brief(b.RoundTrip.Duration), max(slowest, b.RoundTrip.Duration)
+		all = append(all, reach.passes(true, ""), checkLinks(status, b),
+			checkClock(b.Member, b.ClockAhead.Duration-status.ClockAhead(), b.RoundTrip.Duration),
+			checkSync(b.Member, b.SyncTime.Duration), checkCertificate(b.Member, b.CertificateExpires))
+	}
+	if slowest > 0 {
+		all = append(all, checkClock(thisMachine, -status.ClockAhead(), min(slowest, maxRoundTrip)))
+	}
+	return all
+}
+
+func (a *app) printCheckups(all []checkup) error {
+	failed := 0
+	for _, c := range all {
+		if !c.OK {
+			failed++
+		}
+	}
+	err := a.print(map[string]any{"ok": failed == 0, "checks": all}, func(t *table) {
+		t.row("OF", "CHECK", "RESULT", "FOUND")
+		for _, c := range all {
+			t.row(c.Subject, c.Check, cmp.Or(when(c.OK, "ok"), "FAILED"), c.Found+when(!c.OK, ": "+c.Fix))
+		}
+	})
+	return cmp.Or(err, failIfAny(failed))
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/server"
+)
+
+const (
+	exitDone = iota
+	exitFailed
+	exitUsage
+	exitRefused
+	exitUnknown
+)
+
+// exitError is an error whose command has chosen the exit code.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+func exitWith(code int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{err, code}
+}
+
+func badInput(err error) error { return exitWith(exitUsage, err) }
+
+func badInputf(format string, args ...any) error { return badInput(fmt.Errorf(format, args...)) }
+
+// inputErrors are mended by changing what was given, not by trying again.
+var inputErrors = []error{
+	tallylog.ErrInvalid, tallylog.ErrNotFound, tallylog.ErrTrimmed,
+	disk.ErrLocked, datadir.ErrForeign, server.ErrListen,
+}
+
+func exitCode(err error) int {
+	if chosen, ok := errors.AsType[exitError](err); ok {
+		return chosen.code
+	}
+	switch {
+	case errors.Is(err, tallylog.ErrUnknown):
+		return exitUnknown
+	case slices.ContainsFunc(inputErrors, func(target error) bool { return errors.Is(err, target) }):
+		return exitUsage
+	case errors.Is(err, tallylog.ErrRefused):
+		return exitRefused
+	}
+	return exitFailed
+}
+
+// unwritten is for an error of something that writes nothing, so that no outcome is unknown.
+func unwritten(err error) error {
+	if _, chosen := errors.AsType[exitError](err); !chosen && errors.Is(err, tallylog.ErrUnknown) {
+		cause := strings.TrimPrefix(err.Error(), tallylog.ErrUnknown.Error()+": ")
+		return fmt.Errorf("%w: the cluster did not answer (try tallylog status): %s", tallylog.ErrRefused, cause)
+	}
+	return err
+}
+
+// ignore returns nil for an error that only marks an expected end.
+func ignore(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}

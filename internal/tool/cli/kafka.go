@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/kafka"
+	"github.com/tallyway/tallylog/internal/tool/kafka/pool"
+)
+
+func (a *app) kafka() *cobra.Command {
+	var config kafka.Config
+	var address string
+	var files kafka.TLSFiles
+	cmd := &cobra.Command{
+		Use:   "kafka --listen ADDR",
+		Short: "Let Kafka clients produce and consume, through a verifying gateway",
+		Long: `Let Kafka clients produce and consume, through a verifying gateway.
+
+Its clients act as the profile's member. So it admits only programs of its own user, on
+loopback, unless it is given files for mutual TLS. It prints a line that starts with "ready".`,
+		Example: `  tallylog kafka --listen 127.0.0.1:9092 &
+  echo 'acct-1:pay 10' | kcat -b 127.0.0.1:9092 -P -t payments -K : -X partitioner=murmur2_random
+  kcat -b 127.0.0.1:9092 -G settlement payments`,
+		Args: arguments(0),
+		RunE: a.run(func(ctx context.Context, _ []string) error {
+			clients, err := pool.Dial(func() (*tallylog.Client, error) { return a.connect(ctx) })
+			if err != nil {
+				return err
+			}
+			defer clients.Close()
+			listener, err := kafka.Listen(address, files)
+			if err != nil {
+				return badInput(err)
+			}
+			defer func() { _ = listener.Close() }()
+			config.Clients, config.Timeout, config.Log = clients, a.timeout, a.logger()
+			return a.serveKafka(ctx, config, listener)
+		}),
+	}
+	requiredFlag(cmd, &address, "listen", "the `HOST:PORT` to listen at")
+	flags := cmd.Flags()
+	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` that clients are told to dial (default: the one that they reached)")
+	flags.StringVar(&config.Name, "name", "", "a `NAME` that is the same at each start, and no other gateway's (default: from the host name and address)")
+	flags.BoolVar(&config.AnyLane, "any-lane", false, "accept a keyed record in another lane than its key's, which can break that key's order")
+	flags.StringVar(&files.Certificate, "tls-cert", "", "the gateway's certificate, a PEM `FILE`")
+	flags.StringVar(&files.Key, "tls-key", "", "its key, a PEM `FILE`")
+	flags.StringVar(&files.ClientCA, "tls-client-ca", "", "the CA that must have signed each client's certificate, a PEM `FILE`")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
+	return cmd
+}
+
+func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.Listener) error {
+	if config.Name == "" {
+		host, err := os.Hostname()
+		if err != nil {
+			return fmt.Errorf("pass --name: %w", err)
+		}
+		config.Name = fmt.Sprintf("%.6x", sha256.Sum256([]byte(host+" "+listener.Addr().String())))
+	}
+	gateway, err := kafka.New(config)
+	if err != nil {
+		return badInput(err)
+	}
+	address := listener.Addr().String()
+	if err := a.ready(address, fmt.Sprintf("Kafka clients can dial %s (gateway %s)", address, config.Name)); err != nil {
+		return err
+	}
+	gateway.Serve(ctx, listener)
+	return nil
+}

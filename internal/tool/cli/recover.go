@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
+)
+
+func (a *app) recover() *cobra.Command {
+	cmd := parent("recover", "Bring back a cluster in which more than f brokers must rejoin",
+		a.recoverPlan(), a.recoverSign(), a.recoverApply(), a.recoverExport())
+	cmd.Long = cmd.Short + `.
+
+One admin makes a plan, the admins of 2f+1 members sign it, and one applies it. Every broker
+that can run must be running, and must not restart from the first step to the last.`
+	cmd.Example = "  tallylog recover plan --out recovery.plan\n  tallylog recover sign recovery.plan\n  tallylog recover apply recovery.plan"
+	return cmd
+}
+
+func (a *app) recoverPlan() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:     "plan --out FILE",
+		Short:   "Ask every broker what it can prove, and say what may be lost; changes nothing",
+		Example: "  tallylog recover plan --out recovery.plan",
+		Args:    arguments(0),
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
+			file, unheard, err := c.PlanRecovery(ctx)
+			noteUnheard("was not heard", unheard)
+			if err != nil {
+				return err
+			}
+			if err := os.WriteFile(out, file, 0o644); err != nil {
+				return badInput(err)
+			}
+			_, plan, err := a.readPlan(out)
+			if err != nil {
+				return err
+			}
+			return a.printPlan(plan)
+		}),
+	}
+	requiredFlag(cmd, &out, "out", "the `FILE` to write the plan to")
+	return cmd
+}
+
+func (a *app) recoverSign() *cobra.Command {
+	var dryRun bool
+	cmd := &cobra.Command{
+		Use:   "sign FILE",
+		Short: "Check a plan offline, show it, and add this member's signature to the file",
+		Long: `Check a plan offline, show it, and add this member's signature to the file.
+
+All that is shown is worked out again from the brokers' signed accounts, so the plan's author
+can only have left brokers out. Copies that were signed side by side can be joined with cat.`,
+		Example: "  tallylog recover sign recovery.plan --dry-run\n  tallylog recover sign recovery.plan",
+		Args:    arguments(1),
+		RunE: a.local(func(args []string) error {
+			profile, plan, err := a.readPlan(args[0])
+			if err != nil {
+				return err
+			}
+			if !dryRun {
+				for _, admin := range append(profile.Approvers, profile.Identity) {
+					if err := plan.Sign(admin.Credential, time.Now()); err != nil {
+						return fmt.Errorf("cannot sign: %w", err)
+					}
+				}
+				if err := os.WriteFile(args[0], plan.File(), 0o644); err != nil {
+					return err
+				}
+			}
+			return a.printPlan(plan)
+		}),
+	}
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only check and show the plan")
+	return cmd
+}
+
+func (a *app) recoverApply() *cobra.Command {
+	return &cobra.Command{
+		Use:     "apply FILE",
+		Short:   "Hand a signed plan to the brokers, and wait until the cluster answers",
+		Example: "  tallylog recover apply recovery.plan --timeout 5m",
+		Args:    arguments(1),
+		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			_, plan, err := a.readPlan(args[0])
+			if err != nil {
+				return err
+			}
+			unheard, err := c.ApplyRecovery(ctx, plan.File())
+			noteUnheard("did not take the plan", unheard)
+			if errors.Is(err, tallylog.ErrUnknown) {
+				return fmt.Errorf("%w\nThose that are catching up act on it when they have: watch tallylog status. If too few took it, make a new plan", err)
+			} else if err != nil {
+				return err
+			}
+			height := plan.Statement.GetHeight()
+			return a.print(map[string]any{"height": height, "not_taken": unheard}, func(t *table) {
+				t.row(fmt.Sprintf("The cluster is running again, above block %d.", height))
+			})
+		}),
+	}
+}
+
+func (a *app) readPlan(path string) (*config.Profile, *recovery.Plan, error) {
+	if a.profilePath() == "" {
+		return nil, nil, errNoProfile
+	}
+	profile, err := config.LoadProfile(a.profilePath())
+	if err != nil {
+		return nil, nil, badInput(err)
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, badInput(err)
+	}
+	plan, err := recovery.ParseFile(profile.Cluster, file)
+	if err != nil {
+		return nil, nil, badInputf("%s: %w", path, err)
+	}
+	return profile, plan, nil
+}
+
+func noteUnheard(what string, unheard tallylog.Unheard) {
+	for _, member := range slices.Sorted(maps.Keys(unheard)) {
+		note("The broker of %s %s: %s", member, what, unheard[member])
+	}
+}

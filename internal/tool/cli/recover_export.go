@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/tool/salvage"
+)
+
+func (a *app) recoverExport() *cobra.Command {
+	var clusterFile string
+	cmd := &cobra.Command{
+		Use:   "export TOPIC FOLDER... --cluster FILE",
+		Short: "Print a topic's verified events from stopped brokers' data folders",
+		Long: `Print a topic's events from stopped brokers' data folders, as consume --json does.
+
+It prints only what the signatures in the folders, or f+1 folders together, prove. It lists
+what it had to leave out, and then exits with 1. It changes nothing and needs no keys.`,
+		Example: "  tallylog recover export payments bank-a/data bank-b/data bank-c/data --cluster cluster.toml > payments.jsonl",
+		Args: func(cmd *cobra.Command, args []string) error {
+			return arguments(max(len(args), 2))(cmd, args)
+		},
+		RunE: a.run(func(ctx context.Context, args []string) error {
+			known, err := config.LoadCluster(clusterFile)
+			if err != nil {
+				return badInput(err)
+			}
+			var views []*datadir.View
+			for _, path := range args[1:] {
+				folder, err := openFolder(path)
+				if err != nil {
+					return err
+				}
+				defer func() { _ = folder.Close() }()
+				view, err := datadir.OpenView(folder)
+				if err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+				views = append(views, view)
+			}
+			history, err := salvage.Open(known.Genesis, known.Cluster, views, args[0])
+			if err != nil {
+				return err
+			}
+			return exportTopic(ctx, history, args[0])
+		}),
+	}
+	requiredFlag(cmd, &clusterFile, "cluster", "the cluster `FILE`")
+	return cmd
+}
+
+func exportTopic(ctx context.Context, history *salvage.History, name string) error {
+	topic, out, events := history.Cluster.TopicNamed(name), newSink(ctx), 0
+	emit := func(run lane.Run) error {
+		var text bytes.Buffer
+		encoder := newEncoder(&text)
+		for i, e := range run.Entries {
+			key, value := e.Event.KeyValue()
+			record := &tallylog.Record{
+				Lane: int(run.Lane.Number), Offset: run.Head(i).End, Key: key, Value: value, Headers: slices.Collect(e.Event.Headers()),
+				Member: history.Cluster.Member(e.Origin.Member).GetName(), Timestamp: time.Unix(0, e.Event.Timestamp()), Appended: time.Unix(0, e.Origin.Time),
+			}
+			if err := encoder.Encode(newTopicLine(record, nil, int(topic.GetLanes()))); err != nil {
+				return err
+			}
+		}
+		events += len(run.Entries)
+		_, err := out.Write(text.Bytes())
+		return err
+	}
+	var err error
+	for number := uint32(0); number < topic.GetLanes() && err == nil; number++ {
+		err = history.Lane(ctx, lane.ID{Topic: wire.TopicID(topic.GetId()), Number: number}, emit)
+	}
+	if err := cmp.Or(err, out.flush()); err != nil {
+		return err
+	}
+	for _, doubt := range history.Doubts {
+		note("Not proved: %s", doubt)
+	}
+	if topic == nil {
+		return badInputf("topic %q not found as of block %d, the last that the folders prove", name, history.Height)
+	}
+	note("Exported %s, as of block %d. Other brokers' folders may hold later blocks.", english.Plural(events, "event", ""), history.Height)
+	return failIfAny(len(history.Doubts))
+}

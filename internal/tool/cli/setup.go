@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/tool/member"
+)
+
+func (a *app) setup() *cobra.Command {
+	cmd := parent("setup", "Found a cluster among members that keep their own secrets",
+		a.setupInit(), a.setupAssemble(), a.setupSign(), a.setupFinish())
+	cmd.Example = `  tallylog setup init --dir bank-a --name bank-a --address a.example:7400
+  tallylog setup assemble terms.toml cards/*.toml --out draft.toml
+  tallylog setup sign draft.toml --dir bank-a
+  tallylog setup finish draft.toml signatures/*.toml --dir bank-a`
+	return cmd
+}
+
+func folderFlag(cmd *cobra.Command, dir *string) {
+	requiredFlag(cmd, dir, "dir", "the member's own `FOLDER`, which holds its secrets")
+}
+
+// inFolder completes a command that acts with a member's CA.
+func (a *app) inFolder(cmd *cobra.Command, do func(*member.Folder, []string) error) *cobra.Command {
+	var dir string
+	folderFlag(cmd, &dir)
+	cmd.RunE = a.local(func(args []string) error {
+		f, err := member.Open(dir)
+		if err != nil {
+			return err
+		}
+		return do(f, args)
+	})
+	return cmd
+}
+
+func (a *app) setupInit() *cobra.Command {
+	var dir, name, address string
+	cmd := &cobra.Command{
+		Use:     "init --dir FOLDER --name NAME --address HOST:PORT",
+		Short:   "Make a member's keys, and the public card to send to the others",
+		Example: "  tallylog setup init --dir bank-a --name bank-a --address a.example:7400",
+		Args:    arguments(0),
+		RunE: a.local(func([]string) error {
+			f, err := member.Create(dir, name, address)
+			if err != nil {
+				return err
+			}
+			return a.report("card", f.Path(member.CardFile))
+		}),
+	}
+	folderFlag(cmd, &dir)
+	requiredFlag(cmd, &name, "name", "the member's `NAME`")
+	requiredFlag(cmd, &address, "address", "the `HOST:PORT` at which others reach its broker")
+	return cmd
+}
+
+func (a *app) setupAssemble() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:     "assemble TERMS CARD... --out DRAFT",
+		Short:   "Join the agreed terms and all cards into a draft, the same for anyone",
+		Example: "  tallylog setup assemble terms.toml cards/*.toml --out draft.toml",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: a.local(func(args []string) error {
+			var terms config.Terms
+			cards, err := readAll[config.Card](args[1:])
+			if err := cmp.Or(config.Read(args[0], &terms), err); err != nil {
+				return err
+			}
+			slices.SortFunc(cards, func(a, b config.Card) int { return cmp.Compare(a.Name, b.Name) })
+			file, cluster, err := config.NewClusterFile(terms, cards)
+			if err != nil {
+				return err
+			}
+			if err := config.Create(out, config.Encode(file), config.Public); err != nil {
+				return err
+			}
+			return a.printStep(cluster, "draft", out)
+		}),
+	}
+	requiredFlag(cmd, &out, "out", "the `DRAFT` file to write")
+	return cmd
+}
+
+func (a *app) setupSign() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "sign DRAFT --dir FOLDER",
+		Short:   "Sign a draft's fingerprint, once you have read the draft",
+		Example: "  tallylog setup sign draft.toml --dir bank-a",
+		Args:    arguments(1),
+	}
+	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
+		var file config.ClusterFile
+		if err := config.Read(args[0], &file); err != nil {
+			return err
+		}
+		cluster, err := file.Draft()
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		signature, err := f.Sign(cluster)
+		if err != nil {
+			return err
+		}
+		if err := config.Replace(f.Path(member.SignatureFile), config.Encode(signature), config.Public); err != nil {
+			return err
+		}
+		return a.printStep(cluster, "signature", f.Path(member.SignatureFile))
+	})
+}
+
+func (a *app) setupFinish() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "finish DRAFT SIGNATURE... --dir FOLDER",
+		Short: "Check all signatures, and make the cluster file and the broker's data folder",
+		Long: `Check all members' signatures, and make the cluster file and the broker's data folder.
+
+It runs once, on the broker's machine, and needs no CA key. After a lost disk, just
+start the broker on an empty data folder: it rejoins by itself.`,
+		Example: "  tallylog setup finish draft.toml signatures/*.toml --dir bank-a",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	folderFlag(cmd, &dir)
+	cmd.RunE = a.local(func(args []string) error {
+		var file config.ClusterFile
+		if err := config.Read(args[0], &file); err != nil {
+			return err
+		}
+		signatures, err := readAll[config.Signature](args[1:])
+		if err != nil {
+			return err
+		}
+		file.Signatures = signatures
+		cluster, err := found(dir, &file)
+		if err != nil {
+			return err
+		}
+		return a.printStep(cluster, "cluster", filepath.Join(dir, member.ClusterFile))
+	})
+	return cmd
+}
+
+// found installs a signed cluster file. That the file is new is what shows that the
+// broker has never voted, and so may have a fresh vote log.
+func found(dir string, file *config.ClusterFile) (*identity.Cluster, error) {
+	slices.SortFunc(file.Signatures, func(a, b config.Signature) int { return cmp.Compare(a.Member, b.Member) })
+	cluster, err := file.Sealed()
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, member.ClusterFile)
+	if err := config.Create(path, config.Encode(file), config.Public); err != nil {
+		return nil, err
+	}
+	if err := createData(filepath.Join(dir, member.BrokerFile)); err != nil {
+		return nil, errors.Join(err, os.Remove(path))
+	}
+	return cluster, nil
+}
+
+func createData(brokerFile string) error {
+	cfg, err := config.LoadBroker(brokerFile)
+	if err != nil {
+		return err
+	}
+	return server.CreateData(cfg)
+}
+
+func readAll[T any](paths []string) ([]T, error) {
+	files := make([]T, len(paths))
+	for i, path := range paths {
+		if err := config.Read(path, &files[i]); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+func (a *app) printStep(c *identity.Cluster, what, path string) error {
+	return a.print(map[string]string{"fingerprint": c.ID.String(), what: path}, func(t *table) {
+		t.row("fingerprint", c.ID)
+		t.row(what, path)
+	})
+}

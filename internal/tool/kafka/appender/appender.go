@@ -1,0 +1,186 @@
+// Package appender appends Kafka producers' batches. It stores an idempotent producer's
+// retry once and answers it with the true offset, whichever of the member's gateways took
+// the first try. Where it cannot tell whether a batch is stored, it refuses.
+//
+// It keeps nothing on disk. Each stripe of lanes that a Kafka producer writes has a
+// named Tallylog producer, whose cursor holds the stripe's next sequences. The cluster
+// stores the cursor with the events or not at all, and opening the name again settles both.
+//
+// Callers must append one connection's batches in the order that they came.
+package appender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/tool/kafka/pool"
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
+)
+
+const (
+	namePrefix = "kafka."
+	// maxSlots bounds the names used, since the cluster keeps each for good.
+	maxSlots = 2048
+	// idleAfter is when a slot's session closes.
+	idleAfter = 2 * time.Minute
+)
+
+var (
+	// errClaimLost means that the slot went to another owner first.
+	errClaimLost = errors.New("the producer name has another owner")
+	// Kafka's answer has only the first offset, and only one send's offsets are sure to follow it.
+	errTooLarge = fmt.Errorf("a batch may have %d records and just under %d MiB, decompressed and with %d bytes more for each record: %w",
+		batch.MaxEvents, batch.MaxBytes>>20, lane.EventOverhead, kerr.MessageTooLarge)
+)
+
+// Appender is safe for concurrent use.
+type Appender struct {
+	clients  *pool.Pool
+	prefix   string
+	maxSlots int
+	plain    *slot // shared by all producers that are not idempotent
+	finder   *finder
+	closing  sync.WaitGroup
+
+	loading         *semaphore.Weighted // a lock that can be waited for with a context
+	mu              sync.Mutex
+	owners          map[owner]*slot // nil until loaded
+	slots, borrowed []*slot
+	memory          *memory
+}
+
+// New returns the appender of the gateway with that name. The caller must Run it.
+func New(clients *pool.Pool, gateway string) *Appender {
+	return &Appender{
+		clients: clients, prefix: namePrefix + gateway + ".", maxSlots: maxSlots, plain: newSlot(""),
+		finder: newFinder(clients), loading: semaphore.NewWeighted(1), memory: newMemory(maxRetired),
+	}
+}
+
+// NewProducer returns the id for an idempotent producer.
+func (a *Appender) NewProducer() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.memory.nextID++
+	return a.memory.nextID - 1
+}
+
+// Append copies a batch to be sent. It blocks only while the buffer is full, a session
+// opens, or the start of a half-stored batch is looked for.
+func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error) {
+	switch {
+	case fit(b.Events) < len(b.Events):
+		return Receipt{}, errTooLarge
+	case b.ProducerID < 0:
+		return a.AppendInParts(ctx, b.Events)
+	}
+	for {
+		if r, err := a.appendOnce(ctx, b); !errors.Is(err, errClaimLost) {
+			return r, err
+		}
+	}
+}
+
+// AppendInParts is Append for any number of events that will not be retried. Other events
+// may fall between the parts, so the receipt's offset is the last part's.
+func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (r Receipt, err error) {
+	s := a.plain
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return Receipt{}, err
+	}
+	defer s.turn.Release(1)
+	if !s.session.working() {
+		a.close(s.session)
+		p, err := a.clients.Next().OpenProducer(ctx, "")
+		if err != nil {
+			return Receipt{}, err
+		}
+		s.session = &session{producer: p}
+	}
+	for len(events) > 0 && err == nil {
+		n := fit(events)
+		r, err = s.session.send(ctx, events[:n], nil)
+		events = events[n:]
+	}
+	return r, err
+}
+
+func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (Receipt, error) {
+	s, err := a.use(ctx, b)
+	if err != nil {
+		return Receipt{}, err
+	}
+	defer a.done(s)
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return Receipt{}, err
+	}
+	defer s.turn.Release(1)
+	o := ownerOf(b)
+	if !a.claims(s, o) {
+		return Receipt{}, errClaimLost
+	}
+	if !s.session.working() || s.session.cursor.owner != o {
+		if err := a.open(ctx, s, b); err != nil {
+			return Receipt{}, err
+		}
+	}
+	return s.session.appendOnce(ctx, b, a.finder)
+}
+
+// open gives the slot a session for a batch's owner.
+func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
+	a.close(s.session)
+	p, err := a.clients.Next().OpenProducer(ctx, s.name)
+	if err != nil {
+		return err
+	}
+	next := &session{producer: p}
+	c, err := a.takeOver(s, p.Cursor(), b)
+	if err != nil {
+		a.close(next)
+		return err
+	}
+	next.resume(c, s.session)
+	s.session = next
+	return nil
+}
+
+func (a *Appender) close(s *session) {
+	if s != nil && !s.closed {
+		s.closed = true
+		a.closing.Go(s.close)
+	}
+}
+
+// Rest closes the sessions of a producer that has hung up, so that they do not count
+// against the member's limit. It may still come back.
+func (a *Appender) Rest(producer int64) {
+	a.closeIf(func(s *slot) bool {
+		return slices.ContainsFunc(s.claims, func(o owner) bool { return o.producer == producer }) && s.quiet()
+	})
+}
+
+// Run closes idle sessions until ctx ends, and then all. No other method may be running by then.
+func (a *Appender) Run(ctx context.Context) {
+	a.closing.Go(func() { a.finder.run(ctx) })
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(idleAfter):
+			a.closeIf(func(s *slot) bool { return s.quiet() && time.Since(s.lastUsed) >= idleAfter })
+		}
+	}
+	a.closeIf(func(*slot) bool { return true })
+	a.close(a.plain.session)
+	a.closing.Wait()
+}

@@ -1,0 +1,119 @@
+package appender
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/twmb/franz-go/pkg/kbin"
+
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
+)
+
+// A cursor is big-endian:
+//
+//	u8 version, u64 producer id, u16 producer epoch, u64 hash of the topic's name, u16 stripe
+//	u64 session, five times; i64 newest timestamp; u64 and i64 of the horizon
+//	u24 next sequence, for each lane of the stripe
+//
+// Version 1 lacks the second line, and its sequences are u32.
+const (
+	cursorVersion = 2
+	// stripeLanes is how many lanes' sequences share a cursor of at most 256 bytes.
+	stripeLanes = 57
+	// Kafka's sequences count records, and wrap at 2^31. Their low bits are enough to tell a retry.
+	sequenceMask = 1<<24 - 1
+)
+
+// owner is one Kafka producer's stripe of one topic. The epoch is part of it, since
+// without transactions a new epoch only starts the sequences again.
+type owner struct {
+	producer int64
+	epoch    int16
+	topic    uint64
+	stripe   uint16
+}
+
+func ownerOf(b records.Batch) owner {
+	e := &b.Events[0]
+	return owner{b.ProducerID, b.ProducerEpoch, xxhash.Sum64String(e.Topic), uint16(*e.Lane / stripeLanes)}
+}
+
+// sessionIDs are the last sessions that stored an owner's events, newest first. The log
+// says which session each event is of, so they lead to a retry's offset.
+type sessionIDs [5]uint64
+
+// cursor is all that is kept of an owner.
+type cursor struct {
+	owner    owner
+	sessions sessionIDs
+	newest   int64 // of its records' timestamps, in milliseconds
+	// forgotten covers the owners whose names had gone to others when this was written.
+	forgotten horizon
+	next      [stripeLanes]uint32
+}
+
+// parseCursor is not ok for bytes that are no cursor. It needs the name's last session
+// only for version 1.
+func parseCursor(b []byte, last uint64) (c cursor, ok bool) {
+	r := kbin.Reader{Src: b}
+	version := r.Int8()
+	c.owner = owner{r.Int64(), r.Int16(), uint64(r.Int64()), r.Uint16()}
+	switch version {
+	case 1:
+		c.sessions[0], c.newest = last, time.Now().UnixMilli()
+		for i := range c.next {
+			c.next[i] = r.Uint32() & sequenceMask
+		}
+	case cursorVersion:
+		for i := range c.sessions {
+			c.sessions[i] = uint64(r.Int64())
+		}
+		c.newest, c.forgotten = r.Int64(), horizon{uint64(r.Int64()), r.Int64()}
+		for i := range c.next {
+			c.next[i] = uint32(uint8(r.Int8()))<<16 | uint32(r.Uint16())
+		}
+	default:
+		return cursor{}, false
+	}
+	return c, r.Ok() && len(r.Src) == 0
+}
+
+func (c *cursor) appendTo(b []byte) []byte {
+	be := binary.BigEndian
+	b = be.AppendUint16(be.AppendUint64(append(b, cursorVersion), uint64(c.owner.producer)), uint16(c.owner.epoch))
+	b = be.AppendUint16(be.AppendUint64(b, c.owner.topic), c.owner.stripe)
+	for _, id := range c.sessions {
+		b = be.AppendUint64(b, id)
+	}
+	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(b, uint64(c.newest)), c.forgotten.producers), uint64(c.forgotten.newest))
+	for _, next := range c.next {
+		b = be.AppendUint16(append(b, byte(next>>16)), uint16(next))
+	}
+	return b
+}
+
+// after reports whether c was written later than another cursor of its owner.
+func (c *cursor) after(other *cursor) bool { return c.sessions[0] > other.sessions[0] }
+
+// sign notes that a session is storing the owner's events.
+func (c *cursor) sign(session uint64) {
+	if c.sessions[0] != session {
+		copy(c.sessions[1:], c.sessions[:])
+		c.sessions[0] = session
+	}
+}
+
+func (c *cursor) advance(lane, events int) {
+	next := &c.next[lane%stripeLanes]
+	*next = (*next + uint32(events)) & sequenceMask
+}
+
+// stored returns how many records from a sequence on were sent before. It is not ok if
+// the sequence leaves a gap.
+func (c *cursor) stored(lane int, sequence int32) (count int, ok bool) {
+	behind := (c.next[lane%stripeLanes] - uint32(sequence)) & sequenceMask
+	// A retry is at most five batches behind, so a long way behind is really ahead.
+	const mostBehind = 1 << 22
+	return int(behind), behind < mostBehind
+}

@@ -1,0 +1,102 @@
+package appender
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
+)
+
+// maxRetired bounds the cursors that are kept in memory once their names have gone to others.
+const maxRetired = 1 << 16
+
+// horizon covers every batch of some owners whose cursors are gone. A batch that it
+// does not cover is no retry of theirs. That rests on no clock: clocks only keep it tight.
+type horizon struct {
+	producers uint64 // their ids are below this
+	newest    int64  // and none of their records has a later timestamp
+}
+
+func (h *horizon) extend(other horizon) {
+	h.producers, h.newest = max(h.producers, other.producers), max(h.newest, other.newest)
+}
+
+func (h horizon) covers(b records.Batch) bool {
+	return uint64(b.ProducerID) < h.producers && b.Events[0].Timestamp.UnixMilli() <= h.newest
+}
+
+func (c *cursor) horizon() horizon { return horizon{uint64(c.owner.producer) + 1, c.newest} }
+
+// memory is what the gateway knows of owners that have no name.
+type memory struct {
+	// This process gave out the producer ids from firstID to below nextID.
+	firstID, nextID int64
+	retired         *simplelru.LRU[owner, cursor]
+	// refused has the epoch in which a producer was first told that it is not known.
+	refused *simplelru.LRU[int64, int16]
+	// These cover what other processes forgot, what fell out of retired, and all that has no name.
+	earlier, dropped, nameless horizon
+}
+
+func newMemory(size int) *memory {
+	// Ids that rise, also across restarts, keep new producers outside every horizon.
+	now := time.Now().UnixNano()
+	m := &memory{firstID: now, nextID: now}
+	m.retired, _ = simplelru.NewLRU(size, func(_ owner, c cursor) { m.dropped.extend(c.horizon()) }) // it fails only for no size
+	m.refused, _ = simplelru.NewLRU[int64, int16](size, nil)
+	return m
+}
+
+// inherit takes note of what another process forgot.
+func (m *memory) inherit(h horizon) {
+	m.earlier.extend(h)
+	m.nameless.extend(h)
+}
+
+// retire keeps a cursor that is about to be overwritten.
+func (m *memory) retire(c cursor) {
+	m.nameless.extend(c.horizon())
+	if known, _ := m.retired.Peek(c.owner); c.after(&known) {
+		m.retired.Add(c.owner, c)
+	}
+}
+
+// recall returns the cursor that a batch's owner goes on from, given that no name has it.
+func (m *memory) recall(b records.Batch) (cursor, error) {
+	o := ownerOf(b)
+	if c, ok := m.retired.Get(o); ok {
+		return c, nil
+	}
+	var err error
+	switch {
+	case m.mayHaveForgotten(b):
+		err = errForgotten
+	case b.Sequence != 0:
+		err = fmt.Errorf("sequence %d is of a producer that this gateway does not know: %w", b.Sequence, kerr.UnknownProducerID)
+	default:
+		return cursor{owner: o}, nil
+	}
+	if !m.refused.Contains(o.producer) {
+		m.refused.Add(o.producer, o.epoch)
+	}
+	return cursor{}, err
+}
+
+// Told that it is unknown, the client would number the batch afresh and send it again.
+var errForgotten = fmt.Errorf("so many producers have come since this one that the gateway cannot tell "+
+	"whether this batch is stored already; look in the topic, and start a new producer: %w", kerr.UnknownServerError)
+
+func (m *memory) mayHaveForgotten(b records.Batch) bool {
+	ours := m.firstID <= b.ProducerID && b.ProducerID < m.nextID
+	return m.dropped.covers(b) || !ours && m.earlier.covers(b)
+}
+
+// renumbered reports whether a batch may be stored under an earlier epoch. After a refusal,
+// clients give all their unanswered batches the sequences of a new one.
+func (m *memory) renumbered(b records.Batch) bool {
+	epoch, ok := m.refused.Peek(b.ProducerID)
+	return ok && epoch != b.ProducerEpoch && m.mayHaveForgotten(b)
+}

@@ -1,0 +1,181 @@
+package appender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
+)
+
+// remembered is how many of a lane's batches can be retried with no search, as many as in Kafka.
+const remembered = 5
+
+// session is one Tallylog producer session. It is not safe for concurrent use, but its receipts are.
+type session struct {
+	producer *tallylog.Producer
+	failed   atomic.Bool // a send did, so cursor may be ahead of the cluster's
+	closed   bool
+	last     tallylog.Pending // if it succeeds, all earlier sends have
+	sent     bool
+
+	cursor  cursor
+	earlier cursor           // before this session stored anything
+	lanes   map[int]*history // by lane
+	encoded []byte           // scratch space
+}
+
+// history is one lane's last batches.
+type history struct {
+	last    *tallylog.Pending // the lane's last send, if that is known
+	batches [remembered]attempt
+	count   int
+}
+
+type attempt struct {
+	sequence int32
+	digest   digest
+	receipt  Receipt
+}
+
+func (h *history) add(a attempt) {
+	h.batches[h.count%remembered] = a
+	h.count++
+}
+
+// find returns the latest batch that began at a sequence, or nil.
+func (h *history) find(sequence int32) *attempt {
+	for i := h.count - 1; i >= max(h.count-remembered, 0); i-- {
+		if a := &h.batches[i%remembered]; a.sequence == sequence {
+			return a
+		}
+	}
+	return nil
+}
+
+func (s *session) working() bool { return s != nil && !s.closed && !s.failed.Load() }
+
+// settled reports whether every send has its outcome.
+func (s *session) settled() bool { return s.last.Ready() }
+
+// resume starts from a cursor, and keeps the receipts of the name's last session if they still hold.
+func (s *session) resume(c cursor, old *session) {
+	s.cursor, s.earlier, s.lanes = c, c, map[int]*history{}
+	if old != nil && old.settled() && !old.failed.Load() && !old.lastFailed() &&
+		old.cursor.owner == c.owner && old.cursor.sessions == c.sessions && old.cursor.next == c.next {
+		s.lanes = old.lanes
+	}
+}
+
+// appendOnce sends those of a batch's records that were not sent before.
+func (s *session) appendOnce(ctx context.Context, b records.Batch, f *finder) (r Receipt, err error) {
+	lane := *b.Events[0].Lane
+	stored, ok := s.cursor.stored(lane, b.Sequence)
+	if !ok {
+		return r, fmt.Errorf("sequence %d leaves a gap: %w", b.Sequence, kerr.OutOfOrderSequenceNumber)
+	}
+	if s.lanes[lane] == nil {
+		s.lanes[lane] = &history{}
+	}
+	h, this := s.lanes[lane], attempt{sequence: b.Sequence, digest: digestOf(b.Events)}
+	var earlier *search
+	if stored > 0 {
+		switch known := h.find(b.Sequence); {
+		case known == nil:
+		case known.digest == this.digest && stored >= len(b.Events) && !known.receipt.earlier.interrupted():
+			return known.receipt, nil
+		case known.digest != this.digest && known.receipt.earlier.gaveUp():
+			return r, errOtherRecords
+		}
+		earlier = f.start(s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h))
+	}
+	if stored < len(b.Events) {
+		// The rest may follow only if the start is what was stored.
+		if err = earlier.wait(ctx); isStored(err) {
+			r, err = s.send(ctx, b.Events[stored:], h)
+		}
+	}
+	if r.earlier, r.count = earlier, len(b.Events); err == nil || earlier.gaveUp() {
+		this.receipt = r
+		h.add(this)
+	}
+	return r, err
+}
+
+// searchFor describes some events, of which the first is so far behind the lane's next sequence.
+func (s *session) searchFor(events []tallylog.Event, behind int, h *history) *search {
+	before := &s.earlier
+	if h.last != nil {
+		before = &s.cursor
+	}
+	return &search{
+		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), digest: digestOf(events),
+		behind: behind, sessions: before.sessions, last: h.last, younger: newestOf(events) > before.newest,
+	}
+}
+
+func newestOf(events []tallylog.Event) int64 {
+	newest := int64(math.MinInt64)
+	for i := range events {
+		newest = max(newest, events[i].Timestamp.UnixMilli())
+	}
+	return newest
+}
+
+// send appends events that fit. If they have a history they are of its lane, and the cursor moves past them in the same step.
+func (s *session) send(ctx context.Context, events []tallylog.Event, h *history) (Receipt, error) {
+	next := s.cursor
+	if h != nil {
+		next.sign(s.producer.Session())
+		next.advance(*events[0].Lane, len(events))
+		next.newest = max(next.newest, newestOf(events))
+		s.encoded = next.appendTo(s.encoded[:0])
+	}
+	pending, err := s.producer.Send(ctx, s.encoded, events...)
+	if err != nil {
+		// Unless the fault is this send's own, the session has ended.
+		if ctx.Err() == nil && !errors.Is(err, tallylog.ErrDenied) || s.lastFailed() {
+			s.failed.Store(true)
+		}
+		return Receipt{}, err
+	}
+	s.cursor, s.last, s.sent = next, pending, true
+	if h != nil {
+		h.last = &pending
+	}
+	return Receipt{session: s, rest: &pending}, nil
+}
+
+func (s *session) lastFailed() bool {
+	if !s.sent || !s.settled() {
+		return false
+	}
+	_, err := s.last.Wait(context.Background())
+	return err != nil
+}
+
+// fit returns how many of the first events make one send.
+func fit(events []tallylog.Event) int {
+	size := 0
+	for n := range events {
+		if size += lane.EventOverhead + events[n].Size(); size > batch.MaxEventBytes || n == batch.MaxEvents {
+			return n
+		}
+	}
+	return len(events)
+}
+
+func (s *session) close() {
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_ = s.producer.Close(ctx) // each receipt has its own outcome
+}

@@ -1,0 +1,144 @@
+package appender
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
+)
+
+// slot is one producer name.
+type slot struct {
+	name string
+	// borrowed is set for another gateway's name, which serves only the owner that it has.
+	borrowed bool
+	// listed is the name's last session when the gateway started.
+	listed uint64
+
+	// These are under Appender.mu.
+	claims   []owner // the last to open the name, and any who are about to take it over
+	users    int
+	lastUsed time.Time
+
+	turn    *semaphore.Weighted // guards session while there are users
+	session *session            // nil until it is first opened
+}
+
+func newSlot(name string) *slot { return &slot{name: name, turn: semaphore.NewWeighted(1)} }
+
+// use returns the slot that a batch's owner has a claim to. The caller must call done.
+func (a *Appender) use(ctx context.Context, b records.Batch) (*slot, error) {
+	if err := a.load(ctx); err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.memory.renumbered(b) {
+		return nil, errForgotten
+	}
+	o := ownerOf(b)
+	s := a.owners[o]
+	if s == nil {
+		if _, err := a.memory.recall(b); err != nil {
+			return nil, err
+		}
+		if s = a.spare(); s == nil {
+			return nil, fmt.Errorf("all %d of the gateway's producer names have batches on their way: %w", a.maxSlots, kerr.NotEnoughReplicas)
+		}
+		a.claim(s, o)
+	}
+	s.users++
+	return s, nil
+}
+
+func (a *Appender) done(s *slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.users--
+	s.lastUsed = time.Now()
+}
+
+func (a *Appender) claim(s *slot, o owner) { s.claims, a.owners[o] = append(s.claims, o), s }
+
+func (a *Appender) claims(s *slot, o owner) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.owners[o] == s
+}
+
+func (a *Appender) dropClaims(s *slot) {
+	for _, o := range s.claims {
+		if a.owners[o] == s {
+			delete(a.owners, o)
+		}
+	}
+	s.claims = nil
+}
+
+// takeOver gives a slot to a batch's owner, once its name has been opened and so its cursor is final.
+// It returns the cursor to go on from. Only now may an earlier owner look for another name.
+func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.dropClaims(s)
+	o := ownerOf(b)
+	switch found, ok := parseCursor(stored, s.listed); {
+	case ok && found.owner == o:
+		if c, _ = a.memory.retired.Peek(o); !c.after(&found) {
+			c = found
+		}
+	case s.borrowed:
+		a.memory.inherit(found.forgotten)
+		return c, errClaimLost
+	default:
+		if ok {
+			a.memory.retire(found)
+		}
+		if c, err = a.memory.recall(b); err != nil {
+			return c, err
+		}
+	}
+	a.claim(s, o)
+	c.forgotten.extend(a.memory.nameless)
+	return c, nil
+}
+
+// quiet reports whether closing the slot's session would cut nothing short.
+func (s *slot) quiet() bool { return s.users == 0 && (s.session == nil || s.session.settled()) }
+
+// spare returns a new slot or, when there are no more, the quiet one that was used longest ago.
+func (a *Appender) spare() (oldest *slot) {
+	if len(a.slots) < a.maxSlots {
+		return a.slot(len(a.slots))
+	}
+	for _, s := range a.slots {
+		if (oldest == nil || s.lastUsed.Before(oldest.lastUsed)) && s.quiet() {
+			oldest = s
+		}
+	}
+	return oldest
+}
+
+func (a *Appender) slot(number int) *slot {
+	for len(a.slots) <= number {
+		a.slots = append(a.slots, newSlot(a.prefix+strconv.Itoa(len(a.slots))))
+	}
+	return a.slots[number]
+}
+
+// closeIf closes the sessions of some slots.
+func (a *Appender) closeIf(due func(*slot) bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range slices.Concat(a.slots, a.borrowed) {
+		if due(s) {
+			a.close(s.session)
+		}
+	}
+}

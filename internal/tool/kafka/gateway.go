@@ -1,0 +1,135 @@
+// Package kafka is a gateway that speaks Kafka's protocol to one member's programs, and
+// uses the public client toward the cluster. To a Kafka client it is a cluster of one
+// broker. Each family of requests has a file.
+//
+// Whoever is let in acts as the member, so callers get the listener from Listen.
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/tool/kafka/appender"
+	"github.com/tallyway/tallylog/internal/tool/kafka/consumer"
+	"github.com/tallyway/tallylog/internal/tool/kafka/pool"
+)
+
+const (
+	maxConnections = 4096
+	// maxRequestMemory bounds the bytes of all produce requests that are being read or copied.
+	maxRequestMemory = 512 << 20
+	// maxDecoding bounds the requests that are being decoded, which takes many times their size.
+	maxDecoding = 16
+	// maxNameBytes leaves room for the rest of a producer's name.
+	maxNameBytes = 48
+	acceptPause  = 100 * time.Millisecond
+)
+
+// Config is what a gateway needs.
+type Config struct {
+	Clients *pool.Pool
+	// Name sets the gateway apart from the member's others. One that starts with the name
+	// of an earlier one reuses that one's producer names.
+	Name string
+	// Advertise is the HOST:PORT that clients are told to dial. If it is empty, each
+	// is told the one that it reached.
+	Advertise string
+	// AnyLane accepts a keyed record in another lane than its key's.
+	AnyLane bool
+	// Timeout bounds each wait for the cluster.
+	Timeout time.Duration
+	Log     *slog.Logger
+}
+
+// Gateway serves Kafka clients.
+type Gateway struct {
+	Config
+	advertised address
+	catalog    *catalog
+	appender   *appender.Appender
+	consumers  *consumer.Registry
+
+	requestMemory, producing, decoding *semaphore.Weighted
+	warnings                           *rate.Limiter
+}
+
+// New checks a configuration. It does not need the cluster to be up.
+func New(config Config) (*Gateway, error) {
+	if err := identity.CheckName("gateway", config.Name); err != nil {
+		return nil, err
+	}
+	if len(config.Name) > maxNameBytes {
+		return nil, fmt.Errorf("a gateway's name has at most %d characters", maxNameBytes)
+	}
+	g := &Gateway{
+		Config: config, catalog: newCatalog(config.Clients.Next(), config.Timeout),
+		appender: appender.New(config.Clients, config.Name), consumers: consumer.NewRegistry(config.Clients),
+		requestMemory: semaphore.NewWeighted(maxRequestMemory),
+		producing:     semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
+		warnings: rate.NewLimiter(1, 10),
+	}
+	if config.Advertise == "" {
+		return g, nil
+	}
+	var err error
+	if g.advertised, err = parseAddress(config.Advertise); err != nil {
+		return nil, fmt.Errorf("the address to advertise: %w", err)
+	}
+	return g, nil
+}
+
+// Serve answers clients until ctx ends. It then closes the listener, hands its
+// consumers' lanes over and returns. A Gateway serves once.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
+	appending, stopAppending := context.WithCancel(context.WithoutCancel(ctx))
+	var appender, connections sync.WaitGroup
+	appender.Go(func() { g.appender.Run(appending) })
+
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	g.accept(ctx, listener, &connections)
+	cancel()
+	connections.Wait()
+
+	stopAppending()
+	g.consumers.Close()
+	appender.Wait()
+}
+
+func (g *Gateway) accept(ctx context.Context, listener net.Listener, connections *sync.WaitGroup) {
+	room := semaphore.NewWeighted(maxConnections)
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			g.warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptPause)
+		case !room.TryAcquire(1):
+			g.warn("refused a connection", "limit", maxConnections)
+			_ = socket.Close()
+		default:
+			connections.Go(func() {
+				defer room.Release(1)
+				g.serve(ctx, socket)
+			})
+		}
+	}
+}
+
+// warn logs what a client may not show, since most of Kafka's errors are only a number.
+func (g *Gateway) warn(message string, args ...any) {
+	if g.warnings.Allow() {
+		g.Log.Warn(message, args...)
+	}
+}

@@ -1,0 +1,224 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/kafka/appender"
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
+)
+
+const (
+	// maxDecompressed bounds all the batches of one request together.
+	maxDecompressed = 256 << 20
+	// maxProduceParts bounds the topics and lanes of one request together.
+	maxProduceParts = 16384
+	// minProduceWait stands in for a timeout that no append could meet.
+	minProduceWait = time.Second
+)
+
+func (c call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
+	if q.TransactionalID != nil {
+		return errTransactions
+	}
+	r.ProducerID, r.ProducerEpoch = c.appender.NewProducer(), 0
+	return nil
+}
+
+// appending is one batch of a request.
+type appending struct {
+	answer  *kmsg.ProduceResponseTopicPartition
+	receipt appender.Receipt
+	err     error
+}
+
+// produce starts a request's appends, and returns the function that waits for them.
+func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) (func(context.Context) kmsg.Response, error) {
+	if err := readProduce(q, body); err != nil {
+		return nil, err
+	}
+	if q.Acks == 0 {
+		return c.produceUnanswered(ctx, q), nil
+	}
+	c.spacing.begin()
+	began := time.Now()
+	deadline := began.Add(min(max(time.Duration(q.TimeoutMillis)*time.Millisecond, minProduceWait), c.Timeout))
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	r, batches := c.startAppends(ctx, q)
+	// It waits apart from the connection's earlier answers, so as to time the appends alone.
+	took := make(chan time.Duration, 1)
+	go func() {
+		ctx, cancel := context.WithDeadline(c.link, deadline)
+		defer cancel()
+		for _, b := range batches {
+			c.conclude(ctx, b)
+		}
+		took <- time.Since(began)
+	}()
+	return func(context.Context) kmsg.Response {
+		c.spacing.end(<-took)
+		c.walk.end()
+		return r
+	}, nil
+}
+
+// produceUnanswered is produce for acks=0. The client will not try again, so the gateway
+// waits out any outage, and reads no more from it meanwhile.
+func (c call) produceUnanswered(ctx context.Context, q *kmsg.ProduceRequest) func(context.Context) kmsg.Response {
+	_, batches := c.startAppends(ctx, q)
+	return func(context.Context) kmsg.Response {
+		for _, b := range batches {
+			if b.err == nil {
+				_, b.err = b.receipt.Wait(c.link)
+			}
+			if b.err != nil && c.link.Err() == nil {
+				c.drop(b.err)
+			}
+		}
+		return nil
+	}
+}
+
+func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg.ProduceResponse, batches []appending) {
+	r = q.ResponseKind().(*kmsg.ProduceResponse)
+	refusal := checkProduce(q)
+	if refusal == nil {
+		if refusal = c.producing.Acquire(ctx, 1); refusal == nil {
+			defer c.producing.Release(1)
+		}
+	}
+	decoder := records.Decoder{Budget: maxDecompressed}
+	for _, t := range q.Topics {
+		answers := make([]kmsg.ProduceResponseTopicPartition, len(t.Partitions))
+		r.Topics = append(r.Topics, kmsg.ProduceResponseTopic{Topic: t.Topic, TopicID: t.TopicID, Partitions: answers})
+		for i, p := range t.Partitions {
+			answers[i].Default()
+			answers[i].Partition = p.Partition
+			b := appending{answer: &answers[i], err: refusal}
+			if refusal == nil {
+				b.receipt, b.err = c.startAppend(ctx, &decoder, t.Topic, p, q.Acks)
+			}
+			batches = append(batches, b)
+		}
+	}
+	return r, batches
+}
+
+func checkProduce(q *kmsg.ProduceRequest) error {
+	switch {
+	case q.TransactionID != nil:
+		return errTransactions
+	case q.Acks < -1 || q.Acks > 1:
+		return kerr.InvalidRequiredAcks
+	}
+	return checkOffered(q)
+}
+
+func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name string, p kmsg.ProduceRequestTopicPartition, acks int16) (appender.Receipt, error) {
+	t, err := c.catalog.lane(ctx, name, p.Partition)
+	if err != nil {
+		return appender.Receipt{}, err
+	}
+	batch, err := decoder.Decode(p.Records, name, int(p.Partition))
+	if err != nil {
+		return appender.Receipt{}, err
+	}
+	if acks == 0 {
+		// The client would never hear of a refusal, nor does it hear of the lane, or retry.
+		if !c.AnyLane {
+			moveToKeysLanes(batch.Events)
+		}
+		return c.appender.AppendInParts(ctx, batch.Events)
+	}
+	if batch.ProducerID >= 0 {
+		c.producer = batch.ProducerID
+	}
+	if !c.AnyLane {
+		if err := checkKeys(batch.Events, t.lanes); err != nil {
+			return appender.Receipt{}, err
+		}
+	}
+	return c.appender.Append(ctx, batch)
+}
+
+func moveToKeysLanes(events []tallylog.Event) {
+	for i := range events {
+		if events[i].Key != nil {
+			events[i].Lane = nil
+		}
+	}
+}
+
+func checkKeys(events []tallylog.Event, lanes int) error {
+	for i := range events {
+		if e := &events[i]; e.Key != nil && tallylog.LaneOfKey(e.Key, lanes) != *e.Lane {
+			return fmt.Errorf("a key of partition %d was sent to partition %d, which would break its order: "+
+				"set partitioner=murmur2_random (librdkafka, kcat, confluent-kafka), sarama.NewMurmur2Partitioner (sarama) or "+
+				"kafka.Murmur2Balancer (kafka-go), or keep the default partitioner (Java, franz-go, KafkaJS, kafka-python): %w",
+				tallylog.LaneOfKey(e.Key, lanes), *e.Lane, kerr.InvalidRecord)
+		}
+	}
+	return nil
+}
+
+// conclude waits for a batch's outcome, and puts it in the answer.
+func (c call) conclude(ctx context.Context, b appending) {
+	// Java retries an unknown producer id for ever unless it is given some start offset.
+	b.answer.BaseOffset, b.answer.LogStartOffset = -1, 0
+	if b.err == nil {
+		b.answer.BaseOffset, b.err = b.receipt.Wait(ctx)
+	}
+	if b.err != nil {
+		b.answer.ErrorCode, b.answer.ErrorMessage = c.code(ofAppends, b.err), new(b.err.Error())
+	}
+}
+
+// readProduce stands in for kmsg, which would size slices by counts that only the size
+// of the request bounds. Of all requests, only this one may be large.
+func readProduce(q *kmsg.ProduceRequest, body []byte) error {
+	b := &kbin.Reader{Src: body}
+	length, text, optionalText, data, skipTags := b.ArrayLen, b.String, b.NullableString, b.NullableBytes, func() {}
+	if q.IsFlexible() {
+		length, text, optionalText, data = b.CompactArrayLen, b.CompactString, b.CompactNullableString, b.CompactNullableBytes
+		skipTags = func() { kmsg.SkipTags(b) }
+	}
+	parts := 0
+	count := func() int {
+		n := int(max(length(), 0))
+		if parts += n; parts > maxProduceParts {
+			return 0
+		}
+		return n
+	}
+	const firstWithTransactions, firstWithTopicIDs = 3, 13
+	if q.Version >= firstWithTransactions {
+		q.TransactionID = optionalText()
+	}
+	q.Acks, q.TimeoutMillis = b.Int16(), b.Int32()
+	q.Topics = make([]kmsg.ProduceRequestTopic, count())
+	for i := range q.Topics {
+		t := &q.Topics[i]
+		if q.Version >= firstWithTopicIDs {
+			t.TopicID = b.Uuid()
+		} else {
+			t.Topic = text()
+		}
+		t.Partitions = make([]kmsg.ProduceRequestTopicPartition, count())
+		for j := range t.Partitions {
+			t.Partitions[j].Partition, t.Partitions[j].Records = b.Int32(), data()
+			skipTags()
+		}
+		skipTags()
+	}
+	if !b.Ok() || parts > maxProduceParts {
+		return fmt.Errorf("%w: Produce is malformed, or names over %d topics and lanes", errProtocol, maxProduceParts)
+	}
+	return nil
+}

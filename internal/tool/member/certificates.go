@@ -1,0 +1,114 @@
+package member
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+)
+
+// DefaultValidity is how long a certificate lasts unless its issuer says otherwise.
+const DefaultValidity = 365 * 24 * time.Hour
+
+const (
+	maxValidity = 20 * DefaultValidity
+	// backdating lets machines whose clocks are behind accept a new certificate.
+	backdating = time.Hour
+)
+
+// Identity names the files of a certificate's holder, as seen from the folder.
+func (f *Folder) Identity(name string) config.IdentityFile {
+	return config.IdentityFile{Cluster: ClusterFile, CredentialFile: config.CredentialFile{
+		Member: f.Card.Name, Certificate: name + ".crt", Key: name + ".key",
+	}}
+}
+
+// Issue writes NAME.key, NAME.crt, and the holder's settings as NAME.toml.
+func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration, settings config.HolderFile) (identity.Peer, error) {
+	if err := cmp.Or(identity.CheckName("certificate", name), checkValidity(validity)); err != nil {
+		return identity.Peer{}, err
+	}
+	files, settingsFile := f.Identity(name), name+".toml"
+	yetToCome := []string{SignatureFile, ClusterFile}
+	for _, file := range []string{files.Key, files.Certificate, settingsFile} {
+		if _, err := os.Lstat(f.Path(file)); !errors.Is(err, fs.ErrNotExist) || slices.Contains(yetToCome, file) {
+			return identity.Peer{}, fmt.Errorf("%s is taken: choose another name, or renew the certificate", f.Path(file))
+		}
+	}
+	signer, err := config.CreateKey(f.Path(files.Key))
+	if err != nil {
+		return identity.Peer{}, err
+	}
+	key, err := identity.KeyOf(signer)
+	if err != nil {
+		return identity.Peer{}, err
+	}
+	peer, err := f.certify(f.Path(files.Certificate), identity.Peer{Name: name, Roles: roles, Key: key}, validity)
+	if err != nil {
+		return identity.Peer{}, err
+	}
+	return peer, config.Create(f.Path(settingsFile), config.Encode(settings), config.Public)
+}
+
+// Renew replaces a certificate of this CA by one for the same key, name and roles.
+// It needs no secret of the holder's.
+func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, error) {
+	peer, err := f.read(path)
+	if err := cmp.Or(err, checkValidity(validity)); err != nil {
+		return identity.Peer{}, err
+	}
+	return f.certify(path, peer, validity)
+}
+
+// Certificates reads those in the folder, in order of file name.
+func (f *Folder) Certificates() ([]identity.Peer, error) {
+	names, err := fs.Glob(os.DirFS(f.Dir), "*.crt")
+	if err != nil {
+		return nil, err
+	}
+	peers := make([]identity.Peer, len(names))
+	for i, name := range names {
+		if peers[i], err = f.read(f.Path(name)); err != nil {
+			return nil, err
+		}
+	}
+	return peers, nil
+}
+
+func (f *Folder) read(path string) (identity.Peer, error) {
+	der, err := config.ReadCertificate(path)
+	if err != nil {
+		return identity.Peer{}, err
+	}
+	peer, err := f.authority.Issued(der)
+	if err != nil {
+		return identity.Peer{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return peer, nil
+}
+
+func (f *Folder) certify(path string, peer identity.Peer, validity time.Duration) (identity.Peer, error) {
+	now := time.Now()
+	peer.NotBefore, peer.NotAfter = now.Add(-backdating).UnixNano(), now.Add(validity).UnixNano()
+	der, err := f.authority.Issue(peer)
+	if err != nil {
+		return identity.Peer{}, err
+	}
+	if err := config.Replace(path, config.EncodeCertificate(der), config.Public); err != nil {
+		return identity.Peer{}, err
+	}
+	return f.authority.Issued(der)
+}
+
+func checkValidity(d time.Duration) error {
+	if d < time.Second || d > maxValidity {
+		return fmt.Errorf("a certificate may be valid for 1s to %.0fh, not %v", maxValidity.Hours(), d)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+// Package member does what a member does alone, in a folder that holds its secrets:
+// making its keys and card, signing the cluster file, and issuing certificates.
+// Only the card and the signature are meant to leave the member's machines.
+package member
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+)
+
+// Names of the files in a member's folder.
+const (
+	CardFile      = "card.toml"
+	SignatureFile = "signature.toml"
+	ClusterFile   = "cluster.toml"
+	BrokerFile    = brokerName + ".toml"
+	DataFolder    = "data"
+
+	brokerName = "broker"
+	caKeyFile  = "ca.key"
+)
+
+// Folder is a member's folder, with its CA loaded.
+type Folder struct {
+	Dir  string
+	Card config.Card
+
+	authority identity.Authority
+}
+
+// Create makes a member's CA, its broker's key, certificate and settings, and its card.
+func Create(dir, name, address string) (*Folder, error) {
+	if err := cmp.Or(identity.CheckName("member", name), identity.CheckAddress(address)); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f := &Folder{Dir: dir, Card: config.Card{Name: name, Address: address}}
+	key, err := config.CreateKey(f.Path(caKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	if f.authority, err = identity.NewAuthority(name, key); err != nil {
+		return nil, err
+	}
+	broker, err := f.Issue(brokerName, identity.Broker|identity.Relay, DefaultValidity,
+		config.BrokerFile{IdentityFile: f.Identity(brokerName), Data: DataFolder})
+	if err != nil {
+		return nil, err
+	}
+	f.Card.CA, f.Card.BrokerKey = f.authority.Certificate, broker.Key[:]
+	return f, config.Create(f.Path(CardFile), config.Encode(f.Card), config.Public)
+}
+
+// Open loads a folder that Create made.
+func Open(dir string) (*Folder, error) {
+	f := &Folder{Dir: dir}
+	if err := config.Read(f.Path(CardFile), &f.Card); err != nil {
+		return nil, fmt.Errorf("%s is not a member's folder: %w", dir, err)
+	}
+	key, err := config.ReadKey(f.Path(caKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	f.authority = identity.Authority{Certificate: f.Card.CA, Signer: key}
+	return f, nil
+}
+
+// Path returns the place of a file in the folder.
+func (f *Folder) Path(name string) string { return filepath.Join(f.Dir, name) }
+
+// Sign consents to a cluster, which must list the member's card unchanged.
+func (f *Folder) Sign(c *identity.Cluster) (config.Signature, error) {
+	id, ok := c.MemberNamed(f.Card.Name)
+	if !ok || !bytes.Equal(config.Encode(config.CardOf(c.Member(id))), config.Encode(f.Card)) {
+		return config.Signature{}, fmt.Errorf("the cluster file does not list %s as %s describes it", f.Card.Name, f.Path(CardFile))
+	}
+	signature, err := c.Sign(f.authority.Signer, config.DomainFounding, nil)
+	return config.Signature{Member: f.Card.Name, Signature: signature}, err
+}

@@ -1,0 +1,114 @@
+package salvage
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// stored is a decision or a lock that has yet to be checked.
+type stored struct {
+	agree.Claim
+	record *wire.Agreement
+}
+
+// replay executes the decided blocks above the checkpoint, for as long as some folder has the next one and its bundles.
+func (h *History) replay(machine *state.Machine, ordering *control.State, topic string) {
+	records, highest := h.storedBlocks()
+	for {
+		height := h.Height + 1
+		block := provenBlock(ordering, records[height], agree.Accept)
+		if block == nil {
+			h.doubtAbove(ordering, records[height], highest)
+			return
+		}
+		decided := ordering.Apply(block)
+		bundles := make([]*batch.Bundle, len(decided.Bundles))
+		for i, ref := range decided.Bundles {
+			if bundles[i] = h.bundle(ref); bundles[i] == nil {
+				h.doubt("no folder has bundle %d of stream %d, so any events of blocks %d to %d are left out", ref.Number, ref.Stream, height, highest)
+				return
+			}
+		}
+		outcome := machine.Execute(block, bundles)
+		h.Cluster, h.Height = outcome.Cluster, height
+		for _, run := range outcome.Runs {
+			if h.Cluster.Topic(run.Lane.Topic).GetName() == topic {
+				h.tail[run.Lane] = append(h.tail[run.Lane], run)
+			}
+		}
+		delete(records, height)
+	}
+}
+
+// doubtAbove says what is left above the last block that was proved.
+func (h *History) doubtAbove(ordering *control.State, next []stored, highest uint64) {
+	if highest > h.Height {
+		h.doubt("no folder proves block %d, so any events of blocks %d to %d are left out", h.Height+1, h.Height+1, highest)
+	} else if locked := provenBlock(ordering, next, agree.Write); locked != nil && len(ordering.Apply(locked).Bundles) > 0 {
+		h.doubt("block %d may have been decided, and no folder proves it, so its events are left out", h.Height+1)
+	}
+}
+
+// storedBlocks returns the records above the checkpoint by height, and the highest that claims to be a decision.
+func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
+	records = map[uint64][]stored{}
+	for _, f := range h.folders {
+		for record, err := range order.Certified(f.Votes, h.Height+1) {
+			if err != nil {
+				h.doubt("the vote log of %s cannot be read to its end: %v", h.nameOf(f), err)
+				break
+			}
+			claim, err := agree.Peek(record)
+			if err != nil {
+				continue
+			}
+			if h.isGivenUp(claim.Height, claim.Term) {
+				h.doubtGivenUp(f)
+				continue
+			}
+			records[claim.Height] = append(records[claim.Height], stored{claim, record})
+			if claim.Kind == agree.Accept {
+				highest = max(highest, claim.Height)
+			}
+		}
+	}
+	return records, highest
+}
+
+// provenBlock returns the next block if a quorum cast that kind of vote for it. The latest term
+// wins, since a folder may still hold blocks that a recovery gave up.
+func provenBlock(ordering *control.State, records []stored, kind wire.Vote_Kind) *control.Block {
+	slices.SortStableFunc(records, func(a, b stored) int { return cmp.Compare(b.Term, a.Term) })
+	for _, r := range records {
+		if r.Kind != kind {
+			continue
+		}
+		m, err := agree.Open(ordering.Cluster(), &wire.Agreement{Certificate: r.record.GetCertificate()}, nil)
+		if err != nil || m.Certificate.Claim != r.Claim {
+			continue
+		}
+		block, err := control.OpenBlock(ordering.Cluster(), r.record.GetBlock(), nil)
+		if err == nil && block.Hash == r.Block && ordering.Check(block) == nil {
+			return block
+		}
+	}
+	return nil
+}
+
+func (h *History) bundle(ref batch.Ref) *batch.Bundle {
+	for _, f := range h.folders {
+		if encoded, err := f.Bundles.Read(ref); err == nil {
+			if b, err := batch.ParseBundle(encoded); err == nil && b.Ref == ref {
+				return b
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+// Package salvage reads a topic's events from the data folders of a stopped cluster. Any
+// folder may be damaged or forged, as long as no more than f are forged alike.
+//
+// It takes the highest checkpoint that f+1 brokers hold or have signed for, and executes
+// the blocks above it that have 2f+1 votes. That gives every lane's running hash, which
+// proves the events below it, whichever folder they come from. Its calls block.
+package salvage
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+)
+
+// History is what some folders prove.
+type History struct {
+	// Cluster is the configuration after Height, the last block that could be proved and executed.
+	Cluster *identity.Cluster
+	Height  uint64
+	// Doubts says in sentences what the folders hold or lack that could not be proved. Lane adds to it.
+	Doubts []string
+
+	genesis *identity.Cluster
+	folders []*datadir.View
+	base    *state.LaneView        // as of the checkpoint
+	tail    map[lane.ID][]lane.Run // of one topic, after it
+
+	recoveries []agree.Claim // the first decisions after them
+	givenUp    map[control.Checkpoint]bool
+}
+
+// Open proves as much of one topic's history as it can. The folders must be of distinct brokers
+// of the cluster, of which known is the latest configuration at hand.
+func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic string) (*History, error) {
+	for i, f := range folders {
+		if f.Label.Cluster != genesis.ID {
+			return nil, fmt.Errorf("%w: folder %d belongs to cluster %s, not to %s", datadir.ErrForeign, i+1, f.Label.Cluster, genesis.ID)
+		}
+		if genesis.Member(f.Label.Member) == nil || slices.ContainsFunc(folders[:i], func(g *datadir.View) bool { return g.Label == f.Label }) {
+			return nil, fmt.Errorf("%w: folder %d is of broker %d, which is unknown or has been given already", datadir.ErrForeign, i+1, f.Label.Member)
+		}
+	}
+	h := &History{genesis: genesis, folders: folders, tail: map[lane.ID][]lane.Run{}, givenUp: map[control.Checkpoint]bool{}}
+	machine, ordering := state.New(genesis), control.New(genesis)
+	if snapshot := h.provenCheckpoint(known); snapshot != nil {
+		var err error
+		if machine, err = state.Restore(genesis, snapshot.State); err == nil {
+			ordering, err = state.ControlOf(genesis, snapshot.State)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the checkpoint of height %d: %w", snapshot.Height, err)
+		}
+	}
+	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
+	h.replay(machine, ordering, topic)
+	for _, f := range folders {
+		if height := f.Latest().Height; h.givenUp[f.Latest()] {
+			h.doubtGivenUp(f)
+		} else if height > h.Height {
+			h.doubt("the folder of %s has a checkpoint of block %d that nothing proves: give the folders of more brokers", h.nameOf(f), height)
+		}
+	}
+	return h, nil
+}
+
+func (h *History) doubt(format string, args ...any) {
+	if doubt := fmt.Sprintf(format, args...); !slices.Contains(h.Doubts, doubt) {
+		h.Doubts = append(h.Doubts, doubt)
+	}
+}
+
+func (h *History) nameOf(f *datadir.View) string { return h.genesis.Member(f.Label.Member).GetName() }

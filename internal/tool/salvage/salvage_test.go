@@ -1,0 +1,308 @@
+package salvage_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/client/survey"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/tool/salvage"
+)
+
+var firstLane = lane.ID{Topic: identitytest.TopicID}
+
+// stopped is a cluster whose brokers were killed after so many events, the last few above the last checkpoint.
+type stopped struct {
+	*brokertest.Cluster
+	t      *testing.T
+	values []string
+}
+
+func start(t *testing.T, rules uint32, edits ...func(*wire.Cluster)) *stopped {
+	keys := identitytest.New(4, 1, append([]func(*wire.Cluster){func(c *wire.Cluster) {
+		c.Rules, c.Groups = rules, nil
+		c.Settings = &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 1 << 30, CheckpointBytes: 200_000}
+	}}, edits...)...)
+	return &stopped{Cluster: brokertest.Start(t, keys.Cheap(), 1), t: t}
+}
+
+// produce opens a producer, and returns a way to append an event of some size and wait for it.
+func (s *stopped) produce(prefix string, id lane.ID) (add func(size int)) {
+	core, _ := s.Client(0, identity.Producer)
+	var p *producer.Producer
+	producer.Open(producer.Config{Client: core}, time.Minute, func(opened *producer.Producer, _ error) { p = opened })
+	s.Await("the producer opens", 5*time.Second, func() bool { return p != nil })
+	return func(size int) {
+		value := fmt.Sprintf("%s%-*d", prefix, size, len(s.values))
+		ticket, _, err := p.Add(nil, []lane.Fields{{Lane: id, Value: []byte(value)}})
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		s.Await("an acknowledgement", 5*time.Second, func() bool {
+			select {
+			case <-ticket.Done():
+				return true
+			default:
+				return false
+			}
+		})
+		if id == firstLane {
+			s.values = append(s.values, value)
+		}
+	}
+}
+
+func (s *stopped) stop() {
+	for _, n := range s.Nodes {
+		n.Kill()
+	}
+}
+
+func run(t *testing.T, prefix string, events int, rules uint32) *stopped {
+	s := start(t, rules)
+	add := s.produce(prefix, firstLane)
+	for range events {
+		add(40_000)
+	}
+	s.RunFor(500 * time.Millisecond)
+	checkpoint := s.Nodes[0].Broker.Status().Checkpoint
+	add(1)
+	add(1)
+	s.RunFor(300 * time.Millisecond)
+	if now := s.Nodes[0].Broker.Status().Checkpoint; now != checkpoint {
+		t.Fatalf("the last events are under the checkpoint of height %d", now)
+	}
+	s.stop()
+	return s
+}
+
+func (s *stopped) disk(id int) *simhost.Disk { return s.Nodes[id].Machine.Disk }
+
+// export returns the values by offset, with "" for those left out.
+func (s *stopped) export(disks ...*simhost.Disk) (values, doubts []string) {
+	s.t.Helper()
+	var views []*datadir.View
+	for _, d := range disks {
+		view, err := datadir.OpenView(d.Mount())
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		views = append(views, view)
+	}
+	h, err := salvage.Open(s.Keys.Cluster, s.Keys.Cluster, views, s.Keys.Cluster.Topic(firstLane.Topic).GetName())
+	if err == nil {
+		err = h.Lane(s.t.Context(), firstLane, func(r lane.Run) error {
+			values = append(values, make([]string, int(r.Before.End)-len(values))...)
+			for _, e := range r.Entries {
+				_, value := e.Event.KeyValue()
+				values = append(values, string(value))
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return values, h.Doubts
+}
+
+func (s *stopped) expectAll(disks ...*simhost.Disk) {
+	s.t.Helper()
+	if values, doubts := s.export(disks...); !slices.Equal(values, s.values) || len(doubts) > 0 {
+		s.t.Errorf("got %d events, not the %d that were appended, and the doubts %q", len(values), len(s.values), doubts)
+	}
+}
+
+func (s *stopped) removeChapter(id, nth int) {
+	s.t.Helper()
+	folder := s.disk(id).Mount()
+	names, err := folder.List()
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "chapter") })
+	if err != nil || folder.Remove(names[nth]) != nil {
+		s.t.Fatal("cannot remove a file: ", err)
+	}
+}
+
+func TestOneFolderProvesEveryEventByTheSignaturesInIt(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []uint32{0, 2} {
+		for _, events := range []int{0, 21} {
+			s := run(t, "a", events, rules)
+			s.expectAll(s.disk(2))
+		}
+	}
+}
+
+func TestFoldersMakeUpForEachOthersGaps(t *testing.T) {
+	t.Parallel()
+	s := run(t, "a", 21, 2)
+	s.removeChapter(0, 1)
+	s.removeChapter(1, 2)
+	s.expectAll(s.disk(0), s.disk(1))
+}
+
+func TestAGapInEveryFolderIsNamedAndTheRestIsExported(t *testing.T) {
+	t.Parallel()
+	s := run(t, "a", 21, 2)
+	s.removeChapter(0, 1)
+	s.removeChapter(1, 1)
+	for _, disks := range [][]*simhost.Disk{{s.disk(0)}, {s.disk(0), s.disk(1)}} {
+		values, doubts := s.export(disks...)
+		first, after := slices.Index(values, ""), slices.Index(values, "")
+		for after >= 0 && values[after] == "" {
+			after++
+		}
+		// The checkpoint proves what follows the gap, but what precedes it takes f+1 folders.
+		if want := fmt.Sprintf("offsets %d to %d of lane 0", first, after-1); first < 0 || (first > 0) != (len(disks) > 1) ||
+			len(doubts) != 1 || !strings.HasPrefix(doubts[0], want) || !slices.Equal(values[:first], s.values[:first]) || !slices.Equal(values[after:], s.values[after:]) {
+			t.Errorf("%d folders gave %d events, with a gap from %d to %d, and the doubts %q", len(disks), len(values), first, after, doubts)
+		}
+	}
+}
+
+func TestAForgedFolderIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	s, other := run(t, "a", 21, 2), run(t, "b", 31, 2)
+	// A forger has other events under sound checksums and hashes, but not the others' signatures.
+	forged := other.disk(0).Mount()
+	names, _ := forged.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, "votes") && forged.Remove(name) != nil {
+			t.Fatal("cannot remove ", name)
+		}
+	}
+	values, doubts := s.export(other.disk(0), s.disk(1))
+	if !slices.Equal(values, s.values) || len(doubts) != 1 || !strings.Contains(doubts[0], "nothing proves") {
+		t.Errorf("got %d events, not the %d that were appended, and the doubts %q", len(values), len(s.values), doubts)
+	}
+	if values, _ := s.export(other.disk(0)); len(values) > 0 {
+		t.Errorf("the forged folder alone proved %d events", len(values))
+	}
+}
+
+// recoverFrom starts the other brokers on empty disks, and applies a plan.
+func (s *stopped) recoverFrom(survivor wire.MemberID) *recovery.Plan {
+	for id := range wire.MemberID(len(s.Nodes)) {
+		if id != survivor {
+			s.disk(int(id)).Wipe()
+		}
+		s.Restart(id)
+	}
+	s.RunFor(2 * time.Second)
+	admin, _ := s.Client(0, identity.Admin)
+	var plan *recovery.Plan
+	survey.Gather(admin, s.Keys.Cluster, time.Second, func(p *recovery.Plan, _ []error, err error) {
+		for member := wire.MemberID(0); member < 3 && err == nil; member++ {
+			err = p.Sign(s.Keys.Credential(member, identity.Admin), s.Now())
+		}
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		survey.Deliver(admin, p, time.Second, func([]error) { plan = p })
+	})
+	s.Await("the plan is applied", 5*time.Second, func() bool { return plan != nil })
+	return plan
+}
+
+func TestAHistoryThatARecoveryGaveUpIsExportedOnlyByItself(t *testing.T) {
+	t.Parallel()
+	s := start(t, 2)
+	add := s.produce("a", firstLane)
+	add(1)
+	s.RunFor(300 * time.Millisecond)
+	s.Nodes[3].Kill()
+	for range 200 {
+		add(4000)
+	}
+	s.RunFor(time.Second)
+	s.stop()
+	old, givenUp := simhost.NewDisk(0), slices.Clone(s.values)
+	old.Restore(s.disk(0).Snapshot())
+
+	s.recoverFrom(3)
+	s.Await("every broker votes", 10*time.Second, s.AllVoting)
+	s.values = s.values[:1]
+	s.produce("b", firstLane)(1)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	values, doubts := s.export(old, s.disk(3))
+	if !slices.Equal(values, s.values) || len(doubts) != 1 || !strings.Contains(doubts[0], "recovery gave up") {
+		t.Errorf("got %d events, not the %d that stand, and the doubts %q", len(values), len(s.values), doubts)
+	}
+	s.values = givenUp
+	s.expectAll(old)
+}
+
+func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing.T) {
+	t.Parallel()
+	s := start(t, 2)
+	add := s.produce("a", firstLane)
+	add(1)
+	s.RunFor(300 * time.Millisecond)
+	s.Nodes[3].Kill()
+	withoutBundle := s.disk(3).Snapshot()
+	add(1)
+	s.Restart(3)
+	s.RunFor(time.Second)
+	s.stop()
+	// Broker 3 has the block, and had not stored its bundle yet.
+	before := simhost.NewDisk(0)
+	before.Restore(withoutBundle)
+	from, to := before.Mount(), s.disk(3).Mount()
+	names, _ := from.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, "bundles") {
+			content, err := disk.ReadFile(from, name)
+			if err != nil || disk.WriteFile(to, name, content) != nil {
+				t.Fatal("cannot copy ", name)
+			}
+		}
+	}
+
+	if plan := s.recoverFrom(3); len(plan.Executed()) > 0 {
+		t.Errorf("brokers %v have executed the last block", plan.Executed())
+	}
+	s.stop()
+	values, doubts := s.export(s.disk(3))
+	if !slices.Equal(values, s.values[:1]) || len(doubts) != 1 || !strings.Contains(doubts[0], "no folder has bundle") {
+		t.Errorf("got %q and the doubts %q", values, doubts)
+	}
+}
+
+func TestEventsThatOutliveTheirChaptersAreExported(t *testing.T) {
+	t.Parallel()
+	s := start(t, 2, func(c *wire.Cluster) {
+		brief := proto.CloneOf(c.Topics[0])
+		brief.Id, brief.Name, brief.RetentionAge = uint32(len(c.Topics)+1), "brief", int64(time.Second)
+		c.Topics, c.Settings.RetentionBytes = append(c.Topics, brief), 16<<20
+	})
+	kept := s.produce("a", firstLane)
+	brief := s.produce("b", lane.ID{Topic: wire.TopicID(s.Keys.Cluster.TopicNamed("brief").GetId())})
+	for range 20 {
+		kept(10)
+		brief(100_000)
+	}
+	s.RunFor(8 * time.Second)
+	kept(10)
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	names, _ := s.disk(1).Mount().List()
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "extract") }) {
+		t.Fatalf("there is no extract among %q", names)
+	}
+	s.expectAll(s.disk(1))
+}
