@@ -16,9 +16,9 @@ const recentChapters, maxChaptersSearched = 8, 64
 // its block is written, or until Discard.
 type Bundles struct {
 	*bundlelog.Log
-	shelf  *shelf
-	low    func() bool
-	proven func() uint64
+	catalog *catalog
+	low     func() bool
+	proven  func() uint64
 }
 
 // Append is the log's, but leaves the last of the room for mending.
@@ -38,12 +38,12 @@ func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
 		}
 		return bundle, err
 	}
-	present := b.shelf.present()
+	present := b.catalog.present()
 	for i := len(present) - 1; i >= max(len(present)-maxChaptersSearched, 0); i-- {
 		if i < len(present)-recentChapters && present[i].height <= b.proven() {
 			break
 		}
-		v, err := b.shelf.open(present[i])
+		v, err := b.catalog.open(present[i])
 		if errors.Is(err, ErrDamaged) {
 			continue
 		} else if err != nil {

@@ -61,7 +61,7 @@ func (s *Dir) raise(known *atomic.Uint64, height uint64) {
 // been copied enough, or have expired and gone. It does not block.
 func (s *Dir) Settled() uint64 {
 	removed := min(s.History.Floor(), s.Latest().Height)
-	if present := s.shelf.present(); len(present) > 0 {
+	if present := s.catalog.present(); len(present) > 0 {
 		removed = min(removed, present[0].after)
 	}
 	return max(s.copied.Load(), removed)

@@ -67,10 +67,10 @@ func (s *Dir) passAbsent(oldest *filed) bool {
 // oldestChapter returns the first sound chapter above a floor, and the height up to which
 // chapters may go. It returns nil if no topic has extracts, or repair has yet to get that far.
 func (s *Dir) oldestChapter(floor uint64) (f *filed, upTo uint64, err error) {
-	floors, present := s.History.extracts.floors.Load(), s.shelf.present()
+	floors, present := s.History.extracts.floors.Load(), s.catalog.present()
 	upTo = max(min(floors.GetChapters(), s.Latest().Height), floor)
 	if i := present.above(floor); floors.GetAll() < floors.GetChapters() && i < len(present) && present[i].after <= upTo {
-		f, err = s.shelf.summary(present[i])
+		f, err = s.catalog.summary(present[i])
 	}
 	return f, upTo, err
 }
@@ -108,7 +108,7 @@ func (s *Dir) buildExtracts(f *filed) error {
 }
 
 func (s *Dir) buildExtract(f *filed, seal *wire.ExtractSeal) error {
-	v, err := s.shelf.open(keyOf(f.Summary))
+	v, err := s.catalog.open(keyOf(f.Summary))
 	if err != nil {
 		return err
 	}
@@ -166,10 +166,10 @@ func (f *filed) appendedTo(topic wire.TopicID) (map[uint32]map[uint32]wire.Membe
 func (s *Dir) PutExtract(summary *chapter.Summary, body []byte) error {
 	s.extracting.writing.Lock()
 	defer s.extracting.writing.Unlock()
-	_, hasChapter := s.shelf.present().at(summary.Height)
+	_, hasChapter := s.catalog.present().at(summary.Height)
 	err := s.makeRoom(int64(len(summary.Bytes)+len(body)), hasChapter)
 	if err == nil {
-		err = asFull(s.History.extracts.shelf(summary.Topic).putChapter(summary, body))
+		err = asFull(s.History.extracts.catalog(summary.Topic).putChapter(summary, body))
 	}
 	if errors.Is(err, ErrFull) && !hasChapter {
 		s.extracting.refused[summary.Topic] = max(s.extracting.refused[summary.Topic], summary.Height)

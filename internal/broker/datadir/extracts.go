@@ -13,14 +13,14 @@ import (
 )
 
 // extracts is the history that topics keep at or below the floor of chapters. Each topic's
-// extracts are on a shelf of their own, and each is proved by the next.
+// extracts are in a catalog of their own, and each is proved by the next.
 type extracts struct {
-	chapters *shelf
+	chapters *catalog
 	floors   atomic.Pointer[wire.Floors] // nil under the first rules
 	newest   atomic.Pointer[newestExtracts]
 
-	mu      sync.Mutex // never held during a disk call
-	shelves map[wire.TopicID]*shelf
+	mu       sync.Mutex // never held during a disk call
+	catalogs map[wire.TopicID]*catalog
 }
 
 // newestExtracts names each topic's last extract at or below a height, topic 1 first.
@@ -29,11 +29,11 @@ type newestExtracts struct {
 	links  []extract.Link
 }
 
-func newExtracts(chapters *shelf, names []string) *extracts {
-	x := &extracts{chapters: chapters, shelves: map[wire.TopicID]*shelf{}}
+func newExtracts(chapters *catalog, names []string) *extracts {
+	x := &extracts{chapters: chapters, catalogs: map[wire.TopicID]*catalog{}}
 	for _, name := range names {
 		if k, ok := parseExtractKey(name); ok {
-			s := x.shelf(k.topic)
+			s := x.catalog(k.topic)
 			s.known = append(s.known, k)
 			s.sound = s.known
 		}
@@ -41,20 +41,20 @@ func newExtracts(chapters *shelf, names []string) *extracts {
 	return x
 }
 
-func (x *extracts) shelf(topic wire.TopicID) *shelf {
+func (x *extracts) catalog(topic wire.TopicID) *catalog {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.shelves[topic] == nil {
-		x.shelves[topic] = &shelf{fs: x.chapters.fs, summaries: x.chapters.summaries, volumes: x.chapters.volumes}
+	if x.catalogs[topic] == nil {
+		x.catalogs[topic] = &catalog{fs: x.chapters.fs, summaries: x.chapters.summaries, payloadIndexes: x.chapters.payloadIndexes}
 	}
-	return x.shelves[topic]
+	return x.catalogs[topic]
 }
 
 // topics returns those that may have any extract, in order.
 func (x *extracts) topics() []wire.TopicID {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return slices.Sorted(maps.Keys(x.shelves))
+	return slices.Sorted(maps.Keys(x.catalogs))
 }
 
 // floor returns a topic's floor, unless there is no such topic or the first rules are in force.
@@ -71,7 +71,7 @@ func (x *extracts) kept(topic wire.TopicID) keys {
 	if !ok {
 		return nil
 	}
-	present := x.shelf(topic).present()
+	present := x.catalog(topic).present()
 	return present[present.above(floor):]
 }
 
@@ -85,13 +85,13 @@ func (x *extracts) noneBetween(topic wire.TopicID, above, upTo uint64) bool {
 	return newest != nil && newest.height >= upTo && (int(topic) > len(newest.links) || newest.links[topic-1].Height <= above)
 }
 
-// find is History.find, for a goal that is met before the oldest chapter here, whose passage it is given.
-func (x *extracts) find(id lane.ID, met goal, oldest passage, floor uint64) (p passage, err error) {
+// find is History.find, for a goal that is met before the oldest chapter here, whose laneSpan it is given.
+func (x *extracts) find(id lane.ID, met goal, oldest laneSpan, floor uint64) (p laneSpan, err error) {
 	kept := x.kept(id.Topic)
 	var found *filed
 	if len(kept) > 0 {
-		if found, err = x.shelf(id.Topic).search(kept, id, met); err != nil {
-			return passage{}, err
+		if found, err = x.catalog(id.Topic).search(kept, id, met); err != nil {
+			return laneSpan{}, err
 		}
 	}
 	if found == nil {
@@ -102,21 +102,21 @@ func (x *extracts) find(id lane.ID, met goal, oldest passage, floor uint64) (p p
 		if oldest.After <= floor && x.noneBetween(id.Topic, top, floor) {
 			return oldest, ErrTrimmed
 		}
-		return passage{}, ErrMissing
+		return laneSpan{}, ErrMissing
 	}
 	topicFloor, _ := x.floor(id.Topic)
 	switch p.Extent, p.rowsAt = found.Lane(id); {
 	case met.holds(p.Extent):
-		p.volume, err = found.shelf.open(keyOf(found.Summary))
+		p.payloadIndex, err = found.catalog.open(keyOf(found.Summary))
 		return p, err
 	case p.After <= topicFloor:
 		return p, ErrTrimmed
 	}
-	return passage{}, ErrMissing
+	return laneSpan{}, ErrMissing
 }
 
-// visitShelves calls visit with each topic that should have extracts, its floor and its newest.
-func (x *extracts) visitShelves(visit func(topic wire.TopicID, floor uint64, newest extract.Link)) {
+// visitCatalogs calls visit with each topic that should have extracts, its floor and its newest.
+func (x *extracts) visitCatalogs(visit func(topic wire.TopicID, floor uint64, newest extract.Link)) {
 	newest := x.newest.Load()
 	if newest == nil {
 		return
@@ -130,8 +130,8 @@ func (x *extracts) visitShelves(visit func(topic wire.TopicID, floor uint64, new
 
 // visitGaps calls visit with each run of absent extracts.
 func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64)) {
-	x.visitShelves(func(topic wire.TopicID, floor uint64, newest extract.Link) {
-		x.shelf(topic).visitGaps(floor, newest.Height, func(top, bottom uint64, _ bool, _ *key) bool {
+	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
+		x.catalog(topic).visitGaps(floor, newest.Height, func(top, bottom uint64, _ bool, _ *key) bool {
 			visit(topic, top, bottom)
 			return true
 		})
@@ -142,7 +142,7 @@ func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64))
 func (x *extracts) trim(upTo uint64) (err error) {
 	for _, topic := range x.topics() {
 		floor, _ := x.floor(topic)
-		err = errors.Join(err, x.shelf(topic).trim(min(floor, upTo)))
+		err = errors.Join(err, x.catalog(topic).trim(min(floor, upTo)))
 	}
 	return err
 }
@@ -156,11 +156,11 @@ type ExtractGap struct {
 // ExtractGaps returns the newest extract of each run of absent ones.
 func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 	x := s.History.extracts
-	x.visitShelves(func(topic wire.TopicID, floor uint64, newest extract.Link) {
+	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
 		for below := newest.Height + 1; err == nil; {
 			var gap Gap
 			var found bool
-			if gap, found, err = x.shelf(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, below); !found {
+			if gap, found, err = x.catalog(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, below); !found {
 				break
 			}
 			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}}), gap.Height
@@ -174,5 +174,5 @@ func (x *extracts) filedAt(topic wire.TopicID, height uint64) (*filed, error) {
 	if !ok {
 		return nil, ErrMissing
 	}
-	return x.shelf(topic).summary(k)
+	return x.catalog(topic).summary(k)
 }

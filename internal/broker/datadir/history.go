@@ -20,7 +20,7 @@ type Chapter = chapter.Draft
 // History is every executed event and group record that is still kept.
 type History struct {
 	bundles  *bundlelog.Log
-	shelf    *shelf
+	catalog  *catalog
 	extracts *extracts
 	floor    atomic.Uint64 // of the chapters here; raised with mu held
 
@@ -133,12 +133,12 @@ func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.
 	if found {
 		return span, through, nil
 	}
-	floor, from, among := h.Floor(), h.shelf, h.shelf.present()
+	floor, from, among := h.Floor(), h.catalog, h.catalog.present()
 	if height < floor {
 		if h.extracts.noneBetween(topic, height, floor) {
 			return nil, floor, nil
 		}
-		from, among = h.extracts.shelf(topic), h.extracts.kept(topic)
+		from, among = h.extracts.catalog(topic), h.extracts.kept(topic)
 	}
 	i := among.above(height)
 	if i == len(among) || among[i].after > height {

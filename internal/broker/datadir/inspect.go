@@ -126,7 +126,7 @@ func (in *Inspection) checkLoose(s *Dir) error {
 
 // checkChapters goes from the newest down, since each is proved by the one after it.
 func (in *Inspection) checkChapters(s *Dir, progress func(done, total int) error) error {
-	present := s.shelf.present()
+	present := s.catalog.present()
 	kept := present[present.above(in.Floor):present.above(max(in.Checkpoint.Height, in.Floor))]
 	newer := &chapter.Summary{Bounds: chapter.Bounds{After: in.Checkpoint.Height}, Previous: s.latest().chapter}
 	for i, k := range slices.Backward(kept) {

@@ -23,10 +23,10 @@ type Gap struct {
 // false. Consecutive absent chapters are one gap, from top down to bottom, and newer
 // is the chapter that follows them, if there is one.
 func (s *Dir) visitGaps(visit func(top, bottom uint64, absent bool, newer *key) bool) {
-	s.shelf.visitGaps(s.History.Floor(), s.Latest().Height, visit)
+	s.catalog.visitGaps(s.History.Floor(), s.Latest().Height, visit)
 }
 
-func (s *shelf) visitGaps(floor, top uint64, visit func(top, bottom uint64, absent bool, newer *key) bool) {
+func (s *catalog) visitGaps(floor, top uint64, visit func(top, bottom uint64, absent bool, newer *key) bool) {
 	var sound, incomplete keys
 	s.locked(func() { sound, incomplete = s.sound, s.incomplete })
 	var newer *key
@@ -49,11 +49,11 @@ func (s *shelf) visitGaps(floor, top uint64, visit func(top, bottom uint64, abse
 // chapters can be named, since each is proved by the one after it.
 func (s *Dir) NextGap(below uint64) (gap Gap, found bool, err error) {
 	latest := s.latest()
-	return s.shelf.nextGap(s.History.Floor(), Gap{Height: latest.Height, Hash: latest.chapter}, below)
+	return s.catalog.nextGap(s.History.Floor(), Gap{Height: latest.Height, Hash: latest.chapter}, below)
 }
 
-// nextGap is given the height and hash of the newest that the shelf should have.
-func (s *shelf) nextGap(floor uint64, latest Gap, below uint64) (gap Gap, found bool, err error) {
+// nextGap is given the height and hash of the newest that the catalog should have.
+func (s *catalog) nextGap(floor uint64, latest Gap, below uint64) (gap Gap, found bool, err error) {
 	s.visitGaps(floor, latest.Height, func(top, _ uint64, absent bool, newer *key) bool {
 		if top >= below || absent && newer == nil && top != latest.Height {
 			return true
@@ -91,7 +91,7 @@ func (s *Dir) WholeThrough() uint64 {
 func (s *Dir) PutChapter(summary *chapter.Summary, body []byte) error {
 	s.checkpointing.Lock() // execution may be writing the same one
 	defer s.checkpointing.Unlock()
-	return asFull(s.shelf.putChapter(summary, body))
+	return asFull(s.catalog.putChapter(summary, body))
 }
 
 // Mender fills in the bundles that one chapter lacks. It is not safe for concurrent
@@ -106,13 +106,13 @@ type Mender struct {
 
 // Mend starts to fill in the chapter at a height, with any of its bundles that are loose here.
 func (s *Dir) Mend(height uint64) (*Mender, error) {
-	v, err := s.volumeAt(height)
+	v, err := s.payloadIndexAt(height)
 	if err != nil {
 		return nil, err
 	}
 	m := &Mender{store: s, key: keyOf(v.filed.Summary), table: v.table, places: slices.Clone(v.places)}
 	for i, p := range m.places {
-		if p.Exists() && !s.shelf.isLost(p) {
+		if p.Exists() && !s.catalog.isLost(p) {
 			continue
 		}
 		ref := v.table.At(i).Ref
@@ -161,7 +161,7 @@ func (m *Mender) Put(fetched []Fetched) error {
 
 // Commit makes durable what has been put so far.
 func (m *Mender) Commit() error {
-	if err := m.store.shelf.putPlaces(m.key, m.places); err != nil {
+	if err := m.store.catalog.putPlaces(m.key, m.places); err != nil {
 		return asFull(err)
 	}
 	m.store.Bundles.Discard(m.adopted...)
@@ -173,19 +173,19 @@ func (s *Dir) filedAt(topic wire.TopicID, height uint64) (*filed, error) {
 	if topic != 0 {
 		return s.History.extracts.filedAt(topic, height)
 	}
-	k, ok := s.shelf.present().at(height)
+	k, ok := s.catalog.present().at(height)
 	if !ok {
 		return nil, ErrMissing
 	}
-	return s.shelf.summary(k)
+	return s.catalog.summary(k)
 }
 
-func (s *Dir) volumeAt(height uint64) (*volume, error) {
-	k, ok := s.shelf.present().at(height)
+func (s *Dir) payloadIndexAt(height uint64) (*payloadIndex, error) {
+	k, ok := s.catalog.present().at(height)
 	if !ok {
 		return nil, ErrMissing
 	}
-	return s.shelf.open(k)
+	return s.catalog.open(k)
 }
 
 // Summary returns the summary of the stored chapter at a height, or with a topic, of its extract.
@@ -208,7 +208,7 @@ func (s *Dir) ReadPiece(topic wire.TopicID, height uint64, piece int) ([]byte, e
 
 // ReadBundle returns, for a peer, one checked bundle of the chapter at a height.
 func (s *Dir) ReadBundle(height uint64, index int) ([]byte, error) {
-	v, err := s.volumeAt(height)
+	v, err := s.payloadIndexAt(height)
 	if err != nil {
 		return nil, err
 	} else if index < 0 || index >= v.table.Len() {

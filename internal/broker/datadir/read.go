@@ -73,7 +73,7 @@ func (h *History) readLane(id lane.ID, from uint64, maxBytes int) (lane.Run, err
 }
 
 // readEntries returns the events of the first rows, up to one that is absent or wrong.
-func (h *History) readEntries(p *passage, head lane.Head, rows chapter.Rows, maxBytes int) ([]lane.Entry, error) {
+func (h *History) readEntries(p *laneSpan, head lane.Head, rows chapter.Rows, maxBytes int) ([]lane.Entry, error) {
 	entries := make([]lane.Entry, 0, rows.Len())
 	excerpts := make([]bundlelog.Excerpt, 0, rows.Len())
 	size := 0
@@ -109,7 +109,7 @@ func (h *History) readEntries(p *passage, head lane.Head, rows chapter.Rows, max
 
 // diagnose finds whether the row or the bundle is to blame for an event that could
 // not be read, so that the right one becomes a gap.
-func (h *History) diagnose(p *passage, offset uint64, cause error) error {
+func (h *History) diagnose(p *laneSpan, offset uint64, cause error) error {
 	if cause != nil && !IsAbsent(cause) {
 		return cause
 	}
@@ -117,7 +117,7 @@ func (h *History) diagnose(p *passage, offset uint64, cause error) error {
 		// Many readers may come to a gap, so one that is known must be cheap.
 		row := rows.At(0)
 		if _, ok := p.bundleOf(&row); ok {
-			if place := p.place(h.bundles, int(row.Bundle)); !place.Exists() || h.shelf.isLost(place) {
+			if place := p.place(h.bundles, int(row.Bundle)); !place.Exists() || h.catalog.isLost(place) {
 				return ErrMissing
 			}
 		}

@@ -15,7 +15,7 @@ type scrubber struct {
 	// until is where this pass ends. History may grow faster than the scrub reads.
 	until   uint64
 	extract key // the last one begun in this pass
-	current *volume
+	current *payloadIndex
 	next    int // piece, or past the pieces, bundle
 }
 
@@ -50,7 +50,7 @@ func (s *Dir) Scrub(budget int64) (passed bool, err error) {
 }
 
 func (s *Dir) nextToScrub() (key, bool) {
-	present, last := s.shelf.present(), s.scrub.extract
+	present, last := s.catalog.present(), s.scrub.extract
 	s.scrub.until = cmp.Or(s.scrub.until, s.Latest().Height)
 	if i := present.above(max(s.scrub.done.Load(), s.History.Floor())); last.topic == 0 && i < len(present) && present[i].height <= s.scrub.until {
 		return present[i], true
@@ -70,13 +70,13 @@ func (s *Dir) nextToScrub() (key, bool) {
 
 // scrubOpen reads a chapter's summary and places afresh, or an extract's summary.
 func (s *Dir) scrubOpen(k key) (err error) {
-	from := s.shelf
+	from := s.catalog
 	if k.topic != 0 {
-		from = s.History.extracts.shelf(k.topic)
+		from = s.History.extracts.catalog(k.topic)
 	}
 	from.summaries.Remove(k)
-	from.volumes.Remove(k)
-	s.scrub.current, err = from.readVolume(k)
+	from.payloadIndexes.Remove(k)
+	s.scrub.current, err = from.readPayloadIndex(k)
 	s.scrub.next = 0
 	return err
 }

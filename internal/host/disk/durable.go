@@ -13,8 +13,8 @@ const TempSuffix = ".tmp"
 // writeStep bounds one write of a large file, so that others' syncs slip in between.
 const writeStep = 512 << 10
 
-// erodeStep bounds the space that is freed at once, for the same reason.
-const erodeStep = 2 << 20
+// discardStep bounds the space that is freed at once, for the same reason.
+const discardStep = 2 << 20
 
 // RoundUp returns the least multiple of Align that is at least n.
 func RoundUp(n int64) int64 { return (n + Align - 1) &^ (Align - 1) }
@@ -150,20 +150,20 @@ func Discard(folder FS, name string) error {
 	return nil
 }
 
-// Erode is Discard for a file that may be large. Freeing much space at once can hold up
+// DiscardSlowly is Discard for a file that may be large. Freeing much space at once can hold up
 // every write to the disk, so it shortens the file step by step, under a temporary name.
-func Erode(folder FS, name string) error {
+func DiscardSlowly(folder FS, name string) error {
 	temp := name + ".old" + TempSuffix
 	err := With(folder, name, Direct, func(f File) error {
 		size, err := f.Size()
-		if err != nil || size <= erodeStep {
+		if err != nil || size <= discardStep {
 			return err
 		}
 		if err = folder.Rename(name, temp); err == nil {
 			name, err = temp, folder.SyncDir()
 		}
-		for ; size > erodeStep && err == nil; size -= erodeStep {
-			err = f.Truncate(RoundUp(size - erodeStep))
+		for ; size > discardStep && err == nil; size -= discardStep {
+			err = f.Truncate(RoundUp(size - discardStep))
 		}
 		return err
 	})

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
-func TestAFileBeingErodedIsWholeOrGoneAfterAPowerLoss(t *testing.T) {
+func TestAFileBeingDiscardedSlowlyIsWholeOrGoneAfterAPowerLoss(t *testing.T) {
 	content := bytes.Repeat([]byte("tallylog"), 800_000)
 	for n := 1; ; n++ {
 		d := simhost.NewDisk(uint64(n))
@@ -19,7 +19,7 @@ func TestAFileBeingErodedIsWholeOrGoneAfterAPowerLoss(t *testing.T) {
 			t.Fatal(err)
 		}
 		d.PowerLossAt(n)
-		if disk.Erode(folder, "large") == nil {
+		if disk.DiscardSlowly(folder, "large") == nil {
 			if names, err := folder.List(); err != nil || len(names) > 0 {
 				t.Fatalf("%v are left: %v", names, err)
 			}

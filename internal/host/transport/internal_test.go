@@ -30,7 +30,7 @@ func (c *fakeConn) Close() error {
 
 func TestUnfinishedHandshakesCrowdOutOnlyTheirOwnHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, honest, first := newLobby(), &fakeConn{host: 1}, &fakeConn{host: 2}
+		l, honest, first := newHandshakeQueue(), &fakeConn{host: 1}, &fakeConn{host: 2}
 		l.enter(&socket{Conn: honest})
 		l.enter(&socket{Conn: first})
 		for range 2 * maxHandshakes {
@@ -44,9 +44,9 @@ func TestUnfinishedHandshakesCrowdOutOnlyTheirOwnHost(t *testing.T) {
 }
 
 // Many clients on one host dial faster than a handshake ends, so each would otherwise evict the one before.
-func TestABusyHostEndsHandshakesThoughManyHostsFillTheLobby(t *testing.T) {
+func TestABusyHostEndsHandshakesThoughManyHostsFillTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, first := newLobby(), &fakeConn{host: 0}
+		l, first := newHandshakeQueue(), &fakeConn{host: 0}
 		for i := range maxHandshakes {
 			l.enter(&socket{Conn: &fakeConn{host: byte(1 + i%255)}})
 		}
@@ -63,7 +63,7 @@ func TestABusyHostEndsHandshakesThoughManyHostsFillTheLobby(t *testing.T) {
 
 func TestHostPastItsHandshakeRateWaitsAndIsThenTurnedAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLobby()
+		l := newHandshakeQueue()
 		admitted, longest := 0, time.Duration(0)
 		for range 5 * handshakesPerSecond {
 			if delay, leave := l.enter(&socket{Conn: &fakeConn{host: 2}}); leave != nil {

@@ -66,7 +66,7 @@ func (s *Series) shed(match func(Segment) bool) (bool, error) {
 	if !ok {
 		return false, nil
 	}
-	return true, disk.Erode(s.cfg.FS, seg.Name())
+	return true, disk.DiscardSlowly(s.cfg.FS, seg.Name())
 }
 
 // takeReleased claims the smallest released file that matches.

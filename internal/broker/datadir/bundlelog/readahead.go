@@ -11,8 +11,8 @@ const (
 	// warmReads small requests cost a disk about as much as one for a whole zone.
 	warmReads = 16
 	// After coldReads a zone is taken to have left the page cache.
-	coldReads = 2048
-	heatSlots = 1 << 15
+	coldReads    = 2048
+	zoneCounters = 1 << 15
 	// spread is a prime above the zones in a segment, so that neighbours use different slots.
 	spread = 10007
 
@@ -32,12 +32,12 @@ const (
 	leastHint = 128 << 10
 )
 
-// heat counts recent reads of each zone of the segments. One lane has about one event in a
+// readahead counts recent reads of each zone of the segments. One lane has about one event in a
 // zone, and wants only that. Many lanes together want every byte, and large reads serve them
 // with far fewer requests to the disk.
-type heat struct {
+type readahead struct {
 	mu     sync.Mutex
-	slots  []heatSlot
+	slots  []zoneCounter
 	credit int
 	reads  uint64 // of all zones
 	kept   []zone // that were read whole, next to be considered first
@@ -49,23 +49,23 @@ type zone struct {
 	offset  int64
 }
 
-type heatSlot struct {
+type zoneCounter struct {
 	zone
-	lastRead uint64 // by heat.reads
+	lastRead uint64 // by readahead.reads
 	reads    uint16
 	whole    bool // it was asked for
 	kept     bool
 }
 
-func (h *heat) slot(z zone) *heatSlot {
+func (h *readahead) slot(z zone) *zoneCounter {
 	if h.slots == nil {
-		h.slots = make([]heatSlot, heatSlots)
+		h.slots = make([]zoneCounter, zoneCounters)
 	}
-	return &h.slots[(z.segment*spread+uint64(z.offset/zoneSize))%heatSlots]
+	return &h.slots[(z.segment*spread+uint64(z.offset/zoneSize))%zoneCounters]
 }
 
 // prefetch asks the disk for an excerpt, and returns the work that this adds, in small requests.
-func (h *heat) prefetch(f disk.File, e *Excerpt) (work int) {
+func (h *readahead) prefetch(f disk.File, e *Excerpt) (work int) {
 	offset := e.offset()
 	z := zone{e.Place.Segment, offset - offset%zoneSize}
 	switch was, is := h.touch(z); {
@@ -82,12 +82,12 @@ func (h *heat) prefetch(f disk.File, e *Excerpt) (work int) {
 }
 
 // touch counts a read, and reports whether the zone was asked for whole, and whether it is to be now.
-func (h *heat) touch(z zone) (was, is bool) {
+func (h *readahead) touch(z zone) (was, is bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	slot := h.slot(z)
 	if slot.zone != z || slot.reads == coldReads {
-		*slot = heatSlot{zone: z, kept: slot.zone == z && slot.kept}
+		*slot = zoneCounter{zone: z, kept: slot.zone == z && slot.kept}
 	}
 	h.reads++
 	slot.reads, slot.lastRead = slot.reads+1, h.reads
@@ -106,7 +106,7 @@ func (h *heat) touch(z zone) (was, is bool) {
 	return was, slot.whole
 }
 
-func (h *heat) findIdle() {
+func (h *readahead) findIdle() {
 	for i := 0; i < looksPerZone && len(h.kept) > keptZones; i++ {
 		z := h.kept[0]
 		h.kept = h.kept[1:]
@@ -114,7 +114,7 @@ func (h *heat) findIdle() {
 		case slot.zone != z:
 			h.idle = append(h.idle, z)
 		case h.reads-slot.lastRead >= idleReads:
-			*slot, h.idle = heatSlot{}, append(h.idle, z)
+			*slot, h.idle = zoneCounter{}, append(h.idle, z)
 		default:
 			h.kept = append(h.kept, z)
 		}
@@ -122,7 +122,7 @@ func (h *heat) findIdle() {
 }
 
 // takeIdle returns the zones that the caller is to evict.
-func (h *heat) takeIdle() (idle []zone) {
+func (h *readahead) takeIdle() (idle []zone) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	idle, h.idle = h.idle, nil

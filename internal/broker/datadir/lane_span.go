@@ -7,10 +7,10 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 )
 
-// passage is one lane within one chapter, in memory or on disk. It is immutable.
-type passage struct {
+// laneSpan is one lane within one chapter, in memory or on disk. It is immutable.
+type laneSpan struct {
 	chapter.Extent
-	*volume
+	*payloadIndex
 	draft  chapter.DraftLane
 	rowsAt int64
 }
@@ -21,14 +21,14 @@ type goal func(head lane.Head, height uint64, time int64) bool
 // holds reports whether the goal is first met within the extent, if at all by its end.
 func (g goal) holds(e chapter.Extent) bool { return e.After == 0 || !g(e.Start, e.After, e.Since) }
 
-// find returns the passage in which a goal is first met, or the latest if it never is.
-// With ErrTrimmed comes the extent of the oldest passage that is kept.
-func (h *History) find(id lane.ID, met goal) (p passage, err error) {
+// find returns the laneSpan in which a goal is first met, or the latest if it never is.
+// With ErrTrimmed comes the extent of the oldest laneSpan that is kept.
+func (h *History) find(id lane.ID, met goal) (p laneSpan, err error) {
 	h.inMemory(func(d *chapter.Draft) bool {
 		extent, _ := d.Lane(id)
 		return met(extent.End, extent.Height, extent.Time)
 	}, func(d *chapter.Draft) {
-		p.volume = &volume{table: d.Table}
+		p.payloadIndex = &payloadIndex{table: d.Table}
 		p.Extent, p.draft = d.Lane(id)
 	})
 	if met.holds(p.Extent) {
@@ -36,16 +36,16 @@ func (h *History) find(id lane.ID, met goal) (p passage, err error) {
 	}
 
 	floor := h.Floor()
-	present := h.shelf.present()
-	found, err := h.shelf.search(present[present.above(floor):present.above(max(p.After, floor))], id, met)
+	present := h.catalog.present()
+	found, err := h.catalog.search(present[present.above(floor):present.above(max(p.After, floor))], id, met)
 	if err != nil {
-		return passage{}, err
+		return laneSpan{}, err
 	}
 	if found != nil {
 		p.Extent, p.rowsAt = found.Lane(id)
 	}
 	if met.holds(p.Extent) {
-		p.volume, err = h.shelf.open(keyOf(found.Summary))
+		p.payloadIndex, err = h.catalog.open(keyOf(found.Summary))
 		return p, err
 	}
 	return h.extracts.find(id, met, p, floor)
@@ -53,7 +53,7 @@ func (h *History) find(id lane.ID, met goal) (p passage, err error) {
 
 // search returns the first of some chapters by whose end a goal is met, or nil.
 // It passes over damaged ones, which leaves a gap that the caller sees.
-func (s *shelf) search(among keys, id lane.ID, met goal) (found *filed, err error) {
+func (s *catalog) search(among keys, id lane.ID, met goal) (found *filed, err error) {
 	for len(among) > 0 {
 		middle := len(among) / 2
 		f, err := s.summary(among[middle])
@@ -75,12 +75,12 @@ func (s *shelf) search(among keys, id lane.ID, met goal) (found *filed, err erro
 	return found, nil
 }
 
-func (p *passage) rowsSpan(from, to uint64) chapter.Span {
+func (p *laneSpan) rowsSpan(from, to uint64) chapter.Span {
 	return chapter.Span{Offset: p.rowsAt + int64(from-p.Start.End)*chapter.RowSize, Length: int64(to-from) * chapter.RowSize}
 }
 
 // rows returns the rows between two offsets, unchecked, and the lane's head before them.
-func (p *passage) rows(from, to uint64) (before lane.Head, rows chapter.Rows, err error) {
+func (p *laneSpan) rows(from, to uint64) (before lane.Head, rows chapter.Rows, err error) {
 	first := max(from, p.Start.End+1) - 1
 	if p.filed == nil {
 		rows = p.draft.AppendRows(make([]byte, 0, (to-first)*chapter.RowSize), int(first-p.Start.End), int(to-first))
@@ -94,7 +94,7 @@ func (p *passage) rows(from, to uint64) (before lane.Head, rows chapter.Rows, er
 }
 
 // checkRows checks against the summary the rows that rows reads.
-func (p *passage) checkRows(from, to uint64) error {
+func (p *laneSpan) checkRows(from, to uint64) error {
 	if p.filed == nil {
 		return nil
 	}
@@ -103,7 +103,7 @@ func (p *passage) checkRows(from, to uint64) error {
 }
 
 // bundleOf returns the bundle that a row names, if the row's event can lie in it.
-func (p *passage) bundleOf(row *chapter.Row) (chapter.Bundle, bool) {
+func (p *laneSpan) bundleOf(row *chapter.Row) (chapter.Bundle, bool) {
 	if int64(row.Bundle) >= int64(p.table.Len()) {
 		return chapter.Bundle{}, false
 	}
@@ -112,7 +112,7 @@ func (p *passage) bundleOf(row *chapter.Row) (chapter.Bundle, bool) {
 }
 
 // checkedRow returns the row at an offset, and its bundle.
-func (p *passage) checkedRow(offset uint64) (chapter.Row, chapter.Bundle, error) {
+func (p *laneSpan) checkedRow(offset uint64) (chapter.Row, chapter.Bundle, error) {
 	if err := p.checkRows(offset, offset+1); err != nil {
 		return chapter.Row{}, chapter.Bundle{}, err
 	}

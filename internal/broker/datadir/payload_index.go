@@ -14,26 +14,26 @@ import (
 // filed is a chapter on disk whose summary has been read. It is immutable.
 type filed struct {
 	*chapter.Summary
-	shelf  *shelf
-	bodyAt int64
+	catalog *catalog
+	bodyAt  int64
 }
 
-func (s *shelf) summary(k key) (*filed, error) {
+func (s *catalog) summary(k key) (*filed, error) {
 	if f, ok := s.summaries.Get(k); ok {
 		return f, nil
 	}
 	f, err := s.readSummary(k)
 	if err == nil {
-		// A summary grows with the number of lanes, and each volume holds one.
+		// A summary grows with the number of lanes, and each payloadIndex holds one.
 		fit := max(summaryCacheBytes/len(f.Bytes), 2)
 		s.summaries.Resize(min(fit, cachedSummaries))
-		s.volumes.Resize(min(fit, cachedVolumes))
+		s.payloadIndexes.Resize(min(fit, cachedPayloadIndexes))
 		s.summaries.Add(k, f)
 	}
 	return f, err
 }
 
-func (s *shelf) readSummary(k key) (*filed, error) {
+func (s *catalog) readSummary(k key) (*filed, error) {
 	section, bodyAt, err := disk.ReadChecked(s.fs, k.name(kindChapter))
 	if err != nil {
 		return nil, s.noteChapter(k, err)
@@ -49,7 +49,7 @@ func (s *shelf) readSummary(k key) (*filed, error) {
 func (f *filed) use(read func(disk.File) error) error {
 	k := keyOf(f.Summary)
 	name := k.name(kindChapter)
-	return f.shelf.noteChapter(k, disk.AsDamage(name, disk.With(f.shelf.fs, name, disk.Cached, read)))
+	return f.catalog.noteChapter(k, disk.AsDamage(name, disk.With(f.catalog.fs, name, disk.Cached, read)))
 }
 
 // read returns part of the body, unchecked.
@@ -89,8 +89,8 @@ func (f *filed) readPiece(piece int) ([]byte, error) {
 	return f.readChecked(f.Piece(piece))
 }
 
-// volume is a chapter's bundles and their places, or an extract's batches. It is immutable.
-type volume struct {
+// payloadIndex is a chapter's bundles and their places, or an extract's batches. It is immutable.
+type payloadIndex struct {
 	table   chapter.Table
 	places  []bundlelog.Place    // nil for a chapter in memory, whose bundles are loose
 	filed   *filed               // nil likewise
@@ -98,23 +98,23 @@ type volume struct {
 	batches []chapter.Span       // in the body of an extract
 }
 
-func (v *volume) isExtract() bool { return v.filed != nil && v.filed.Topic != 0 }
+func (v *payloadIndex) isExtract() bool { return v.filed != nil && v.filed.Topic != 0 }
 
-func (s *shelf) open(k key) (*volume, error) {
-	if v, ok := s.volumes.Get(k); ok {
+func (s *catalog) open(k key) (*payloadIndex, error) {
+	if v, ok := s.payloadIndexes.Get(k); ok {
 		return v, nil
 	}
 	placings := s.countPlacings()
-	v, err := s.readVolume(k)
+	v, err := s.readPayloadIndex(k)
 	s.locked(func() {
 		if err == nil && placings == s.placings {
-			s.volumes.Add(k, v)
+			s.payloadIndexes.Add(k, v)
 		}
 	})
 	return v, err
 }
 
-func (s *shelf) readVolume(k key) (*volume, error) {
+func (s *catalog) readPayloadIndex(k key) (*payloadIndex, error) {
 	f, err := s.summary(k)
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (s *shelf) readVolume(k key) (*volume, error) {
 		return nil, err
 	}
 	if k.topic != 0 {
-		return &volume{table: table, filed: f, batches: chapter.Table(table).Batches()}, nil
+		return &payloadIndex{table: table, filed: f, batches: chapter.Table(table).Batches()}, nil
 	}
 	placings := s.countPlacings()
 	section, _, err := disk.ReadChecked(s.fs, k.name(kindPlaces))
@@ -135,10 +135,10 @@ func (s *shelf) readVolume(k key) (*volume, error) {
 	if err != nil || !ok {
 		places = make([]bundlelog.Place, f.Bundles())
 		if !s.noteLost(k, bundlelog.Place{}, placings) {
-			return s.readVolume(k)
+			return s.readPayloadIndex(k)
 		}
 	}
-	return &volume{table, places, f, sync.OnceValue(chapter.Table(table).Index), nil}, nil
+	return &payloadIndex{table, places, f, sync.OnceValue(chapter.Table(table).Index), nil}, nil
 }
 
 func encodePlaces(places []bundlelog.Place) []byte {
@@ -165,7 +165,7 @@ func decodePlaces(b []byte, table chapter.Table) ([]bundlelog.Place, bool) {
 }
 
 // place also looks among loose bundles, since one may be stored after its chapter.
-func (v *volume) place(log *bundlelog.Log, index int) bundlelog.Place {
+func (v *payloadIndex) place(log *bundlelog.Log, index int) bundlelog.Place {
 	if v.places != nil && v.places[index].Exists() {
 		return v.places[index]
 	}
@@ -173,7 +173,7 @@ func (v *volume) place(log *bundlelog.Log, index int) bundlelog.Place {
 }
 
 // readBundle returns one checked bundle, and notes a gap if it should be there and is not.
-func (v *volume) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
+func (v *payloadIndex) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
 	if v.isExtract() {
 		return v.filed.readChecked(v.batches[index])
 	}
@@ -183,7 +183,7 @@ func (v *volume) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
 		return b, err
 	}
 	// The chapter may have been mended since its places were read.
-	s, k := v.filed.shelf, keyOf(v.filed.Summary)
+	s, k := v.filed.catalog, keyOf(v.filed.Summary)
 	placings := s.countPlacings()
 	now, openErr := s.open(k)
 	if openErr != nil {
@@ -196,7 +196,7 @@ func (v *volume) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
 }
 
 // parseBundle is like readBundle. For an extract, the bundle has only the one batch.
-func (v *volume) parseBundle(log *bundlelog.Log, index int) (*batch.Bundle, error) {
+func (v *payloadIndex) parseBundle(log *bundlelog.Log, index int) (*batch.Bundle, error) {
 	stored, err := v.readBundle(log, index)
 	if err != nil {
 		return nil, err
@@ -217,7 +217,7 @@ func (v *volume) parseBundle(log *bundlelog.Log, index int) (*batch.Bundle, erro
 
 // readExcerpts fills in the excerpt of each of the first rows, unchecked, and returns how
 // many it filled before any error.
-func (v *volume) readExcerpts(log *bundlelog.Log, rows chapter.Rows, excerpts []bundlelog.Excerpt) (done int, err error) {
+func (v *payloadIndex) readExcerpts(log *bundlelog.Log, rows chapter.Rows, excerpts []bundlelog.Excerpt) (done int, err error) {
 	if !v.isExtract() {
 		for i := range excerpts {
 			excerpts[i].Place = v.place(log, int(rows.At(i).Bundle))
@@ -236,8 +236,8 @@ func (v *volume) readExcerpts(log *bundlelog.Log, rows chapter.Rows, excerpts []
 	return done, err
 }
 
-// bytes returns the pages that a volume on disk takes, with its bundles.
-func (v *volume) bytes() int64 {
+// bytes returns the pages that a payloadIndex on disk takes, with its bundles.
+func (v *payloadIndex) bytes() int64 {
 	bytes := disk.RoundUp(v.filed.bodyAt + v.filed.BodySize)
 	if v.isExtract() {
 		return bytes

@@ -32,9 +32,9 @@ const (
 )
 
 const (
-	cachedSummaries   = 64
-	summaryCacheBytes = 32 << 20
-	cachedVolumes     = 24
+	cachedSummaries      = 64
+	summaryCacheBytes    = 32 << 20
+	cachedPayloadIndexes = 24
 	// maxLost bounds the notes of damaged bundles. The scrub finds the rest later.
 	maxLost = 1 << 16
 	// trimStep bounds the chapters removed at once, since the floor can pass thousands.
@@ -104,12 +104,12 @@ func (ks keys) with(k key) keys {
 	return slices.Concat(ks[:i], keys{k}, ks[i:])
 }
 
-// shelf is the chapters on disk, or one topic's extracts. Damage that a read finds is noted
+// catalog is the chapters on disk, or one topic's extracts. Damage that a read finds is noted
 // only in memory, so reads never write; after a restart it is found again.
-type shelf struct {
-	fs        disk.FS
-	summaries *lru.Cache[key, *filed]
-	volumes   *lru.Cache[key, *volume]
+type catalog struct {
+	fs             disk.FS
+	summaries      *lru.Cache[key, *filed]
+	payloadIndexes *lru.Cache[key, *payloadIndex]
 
 	mu         sync.Mutex // never held during a disk call
 	known      keys       // with any file
@@ -119,11 +119,11 @@ type shelf struct {
 	placings   int // counts putPlaces, so that places read before one are neither cached nor blamed
 }
 
-func newShelf(folder disk.FS, names []string) *shelf {
-	s := &shelf{fs: folder, lost: map[bundlelog.Place]key{}}
+func newCatalog(folder disk.FS, names []string) *catalog {
+	s := &catalog{fs: folder, lost: map[bundlelog.Place]key{}}
 	// New fails only for a size below 1.
 	s.summaries, _ = lru.New[key, *filed](cachedSummaries)
-	s.volumes, _ = lru.New[key, *volume](cachedVolumes)
+	s.payloadIndexes, _ = lru.New[key, *payloadIndex](cachedPayloadIndexes)
 	found := map[string]keys{}
 	for _, name := range names {
 		for _, kind := range []string{kindChapter, kindPlaces, kindIncomplete} {
@@ -144,20 +144,20 @@ func newShelf(folder disk.FS, names []string) *shelf {
 	return s
 }
 
-func (s *shelf) locked(f func()) {
+func (s *catalog) locked(f func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f()
 }
 
 // present returns the chapters that can be read.
-func (s *shelf) present() (ks keys) {
+func (s *catalog) present() (ks keys) {
 	s.locked(func() { ks = s.sound })
 	return ks
 }
 
 // top returns the height of the highest chapter that has any file.
-func (s *shelf) top() (height uint64) {
+func (s *catalog) top() (height uint64) {
 	s.locked(func() {
 		if n := len(s.known); n > 0 {
 			height = s.known[n-1].height
@@ -167,18 +167,18 @@ func (s *shelf) top() (height uint64) {
 }
 
 // noteChapter makes a gap of a chapter if err says that its file is damaged.
-func (s *shelf) noteChapter(k key, err error) error {
+func (s *catalog) noteChapter(k key, err error) error {
 	if errors.Is(err, ErrDamaged) {
 		s.locked(func() { s.sound = s.sound.without(k) })
 		s.summaries.Remove(k)
-		s.volumes.Remove(k)
+		s.payloadIndexes.Remove(k)
 	}
 	return err
 }
 
 // noteLost makes a gap of one bundle of a chapter, or with the zero Place, of whichever have none.
 // It does nothing, and returns false, if places were put since the caller counted placings.
-func (s *shelf) noteLost(k key, p bundlelog.Place, placings int) (current bool) {
+func (s *catalog) noteLost(k key, p bundlelog.Place, placings int) (current bool) {
 	s.locked(func() {
 		current = placings == s.placings
 		if _, kept := s.known.at(k.height); !current || !kept || len(s.lost) >= maxLost {
@@ -194,17 +194,17 @@ func (s *shelf) noteLost(k key, p bundlelog.Place, placings int) (current bool) 
 	return current
 }
 
-func (s *shelf) countPlacings() (placings int) {
+func (s *catalog) countPlacings() (placings int) {
 	s.locked(func() { placings = s.placings })
 	return placings
 }
 
-func (s *shelf) isLost(p bundlelog.Place) (lost bool) {
+func (s *catalog) isLost(p bundlelog.Place) (lost bool) {
 	s.locked(func() { _, lost = s.lost[p] })
 	return lost
 }
 
-func (s *shelf) putChapter(summary *chapter.Summary, body []byte) error {
+func (s *catalog) putChapter(summary *chapter.Summary, body []byte) error {
 	k := keyOf(summary)
 	if err := disk.WriteChecked(s.fs, k.name(kindChapter), summary.Bytes, body); err != nil {
 		return err
@@ -223,7 +223,7 @@ func (s *shelf) putChapter(summary *chapter.Summary, body []byte) error {
 func keyOf(summary *chapter.Summary) key { return key{summary.After, summary.Height, summary.Topic} }
 
 // putPlaces records where a chapter's bundles are.
-func (s *shelf) putPlaces(k key, places []bundlelog.Place) error {
+func (s *catalog) putPlaces(k key, places []bundlelog.Place) error {
 	complete := !slices.Contains(places, bundlelog.Place{})
 	if !complete {
 		if err := disk.WriteFile(s.fs, k.name(kindIncomplete)); err != nil {
@@ -239,7 +239,7 @@ func (s *shelf) putPlaces(k key, places []bundlelog.Place) error {
 		}
 	}
 	s.locked(func() {
-		s.volumes.Remove(k)
+		s.payloadIndexes.Remove(k)
 		s.placings++
 		maps.DeleteFunc(s.lost, func(p bundlelog.Place, of key) bool {
 			if of != k {
@@ -258,7 +258,7 @@ func (s *shelf) putPlaces(k key, places []bundlelog.Place) error {
 }
 
 // trim removes the oldest few of the chapters at or below a height.
-func (s *shelf) trim(floor uint64) error {
+func (s *catalog) trim(floor uint64) error {
 	var old keys
 	s.locked(func() {
 		if old = s.known[:min(s.known.above(floor), trimStep)]; len(old) == 0 {
@@ -273,9 +273,9 @@ func (s *shelf) trim(floor uint64) error {
 	var err error
 	for _, k := range old {
 		s.summaries.Remove(k)
-		s.volumes.Remove(k)
+		s.payloadIndexes.Remove(k)
 		for _, kind := range []string{kindChapter, kindPlaces, kindIncomplete} {
-			err = errors.Join(err, disk.Erode(s.fs, k.name(kind)))
+			err = errors.Join(err, disk.DiscardSlowly(s.fs, k.name(kind)))
 		}
 	}
 	return err

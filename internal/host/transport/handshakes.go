@@ -19,28 +19,28 @@ const (
 	stalledAfter = 2 * time.Second
 )
 
-// arrival is a socket in the lobby.
+// arrival is a socket whose handshake has not ended.
 type arrival struct {
 	*socket
 	at time.Time
 }
 
-// lobby holds the sockets whose handshakes have not ended.
-type lobby struct {
+// handshakeQueue holds the sockets whose handshakes have not ended.
+type handshakeQueue struct {
 	mu      sync.Mutex
 	size    int
 	waiting map[string][]arrival // by host, oldest first
 	rates   *simplelru.LRU[string, *rate.Limiter]
 }
 
-func newLobby() *lobby {
+func newHandshakeQueue() *handshakeQueue {
 	rates, _ := simplelru.NewLRU[string, *rate.Limiter](rememberedHosts, nil) // fails only for a size below 1
-	return &lobby{waiting: map[string][]arrival{}, rates: rates}
+	return &handshakeQueue{waiting: map[string][]arrival{}, rates: rates}
 }
 
 // enter returns how long the handshake must wait, and what to call when it ends.
 // That is nil if the host is too far past its rate.
-func (l *lobby) enter(s *socket) (delay time.Duration, leave func()) {
+func (l *handshakeQueue) enter(s *socket) (delay time.Duration, leave func()) {
 	host, _, _ := net.SplitHostPort(s.RemoteAddr().String()) // addresses with no host share one line
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -66,7 +66,7 @@ func (l *lobby) enter(s *socket) (delay time.Duration, leave func()) {
 
 // evict drops a socket of the host that has the most, so that callers who never finish cannot
 // keep others out. It spares the oldest until that has stalled, or a busy host would finish none.
-func (l *lobby) evict() {
+func (l *handshakeQueue) evict() {
 	var most string
 	for host, line := range l.waiting {
 		if len(line) > len(l.waiting[most]) {
@@ -82,7 +82,7 @@ func (l *lobby) evict() {
 	evicted.close()
 }
 
-func (l *lobby) remove(host string, s *socket) {
+func (l *handshakeQueue) remove(host string, s *socket) {
 	i := slices.IndexFunc(l.waiting[host], func(a arrival) bool { return a.socket == s })
 	if i < 0 {
 		return

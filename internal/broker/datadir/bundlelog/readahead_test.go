@@ -22,7 +22,7 @@ func (h *hints) Prefetch(_, length int64) {
 }
 
 // readLanes has lanes read on in turn, each with one event of 1 KiB in each zone on average.
-func readLanes(h *heat, segment uint64, lanes, zones int) (asked hints) {
+func readLanes(h *readahead, segment uint64, lanes, zones int) (asked hints) {
 	const zonesPerRead = 256
 	random := rand.New(rand.NewPCG(segment, 0))
 	for first := 0; first < zones; first += zonesPerRead {
@@ -36,7 +36,7 @@ func readLanes(h *heat, segment uint64, lanes, zones int) (asked hints) {
 
 func TestOnlyZonesThatAllLanesHavePassedAreEvicted(t *testing.T) {
 	const zones = 4096
-	var h heat
+	var h readahead
 	asked := readLanes(&h, 1, 200, zones)
 	if asked.zones != zones || len(h.kept) > 2*keptZones || len(h.kept)+len(h.takeIdle()) != zones {
 		t.Fatalf("%d zones were read, and %d are kept", asked.zones, len(h.kept))
@@ -45,7 +45,7 @@ func TestOnlyZonesThatAllLanesHavePassedAreEvicted(t *testing.T) {
 
 func TestManyLanesReadWholeZonesAndALoneLaneOnlyItsEvents(t *testing.T) {
 	const zones = 2048
-	var h heat
+	var h readahead
 	if asked := readLanes(&h, 1, 1, zones); asked.zones != 0 || asked.small != zones {
 		t.Errorf("a lone lane asked for %+v", asked)
 	}
