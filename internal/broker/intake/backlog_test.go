@@ -33,7 +33,7 @@ func TestRelaysThatChatterCannotPutOffPullsForEver(t *testing.T) {
 	if world.RunFor(200 * time.Millisecond); len(puller.pulls) > 0 {
 		t.Errorf("%d bundles are being pulled already", len(puller.pulls))
 	}
-	if !world.RunUntil(stuckAfter, func() bool { return len(puller.pulls) == 3 }) {
+	if !world.RunUntil(stuckAfter-200*time.Millisecond, func() bool { return len(puller.pulls) == 3 }) {
 		t.Errorf("%d of 3 missing bundles are being pulled", len(puller.pulls))
 	}
 }
