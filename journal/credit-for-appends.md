@@ -32,6 +32,15 @@ Each rule was switched off in turn. The first five rows are from a model of a cl
 I removed the guests' window that grew and shrank, the relay's own test for congestion, the gap for each outstanding bundle, bundles that grew with the backlog, and the
 bound of 3 ms of pace for each producer.
 
+## A delay that the window could not tell from a queue
+
+The first model had machines slow from 20 to 500 ms, and two open-loop cases were dropped for it, since a window that closes on everyone must fail them. An outside check of that
+change tried other delays. From 200 to 325 ms the window stayed half shut for good, and carried as little as 126 of 420 MiB/s. The least delay was forgotten only while the broker
+was idle or the window at its narrowest, and between those the delay was just what the window allows a queue.
+
+Letting the least delay age during a backlog would bring back the growing wait in the table's first row. So a broker now tests the delay, as BBR does: after 10 s it halves the window for three trips. Every delay
+from 50 to 600 ms, in steps of 25, then carried all that was offered within 25 s. A minute at twice the capacity still waits 0.21 s. This was measured only in the model.
+
 ## Results
 
 With brokers on slow simulated cores (`-run Twice -offered N` in `internal/producer`), 14, 20, 28 and 42 MiB/s offered gave 11.9, 12.2, 12.3 and 12.8 acknowledged. With slow

@@ -130,3 +130,18 @@ func TestGrantsKeepAClusterFullAndItsQueueShort(t *testing.T) {
 		}
 	}
 }
+
+// Some delays are just what the window allows a queue, so that it would neither open nor close.
+func TestAClusterThatBecomesSlowerIsNotHeldBackForGood(t *testing.T) {
+	for _, offered := range [][]float64{{120, 90, 70, 50, 40, 30, 20}, {210, 35, 35, 35, 35, 35, 35}} {
+		for _, then := range []time.Duration{200 * ms, 300 * ms} {
+			rates, _ := model{offered, 2000, 0, 20 * ms, then, 0}.run(30 * time.Second)
+			for member := range offered {
+				if rates[member] < 0.9*offered[member] {
+					t.Errorf("with a delay of %v, members get %.0f of %.0f MiB a second", then, rates, offered)
+					break
+				}
+			}
+		}
+	}
+}

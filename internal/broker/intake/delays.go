@@ -46,6 +46,14 @@ func (d *delays) add(member wire.MemberID, took time.Duration) {
 // which would otherwise come to pass for distance.
 func (d *delays) age(by time.Duration) { d.calm += by }
 
+// forget takes the latest delays for the least.
+func (d *delays) forget() {
+	for i := range d.members {
+		m := &d.members[i]
+		m.earlier, m.least = m.latest, m.latest
+	}
+}
+
 func (d *delays) tick() {
 	for i := range d.members {
 		m := &d.members[i]
