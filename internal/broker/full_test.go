@@ -21,6 +21,9 @@ import (
 // The disks are full of events that may not go. A worker rejects each small one, with the
 // longest reason, which would leave more in history than the whole reserve.
 func TestAWorkerCannotFillTheReserveWithValidCommits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
+	}
 	const events = 96 * group.MaxRejections
 	keys := identitytest.New(4, 1, func(c *wire.Cluster) {
 		c.Settings.RetentionBytes, c.Settings.CheckpointBytes = 1<<30, 1<<20

@@ -67,6 +67,9 @@ func (l *loaded) expectRequestsExecuted() {
 }
 
 func TestTheReserveForVotesHoldsTheLargestBlocks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
+	}
 	for name, c := range map[string]struct {
 		brokers         int
 		disk            int64

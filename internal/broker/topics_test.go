@@ -131,6 +131,9 @@ func TestAQuietTopicsOnlyEventOutlivesABusyTopicAndEveryDisk(t *testing.T) {
 
 // Every batch has an event that the stuck group has yet to commit.
 func TestAStuckGroupHoldsBackOnlyItsOwnTopic(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
+	}
 	l := startTwoTopics(t, func(c *wire.Cluster) { c.Topics[1].RetentionBytes = 64 << 10 })
 	worker, process := l.Client(2, identity.Worker)
 	l.request(worker, &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: "audit"}}}}}, time.Second)

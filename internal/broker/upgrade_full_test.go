@@ -11,6 +11,9 @@ import (
 // Each small event takes a page, which the first rules do not count. A full disk takes no
 // more, so what they did count would never reach retention_bytes.
 func TestDisksThatFilledUnderTheFirstRulesGetRoomAfterTheUpgrade(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
+	}
 	const retention, events = 2 << 20, 3500
 	for capacity, fills := range map[int64]bool{20 << 20: true, 1 << 30: false} {
 		l := startLoadedWith(t, 4, func(c *wire.Cluster) {

@@ -13,6 +13,9 @@ import (
 // Every broker encodes, hashes and writes the whole snapshot at each checkpoint, which under load is
 // more than once a second. So what one member can keep in it must stay near MemberWindowBytes.
 func TestOneMemberCannotKeepFarMoreThanItsWindowInEverySnapshot(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
+	}
 	l := newLog()
 	author := l.Keys.Credential(6, identity.Producer)
 	events := slices.Repeat([]lane.Fields{event(0, "")}, 4096)
