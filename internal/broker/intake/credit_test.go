@@ -145,3 +145,13 @@ func TestAClusterThatBecomesSlowerIsNotHeldBackForGood(t *testing.T) {
 		}
 	}
 }
+
+// An idle relay's delay is from its last empty bundle, so halving the window cannot shorten it.
+func TestIdleMembersDoNotMakeAQueuePassForDistance(t *testing.T) {
+	const idle = 0.125 / 5 // a bundle in 5 s
+	for _, offered := range [][]float64{{420, idle, idle, idle, idle, idle, idle}, {110, 110, 110, 110, idle, idle, idle}} {
+		if _, longest := (model{offered, 210, 0, 20 * ms, 20 * ms, 0}).run(5 * time.Minute); longest > 350*ms {
+			t.Errorf("with %.0f MiB a second offered, bundles wait up to %v", offered, longest)
+		}
+	}
+}

@@ -26,8 +26,17 @@ type memberDelays struct {
 	sum     time.Duration // since the last tick
 	count   int
 	latest  time.Duration // the mean of the last tick that had any
+	since   time.Duration // that tick
 	least   time.Duration // of those means, in this span
 	earlier time.Duration // and in the one before
+}
+
+// current returns the latest delay, or 0 if it is over a trip old, as an idle member's mostly is.
+func (m memberDelays) current() time.Duration {
+	if m.since > m.latest {
+		return 0
+	}
+	return m.latest
 }
 
 func newDelays(members, faulty int) *delays {
@@ -49,16 +58,17 @@ func (d *delays) age(by time.Duration) { d.calm += by }
 // forget takes the latest delays for the least.
 func (d *delays) forget() {
 	for i := range d.members {
-		m := &d.members[i]
-		m.earlier, m.least = m.latest, m.latest
+		if m := &d.members[i]; m.current() > 0 {
+			m.earlier, m.least = m.latest, m.latest
+		}
 	}
 }
 
 func (d *delays) tick() {
 	for i := range d.members {
 		m := &d.members[i]
-		if m.count > 0 {
-			m.latest, m.sum, m.count = m.sum/time.Duration(m.count), 0, 0
+		if m.since += tickEvery; m.count > 0 {
+			m.latest, m.sum, m.count, m.since = m.sum/time.Duration(m.count), 0, 0, 0
 			m.least, m.earlier = min(cmp.Or(m.least, m.latest), m.latest), cmp.Or(m.earlier, m.latest)
 		}
 		if d.calm >= forgetAfter {
@@ -75,7 +85,7 @@ func (d *delays) least() time.Duration {
 
 // usual is the delay now, as far as no f members can have made it up.
 func (d *delays) usual() time.Duration {
-	return d.ranked(func(m memberDelays) time.Duration { return m.latest })
+	return d.ranked(memberDelays.current)
 }
 
 func (d *delays) ranked(of func(memberDelays) time.Duration) time.Duration {

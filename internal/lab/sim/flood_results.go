@@ -12,15 +12,15 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
-// linkedAfter is how soon every relay has reached a broker that starts. Until then it may miss results.
-const linkedAfter = 2 * time.Second
+// A relay may miss a broker's results until it has reached it, after the run's start or a restart.
+const linkedAfter, relinkedAfter = 2 * time.Second, 600 * time.Millisecond
 
 // skipResults has the member's broker leave out every other bundle's results, while a producer
 // keeps the victim's relay busy. A producer that is dropped sends all that is in flight again.
 func skipResults(f *flooder) func() {
 	drops := 0
 	unlinked := func(b *brokerNode) bool {
-		return b.id != f.member && (!b.alive() || f.run.Elapsed() <= b.restarted+linkedAfter)
+		return b.id != f.member && (!b.alive() || f.run.Elapsed() <= max(linkedAfter, b.restarted+relinkedAfter))
 	}
 	f.run.brokers[f.member].wrapCallers(channel.Stream, func(c transport.Conn) transport.Conn { return &skippingConn{c} })
 	f.victim.wrapCallers(channel.Produce, func(c transport.Conn) transport.Conn {
