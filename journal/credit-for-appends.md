@@ -41,6 +41,9 @@ was idle or the window at its narrowest, and between those the delay was just wh
 Letting the least delay age during a backlog would bring back the growing wait in the table's first row. So a broker now tests the delay, as BBR does: after 10 s it halves the window for three trips. Every delay
 from 50 to 600 ms, in steps of 25, then carried all that was offered within 25 s. A minute at twice the capacity still waits 0.21 s. This was measured only in the model.
 
+My first probe was wrong in turn. An idle relay's last delay is seconds old, so halving seemed not to shorten it, and with three idle members the wait grew from 0.21 to 3.4 s in five minutes
+of overload. Delays over a trip old no longer count, so the probe needs f+1 members that send. Stalls of 200 ms in every second still fool it: the wait is then 0.9 to 1.1 s, and 0.6 s with no probe.
+
 ## Results
 
 With brokers on slow simulated cores (`-run Twice -offered N` in `internal/producer`), 14, 20, 28 and 42 MiB/s offered gave 11.9, 12.2, 12.3 and 12.8 acknowledged. With slow
@@ -56,6 +59,17 @@ These runs were made before blocks had [one pace](../docs/agreement.md#the-pace-
 | 130,000/s on 12 cores | 14, 3, 20 | 15, 29, 44 | 0.5 to 2.9 s; 0.22 to 0.38 s |
 
 Healthy workers lost lanes in most runs of both, and more often after: up to 376 against up to 149. The clients' process was seconds behind in all of them.
+
+With the paces of blocks and deliveries too (`0be6248`), against the commit before any of them (`fc02f7c`), in alternating runs on a machine of their own:
+
+| The clearing scenario | Before | After |
+|---|---|---|
+| 100,000/s on 32 cores: p99 in ms | 284, 131, 145 | 152, 142, 132 |
+| The same on a shared machine | 108, 125, 109 | 119, 156, 136 |
+| 20,000/s on 8 cores: p99 | Never, never, 10 s | 3.0, 0.9 and 2.5 s |
+| Lanes lost there by healthy workers | 383, 252, 327 | 5, 0, 0 |
+
+So the collapse is gone, the goal of 250 ms is far off, and a machine with room gains nothing and may lose a fifth.
 
 ## What is still open
 

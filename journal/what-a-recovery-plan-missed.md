@@ -19,7 +19,7 @@ A test with those steps failed on the tree of the day too.
 
 An account now lists every checkpoint on the disk, each with a block whose reports name it. Bare reports would be smaller, but a liar could then bring back a checkpoint of a history that an earlier recovery gave up: only a block shows its term.
 No signature covers a checkpoint's size, and its only holder may withhold it, so brokers try all in turn, smallest first.
-With the account cut down to the newest checkpoint again, the simulator fails at seed 314.
+With the account cut down to the newest checkpoint again, the simulator failed at seed 314. After the later fixes it passed 10,000 seeds, probably because brokers now keep the last proven checkpoint too. Only its own test guards it.
 
 ## Wrong guesses, and what is left
 
