@@ -85,8 +85,11 @@ func (d *delays) least() time.Duration {
 
 // usual is the delay now, as far as no f members can have made it up.
 func (d *delays) usual() time.Duration {
-	return d.ranked(memberDelays.current)
+	return d.ranked(func(m memberDelays) time.Duration { return m.latest })
 }
+
+// current is like usual, but leaves out members that are idle.
+func (d *delays) current() time.Duration { return d.ranked(memberDelays.current) }
 
 func (d *delays) ranked(of func(memberDelays) time.Duration) time.Duration {
 	all := make([]time.Duration, len(d.members))
