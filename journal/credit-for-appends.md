@@ -75,3 +75,9 @@ So the collapse is gone, the goal of 250 ms is far off, and a machine with room 
 
 A broker cannot see what queues on its link. With 14 relays on a link of 20 MiB/s, the 1 MiB that each may always send kept trips at a second. Producers then took their relays
 for slow ones, and moved to the next 30 times, though with nothing resent. A relay could report what it has sent, but a liar could then claim a share that it does not use.
+
+`scenarios/width/overload-and-back.toml` misses its goal, on a machine whose disk slows after some gigabytes. In two runs the rate rose to about 260,000/s and fell to under a third of that. In one the backlog
+was gone 11 s after the burst, against 13 s in one run of `fc02f7c`. In the other the rate stayed at 60,000 to 97,000/s to the end, 27 s after the burst. Producers left a relay as slow 490 times and for a failed connection
+225 times, and guests' windows were full. So moving and sending again may still feed an overload. No lane was lost in any of the three.
+
+In one run of `scenarios/faults/crowd-without-quorum.toml`, latency was as before 4 s after the quorum returned, but healthy workers lost 5 lanes.
