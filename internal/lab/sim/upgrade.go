@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -75,7 +78,11 @@ func (u *upgrade) vote() {
 	if current := r.exported.Cluster(); current.Rules() < identity.NewestRules {
 		// Any member proposes, since a vandal may have used up the open proposals of its own.
 		op := &wire.Propose{Next: control.Upgraded(current, identity.NewestRules), Without: u.without}
-		pick(r.rand, r.admins).Submit(&wire.Request{Op: &wire.Request_Propose{Propose: op}}, requestDeadline, approvedBy(r.admins))
+		pick(r.rand, r.admins).Submit(&wire.Request{Op: &wire.Request_Propose{Propose: op}}, requestDeadline, func(result *wire.Result, err error) {
+			if approvedBy(r.admins)(result, err); errors.Is(err, client.ErrLimit) {
+				u.approveOpen(op)
+			}
+		})
 		r.After(time.Second, u.vote)
 		return
 	}
@@ -88,6 +95,19 @@ func (u *upgrade) vote() {
 		r.result.Fired["upgrade"]++
 		u.switched = result.GetCluster().GetHistory()[0].Height
 		u.judge()
+	})
+}
+
+// approveOpen approves copies of a proposal whose answers were lost. They can use up every member's open proposals.
+func (u *upgrade) approveOpen(op *wire.Propose) {
+	list := &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{Proposals: true}}}
+	u.run.admins[0].Submit(list, requestDeadline, func(result *wire.Result, _ error) {
+		for _, open := range result.GetCluster().GetProposals() {
+			if proto.Equal(open.Next, op.Next) && slices.Equal(open.Without, op.Without) {
+				approvedBy(u.run.admins)(&wire.Result{Value: &wire.Result_Proposal{Proposal: open}}, nil)
+				return
+			}
+		}
 	})
 }
 
