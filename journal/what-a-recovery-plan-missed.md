@@ -28,3 +28,11 @@ I meant to catch a broker in the old history by comparing each block with the ha
 An account is no promise: a broker may still lock a block after giving one. To have it stop voting would let any one admin halt the cluster. To have marked brokers wait for every whole one would let one liar block every plan. I built neither, and the manual names the danger.
 
 Going back to the last block that can be executed, when every copy of a bundle is lost, would mean cutting the vote logs of whole brokers. I did not build that either. A test now shows that the plan sees this case, and that the export gives all the events before it.
+
+## A block that only a liar held
+
+After 108,588 clean seeds, 29,544 new ones had two failures. In seed 556598 at `5a3a4f5`, only a liar had seen a block decided. It showed the block to the plan's author and to no broker,
+so every plan waited for it. The statement now carries that decision, which brokers take as they would from a peer. Planning from the block before it would have given up
+a block that an honest broker might hold. A liar that alone holds two blocks in a row can still stall a plan in which it is heard; no seed has shown that.
+
+Seed 505184 was the simulator's own fault. Its admins proposed an upgrade every second through an outage, lost the answers, and never approved the copies that filled every member's limit.

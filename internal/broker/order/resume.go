@@ -17,6 +17,8 @@ type Resumption struct {
 	*wire.RecoveryStatement
 	// Authorised returns nil if enough admins of that configuration signed the statement.
 	Authorised func(*identity.Cluster) error
+	// tried says that agreement has been given the statement's decision.
+	tried bool
 }
 
 // Account calls done with agreement's part of the broker's account, and with every change
@@ -81,6 +83,14 @@ func (o *Order) hasPassed(r Resumption) bool {
 }
 
 func (o *Order) tendResumption() {
+	if r := o.rejoin.resumption; r != nil && !r.tried && r.GetDecision() != nil && o.height() == r.GetHeight() {
+		// It proves itself, so it is taken as if a peer had sent it.
+		r.tried = true
+		if decision, err := o.open(o.state.Cluster(), r.GetDecision()); err == nil {
+			o.step(decision)
+			o.concede(decision)
+		}
+	}
 	r := o.rejoin.resumption
 	switch {
 	case r == nil:

@@ -82,6 +82,34 @@ func TestRecoveryKeepsABlockThatOnlyLostBrokersKnewDecided(t *testing.T) {
 	c.awaitProgress(5*time.Second, c.brokers...) // which fails on a fork
 }
 
+// Only broker 3 sees a block decided. It shows that to the plan's author, and to no broker.
+func TestRecoveryNeedsNoBlockFromTheBrokerThatShowedIt(t *testing.T) {
+	t.Parallel()
+	c := running(t, 4, 1)
+	last := uint64(len(c.chain)) + 3
+	c.withhold(func(_, to wire.MemberID, claim agree.Claim) bool {
+		return claim.Height >= last && to != 3 && claim.Kind == agree.Accept
+	})
+	hide := c.edit
+	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+		if hide(from, to, frame); frame.GetDecisions() != nil && from == 3 {
+			frame.GetDecisions().Decisions = nil
+		}
+	}
+	c.await(time.Second, "the last block", func() bool { return c.brokers[3].height == last })
+	c.brokers[2].Disk.Wipe()
+	c.start(c.brokers[2])
+	c.RunFor(3 * time.Second)
+	s := c.plan(c.brokers...).Statement
+	if s.Height != last || c.brokers[0].height == last {
+		t.Fatalf("the plan names height %d, and broker 0 is at %d, for a hidden block %d", s.Height, c.brokers[0].height, last)
+	}
+	c.brokers[3].process.Kill()
+	c.edit = nil
+	c.resume(s, c.brokers[:3]...)
+	c.awaitProgress(10*time.Second, c.brokers[:3]...)
+}
+
 // giveUpBlocks has brokers 5 and 6 decide blocks with 0 to 2, which then lose their disks. The other five recover without them.
 func giveUpBlocks(t *testing.T) (*cluster, *wire.RecoveryStatement) {
 	c := running(t, 7, 1)

@@ -318,6 +318,7 @@ func (x *RecoveryPlan) GetAnswers() []*RecoveryAnswer {
 type RecoveryStatement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Decision      *Agreement             `protobuf:"bytes,2,opt,name=decision,proto3" json:"decision,omitempty"`       // of that height, since its only holder may withhold it from brokers
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`              // the first in which they may vote
 	Lock          *Agreement             `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`               // of a block that may have been decided at the next height
 	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // that f+1 have signed for, smallest first
@@ -361,6 +362,13 @@ func (x *RecoveryStatement) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *RecoveryStatement) GetDecision() *Agreement {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
 }
 
 func (x *RecoveryStatement) GetTerm() uint64 {
@@ -530,9 +538,10 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0emissing_blocks\x18\v \x01(\x04R\rmissingBlocks\x12-\n" +
 	"\abacking\x18\f \x03(\v2\x13.tallylog.AgreementR\abacking\"B\n" +
 	"\fRecoveryPlan\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\"\xbf\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\"\xf0\x01\n" +
 	"\x11RecoveryStatement\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
+	"\bdecision\x18\x02 \x01(\v2\x13.tallylog.AgreementR\bdecision\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12'\n" +
 	"\x04lock\x18\x04 \x01(\v2\x13.tallylog.AgreementR\x04lock\x12=\n" +
 	"\vcheckpoints\x18\x05 \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12\x16\n" +
@@ -583,14 +592,15 @@ var file_recovery_proto_depIdxs = []int32{
 	10, // 6: tallylog.RecoveryAccount.checkpoints:type_name -> tallylog.OfferedCheckpoint
 	9,  // 7: tallylog.RecoveryAccount.backing:type_name -> tallylog.Agreement
 	1,  // 8: tallylog.RecoveryPlan.answers:type_name -> tallylog.RecoveryAnswer
-	9,  // 9: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
-	10, // 10: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
-	5,  // 11: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 9: tallylog.RecoveryStatement.decision:type_name -> tallylog.Agreement
+	9,  // 10: tallylog.RecoveryStatement.lock:type_name -> tallylog.Agreement
+	10, // 11: tallylog.RecoveryStatement.checkpoints:type_name -> tallylog.OfferedCheckpoint
+	5,  // 12: tallylog.SignedRecovery.signatures:type_name -> tallylog.RecoverySignature
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

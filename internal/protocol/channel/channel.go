@@ -18,8 +18,8 @@ const (
 	// RelayWindow bounds the bytes that a relay has sent and that are not yet executed.
 	RelayWindow = 32 << 20
 
-	// An ask holds a statement with a full block, and an answer an account with two.
-	maxRecoveryAsk    = control.MaxBlockBytes + 1<<20
+	// A statement and an account each hold two full blocks.
+	maxRecoveryAsk    = 2*control.MaxBlockBytes + 1<<20
 	maxRecoveryAnswer = 2*control.MaxBlockBytes + 4<<20
 )
 

@@ -161,6 +161,9 @@ func (p *Plan) chooseBlocks() []*agree.Message {
 	}
 	var lock *agree.Message
 	for _, m := range blocks {
+		if m.Certificate.Height == s.Height && m.Certificate.Kind == agree.Accept {
+			s.Decision = m.Wire()
+		}
 		if m.Certificate.Height > s.Height && (lock == nil || m.Certificate.Term > lock.Certificate.Term) {
 			lock = m
 		}
