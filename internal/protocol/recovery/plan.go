@@ -162,7 +162,10 @@ func (p *Plan) chooseBlocks() []*agree.Message {
 	var lock *agree.Message
 	for _, m := range blocks {
 		if m.Certificate.Height == s.Height && m.Certificate.Kind == agree.Accept {
-			s.Decision = m.Wire()
+			// Votes that hold under the latest keys come first, since not every admin knows the former.
+			if _, err := agree.Open(p.Cluster, m.Wire(), hashBlock); err == nil || s.Decision == nil {
+				s.Decision = m.Wire()
+			}
 		}
 		if m.Certificate.Height > s.Height && (lock == nil || m.Certificate.Term > lock.Certificate.Term) {
 			lock = m
