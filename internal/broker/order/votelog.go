@@ -181,7 +181,8 @@ func (l *voteLog) faded() time.Duration {
 	if l.busy {
 		idleUntil = l.began
 	}
-	return l.typical >> (idleUntil.Sub(l.ended) / fadeEvery)
+	// While a sync's callbacks run, it has ended and the log is still busy.
+	return l.typical >> (max(idleUntil.Sub(l.ended), 0) / fadeEvery)
 }
 
 // entry is a record read back, with its block put in again and no signature checked.
