@@ -16,8 +16,11 @@ const (
 	// FirstRules are those of a configuration that names none. They stay for as long as
 	// a folder written under them must open.
 	FirstRules Rules = 1
+	// SecondRules and ThirdRules each add to the ones before. A cluster may skip a version.
+	SecondRules Rules = 2
+	ThirdRules  Rules = 3
 	// NewestRules are the highest that this build has. A new cluster starts with them.
-	NewestRules Rules = 2
+	NewestRules = ThirdRules
 )
 
 // ErrOutdated means that the cluster follows rules that this build does not have.

@@ -133,7 +133,12 @@ func replay(t *testing.T, path, advice string) {
 	}
 }
 
-// The release that had only the first rules recorded this chain. Never record it again.
-func TestTheFirstRulesExecuteAsTheyWereReleased(t *testing.T) {
-	replay(t, "testdata/rules-1.gob.gz", "Folders written under the first rules would no longer open. Make the change only under later rules.")
+// Each of these chains was recorded by the release whose newest rules it has. Never record one again.
+func TestReleasedRulesExecuteAsTheyWereReleased(t *testing.T) {
+	for _, name := range []string{"rules-1", "rules-2", "rules-2-upgrade"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			replay(t, "testdata/"+name+".gob.gz", "Folders written under these rules would no longer open. Make the change only under later rules.")
+		})
+	}
 }
