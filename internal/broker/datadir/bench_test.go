@@ -49,7 +49,7 @@ func (tr *traffic) next() *state.Outcome {
 		for e := range uint32(bundleEvents) {
 			n := rand.IntN(benchLanes)
 			tr.heads[n] = tr.heads[n].Next(lane.Origin{}, &leaf)
-			o.Runs[n].Entries = append(o.Runs[n].Entries, lane.Entry{Event: event, Chain: tr.heads[n].Chain, Bundle: b, At: e * eventSize})
+			o.Runs[n].Entries = append(o.Runs[n].Entries, lane.Entry{Event: event, Chain: tr.heads[n].Chain, Bundle: b, At: e * eventSize, Size: eventSize})
 		}
 	}
 	return o

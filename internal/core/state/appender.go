@@ -62,7 +62,7 @@ func (a *appender) finish(v *LaneView, now int64) []lane.Run {
 			id := item.Lane
 			slot := &a.topics[id.Topic-1].slots[id.Number]
 			// Chain holds the event's leaf until the lane's turn comes below.
-			entries[*slot] = lane.Entry{Event: item.Event, Origin: origin, Digest: item.Digest, Chain: item.Leaf, Bundle: b.bundle, At: item.At}
+			entries[*slot] = lane.Entry{Event: item.Event, Origin: origin, Digest: item.Digest, Chain: item.Leaf, Bundle: b.bundle, At: item.At, Size: item.Size}
 			*slot++
 		}
 	}

@@ -75,6 +75,35 @@ func FuzzParseBundle(f *testing.F) {
 	})
 }
 
+func TestAManifestIsItsBundleWithoutTheEvents(t *testing.T) {
+	cluster, whole := sample(3, 2, 5)
+	m, err := batch.ParseManifest(whole.Manifest())
+	if err != nil || m.Whole() || m.Ref != whole.Ref || m.Size() != len(whole.Bytes) || !m.Verify(cluster) {
+		t.Fatalf("manifest %+v: %v", m, err)
+	}
+	for i, one := range whole.Batches {
+		got := m.Batches[i]
+		if got.At != one.At || got.Size() != len(one.Bytes) || !bytes.Equal(got.Cursor, one.Cursor) {
+			t.Errorf("batch %d is %+v", i, got)
+		}
+		for j, item := range one.Events {
+			if e := got.Events[j]; e.At != item.At || e.Lane != item.Lane || e.Leaf != item.Leaf || int(e.Size) != len(item.Event) {
+				t.Errorf("event %d of batch %d is %+v", j, i, e)
+			}
+		}
+	}
+}
+
+func FuzzParseManifest(f *testing.F) {
+	_, b := sample(2, 2, 5)
+	f.Add(b.Manifest())
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if m, err := batch.ParseManifest(input); err == nil && (!bytes.Equal(m.Manifest(), input) || m.Size() > batch.MaxBundleBytes) {
+			t.Errorf("the manifest of %d bytes does not encode to itself", m.Size())
+		}
+	})
+}
+
 // BenchmarkOpenBundle is a broker's stateless work on a typical bundle at full load.
 func BenchmarkOpenBundle(b *testing.B) {
 	cluster, bundle := sample(6, 10, 1000)

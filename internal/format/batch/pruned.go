@@ -40,15 +40,12 @@ func (b *Batch) AppendPruned(out []byte, topic wire.TopicID, kept func(item *Ite
 // ParsePruned reads one pruned batch from untrusted bytes. An item that was left out
 // has only its Leaf, and At counts from the start of the bytes.
 func ParsePruned(pruned []byte) (*Batch, error) {
-	if len(pruned) < headerSize {
-		return nil, ErrMalformed
-	}
-	count, cursor := le.Uint32(pruned[headerSize-8:]), le.Uint32(pruned[headerSize-4:])
-	if count > MaxEvents || cursor > MaxCursor || len(pruned) < headerSize+int(cursor) {
+	_, count, cursor, ok := readHeader(pruned)
+	if !ok || len(pruned) < headerSize+cursor {
 		return nil, ErrMalformed
 	}
 	b := &Batch{Bytes: pruned, Events: make([]Item, count)}
-	end := b.parseTerms()
+	end := b.parseTerms(pruned)
 	rest, leaves := pruned[headerSize:end], make([]byte, 0, count*proof.Size)
 	for i := range b.Events {
 		item := &b.Events[i]

@@ -168,6 +168,7 @@ type Member struct {
 	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	Banned        bool                   `protobuf:"varint,5,opt,name=banned,proto3" json:"banned,omitempty"`  // its clients and relays, not its broker
 	Revoked       [][]byte               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"` // certificate serial numbers
+	Stores        []string               `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`   // addresses; with none, the broker holds its own payloads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +241,13 @@ func (x *Member) GetBanned() bool {
 func (x *Member) GetRevoked() [][]byte {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Member) GetStores() []string {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -649,7 +657,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x0f.tallylog.GroupR\x06groups\x12.\n" +
 	"\bsettings\x18\x05 \x01(\v2\x12.tallylog.SettingsR\bsettings\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
-	"\x05rules\x18\a \x01(\rR\x05rules\"\x97\x01\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\xaf\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1d\n" +
@@ -657,7 +665,8 @@ const file_cluster_proto_rawDesc = "" +
 	"broker_key\x18\x03 \x01(\fR\tbrokerKey\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06banned\x18\x05 \x01(\bR\x06banned\x12\x18\n" +
-	"\arevoked\x18\x06 \x03(\fR\arevoked\"\xc3\x01\n" +
+	"\arevoked\x18\x06 \x03(\fR\arevoked\x12\x16\n" +
+	"\x06stores\x18\a \x03(\tR\x06stores\"\xc3\x01\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -70,6 +70,61 @@ func (BrokerStatus_State) EnumDescriptor() ([]byte, []int) {
 	return file_front_proto_rawDescGZIP(), []int{3, 0}
 }
 
+type StoreCondition_State int32
+
+const (
+	StoreCondition_UNREACHABLE StoreCondition_State = 0 // listed, and not connected
+	StoreCondition_SERVING     StoreCondition_State = 1
+	StoreCondition_SLOW        StoreCondition_State = 2
+	StoreCondition_FULL        StoreCondition_State = 3
+	StoreCondition_UNLISTED    StoreCondition_State = 4 // connected, and only answering reads
+)
+
+// Enum value maps for StoreCondition_State.
+var (
+	StoreCondition_State_name = map[int32]string{
+		0: "UNREACHABLE",
+		1: "SERVING",
+		2: "SLOW",
+		3: "FULL",
+		4: "UNLISTED",
+	}
+	StoreCondition_State_value = map[string]int32{
+		"UNREACHABLE": 0,
+		"SERVING":     1,
+		"SLOW":        2,
+		"FULL":        3,
+		"UNLISTED":    4,
+	}
+)
+
+func (x StoreCondition_State) Enum() *StoreCondition_State {
+	p := new(StoreCondition_State)
+	*p = x
+	return p
+}
+
+func (x StoreCondition_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StoreCondition_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_front_proto_enumTypes[1].Descriptor()
+}
+
+func (StoreCondition_State) Type() protoreflect.EnumType {
+	return &file_front_proto_enumTypes[1]
+}
+
+func (x StoreCondition_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StoreCondition_State.Descriptor instead.
+func (StoreCondition_State) EnumDescriptor() ([]byte, []int) {
+	return file_front_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // FrontCall is what a client sends on the request channel.
 type FrontCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -383,6 +438,7 @@ type BrokerStatus struct {
 	NewestRules        uint32                 `protobuf:"varint,71,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`      // that its build has
 	Rules              uint32                 `protobuf:"varint,72,opt,name=rules,proto3" json:"rules,omitempty"`                                     // that it knows to be in force
 	Late               []*LateGroup           `protobuf:"bytes,80,rep,name=late,proto3" json:"late,omitempty"`
+	Stores             []*StoreCondition      `protobuf:"bytes,100,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -644,6 +700,13 @@ func (x *BrokerStatus) GetLate() []*LateGroup {
 	return nil
 }
 
+func (x *BrokerStatus) GetStores() []*StoreCondition {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
 func (x *BrokerStatus) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
@@ -658,6 +721,115 @@ func (x *BrokerStatus) GetClockAhead() int64 {
 	return 0
 }
 
+// StoreCondition is a voter's view of one of its stores.
+type StoreCondition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	State         StoreCondition_State   `protobuf:"varint,2,opt,name=state,proto3,enum=tallylog.StoreCondition_State" json:"state,omitempty"`
+	Id            uint32                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"` // of its connection
+	DiskFree      int64                  `protobuf:"varint,4,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
+	DiskTotal     int64                  `protobuf:"varint,5,opt,name=disk_total,json=diskTotal,proto3" json:"disk_total,omitempty"`
+	DiskRoom      int64                  `protobuf:"varint,6,opt,name=disk_room,json=diskRoom,proto3" json:"disk_room,omitempty"`
+	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Problem       string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"` // why it is unreachable, if the voter knows
+	Version       string                 `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreCondition) Reset() {
+	*x = StoreCondition{}
+	mi := &file_front_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreCondition) ProtoMessage() {}
+
+func (x *StoreCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_front_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreCondition.ProtoReflect.Descriptor instead.
+func (*StoreCondition) Descriptor() ([]byte, []int) {
+	return file_front_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoreCondition) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *StoreCondition) GetState() StoreCondition_State {
+	if x != nil {
+		return x.State
+	}
+	return StoreCondition_UNREACHABLE
+}
+
+func (x *StoreCondition) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoreCondition) GetDiskFree() int64 {
+	if x != nil {
+		return x.DiskFree
+	}
+	return 0
+}
+
+func (x *StoreCondition) GetDiskTotal() int64 {
+	if x != nil {
+		return x.DiskTotal
+	}
+	return 0
+}
+
+func (x *StoreCondition) GetDiskRoom() int64 {
+	if x != nil {
+		return x.DiskRoom
+	}
+	return 0
+}
+
+func (x *StoreCondition) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *StoreCondition) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *StoreCondition) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 // LateGroup has lanes whose oldest uncommitted event is past its stall age.
 type LateGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +842,7 @@ type LateGroup struct {
 
 func (x *LateGroup) Reset() {
 	*x = LateGroup{}
-	mi := &file_front_proto_msgTypes[4]
+	mi := &file_front_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +854,7 @@ func (x *LateGroup) String() string {
 func (*LateGroup) ProtoMessage() {}
 
 func (x *LateGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_front_proto_msgTypes[4]
+	mi := &file_front_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +867,7 @@ func (x *LateGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateGroup.ProtoReflect.Descriptor instead.
 func (*LateGroup) Descriptor() ([]byte, []int) {
-	return file_front_proto_rawDescGZIP(), []int{4}
+	return file_front_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LateGroup) GetName() string {
@@ -730,7 +902,7 @@ type BrokerLink struct {
 
 func (x *BrokerLink) Reset() {
 	*x = BrokerLink{}
-	mi := &file_front_proto_msgTypes[5]
+	mi := &file_front_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +914,7 @@ func (x *BrokerLink) String() string {
 func (*BrokerLink) ProtoMessage() {}
 
 func (x *BrokerLink) ProtoReflect() protoreflect.Message {
-	mi := &file_front_proto_msgTypes[5]
+	mi := &file_front_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +927,7 @@ func (x *BrokerLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerLink.ProtoReflect.Descriptor instead.
 func (*BrokerLink) Descriptor() ([]byte, []int) {
-	return file_front_proto_rawDescGZIP(), []int{5}
+	return file_front_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BrokerLink) GetBroker() uint32 {
@@ -802,7 +974,7 @@ const file_front_proto_rawDesc = "" +
 	"\x05rules\x18\x0f \x01(\rR\x05rules\x12+\n" +
 	"\x06relays\x18\x14 \x01(\v2\x13.tallylog.RelayNewsR\x06relays\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\xe0\b\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\x92\t\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -841,7 +1013,8 @@ const file_front_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\tR\aversion\x12!\n" +
 	"\fnewest_rules\x18G \x01(\rR\vnewestRules\x12\x14\n" +
 	"\x05rules\x18H \x01(\rR\x05rules\x12'\n" +
-	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x12\x1d\n" +
+	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x120\n" +
+	"\x06stores\x18d \x03(\v2\x18.tallylog.StoreConditionR\x06stores\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +
@@ -851,7 +1024,24 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"K\n" +
+	"\x06VOTING\x10\x02\"\xe9\x02\n" +
+	"\x0eStoreCondition\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1e.tallylog.StoreCondition.StateR\x05state\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\rR\x02id\x12\x1b\n" +
+	"\tdisk_free\x18\x04 \x01(\x03R\bdiskFree\x12\x1d\n" +
+	"\n" +
+	"disk_total\x18\x05 \x01(\x03R\tdiskTotal\x12\x1b\n" +
+	"\tdisk_room\x18\x06 \x01(\x03R\bdiskRoom\x12!\n" +
+	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12\x18\n" +
+	"\aproblem\x18\b \x01(\tR\aproblem\x12\x18\n" +
+	"\aversion\x18\t \x01(\tR\aversion\"G\n" +
+	"\x05State\x12\x0f\n" +
+	"\vUNREACHABLE\x10\x00\x12\v\n" +
+	"\aSERVING\x10\x01\x12\b\n" +
+	"\x04SLOW\x10\x02\x12\b\n" +
+	"\x04FULL\x10\x03\x12\f\n" +
+	"\bUNLISTED\x10\x04\"K\n" +
 	"\tLateGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05lanes\x18\x02 \x01(\rR\x05lanes\x12\x14\n" +
@@ -875,39 +1065,43 @@ func file_front_proto_rawDescGZIP() []byte {
 	return file_front_proto_rawDescData
 }
 
-var file_front_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_front_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_front_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_front_proto_goTypes = []any{
-	(BrokerStatus_State)(0), // 0: tallylog.BrokerStatus.State
-	(*FrontCall)(nil),       // 1: tallylog.FrontCall
-	(*FrontReply)(nil),      // 2: tallylog.FrontReply
-	(*ResultHeading)(nil),   // 3: tallylog.ResultHeading
-	(*BrokerStatus)(nil),    // 4: tallylog.BrokerStatus
-	(*LateGroup)(nil),       // 5: tallylog.LateGroup
-	(*BrokerLink)(nil),      // 6: tallylog.BrokerLink
-	(*SignedRequest)(nil),   // 7: tallylog.SignedRequest
-	(*Evidence)(nil),        // 8: tallylog.Evidence
-	(*RelayQuery)(nil),      // 9: tallylog.RelayQuery
-	(*Proven)(nil),          // 10: tallylog.Proven
-	(*MembersChange)(nil),   // 11: tallylog.MembersChange
-	(*RelayNews)(nil),       // 12: tallylog.RelayNews
+	(BrokerStatus_State)(0),   // 0: tallylog.BrokerStatus.State
+	(StoreCondition_State)(0), // 1: tallylog.StoreCondition.State
+	(*FrontCall)(nil),         // 2: tallylog.FrontCall
+	(*FrontReply)(nil),        // 3: tallylog.FrontReply
+	(*ResultHeading)(nil),     // 4: tallylog.ResultHeading
+	(*BrokerStatus)(nil),      // 5: tallylog.BrokerStatus
+	(*StoreCondition)(nil),    // 6: tallylog.StoreCondition
+	(*LateGroup)(nil),         // 7: tallylog.LateGroup
+	(*BrokerLink)(nil),        // 8: tallylog.BrokerLink
+	(*SignedRequest)(nil),     // 9: tallylog.SignedRequest
+	(*Evidence)(nil),          // 10: tallylog.Evidence
+	(*RelayQuery)(nil),        // 11: tallylog.RelayQuery
+	(*Proven)(nil),            // 12: tallylog.Proven
+	(*MembersChange)(nil),     // 13: tallylog.MembersChange
+	(*RelayNews)(nil),         // 14: tallylog.RelayNews
 }
 var file_front_proto_depIdxs = []int32{
-	7,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
-	8,  // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
-	9,  // 2: tallylog.FrontCall.relays:type_name -> tallylog.RelayQuery
-	10, // 3: tallylog.FrontReply.result:type_name -> tallylog.Proven
-	4,  // 4: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
-	11, // 5: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
-	12, // 6: tallylog.FrontReply.relays:type_name -> tallylog.RelayNews
+	9,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
+	10, // 1: tallylog.FrontCall.accuse:type_name -> tallylog.Evidence
+	11, // 2: tallylog.FrontCall.relays:type_name -> tallylog.RelayQuery
+	12, // 3: tallylog.FrontReply.result:type_name -> tallylog.Proven
+	5,  // 4: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
+	13, // 5: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
+	14, // 6: tallylog.FrontReply.relays:type_name -> tallylog.RelayNews
 	0,  // 7: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	6,  // 8: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
-	5,  // 9: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 8: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
+	7,  // 9: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
+	6,  // 10: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
+	1,  // 11: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -931,8 +1125,8 @@ func file_front_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_front_proto_rawDesc), len(file_front_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

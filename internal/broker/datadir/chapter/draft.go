@@ -79,7 +79,7 @@ func (d *Draft) Add(b Block) {
 	d.Height, d.Time, d.seals, d.floors = b.Height, b.Time, b.Seals, b.Floors
 	firstBundle := uint32(d.Table.Len())
 	for _, bundle := range b.Bundles {
-		d.Table = d.Table.with(Bundle{bundle.Ref, b.Height, b.Time, uint32(len(bundle.Bytes))})
+		d.Table = d.Table.with(Bundle{bundle.Ref, b.Height, b.Time, uint32(bundle.Size())})
 	}
 	for i := range b.Runs {
 		d.lane(b.Runs[i].Lane).add(&b.Runs[i], firstBundle)
@@ -102,7 +102,7 @@ func (l *DraftLane) add(run *lane.Run, firstBundle uint32) {
 	count := l.count()
 	for i := range run.Entries {
 		e := &run.Entries[i]
-		row := Row{firstBundle + e.Bundle, e.At, uint32(len(e.Event)), e.Origin.Member, e.Origin.Producer, e.Chain}
+		row := Row{firstBundle + e.Bundle, e.At, e.Size, e.Origin.Member, e.Origin.Producer, e.Chain}
 		row.put(l.grow(count + i))
 	}
 	l.end = run.After()

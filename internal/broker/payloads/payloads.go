@@ -1,0 +1,82 @@
+// Package payloads is the seam between a member's voter, which orders and executes manifests,
+// and its stores, which hold the bytes. No file says which store has a bundle: the voter names
+// what it wants, and whichever store has it answers.
+package payloads
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// ID names one connection of a store to its voter. A store that comes back has a new one.
+type ID uint32
+
+// Own is the store in the voter's own folder, which never goes.
+const Own ID = 0
+
+// ErrGone means that the store has gone, or its copy of the bundle has.
+var ErrGone = errors.New("the store is gone")
+
+// Chapter names the history of the blocks above After, up to Height.
+type Chapter struct {
+	After, Height uint64
+	Hash          proof.Hash
+}
+
+// Name is all that a store needs to find an ordered bundle, loose or filed.
+type Name struct {
+	batch.Ref
+	Size, Index uint32  // Index is in the chapter's table
+	Chapter     Chapter // zero while it is unwritten
+}
+
+// Part is a range of a bundle's bytes.
+type Part struct {
+	Name
+	At, Length uint32
+}
+
+// Row is a chapter's entry for one event.
+type Row struct {
+	Part
+	Origin lane.Origin
+	Chain  proof.Hash
+	Local  lane.Event // the bytes, unchecked, if the voter's folder has them
+}
+
+// Reader fetches bytes from a member's stores.
+type Reader interface {
+	// Read gives each part's bytes, unchecked, or nil where no store has them. It does not
+	// block, and done runs once, on l.
+	Read(l loop.Loop, parts []Part, done func([][]byte))
+}
+
+// Stores is the voter's end of all its stores. Its methods are safe from any loop and do not
+// block, and done runs once, on l.
+type Stores interface {
+	Reader
+	// Manifest finds a store that has a bundle. The bundle is nil if none has, and is whole if Own has it.
+	Manifest(l loop.Loop, n Name, done func(ID, *batch.Bundle))
+	// Keep has a store sync a bundle of member m: the one whose manifest it passed, or a whole one.
+	// It fails with ErrGone or disk.ErrFull.
+	Keep(l loop.Loop, at ID, m wire.MemberID, b *batch.Bundle, done func(error))
+	// Mend is Keep for repair. It picks the store, and may use the room kept for that.
+	Mend(l loop.Loop, bs []*batch.Bundle, done func(error))
+	// Skip tells a store not to write a bundle whose manifest it passed.
+	Skip(ID, batch.Ref)
+	// Discard frees loose bundles at every store.
+	Discard(...batch.Ref)
+	// File offers a chapter whose checkpoint is durable, and says which of its bundles the listed
+	// stores have filed. With a nil table, it only asks.
+	File(l loop.Loop, c Chapter, t chapter.Table, done func(held []bool))
+	// Conditions describes each store that is listed or connected, other than Own.
+	Conditions() []*wire.StoreCondition
+	// Watch tells of each store that comes, with its loose bundles, or goes, and of damage to a chapter's bundles.
+	Watch(l loop.Loop, up func(ID, []batch.Ref), down func(ID), damaged func(Chapter))
+}

@@ -1,0 +1,80 @@
+package batch
+
+import (
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A manifest is a bundle with each event replaced by what execution needs of it:
+//
+//	u32 topic, u32 lane, u32 size of the event, leaf [32]
+//
+// It has the bundle's hash and signatures, which do not cover the lanes and sizes. So it is
+// only as true as whoever made it.
+const stubSize = 12 + proof.Size
+
+// MaxManifestBytes is more than MaxBundleBytes, since a stub is longer than a tiny event.
+const MaxManifestBytes = MaxBundleBytes / lane.EventOverhead * stubSize
+
+// Manifest encodes the bundle without its events.
+func (b *Bundle) Manifest() []byte {
+	size := bundleHeaderSize
+	for i := range b.Batches {
+		size += b.Batches[i].manifestSize()
+	}
+	out := append(make([]byte, 0, size), b.header...)
+	for i := range b.Batches {
+		one := &b.Batches[i]
+		out = append(out, one.header...)
+		for j := range one.Events {
+			item := &one.Events[j]
+			out = le.AppendUint32(le.AppendUint32(out, uint32(item.Lane.Topic)), item.Lane.Number)
+			out = append(le.AppendUint32(out, item.Size), item.Leaf[:]...)
+		}
+		out = append(out, one.Cursor...)
+	}
+	return out
+}
+
+func (b *Batch) manifestSize() int { return headerSize + len(b.Events)*stubSize + len(b.Cursor) }
+
+// ParseManifest reads a manifest from untrusted bytes. The bundle and its batches have
+// no Bytes, and their items no Event or Digest.
+func ParseManifest(m []byte) (*Bundle, error) {
+	if len(m) < bundleHeaderSize {
+		return nil, ErrMalformed
+	}
+	var batches []Batch
+	var leaves []byte
+	at := bundleHeaderSize
+	for rest := m[bundleHeaderSize:]; len(rest) > 0; {
+		size, events, cursor, ok := readHeader(rest)
+		end := headerSize + events*stubSize + cursor
+		if !ok || end > len(rest) || len(batches) == MaxBatches || at+size > MaxBundleBytes {
+			return nil, ErrMalformed
+		}
+		b := Batch{At: uint32(at), Events: make([]Item, events)}
+		b.parseTerms(rest[:end:end])
+		if leaves, ok = b.parseStubs(rest[headerSize:], leaves[:0]); !ok {
+			return nil, ErrMalformed
+		}
+		batches, at, rest = append(batches, b), at+size, rest[end:]
+	}
+	bundle := newBundle(m, batches)
+	bundle.size = at
+	return bundle, nil
+}
+
+// parseStubs fills in the items, with leaves as scratch space, and reports whether they fill the batch.
+func (b *Batch) parseStubs(stubs, leaves []byte) ([]byte, bool) {
+	at := uint64(b.At) + uint64(headerSize)
+	for i := range b.Events {
+		stub := stubs[i*stubSize:][:stubSize]
+		id := lane.ID{Topic: wire.TopicID(le.Uint32(stub)), Number: le.Uint32(stub[4:])}
+		b.Events[i] = Item{Lane: id, At: uint32(at), Size: le.Uint32(stub[8:]), Leaf: proof.Hash(stub[12:])}
+		at, leaves = at+uint64(b.Events[i].Size), append(leaves, stub[12:]...)
+	}
+	b.Hash = b.Sum(leaves)
+	return leaves, at+uint64(len(b.Cursor)) == uint64(b.At)+uint64(b.Size())
+}
