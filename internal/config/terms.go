@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -15,10 +16,11 @@ const Everyone = "*"
 
 // Card is what a member tells the others about itself. It holds no secret.
 type Card struct {
-	Name      string `toml:"name" json:"name"`
-	Address   string `toml:"address" json:"address"`
-	BrokerKey Base64 `toml:"broker_key" json:"broker_key"`
-	CA        Base64 `toml:"ca" json:"ca"`
+	Name      string   `toml:"name" json:"name"`
+	Address   string   `toml:"address" json:"address"`
+	BrokerKey Base64   `toml:"broker_key" json:"broker_key"`
+	CA        Base64   `toml:"ca" json:"ca"`
+	Stores    []string `toml:"stores,omitempty" json:"stores,omitempty"`
 }
 
 // Terms are all that members agree on, but for their cards. It is the readable
@@ -69,11 +71,15 @@ var copiesNames = []string{wire.Copies_COPIES_FULL: "full", wire.Copies_COPIES_D
 
 // Wire returns the member as a configuration first lists it.
 func (c Card) Wire() *wire.Member {
-	return &wire.Member{Name: c.Name, Address: c.Address, BrokerKey: c.BrokerKey, Ca: c.CA}
+	m := &wire.Member{Name: c.Name, Address: c.Address, BrokerKey: c.BrokerKey, Ca: c.CA}
+	identity.SetStores(m, c.Stores...)
+	return m
 }
 
 // CardOf undoes Card.Wire.
-func CardOf(m *wire.Member) Card { return Card{m.Name, m.Address, m.BrokerKey, m.Ca} }
+func CardOf(m *wire.Member) Card {
+	return Card{m.Name, m.Address, m.BrokerKey, m.Ca, identity.StoresOf(m)}
+}
 
 // Wire returns version 1 of a configuration. It resolves names and checks nothing else.
 func (t Terms) Wire(cards []Card) (*wire.Cluster, error) {

@@ -111,7 +111,7 @@ func (s *State) propose(r *identity.Request) (*proposal, *wire.Refusal) {
 	if refusal := s.checkRules(op); refusal != nil {
 		return nil, refusal
 	}
-	next, err := succeed(s.cluster, op.GetNext())
+	next, err := succeed(s.cluster, s.proposed(op))
 	if err != nil {
 		return nil, wire.Refuse(wire.Refusal_INVALID, "%v", err)
 	}
@@ -173,7 +173,7 @@ func (s *State) carry(p *proposal) {
 
 // after returns the cluster that a proposal for the next version makes.
 func (s *State) after(p *proposal) *identity.Cluster {
-	next, err := succeed(s.cluster, p.Body.GetPropose().GetNext())
+	next, err := succeed(s.cluster, s.proposed(p.Body.GetPropose()))
 	if err != nil {
 		panic("control: a proposal that was valid for this version no longer is: " + err.Error())
 	}
@@ -254,7 +254,7 @@ func (s *State) listProposals() []*wire.ProposalInfo {
 	var infos []*wire.ProposalInfo
 	for _, p := range s.proposals {
 		info := p.info()
-		info.Next, info.Note = p.Body.GetPropose().GetNext(), p.Body.GetPropose().GetNote()
+		info.Next, info.Note = s.proposed(p.Body.GetPropose()), p.Body.GetPropose().GetNote()
 		infos = append(infos, info)
 	}
 	return infos

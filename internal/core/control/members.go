@@ -13,11 +13,12 @@ import (
 // file, and exporting takes a quorum. So no more than f may be out at once. Only a report under
 // a new broker key shows that it is back, so a new CA must come with one.
 
-// changedMembers lists those whose keys or address differ between two configurations.
+// changedMembers lists those whose keys, address or stores differ between two configurations.
 func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
 	for id := range wire.MemberID(c.Size()) {
 		a, b := c.Member(id), next.Member(id)
-		if !bytes.Equal(a.GetCa(), b.GetCa()) || !bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) || a.GetAddress() != b.GetAddress() {
+		if !bytes.Equal(a.GetCa(), b.GetCa()) || !bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) || a.GetAddress() != b.GetAddress() ||
+			!slices.Equal(c.Stores(id), next.Stores(id)) {
 			changed = append(changed, id)
 		}
 	}

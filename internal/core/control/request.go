@@ -64,7 +64,8 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 	if roles == 0 {
 		return wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
 	}
-	if r.Unknown && c.Rules() > identity.FirstRules {
+	unknown := r.Unknown || c.Rules() < identity.ThirdRules && identity.NamesStores(r.Body.GetPropose().GetNext())
+	if unknown && c.Rules() > identity.FirstRules {
 		return wire.Refuse(wire.Refusal_INVALID, "the request has a field that version %d of the rules does not know: the cluster needs an upgrade", c.Rules())
 	}
 	if !r.Peer.Roles.Has(roles) {
@@ -90,6 +91,9 @@ func footprint(r *identity.Request) int {
 	commit, next := r.Body.GetGroup().GetCommit(), r.Body.GetPropose().GetNext()
 	entries := len(commit.GetLanes()) + len(commit.GetVouchers()) + len(r.Body.GetRevoke().GetSerials()) +
 		len(next.GetMembers()) + len(next.GetTopics()) + len(next.GetGroups())
+	for _, m := range next.GetMembers() {
+		entries += len(m.GetStores())
+	}
 	for _, lane := range commit.GetLanes() {
 		entries += len(lane.GetRejections())
 	}

@@ -25,6 +25,9 @@ func (s *State) raises(op *wire.Propose) (identity.Rules, bool) {
 	return rules, rules > s.cluster.Rules()
 }
 
+// proposed returns a proposal's configuration, without the fields that the rules in force lack.
+func (s *State) proposed(op *wire.Propose) *wire.Cluster { return s.cluster.Rules().Read(op.GetNext()) }
+
 // checkRules lets an upgrade change nothing else, so that brokers with and without the
 // new rules judge it alike.
 func (s *State) checkRules(op *wire.Propose) *wire.Refusal {
@@ -36,7 +39,7 @@ func (s *State) checkRules(op *wire.Propose) *wire.Refusal {
 		return wire.Refuse(wire.Refusal_INVALID, "only an upgrade can go without brokers")
 	case len(without) > c.Faulty() || slices.ContainsFunc(without, unknown):
 		return wire.Refuse(wire.Refusal_INVALID, "an upgrade can go without at most %d of the cluster's brokers", c.Faulty())
-	case raises && !proto.Equal(op.GetNext(), Upgraded(c, rules)):
+	case raises && !proto.Equal(s.proposed(op), Upgraded(c, rules)):
 		return wire.Refuse(wire.Refusal_INVALID, "a proposal that raises the rules cannot change anything else")
 	}
 	return nil

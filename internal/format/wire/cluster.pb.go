@@ -161,14 +161,15 @@ func (x *Cluster) GetRules() uint32 {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Ca            []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`                                // DER certificate
-	BrokerKey     []byte                 `protobuf:"bytes,3,opt,name=broker_key,json=brokerKey,proto3" json:"broker_key,omitempty"` // Ed25519 key of the broker's statements
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	Banned        bool                   `protobuf:"varint,5,opt,name=banned,proto3" json:"banned,omitempty"`  // its clients and relays, not its broker
-	Revoked       [][]byte               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"` // certificate serial numbers
-	Stores        []string               `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`   // addresses; with none, the broker holds its own payloads
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Ca        []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`                                // DER certificate
+	BrokerKey []byte                 `protobuf:"bytes,3,opt,name=broker_key,json=brokerKey,proto3" json:"broker_key,omitempty"` // Ed25519 key of the broker's statements
+	Address   string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Banned    bool                   `protobuf:"varint,5,opt,name=banned,proto3" json:"banned,omitempty"`  // its clients and relays, not its broker
+	Revoked   [][]byte               `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"` // certificate serial numbers
+	// Addresses. As strings, bad UTF-8 would fail to decode here and not where the field is unknown.
+	Stores        [][]byte `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,7 +246,7 @@ func (x *Member) GetRevoked() [][]byte {
 	return nil
 }
 
-func (x *Member) GetStores() []string {
+func (x *Member) GetStores() [][]byte {
 	if x != nil {
 		return x.Stores
 	}
@@ -666,7 +667,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06banned\x18\x05 \x01(\bR\x06banned\x12\x18\n" +
 	"\arevoked\x18\x06 \x03(\fR\arevoked\x12\x16\n" +
-	"\x06stores\x18\a \x03(\tR\x06stores\"\xc3\x01\n" +
+	"\x06stores\x18\a \x03(\fR\x06stores\"\xc3\x01\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -63,6 +63,20 @@ func New(n int, seed uint64, edits ...func(*wire.Cluster)) *Keys {
 	return k
 }
 
+// Stores is an edit for New that gives each member M the next of counts, in turn, of stores at store-M-K:7400.
+func Stores(counts ...int) func(*wire.Cluster) {
+	return func(config *wire.Cluster) {
+		for id, m := range config.Members {
+			for k := range counts[id%len(counts)] {
+				m.Stores = append(m.Stores, []byte(StoreAddress(wire.MemberID(id), k)))
+			}
+		}
+	}
+}
+
+// StoreAddress is where Stores puts a member's kth store.
+func StoreAddress(m wire.MemberID, k int) string { return fmt.Sprintf("store-%d-%d:7400", m, k) }
+
 // Cheap swaps Ed25519 for a hash that anyone could forge, but that still fails under
 // the wrong key or for other bytes. Call it before using k.
 func (k *Keys) Cheap() *Keys {

@@ -1,0 +1,79 @@
+package identity
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// MaxStores bounds the stores that one member lists.
+const MaxStores = 16
+
+// Stores returns the addresses of a member's stores, which the caller must not change.
+// With none, the member's broker holds its own payloads.
+func (c *Cluster) Stores(id wire.MemberID) []string {
+	if c.Member(id) == nil {
+		return nil
+	}
+	return c.members[id].stores
+}
+
+// StoresOf returns the addresses of the stores that a member lists.
+func StoresOf(m *wire.Member) (addresses []string) {
+	for _, address := range m.GetStores() {
+		addresses = append(addresses, string(address))
+	}
+	return addresses
+}
+
+// SetStores undoes StoresOf.
+func SetStores(m *wire.Member, addresses ...string) {
+	m.Stores = nil
+	for _, address := range addresses {
+		m.Stores = append(m.Stores, []byte(address))
+	}
+}
+
+// NamesStores reports whether any member of a configuration lists a store.
+func NamesStores(config *wire.Cluster) bool {
+	return slices.ContainsFunc(config.GetMembers(), func(m *wire.Member) bool { return len(m.GetStores()) > 0 })
+}
+
+// Read returns a configuration as a build with only these rules reads it.
+func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
+	if r < ThirdRules && NamesStores(config) {
+		config = proto.CloneOf(config)
+		for _, m := range config.Members {
+			m.Stores = nil
+		}
+	}
+	return config
+}
+
+// checkStores requires that each store has a valid address, which nothing else has.
+func checkStores(members []*wire.Member) error {
+	users := make(map[string]string)
+	for _, m := range members {
+		users[m.Address] = "the broker of " + m.Name
+	}
+	for _, m := range members {
+		if err := within("stores", len(m.Stores), 0, MaxStores); err != nil {
+			return fmt.Errorf("member %s: %w", m.Name, err)
+		}
+		for _, address := range StoresOf(m) {
+			var taken error
+			if user, ok := users[address]; ok {
+				taken = fmt.Errorf("address %s is already that of %s", address, user)
+			}
+			if err := cmp.Or(CheckAddress(address), taken); err != nil {
+				return fmt.Errorf("a store of %s: %w", m.Name, err)
+			}
+			users[address] = "a store of " + m.Name
+		}
+	}
+	return nil
+}
