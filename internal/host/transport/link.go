@@ -1,6 +1,11 @@
 package transport
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -15,35 +20,54 @@ const (
 	settledAfter = time.Second
 	// An open link looks this often whether its server has moved.
 	retargetEvery = time.Second
+	// Patience is how long a link that has a choice waits for a handshake or a frame. It doubles
+	// each time that it runs out, so that a large frame gets through a slow network in the end.
+	Patience, maxPatience = 1500 * time.Millisecond, 24 * time.Second
+	// silentLooks in a row use up the patience. Counting them keeps a pause of this process from passing for silence.
+	silentLooks = 6
 )
+
+// ErrSilent is why a link left a server for another.
+var ErrSilent = errors.New("the server has gone silent")
 
 // Link is a connection that is dialled again whenever it is down. Use it only on its loop.
 type Link struct {
 	loop    loop.Loop
 	network Network
 	channel Channel
-	target  func() Target
+	choice  choice
 	open    Opener
 
-	dialled Target
-	conn    Conn
-	err     error
-	backoff time.Duration
-	retry   loop.Timer
-	closed  bool
+	conn     Conn
+	opens    int // so far, which tells conn from those before it
+	err      error
+	backoff  time.Duration
+	patience time.Duration
+	retry    loop.Timer
+	moving   bool
+	closed   bool
 }
 
 // Keep starts a link. It asks target again and again, so that it follows a server
 // that moves, and calls open for each new connection.
 func Keep(l loop.Loop, network Network, ch Channel, target func() Target, open Opener) *Link {
-	k := &Link{loop: l, network: network, channel: ch, target: target, open: open, backoff: firstBackoff}
+	return KeepAny(l, network, ch, func() []Target { return []Target{target()} }, open)
+}
+
+// KeepAny is Keep for a service that any of several servers gives. The link stays with one until
+// that fails or is no longer among the targets. Each must send a frame well within Patience.
+func KeepAny(l loop.Loop, network Network, ch Channel, targets func() []Target, open Opener) *Link {
+	k := &Link{
+		loop: l, network: network, channel: ch, choice: choice{loop: l, targets: targets}, open: open,
+		backoff: firstBackoff, patience: Patience,
+	}
 	k.dial()
 	return k
 }
 
-// KeepBroker starts a link to a member's broker, wherever trust says that it listens.
+// KeepBroker starts a link to the part of a member's broker that answers a channel, wherever trust says that it listens.
 func KeepBroker(l loop.Loop, network Network, ch Channel, trust *identity.Trust, member wire.MemberID, open Opener) *Link {
-	return Keep(l, network, ch, func() Target { return BrokerOf(trust.Cluster(), member) }, open)
+	return KeepAny(l, network, ch, func() []Target { return ch.ServersOf(trust.Cluster(), member) }, open)
 }
 
 // Conn returns the connection, or nil while the link is down.
@@ -64,34 +88,124 @@ func (k *Link) Close() {
 	}
 }
 
-func (k *Link) dial() {
-	k.dialled = k.target()
-	k.network.Dial(k.loop, k.channel, k.dialled, k.opened, k.down)
+// Move takes an open link to the target at an address, if there is one and it answers. The link is
+// never down for it, so the old handler's Closed runs after the new connection has been opened.
+func (k *Link) Move(address string) {
+	targets, opens := k.choice.targets(), k.opens
+	i := slices.IndexFunc(targets, func(t Target) bool { return t.Address == address })
+	if i < 0 || k.conn == nil || k.moving || targets[i] == k.choice.current {
+		return
+	}
+	k.moving = true
+	k.attempt(targets[i], func(c Conn) Handler {
+		if k.moving = false; k.conn == nil || k.opens != opens {
+			return turnAway(c)
+		}
+		k.conn.Close()
+		k.choice.current = targets[i]
+		return k.opened(c)
+	}, func(error) { k.moving = false })
+}
+
+func (k *Link) dial() { k.attempt(k.choice.pick(), k.opened, k.down) }
+
+// attempt is Network.Dial, cut short if there is another server to try.
+func (k *Link) attempt(to Target, open Opener, failed func(error)) {
+	if !k.choice.several() {
+		k.network.Dial(k.loop, k.channel, to, open, failed)
+		return
+	}
+	late := false
+	deadline := k.loop.After(k.patience, func() {
+		late = true
+		failed(k.losePatience(to))
+	})
+	k.network.Dial(k.loop, k.channel, to, func(c Conn) Handler {
+		if deadline.Stop(); late {
+			return turnAway(c)
+		}
+		return open(c)
+	}, func(err error) {
+		if deadline.Stop(); !late {
+			failed(err)
+		}
+	})
+}
+
+func (k *Link) losePatience(with Target) error {
+	k.patience = loop.Backoff(k.patience, Patience, maxPatience)
+	return fmt.Errorf("%s: %w", with.Address, ErrSilent)
+}
+
+func turnAway(c Conn) Handler {
+	c.Close()
+	return Handler{}
 }
 
 func (k *Link) opened(c Conn) Handler {
 	if k.closed {
-		c.Close()
-		return Handler{}
+		return turnAway(c)
 	}
 	k.conn, k.err = c, nil
-	since := k.loop.Now()
+	k.opens++
+	since, opens := k.loop.Now(), k.opens
 	retarget := loop.Every(k.loop, retargetEvery, func() {
-		if k.target() != k.dialled {
+		if !k.choice.stands() {
 			c.Close()
 		}
 	})
 	inner := k.open(c)
-	return Handler{Receive: inner.Receive, Closed: func(err error) {
+	outer := Handler{Receive: inner.Receive, Closed: func(err error) {
 		retarget.Stop()
 		if k.loop.Now().Sub(since) >= settledAfter {
 			k.backoff = firstBackoff
 		}
-		k.down(err)
+		if k.opens == opens {
+			k.down(err)
+		}
 		if inner.Closed != nil {
 			inner.Closed(err)
 		}
 	}}
+	if k.choice.several() {
+		return k.watch(c, outer)
+	}
+	return outer
+}
+
+// watch closes a connection that falls silent.
+func (k *Link) watch(c Conn, h Handler) Handler {
+	var (
+		silent  atomic.Int32 // looks since the last frame
+		silence error
+		look    func()
+		next    loop.Timer
+	)
+	server, calm := k.choice.current, k.loop.Now().Add(maxPatience)
+	look = func() {
+		if silent.Add(1) > silentLooks {
+			silence = k.losePatience(server)
+			c.Close()
+			return
+		}
+		if k.loop.Now().After(calm) && silent.Load() == 1 {
+			k.patience = Patience
+		}
+		next = k.loop.After(k.patience/silentLooks, look)
+	}
+	look()
+	return Handler{
+		Receive: func(f Frame) (func(), error) {
+			if silent.Store(0); h.Receive == nil {
+				return nil, nil
+			}
+			return h.Receive(f)
+		},
+		Closed: func(err error) {
+			next.Stop()
+			h.Closed(cmp.Or(silence, err))
+		},
+	}
 }
 
 func (k *Link) down(err error) {
@@ -99,6 +213,7 @@ func (k *Link) down(err error) {
 	if k.closed {
 		return
 	}
+	k.choice.pass()
 	half := k.backoff / 2
 	k.retry = k.loop.After(half+time.Duration(k.loop.Rand().Int64N(int64(half))), k.dial)
 	k.backoff = loop.Backoff(k.backoff, firstBackoff, maxBackoff)

@@ -24,6 +24,8 @@ type Channel struct {
 	Conns int
 	// Idles says that callers hear only answers, so they find a dead server by calling it.
 	Idles bool
+	// AtStores says that a member's stores answer it, if the member lists any.
+	AtStores bool
 }
 
 // Limits are byte counts for one direction. Passing one closes the connection.
@@ -74,6 +76,19 @@ type Target struct {
 // BrokerOf returns the target that is a member's broker.
 func BrokerOf(c *identity.Cluster, member wire.MemberID) Target {
 	return Target{member, c.Member(member).GetAddress()}
+}
+
+// ServersOf returns the targets at which a member answers the channel.
+func (ch Channel) ServersOf(c *identity.Cluster, member wire.MemberID) []Target {
+	stores := c.Stores(member)
+	if !ch.AtStores || len(stores) == 0 {
+		return []Target{BrokerOf(c, member)}
+	}
+	targets := make([]Target, len(stores))
+	for i, address := range stores {
+		targets[i] = Target{member, address}
+	}
+	return targets
 }
 
 // Network is one process's connections, all under one certificate.

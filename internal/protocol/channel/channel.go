@@ -58,12 +58,13 @@ var Produce = transport.Channel{
 
 // Stream carries bundles to a broker, and results back.
 var Stream = transport.Channel{
-	Name:    "tallylog/stream/2",
-	Callers: identity.Relay,
-	Server:  identity.Broker,
-	Conns:   2 * identity.MaxStreams,
-	Up:      transport.Limits{Head: 64, Body: batch.MaxBundleBytes, Queue: RelayWindow + 3*batch.MaxBundleBytes},
-	Down:    transport.Limits{Head: 16 << 20, Queue: 32 << 20},
+	Name:     "tallylog/stream/2",
+	Callers:  identity.Relay,
+	Server:   identity.Broker,
+	Conns:    2 * identity.MaxStreams,
+	AtStores: true,
+	Up:       transport.Limits{Head: 64, Body: batch.MaxBundleBytes, Queue: RelayWindow + 3*batch.MaxBundleBytes},
+	Down:     transport.Limits{Head: 16 << 20, Queue: 32 << 20},
 }
 
 // Query carries wire.QueryCall up and wire.QueryReply down.

@@ -41,11 +41,12 @@ const (
 
 // Channel carries wire.FeedUp and wire.FeedDown.
 var Channel = transport.Channel{
-	Name:    "tallylog/feed/2",
-	Callers: identity.Worker | identity.Reader,
-	Server:  identity.Broker,
-	Up:      transport.Limits{Head: 512 << 10, Queue: 8 << 20},
-	Down:    transport.Limits{Head: 384 << 10, Body: FrameCost + MaxCost, Queue: 8 << 20},
+	Name:     "tallylog/feed/2",
+	Callers:  identity.Worker | identity.Reader,
+	Server:   identity.Broker,
+	AtStores: true,
+	Up:       transport.Limits{Head: 512 << 10, Queue: 8 << 20},
+	Down:     transport.Limits{Head: 384 << 10, Body: FrameCost + MaxCost, Queue: 8 << 20},
 }
 
 var le = binary.LittleEndian
