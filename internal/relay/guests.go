@@ -43,6 +43,22 @@ func newMember(l loop.Loop, own bool, batches rate.Limit) *member {
 	}
 }
 
+// takesGuests is false inside a voter that has stores, whose link is kept for votes.
+func (r *Relay) takesGuests() bool {
+	return !r.Embedded || len(r.Client.Trust.Cluster().Stores(r.Client.Credential.Member)) == 0
+}
+
+// dropGuests sends away those that came before the host listed stores.
+func (r *Relay) dropGuests() {
+	for _, m := range r.members {
+		for _, p := range m.producers {
+			if !m.own {
+				p.drop()
+			}
+		}
+	}
+}
+
 // guestBatches returns how many batches a second one member's guests may send, when the host
 // has so many streams. Then f members at all of its relays take half of what it can spare,
 // which leaves room for a bundle's own signature beside each batch.

@@ -114,6 +114,9 @@ func (rs *relays) choose() *wire.StreamInfo {
 		if s.Embedded && s.Address != rs.p.cfg.Client.Target(wire.MemberID(s.Member)).Address {
 			continue // the broker has moved, and its old stream has yet to close
 		}
+		if c, host := rs.p.cfg.Client, wire.MemberID(s.Member); s.Embedded && host != c.Credential.Member && len(c.Trust.Cluster().Stores(host)) > 0 {
+			continue // a voter that has stores takes no guests
+		}
 		if r := rs.rank(s); r < bestRank {
 			best, bestRank = append(best[:0], s), r
 		} else if r == bestRank {
