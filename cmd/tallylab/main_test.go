@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/lab/run"
+	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
 
 const (
@@ -70,7 +71,7 @@ func playOnTwoHosts(t *testing.T, changes ...string) (report map[string]any, cod
 	playsInRealTime(t)
 	dir := t.TempDir()
 	plan, records := filepath.Join(dir, "plan"), filepath.Join(dir, "records")
-	local, ports, err := run.Local()
+	local, ports, err := run.Local(&scenario.Scenario{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -80,7 +80,7 @@ func demoCommand() *cobra.Command {
 }
 
 func (l *localRun) play(ctx context.Context, s *scenario.Scenario) error {
-	place, ports, err := run.Local()
+	place, ports, err := run.Local(s)
 	if err != nil {
 		return failed(err)
 	}

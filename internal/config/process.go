@@ -72,6 +72,11 @@ func LoadBroker(path string) (*Broker, error) {
 	if err := Read(path, &file); err != nil {
 		return nil, err
 	}
+	return file.loadAt(path, "")
+}
+
+// loadAt is for a process with the broker's key at an address, which by default is the broker's.
+func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	id, err := file.load(path, identity.Broker)
 	if err != nil {
 		return nil, err
@@ -84,11 +89,12 @@ func LoadBroker(path string) (*Broker, error) {
 	if int64(cache) < minCache {
 		return nil, fmt.Errorf("%s: cache_bytes must be at least %s", path, Size(minCache))
 	}
-	listen := cmp.Or(file.Listen, member.Address)
+	advertise = cmp.Or(advertise, member.Address)
+	listen := cmp.Or(file.Listen, advertise)
 	metrics, err := metricsAt(file.Metrics, listen)
 	return &Broker{
 		Identity: id, Data: Beside(path, file.Data), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
-		Listen: listen, Advertise: member.Address, Metrics: metrics,
+		Listen: listen, Advertise: advertise, Metrics: metrics,
 	}, in(path, cmp.Or(required("data", file.Data), err))
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/scenario"
 )
 
-// Server is one broker's or relay's use of its machine.
+// Server is one broker's, store's or relay's use of its machine.
 type Server struct {
 	Name    string  `json:"name"`
 	Cores   float64 `json:"cores"` // after the warm-up
@@ -56,6 +56,7 @@ func (b *builder) usages(server string, yield func(at, since time.Duration, now,
 }
 
 func (b *builder) addServers() {
+	byName := map[string]Server{}
 	for i, name := range b.scenario.Servers() {
 		var cpu, alive time.Duration
 		var peak uint64
@@ -68,11 +69,16 @@ func (b *builder) addServers() {
 		cores := float64(cpu) / float64(max(alive, 1))
 		server := Server{Name: name, Cores: round(cores), PeakRSS: round(float64(peak) / 1e6)}
 		if i < b.scenario.Cluster.Brokers {
-			b.BrokerCPU = max(b.BrokerCPU, round(cores*1e6/max(b.Rate, 1)))
-			b.BrokerPeakRSS = max(b.BrokerPeakRSS, server.PeakRSS)
 			server.Blocks = b.blockRate(i)
 		}
-		b.Servers = append(b.Servers, server)
+		b.Servers, byName[name] = append(b.Servers, server), server
+	}
+	for member := range b.scenario.Cluster.Brokers {
+		var cores, peak float64
+		for _, name := range b.scenario.ServersOf(member) {
+			cores, peak = cores+byName[name].Cores, peak+byName[name].PeakRSS
+		}
+		b.BrokerCPU, b.BrokerPeakRSS = max(b.BrokerCPU, round(cores*1e6/max(b.Rate, 1))), max(b.BrokerPeakRSS, round(peak))
 	}
 	for _, n := range b.run.Notes {
 		if n.Died != "" {
@@ -115,11 +121,13 @@ func (b *builder) addLiars() {
 	for _, spec := range b.scenario.Liars {
 		liar := Liar{Broker: spec.Broker, Told: map[string]uint64{}, Caught: *grow.At(&caught, spec.Broker)}
 		caught[spec.Broker] = 0
-		b.usages(scenario.BrokerName(spec.Broker), func(_, _ time.Duration, now, before record.Usage) {
-			for lie, n := range now.Lies {
-				liar.Told[lie] += n - before.Lies[lie]
-			}
-		})
+		for _, server := range b.scenario.ServersOf(spec.Broker) {
+			b.usages(server, func(_, _ time.Duration, now, before record.Usage) {
+				for lie, n := range now.Lies {
+					liar.Told[lie] += n - before.Lies[lie]
+				}
+			})
+		}
 		for _, lie := range spec.Lies {
 			if liar.Told[lie] == 0 {
 				b.problem("broker %d never had the chance to tell the lie %q", spec.Broker, lie)

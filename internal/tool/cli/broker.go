@@ -10,12 +10,23 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
-// tiedFlag is how dev makes sure that its brokers end with it, even if it is killed.
+// tiedFlag is how dev makes sure that its servers end with it, even if it is killed.
 const tiedFlag = "until-stdin-closes"
 
+// addTiedFlag returns what makes a context obey the flag.
+func addTiedFlag(cmd *cobra.Command) func(context.Context) context.Context {
+	tied := cmd.Flags().Bool(tiedFlag, false, "")
+	cmd.Flags().Lookup(tiedFlag).Hidden = true
+	return func(ctx context.Context) context.Context {
+		if *tied {
+			return devnet.Tied(ctx)
+		}
+		return ctx
+	}
+}
+
 func (a *app) broker() *cobra.Command {
-	var tied bool
-	cmd := a.brokerCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "broker --config FILE",
 		Short: "Run one broker, with its embedded relay, in the foreground",
 		Long: `Run one broker, with its embedded relay, in the foreground.
@@ -23,14 +34,11 @@ func (a *app) broker() *cobra.Command {
 On SIGINT or SIGTERM it hands over leadership, and then stops. It serves /metrics,
 /alive and /ready on loopback, 50 ports above its own, unless its settings say otherwise.`,
 		Example: "  tallylog broker --config bank-a/broker.toml",
-	}, func(ctx context.Context, cfg *config.Broker) error {
-		if tied {
-			ctx = devnet.Tied(ctx)
-		}
-		return server.RunBroker(ctx, cfg, a.logger())
+	}
+	tie := addTiedFlag(cmd)
+	a.brokerCommand(cmd, func(ctx context.Context, cfg *config.Broker) error {
+		return server.RunBroker(tie(ctx), cfg, a.logger())
 	})
-	cmd.Flags().BoolVar(&tied, tiedFlag, false, "")
-	cmd.Flags().Lookup(tiedFlag).Hidden = true
 	cmd.AddCommand(a.brokerSafeToStop(), a.brokerMarkRestored())
 	return cmd
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -31,6 +32,7 @@ const (
 func (a *app) dev() *cobra.Command {
 	var dir string
 	var basePort uint16
+	var stores uint8
 	cmd := &cobra.Command{
 		Use:   "dev --dir FOLDER",
 		Short: "Run a seven-broker cluster on this machine",
@@ -39,18 +41,22 @@ func (a *app) dev() *cobra.Command {
 The first run makes keys, the topic "payments" with 512 lanes, the group "settlement",
 and FOLDER/client.toml, a profile that may do everything. Later runs reuse them,
 and upgrade the cluster if an older release made it.
-A broker that dies stays dead. The folder holds every member's secrets, so it is for
-development only. Each broker serves metrics 50 ports above its own.`,
+A broker or store that dies stays dead. The folder holds every member's secrets, so it is for
+development only. Each server has its metrics 50 ports above its own.`,
 		Example: "  tallylog dev --dir /tmp/tally\n  tallylog status --profile /tmp/tally/client.toml",
 		Args:    arguments(0),
 	}
 	requiredFlag(cmd, &dir, "dir", "the `FOLDER` for keys, settings and data")
 	cmd.Flags().Uint16Var(&basePort, "base-port", 7400, "the first of seven `PORT`s, fixed by the first run")
+	cmd.Flags().Uint8Var(&stores, "stores", 0, "each broker's `NUMBER` of store processes, fixed by the first run")
 	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
-		if basePort == 0 || basePort > 1<<16-devBrokers {
-			return badInputf("--base-port must be from 1 to %d", 1<<16-devBrokers)
+		if stores > identity.MaxStores {
+			return badInputf("--stores must be from 0 to %d", identity.MaxStores)
 		}
-		lock, err := prepareDev(devnet.Dir(dir), devnet.Loopback(int(basePort), devBrokers), cmd.Flags().Changed("base-port"))
+		if highest := 1<<16 - 1 - devPort(devBrokers*(1+int(stores))-1); basePort == 0 || int(basePort) > highest {
+			return badInputf("--base-port must be from 1 to %d", highest)
+		}
+		lock, err := prepareDev(devnet.Dir(dir), devSpec(int(basePort), int(stores)), cmd.Flags().Changed)
 		if err != nil {
 			return badInput(err)
 		}
@@ -59,14 +65,38 @@ development only. Each broker serves metrics 50 ports above its own.`,
 	return cmd
 }
 
+// devPort is how far above the base port the ith server listens. It skips the ports of metrics.
+func devPort(i int) int { return i + i/config.MetricsOffset*config.MetricsOffset }
+
+func devSpec(basePort, stores int) devnet.Spec {
+	var servers []devnet.Server
+	for i := range devBrokers * (1 + stores) {
+		servers = append(servers, devnet.Loopback(basePort+devPort(i), 1)...)
+	}
+	spec := devnet.Spec{Terms: devnet.DefaultTerms(devLanes), Brokers: servers[:devBrokers], CacheBytes: devCache, Metrics: true}
+	for m := range devBrokers {
+		spec.Stores = append(spec.Stores, servers[devBrokers+m*stores:][:stores])
+	}
+	return spec
+}
+
+// devStores returns how many stores a folder has for a member.
+func devStores(dir devnet.Dir, m int) (n int) {
+	for ; ; n++ {
+		if _, err := os.Stat(dir.Store(m, n)); err != nil {
+			return n
+		}
+	}
+}
+
 // prepareDev locks the folder, and lays it out on first use.
-func prepareDev(dir devnet.Dir, brokers []devnet.Server, portsGiven bool) (*disk.Dir, error) {
+func prepareDev(dir devnet.Dir, spec devnet.Spec, given func(flag string) bool) (*disk.Dir, error) {
 	_, err := os.Stat(dir.Member(0))
 	fresh := errors.Is(err, fs.ErrNotExist)
 	if fresh {
 		// A port in use must not leave a cluster behind that is bound to it.
-		for _, broker := range brokers {
-			if err := server.CheckListen(broker.Address); err != nil {
+		for _, s := range append(slices.Concat(spec.Stores...), spec.Brokers...) {
+			if err := server.CheckListen(s.Address); err != nil {
 				return nil, fmt.Errorf("%w: choose another --base-port", err)
 			}
 		}
@@ -76,9 +106,9 @@ func prepareDev(dir devnet.Dir, brokers []devnet.Server, portsGiven bool) (*disk
 		return nil, err
 	}
 	if fresh {
-		err = layDev(dir, brokers)
+		err = layDev(dir, spec)
 	} else {
-		err = checkDev(dir, brokers, portsGiven)
+		err = checkDev(dir, spec, given)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -86,11 +116,11 @@ func prepareDev(dir devnet.Dir, brokers []devnet.Server, portsGiven bool) (*disk
 	return lock, nil
 }
 
-func layDev(dir devnet.Dir, brokers []devnet.Server) error {
-	if err := dir.Lay(devnet.Spec{Terms: devnet.DefaultTerms(devLanes), Brokers: brokers, CacheBytes: devCache, Metrics: true}); err != nil {
+func layDev(dir devnet.Dir, spec devnet.Spec) error {
+	if err := dir.Lay(spec); err != nil {
 		return err
 	}
-	for m := range brokers {
+	for m := range spec.Brokers {
 		if err := createData(dir.Broker(m)); err != nil {
 			return err
 		}
@@ -98,13 +128,16 @@ func layDev(dir devnet.Dir, brokers []devnet.Server) error {
 	return nil
 }
 
-func checkDev(dir devnet.Dir, brokers []devnet.Server, portsGiven bool) error {
-	for m, broker := range brokers {
+func checkDev(dir devnet.Dir, spec devnet.Spec, given func(flag string) bool) error {
+	if n := devStores(dir, 0); given("stores") && n != len(spec.Stores[0]) {
+		return fmt.Errorf("the cluster in %s has %d stores for each broker: leave out --stores, or use a new folder", dir, n)
+	}
+	for m, broker := range spec.Brokers {
 		cfg, err := config.LoadBroker(dir.Broker(m))
 		if err != nil {
 			return err
 		}
-		if m == 0 && portsGiven && cfg.Advertise != broker.Address {
+		if m == 0 && given("base-port") && cfg.Advertise != broker.Address {
 			return fmt.Errorf("the cluster in %s starts at %s: leave out --base-port, or use a new folder", dir, cfg.Advertise)
 		}
 		if err := server.CheckListen(cfg.Listen); err != nil {
@@ -117,10 +150,10 @@ func checkDev(dir devnet.Dir, brokers []devnet.Server, portsGiven bool) error {
 func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {
 	starting, failed := context.WithCancelCause(ctx)
 	defer failed(nil)
-	var brokers []*devnet.Process
-	defer func() { devnet.Stop(brokers...) }()
-	for m := range devBrokers {
-		p, err := startDevBroker(dir, m, func(ended error) {
+	var processes []*devnet.Process
+	defer func() { devnet.Stop(processes...) }()
+	for _, s := range devServers(dir) {
+		p, err := s.start(func(ended error) {
 			if ctx.Err() == nil {
 				note("%v", ended)
 				failed(ended)
@@ -129,7 +162,7 @@ func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {
 		if err != nil {
 			return err
 		}
-		brokers = append(brokers, p)
+		processes = append(processes, p)
 	}
 	if err := a.awaitDev(starting, dir); err != nil && ctx.Err() == nil {
 		return exitWith(exitFailed, fmt.Errorf("the cluster did not start: %w", cmp.Or(context.Cause(starting), err)))
@@ -138,21 +171,34 @@ func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {
 	return nil
 }
 
-func startDevBroker(dir devnet.Dir, m int, ended func(error)) (*devnet.Process, error) {
+// devServer is a process of dev, whose log and id go beside its settings.
+type devServer struct{ name, command, settings string }
+
+func devServers(dir devnet.Dir) (all []devServer) {
+	for m := range devBrokers {
+		all = append(all, devServer{fmt.Sprint("broker ", m), "broker", dir.Broker(m)})
+		for k := range devStores(dir, m) {
+			all = append(all, devServer{fmt.Sprintf("store %d of broker %d", k, m), "store", dir.Store(m, k)})
+		}
+	}
+	return all
+}
+
+func (s devServer) start(ended func(error)) (*devnet.Process, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	log := filepath.Join(dir.Member(m), "log")
-	p, err := devnet.Start(exec.Command(self, "broker", "--config", dir.Broker(m), "--"+tiedFlag), log)
+	log := config.Beside(s.settings, "log")
+	p, err := devnet.Start(exec.Command(self, s.command, "--config", s.settings, "--"+tiedFlag), log)
 	if err != nil {
 		return nil, err
 	}
 	go func() {
 		how := cmp.Or(p.Wait(), errors.New("told to"))
-		ended(fmt.Errorf("broker %d stopped (%w): see %s", m, how, log))
+		ended(fmt.Errorf("%s stopped (%w): see %s", s.name, how, log))
 	}()
-	return p, config.Replace(filepath.Join(dir.Member(m), "pid"), fmt.Appendln(nil, p.PID()), config.Public)
+	return p, config.Replace(config.Beside(s.settings, "pid"), fmt.Appendln(nil, p.PID()), config.Public)
 }
 
 // awaitDev prints the ready line once all brokers vote, an empty batch has gone

@@ -34,11 +34,13 @@ type Spec struct {
 	Rules   identity.Rules
 	Terms   config.Terms
 	Brokers []Server
+	// Stores has each member's separate stores, if any has some.
+	Stores [][]Server
 	// Relays are standalone. Relay N belongs to member RelayOwners[N], or by default to
 	// member N modulo the number of members.
 	Relays      []Server
 	RelayOwners []int
-	// CacheBytes is each broker's; zero means the default.
+	// CacheBytes is each broker's and store's; zero means the default.
 	CacheBytes config.Size
 	// Metrics leaves each server's metrics on, at a port that must be free too.
 	Metrics bool
@@ -90,6 +92,11 @@ func (d Dir) MemberProfile(m int) string { return filepath.Join(d.Member(m), cli
 // Broker is the path of a broker's settings.
 func (d Dir) Broker(m int) string { return filepath.Join(d.Member(m), member.BrokerFile) }
 
+// Store is the path of the settings of a member's kth store.
+func (d Dir) Store(m, k int) string {
+	return filepath.Join(d.Member(m), member.StoreFolder(k), member.StoreFile)
+}
+
 // Relay is the path of a standalone relay's settings.
 func (d Dir) Relay(i int) string { return filepath.Join(string(d), relayName(i)+".toml") }
 
@@ -131,9 +138,23 @@ func (d Dir) Lay(spec Spec) error {
 }
 
 func (d Dir) layMember(m int, broker Server, spec Spec) (*member.Folder, error) {
-	f, err := member.Create(d.Member(m), MemberName(m), broker.Address)
+	var stores []Server
+	if spec.Stores != nil {
+		stores = spec.Stores[m]
+	}
+	var addresses []string
+	for _, store := range stores {
+		addresses = append(addresses, store.Address)
+	}
+	f, err := member.Create(d.Member(m), MemberName(m), broker.Address, addresses...)
 	if err != nil {
 		return nil, err
+	}
+	for k, store := range stores {
+		settings := config.BrokerFile{Listen: store.Listen, CacheBytes: spec.CacheBytes, Metrics: spec.metrics()}
+		if err := f.CreateStore(k, config.StoreFile{BrokerFile: settings, Advertise: store.Address}); err != nil {
+			return nil, err
+		}
 	}
 	var file config.BrokerFile
 	if err := config.Read(d.Broker(m), &file); err != nil {

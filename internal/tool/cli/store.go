@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/server"
+)
+
+func (a *app) store() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "store --config FILE",
+		Short: "Run one of a broker's stores in the foreground",
+		Long: `Run one of a broker's stores in the foreground.
+
+A store takes events from relays, keeps them, and feeds consumers, so that its broker only
+votes. It gets no traffic until the cluster lists its address: see "tallylog member stores".`,
+		Example: "  tallylog store --config bank-a/store-0/store.toml",
+		Args:    arguments(0),
+	}
+	requiredFlag(cmd, &path, "config", "the store's settings `FILE`")
+	tie := addTiedFlag(cmd)
+	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
+		cfg, err := config.LoadStore(path)
+		if err != nil {
+			return badInput(err)
+		}
+		return server.RunStore(tie(ctx), cfg, a.logger())
+	})
+	return cmd
+}
