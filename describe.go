@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -151,13 +152,15 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 
 // ClusterFile returns the profile's cluster file with proof of every change of keys and
 // addresses since. Any member can check it, so it may travel by any route. A member
-// whose keys were replaced needs it in order to start.
+// whose keys were replaced needs it in order to start. It takes f+1 brokers, and no quorum.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
-	info, err := c.describeMore(ctx, &wire.DescribeCluster{MembersChanges: true})
+	changes, err := await(ctx, c, func(done func(client.Changes, error)) func() {
+		return c.core.Export(c.profile.Cluster, timeLeft(ctx), done)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return config.Encode(c.profile.ClusterFile.With(info.GetMembersChanges())), nil
+	return config.Encode(c.profile.ClusterFile.With(changes.Proofs)), nil
 }
 
 func (c *Client) describeMore(ctx context.Context, what *wire.DescribeCluster) (*wire.ClusterInfo, error) {

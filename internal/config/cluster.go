@@ -85,9 +85,9 @@ func (f *ClusterFile) Sealed() (*identity.Cluster, error) {
 	return c, nil
 }
 
-// With returns a copy that holds the given proofs of changes.
+// With returns a copy that holds the proofs of later changes too.
 func (f ClusterFile) With(changes []*wire.MembersChange) ClusterFile {
-	f.Changes = nil
+	f.Changes = slices.Clone(f.Changes)
 	for _, change := range changes {
 		f.Changes = append(f.Changes, Change{wire.Encode(change)})
 	}

@@ -83,7 +83,7 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	}
 	member := id.Cluster.Member(id.Credential.Member)
 	if key, _ := id.Cluster.BrokerKey(id.Credential.Member); key != id.Credential.Peer.Key {
-		return nil, fmt.Errorf("%s: the key is not the broker key that the cluster file lists for %s", path, member.Name)
+		return nil, fmt.Errorf("%s: the key is not the broker key that the cluster file lists for %s: if its keys were replaced, use a file from tallylog cluster export", path, member.Name)
 	}
 	cache := cmp.Or(file.CacheBytes, defaultCache)
 	if int64(cache) < minCache {

@@ -207,10 +207,18 @@ func (o *Order) apply(block *control.Block) {
 		return
 	}
 	o.cfg.Trust.Set(decided.Cluster)
+	o.showChanges(decided.MembersChanges)
 	o.ticker.worked = len(decided.Bundles)+len(block.Requests) > 0
 	o.noteProven(decided.Block)
 	o.cfg.Decided(decided)
 	o.noteRejoins(decided)
+}
+
+// showChanges updates MembersChanges once the last decision is synced.
+func (o *Order) showChanges(changes []*wire.MembersChange) {
+	if len(changes) > len(o.MembersChanges()) {
+		o.log.afterDecision(o.state.Height(), func() { o.changes.Store(&changes) })
+	}
 }
 
 // outdated says if this build lacks the rules in force. The broker then neither votes nor

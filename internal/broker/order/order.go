@@ -51,11 +51,12 @@ type Config struct {
 
 // Order is one broker's agreement loop. Its methods are safe from any goroutine.
 type Order struct {
-	cfg    Config
-	self   wire.MemberID
-	cache  control.Cache
-	view   atomic.Pointer[view]
-	health atomic.Pointer[Health]
+	cfg     Config
+	self    wire.MemberID
+	cache   control.Cache
+	view    atomic.Pointer[view]
+	health  atomic.Pointer[Health]
+	changes atomic.Pointer[[]*wire.MembersChange]
 
 	state   *control.State
 	pool    *control.Pool
@@ -105,6 +106,7 @@ func New(cfg Config) (*Order, error) {
 	for id := range wire.MemberID(cluster.Size()) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
 	}
+	o.changes.Store(new(o.state.MembersChanges()))
 	o.watch = newWatch()
 	o.startClock()
 	o.reporter.alarm, o.pace.alarm = loop.NewAlarm(cfg.Loop, o.report), loop.NewAlarm(cfg.Loop, o.settle)
@@ -145,6 +147,7 @@ func (o *Order) Install(state *control.State) {
 			return
 		}
 		o.state = state
+		o.showChanges(state.MembersChanges())
 		o.core.Jump(state.Height(), state.Term())
 		o.catchUp.forget()
 		o.enterHeight()
@@ -160,6 +163,10 @@ func (o *Order) Flush(height uint64, done func()) {
 		o.settle()
 	})
 }
+
+// MembersChanges returns the proof of each change of keys or addresses whose block is synced here.
+// Whoever learns of one may retire the old key, without which that block could not be decided again.
+func (o *Order) MembersChanges() []*wire.MembersChange { return *o.changes.Load() }
 
 // Trim lets the blocks and votes below a height go.
 func (o *Order) Trim(below uint64) { o.cfg.Votes.Trim(below) }

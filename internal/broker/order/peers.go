@@ -24,18 +24,21 @@ const (
 
 var limits = transport.Limits{Head: maxFrame, Queue: 3 * maxFrame}
 
-// Channel carries wire.OrderFrame both ways. Of two brokers, the later one dials.
+// Channel carries wire.OrderFrame both ways. Of two brokers the later one dials, and the
+// earlier one only while that brings no link.
 var Channel = transport.Channel{
 	Name: "tallylog/order/2", Callers: identity.Broker, Server: identity.Broker, Up: limits, Down: limits,
 }
 
 // peer is what this broker knows of another. All that a peer says of itself may be a lie.
 type peer struct {
-	id      wire.MemberID
-	meter   fair.Meter
-	link    *link         // nil while down
-	dropped bool          // its last link closed
-	heard   time.Duration // when it last sent anything
+	id       wire.MemberID
+	meter    fair.Meter
+	link     *link         // nil while down
+	dropped  bool          // its last link closed
+	heard    time.Duration // when it last sent anything
+	dialled  time.Duration // when the last dial back to it ended
+	dialling bool
 
 	height     uint64 // the one that it is deciding
 	checkpoint uint64
@@ -59,7 +62,8 @@ func newPeer(l loop.Loop, id wire.MemberID) *peer {
 
 func (o *Order) connect() {
 	o.cfg.Network.Serve(o.cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
-		if c.Peer().Member <= o.self || o.peers[c.Peer().Member].meter.InDebt() {
+		p := o.peers[c.Peer().Member]
+		if p.id == o.self || p.id < o.self && p.link != nil || p.meter.InDebt() {
 			c.Close()
 			return transport.Handler{}
 		}
@@ -67,6 +71,25 @@ func (o *Order) connect() {
 	})
 	for id := range o.self {
 		transport.KeepBroker(o.cfg.Loop, o.cfg.Network, Channel, o.cfg.Trust, id, o.opened)
+	}
+}
+
+// dialBack dials the later brokers that have not come. One may not know where this broker has
+// moved, and be unable to learn that without it. Both ends prefer the later one's connection.
+func (o *Order) dialBack() {
+	for _, p := range o.peers[o.self+1:] {
+		if p.link != nil || p.dialling || o.clock.now()-max(p.heard, p.dialled) < deadAfter {
+			continue
+		}
+		p.dialling = true
+		ended := func(error) { p.dialling, p.dialled = false, o.clock.now() }
+		o.cfg.Network.Dial(o.cfg.Loop, Channel, transport.BrokerOf(o.cfg.Trust.Cluster(), p.id), func(c transport.Conn) transport.Handler {
+			if ended(nil); p.link != nil {
+				c.Close()
+				return transport.Handler{}
+			}
+			return o.opened(c)
+		}, ended)
 	}
 }
 

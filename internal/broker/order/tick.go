@@ -86,6 +86,7 @@ func (o *Order) beat() {
 	}
 	o.ping(frame)
 	o.closeSilent()
+	o.dialBack()
 	o.publishHealth()
 	o.showControls(timeout)
 	if now-o.stirred >= timeout {

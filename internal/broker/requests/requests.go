@@ -47,6 +47,8 @@ type Config struct {
 	Status  func() *wire.BrokerStatus
 	// Steady guesses the next block's steady time, or returns 0 if it cannot.
 	Steady func() int64
+	// MembersChanges returns the proofs of all changes of keys and addresses, oldest first.
+	MembersChanges func() []*wire.MembersChange
 	// Accused gets what a member says is evidence of a lie.
 	Accused func(by wire.MemberID, e *wire.Evidence)
 	// Query answers a question about a relay, later and on any loop.
@@ -60,7 +62,6 @@ type Server struct {
 	steady  int64 // of the last executed block
 	told    int64 // steady time, as all clients were last told
 	toldAt  time.Time
-	changes []*wire.MembersChange
 	version uint64 // of the configuration, as clients were last told
 }
 
@@ -95,9 +96,9 @@ func New(config Config) *Server {
 // Executed takes each block's results, in order. It is safe from any loop.
 func (s *Server) Executed(e *state.Executed) {
 	// Copied out, so that the queued step does not keep the block's payloads.
-	answers, signed, steady, changes := e.Answers, e.Signed, e.Steady, e.MembersChanges
+	answers, signed, steady := e.Answers, e.Signed, e.Steady
 	s.config.Loop.Post(func() {
-		s.steady, s.changes = steady, changes
+		s.steady = steady
 		for _, a := range answers {
 			m, result := s.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}, Reason: a.Reason}
 			m.recent.add(a.Request, result)
@@ -175,7 +176,7 @@ func (s *Server) answer(call *wire.FrontCall) *wire.FrontReply {
 	if call.GetStatus() > 0 {
 		return &wire.FrontReply{Asked: call.GetStatus(), Status: s.config.Status()}
 	}
-	for _, change := range s.changes {
+	for _, change := range s.config.MembersChanges() {
 		if change.Version > call.GetMembersAfter() {
 			return &wire.FrontReply{MembersChange: change}
 		}

@@ -35,10 +35,11 @@ type rig struct {
 
 type broker struct {
 	*simhost.Process
-	front  *requests.Server
-	trust  *identity.Trust
-	notary *identity.Notary
-	calls  map[wire.MemberID]int
+	front   *requests.Server
+	changes []*wire.MembersChange
+	trust   *identity.Trust
+	notary  *identity.Notary
+	calls   map[wire.MemberID]int
 }
 
 func wallOf(l loop.Loop) func() int64 { return func() int64 { return l.Wall().UnixNano() } }
@@ -50,7 +51,8 @@ func newRig() *rig {
 		b := &broker{trust: identity.NewTrust(r.keys.Cluster), notary: r.keys.Notary(id), calls: map[wire.MemberID]int{}}
 		b.Process = r.Machine(r.keys.Cluster.Member(id).Address).Start(b.trust, r.keys.Credential(id, identity.Broker))
 		b.front = requests.New(requests.Config{
-			Loop: b.Loop, Network: b.Network, Trust: b.trust, Steady: wallOf(b.Loop),
+			MembersChanges: func() []*wire.MembersChange { return b.changes },
+			Loop:           b.Loop, Network: b.Network, Trust: b.trust, Steady: wallOf(b.Loop),
 			Submit: func(request *identity.Request) {
 				if b.calls[request.Peer.Member]++; !seen[request.ID] {
 					seen[request.ID], r.submitted = true, append(r.submitted, request)
@@ -233,13 +235,13 @@ func TestClientFollowsChangesOfMostKeysAndAddressesByTheirApprovals(t *testing.T
 	forged := r.approved(t, replace(r.keys.Cluster, 2), admin(r.keys, 1), admin(r.keys, 1), admin(fresh, 2), admin(fresh, 3), admin(fresh, 4))
 
 	// Only a liar and broker 6, under a CA that the client has never seen, are in reach.
-	r.brokers[1].front.Executed(&state.Executed{Outcome: &state.Outcome{MembersChanges: []*wire.MembersChange{forged}}})
+	r.brokers[1].changes = []*wire.MembersChange{forged}
 	for _, id := range []int{0, 2, 3, 4, 5, 6} {
 		r.brokers[id].Kill()
 	}
 	trust := identity.NewTrust(third)
 	p := r.brokers[6].Machine.Start(trust, fresh.Credential(6, identity.Broker))
-	requests.New(requests.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Steady: wallOf(p.Loop)}).Executed(&state.Executed{Outcome: &state.Outcome{MembersChanges: proofs}})
+	requests.New(requests.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Steady: wallOf(p.Loop), MembersChanges: func() []*wire.MembersChange { return proofs }})
 
 	c, _ := r.client()
 	c.Connect()

@@ -112,7 +112,10 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 		Delayed: func() bool { return b.delayed },
 	})
 	b.feed.SetServing(true)
-	requests.New(requests.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge})
+	requests.New(requests.Config{
+		Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge,
+		MembersChanges: func() []*wire.MembersChange { return nil },
+	})
 	return b
 }
 

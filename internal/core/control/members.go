@@ -10,7 +10,7 @@ import (
 )
 
 // A broker with new keys is out until its operator restarts it with an exported cluster
-// file, and exporting takes a quorum. So no more than f may be out at once. Only a report under
+// file. So no more than f may be out at once. Only a report under
 // a new broker key shows that it is back, so a new CA must come with one.
 
 // changedMembers lists those whose keys, address or stores differ between two configurations.

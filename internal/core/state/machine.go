@@ -60,7 +60,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 	env.Room = d.Block.Room(cluster)
 	out := &Outcome{
 		Height: d.Height, Time: d.Time, Steady: d.Steady, Steps: d.Steps,
-		Cluster: d.Cluster, MembersChanges: d.MembersChanges, Bundles: bundles,
+		Cluster: d.Cluster, Bundles: bundles,
 	}
 	m.executeBundles(env, out)
 	out.Answers = m.executeRequests(env, d)

@@ -18,8 +18,6 @@ type Outcome struct {
 	Steps        control.Steps
 	Cluster      *identity.Cluster // in force from the next height
 	Root         *wire.Root
-	// MembersChanges is the proof of every change of keys or addresses so far.
-	MembersChanges []*wire.MembersChange
 
 	Bundles []*batch.Bundle
 	Results []BundleResults // one for each of Bundles

@@ -50,6 +50,7 @@ func (r *run) newArena(lanes int) *arena {
 		c, _ := r.steadyProcess(fmt.Sprint("arena-", member), r.keys.Cluster, r.keys.Credential(member, identity.Clients))
 		a.members = append(a.members, c)
 	}
+	r.addAdmins() // who follow the configuration
 	a.topic = wire.TopicID(len(r.exported.Cluster().Config.Topics) + 1)
 	a.change(true, func(c *wire.Cluster) {
 		all := c.Groups[0].Members

@@ -9,7 +9,6 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
@@ -47,7 +46,8 @@ func (r *run) addAdmins() {
 		for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
 			r.admins = append(r.admins, r.steadyClient(fmt.Sprint("admin-", member), r.keys.Credential(member, identity.Admin)))
 		}
-		r.exportByRead()
+		r.export()
+		r.readConfig()
 	}
 }
 
@@ -88,54 +88,47 @@ func (r *run) brokerKey(id wire.MemberID, version uint64) ed25519.PrivateKey {
 	return r.keys.Key(fmt.Sprint("broker-", id, "-", version))
 }
 
-// exportByRead plays the member who hands out new cluster files. It learns of a change by an
-// ordered read, and so as soon as that is durable, whichever brokers have yet to hear of it.
-func (r *run) exportByRead() {
+// export plays the member who hands out new cluster files.
+func (r *run) export() {
 	admin := r.admins[0]
-	admin.Describe(requestDeadline, func(info *wire.ClusterInfo, err error) {
-		known := r.exported.Cluster()
-		if next, stale := known.Next(info.GetCluster()); err == nil && stale == nil && next.Version() > known.Version() {
-			r.exported.Set(next)
-			r.result.Fired["export-by-read"]++
+	admin.Export(r.exported.Cluster(), requestDeadline, func(changes client.Changes, err error) {
+		if err == nil && len(changes.Proofs) > 0 {
+			r.checkRekeyed(changes.Cluster)
+			r.exported.Set(changes.Cluster)
+			r.result.Fired["export"]++
 		}
-		admin.Loop.After(between(r.rand, 0, exportEvery), r.exportByRead)
+		admin.Loop.After(between(r.rand, 0, exportEvery), r.export)
 	})
 }
 
-// export stands in when a change of keys, on top of the faults, leaves no quorum for a read. It
-// waits until every sound broker has known the change for some time.
-func (r *run) export(before *identity.Cluster) {
-	known := r.knownToAll()
-	if known != nil && before != nil && before.Version() <= known.Version() {
-		r.checkRekeyed(before)
-		r.exported.Set(before)
-	}
-	r.After(exportEvery, func() { r.export(known) })
+// readConfig follows the rest of the configuration. New keys come only by export.
+func (r *run) readConfig() {
+	admin := r.admins[0]
+	admin.Describe(requestDeadline, func(info *wire.ClusterInfo, err error) {
+		known := r.exported.Cluster()
+		if next, stale := known.Next(info.GetCluster()); err == nil && stale == nil && rekeyed(known, next) == 0 {
+			r.exported.Set(next)
+		}
+		admin.Loop.After(between(r.rand, 0, exportEvery), r.readConfig)
+	})
 }
 
 // checkRekeyed fails the run if a change of keys alone has left no quorum.
 func (r *run) checkRekeyed(next *identity.Cluster) {
 	exported := r.exported.Cluster()
-	waiting := quorum.Count(r.brokers, func(b *brokerNode) bool {
-		return !slices.Equal(exported.Member(b.id).BrokerKey, next.Member(b.id).BrokerKey)
-	})
-	if exported.Rules() != identity.FirstRules && next.Version() > exported.Version() && waiting > next.Faulty() {
-		r.violate(Progress, "%d brokers wait for a cluster file that takes a quorum to export", waiting)
+	if waiting := rekeyed(exported, next); exported.Rules() != identity.FirstRules && next.Version() > exported.Version() && waiting > next.Faulty() {
+		r.violate(Progress, "%d brokers wait for a cluster file at once", waiting)
 	}
 }
 
-// knownToAll returns the oldest configuration among the sound brokers, or nil if one is down.
-func (r *run) knownToAll() (oldest *identity.Cluster) {
-	for _, b := range r.brokers {
-		switch {
-		case b.character != sound:
-		case !b.alive():
-			return nil
-		case oldest == nil || b.trust.Cluster().Version() < oldest.Version():
-			oldest = b.trust.Cluster()
+// rekeyed counts the brokers whose keys differ between two configurations.
+func rekeyed(c, next *identity.Cluster) (count int) {
+	for id := range wire.MemberID(c.Size()) {
+		if !slices.Equal(c.Member(id).BrokerKey, next.Member(id).BrokerKey) {
+			count++
 		}
 	}
-	return oldest
+	return count
 }
 
 // operate plays the broker's operator, who restarts it with its new key and address.

@@ -145,7 +145,6 @@ func (r *run) buildServers(keys *identitytest.Keys) {
 	r.witness = newWitness(r)
 	r.delivered = make(deliveries, r.plan.lanes)
 	r.addBrokers()
-	r.export(nil)
 	r.upgrade.begin()
 	for i := range r.plan.relays {
 		r.addRelay(i)
