@@ -114,17 +114,16 @@ func (a Admin) approveForOthers(ctx context.Context, p *Proposal) error {
 
 // Proposals returns the open ones, oldest first.
 func (a Admin) Proposals(ctx context.Context) ([]*Proposal, error) {
-	info, err := a.client.describeMore(ctx, &wire.DescribeCluster{Proposals: true})
+	list, err := a.listProposals(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	current, err := a.client.profile.Genesis.Next(info.GetCluster())
-	if err != nil {
-		return nil, err
-	}
-	proposals := make([]*Proposal, len(info.GetProposals()))
-	for i, open := range info.GetProposals() {
-		if proposals[i], err = newProposal(current, open); err != nil {
+	proposals := []*Proposal{}
+	for _, open := range list.GetProposals() {
+		p, err := a.readProposal(ctx, list, hex.EncodeToString(open.Id))
+		if err == nil {
+			proposals = append(proposals, p)
+		} else if !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
 	}
@@ -133,26 +132,75 @@ func (a Admin) Proposals(ctx context.Context) ([]*Proposal, error) {
 
 // Proposal returns one that is open.
 func (a Admin) Proposal(ctx context.Context, id string) (*Proposal, error) {
-	proposals, err := a.Proposals(ctx)
+	list, err := a.listProposals(ctx, nil)
 	if err != nil {
 		return nil, unasked(err)
 	}
+	return a.readProposal(ctx, list, id)
+}
+
+func (a Admin) listProposals(ctx context.Context, wanted []byte) (*wire.ClusterInfo, error) {
+	return a.client.describeMore(ctx, &wire.DescribeCluster{Proposals: true, Proposal: wanted})
+}
+
+// readProposal takes one from a list, and asks for its contents if the list had no room for them.
+func (a Admin) readProposal(ctx context.Context, list *wire.ClusterInfo, id string) (*Proposal, error) {
+	open, err := findProposal(list, id)
+	if err == nil && open.Next == nil {
+		if list, err = a.listProposals(ctx, open.Id); err != nil {
+			return nil, unasked(err)
+		}
+		open, err = findProposal(list, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	current, err := a.client.profile.Genesis.Next(list.GetCluster())
+	if err != nil {
+		return nil, err
+	}
+	return newProposal(current, open)
+}
+
+func findProposal(list *wire.ClusterInfo, id string) (*wire.ProposalInfo, error) {
 	// A prefix will not do: a proposer could search for a second proposal that shares it.
-	i := slices.IndexFunc(proposals, func(p *Proposal) bool { return p.ID == id })
+	i := slices.IndexFunc(list.GetProposals(), func(p *wire.ProposalInfo) bool { return hex.EncodeToString(p.Id) == id })
 	if i < 0 {
 		return nil, fmt.Errorf("%w: open proposal %.80q %w: give its whole id; it may have been applied, withdrawn or overtaken", ErrRefused, id, ErrNotFound)
 	}
-	return proposals[i], nil
+	return list.Proposals[i], nil
 }
 
 // Approve adds the member's approval. The one that makes 2f+1 applies the proposal,
 // unless it is an upgrade that must wait for a broker.
 func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
-	p, err := a.Proposal(ctx, id)
+	p, err := a.toApprove(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	return p, a.approve(ctx, p)
+}
+
+// listPatience is how long an approval waits for a list that may never come.
+const listPatience = 5 * time.Second
+
+// toApprove is like Proposal. But before version 3 of the rules, large proposals can make the list too long
+// to send, and even an upgrade must be approved. The id is enough for that, so it then does without the contents.
+func (a Admin) toApprove(ctx context.Context, id string) (*Proposal, error) {
+	if _, err := a.client.describe(ctx); err != nil {
+		return nil, unasked(err)
+	}
+	current := a.client.core.Trust.Cluster()
+	if current.Rules() >= identity.ThirdRules {
+		return a.Proposal(ctx, id)
+	}
+	listing, cancel := context.WithTimeout(ctx, min(timeLeft(ctx)/2, listPatience))
+	defer cancel()
+	list, err := a.listProposals(listing, nil)
+	if err != nil {
+		return &Proposal{ID: id, Version: current.Version() + 1, Needed: current.Quorum()}, nil
+	}
+	return a.readProposal(ctx, list, id)
 }
 
 func (a Admin) approve(ctx context.Context, p *Proposal) error {
@@ -216,15 +264,13 @@ func newProposal(current *identity.Cluster, info *wire.ProposalInfo) (*Proposal,
 
 // describeProposal fills in all but what the proposal says.
 func describeProposal(c *identity.Cluster, info *wire.ProposalInfo) *Proposal {
-	p := &Proposal{
-		ID: hex.EncodeToString(info.Id), Proposer: c.Member(wire.MemberID(info.Proposer)).GetName(),
-		Needed: c.Quorum(), Without: config.MemberNames(c.Config, info.Without),
-	}
+	p := &Proposal{ID: hex.EncodeToString(info.Id), Needed: c.Quorum()}
 	p.count(c, info)
 	return p
 }
 
 func (p *Proposal) count(c *identity.Cluster, info *wire.ProposalInfo) {
+	p.Proposer, p.Without = c.Member(wire.MemberID(info.GetProposer())).GetName(), config.MemberNames(c.Config, info.GetWithout())
 	p.Approvers, p.Applied = config.MemberNames(c.Config, info.GetApprovers()), info.GetApplied()
 }
 

@@ -38,6 +38,7 @@ const (
 	ProblemUnheard     ProblemKind = "unheard"
 	ProblemBehind      ProblemKind = "behind"
 	ProblemDisk        ProblemKind = "disk"
+	ProblemLink        ProblemKind = "link"
 	ProblemHistory     ProblemKind = "history"
 	ProblemCertificate ProblemKind = "certificate"
 	// ProblemClock is one broker's, or the cluster's if most clocks or block time are wrong.
@@ -73,8 +74,8 @@ func (s Status) SafeToStop(broker, spare int) error {
 	sound := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.Sound && b.ID != broker })
 	whole := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.Sound && b.ID != broker && b.MissingBlocks == 0 })
 	switch {
-	case sound-s.Quorum < spare:
-		return fmt.Errorf("%d other brokers are sound, and it takes %d", sound, s.Quorum+spare)
+	case s.SpareWithout(broker) < spare:
+		return fmt.Errorf("%d other brokers are sound, and it takes %d that all hear each other", sound, s.Quorum+spare)
 	case whole < s.witnesses:
 		return fmt.Errorf("%d other brokers hold all kept history, and reading it takes %d", whole, s.witnesses)
 	}
@@ -83,7 +84,7 @@ func (s Status) SafeToStop(broker, spare int) error {
 
 // judge fills in all that no single broker says. Lied must be set already.
 func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, now time.Time) {
-	s.Spare, s.HeldBy, s.Late = -s.Quorum, heldBy(cluster, answers), lateGroups(cluster, answers)
+	s.HeldBy, s.Late = heldBy(cluster, answers), lateGroups(cluster, answers)
 	middle := s.ClockAhead()
 	for id, a := range answers {
 		b := &s.Brokers[id]
@@ -94,10 +95,10 @@ func (s *Status) judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, 
 			s.complain(kind, b.Member, "%s", text)
 		} else {
 			b.Sound = true
-			s.Spare++
 		}
 		s.warn(b, now)
 	}
+	s.judgeLinks()
 	s.judgeClocks(answers)
 	s.Problems = append(s.clusterProblems(cluster), s.Problems...)
 }
@@ -112,7 +113,7 @@ func (s *Status) clusterProblems(cluster *identity.Cluster) []Problem {
 	case voters < s.Quorum:
 		add(ProblemQuorum, "only %d brokers say that they vote, and writes need %d", voters, s.Quorum)
 	case s.Spare < 0:
-		add(ProblemQuorum, "only %d brokers are sound, and writes need %d", s.Spare+s.Quorum, s.Quorum)
+		add(ProblemQuorum, "only %d brokers are sound, and writes need %d that all hear each other", len(s.sound()), s.Quorum)
 	case s.Leader == nil:
 		add(ProblemLeader, "the brokers do not agree on a leader")
 	}
@@ -164,24 +165,13 @@ func (s *Status) fault(b *BrokerStatus) (ProblemKind, string) {
 	case b.State == Recovering:
 		return ProblemUnready, "it is not ready"
 	case s.deafTo(b.ID) >= s.Quorum:
-		return ProblemUnheard, "the other brokers do not hear it: try tallylog doctor"
+		return ProblemUnheard, "its votes and reports do not reach the other brokers in time: try tallylog doctor"
 	case b.Behind.Duration > maxBehind:
 		return ProblemBehind, fmt.Sprintf("its last executed block is %v old", b.Behind.Round(time.Second))
 	case b.DiskLow:
 		return ProblemDisk, "its disk is full"
 	}
 	return "", ""
-}
-
-// deafTo counts the voting brokers that have no link to one. It takes 2f+1 to fault
-// that one: with f+1, the liars and one broker that is itself cut off could fault all.
-func (s *Status) deafTo(id int) int {
-	return quorum.Count(s.Brokers, func(other BrokerStatus) bool { return other.ID != id && other.State == Voting && !other.Hears(id) })
-}
-
-// Hears reports whether the broker says that it has a link to another.
-func (b BrokerStatus) Hears(id int) bool {
-	return slices.ContainsFunc(b.Links, func(l BrokerLink) bool { return l.Broker == id })
 }
 
 // warn adds the problems that leave a broker sound for now.

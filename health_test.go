@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -130,6 +131,56 @@ func TestABrokerThatAnswersClientsButNoPeerIsNotCountedOn(t *testing.T) {
 	if s := all.judged(); !slices.Equal(problemsOf(s, 7), []string{"unheard 6"}) || s.Spare != 1 {
 		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
 	}
+}
+
+// without returns healthy answers, but for links that the first of each pair says that it lacks.
+func without(links ...[2]int) answers {
+	all := healthyAnswers()
+	for _, l := range links {
+		all[l[0]].Links = slices.DeleteFunc(all[l[0]].Links, func(link *wire.BrokerLink) bool { return int(link.Broker) == l[1] })
+	}
+	return all
+}
+
+func TestABrokerThatReachesTooFewPeersIsNoSpare(t *testing.T) {
+	all := without([2]int{4, 0}, [2]int{4, 1}, [2]int{4, 2}, [2]int{4, 3}, [2]int{0, 4}, [2]int{1, 4}, [2]int{2, 4}, [2]int{3, 4})
+	s := all.judged()
+	if s.Spare != 1 || !slices.Contains(problemsOf(s, 7), "link 4") || s.SafeToStop(5, 0) != nil || s.SafeToStop(5, 1) == nil || s.SafeToStop(4, 1) != nil {
+		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
+	}
+	all[5] = &wire.BrokerStatus{}
+	if s := all.judged(); s.Spare != 0 || s.SafeToStop(6, 0) == nil || s.SafeToStop(4, 0) != nil {
+		t.Errorf("with one stopped: %d spare, and %v", s.Spare, s.Problems)
+	}
+}
+
+func TestABrokerWhoseVotesAreLateIsNoSpare(t *testing.T) {
+	all := healthyAnswers()
+	for _, a := range all {
+		a.Links[3].Late = true
+	}
+	if s := all.judged(); !slices.Equal(problemsOf(s, 7), []string{"unheard 3"}) || s.Spare != 1 {
+		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
+	}
+}
+
+func TestSpareFaultsCountTheMostBrokersThatAllHearEachOther(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cuts := rapid.SliceOf(rapid.Custom(func(t *rapid.T) [2]int {
+			return [2]int(rapid.SliceOfNDistinct(rapid.IntRange(0, 6), 2, 2, rapid.ID).Draw(t, "ends"))
+		})).Draw(t, "cuts")
+		s, most := without(cuts...).judged(), 0
+		for set := range uint(1 << 7) {
+			has := func(id int) bool { return set>>id&1 == 1 }
+			if !slices.ContainsFunc(cuts, func(c [2]int) bool { return has(c[0]) && has(c[1]) }) &&
+				!slices.ContainsFunc(s.Brokers, func(b BrokerStatus) bool { return has(b.ID) && !b.Sound }) {
+				most = max(most, bits.OnesCount(set))
+			}
+		}
+		if s.Spare != most-s.Quorum {
+			t.Fatalf("%d spare, with %d that hear each other", s.Spare, most)
+		}
+	})
 }
 
 func TestALostQuorumComesFirstEvenIfLiarsClaimToVote(t *testing.T) {

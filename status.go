@@ -36,8 +36,8 @@ type Status struct {
 	Rules int `json:"rules"`
 	// Quorum is how many brokers must be voting for anything to be written.
 	Quorum int `json:"quorum"`
-	// Spare is how many more brokers may fail before writes stop: the sound ones, less
-	// the quorum. A hostile broker that has not shown itself counts as sound.
+	// Spare is how many more brokers may fail before writes stop: the most sound ones
+	// that all hear each other, less the quorum. A hostile broker that has not shown itself counts as sound.
 	Spare int `json:"spare_faults"`
 	// HeldBy lists the groups whose uncommitted events keep retention from freeing the
 	// disks, by the word of f+1 brokers.
@@ -109,6 +109,8 @@ type BrokerLink struct {
 	Broker    int      `json:"broker"`
 	Voting    bool     `json:"voting"`
 	RoundTrip Duration `json:"round_trip"`
+	// Late says that the other broker answers, but its votes or reports are seconds behind.
+	Late bool `json:"late"`
 }
 
 // Status asks every broker about itself. It needs no quorum. It fails with ErrDenied if the
@@ -176,7 +178,7 @@ func newBrokerStatus(cluster *identity.Cluster, id int, a *wire.BrokerStatus) Br
 	b.RoundTrip, b.ClockAhead = nanoseconds(a.RoundTrip), nanoseconds(a.ClockAhead)
 	for peer := range cluster.Size() {
 		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == peer }); i >= 0 && peer != id {
-			b.Links = append(b.Links, BrokerLink{peer, a.Links[i].Voting, nanoseconds(a.Links[i].RoundTrip)})
+			b.Links = append(b.Links, BrokerLink{peer, a.Links[i].Voting, nanoseconds(a.Links[i].RoundTrip), a.Links[i].Late})
 		}
 	}
 	return b

@@ -51,3 +51,19 @@ In TLS 1.3 a client's handshake ends before the server has judged its certificat
 server's first frame is a verdict. It costs half a round trip, and "certificate outbox of member bank-1 is revoked" reaches
 the user. At first a revoked client still waited out its whole deadline before saying so. It now fails once 2f+1 brokers
 refuse it. f+1 would not do: two liars and one broker that has not yet seen a new CA could stop an honest worker.
+
+## Who dials whom
+
+Only the later of two brokers dialled, which needs no rule for two connections that cross. Seed 522356 at `9957175` showed the price, once in about 77,000 seeds. Of four brokers one
+was dead, and the rest decided to move broker 2, acted on it, and lost power before the block was synced. Broker 2 came back at its new address. Broker 3 dialled the old one for ever,
+and could not decide the block again without broker 2. My first guess, that broker 2 had taken up an address too early, was half right: the change was final, and only its record was lost.
+
+| Option | Verdict |
+|---|---|
+| Act on a move only once it is synced | One broker's sync says nothing of the dialler's |
+| Dial a locked proposal's address too | It mends this seed, but not a broker that was down for the whole vote |
+| Both always dial | Twice the handshakes at every start, and links that replace each other |
+| **The earlier one dials after a second with no link** | Chosen. Both ends prefer the later one's connection, so crossing dials settle at once |
+
+A broker of the last release hangs up on such a dial, which costs a handshake a second while the link is down anyway. As a side effect, a broker whose outgoing dials are all dropped
+now votes. It still cannot pull bundles, so it falls behind if it misses one, and `status` then says so.

@@ -37,3 +37,13 @@ A signal to reload needs a process id and does not reach a client library inside
 ## A bug that the docs found
 
 The test that runs the set-up page hung once under the race detector, waiting for `status` to show a replaced broker as voting. The broker's log said that it voted 0.4 s after it started. `status` with the older cluster file had called it unreachable in 19 of 20 tries of a rerun, because its dial failed on the new CA before the client had fetched the new configuration. The page had passed before only by winning that race. A failed dial now counts only if the client is current and that member has not changed since the call began.
+
+## A list of proposals that could not be sent
+
+A proposal may have 512 KiB, a member three of them, and an answer 4 MiB. So three of ten members could make the list too long, and since an approval began by reading the list, nobody could ban them.
+
+A smaller limit on proposals would cap the configuration, and a larger answer would need 46 MiB for 31 members. Pages behind a cursor would make an approval walk through all the large
+ones. So the list names every proposal, which is small, and has contents only for a page of them and for one that is asked for by id. The usual list is still one read.
+
+That changes results, so it waits for version 3 of the rules, and the upgrade is itself a proposal. Under older rules an approval therefore waits 5 s for the list, and then goes by the id alone.
+The new field is `bytes` and not a message, since a message with a bad inside would fail to parse on a new broker and pass as unknown on an old one.

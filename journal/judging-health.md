@@ -16,6 +16,21 @@ What cannot be had: a liar that behaves counts as a spare fault. The docs say so
 
 The first trial with three brokers stopped printed 14 problems, with the one that mattered 13th, as "only 0 brokers are sound". The cluster's problems now come first. I kept each survivor's `behind` line: dropping it when too few vote would let two liars hide it.
 
+## Brokers that answer and cannot help
+
+Counting sound brokers was not enough. With one broker's outgoing dials dropped, it kept links to two peers of six, and followed the blocks through them. Four peers did not hear it, one short of
+the 2f+1 that fault it. `status` showed two spare faults, `safe-to-stop` allowed two stops, and writes halted. A link also meant only that pings passed, as they do past a disk that hangs.
+
+| Option | Verdict |
+|---|---|
+| Fault a broker that lacks any link, by its own word | A liar that cuts its links to four honest brokers has `status` report no quorum |
+| Drop the broker with the most bad links, again and again | Two liars that name the same honest broker have it blamed |
+| Use `doctor`'s limits of 250 ms and 50 ms | Such brokers slow a cluster, but do help. And no list of causes is complete |
+| **Count the largest set of sound brokers that all hear each other** | Chosen. It blames nobody, and liars cannot shrink it below the honest brokers' own |
+
+A broker now hears a peer only while that peer's votes and reports keep within 2 to 4 s of its own height. Heights stand still in a stalled cluster, so nobody looks late then. A peer that has just begun to
+vote is given that long too, or every restart would show a problem. Brokers of the last release never call a link late, so only their missing links count.
+
 ## Metrics
 
 Nothing is counted for each event. Execution sums up lanes and groups once a second of block time, agreement publishes its links at each beat, and the relay at each tick; a scrape reads those pointers. The price is that there are no latency histograms, only the smoothed times that the broker already steers by.

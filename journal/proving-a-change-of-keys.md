@@ -35,3 +35,20 @@ force is not known when it is signed, and an unsigned version lets a liar push a
 ordered by version and then by their count of revocations.
 
 A related hole: a vote could ban so many members that fewer than 2f+1 could ever vote again. At most f may be banned.
+
+## Exporting the proofs
+
+`cluster export` was an ordered read. A broker with a new key cannot start without the file, so from the moment of the change, f silent members left 2f voters and no way to get
+the file: a stop for good. The simulator never showed it, because a stand-in read the configuration out of the brokers' memory whenever no read came through. A test with
+real brokers did. The stand-in is gone, and the simulator's operators now get new keys only by the call that the command makes.
+
+| Option | Verdict |
+|---|---|
+| Take any one valid proof, as a following client does | A liar has the proof as soon as f+1 brokers confirm, which is before the block is decided. An operator who then retires the old key may take away a vote that the block needs |
+| Take the first f+1 answers | f liars and one broker that is behind give a file without the last change |
+| **The longest valid chain, once f+1 brokers end at it. Wait up to 2 s for 2f+1** | Chosen. It needs no new message, so brokers of the last release answer it too |
+
+Two things in the broker had to change as well. It learnt its proofs from each executed block, so one that restarted from a checkpoint with no quorum had none to show. And it
+showed them before the block was synced, which the ordered read had hidden. It now shows them from the start, and new ones after the sync.
+
+What remains: a new key on an empty disk must rejoin, which takes 2f+1 others. With f silent as well, that is f+1 faults, and calls for a recovery.

@@ -61,9 +61,15 @@ anywhere. A blackout undid the change, and the old keys were gone. A real operat
 simulated one now waits. The lesson for real ones stands: keep the old key until the exported cluster file shows the new.
 
 That wait was for every sound broker to know the change, which no real operator waits for. It now also makes the ordered read, and acts
-on whichever comes first. The read came first in 277 of 3,000 seeds, and no seed failed. The wait remains for changes of so many keys
-that no read can end, which the documented procedure avoids by stopping the old broker first.
+on whichever comes first. The read came first in 277 of 3,000 seeds, and no seed failed. But the wait still hid that
+[an export could be blocked for good](proving-a-change-of-keys.md#exporting-the-proofs), and it is now gone.
 
 The simulated network at first let a peer of a rebooted machine wait the full 3 s, where a real kernel gets a reset. That
 was my guess for the slowest recoveries, but mending it moved their p99 only from 3.0 s to 2.5 s. Of the five over 2 s in
 300 seeds, all had keys being replaced, so that brokers were still restarting in the calm.
+
+## What a clean run proves
+
+A clean run of 108,588 seeds at `8fac551` proved less than I took it for. About as many new seeds then gave four failures, so the true rate was near one in 50,000.
+Two are in [what a recovery plan missed](what-a-recovery-plan-missed.md), and one in [who dials whom](connections.md#who-dials-whom). The fourth, 585623, was a broker's panic on a
+negative shift in `order/votelog.go`, which is mended.

@@ -47,9 +47,6 @@ func TestAKeyThatWasExportedOutlastsAPowerLossBesideADeadBroker(t *testing.T) {
 	t.Parallel()
 	l := startLoaded(t, 4, keepAll())
 	l.Nodes[0].Kill()
-	for _, n := range l.Nodes {
-		n.Machine.SyncTime = 200 * time.Millisecond
-	}
 	l.RunFor(5 * time.Second)
 	key, next := l.Keys.Key("replacement"), control.Unchanged(l.Keys.Cluster)
 	next.Members[2].BrokerKey = key.Public().(ed25519.PublicKey)

@@ -120,6 +120,9 @@ func (o *Order) ping(frame *wire.OrderFrame) {
 }
 
 func (o *Order) takePing(p *peer, ping *wire.OrderPing) {
+	if !p.voting {
+		p.excused = max(o.height(), o.peersHeight())
+	}
 	p.voting = ping.GetVoting()
 	p.wasIdle = p.wasIdle || !p.voting
 	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime()), Lateness: int64(o.lateness.mean)}

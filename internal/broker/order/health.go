@@ -34,11 +34,28 @@ func (o *Order) Shortage() time.Duration {
 	return 0
 }
 
+// milestones are the heights that were being decided at the end of the last two spans of maxDelay.
+type milestones struct {
+	older, newer uint64
+	at           time.Duration // when the newer was taken
+}
+
+// isLate reports whether a peer has sent no vote, or no report, of any block that was decided lately.
+// Pings do not show that: they pass a disk that hangs, a signer that fails and a broker in another term.
+func (o *Order) isLate(p *peer) bool {
+	return max(min(p.voted, p.reported), p.excused)+1 < o.milestones.older
+}
+
 func (o *Order) publishHealth() {
+	if m, now := o.milestones, o.clock.now(); now-m.at >= maxDelay {
+		o.milestones = milestones{m.newer, o.height(), now}
+	}
 	h := &Health{SyncTime: o.log.syncTime(), Shortage: o.conditions().shortage(), MustRejoin: o.rejoin.lost}
 	for _, p := range o.peers {
 		if p.id != o.self && o.isLive(p) {
-			h.Links = append(h.Links, &wire.BrokerLink{Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip)})
+			h.Links = append(h.Links, &wire.BrokerLink{
+				Broker: uint32(p.id), Voting: p.voting, RoundTrip: int64(p.link.delays.roundTrip), Late: p.voting && o.isLate(p),
+			})
 		}
 	}
 	h.Target = max(o.peersHeight(), 1) - 1

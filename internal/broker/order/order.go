@@ -66,17 +66,18 @@ type Order struct {
 	clock   awakeClock
 	stirred time.Duration // when the round last changed, or its messages were sent again
 
-	time     timekeeper
-	proposal firstProposal
-	reporter reporter
-	watch    watch
-	pace     pace
-	ticker   ticker
-	lateness lateness
-	catchUp  catchUp
-	rejoin   rejoin
-	proven   proven
-	seams    []seam // that it has crossed in this run
+	time       timekeeper
+	proposal   firstProposal
+	reporter   reporter
+	watch      watch
+	pace       pace
+	ticker     ticker
+	lateness   lateness
+	catchUp    catchUp
+	rejoin     rejoin
+	proven     proven
+	milestones milestones
+	seams      []seam // that it has crossed in this run
 
 	voting, resigned bool
 }

@@ -49,6 +49,9 @@ type peer struct {
 	seams      []seam      // that this broker has yet to come to
 	early      []opened    // for later heights
 
+	voted, reported uint64 // the heights of its latest vote for a block, and of its latest report
+	excused         uint64 // the height at which it began to say that it votes
+
 	freeFrom   uint64        // the first height whose block it has yet to send
 	exposeFrom uint64        // the first term in which it has not been caught lying
 	gone       uint64        // the last height that it said it does not have
@@ -112,6 +115,7 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	o.send(p.id, &wire.OrderFrame{Report: o.reporter.latest.Signed})
 	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Hello{Hello: hello}})
 	o.dispatch(o.core.Standing(), p.id)
+	o.publishHealth()
 	o.settle()
 
 	return transport.Handler{Receive: l.receive, Closed: func(err error) {

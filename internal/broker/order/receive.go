@@ -139,6 +139,9 @@ func (l *link) checkAgreement(w *wire.Agreement, v *view, a *arrival) error {
 	a.step = func() {
 		if w.Vote != nil && wire.MemberID(w.Vote.Broker) == p.id {
 			o.noteVotes([]*agree.Vote{{Claim: claim, Signed: w.Vote}})
+			if claim.NamesBlock() {
+				p.voted = max(p.voted, claim.Height)
+			}
 		}
 		// One block a height is free, so that full blocks cannot slow an honest leader.
 		if len(w.Block) > 0 && claim.Height >= p.freeFrom && claim.Height < o.height()+maxEarly {

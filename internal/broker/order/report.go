@@ -123,7 +123,8 @@ func (o *Order) renewReport() {
 
 func (o *Order) takeReport(r *control.Report) {
 	o.pool.AddReport(r)
-	o.peers[r.Broker()].checkpoint = r.Body.GetCheckpoint()
+	p := o.peers[r.Broker()]
+	p.checkpoint, p.reported = r.Body.GetCheckpoint(), r.Body.GetHeight()
 	o.compareClocks(r)
 	o.cfg.Reported(r)
 }

@@ -249,12 +249,18 @@ func (p *proposal) signed() *wire.MembersChange {
 	return signed
 }
 
-func (s *State) listProposals() []*wire.ProposalInfo {
+// listProposals names all that are open. Together they may be too large to send, so it has the
+// contents of the one that is wanted, and of others while they fit in a page.
+func (s *State) listProposals(wanted []byte) []*wire.ProposalInfo {
 	s.lapse()
 	var infos []*wire.ProposalInfo
+	room := pageBytes
 	for _, p := range s.proposals {
-		info := p.info()
-		info.Next, info.Note = s.proposed(p.Body.GetPropose()), p.Body.GetPropose().GetNote()
+		info, size := p.info(), len(p.Signed.GetBody())
+		if size <= room || bytes.Equal(p.ID[:], wanted) || s.cluster.Rules() < identity.ThirdRules {
+			info.Next, info.Note = p.Body.GetPropose().GetNext(), p.Body.GetPropose().GetNote()
+			room -= size
+		}
 		infos = append(infos, info)
 	}
 	return infos

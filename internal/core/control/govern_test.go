@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -298,5 +299,37 @@ func TestALockedChangeIsFinalAndALeaderOwesIt(t *testing.T) {
 	leader.AddEvidence(1, due.Reports, due.Requests)
 	if decided := lead(t, c, leader); decided.Cluster.Version() != 2 || len(decided.MembersChanges) != 1 || !due.Met(c.State) {
 		t.Errorf("the evidence left the cluster at version %d", decided.Cluster.Version())
+	}
+}
+
+func TestAListOfProposalsHasAPageOfContentsAndThoseAskedFor(t *testing.T) {
+	for _, rules := range []identity.Rules{identity.SecondRules, identity.ThirdRules} {
+		c := newChain(func(c *wire.Cluster) { c.Rules, c.Topics[0].Lanes = uint32(rules), identity.MaxLanes })
+		var last *identity.Request
+		for m := range wire.MemberID(3) {
+			last = c.Propose(admin(c, m), func(next *wire.Cluster) {
+				for _, name := range []string{"one", "two"} {
+					start := slices.Repeat([]uint64{math.MaxUint64}, identity.MaxLanes)
+					next.Groups = append(next.Groups, &wire.Group{Name: name, Topic: 1, Members: next.Groups[0].Members, Start: start})
+				}
+			})
+			do(c, last)
+		}
+		whole := func(list []*wire.ProposalInfo) (has []bool) {
+			for _, p := range list {
+				has = append(has, p.Next != nil)
+			}
+			return has
+		}
+		op := &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{Proposals: true, Proposal: last.ID[:]}}
+		asked, paged := do(c, c.Sign(admin(c, 4), &wire.Request{Op: op})), rules == identity.ThirdRules
+		if got := whole(proposals(c)); !slices.Equal(got, []bool{true, !paged, !paged}) {
+			t.Errorf("under rules %d, the list has contents %v", rules, got)
+		}
+		if !paged {
+			wantRefusal(t, asked, wire.Refusal_INVALID)
+		} else if got := whole(asked.GetCluster().GetProposals()); !slices.Equal(got, []bool{true, false, true}) {
+			t.Errorf("with the last asked for, the list has contents %v", got)
+		}
 	}
 }

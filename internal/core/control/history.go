@@ -10,8 +10,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// historyPageBytes ends a page of history.
-const historyPageBytes = 128 << 10
+// pageBytes ends a page of history or of proposals.
+const pageBytes = 128 << 10
 
 // enact puts the configuration of a carried proposal in force, and records that for ever.
 func (s *State) enact(p *proposal, next *identity.Cluster) {
@@ -60,7 +60,7 @@ func (s *State) historyFrom(version uint64) []*wire.AppliedChange {
 		return cmp.Compare(c.GetAfter().GetVersion(), version)
 	})
 	end := first
-	for bytes := 0; end < len(s.history) && bytes < historyPageBytes; end++ {
+	for bytes := 0; end < len(s.history) && bytes < pageBytes; end++ {
 		bytes += len(wire.Encode(s.history[end]))
 	}
 	return s.history[first:end:end]

@@ -896,6 +896,7 @@ type BrokerLink struct {
 	Broker        uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
 	Voting        bool                   `protobuf:"varint,2,opt,name=voting,proto3" json:"voting,omitempty"`
 	RoundTrip     int64                  `protobuf:"varint,3,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	Late          bool                   `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"` // its votes or reports do not come in time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +950,13 @@ func (x *BrokerLink) GetRoundTrip() int64 {
 		return x.RoundTrip
 	}
 	return 0
+}
+
+func (x *BrokerLink) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 var File_front_proto protoreflect.FileDescriptor
@@ -1045,13 +1053,14 @@ const file_front_proto_rawDesc = "" +
 	"\tLateGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05lanes\x18\x02 \x01(\rR\x05lanes\x12\x14\n" +
-	"\x05owned\x18\x03 \x01(\rR\x05owned\"[\n" +
+	"\x05owned\x18\x03 \x01(\rR\x05owned\"o\n" +
 	"\n" +
 	"BrokerLink\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
 	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x03 \x01(\x03R\troundTripB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"round_trip\x18\x03 \x01(\x03R\troundTrip\x12\x12\n" +
+	"\x04late\x18\x04 \x01(\bR\x04lateB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_front_proto_rawDescOnce sync.Once

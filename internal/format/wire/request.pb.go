@@ -1100,8 +1100,10 @@ type DescribeCluster struct {
 	Proposals      bool                   `protobuf:"varint,1,opt,name=proposals,proto3" json:"proposals,omitempty"`
 	MembersChanges bool                   `protobuf:"varint,2,opt,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
 	HistoryFrom    uint64                 `protobuf:"varint,10,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"` // a version above 0, to ask for a page of changes from that one on
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 3 of the rules, a list of proposals has the contents of only a page of them, and of this one.
+	Proposal      []byte `protobuf:"bytes,11,opt,name=proposal,proto3,oneof" json:"proposal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeCluster) Reset() {
@@ -1153,6 +1155,13 @@ func (x *DescribeCluster) GetHistoryFrom() uint64 {
 		return x.HistoryFrom
 	}
 	return 0
+}
+
+func (x *DescribeCluster) GetProposal() []byte {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
 }
 
 type DescribeTopic struct {
@@ -1759,7 +1768,7 @@ type ProposalInfo struct {
 	Proposer      uint32                 `protobuf:"varint,2,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	Approvers     []uint32               `protobuf:"varint,3,rep,packed,name=approvers,proto3" json:"approvers,omitempty"` // the proposer too
 	Applied       bool                   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`            // for good; a change of keys or addresses takes force a block or two later
-	Next          *Cluster               `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                   // only in ClusterInfo, as is the note
+	Next          *Cluster               `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                   // only in ClusterInfo, as is the note, and there only if it fits
 	Note          string                 `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
 	Without       []uint32               `protobuf:"varint,7,rep,packed,name=without,proto3" json:"without,omitempty"` // as in Propose
 	unknownFields protoimpl.UnknownFields
@@ -2201,12 +2210,14 @@ const file_request_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\bproposal\x18\x02 \x01(\v2\x17.tallylog.SignedRequestR\bproposal\x125\n" +
 	"\tapprovals\x18\x03 \x03(\v2\x17.tallylog.SignedRequestR\tapprovals\x126\n" +
-	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\"{\n" +
+	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\"\xa9\x01\n" +
 	"\x0fDescribeCluster\x12\x1c\n" +
 	"\tproposals\x18\x01 \x01(\bR\tproposals\x12'\n" +
 	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\x12!\n" +
 	"\fhistory_from\x18\n" +
-	" \x01(\x04R\vhistoryFrom\";\n" +
+	" \x01(\x04R\vhistoryFrom\x12\x1f\n" +
+	"\bproposal\x18\v \x01(\fH\x00R\bproposal\x88\x01\x01B\v\n" +
+	"\t_proposal\";\n" +
 	"\rDescribeTopic\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\xeb\x03\n" +
@@ -2419,6 +2430,7 @@ func file_request_proto_init() {
 		(*Request_Withdraw)(nil),
 		(*Request_Revoke)(nil),
 	}
+	file_request_proto_msgTypes[14].OneofWrappers = []any{}
 	file_request_proto_msgTypes[16].OneofWrappers = []any{
 		(*Result_Stream)(nil),
 		(*Result_Producer)(nil),

@@ -30,7 +30,7 @@ func (a *app) brokerSafeToStop() *cobra.Command {
 		Short: "Say whether the cluster can do without a member's broker now",
 		Long: `Say whether the cluster can do without a member's broker now, and exit with 1 if not.
 
-It can if a quorum of the others is sound, and enough of those hold all kept history.
+It can if 2f+1 others are sound and hear each other, and enough of them hold all kept history.
 The answer reserves nothing, so members must still agree on who goes first.`,
 		Example: "  tallylog broker safe-to-stop bank-a && systemctl restart tallylog-broker\n  tallylog broker safe-to-stop bank-a --spare 1 --wait --timeout 10m",
 		Args:    arguments(1),
@@ -63,10 +63,7 @@ func judgeStop(status tallylog.Status, member string, spare int) (*stopVerdict, 
 	if id < 0 {
 		return nil, badInputf("member %q not found: the cluster has %s", member, strings.Join(names, ", "))
 	}
-	verdict := &stopVerdict{Member: member, Safe: true, Spare: status.Spare, Problems: status.Problems}
-	if status.Brokers[id].Sound {
-		verdict.Spare--
-	}
+	verdict := &stopVerdict{Member: member, Safe: true, Spare: status.SpareWithout(id), Problems: status.Problems}
 	if err := status.SafeToStop(id, spare); err != nil {
 		verdict.Safe, verdict.Reason = false, err.Error()
 	}

@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
 // Past these, a cluster still gives right answers, but slowly.
@@ -33,7 +35,8 @@ func (c checkup) passes(ok bool, fix string) checkup {
 
 // checkQuorum fails whenever writes cannot go on, however well each broker's machine does.
 func checkQuorum(status tallylog.Status) checkup {
-	c := checkup{Check: "quorum", Subject: "(cluster)", Found: fmt.Sprintf("%d brokers are sound, and writes need %d", status.Spare+status.Quorum, status.Quorum)}
+	sound := quorum.Count(status.Brokers, func(b tallylog.BrokerStatus) bool { return b.Sound })
+	c := checkup{Check: "quorum", Subject: "(cluster)", Found: fmt.Sprintf("%d brokers are sound, and writes need %d that all hear each other", sound, status.Quorum)}
 	fix := "tallylog status says what each broker lacks"
 	for _, p := range status.Problems {
 		if p.Kind == tallylog.ProblemRecovery {
@@ -48,18 +51,21 @@ func checkLinks(status tallylog.Status, b tallylog.BrokerStatus) checkup {
 	var faults []string
 	var slowest time.Duration
 	for _, peer := range status.Brokers {
-		if peer.ID != b.ID && peer.State != tallylog.Unreachable && !b.Hears(peer.ID) {
+		if peer.ID != b.ID && peer.State != tallylog.Unreachable && !slices.ContainsFunc(b.Links, func(l tallylog.BrokerLink) bool { return l.Broker == peer.ID }) {
 			faults = append(faults, "none to "+peer.Member)
 		}
 	}
 	for _, link := range b.Links {
 		slowest = max(slowest, link.RoundTrip.Duration)
+		if link.Late {
+			faults = append(faults, "late votes or reports from "+status.Brokers[link.Broker].Member)
+		}
 		if link.RoundTrip.Duration > maxRoundTrip {
 			faults = append(faults, brief(link.RoundTrip.Duration)+" to "+status.Brokers[link.Broker].Member)
 		}
 	}
 	found := cmp.Or(strings.Join(faults, ", "), fmt.Sprintf("%d up, the slowest %s", len(b.Links), brief(slowest)))
-	return checkup{Check: "links", Subject: b.Member, Found: found}.passes(faults == nil, "check the network and firewalls at both ends")
+	return checkup{Check: "links", Subject: b.Member, Found: found}.passes(faults == nil, "check the network, firewalls and disks at both ends")
 }
 
 // checkClock allows for an answer having been made at any time in its round trip.

@@ -21,6 +21,7 @@ func TestDoctorBlamesOnlyWhatIsWrong(t *testing.T) {
 		},
 		"links b":       func(all brokers) { all[1].Links = all[1].Links[1:] },
 		"links c":       func(all brokers) { all[2].Links[0].RoundTrip.Duration = time.Second },
+		"links d":       func(all brokers) { all[3].Links[0].Late = true },
 		"clock b":       func(all brokers) { skew(all[1:2]) },
 		"clock (here)":  skew,
 		"sync b":        func(all brokers) { all[1].SyncTime.Duration = time.Second },
