@@ -53,6 +53,15 @@ func (c *Cluster) after(old *Cluster) bool {
 	return cmp.Or(cmp.Compare(c.Version(), old.Version()), cmp.Compare(c.Revocations(), old.Revocations())) > 0
 }
 
+// Precedes reports whether config, which has not been checked, claims to be a later configuration than c.
+func (c *Cluster) Precedes(config *wire.Cluster) bool {
+	var revocations uint64
+	for _, m := range config.GetMembers() {
+		revocations += uint64(len(m.GetRevoked()))
+	}
+	return cmp.Or(cmp.Compare(config.GetVersion(), c.Version()), cmp.Compare(revocations, c.Revocations())) > 0
+}
+
 // Revoking returns the same version with more of each member's serial numbers revoked.
 func (c *Cluster) Revoking(serials func(wire.MemberID) [][]byte) (*Cluster, error) {
 	config := proto.CloneOf(c.Config)

@@ -1,0 +1,222 @@
+package pass
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+const (
+	// maxUnanswered is how much of one member's may wait for the voter's word before its relays are held.
+	maxUnanswered = 8 << 20
+	// bundleCost is added to each bundle's bytes, so that tiny ones are bounded too.
+	bundleCost = 1 << 10
+	// lateAnswers is how long a closed connection's bundles wait, since the answers come on another.
+	lateAnswers = 2 * time.Second
+	// The voter cannot charge a member for frames that it has not read, so the store has an
+	// allowance of its own for those that are forged, carry no bundle, or are never answered.
+	wasteRate, wasteBurst = 16 << 20, 64 << 20
+	frameCost             = 32 << 10
+)
+
+// forged takes the place of a bundle that failed its checks. It is no manifest, so the
+// voter treats it as it would have treated the bundle.
+var forged = []byte{0}
+
+// Config wires a Passer.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Self    wire.MemberID
+}
+
+// Passer is a store's end. It verifies bundles, and holds each until the voter has answered
+// its manifest. It belongs to its loop.
+type Passer struct {
+	cfg        Config
+	store      payloads.ID // Own while it takes no streams
+	members    []*member
+	unanswered map[batch.Ref][]waiting // a relay may send one bundle several times
+}
+
+type member struct {
+	fair.Meter
+	unanswered int // on open connections
+}
+
+type waiting struct {
+	bytes []byte
+	from  *passage
+}
+
+// passage is a relay's connection, and its twin to the voter.
+type passage struct {
+	transport.Conn
+	member     *member
+	voter      transport.Conn
+	unanswered int
+
+	accepted, held, closed bool
+}
+
+// Hold is for the member's valve.
+func (g *passage) Hold(held bool) {
+	g.held = held
+	g.Conn.Hold(held || !g.accepted)
+}
+
+func (g *passage) count(bytes int) {
+	g.unanswered += bytes
+	if !g.closed {
+		g.member.unanswered += bytes
+		g.member.SetFull(g.member.unanswered >= maxUnanswered)
+	}
+}
+
+// NewPasser answers channel.Stream, but turns relays away until Open.
+func NewPasser(cfg Config) *Passer {
+	p := &Passer{cfg: cfg, unanswered: map[batch.Ref][]waiting{}}
+	for range cfg.Trust.Cluster().Size() {
+		p.members = append(p.members, &member{Meter: fair.NewMeter(cfg.Loop, wasteRate, wasteBurst)})
+	}
+	cfg.Network.Serve(cfg.Loop, channel.Stream, p.open)
+	return p
+}
+
+// Open takes streams, and passes them in the name of a control connection.
+func (p *Passer) Open(id payloads.ID) { p.store = id }
+
+// Shut closes every stream, and takes no more.
+func (p *Passer) Shut() {
+	p.store = payloads.Own
+	for _, m := range p.members {
+		for _, c := range m.Conns() {
+			c.Close()
+		}
+	}
+}
+
+// Peek returns a bundle whose manifest is unanswered, or nil.
+func (p *Passer) Peek(ref batch.Ref) []byte {
+	if all := p.unanswered[ref]; len(all) > 0 {
+		return all[0].bytes
+	}
+	return nil
+}
+
+// Answered notes one answer to a manifest, and returns what Peek would have.
+func (p *Passer) Answered(ref batch.Ref) []byte {
+	all := p.unanswered[ref]
+	if len(all) == 0 {
+		return nil
+	}
+	// A closed connection's copy may never be answered, so it must not take an open one's answer.
+	i := max(slices.IndexFunc(all, func(w waiting) bool { return !w.from.closed }), 0)
+	w := all[i]
+	w.from.count(-len(w.bytes) - bundleCost)
+	p.set(ref, slices.Delete(all, i, i+1))
+	return w.bytes
+}
+
+func (p *Passer) set(ref batch.Ref, all []waiting) {
+	if len(all) == 0 {
+		delete(p.unanswered, ref)
+	} else {
+		p.unanswered[ref] = all
+	}
+}
+
+func (p *Passer) open(c transport.Conn) transport.Handler {
+	if p.store == payloads.Own {
+		c.Close()
+		return transport.Handler{}
+	}
+	g := &passage{Conn: c, member: p.members[c.Peer().Member]}
+	g.member.Add(g)
+	introduction := &wire.PassedRelay{Relay: c.Peer().Wire(), Store: uint32(p.store)}
+	p.cfg.Network.Dial(p.cfg.Loop, Channel(c.Peer().Member), transport.BrokerOf(p.cfg.Trust.Cluster(), p.cfg.Self),
+		func(voter transport.Conn) transport.Handler { return p.dialled(g, voter, introduction) },
+		func(error) { c.Close() })
+	return transport.Handler{
+		Receive: func(f transport.Frame) (func(), error) { return p.receive(g, f) },
+		Closed:  func(error) { p.closed(g) },
+	}
+}
+
+func (p *Passer) dialled(g *passage, voter transport.Conn, introduction *wire.PassedRelay) transport.Handler {
+	if g.closed || !Sibling(p.cfg.Trust, p.cfg.Self, voter) {
+		voter.Close()
+		g.Close()
+		return transport.Handler{}
+	}
+	g.voter = voter
+	transport.Send(voter, introduction)
+	return transport.Handler{
+		Receive: func(f transport.Frame) (func(), error) {
+			if len(f.Head) > 0 {
+				g.Send(f.Head)
+				return nil, nil
+			}
+			return func() {
+				g.accepted = true
+				g.Hold(g.held)
+			}, nil
+		},
+		Closed: func(error) { g.Close() },
+	}
+}
+
+// receive runs off the loop, and only once the voter has accepted the relay. Charges are posted apart
+// from the step, which does not run if the connection is closed first.
+func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
+	l := p.cfg.Loop
+	if len(f.Body) == 0 {
+		l.Post(func() { g.member.Charge(frameCost) })
+		return func() { g.voter.Send(f.Head) }, nil
+	}
+	arrived := l.Now()
+	b, err := OpenBundle(p.cfg.Trust.Cluster(), f.Body)
+	if err != nil {
+		l.Post(func() {
+			g.member.Charge(batch.MaxBundleBytes)
+			g.voter.Send(nil, forged)
+		})
+		return nil, err
+	}
+	ref, manifest := b.Ref, b.Manifest()
+	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
+	return func() {
+		p.unanswered[ref] = append(p.unanswered[ref], waiting{f.Body, g})
+		g.count(len(f.Body) + bundleCost)
+		g.voter.Send(f.Head, manifest)
+	}, nil
+}
+
+func (p *Passer) closed(g *passage) {
+	if g.voter != nil {
+		g.voter.Close()
+	}
+	left := g.unanswered
+	g.member.Remove(g)
+	g.count(-left)
+	g.closed = true
+	if left == 0 {
+		return
+	}
+	g.member.Charge(left)
+	p.cfg.Loop.After(lateAnswers, func() {
+		for ref, all := range p.unanswered {
+			p.set(ref, slices.DeleteFunc(all, func(w waiting) bool { return w.from == g }))
+		}
+	})
+}

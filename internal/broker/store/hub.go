@@ -1,0 +1,314 @@
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// HubConfig wires a Hub. Its callbacks run on Loop.
+type HubConfig struct {
+	// Loop should be that of the caller of Keep, which then costs no change of goroutine.
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Self    wire.MemberID
+	// Own is the voter's folder. The hub does not trim or tend it.
+	Own Disk
+	// Floor returns the height at and below which history may be deleted.
+	Floor func() uint64
+	// Delayed says whether new events are being held up.
+	Delayed func() bool
+	Log     *slog.Logger
+	// Fatal gets an error of Own, other than damage or want of space.
+	Fatal func(error)
+}
+
+// Hub is the voter's end of all its stores. Calls from one loop take effect in their order.
+type Hub struct {
+	cfg      HubConfig
+	writer   *writer // of Own
+	remotes  []*remote
+	up       []*remote // those that are accepted
+	lastID   payloads.ID
+	watchers []watcher
+	problems map[string]string // why each listed address was last turned away
+	ticks    int
+
+	conditions atomic.Pointer[[]*wire.StoreCondition]
+}
+
+type watcher struct {
+	loop    loop.Loop
+	up      func(payloads.ID, []batch.Ref)
+	down    func(payloads.ID)
+	damaged func(payloads.Chapter)
+}
+
+var _ payloads.Stores = (*Hub)(nil)
+
+// NewHub starts to accept the member's stores.
+func NewHub(cfg HubConfig) *Hub {
+	// A store may still use an id of the voter's last process, which must mean nothing to this one.
+	h := &Hub{cfg: cfg, lastID: payloads.ID(cfg.Loop.Rand().Uint32() >> 1), problems: map[string]string{}}
+	h.writer = newWriter(cfg.Loop, cfg.Own, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
+	h.publish()
+	cfg.Network.Serve(cfg.Loop, controlChannel, pass.Siblings(cfg.Trust, cfg.Self, h.open))
+	loop.Every(cfg.Loop, tickEvery, h.tick)
+	return h
+}
+
+func (h *Hub) deliver(l loop.Loop, f func()) { deliver(h.cfg.Loop, l, f) }
+
+func (h *Hub) find(id payloads.ID) *remote {
+	for _, r := range h.up {
+		if r.id == id {
+			return r
+		}
+	}
+	return nil
+}
+
+func (h *Hub) listed() []string { return h.cfg.Trust.Cluster().Stores(h.cfg.Self) }
+
+// Watch implements payloads.Stores. It first tells of Own, and of the stores that are there
+// already, with the bundles that they had when they came. A store goes before its pending
+// calls fail. The zero Chapter stands for all, when the list changes which stores count.
+func (h *Hub) Watch(l loop.Loop, up func(payloads.ID, []batch.Ref), down func(payloads.ID), damaged func(payloads.Chapter)) {
+	h.cfg.Loop.Post(func() {
+		h.watchers = append(h.watchers, watcher{l, up, down, damaged})
+		loose := h.cfg.Own.Loose()
+		h.deliver(l, func() { up(payloads.Own, loose) })
+		for _, r := range h.up {
+			h.deliver(l, func() { up(r.id, r.loose) })
+		}
+	})
+}
+
+func (h *Hub) tell(news func(watcher)) {
+	for _, w := range h.watchers {
+		h.deliver(w.loop, func() { news(w) })
+	}
+}
+
+// Conditions implements payloads.Stores. The caller must not change them.
+func (h *Hub) Conditions() []*wire.StoreCondition { return *h.conditions.Load() }
+
+// Keep implements payloads.Stores.
+func (h *Hub) Keep(l loop.Loop, at payloads.ID, m wire.MemberID, b *batch.Bundle, done func(error)) {
+	h.cfg.Loop.Post(func() {
+		finish := func(err error) { h.deliver(l, func() { done(err) }) }
+		if r := h.find(at); r != nil {
+			r.keep(m, b, finish)
+		} else if at == payloads.Own && b.Whole() {
+			h.writer.add(m, b, finish)
+			h.writer.start()
+		} else {
+			finish(payloads.ErrGone)
+		}
+	})
+}
+
+// Skip implements payloads.Stores.
+func (h *Hub) Skip(at payloads.ID, ref batch.Ref) {
+	h.cfg.Loop.Post(func() {
+		if r := h.find(at); r != nil {
+			r.order(order{verb: verbSkip, ref: ref})
+		}
+	})
+}
+
+// Discard implements payloads.Stores. A store that is away keeps its copy, and shows it when it comes back.
+func (h *Hub) Discard(refs ...batch.Ref) {
+	refs = slices.Clone(refs)
+	h.cfg.Loop.Post(func() {
+		h.cfg.Own.Discard(refs...)
+		for _, r := range h.up {
+			for _, ref := range refs {
+				r.order(order{verb: verbDiscard, ref: ref})
+			}
+		}
+	})
+}
+
+// Read implements payloads.Stores.
+func (h *Hub) Read(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
+	h.cfg.Loop.Post(func() {
+		r := newReading(parts, make([][]byte, len(parts)), func(found [][]byte) { h.deliver(l, func() { done(found) }) })
+		r.askDisk(h.cfg.Loop, h.cfg.Own, h.cfg.Fatal)
+		var stores []*caller
+		for _, remote := range h.up {
+			stores = append(stores, &remote.bulk)
+		}
+		r.ask(stores, true)
+	})
+}
+
+// onOwn runs work off the loop. then gets no error but damage and want of space.
+func (h *Hub) onOwn(work func() error, then func(error)) {
+	var err error
+	h.cfg.Loop.Go(func() { err = work() }, func() {
+		if isBroken(err) {
+			h.cfg.Fatal(fmt.Errorf("using the broker's bundles: %w", err))
+			return
+		}
+		then(err)
+	})
+}
+
+// Manifest implements payloads.Stores. It finds only what is on a disk.
+func (h *Hub) Manifest(l loop.Loop, n payloads.Name, done func(payloads.ID, *batch.Bundle)) {
+	var own *batch.Bundle
+	finish := func(at payloads.ID, b *batch.Bundle) { h.deliver(l, func() { done(at, b) }) }
+	h.cfg.Loop.Post(func() {
+		h.onOwn(func() (err error) {
+			own, err = readBundle(h.cfg.Own, n)
+			return err
+		}, func(error) {
+			if own != nil || len(h.up) == 0 {
+				finish(payloads.Own, own)
+			} else {
+				h.askManifest(n, finish)
+			}
+		})
+	})
+}
+
+func (h *Hub) askManifest(n payloads.Name, finish func(payloads.ID, *batch.Bundle)) {
+	left := len(h.up)
+	message := &wire.StoreCall{Kind: &wire.StoreCall_Manifest{Manifest: listParts([]payloads.Part{{Name: n}}, true)}}
+	for _, r := range h.up {
+		answered := func(b *batch.Bundle) {
+			// The store may have gone while the manifest was parsed.
+			if left--; left >= 0 && b != nil && b.Ref == n.Ref && h.find(r.id) != nil {
+				left = 0
+				finish(r.id, b)
+			} else if left == 0 {
+				finish(payloads.Own, nil)
+			}
+		}
+		r.bulk.call(call{message: message, cost: manifestCost, done: func(_ *wire.StoreAnswer, body []byte) {
+			if len(body) == 0 {
+				answered(nil)
+				return
+			}
+			var b *batch.Bundle
+			h.cfg.Loop.Go(func() { b, _ = batch.ParseManifest(body) }, func() { answered(b) })
+		}})
+	}
+}
+
+// Mend implements payloads.Stores. It picks the listed store with the most room, so an empty one fills first.
+func (h *Hub) Mend(l loop.Loop, bs []*batch.Bundle, done func(error)) {
+	h.cfg.Loop.Post(func() {
+		finish := func(err error) { h.deliver(l, func() { done(err) }) }
+		if len(h.listed()) == 0 {
+			h.onOwn(func() error { return h.cfg.Own.Mend(bs) }, finish)
+			return
+		}
+		var best *remote
+		for _, r := range h.up {
+			if r.listed && (best == nil || r.health.DiskRoom > best.health.DiskRoom ||
+				r.health.DiskRoom == best.health.DiskRoom && r.health.DiskFree > best.health.DiskFree) {
+				best = r
+			}
+		}
+		if best == nil {
+			finish(payloads.ErrGone)
+		} else {
+			best.mend(bs, finish)
+		}
+	})
+}
+
+// File implements payloads.Stores. An unlisted store files its bundles too, so that it can be
+// read, but they do not count. held may be short.
+func (h *Hub) File(l loop.Loop, c payloads.Chapter, t chapter.Table, done func(held []bool)) {
+	h.cfg.Loop.Post(func() {
+		var held, own []bool
+		left := 1 + len(h.up)
+		answered := func(more []bool) {
+			held = append(held, make([]bool, max(len(more)-len(held), 0))...)
+			for i, has := range more {
+				held[i] = held[i] || has
+			}
+			if left--; left == 0 {
+				h.deliver(l, func() { done(held) })
+			}
+		}
+		message := &wire.StoreCall{Kind: &wire.StoreCall_Offer{Offer: chapterName(c)}}
+		if t == nil {
+			message.Kind = &wire.StoreCall_Filed{Filed: chapterName(c)}
+		}
+		for _, r := range h.up {
+			r.bulk.call(call{message: message, body: [][]byte{t}, cost: len(t), done: func(a *wire.StoreAnswer, _ []byte) {
+				if !r.listed {
+					a = nil
+				}
+				answered(a.GetHeld())
+			}})
+		}
+		h.onOwn(func() (err error) {
+			own, err = h.cfg.Own.File(c, t)
+			return err
+		}, func(error) { answered(own) })
+	})
+}
+
+func (h *Hub) tick() {
+	h.ticks++
+	for _, c := range h.cfg.Own.TakeDamaged() {
+		h.tell(func(w watcher) { w.damaged(c) })
+	}
+	for _, r := range slices.Clone(h.remotes) {
+		r.tick()
+	}
+	h.announce()
+}
+
+// announce tells the stores, and the callers of Conditions, how things stand.
+func (h *Hub) announce() {
+	listed, recount := h.listed(), false
+	for _, r := range h.up {
+		now := slices.Contains(listed, r.hello.Address)
+		r.listed, recount = now, recount || now != r.listed
+	}
+	h.publish()
+	if recount {
+		h.tell(func(w watcher) { w.damaged(payloads.Chapter{}) })
+	}
+	for _, r := range h.up {
+		r.sendState()
+	}
+}
+
+// publish lists the stores in the member's order, and then those that it does not list.
+func (h *Hub) publish() {
+	var all []*wire.StoreCondition
+	problems := map[string]string{}
+	for _, address := range h.listed() {
+		if i := slices.IndexFunc(h.up, func(r *remote) bool { return r.listed && r.hello.Address == address }); i >= 0 {
+			all = append(all, h.up[i].condition())
+		} else {
+			problems[address] = h.problems[address]
+			all = append(all, &wire.StoreCondition{Address: address, Problem: problems[address]})
+		}
+	}
+	for _, r := range h.up {
+		if !r.listed {
+			all = append(all, r.condition())
+		}
+	}
+	h.problems = problems
+	h.conditions.Store(&all)
+}

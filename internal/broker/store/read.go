@@ -1,0 +1,153 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+const (
+	// One call reads at most so much.
+	maxReadBytes = 2 * batch.MaxBundleBytes
+	maxReadParts = 16 << 10
+	// partCost is at least what a part adds to the heads of a call and its answer.
+	partCost = 128
+	liveWait = 100 * time.Millisecond
+)
+
+type reader func(l loop.Loop, parts []payloads.Part, done func([][]byte))
+
+func (r reader) Read(l loop.Loop, parts []payloads.Part, done func([][]byte)) { r(l, parts, done) }
+
+// reading is one read of several stores. It ends once every part has come, or every store has answered.
+type reading struct {
+	found [][]byte
+	// lacking is the parts that were not found at the start, and index their places in found.
+	lacking []payloads.Part
+	index   []int
+	left    int // parts
+	asked   int // answers to come
+	done    func([][]byte)
+}
+
+func newReading(parts []payloads.Part, found [][]byte, done func([][]byte)) *reading {
+	r := &reading{found: found, asked: 1, done: done}
+	r.lacking, r.index = make([]payloads.Part, 0, len(parts)), make([]int, 0, len(parts))
+	for i := range parts {
+		// A damaged row may ask for more than any bundle has.
+		if found[i] == nil && parts[i].Length <= uint32(batch.MaxBundleBytes) {
+			r.lacking, r.index = append(r.lacking, parts[i]), append(r.index, i)
+		}
+	}
+	r.left = len(r.lacking)
+	return r
+}
+
+func (r *reading) over() bool { return r.done == nil }
+
+func (r *reading) end() {
+	if done := r.done; done != nil {
+		r.done = nil
+		done(r.found)
+	}
+}
+
+// take takes an answer about the lacking parts from the first on.
+func (r *reading) take(first int, answer [][]byte) {
+	if r.over() {
+		return
+	}
+	for i, b := range answer {
+		if place := &r.found[r.index[first+i]]; b != nil && *place == nil {
+			*place = b
+			r.left--
+		}
+	}
+	if r.asked--; r.asked == 0 || r.left == 0 {
+		r.end()
+	}
+}
+
+// askDisk reads the process's own disk.
+func (r *reading) askDisk(l loop.Loop, disk Disk, fatal func(error)) {
+	if r.left == 0 {
+		return
+	}
+	r.asked++
+	var found [][]byte
+	var err error
+	l.Go(func() { found, err = disk.ReadParts(r.lacking) }, func() {
+		if isBroken(err) {
+			fatal(fmt.Errorf("reading bundles: %w", err))
+			return
+		}
+		r.take(0, found)
+	})
+}
+
+// ask reads from other stores. It must be the last to ask.
+func (r *reading) ask(stores []*caller, filings bool) {
+	for first := 0; first < len(r.lacking) && len(stores) > 0; {
+		count, bytes := oneCall(r.lacking[first:])
+		from := first
+		one := call{
+			message: &wire.StoreCall{Kind: &wire.StoreCall_Read{Read: listParts(r.lacking[first:first+count], filings)}},
+			cost:    bytes + count*partCost,
+			moot:    r.over,
+			done: func(m *wire.StoreAnswer, body []byte) {
+				answer, _ := cut(body, m.GetLengths()) // nothing is found in a malformed one
+				r.take(from, answer[:min(len(answer), count)])
+			},
+		}
+		for _, c := range stores {
+			r.asked++
+			c.call(one)
+		}
+		first += count
+	}
+	r.take(0, nil)
+}
+
+// oneCall returns how many of the first parts one call may read, and the most bytes that they can have.
+func oneCall(parts []payloads.Part) (count, bytes int) {
+	for ; count < min(len(parts), maxReadParts); count++ {
+		size := int(parts[count].Length)
+		if size == 0 {
+			size = batch.MaxBundleBytes
+		}
+		if bytes+size > maxReadBytes {
+			break
+		}
+		bytes += size
+	}
+	return count, bytes
+}
+
+func (s *Store) readLive(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
+	own := s.cfg.Loop
+	own.Post(func() {
+		var deadline loop.Timer
+		r := newReading(parts, s.readMemory(parts), func(found [][]byte) {
+			if deadline != nil {
+				deadline.Stop()
+			}
+			deliver(own, l, func() { done(found) })
+		})
+		if r.ask(s.siblings.live, false); !r.over() {
+			deadline = own.After(liveWait, r.end)
+		}
+	})
+}
+
+func (s *Store) readBulk(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
+	own := s.cfg.Loop
+	own.Post(func() {
+		r := newReading(parts, s.readMemory(parts), func(found [][]byte) { deliver(own, l, func() { done(found) }) })
+		r.askDisk(own, s.cfg.Disk, s.cfg.Fatal)
+		r.ask(s.siblings.bulk, true)
+	})
+}

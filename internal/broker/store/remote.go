@@ -1,0 +1,283 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// These are in ticks.
+const (
+	// A store is dropped after storeSilence without a word, or with one write unfinished.
+	storeSilence = 10
+	// It is slow after slowAfter of either, and for slowFor from then, so that streams do not return at once.
+	slowAfter, slowFor = 3, 30
+)
+
+// maxOrders bounds the bytes of the orders in one frame.
+const maxOrders = 64 << 10
+
+var (
+	errSilent       = errors.New("it was silent for a second")
+	errStalled      = errors.New("it left a write unfinished for a second")
+	errTaken        = errors.New("another store is connected with that address")
+	errTooMany      = errors.New("too many stores that are not listed are connected")
+	errWrongProcess = errors.New("another process answers at that address")
+)
+
+// remote is the voter's end of one store's control connection. The store is accepted once
+// it has said hello, and has answered at its address.
+type remote struct {
+	hub    *Hub
+	conn   transport.Conn
+	bulk   caller
+	hello  *wire.StoreHello
+	loose  []batch.Ref
+	health *wire.StoreHealth
+	id     payloads.ID // Own until it is accepted
+	listed bool
+	gone   bool
+	knows  *identity.Cluster
+
+	orders   []byte
+	gatherer gatherer
+	// writes are the orders to keep a bundle, from the oldest that has no outcome, whose number is firstWrite.
+	writes     []pendingWrite
+	firstWrite uint64
+
+	heardAt, slowUntil int // ticks of the hub
+}
+
+type pendingWrite struct {
+	done   func(error) // nil once it has been called
+	sentAt int
+}
+
+func (h *Hub) open(c transport.Conn) transport.Handler {
+	r := &remote{hub: h, conn: c, heardAt: h.ticks}
+	r.gatherer = gatherer{loop: h.cfg.Loop, send: func() { r.sendOrders(nil) }}
+	h.remotes = append(h.remotes, r)
+	return transport.Handler{Receive: transport.Decoding(r.receive), Closed: r.drop}
+}
+
+func (r *remote) receive(m *wire.ToVoter, body []byte) (func(), error) {
+	loose, err := parseRefs(body)
+	if m.Hello != nil && m.Health == nil {
+		return nil, errMalformed
+	}
+	return func() {
+		r.heardAt = r.hub.ticks
+		if m.Health != nil {
+			r.takeHealth(m.Health)
+		}
+		if m.Hello != nil && r.hello == nil {
+			r.hello, r.loose = m.Hello, loose
+			r.callBack()
+		}
+		r.finish(m.Synced, nil)
+		r.finish(m.Gone, payloads.ErrGone)
+		r.finish(m.Full, datadir.ErrFull)
+	}, err
+}
+
+func (r *remote) takeHealth(health *wire.StoreHealth) {
+	r.health = health
+	for _, c := range health.Damaged {
+		r.hub.tell(func(w watcher) { w.damaged(chapterOf(c)) })
+	}
+}
+
+// callBack opens the bulk connection, which shows that others can reach the store at its address.
+func (r *remote) callBack() {
+	cfg := &r.hub.cfg
+	unreachable := func(err error) { r.drop(fmt.Errorf("the voter cannot reach it: %w", err)) }
+	to := transport.Target{Member: cfg.Self, Address: r.hello.Address}
+	cfg.Network.Dial(cfg.Loop, bulkChannel, to, func(c transport.Conn) transport.Handler {
+		if r.gone || !pass.Sibling(cfg.Trust, cfg.Self, c) {
+			c.Close()
+			r.drop(errWrongProcess)
+			return transport.Handler{}
+		}
+		handler := r.bulk.open(c)
+		handler.Closed = unreachable
+		r.bulk.call(call{done: func(a *wire.StoreAnswer, _ []byte) {
+			if a == nil || a.Process != r.hello.Process {
+				r.drop(errWrongProcess)
+			} else {
+				r.accept()
+			}
+		}})
+		return handler
+	}, unreachable)
+}
+
+func (r *remote) accept() {
+	h := r.hub
+	r.listed = slices.Contains(h.listed(), r.hello.Address)
+	switch {
+	case slices.ContainsFunc(h.up, func(other *remote) bool { return other.hello.Address == r.hello.Address }):
+		r.drop(errTaken)
+		return
+	case !r.listed && len(h.up) >= 2*identity.MaxStores:
+		r.drop(errTooMany)
+		return
+	}
+	h.lastID++
+	r.id, r.heardAt, h.up = h.lastID, h.ticks, append(h.up, r)
+	h.cfg.Log.Info("a store is connected", "address", r.hello.Address, "listed", r.listed, "loose_bundles", len(r.loose))
+	h.publish()
+	h.tell(func(w watcher) { w.up(r.id, r.loose) })
+	h.announce()
+}
+
+// drop ends both connections, and fails all that waits on them.
+func (r *remote) drop(why error) {
+	if r.gone {
+		return
+	}
+	r.gone = true
+	h, reason := r.hub, strings.ToValidUTF8(why.Error(), "?")
+	transport.Send(r.conn, &wire.ToStore{Refusal: reason})
+	r.conn.Close()
+	same := func(other *remote) bool { return other == r }
+	h.remotes, h.up = slices.DeleteFunc(h.remotes, same), slices.DeleteFunc(slices.Clone(h.up), same)
+	if r.hello != nil {
+		h.problems[r.hello.Address] = reason
+	}
+	if r.id != payloads.Own {
+		h.cfg.Log.Warn("lost a store", "address", r.hello.Address, "because", reason)
+		h.announce()
+		h.tell(func(w watcher) { w.down(r.id) })
+	}
+	writes := r.writes
+	r.writes = nil
+	for _, w := range writes {
+		if w.done != nil {
+			w.done(payloads.ErrGone)
+		}
+	}
+	r.bulk.close()
+}
+
+func (r *remote) tick() {
+	h := r.hub
+	r.bulk.tick()
+	silent, stalled := h.ticks-r.heardAt, 0
+	if len(r.writes) > 0 {
+		stalled = h.ticks - r.writes[0].sentAt
+	}
+	if r.id != payloads.Own && max(silent, stalled) > slowAfter {
+		r.slowUntil = h.ticks + slowFor
+	}
+	switch {
+	case r.id == payloads.Own && r.hello != nil && r.bulk.conn == nil: // the dial has a limit of its own
+	case silent > storeSilence:
+		r.drop(errSilent)
+	case stalled > storeSilence && r.outdone():
+		r.drop(errStalled)
+	}
+}
+
+// outdone reports whether a sibling would do better. Where all are slow, moving or dropping one only adds work.
+func (r *remote) outdone() bool {
+	return slices.ContainsFunc(r.hub.up, func(other *remote) bool {
+		return other != r && other.listed && !other.health.Low && other.slowUntil <= r.hub.ticks
+	})
+}
+
+func (r *remote) condition() *wire.StoreCondition {
+	c := &wire.StoreCondition{
+		Address: r.hello.Address, Id: uint32(r.id), Version: r.hello.Version, State: wire.StoreCondition_SERVING,
+		DiskFree: r.health.DiskFree, DiskTotal: r.health.DiskTotal, DiskRoom: r.health.DiskRoom, StoredBytes: r.health.StoredBytes,
+	}
+	switch {
+	case !r.listed:
+		c.State = wire.StoreCondition_UNLISTED
+	case r.health.Low:
+		c.State = wire.StoreCondition_FULL
+	case r.slowUntil > r.hub.ticks && r.outdone():
+		c.State = wire.StoreCondition_SLOW
+	}
+	return c
+}
+
+func (r *remote) sendState() {
+	cfg := &r.hub.cfg
+	state := &wire.VoterState{Id: uint32(r.id), Listed: r.listed, Floor: cfg.Floor(), Delayed: cfg.Delayed(), Low: cfg.Own.IsLow()}
+	for _, other := range r.hub.up {
+		if other != r {
+			state.Siblings = append(state.Siblings, &wire.SiblingStore{Id: uint32(other.id), Address: other.hello.Address, Listed: other.listed})
+		}
+	}
+	// A revocation keeps the version, but makes a new value.
+	if cluster := cfg.Trust.Cluster(); cluster != r.knows {
+		r.knows, state.Cluster = cluster, wire.Marshal(cluster.Config)
+	}
+	transport.Send(r.conn, &wire.ToStore{State: state})
+}
+
+func (r *remote) order(o order) {
+	if r.orders = o.append(r.orders); len(r.orders) >= maxOrders {
+		r.sendOrders(nil)
+	} else {
+		r.gatherer.soon()
+	}
+}
+
+func (r *remote) sendOrders(body []byte) {
+	if len(r.orders) > 0 {
+		transport.Send(r.conn, &wire.ToStore{Orders: r.orders}, body)
+		r.orders = r.orders[:0]
+	}
+}
+
+// keep sends a whole bundle on the control connection too, where it cannot overtake an order to discard it.
+func (r *remote) keep(m wire.MemberID, b *batch.Bundle, done func(error)) {
+	r.writes = append(r.writes, pendingWrite{done, r.hub.ticks})
+	if !b.Whole() {
+		r.order(order{verbKeep, m, b.Ref})
+		return
+	}
+	r.orders = order{verbPut, m, b.Ref}.append(r.orders)
+	r.sendOrders(b.Bytes)
+}
+
+func (r *remote) finish(numbers []uint64, err error) {
+	for _, number := range numbers {
+		if i := number - r.firstWrite; i < uint64(len(r.writes)) && r.writes[i].done != nil {
+			done := r.writes[i].done
+			r.writes[i].done = nil
+			done(err)
+		}
+	}
+	for len(r.writes) > 0 && r.writes[0].done == nil {
+		r.writes, r.firstWrite = r.writes[1:], r.firstWrite+1
+	}
+}
+
+func (r *remote) mend(bs []*batch.Bundle, done func(error)) {
+	parts, body := make([]payloads.Part, len(bs)), make([][]byte, len(bs))
+	for i, b := range bs {
+		parts[i].Ref, parts[i].Length, body[i] = b.Ref, uint32(b.Size()), b.Bytes
+	}
+	message := &wire.StoreCall{Kind: &wire.StoreCall_Mend{Mend: listParts(parts, false)}}
+	r.bulk.call(call{message: message, body: body, cost: transport.BodySize(body), done: func(a *wire.StoreAnswer, _ []byte) {
+		switch {
+		case a == nil:
+			done(payloads.ErrGone)
+		case a.Full:
+			done(datadir.ErrFull)
+		default:
+			done(nil)
+		}
+	}})
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// reply answers one call.
+type reply func(m *wire.StoreAnswer, body ...[]byte)
+
+func (r reply) parts(found [][]byte) {
+	lengths, body := make([]uint32, len(found)), found[:0]
+	for i, b := range found {
+		if lengths[i] = uint32(len(b)); b != nil {
+			body = append(body, b)
+		}
+	}
+	r(&wire.StoreAnswer{Lengths: lengths}, body...)
+}
+
+func (s *Store) serveCalls() {
+	serve := func(ch transport.Channel, answer func(*wire.StoreCall, []byte, reply) (func(), error)) {
+		s.cfg.Network.Serve(s.cfg.Loop, ch, pass.Siblings(s.cfg.Trust, s.cfg.Self, func(c transport.Conn) transport.Handler {
+			return transport.Handler{Receive: transport.Decoding(func(m *wire.StoreCall, body []byte) (func(), error) {
+				return answer(m, body, func(a *wire.StoreAnswer, body ...[]byte) {
+					a.Number = m.Number
+					transport.Send(c, a, body...)
+				})
+			})}
+		}))
+	}
+	serve(liveChannel, s.answerLive)
+	serve(bulkChannel, s.answerBulk)
+}
+
+func (s *Store) answerLive(m *wire.StoreCall, _ []byte, r reply) (func(), error) {
+	parts, err := parseParts(m.GetRead())
+	return func() { r.parts(s.readMemory(parts)) }, err
+}
+
+func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), error) {
+	switch kind := m.Kind.(type) {
+	case *wire.StoreCall_Read:
+		parts, err := parseParts(kind.Read)
+		return func() {
+			reading := newReading(parts, s.readMemory(parts), r.parts)
+			reading.askDisk(s.cfg.Loop, s.cfg.Disk, s.cfg.Fatal)
+			reading.take(0, nil)
+		}, err
+	case *wire.StoreCall_Manifest:
+		parts, err := parseParts(kind.Manifest)
+		if len(parts) != 1 {
+			return nil, errMalformed
+		}
+		return s.onDisk(r, func(*wire.StoreAnswer) ([]byte, error) {
+			b, err := readBundle(s.cfg.Disk, parts[0].Name)
+			if err != nil {
+				return nil, err
+			}
+			return b.Manifest(), nil
+		}), err
+	case *wire.StoreCall_Mend:
+		bundles, err := parseBundles(kind.Mend, body)
+		return s.onDisk(r, func(*wire.StoreAnswer) ([]byte, error) { return nil, s.cfg.Disk.Mend(bundles) }), err
+	case *wire.StoreCall_Offer:
+		return s.file(r, kind.Offer, append(chapter.Table{}, body...)), nil
+	case *wire.StoreCall_Filed:
+		return s.file(r, kind.Filed, nil), nil
+	}
+	return func() { r(&wire.StoreAnswer{Process: s.process}) }, nil
+}
+
+func (s *Store) file(r reply, c *wire.ChapterName, table chapter.Table) func() {
+	return s.onDisk(r, func(a *wire.StoreAnswer) (_ []byte, err error) {
+		a.Held, err = s.cfg.Disk.File(chapterOf(c), table)
+		return nil, err
+	})
+}
+
+// onDisk returns the step that has work fill in an answer off the loop, and sends it.
+func (s *Store) onDisk(r reply, work func(*wire.StoreAnswer) (body []byte, err error)) func() {
+	return func() {
+		var body []byte
+		var err error
+		a := &wire.StoreAnswer{}
+		s.cfg.Loop.Go(func() { body, err = work(a) }, func() {
+			if isBroken(err) {
+				s.cfg.Fatal(fmt.Errorf("using the store's folder: %w", err))
+				return
+			}
+			a.Full = errors.Is(err, datadir.ErrFull)
+			r(a, body)
+		})
+	}
+}
+
+// readBundle blocks.
+func readBundle(disk Disk, n payloads.Name) (*batch.Bundle, error) {
+	bytes, err := disk.ReadBundle(n)
+	if err != nil {
+		return nil, err
+	}
+	b, err := batch.ParseBundle(bytes)
+	if err != nil || b.Ref != n.Ref {
+		return nil, datadir.ErrDamaged
+	}
+	return b, nil
+}
+
+// parseBundles takes the voter's word for their refs.
+func parseBundles(list *wire.PartList, body []byte) ([]*batch.Bundle, error) {
+	parts, err := parseParts(list)
+	if err != nil {
+		return nil, err
+	}
+	all, err := cut(body, list.GetLength())
+	bundles := make([]*batch.Bundle, len(all))
+	for i, bytes := range all {
+		bundles[i] = &batch.Bundle{Ref: parts[i].Ref, Bytes: bytes}
+	}
+	return bundles, err
+}

@@ -1,0 +1,177 @@
+// Package store joins a member's voter to its stores. A Hub is the voter's end, and a Store
+// is the end in each store's process. Three channels lie between them, so that reads of the
+// disk never delay new events: control, live and bulk. Each admits only the member's own broker key.
+//
+// A store writes only what its voter tells it to keep, and deletes only on its voter's word.
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// Disk is the folder of one store, as datadir.Store has it.
+type Disk interface {
+	Append([]*batch.Bundle) error
+	Mend([]*batch.Bundle) error
+	ReadBundle(payloads.Name) ([]byte, error)
+	ReadParts([]payloads.Part) ([][]byte, error)
+	File(payloads.Chapter, chapter.Table) (held []bool, err error)
+	Trim(floor uint64) error
+	Tend() error
+
+	// These do not block.
+	Loose() []batch.Ref
+	Discard(...batch.Ref)
+	TakeDamaged() []payloads.Chapter
+	Usage() datadir.Usage
+	IsLow() bool
+}
+
+// Config is all that a store runs on. Its callbacks run on Loop.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	// Trust is shared with Network, and follows the voter's.
+	Trust *identity.Trust
+	Self  wire.MemberID
+	// Address is where others dial this store, as its member lists it.
+	Address string
+	Disk    Disk
+	Log     *slog.Logger
+	// Fatal gets an error of the disk, other than damage or want of space.
+	Fatal func(error)
+	// Serving is told whenever Store.Serving changes.
+	Serving func(bool)
+}
+
+// Store is a running store. Its methods are safe from any loop.
+type Store struct {
+	cfg      Config
+	process  uint64
+	passer   *pass.Passer
+	recent   *recent
+	writer   *writer
+	siblings *siblings
+	link     *transport.Link
+	voter    *voter // nil while the link is down
+	floor    uint64
+	tending  bool
+	warned   time.Time
+
+	serving, delayed atomic.Bool
+	problem          atomic.Pointer[string]
+}
+
+// Start answers relays, siblings and the voter, and keeps a connection to the voter.
+func Start(cfg Config) *Store {
+	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64(), recent: newRecent(cfg.Loop)}
+	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self})
+	s.writer = newWriter(cfg.Loop, cfg.Disk, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
+	s.siblings = &siblings{cfg: &s.cfg, changed: s.review}
+	s.serveCalls()
+	s.link = transport.KeepBroker(cfg.Loop, cfg.Network, controlChannel, cfg.Trust, cfg.Self, pass.Siblings(cfg.Trust, cfg.Self, s.join))
+	s.warned = cfg.Loop.Now()
+	s.review()
+	loop.Every(cfg.Loop, tickEvery, s.tick)
+	return s
+}
+
+// Live reads new bundles, from the memory of this store and its siblings. A read gives what
+// it has after 100 ms, so that one slow store does not hold up the bytes of the others.
+func (s *Store) Live() payloads.Reader { return reader(s.readLive) }
+
+// Bulk reads from their disks too.
+func (s *Store) Bulk() payloads.Reader { return reader(s.readBulk) }
+
+// Serving reports whether the store may be a home: it is listed, and reaches its voter and its siblings.
+func (s *Store) Serving() bool { return s.serving.Load() }
+
+// Problem says why the store is not serving, or is empty.
+func (s *Store) Problem() string { return *s.problem.Load() }
+
+// Delayed reports whether the voter says that new events are being held up.
+func (s *Store) Delayed() bool { return s.delayed.Load() }
+
+func (s *Store) tick() {
+	s.recent.expire()
+	s.siblings.tick()
+	if s.voter != nil {
+		s.voter.tick()
+	}
+	s.review()
+	s.tend()
+	if now := s.cfg.Loop.Now(); s.Serving() {
+		s.warned = now
+	} else if now.Sub(s.warned) >= warnEvery {
+		s.warned = now
+		s.cfg.Log.Warn("this store is not serving", "because", s.Problem())
+	}
+}
+
+func (s *Store) review() {
+	problem := s.unready()
+	s.problem.Store(&problem)
+	if serving := problem == ""; s.serving.Swap(serving) != serving {
+		if serving {
+			s.cfg.Log.Info("this store is serving", "address", s.cfg.Address)
+		} else {
+			s.cfg.Log.Warn("this store has stopped serving", "because", problem)
+		}
+		s.cfg.Serving(serving)
+	}
+}
+
+func (s *Store) unready() string {
+	voter := transport.BrokerOf(s.cfg.Trust.Cluster(), s.cfg.Self).Address
+	switch {
+	case s.voter == nil && s.link.Err() != nil:
+		return fmt.Sprintf("it has no connection to its voter at %s: %v", voter, s.link.Err())
+	case s.voter == nil || s.voter.state == nil:
+		return "it is waiting for its voter at " + voter
+	case !s.voter.state.Listed:
+		return "its member does not list the address " + s.cfg.Address
+	}
+	if address := s.siblings.outOfReach(s.Serving()); address != "" {
+		return "it cannot reach the store at " + address
+	}
+	return ""
+}
+
+func (s *Store) tend() {
+	if s.tending {
+		return
+	}
+	s.tending = true
+	var err error
+	floor := s.floor
+	s.cfg.Loop.Go(func() {
+		if err = s.cfg.Disk.Trim(floor); err == nil {
+			err = s.cfg.Disk.Tend()
+		}
+	}, func() {
+		if s.tending = isBroken(err); s.tending {
+			s.cfg.Fatal(fmt.Errorf("tending the store's folder: %w", err))
+		}
+	})
+}
+
+// inMemory returns a bundle that came lately, or nil.
+func (s *Store) inMemory(ref batch.Ref) []byte {
+	if b := s.recent.get(ref); b != nil {
+		return b
+	}
+	return s.passer.Peek(ref)
+}

@@ -1,0 +1,154 @@
+package store
+
+import (
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/release"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// voterSilence is the ticks after which a store gives up its connection to the voter.
+const voterSilence = 20
+
+// voter is a store's end of one control connection.
+type voter struct {
+	store    *Store
+	conn     transport.Conn
+	state    *wire.VoterState // the latest, or nil until the store is accepted
+	silent   int              // ticks
+	kept     uint64           // how many orders to keep a bundle have come
+	outcomes *wire.ToVoter
+	gatherer gatherer
+}
+
+func (s *Store) join(c transport.Conn) transport.Handler {
+	v := &voter{store: s, conn: c, outcomes: &wire.ToVoter{}}
+	v.gatherer = gatherer{loop: s.cfg.Loop, send: func() {
+		transport.Send(c, v.outcomes)
+		v.outcomes = &wire.ToVoter{}
+	}}
+	s.voter = v
+	// A write that ended after the hello would leave a loose bundle of which the voter knows nothing.
+	s.writer.whenIdle(func() {
+		hello := &wire.StoreHello{Address: s.cfg.Address, Process: s.process, Version: release.Version()}
+		transport.Send(c, &wire.ToVoter{Hello: hello, Health: s.health()}, encodeRefs(s.cfg.Disk.Loose()))
+	})
+	return transport.Handler{Receive: transport.Decoding(v.receive), Closed: func(error) {
+		s.voter = nil
+		s.passer.Shut()
+		s.siblings.follow(nil)
+		s.review()
+	}}
+}
+
+func (s *Store) health() *wire.StoreHealth {
+	usage := s.cfg.Disk.Usage()
+	h := &wire.StoreHealth{DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, Low: usage.Low}
+	for _, c := range s.cfg.Disk.TakeDamaged() {
+		h.Damaged = append(h.Damaged, chapterName(c))
+	}
+	return h
+}
+
+func (v *voter) tick() {
+	if v.silent++; v.silent > voterSilence {
+		v.conn.Close()
+	}
+}
+
+func (v *voter) receive(m *wire.ToStore, body []byte) (func(), error) {
+	if m.Refusal != "" {
+		return nil, transport.Refusal{Reason: m.Refusal}
+	}
+	trust := v.store.cfg.Trust
+	orders, err := parseOrders(m.Orders, trust.Cluster().Size())
+	if err == nil && len(m.State.GetCluster()) > 0 {
+		err = follow(trust, m.State.Cluster)
+	}
+	return func() {
+		v.silent = 0
+		for _, o := range orders {
+			v.obey(o, body)
+		}
+		v.store.writer.start()
+		if m.State != nil {
+			v.takeState(m.State)
+		}
+	}, err
+}
+
+// follow moves to the voter's configuration, unless the store started from a later one.
+func follow(trust *identity.Trust, encoded []byte) error {
+	config, own := &wire.Cluster{}, trust.Cluster()
+	if err := wire.Decode(encoded, config); err != nil || !own.Precedes(config) {
+		return err
+	}
+	if err := trust.NewestRules.Cover(identity.RulesOf(config)); err != nil {
+		return err
+	}
+	next, err := own.Next(config)
+	if err == nil {
+		trust.Set(next)
+	}
+	return err
+}
+
+func (v *voter) takeState(state *wire.VoterState) {
+	s := v.store
+	if state.Listed {
+		s.passer.Open(payloads.ID(state.Id))
+	} else {
+		s.passer.Shut()
+	}
+	v.state, s.floor = state, state.Floor
+	s.delayed.Store(state.Delayed)
+	s.siblings.follow(state.Siblings)
+	s.review()
+	transport.Send(v.conn, &wire.ToVoter{Health: s.health()})
+}
+
+func (v *voter) obey(o order, body []byte) {
+	s := v.store
+	switch o.verb {
+	case verbKeep:
+		bundle := s.passer.Answered(o.ref)
+		if bundle == nil {
+			bundle = s.recent.get(o.ref) // a full disk turned it away before
+		}
+		v.keep(o, bundle)
+	case verbPut:
+		v.keep(o, body)
+	case verbSkip:
+		s.passer.Answered(o.ref)
+	case verbDiscard:
+		s.cfg.Disk.Discard(o.ref)
+	}
+}
+
+func (v *voter) keep(o order, bundle []byte) {
+	number := v.kept
+	v.kept++
+	note := func(outcomes *[]uint64) {
+		*outcomes = append(*outcomes, number)
+		v.gatherer.soon()
+	}
+	if len(bundle) == 0 {
+		note(&v.outcomes.Gone)
+		return
+	}
+	// Homes read it from memory even if the disk has no room.
+	v.store.recent.add(o.ref, bundle)
+	if v.state.GetLow() {
+		note(&v.outcomes.Full)
+		return
+	}
+	v.store.writer.add(o.member, &batch.Bundle{Ref: o.ref, Bytes: bundle}, func(err error) {
+		if err != nil {
+			note(&v.outcomes.Full)
+		} else {
+			note(&v.outcomes.Synced)
+		}
+	})
+}
