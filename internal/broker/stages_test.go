@@ -62,7 +62,7 @@ func TestTheStagesAndHopsAddUpToAnEventsLatency(t *testing.T) {
 	for stage := measure.Buffer; stage.InLatency(); stage++ {
 		h := stages[stage]
 		t.Logf("%v: %d events, mean %v", stage, h.Events(), h.Mean())
-		if sum += h.Mean(); h.Events() < events {
+		if sum += h.Mean(); h.Events() < events && stage != measure.Gathering {
 			t.Errorf("the stage %v timed %d events of %d", stage, h.Events(), events)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -26,11 +25,14 @@ type allowance struct {
 // behind reports whether the subscription's next event is older than those that its allowance covers.
 func (s *subscription) behind() bool { return s.next < s.allowance.from }
 
-// earn takes a run that was appended.
-func (s *subscription) earn(run *lane.Run, cost uint64) {
-	a := &s.allowance
+// earn takes what was appended.
+func (s *subscription) earn(g Growth) {
+	a, cost := &s.allowance, g.Cost
 	if a.earned > maxEarned {
-		a.earned, a.from = maxEarned, run.Before.End
+		a.earned, a.from = maxEarned, g.From
+	}
+	if cost == 0 {
+		a.from = g.To
 	}
 	if s.behind() {
 		cost *= catchUpFactor
@@ -79,8 +81,16 @@ func (c *consumer) unparkOwned() {
 	}
 }
 
-// grants returns the lanes that the consumer owns. Of a worker's connections, only the newest owns any.
+// grants returns the lanes that the consumer owns. Of a worker's connections to a member, only the newest owns any.
 func (c *consumer) grants() []*wire.Grant {
+	if _, elsewhere := slices.BinarySearch(c.feed.block.Elsewhere, wire.WorkerID(c.hello.Worker)); elsewhere {
+		return nil
+	}
+	return c.grantsHere()
+}
+
+// grantsHere is grants, as if the member had no other home.
+func (c *consumer) grantsHere() []*wire.Grant {
 	id := wire.WorkerID(c.hello.Worker)
 	w, live := c.feed.block.Workers.Get(id)
 	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -55,8 +56,14 @@ func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
 	return r
 }
 
-// ReadLane returns one event at a time, by default.
-func (r *rig) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
+func (r *rig) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
+	var run lane.Run
+	var err error
+	l.Go(func() { run, err = r.readLane(id, from, maxBytes) }, func() { done(run, err) })
+}
+
+// readLane returns one event at a time, by default.
+func (r *rig) readLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
 	r.reads++
 	whole := lane.Run{Entries: r.truth[id.Number]}
 	if from >= uint64(len(whole.Entries)) {

@@ -185,7 +185,13 @@ type trimmed struct {
 
 func (t trimmed) Start(lane.ID) uint64 { return t.start }
 
-func (b *broker) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
+func (b *broker) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
+	var run lane.Run
+	var err error
+	l.Go(func() { run, err = b.readLane(id, from, maxBytes) }, func() { done(run, err) })
+}
+
+func (b *broker) readLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
 	lacks := func(offset int) bool { return b.gap || b.lacks != nil && b.lacks(id.Number, offset) }
 	if lacks(int(from)) {
 		return lane.Run{}, errors.New("missing")

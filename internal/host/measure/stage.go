@@ -7,7 +7,7 @@ import "time"
 type Stage int
 
 // The stages up to HandlerWait follow each other, with a network hop after Buffer, Relay
-// and Delivery. Together they make an event's latency.
+// and Delivery. Where a member has no stores, there is no Gathering. Together they make an event's latency.
 const (
 	Send        Stage = iota // from when an event is due until the client takes it, which only its sender can time
 	Buffer                   // from the send until its batch is signed and sent
@@ -18,6 +18,7 @@ const (
 	Agreement                // until that block is decided
 	PayloadWait              // until the broker has all the bundles of that block and those before it
 	Execution                // until the block is executed and its root signed
+	Gathering                // from a block's arrival at a home until that has the event from the member's stores
 	Delivery                 // until a consumer has its turn and credit, and the event is sent to it
 	Copies                   // from the first true copy's arrival until f+1 agree
 	HandlerWait              // until the worker passes it on to be handled
@@ -33,7 +34,7 @@ const (
 
 var stageNames = [StageCount]string{
 	"send", "buffer", "relay", "check", "sync", "order_wait", "agreement", "payload_wait", "execution",
-	"delivery", "copies", "handler_wait", "handler", "commit", "batch_trip", "bundle_trip",
+	"gathering", "delivery", "copies", "handler_wait", "handler", "commit", "batch_trip", "bundle_trip",
 }
 
 func (s Stage) String() string { return stageNames[s] }

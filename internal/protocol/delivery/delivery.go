@@ -52,7 +52,10 @@ var Channel = transport.Channel{
 var le = binary.LittleEndian
 
 // Cost is the credit that an event uses up.
-func Cost(e lane.Event) uint64 { return uint64(len(e)) + bookkeeping }
+func Cost(e lane.Event) uint64 { return CostOfSize(len(e)) }
+
+// CostOfSize is the Cost of an event with so many bytes.
+func CostOfSize(size int) uint64 { return uint64(size) + bookkeeping }
 
 // AppendOrigin encodes an origin at the end of b.
 func AppendOrigin(b []byte, o lane.Origin) []byte {

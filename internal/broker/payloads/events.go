@@ -1,0 +1,57 @@
+package payloads
+
+import (
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// Fill gives each row that lacks its bytes whatever the stores have. Call it on l, where done runs,
+// perhaps at once.
+func Fill(l loop.Loop, stores Reader, rows []Row, done func()) {
+	var parts []Part
+	for i := range rows {
+		if rows[i].Local == nil {
+			if parts == nil {
+				parts = make([]Part, 0, len(rows)-i)
+			}
+			parts = append(parts, rows[i].Part)
+		}
+	}
+	if parts == nil {
+		done()
+		return
+	}
+	stores.Read(l, parts, func(found [][]byte) {
+		for i := range rows {
+			if rows[i].Local == nil {
+				rows[i].Local, found = found[0], found[1:]
+			}
+		}
+		done()
+	})
+}
+
+// Check returns the events of the rows that follow a head, up to the first whose bytes are absent
+// or do not match its running hash. It hashes them all, so call it off the loop.
+func Check(id lane.ID, before lane.Head, rows []Row) lane.Run {
+	run := lane.Run{Lane: id, Before: before, Entries: make([]lane.Entry, 0, len(rows))}
+	head := before
+	for i := range rows {
+		row := &rows[i]
+		digest := row.Local.Digest()
+		leaf := lane.Leaf(&digest)
+		if head = head.Next(row.Origin, &leaf); head.Chain != row.Chain {
+			break
+		}
+		run.Entries = append(run.Entries, lane.Entry{Event: row.Local, Origin: row.Origin, Digest: digest, Chain: row.Chain, Size: uint32(len(row.Local))})
+	}
+	return run
+}
+
+// Fetch is Fill and then Check. Call it on l, where done runs later.
+func Fetch(l loop.Loop, stores Reader, id lane.ID, before lane.Head, rows []Row, done func(lane.Run)) {
+	Fill(l, stores, rows, func() {
+		var run lane.Run
+		l.Go(func() { run = Check(id, before, rows) }, func() { done(run) })
+	})
+}
