@@ -40,13 +40,15 @@ func workSeparate(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool
 }
 
 // stage stores payments without applying them. They are on disk before the handler
-// returns, and so before any commit can cover them.
+// returns, and so before any commit can cover them. A retry writes them again: the first
+// try may have reached no standby, and only a transaction that writes waits for one.
 func stage(ctx context.Context, tx pgx.Tx, batch tallylog.Batch, payments []payment) error {
 	_, err := tx.Exec(ctx, `
 		INSERT INTO staged
 		SELECT $1, $2, $3 + ordinality - 1, $4, id, payer, payee, cents
 		FROM ROWS FROM (json_to_recordset($5) AS (id text, payer text, payee text, cents bigint)) WITH ORDINALITY
-		ON CONFLICT DO NOTHING`, batch.Lane, batch.Epoch, batch.Offset, batch.Events[0].Appended.UnixNano(), payments)
+		ON CONFLICT (lane, at, epoch) DO UPDATE SET appended = excluded.appended`,
+		batch.Lane, batch.Epoch, batch.Offset, batch.Events[0].Appended.UnixNano(), payments)
 	return err
 }
 
