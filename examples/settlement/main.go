@@ -74,6 +74,9 @@ func command() *cobra.Command {
 	connect("produce DB NAME", "Send an outbox's payments, as they come", 2, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, args []string) error {
 		return produce(ctx, c, db, args[0])
 	})
+	connect("migrate DB NAME ids|positions", "Go on from a cursor that is a bare number, given what it counts", 3, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, args []string) error {
+		return migrate(ctx, c, db, args[0], args[1])
+	})
 	connect("work-shared DB", "Settle into the one database that all workers share", 1, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
 		return workShared(ctx, c, db)
 	})

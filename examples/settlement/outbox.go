@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -17,6 +18,8 @@ import (
 const (
 	pageRows   = 500
 	pollPeriod = 50 * time.Millisecond
+	// cursorLabel says what a cursor counts, so that an id is never taken for a position.
+	cursorLabel = "position "
 )
 
 // pay adds a row to the outbox, in the transaction that accepts the customer's order.
@@ -28,11 +31,11 @@ func pay(ctx context.Context, tx pgx.Tx, p payment) error {
 	return err
 }
 
-// number gives the next positions to rows that have committed. The lock lets one process
-// at a time do so, so no row can later appear below a position that has been read.
-func number(ctx context.Context, db *pgxpool.Pool) error {
-	return pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
-		var end int64
+// number gives the next positions to rows that have committed, and returns the last. The
+// lock lets one process at a time do so, so no row can later appear below a position that
+// has been read. Taking it is a write, so the commit waits until a standby has all up to end.
+func number(ctx context.Context, db *pgxpool.Pool) (end int64, err error) {
+	err = pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
 		if err := tx.QueryRow(ctx, `SELECT position FROM outbox_end FOR UPDATE`).Scan(&end); err != nil {
 			return err
 		}
@@ -41,10 +44,12 @@ func number(ctx context.Context, db *pgxpool.Pool) error {
 			FROM (SELECT id, row_number() OVER (ORDER BY id) AS rank FROM outbox WHERE position IS NULL ORDER BY id LIMIT $2) AS page
 			WHERE outbox.id = page.id`, end, pageRows)
 		if err == nil && numbered.RowsAffected() > 0 {
-			_, err = tx.Exec(ctx, `UPDATE outbox_end SET position = $1`, end+numbered.RowsAffected())
+			end += numbered.RowsAffected()
+			_, err = tx.Exec(ctx, `UPDATE outbox_end SET position = $1`, end)
 		}
 		return err
 	})
+	return end, err
 }
 
 // produce sends the outbox's rows in order until ctx ends. It never marks a row as
@@ -65,7 +70,10 @@ func produce(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, nam
 	return err
 }
 
-var errBehind = errors.New("the name has sent more than this outbox holds, so it is another database's, or this one has lost rows")
+var (
+	errBehind     = errors.New("the name has sent more than this outbox holds, so it is another database's, or this one has lost rows")
+	errBareCursor = errors.New(`it may count ids or positions, and a wrong guess would skip rows: run "settlement migrate"`)
+)
 
 // resume returns the last position that was sent. An outbox that has not got that far
 // would give new payments positions that count as sent.
@@ -73,8 +81,15 @@ func resume(ctx context.Context, db *pgxpool.Pool, cursor []byte) (sent int64, e
 	if len(cursor) == 0 {
 		return 0, nil
 	}
-	if sent, err = strconv.ParseInt(string(cursor), 10, 64); err != nil {
+	digits, labelled := strings.CutPrefix(string(cursor), cursorLabel)
+	if sent, err = strconv.ParseInt(digits, 10, 64); err != nil {
 		return 0, fmt.Errorf("the name's cursor %q is no position in an outbox", cursor)
+	}
+	if !labelled {
+		// This fails too if the table or the column is missing.
+		if err := db.QueryRow(ctx, `SELECT FROM outbox_end WHERE migrated = $1`, sent).Scan(); err != nil {
+			return 0, fmt.Errorf("the name's cursor is the bare number %d; %w (%w)", sent, errBareCursor, err)
+		}
 	}
 	var end int64
 	if err = db.QueryRow(ctx, `SELECT position FROM outbox_end`).Scan(&end); err == nil && end < sent {
@@ -86,7 +101,8 @@ func resume(ctx context.Context, db *pgxpool.Pool, cursor []byte) (sent int64, e
 // sendPage sends some rows after sent, or waits a little if there are none. It returns
 // the last row that is now appended.
 func sendPage(ctx context.Context, producer *tallylog.Producer, db *pgxpool.Pool, name string, sent int64) (int64, error) {
-	if err := number(ctx, db); err != nil {
+	end, err := number(ctx, db)
+	if err != nil {
 		return sent, err
 	}
 	type row struct {
@@ -95,7 +111,9 @@ func sendPage(ctx context.Context, producer *tallylog.Producer, db *pgxpool.Pool
 		Payer, Payee string
 		Cents        int64
 	}
-	rows, err := collect[row](ctx, db, `SELECT position, id, payer, payee, cents FROM outbox WHERE position > $1 ORDER BY position LIMIT $2`, sent, pageRows)
+	rows, err := collect[row](ctx, db, `
+		SELECT position, id, payer, payee, cents FROM outbox
+		WHERE position > $1 AND position <= $2 ORDER BY position LIMIT $3`, sent, end, pageRows)
 	if err != nil {
 		return sent, err
 	}
@@ -112,7 +130,7 @@ func sendPage(ctx context.Context, producer *tallylog.Producer, db *pgxpool.Pool
 		events[i] = tallylog.Event{Topic: topic, Key: []byte(r.Payer), Value: value}
 	}
 	last := rows[len(rows)-1].Position
-	pending, err := producer.Send(ctx, strconv.AppendInt(nil, last, 10), events...)
+	pending, err := producer.Send(ctx, strconv.AppendInt([]byte(cursorLabel), last, 10), events...)
 	if err == nil {
 		_, err = pending.Wait(ctx)
 	}

@@ -6,7 +6,8 @@ CREATE TABLE outbox (
 	payer text NOT NULL, payee text NOT NULL, cents bigint NOT NULL
 );
 CREATE INDEX ON outbox (id) WHERE position IS NULL;
-CREATE TABLE outbox_end (position bigint NOT NULL);
+-- migrated is the one cursor that counts as a position though it is a bare number.
+CREATE TABLE outbox_end (position bigint NOT NULL, migrated bigint);
 INSERT INTO outbox_end VALUES (0);
 
 -- The journal has no unique key on purpose: nothing but the recipes keeps a payment from
