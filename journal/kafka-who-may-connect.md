@@ -12,3 +12,10 @@ hang up without waiting for one answer, which every client that was tried does w
 
 macOS has no such call that I could test. Refusing all plain connections there would break its users, so it runs `lsof`, limited to the user's own processes, and refuses unless the
 client's end is listed. That code is tested with Debian's `lsof`, and has not run on a Mac.
+
+Two more traps showed later. The look-up goes by addresses, and a stranger can send a batch and reset, which frees them while the batch can still be read. If the owner then connects from that port,
+the answer is about the wrong socket. So the accepted socket must still have a peer after the look-up, which `getpeername` tells on both systems, and the socket that was found must not be still dialling.
+Demanding the state ESTABLISHED would do too, but would turn away a client that has only finished writing.
+
+In a user namespace the kernel gives the overflow id, 65534, for every user that it cannot map, so a gateway that ran under that id admitted them all. The id is now refused unless the namespace maps
+every user. Refusing it everywhere would break containers that run as `nobody` without a namespace, where it means just one user.

@@ -3,10 +3,10 @@ package account
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,14 +27,12 @@ type (
 	}
 	answer struct {
 		unix.NlMsghdr
-		_          [4]byte
-		ID         socketID
-		_          [12]byte
-		UID, Inode uint32
+		_, State, _, _ uint8
+		ID             socketID
+		_              [12]byte
+		UID, Inode     uint32
 	}
 )
-
-var errGone = errors.New("the client closed its socket before its owner was known")
 
 func check(_ context.Context, client, server netip.AddrPort) error {
 	q := question{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: ^uint32(0), ID: socketID{Cookie: ^uint64(0)}}
@@ -52,12 +50,29 @@ func check(_ context.Context, client, server netip.AddrPort) error {
 	case err != nil:
 		return fmt.Errorf("asking the kernel who owns the client's socket: %w", err)
 	// A closed socket is listed as root's, and in place of a missing one comes any listener on its port.
-	case a.Inode == 0 || a.ID.DestinationPort != q.ID.DestinationPort:
+	// One that is still dialling has sent nothing, so it has only taken the client's place.
+	case a.Inode == 0 || a.ID.DestinationPort != q.ID.DestinationPort || a.State == unix.BPF_TCP_SYN_SENT:
 		return errGone
+	case standsForUnmapped(a.UID):
+		return fmt.Errorf("the client shows as user %d, as does everyone outside this user namespace: run as another user", a.UID)
 	case a.UID != 0 && int(a.UID) != os.Geteuid():
 		return fmt.Errorf("the client is of user %d", a.UID)
 	}
 	return nil
+}
+
+// standsForUnmapped reports whether the kernel gives this id for users that have none in the
+// process's namespace. See user_namespaces(7).
+func standsForUnmapped(uid uint32) bool {
+	overflow := uint32(65534) // the default, for where /proc/sys is hidden
+	text, _ := os.ReadFile("/proc/sys/kernel/overflowuid")
+	_, _ = fmt.Sscan(string(text), &overflow)
+	if uid != overflow {
+		return false
+	}
+	const everyUser = "0 0 4294967295"
+	mapped, _ := os.ReadFile("/proc/self/uid_map")
+	return strings.Join(strings.Fields(string(mapped)), " ") != everyUser
 }
 
 func ask(q question) (a answer, err error) {

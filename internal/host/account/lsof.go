@@ -24,7 +24,7 @@ func checkListed(ctx context.Context, lsof string, client, server netip.AddrPort
 		return err
 	}
 	defer listing.Release(1)
-	out, err := exec.CommandContext(ctx, lsof, "-nPwa", "-Fn", "-u", strconv.Itoa(os.Geteuid()), fmt.Sprint("-iTCP:", client.Port())).Output()
+	out, err := exec.CommandContext(ctx, lsof, "-nPwa", "-Fn", "-sTCP:^SYN_SENT", "-u", strconv.Itoa(os.Geteuid()), fmt.Sprint("-iTCP:", client.Port())).Output()
 	switch {
 	case slices.Contains(strings.Fields(string(out)), fmt.Sprintf("n%s->%s", client, server)):
 		return nil

@@ -23,13 +23,14 @@ type mutable struct {
 }
 
 type mutableConn struct {
-	net.Conn
+	*net.TCPConn
 	listener *mutable
 }
 
 func (l *mutable) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return mutableConn{conn, l}, err
+	socket, _ := conn.(*net.TCPConn)
+	return mutableConn{socket, l}, err
 }
 
 func (c mutableConn) Write(b []byte) (int, error) {
@@ -37,7 +38,7 @@ func (c mutableConn) Write(b []byte) (int, error) {
 		c.listener.lost.Add(1)
 		return len(b), nil
 	}
-	return c.Conn.Write(b)
+	return c.TCPConn.Write(b)
 }
 
 // report takes what a client says of a payment.
