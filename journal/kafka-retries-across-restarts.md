@@ -79,3 +79,28 @@ also when it comes back under the new epoch that its client starts after a refus
 
 A gateway in a container may come back under another name, and would then have stored a retry again. It now reads the cursors of all the member's gateways, and goes on under
 the old name for a producer that it finds there.
+
+## A gap of the gateway's own making
+
+In an outage a batch can time out before it has a session, and so before its sequences are counted. The batch behind it then seemed to leave a gap. librdkafka 2.0.2 answers that with a
+new epoch, under which it sends again another lane's batch that had timed out and was stored after all: 5 events for 4. If the refused batch was itself a retry, it stops for good. In a 97 s
+outage with its default settings, that ended two of three producers, one with 1 of 98 records stored. My first test passed on the faulty code, since the second batch timed out as well.
+The outage must end while that one waits.
+
+| Option | Verdict |
+|---|---|
+| Answer every gap with an error that is retried | On paper: a producer that the gateway has really forgotten would retry until its records expire |
+| Keep it in the appender | On paper: a batch can also time out before it gets there, or fail afterwards with its session |
+| One flag for each lane, cleared by a success | On paper: of three batches, the third can come again before the second |
+| **Each connection remembers the sequences that it has told to retry** | Chosen. A gap behind one of them gets `NOT_ENOUGH_REPLICAS` |
+
+A client that connects again starts with its oldest batch, so nothing need outlive the connection.
+
+## Records that get no answer
+
+With `acks=0`, keyed records were moved to their keys' lanes, since a refusal would go unheard. But kafka-go's default writer deals one key's records over all partitions and sends the batches
+side by side, so the lane read 2, 6, 10, 14, 18, 1 and so on. That looked like one order and was not, and no gateway can restore it. Refusing would lose them in silence. They now stay where the
+client put them, as in Kafka, with a warning in the log.
+
+Kafka hangs up at a refusal with `acks=0`, and so did the gateway. The client's next write goes into the closed connection, so writing to a forbidden and a permitted topic in turn stored nothing.
+Hanging up is meant to make a client look for a new leader, and here there is none to find. The gateway now only logs, and drops an oversized record without the rest of its batch.

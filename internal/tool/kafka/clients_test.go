@@ -16,6 +16,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/kafka/records"
@@ -235,4 +236,44 @@ func TestKcatLoadsInBulkIntoABusyLane(t *testing.T) {
 	if loaded := slices.DeleteFunc(r.stored(), func(e tallylog.Record) bool { return e.Value == nil }); len(loaded) != lines {
 		t.Errorf("%d lines are stored", len(loaded))
 	}
+}
+
+// The outage begins when one lane's session is open and another's is not. So the first lane's
+// batch times out and is stored later, while the other's times out before it is sequenced.
+func TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsTheGatewaysTimeout(t *testing.T) {
+	const lanes, timeout = 512, 2 * time.Second
+	r := newRig(t, tallytest.Config{Lanes: lanes}, func(r *rig) { r.config.Timeout = timeout })
+	payments := make(chan payment)
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		send := librdkafkaSender("enable.idempotence=true", "partitioner=murmur2_random", "retry.backoff.ms=5000", "batch.num.messages=1")
+		send(r, payments, func(p payment, _ int32, _ int64, err error) {
+			if err != nil {
+				t.Errorf("%s: %v", p.Value, err)
+			}
+		})
+	})
+	var want []string
+	pay := func(lane int) {
+		want = append(want, fmt.Sprint(len(want)))
+		for key := 0; ; key++ {
+			if tallylog.LaneOfKey(fmt.Append(nil, key), lanes) == lane {
+				payments <- payment{fmt.Sprint(key), want[len(want)-1]}
+				return
+			}
+		}
+	}
+	pay(0)
+	eventually(t, "the first is stored", func() bool { return len(r.stored()) == 1 })
+	must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
+	pay(0)
+	time.Sleep(timeout / 4)
+	pay(lanes - 1)
+	pay(lanes - 1)
+	time.Sleep(timeout + timeout/8) // until the first of the two has timed out
+	r.cluster.StartBroker(2)
+	r.cluster.StartBroker(3)
+	close(payments)
+	sending.Wait()
+	r.wantStored(want...)
 }

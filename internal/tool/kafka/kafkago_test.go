@@ -13,20 +13,41 @@ import (
 	"github.com/tallyway/tallylog/tallytest"
 )
 
-func TestKafkaGoDefaultWriterStoresEveryKeyInItsLane(t *testing.T) {
+func TestKafkaGoDefaultWriterFillsEachLaneInOrder(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, tallytest.Config{})
+	const lanes = 8
+	r := newRig(t, tallytest.Config{Lanes: lanes})
 	writer := &kafkago.Writer{Addr: kafkago.TCP(r.address), Topic: topic, Transport: r.kafkaGoTransport()}
 	var messages []kafkago.Message
 	var want []string
-	for i := range 1600 { // two full batches for each lane
+	for i := range 100 * lanes { // one full batch for each
 		want = append(want, fmt.Sprint(i))
-		messages = append(messages, kafkago.Message{Key: fmt.Append(nil, "account-", i%101), Value: []byte(want[i])})
+		messages = append(messages, kafkago.Message{Key: []byte("alice"), Value: []byte(want[i])})
 	}
 	must(0, errors.Join(writer.WriteMessages(t.Context(), messages...), writer.Close()))(t)
 	eventually(t, "all are stored", func() bool { return len(r.stored()) >= len(want) })
 	r.wantStored(want...)
-	r.wantKeysInTheirLanes(8)
+	for _, e := range r.stored() {
+		if turn := lanes*int(e.Offset) + e.Lane; string(e.Value) != fmt.Sprint(turn) {
+			t.Fatalf("lane %d has %s at offset %d, want %d", e.Lane, e.Value, e.Offset, turn)
+		}
+	}
+}
+
+func TestKafkaGoDefaultWriterLosesOnlyWhatIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, withForbiddenTopic())
+	writer := &kafkago.Writer{Addr: kafkago.TCP(r.address), Transport: r.kafkaGoTransport(), BatchTimeout: 10 * time.Millisecond}
+	var want []string
+	for i := range 20 {
+		want = append(want, fmt.Sprint(i))
+		for _, name := range []string{"theirs", topic} {
+			must(0, writer.WriteMessages(t.Context(), kafkago.Message{Topic: name, Value: []byte(want[i])}))(t)
+		}
+	}
+	must(0, writer.Close())(t)
+	eventually(t, "all are stored", func() bool { return len(r.stored()) >= len(want) })
+	r.wantStored(want...)
 }
 
 // kafkaGoTransport is like the default, which tests would share.

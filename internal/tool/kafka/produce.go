@@ -33,9 +33,11 @@ func (c call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r
 
 // appending is one batch of a request.
 type appending struct {
-	answer  *kmsg.ProduceResponseTopicPartition
-	receipt appender.Receipt
-	err     error
+	topic     string
+	numbering records.Numbering
+	answer    *kmsg.ProduceResponseTopicPartition
+	receipt   appender.Receipt
+	err       error
 }
 
 // produce starts a request's appends, and returns the function that waits for them.
@@ -57,14 +59,17 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 	go func() {
 		ctx, cancel := context.WithDeadline(c.link, deadline)
 		defer cancel()
-		for _, b := range batches {
-			c.conclude(ctx, b)
+		for i := range batches {
+			batches[i].wait(ctx)
 		}
 		took <- time.Since(began)
 	}()
 	return func(context.Context) kmsg.Response {
 		c.spacing.end(<-took)
 		c.walk.end()
+		for _, b := range batches {
+			c.conclude(b)
+		}
 		return r
 	}, nil
 }
@@ -73,17 +78,26 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 // waits out any outage, and reads no more from it meanwhile.
 func (c call) produceUnanswered(ctx context.Context, q *kmsg.ProduceRequest) func(context.Context) kmsg.Response {
 	_, batches := c.startAppends(ctx, q)
+	for _, b := range batches {
+		if b.err != nil {
+			c.discard(b.err)
+		}
+	}
 	return func(context.Context) kmsg.Response {
 		for _, b := range batches {
 			if b.err == nil {
-				_, b.err = b.receipt.Wait(c.link)
-			}
-			if b.err != nil && c.link.Err() == nil {
-				c.drop(b.err)
+				if b.wait(c.link); b.err != nil && c.link.Err() == nil {
+					c.discard(b.err)
+				}
 			}
 		}
 		return nil
 	}
+}
+
+// discard is all the refusal that acks=0 gets. Hanging up would lose what the client has sent since.
+func (c call) discard(err error) {
+	c.warn("dropped records that were sent with acks=0", "client", c.caller.ClientID, "from", c.origin, "error", err)
 }
 
 func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg.ProduceResponse, batches []appending) {
@@ -95,13 +109,16 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg
 		}
 	}
 	decoder := records.Decoder{Budget: maxDecompressed}
+	if q.Acks == 0 {
+		decoder.Skip = c.discard
+	}
 	for _, t := range q.Topics {
 		answers := make([]kmsg.ProduceResponseTopicPartition, len(t.Partitions))
 		r.Topics = append(r.Topics, kmsg.ProduceResponseTopic{Topic: t.Topic, TopicID: t.TopicID, Partitions: answers})
 		for i, p := range t.Partitions {
 			answers[i].Default()
 			answers[i].Partition = p.Partition
-			b := appending{answer: &answers[i], err: refusal}
+			b := appending{topic: t.Topic, numbering: records.NumberingOf(p.Records), answer: &answers[i], err: refusal}
 			if refusal == nil {
 				b.receipt, b.err = c.startAppend(ctx, &decoder, t.Topic, p, q.Acks)
 			}
@@ -130,30 +147,25 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 	if err != nil {
 		return appender.Receipt{}, err
 	}
+	var misplaced error
+	if !c.AnyLane {
+		misplaced = checkKeys(batch.Events, t.lanes)
+	}
 	if acks == 0 {
-		// The client would never hear of a refusal, nor does it hear of the lane, or retry.
-		if !c.AnyLane {
-			moveToKeysLanes(batch.Events)
+		// The client would never hear of a refusal. Nor can records go to their keys' lanes,
+		// since it has split each key's among batches that come in any order.
+		if misplaced != nil {
+			c.warn("stored a key outside its lane, since it was sent with acks=0", "client", c.caller.ClientID, "from", c.origin, "error", misplaced)
 		}
 		return c.appender.AppendInParts(ctx, batch.Events)
 	}
 	if batch.ProducerID >= 0 {
 		c.producer = batch.ProducerID
 	}
-	if !c.AnyLane {
-		if err := checkKeys(batch.Events, t.lanes); err != nil {
-			return appender.Receipt{}, err
-		}
+	if misplaced != nil {
+		return appender.Receipt{}, misplaced
 	}
 	return c.appender.Append(ctx, batch)
-}
-
-func moveToKeysLanes(events []tallylog.Event) {
-	for i := range events {
-		if events[i].Key != nil {
-			events[i].Lane = nil
-		}
-	}
 }
 
 func checkKeys(events []tallylog.Event, lanes int) error {
@@ -168,15 +180,18 @@ func checkKeys(events []tallylog.Event, lanes int) error {
 	return nil
 }
 
-// conclude waits for a batch's outcome, and puts it in the answer.
-func (c call) conclude(ctx context.Context, b appending) {
+func (b *appending) wait(ctx context.Context) {
 	// Java retries an unknown producer id for ever unless it is given some start offset.
 	b.answer.BaseOffset, b.answer.LogStartOffset = -1, 0
 	if b.err == nil {
 		b.answer.BaseOffset, b.err = b.receipt.Wait(ctx)
 	}
-	if b.err != nil {
-		b.answer.ErrorCode, b.answer.ErrorMessage = c.code(ofAppends, b.err), new(b.err.Error())
+}
+
+// conclude puts a batch's error, if it has one, in the answer.
+func (c call) conclude(b appending) {
+	if err := c.gaps.judge(b.topic, b.answer.Partition, b.numbering, b.err); err != nil {
+		b.answer.ErrorCode, b.answer.ErrorMessage = c.code(ofAppends, err), new(err.Error())
 	}
 }
 

@@ -167,13 +167,30 @@ func TestKeyInAnotherLaneIsRefusedUnlessAllowed(t *testing.T) {
 	r.wantStored("a")
 }
 
-func TestRefusedBatchLeavesTheProducerWorking(t *testing.T) {
-	t.Parallel()
+func withForbiddenTopic() tallytest.Config {
 	all := []string{"*"}
-	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{
+	return tallytest.Config{Topics: []tallylog.TopicConfig{
 		{Name: topic, Lanes: 1, Writers: all, Readers: all},
 		{Name: "theirs", Lanes: 1, Writers: []string{"bank-1"}, Readers: all},
-	}})
+	}}
+}
+
+func TestRefusalWithoutAcknowledgementCostsNoOtherRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, withForbiddenTopic())
+	w := r.dial("p")
+	for _, name := range []string{"theirs", "none", topic} {
+		request := produceRequest(-1, 0, -1, "a", strings.Repeat("x", tallylog.MaxEventSize+1), "b")
+		request.Acks, request.Topics[0].Topic = 0, name
+		w.send(request)
+	}
+	wantOffset(t, w.produce(-1, 0, -1, "c"), 2)
+	r.wantStored("a", "b", "c")
+}
+
+func TestRefusedBatchLeavesTheProducerWorking(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, withForbiddenTopic())
 	w := r.dial("p")
 	for name, want := range map[string]error{"theirs": kerr.TopicAuthorizationFailed, "none": kerr.UnknownTopicOrPartition} {
 		request := produceRequest(-1, 0, -1, "x")

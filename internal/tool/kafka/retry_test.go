@@ -2,6 +2,7 @@ package kafka_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -184,4 +185,32 @@ func TestShortLivedProducersOutnumberTheNames(t *testing.T) {
 	if got, want := len(r.stored()), (producers+2)*9; got != want {
 		t.Errorf("%d events are stored, want %d", got, want)
 	}
+}
+
+// A client that is told of a gap numbers its unanswered batches afresh, though some may be stored.
+func TestBatchBehindOneThatMustBeRetriedIsRetriedToo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	for producer, first := range []int32{0, 1} { // the gateway knows only the second
+		id := int64(producer)
+		if first > 0 {
+			wantCode(t, r.dial("p").produce(id, 0, 0, "known").ErrorCode, nil)
+		}
+		r.stop() // so that the next batch must wait for a session
+		r.start()
+		must(0, errors.Join(r.cluster.StopBroker(2), r.cluster.StopBroker(3)))(t)
+		w, hasty := r.dial("p"), produceRequest(id, 0, first, "a")
+		hasty.TimeoutMillis = 1
+		wantCode(t, ask[*kmsg.ProduceResponse](w, hasty).Topics[0].Partitions[0].ErrorCode, kerr.RequestTimedOut)
+		r.cluster.StartBroker(2)
+		r.cluster.StartBroker(3)
+
+		wantCode(t, w.produce(id, 0, first+1, "b").ErrorCode, kerr.NotEnoughReplicas)
+		wantCode(t, w.produce(id, 0, first, "a").ErrorCode, nil)
+		wantCode(t, w.produce(id, 0, first+2, "c").ErrorCode, kerr.NotEnoughReplicas)
+		wantCode(t, w.produce(id, 0, first+1, "b").ErrorCode, nil)
+		wantCode(t, w.produce(id, 0, first+2, "c").ErrorCode, nil)
+		wantCode(t, w.produce(id, 0, first+4, "gap").ErrorCode, kerr.OutOfOrderSequenceNumber)
+	}
+	r.wantStored("a", "b", "c", "known", "a", "b", "c")
 }

@@ -36,6 +36,8 @@ const (
 )
 
 var (
+	// ErrGap means that a batch was not stored because earlier ones of its lane are missing.
+	ErrGap = errors.New("leaves a gap")
 	// errClaimLost means that the slot went to another owner first.
 	errClaimLost = errors.New("the producer name has another owner")
 	// Kafka's answer has only the first offset, and only one send's offsets are sure to follow it.
@@ -99,7 +101,8 @@ func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (
 		return Receipt{}, err
 	}
 	defer s.turn.Release(1)
-	if !s.session.working() {
+	// Nobody may have waited for the send that ended the session.
+	if !s.session.working() || s.session.lastFailed() {
 		a.close(s.session)
 		p, err := a.clients.Next().OpenProducer(ctx, "")
 		if err != nil {

@@ -31,7 +31,7 @@ func newAppender(t *testing.T, cluster *tallytest.Cluster, names, retired int) *
 
 // batchOf has one record, made at a time that is the same in a retry.
 func batchOf(producer int64, sequence int32, made int64) records.Batch {
-	return records.Batch{ProducerID: producer, Sequence: sequence, Events: []tallylog.Event{{Topic: tallytest.Topic, Lane: new(0), Timestamp: time.UnixMilli(made)}}}
+	return records.Batch{Numbering: records.Numbering{ProducerID: producer, Sequence: sequence}, Events: []tallylog.Event{{Topic: tallytest.Topic, Lane: new(0), Timestamp: time.UnixMilli(made)}}}
 }
 
 func store(ctx context.Context, a *Appender, b records.Batch) (int64, error) {

@@ -75,7 +75,7 @@ func (m *memory) recall(b records.Batch) (cursor, error) {
 	case m.mayHaveForgotten(b):
 		err = errForgotten
 	case b.Sequence != 0:
-		err = fmt.Errorf("sequence %d is of a producer that this gateway does not know: %w", b.Sequence, kerr.UnknownProducerID)
+		err = fmt.Errorf("sequence %d %w, since this gateway does not know its producer: %w", b.Sequence, ErrGap, kerr.UnknownProducerID)
 	default:
 		return cursor{owner: o}, nil
 	}

@@ -80,7 +80,7 @@ func (s *session) appendOnce(ctx context.Context, b records.Batch, f *finder) (r
 	lane := *b.Events[0].Lane
 	stored, ok := s.cursor.stored(lane, b.Sequence)
 	if !ok {
-		return r, fmt.Errorf("sequence %d leaves a gap: %w", b.Sequence, kerr.OutOfOrderSequenceNumber)
+		return r, fmt.Errorf("sequence %d %w: %w", b.Sequence, ErrGap, kerr.OutOfOrderSequenceNumber)
 	}
 	if s.lanes[lane] == nil {
 		s.lanes[lane] = &history{}

@@ -37,19 +37,35 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Batch is what a producer sent to one lane. Its events alias the bytes that were decoded.
-type Batch struct {
+// Numbering is a batch's place among its producer's.
+type Numbering struct {
 	// ProducerID is negative unless the producer is idempotent.
 	ProducerID    int64
 	ProducerEpoch int16
 	Sequence      int32
-	Events        []tallylog.Event
+}
+
+// NumberingOf reads a batch's numbering, and checks nothing else.
+func NumberingOf(raw []byte) Numbering {
+	var head kmsg.RecordBatch
+	if head.ReadFrom(raw) != nil {
+		return Numbering{ProducerID: -1}
+	}
+	return Numbering{head.ProducerID, head.ProducerEpoch, head.FirstSequence}
+}
+
+// Batch is what a producer sent to one lane. Its events alias the bytes that were decoded.
+type Batch struct {
+	Numbering
+	Events []tallylog.Event
 }
 
 // Decoder decodes the batches of one request.
 type Decoder struct {
 	// Budget is how many more bytes it may decompress.
 	Budget int
+	// Skip, if set, is told of each record that no event can hold, and the rest of its batch is kept.
+	Skip   func(error)
 	events []tallylog.Event
 }
 
@@ -73,15 +89,24 @@ func (d *Decoder) Decode(raw []byte, topic string, number int) (Batch, error) {
 	}
 	d.events = d.events[:0]
 	for i := range head.NumRecords {
-		d.events = append(d.events, tallylog.Event{Topic: topic, Lane: &number})
-		if err := r.record(&d.events[i]); err != nil {
+		e := tallylog.Event{Topic: topic, Lane: &number}
+		millis, err := r.record(&e)
+		if err != nil {
+			return Batch{}, fmt.Errorf("record %d: %w", i, err)
+		}
+		switch err := complete(&e, millis); {
+		case err == nil:
+			d.events = append(d.events, e)
+		case d.Skip != nil:
+			d.Skip(err)
+		default:
 			return Batch{}, fmt.Errorf("record %d: %w", i, err)
 		}
 	}
 	if len(r.Src) > 0 {
 		return Batch{}, errMalformed
 	}
-	return Batch{head.ProducerID, head.ProducerEpoch, head.FirstSequence, d.events}, nil
+	return Batch{NumberingOf(raw), d.events}, nil
 }
 
 var (
@@ -110,22 +135,28 @@ type reader struct {
 	items int   // how many more headers are allowed
 }
 
-func (r *reader) record(e *tallylog.Event) error {
+func (r *reader) record(e *tallylog.Event) (millis int64, err error) {
 	b := kbin.Reader{Src: r.VarintBytes()}
 	b.Int8() // attributes
-	millis := r.base + b.Varlong()
+	millis = r.base + b.Varlong()
 	b.Varint() // the offset within the batch
 	e.Key, e.Value = b.VarintBytes(), b.VarintBytes()
 	headers := int(b.VarintArrayLen())
 	if r.items -= max(headers, 0); r.items < 0 {
-		return errTooLarge
+		return 0, errTooLarge
 	}
 	for range headers {
 		e.Headers = append(e.Headers, tallylog.Header{Name: b.VarintString(), Value: b.VarintBytes()})
 	}
+	if !b.Ok() || len(b.Src) > 0 {
+		return 0, errMalformed
+	}
+	return millis, nil
+}
+
+// complete gives an event its timestamp, unless it is past the limits.
+func complete(e *tallylog.Event, millis int64) error {
 	switch {
-	case !b.Ok() || len(b.Src) > 0:
-		return errMalformed
 	case e.Size() > tallylog.MaxEventSize:
 		return fmt.Errorf("it has %d bytes, and the most is %d: %w", e.Size(), tallylog.MaxEventSize, kerr.MessageTooLarge)
 	case millis < -maxMillis || millis > maxMillis:
