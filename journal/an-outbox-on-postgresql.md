@@ -29,3 +29,25 @@ server's eyes. In a trial on PostgreSQL 15 it still held the lock after 9 s. So 
 
 The separate recipe copied staged rows and then deleted them, which SQLite's lock had made atomic. Here two finalisers could both copy, so it is now
 one `DELETE ... RETURNING`. PostgreSQL's text also cannot hold NUL, so one such payment would have stopped its lane for ever. It is rejected.
+
+## From ids to positions
+
+The changelog first said only to follow the new recipe. Both recipes wrote the cursor as a bare number. With ids 1 to 110 sent and ten of them rolled back, numbering from 1
+put ids 111 to 120 at or below 110, and they were never sent. The check for an outbox that is behind its cursor sees that only while fewer than 110 rows have positions.
+
+| Option | Verdict |
+|---|---|
+| A new producer name | On paper: it has no cursor, so it needs a starting point from somewhere else, and nothing fences the old program |
+| Accept a bare number where both readings pick the same rows | On paper: one rollback makes them differ for an outbox that already goes by position, so it needs a way to be told anyway |
+| Find the sent rows by reading the topic | On paper: exact, but only with the right to read and until retention has removed anything |
+| **Label the cursor, and refuse a bare one until a migration has recorded it** | Chosen |
+
+The migration gives each sent row its id as its position, so the cursor is true under both readings. The record is in the database because a cursor is stored only with events.
+It names one number, so an old program that is started again and sends more is noticed.
+
+## A retry that writes nothing
+
+A commit that gives up waiting for the synchronous standby is visible on the primary all the same. The retry's `ON CONFLICT DO NOTHING` then wrote nothing, waited for nobody,
+and let the group commit rows that a failover would lose. The test names a standby that does not exist, cancels the first wait, and demands that the retry waits too. Staging failed it
+and passes with `DO UPDATE`. The shared recipe always updates its fence. I expected the producer to fail when it has no rows to number, but its row lock counts as a write. It could still
+read positions that another process gave out after that commit, so it now sends only up to the end that it saw under the lock.

@@ -35,3 +35,19 @@ Every test had read the output as fast as it came. With a reader that took about
 Smaller batches would only have moved the speed at which this starts, so I did not try them. The dropped batches then showed as 491 lanes in trouble with no owner, so a lane's trouble now ends with its epoch.
 
 `consume --group --until-end` took 0.55 to 0.76 s for one event, nearly all of it the wait for the routine commit. A lane that reaches its end is now committed at once: 0.2 s, with the `produce` before it.
+
+## Committing what is still in the pipe
+
+A worker committed once its write had returned, and a pipe holds 64 KiB. With a reader that took one line and failed, it committed all 1,000 events and exited 0. Now it exits 1, and the other 999 come again.
+
+| Option | Verdict |
+|---|---|
+| Only fail at a closed pipe | On paper: the worker above had finished before its reader went |
+| Shrink the pipe to one page, so that room means empty | On paper: Linux alone can |
+| Keep the pipe full, and commit by counting bytes | On paper: at a handoff a slow reader has 64 KiB that is printed and uncommitted, and so comes twice |
+| **Wait until the pipe is empty after each batch** | Chosen. 500,000 lines of 100 bytes into `wc` took 0.65 and 0.95 s, against 0.68 and 0.69 s, on a busy 32-core machine |
+
+No event says that a pipe is empty, so the worker polls, with pauses from 10 µs. The code for macOS, which gives the count as the pipe's size, has not run on a Mac.
+
+A reader that buffers has taken lines that it may never handle, and nothing in a pipe can show that. So `--exec` runs a command for each batch and goes by its exit status. A failure ends the worker
+and is not retried, since the command may have done half of the batch, and only its author knows whether doing that again is safe.

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -13,11 +15,19 @@ import (
 
 type consumeFlags struct {
 	group, keySep string
+	command       string
 	lanes         []int
 	offset        offsetFlag
 	since         timeFlag
 	untilEnd      bool
 	count         uint64
+}
+
+func (f consumeFlags) output(ctx context.Context) *sink {
+	if f.group == "" {
+		return newSink(ctx)
+	}
+	return newSinkTo(ctx, handedOver(os.Stdout))
 }
 
 func (a *app) consume() *cobra.Command {
@@ -28,29 +38,36 @@ func (a *app) consume() *cobra.Command {
 		Long: `Print verified events as they come, one a line. Each lane's events are in order.
 
 Alone, it reads from the oldest kept events and commits nothing. With --group, it
-takes a share of the group's lanes, commits what it has printed, and hands its lanes
-over when interrupted.`,
+takes a share of the group's lanes, commits what its reader has taken, and hands its
+lanes over when interrupted. With --exec too, it gives each batch of lines to a run of
+a shell command, and commits the batch only if that exits with 0.`,
 		Example: `  tallylog consume payments --until-end
   tallylog consume payments --lanes 3,7 --offset -10 --json
   tallylog consume payments --since 15m
-  tallylog consume payments --group settlement`,
+  tallylog consume payments --group settlement
+  tallylog consume payments --group settlement --exec ./settle.sh`,
 		Args:              arguments(1),
 		ValidArgsFunction: topics.complete(a),
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			if flags.count == 0 && cmd.Flags().Changed("count") {
 				return errors.New("--count must be at least 1")
 			}
+			if cmd.Flags().Changed("exec") && (flags.group == "" || strings.TrimSpace(flags.command) == "") {
+				return errors.New("--exec needs a command, and --group")
+			}
 			return nil
 		},
 		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			// A reader that goes away, as head does, must not keep a worker from leaving in good order.
-			signal.Ignore(syscall.SIGPIPE)
-			r := &consumption{consumeFlags: flags, app: a, client: c, out: newSink(ctx)}
+			// The signal is caught, since a command would inherit ignoring it.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+			r := &consumption{consumeFlags: flags, app: a, client: c, out: flags.output(ctx)}
 			return ignore(unwritten(r.run(ctx, args[0])), syscall.EPIPE)
 		}),
 	}
 	f := cmd.Flags()
 	f.StringVar(&flags.group, "group", "", "work in this `GROUP`")
+	f.StringVar(&flags.command, "exec", "", "in a group, run `COMMAND` on each batch, and commit if it exits with 0")
 	f.BoolVar(&flags.untilEnd, "until-end", false, "exit at the lane ends that hold now")
 	f.IntSliceVar(&flags.lanes, "lanes", nil, "read only these `LANE`s")
 	startFlags(cmd, &flags.offset, &flags.since)

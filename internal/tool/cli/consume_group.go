@@ -26,7 +26,11 @@ func (r *consumption) work(ctx context.Context, topic string) error {
 	if err != nil {
 		return err
 	}
-	if err := worker.Run(working); err != nil && !errors.Is(err, context.Canceled) {
+	err = worker.Run(working)
+	// A command that was cut short must not outlive the worker.
+	r.executing.Lock()
+	defer r.executing.Unlock()
+	if err != nil && !errors.Is(err, context.Canceled) {
 		return exitWith(exitCode(err), err)
 	}
 	return r.ended(ctx, ignore(context.Cause(working), io.EOF))
@@ -44,14 +48,23 @@ func (r *consumption) handler(working context.Context, stop context.CancelCauseF
 		}
 		text, err := r.format(b.Events, &b.Epoch)
 		if err == nil {
-			_, err = r.out.Write(text)
+			err = r.deliver(owning, b.Fence, text)
 		}
-		// Returning nil commits, so the lines must have left this process by then.
-		if err = cmp.Or(err, r.out.flush()); err != nil {
+		// A command that was ended for its lane's loss has not failed.
+		if err != nil && (r.command == "" || owning.Err() == nil) {
 			stop(err)
 		}
 		return err
 	}
+}
+
+// deliver returns nil, which commits, only once another program has the lines.
+func (r *consumption) deliver(owning context.Context, at tallylog.Fence, lines []byte) error {
+	if r.command != "" {
+		return r.execute(owning, at, lines)
+	}
+	_, err := r.out.Write(lines)
+	return cmp.Or(err, r.out.flush())
 }
 
 // awaitCommitted returns once the group, with whatever workers, has passed the ends.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -22,6 +23,8 @@ type consumption struct {
 	ranges []tallylog.LaneRange
 	// handoffDeadline is the group's, if there is one.
 	handoffDeadline time.Duration
+	// executing is held while the command runs.
+	executing sync.Mutex
 }
 
 func (r *consumption) run(ctx context.Context, topic string) error {
@@ -161,7 +164,7 @@ func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, 
 
 // shown keeps other members' bytes from driving a terminal. A pipe gets them as they are.
 func (r *consumption) shown(b []byte) []byte {
-	if r.out.terminal {
+	if r.out.terminal && r.command == "" {
 		return []byte(printable(string(b)))
 	}
 	return b

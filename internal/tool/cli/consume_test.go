@@ -3,10 +3,16 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallyway/tallylog"
 )
@@ -58,4 +64,55 @@ func TestOutputThatNobodyReadsHoldsUpAnInterruptionOnlySoLong(t *testing.T) {
 			t.Errorf("got %v after %v", err, took)
 		}
 	})
+}
+
+func TestAWriteEndsOnlyOnceItsReaderHasTakenAllOfIt(t *testing.T) {
+	opens := map[string]func() (*os.File, *os.File, error){"pipe": os.Pipe}
+	if runtime.GOOS == "linux" {
+		opens["socket"] = func() (*os.File, *os.File, error) {
+			ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+			return os.NewFile(uintptr(ends[0]), "reader"), os.NewFile(uintptr(ends[1]), "writer"), err
+		}
+	}
+	const lines = "one\ntwo\n"
+	for kind, open := range opens {
+		for taken, want := range map[int]error{0: errReaderGone, 4: errReaderGone, len(lines): nil} {
+			reader, writer, err := open()
+			if err != nil {
+				t.Fatal(err)
+			}
+			go func() {
+				_, _ = io.ReadFull(reader, make([]byte, taken))
+				_ = reader.Close()
+			}()
+			if _, err := io.WriteString(handedOver(writer), lines); !errors.Is(err, want) {
+				t.Errorf("a %s whose reader took %d bytes gave %v, want %v", kind, taken, err, want)
+			}
+			_ = writer.Close()
+		}
+	}
+}
+
+func TestACommandIsEndedWhenItsLaneIsLostAndTheWorkerGoesOn(t *testing.T) {
+	started := filepath.Join(t.TempDir(), "started")
+	if err := unix.Mkfifo(started, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r := &consumption{app: &app{}, out: &sink{}, consumeFlags: consumeFlags{command: "sleep 3600 3> '" + started + "'; true"}}
+	working, leave := context.WithCancelCause(t.Context())
+	defer leave(nil)
+	owning, lose := context.WithCancel(t.Context())
+	defer lose()
+	result := make(chan error, 1)
+	go func() { result <- r.handler(working, leave)(owning, tallylog.Batch{}) }()
+	child, err := os.Open(started)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = child.Close() }()
+	lose()
+	_, _ = io.ReadAll(child) // until the shell's child has gone too
+	if err := <-result; err == nil || working.Err() != nil {
+		t.Errorf("the batch got %v, and the worker %v", err, context.Cause(working))
+	}
 }

@@ -27,8 +27,11 @@ type sink struct {
 	flusher *time.Timer // nil while no flush is due
 }
 
-func newSink(ctx context.Context) *sink {
-	return &sink{terminal: isTerminal(os.Stdout), out: bufio.NewWriterSize(interruptible{ctx, os.Stdout}, sinkBuffer)}
+func newSink(ctx context.Context) *sink { return newSinkTo(ctx, os.Stdout) }
+
+// newSinkTo takes a writer that leads to standard output.
+func newSinkTo(ctx context.Context, stdout io.Writer) *sink {
+	return &sink{terminal: isTerminal(os.Stdout), out: bufio.NewWriterSize(interruptible{ctx, stdout}, sinkBuffer)}
 }
 
 // Write takes whole lines, and never splits them between two writes. So a process that
