@@ -1,0 +1,140 @@
+// Package home lets a member's stores feed its consumers. The voter sends each home the signed
+// heads of every block, and the rows of the lanes whose owners are at that home. The home gathers
+// the bytes from all stores, checks them against the rows, and gives them to its feed. Old events
+// are read alike, once the home has asked for their rows.
+//
+// A home signs with the broker's key, so nothing unchecked may reach its feed.
+package home
+
+import (
+	"log/slog"
+
+	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// Config is what a Home needs.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Notary  *identity.Notary
+	// Live reads stores' memory, and gives up soon on one that is slow. Bulk reads their disks too.
+	Live, Bulk payloads.Reader
+	// The rest is as in feed.Config.
+	Delayed               func() bool
+	CacheBytes, SendBytes int64
+	Log                   *slog.Logger
+}
+
+// Home is the feed of one store, and its end of the channels to its voter.
+type Home struct {
+	cfg          Config
+	feed         *feed.Feed
+	blocks, rows *transport.Link // nil unless the store is serving
+	gatherer     *gatherer       // of the present connection for blocks
+	asker        *asker          // of that for rows
+}
+
+// Start answers consumers. It serves nothing until SetServing.
+func Start(cfg Config) *Home {
+	h := &Home{cfg: cfg}
+	h.feed = feed.New(feed.Config{
+		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h, Want: h.want,
+		CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: cfg.Delayed, Log: cfg.Log,
+	})
+	return h
+}
+
+// SetServing says whether the store is listed, and in reach of its voter and all its siblings.
+// Turning it off sends consumers elsewhere. It is safe from any loop.
+func (h *Home) SetServing(serving bool) {
+	h.cfg.Loop.Post(func() {
+		switch {
+		case serving && h.blocks == nil:
+			h.blocks, h.rows = h.keep(BlocksChannel, h.openBlocks), h.keep(RowsChannel, h.openRows)
+		case !serving && h.blocks != nil:
+			h.blocks.Close()
+			h.rows.Close()
+			h.blocks, h.rows, h.gatherer, h.asker = nil, nil, nil, nil
+			h.settle()
+		}
+	})
+}
+
+func (h *Home) keep(ch transport.Channel, open transport.Opener) *transport.Link {
+	cfg, self := h.cfg, h.cfg.Notary.Broker
+	return transport.KeepBroker(cfg.Loop, cfg.Network, ch, cfg.Trust, self, pass.Siblings(cfg.Trust, self, open))
+}
+
+// settle serves consumers while both channels are up, once the voter has sent a block. So the
+// voter of a new connection has missed no want.
+func (h *Home) settle() {
+	h.feed.SetServing(h.asker != nil && h.gatherer != nil && h.gatherer.published)
+}
+
+func (h *Home) openBlocks(transport.Conn) transport.Handler {
+	g := &gatherer{loop: h.cfg.Loop, stores: h.cfg.Live}
+	g.publish = func(b feed.Block) {
+		if h.gatherer != g {
+			return
+		}
+		if h.feed.Publish(b); !g.published {
+			g.published = true
+			h.settle()
+		}
+	}
+	h.gatherer = g
+	decoder := newBlockDecoder()
+	return transport.Handler{
+		Receive: func(f transport.Frame) (func(), error) {
+			arrived := h.cfg.Loop.Now()
+			b, err := decoder.decode(f)
+			return func() { g.add(b, arrived) }, err
+		},
+		Closed: func(error) {
+			if h.gatherer == g {
+				h.gatherer = nil
+				h.settle()
+			}
+		},
+	}
+}
+
+func (h *Home) openRows(conn transport.Conn) transport.Handler {
+	a := &asker{conn: conn, pending: make(map[uint64]pendingAsk)}
+	h.asker = a
+	h.settle()
+	return transport.Handler{Receive: transport.Decoding(a.receive), Closed: func(error) {
+		if h.asker == a {
+			h.asker = nil
+			h.settle()
+		}
+		a.fail()
+	}}
+}
+
+func (h *Home) want(worker wire.WorkerID, topic wire.TopicID, lanes []uint32) {
+	if h.blocks != nil && h.blocks.Conn() != nil {
+		transport.Send(h.blocks.Conn(), &wire.HomeWant{Worker: uint64(worker), Topic: uint32(topic), Lanes: lanes})
+	}
+}
+
+// ReadLane implements feed.History.
+func (h *Home) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
+	read(l, h.locate, h.cfg.Bulk, question{lane: id, from: from, maxBytes: maxBytes}, done)
+}
+
+func (h *Home) locate(l loop.Loop, q question, done func(location)) {
+	if h.asker == nil {
+		l.Post(func() { done(location{err: errNoVoter}) })
+		return
+	}
+	h.asker.ask(q, done)
+}

@@ -1,0 +1,75 @@
+package home
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/delivery"
+)
+
+var errMalformed = errors.New("the voter sent a malformed frame")
+
+// rowEncoder writes rows as columns, and names each bundle once.
+type rowEncoder struct {
+	wire.EventRows
+	named map[batch.Ref]uint32
+	local int // bytes
+}
+
+func newRowEncoder() *rowEncoder { return &rowEncoder{named: make(map[batch.Ref]uint32)} }
+
+func (e *rowEncoder) add(row *payloads.Row) {
+	index, named := e.named[row.Ref]
+	if !named {
+		index = uint32(len(e.Bundles))
+		e.named[row.Ref], e.Bundles = index, append(e.Bundles, encodeName(row.Name))
+	}
+	if row.Local != nil {
+		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), row.Local)
+		e.local += len(row.Local)
+	}
+	e.Bundle, e.At, e.Length = append(e.Bundle, index), append(e.At, row.At), append(e.Length, row.Length)
+	e.Origins, e.Chains = delivery.AppendOrigin(e.Origins, row.Origin), append(e.Chains, row.Chain[:]...)
+}
+
+func encodeName(n payloads.Name) *wire.RowBundle {
+	b := &wire.RowBundle{Stream: uint64(n.Stream), Number: n.Number, Hash: n.Hash[:], Size: n.Size}
+	if c := n.Chapter; c != (payloads.Chapter{}) {
+		b.Index, b.After, b.Height, b.Chapter = n.Index, c.After, c.Height, c.Hash[:]
+	}
+	return b
+}
+
+func decodeName(b *wire.RowBundle) payloads.Name {
+	n := payloads.Name{
+		Ref: batch.Ref{Stream: wire.StreamID(b.Stream), Number: b.Number}, Size: b.Size, Index: b.Index,
+		Chapter: payloads.Chapter{After: b.After, Height: b.Height},
+	}
+	copy(n.Hash[:], b.Hash)
+	copy(n.Chapter.Hash[:], b.Chapter)
+	return n
+}
+
+func decodeRows(m *wire.EventRows) ([]payloads.Row, error) {
+	n := len(m.GetAt())
+	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetOrigins()) != n*delivery.OriginSize || len(m.GetChains()) != n*proof.Size {
+		return nil, errMalformed
+	}
+	rows := make([]payloads.Row, n)
+	for i := range rows {
+		if int64(m.Bundle[i]) >= int64(len(m.Bundles)) {
+			return nil, errMalformed
+		}
+		rows[i] = payloads.Row{
+			Part:   payloads.Part{Name: decodeName(m.Bundles[m.Bundle[i]]), At: m.At[i], Length: m.Length[i]},
+			Origin: delivery.Origin(m.Origins[i*delivery.OriginSize:]), Chain: proof.Hash(m.Chains[i*proof.Size:]),
+		}
+		if i < len(m.Local) && len(m.Local[i]) > 0 {
+			rows[i].Local = m.Local[i]
+		}
+	}
+	return rows, nil
+}

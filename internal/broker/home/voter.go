@@ -1,0 +1,198 @@
+package home
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// deepQueue is how much may wait for a home before it misses blocks.
+const deepQueue = 8 << 20
+
+// VoterConfig is what a Voter needs.
+type VoterConfig struct {
+	// Blocks go out from Loop, and so do not wait for RowsLoop, where homes ask about old events.
+	Loop, RowsLoop loop.Loop
+	Network        transport.Network
+	Trust          *identity.Trust
+	Self           wire.MemberID
+	History        History
+}
+
+// Voter is a voter's end of its homes' channels. Its exported methods are safe from any loop.
+type Voter struct {
+	cfg     VoterConfig
+	serving bool
+	latest  *state.Executed
+	homes   []*served
+	claims  map[wire.WorkerID][]*served // the homes that want each worker, the latest last
+}
+
+// served is a home, as its voter knows it.
+type served struct {
+	conn  transport.Conn
+	sent  *state.Executed // the last block; nil before the first
+	wants map[wire.WorkerID]*wire.HomeWant
+
+	// These follow from all homes' wants and the grants, unless stale.
+	stale     bool
+	lanes     []lane.ID // in order
+	elsewhere []uint64
+}
+
+// NewVoter answers homes. It sends no block until StartServing.
+func NewVoter(cfg VoterConfig) *Voter {
+	v := &Voter{cfg: cfg, claims: make(map[wire.WorkerID][]*served)}
+	rows := &rowServer{loop: cfg.RowsLoop, history: cfg.History}
+	cfg.Network.Serve(cfg.Loop, BlocksChannel, pass.Siblings(cfg.Trust, cfg.Self, v.accept))
+	cfg.Network.Serve(cfg.RowsLoop, RowsChannel, pass.Siblings(cfg.Trust, cfg.Self, rows.accept))
+	return v
+}
+
+// StartServing says that the voter has recovered.
+func (v *Voter) StartServing() {
+	v.cfg.Loop.Post(func() {
+		v.serving = true
+		for _, h := range v.homes {
+			v.sendComplete(h)
+		}
+	})
+}
+
+// Executed passes on the next executed block, once History has it.
+func (v *Voter) Executed(e *state.Executed) { v.cfg.Loop.Post(func() { v.publish(e) }) }
+
+func (v *Voter) publish(e *state.Executed) {
+	previous := v.latest
+	v.latest = e
+	var changes []byte
+	for _, h := range v.homes {
+		switch {
+		case h.conn.Queued() > deepQueue:
+			h.sent = nil
+		case h.sent == nil || h.sent.Height+1 != e.Height:
+			v.sendComplete(h)
+		default:
+			if changes == nil {
+				changes = encodeChanges(e, previous.Lanes, previous.Workers)
+			}
+			h.stale = h.stale || !e.Workers.Same(previous.Workers)
+			v.send(h, v.blockFor(h), changes)
+		}
+	}
+}
+
+func (v *Voter) sendComplete(h *served) {
+	if v.serving && v.latest != nil {
+		v.route(h)
+		v.send(h, &wire.HomeBlock{Complete: true, Elsewhere: h.elsewhere}, encodeChanges(v.latest, &state.LaneView{}, group.Workers{}))
+	}
+}
+
+func (v *Voter) send(h *served, block *wire.HomeBlock, changes []byte) {
+	transport.Send(h.conn, block, changes)
+	h.sent = v.latest
+}
+
+func encodeChanges(e *state.Executed, lanes *state.LaneView, workers group.Workers) []byte {
+	return wire.Marshal(&wire.HomeChanges{
+		Height: e.Height, Time: e.Time, Root: e.Signed, Lanes: e.Lanes.ChangesSince(lanes), Workers: e.Workers.ChangesSince(workers),
+	})
+}
+
+// blockFor has the latest block's rows of the lanes whose owners are at a home.
+func (v *Voter) blockFor(h *served) *wire.HomeBlock {
+	if h.stale {
+		v.route(h)
+	}
+	e, rows := v.latest, newRowEncoder()
+	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere}
+	for i := range e.Runs {
+		run := &e.Runs[i]
+		if _, wanted := slices.BinarySearchFunc(h.lanes, run.Lane, lane.ID.Compare); !wanted {
+			continue
+		}
+		local := 0
+		for j := range run.Entries {
+			local += len(run.Entries[j].Event)
+		}
+		fits := len(rows.At)+len(run.Entries) <= maxBlockRows && rows.local+local <= maxBlockLocal
+		block.Runs = append(block.Runs, &wire.HomeRun{Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost, HasRows: fits})
+		for j := 0; fits && j < len(run.Entries); j++ {
+			entry := &run.Entries[j]
+			bundle := e.Bundles[entry.Bundle]
+			name := payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())}
+			rows.add(&payloads.Row{Part: payloads.Part{Name: name, At: entry.At, Length: entry.Size}, Origin: entry.Origin, Chain: entry.Chain, Local: entry.Event})
+		}
+	}
+	return block
+}
+
+// route finds the lanes that a home gathers: those that it wants for their owner, unless a later home wants that worker.
+func (v *Voter) route(h *served) {
+	h.stale, h.lanes, h.elsewhere = false, h.lanes[:0], h.elsewhere[:0]
+	for _, id := range slices.Sorted(maps.Keys(h.wants)) {
+		w, live := v.latest.Workers.Get(id)
+		if homes := v.claims[id]; homes[len(homes)-1] != h {
+			h.elsewhere = append(h.elsewhere, uint64(id))
+		} else if live {
+			h.lanes = appendOwned(h.lanes, h.wants[id], w.Assignment.GetGrants())
+		}
+	}
+	slices.SortFunc(h.lanes, lane.ID.Compare)
+}
+
+func appendOwned(lanes []lane.ID, want *wire.HomeWant, grants []*wire.Grant) []lane.ID {
+	for _, number := range want.Lanes {
+		if _, owned := slices.BinarySearchFunc(grants, number, func(g *wire.Grant, n uint32) int { return cmp.Compare(g.Lane, n) }); owned {
+			lanes = append(lanes, lane.ID{Topic: wire.TopicID(want.Topic), Number: number})
+		}
+	}
+	return lanes
+}
+
+func (v *Voter) accept(conn transport.Conn) transport.Handler {
+	h := &served{conn: conn, wants: make(map[wire.WorkerID]*wire.HomeWant)}
+	v.homes = append(v.homes, h)
+	v.sendComplete(h)
+	return transport.Handler{
+		Receive: transport.Decoding(func(want *wire.HomeWant, _ []byte) (func(), error) {
+			return func() { v.want(h, want) }, nil
+		}),
+		Closed: func(error) {
+			for _, id := range slices.Sorted(maps.Keys(h.wants)) {
+				v.want(h, &wire.HomeWant{Worker: uint64(id)})
+			}
+			v.homes = slices.DeleteFunc(v.homes, func(other *served) bool { return other == h })
+		},
+	}
+}
+
+func (v *Voter) want(h *served, want *wire.HomeWant) {
+	id := wire.WorkerID(want.Worker)
+	homes := v.claims[id]
+	if h.wants[id] == nil {
+		homes = append(homes, h)
+	}
+	for _, other := range homes {
+		other.stale = true
+	}
+	if h.wants[id] = want; len(want.Lanes) == 0 {
+		delete(h.wants, id)
+		homes = slices.DeleteFunc(homes, func(other *served) bool { return other == h })
+	}
+	if v.claims[id] = homes; len(homes) == 0 {
+		delete(v.claims, id)
+	}
+}
