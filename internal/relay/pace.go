@@ -7,6 +7,8 @@ const (
 	// A cluster that queues needs fewer and fuller messages, so batches are spaced by a part of the queueing.
 	batchesPerQueueing = 2
 	bundlesPerBatch    = 2
+	// These hold however close blocks are, since smaller messages cost brokers more than they save.
+	minBatchGap, minBundleGap = 5 * time.Millisecond, 3 * time.Millisecond
 	// maxPace bounds all but what the budget of signatures calls for.
 	maxPace = 125 * time.Millisecond
 	// A message of results costs its producer f+1 signature checks, and no consumer waits for it.
@@ -31,10 +33,10 @@ type paces struct{ batches, bundles, answers time.Duration }
 func (c conditions) pace() paces {
 	// Brokers learn a delay only when it is over. Until then the relay's own wait shows it, of which half may be distance.
 	queueing := max(c.delay, c.waited/2) - c.least
-	useful := min(max(c.blocks, queueing/batchesPerQueueing), maxPace)
+	useful := min(max(c.blocks, minBatchGap, queueing/batchesPerQueueing), maxPace)
 	return paces{
 		batches: max(useful, c.budget),
-		bundles: useful / bundlesPerBatch,
+		bundles: max(useful/bundlesPerBatch, minBundleGap),
 		answers: useful/bundlesPerBatch + min(time.Duration(c.producers)*answerPacePerProducer, maxAnswerPace),
 	}
 }

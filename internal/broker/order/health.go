@@ -24,7 +24,9 @@ type Health struct {
 func (o *Order) Health() *Health { return o.health.Load() }
 
 // BlockGap is the time that the leader leaves between blocks.
-func (o *Order) BlockGap() time.Duration { return minGap + o.Shortage() }
+func (o *Order) BlockGap() time.Duration {
+	return conditions{split: o.view.Load().cluster.AllListStores()}.hasten(minGap) + o.Shortage()
+}
 
 // Shortage is that of Health.
 func (o *Order) Shortage() time.Duration {

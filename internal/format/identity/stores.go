@@ -22,6 +22,11 @@ func (c *Cluster) Stores(id wire.MemberID) []string {
 	return c.members[id].stores
 }
 
+// AllListStores reports whether no member's voter carries payloads.
+func (c *Cluster) AllListStores() bool {
+	return !slices.ContainsFunc(c.Config.GetMembers(), func(m *wire.Member) bool { return len(m.GetStores()) == 0 })
+}
+
 // StoresOf returns the addresses of the stores that a member lists.
 func StoresOf(m *wire.Member) (addresses []string) {
 	for _, address := range m.GetStores() {
