@@ -3,7 +3,7 @@ package datadir
 import (
 	"errors"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 )
 
@@ -12,31 +12,18 @@ import (
 // back to that, within reason.
 const recentChapters, maxChaptersSearched = 8, 64
 
-// Bundles is the payloads. A bundle is loose from Append until the checkpoint after
-// its block is written, or until Discard.
+// Bundles is the store in a voter's own folder, beside the chapters that name its bundles.
 type Bundles struct {
-	*bundlelog.Log
-	catalog *catalog
-	low     func() bool
-	proven  func() uint64
+	*Store
+	catalog  *catalog
+	proven   func() uint64
+	attached []*Store
 }
 
-// Append is the log's, but leaves the last of the room for mending.
-func (b *Bundles) Append(bundles []*batch.Bundle) error {
-	if b.low() {
-		return ErrFull
-	}
-	return b.Log.Append(bundles)
-}
-
-// Read returns a bundle that is loose or recently filed, or ErrMissing or ErrDamaged.
-func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
-	if p := b.Find(ref); p.Exists() {
-		bundle, err := b.ReadLoose(ref, p)
-		if now := b.Find(ref); IsAbsent(err) && now.Exists() && now != p { // it was carried forward meanwhile
-			return b.ReadLoose(ref, now)
-		}
-		return bundle, err
+// Name returns the name of a bundle in a recent chapter, or else one that finds it while it is loose.
+func (b *Bundles) Name(ref batch.Ref) (payloads.Name, error) {
+	if b.Has(ref) {
+		return payloads.Name{Ref: ref}, nil
 	}
 	present := b.catalog.present()
 	for i := len(present) - 1; i >= max(len(present)-maxChaptersSearched, 0); i-- {
@@ -47,11 +34,47 @@ func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
 		if errors.Is(err, ErrDamaged) {
 			continue
 		} else if err != nil {
-			return nil, err
+			return payloads.Name{Ref: ref}, err
 		}
 		if index, ok := v.index().Find(ref); ok {
-			return v.readBundle(b.Log, index)
+			return v.name(index), nil
 		}
 	}
-	return nil, ErrMissing
+	return payloads.Name{Ref: ref}, nil
 }
+
+// Read returns a bundle that is loose or recently filed, or ErrMissing or ErrDamaged.
+func (b *Bundles) Read(ref batch.Ref) ([]byte, error) {
+	n, err := b.Name(ref)
+	if err != nil {
+		return nil, err
+	}
+	return b.readBundle(n)
+}
+
+// readBundle is ReadBundle of any store at hand.
+func (b *Bundles) readBundle(n payloads.Name) ([]byte, error) {
+	bundle, err := b.ReadBundle(n)
+	for i := 0; IsAbsent(err) && i < len(b.attached); i++ {
+		bundle, err = b.attached[i].ReadBundle(n)
+	}
+	return bundle, err
+}
+
+// readParts is ReadParts of all stores at hand.
+func (b *Bundles) readParts(parts []payloads.Part) ([][]byte, error) {
+	read, err := b.ReadParts(parts)
+	for _, s := range b.attached {
+		more, moreErr := s.ReadParts(parts)
+		for i := range more {
+			if read[i] == nil {
+				read[i] = more[i]
+			}
+		}
+		err = errors.Join(err, moreErr)
+	}
+	return read, err
+}
+
+// Attach has reads look in the folders of stopped stores too. Call it before any read.
+func (s *Dir) Attach(stores ...*Store) { s.Bundles.attached = append(s.Bundles.attached, stores...) }

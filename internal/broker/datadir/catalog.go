@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -35,8 +33,6 @@ const (
 	cachedSummaries      = 64
 	summaryCacheBytes    = 32 << 20
 	cachedPayloadIndexes = 24
-	// maxLost bounds the notes of damaged bundles. The scrub finds the rest later.
-	maxLost = 1 << 16
 	// trimStep bounds the chapters removed at once, since the floor can pass thousands.
 	trimStep = 4
 )
@@ -70,6 +66,17 @@ func parseKey(name, kind string) (k key, ok bool) {
 	return k, err == nil && k.name(kind) == name && k.after < k.height
 }
 
+// keysNamed returns those of the files of one kind.
+func keysNamed(names []string, kind string) (ks keys) {
+	for _, name := range names {
+		if k, ok := parseKey(name, kind); ok {
+			ks = append(ks, k)
+		}
+	}
+	slices.SortStableFunc(ks, func(a, b key) int { return cmp.Compare(a.height, b.height) })
+	return ks
+}
+
 // keys is a set in order of height. It is never changed in place.
 type keys []key
 
@@ -89,6 +96,22 @@ func (ks keys) at(height uint64) (key, bool) {
 	}
 	return key{}, false
 }
+
+func (ks keys) has(k key) bool {
+	found, ok := ks.at(k.height)
+	return ok && found == k
+}
+
+// top returns the height of the highest, or 0.
+func (ks keys) top() uint64 {
+	if len(ks) == 0 {
+		return 0
+	}
+	return ks[len(ks)-1].height
+}
+
+// oldest returns the first few at or below a height.
+func (ks keys) oldest(floor uint64) keys { return ks[:min(ks.above(floor), trimStep)] }
 
 func (ks keys) without(k key) keys {
 	if _, ok := ks.at(k.height); !ok {
@@ -111,36 +134,17 @@ type catalog struct {
 	summaries      *lru.Cache[key, *filed]
 	payloadIndexes *lru.Cache[key, *payloadIndex]
 
-	mu         sync.Mutex // never held during a disk call
-	known      keys       // with any file
-	sound      keys       // with a chapter file that is not known to be damaged
-	incomplete keys       // that lack a bundle
-	lost       map[bundlelog.Place]key
-	placings   int // counts putPlaces, so that places read before one are neither cached nor blamed
+	mu    sync.Mutex // never held during a disk call
+	known keys       // with a file
+	sound keys       // with one that is not known to be damaged
 }
 
 func newCatalog(folder disk.FS, names []string) *catalog {
-	s := &catalog{fs: folder, lost: map[bundlelog.Place]key{}}
+	s := &catalog{fs: folder, known: keysNamed(names, kindChapter)}
+	s.sound = s.known
 	// New fails only for a size below 1.
 	s.summaries, _ = lru.New[key, *filed](cachedSummaries)
 	s.payloadIndexes, _ = lru.New[key, *payloadIndex](cachedPayloadIndexes)
-	found := map[string]keys{}
-	for _, name := range names {
-		for _, kind := range []string{kindChapter, kindPlaces, kindIncomplete} {
-			if k, ok := parseKey(name, kind); ok {
-				found[kind], s.known = append(found[kind], k), append(s.known, k)
-				break
-			}
-		}
-	}
-	slices.SortFunc(s.known, func(a, b key) int { return cmp.Compare(a.height, b.height) })
-	s.known, s.sound = slices.Compact(s.known), found[kindChapter]
-	for _, k := range s.known {
-		_, placed := found[kindPlaces].at(k.height)
-		if _, marked := found[kindIncomplete].at(k.height); marked || !placed {
-			s.incomplete = append(s.incomplete, k)
-		}
-	}
 	return s
 }
 
@@ -156,16 +160,6 @@ func (s *catalog) present() (ks keys) {
 	return ks
 }
 
-// top returns the height of the highest chapter that has any file.
-func (s *catalog) top() (height uint64) {
-	s.locked(func() {
-		if n := len(s.known); n > 0 {
-			height = s.known[n-1].height
-		}
-	})
-	return height
-}
-
 // noteChapter makes a gap of a chapter if err says that its file is damaged.
 func (s *catalog) noteChapter(k key, err error) error {
 	if errors.Is(err, ErrDamaged) {
@@ -176,107 +170,28 @@ func (s *catalog) noteChapter(k key, err error) error {
 	return err
 }
 
-// noteLost makes a gap of one bundle of a chapter, or with the zero Place, of whichever have none.
-// It does nothing, and returns false, if places were put since the caller counted placings.
-func (s *catalog) noteLost(k key, p bundlelog.Place, placings int) (current bool) {
-	s.locked(func() {
-		current = placings == s.placings
-		if _, kept := s.known.at(k.height); !current || !kept || len(s.lost) >= maxLost {
-			return
-		}
-		if _, noted := s.incomplete.at(k.height); !noted {
-			s.incomplete = s.incomplete.with(k)
-		}
-		if p.Exists() {
-			s.lost[p] = k
-		}
-	})
-	return current
-}
-
-func (s *catalog) countPlacings() (placings int) {
-	s.locked(func() { placings = s.placings })
-	return placings
-}
-
-func (s *catalog) isLost(p bundlelog.Place) (lost bool) {
-	s.locked(func() { _, lost = s.lost[p] })
-	return lost
-}
-
 func (s *catalog) putChapter(summary *chapter.Summary, body []byte) error {
 	k := keyOf(summary)
 	if err := disk.WriteChecked(s.fs, k.name(kindChapter), summary.Bytes, body); err != nil {
 		return err
 	}
-	s.locked(func() {
-		if _, ok := s.known.at(k.height); !ok {
-			if s.known = s.known.with(k); k.topic == 0 {
-				s.incomplete = s.incomplete.with(k)
-			}
-		}
-		s.sound = s.sound.with(k)
-	})
+	s.locked(func() { s.known, s.sound = s.known.with(k), s.sound.with(k) })
 	return nil
 }
 
 func keyOf(summary *chapter.Summary) key { return key{summary.After, summary.Height, summary.Topic} }
 
-// putPlaces records where a chapter's bundles are.
-func (s *catalog) putPlaces(k key, places []bundlelog.Place) error {
-	complete := !slices.Contains(places, bundlelog.Place{})
-	if !complete {
-		if err := disk.WriteFile(s.fs, k.name(kindIncomplete)); err != nil {
-			return err
-		}
-	}
-	if err := disk.WriteChecked(s.fs, k.name(kindPlaces), encodePlaces(places), nil); err != nil {
-		return err
-	}
-	if complete {
-		if err := disk.Discard(s.fs, k.name(kindIncomplete)); err != nil {
-			return err
-		}
-	}
+// trim removes the oldest few of the chapters at or below a height, and returns them.
+func (s *catalog) trim(floor uint64) (old keys, err error) {
 	s.locked(func() {
-		s.payloadIndexes.Remove(k)
-		s.placings++
-		maps.DeleteFunc(s.lost, func(p bundlelog.Place, of key) bool {
-			if of != k {
-				return false
-			}
-			mended := !slices.Contains(places, p)
-			complete = complete && mended
-			return mended
-		})
-		s.known, s.incomplete = s.known.with(k), s.incomplete.without(k)
-		if !complete {
-			s.incomplete = s.incomplete.with(k)
+		if old = s.known.oldest(floor); len(old) > 0 {
+			s.known, s.sound = s.known[len(old):], s.sound[s.sound.above(old.top()):]
 		}
 	})
-	return nil
-}
-
-// trim removes the oldest few of the chapters at or below a height.
-func (s *catalog) trim(floor uint64) error {
-	var old keys
-	s.locked(func() {
-		if old = s.known[:min(s.known.above(floor), trimStep)]; len(old) == 0 {
-			return
-		}
-		floor = old[len(old)-1].height
-		for _, ks := range []*keys{&s.known, &s.sound, &s.incomplete} {
-			*ks = (*ks)[ks.above(floor):]
-		}
-		maps.DeleteFunc(s.lost, func(_ bundlelog.Place, k key) bool { return k.height <= floor })
-	})
-	var err error
 	for _, k := range old {
 		s.summaries.Remove(k)
 		s.payloadIndexes.Remove(k)
-		for _, kind := range []string{kindChapter, kindPlaces, kindIncomplete} {
-			err = errors.Join(err, disk.DiscardSlowly(s.fs, k.name(kind)))
-		}
+		err = errors.Join(err, disk.DiscardSlowly(s.fs, k.name(kindChapter)))
 	}
-	return err
+	return old, err
 }

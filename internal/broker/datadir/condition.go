@@ -18,13 +18,15 @@ type Condition struct {
 
 // Condition does not block.
 func (s *Dir) Condition() Condition {
-	used, released := s.Bundles.Bytes()
-	c := Condition{Checkpoint: s.Latest(), BundleBytes: uint64(max(used+released-s.Bundles.Spare(), 0))}
+	used, released := s.Bundles.log.Bytes()
+	c := Condition{Checkpoint: s.Latest(), BundleBytes: uint64(max(used+released-s.Bundles.log.Spare(), 0))}
 	s.visitGaps(func(_, _ uint64, absent bool, _ *key) bool {
 		c.LacksChapters = absent
 		return !absent
 	})
-	if s.IsLow() {
+	var storesLow bool
+	s.elsewhere.locked(func() { storesLow = s.elsewhere.low })
+	if storesLow || s.IsLow() {
 		c.Room = wire.Room_ROOM_LOW
 		if s.reserve.lastSeen().room() < 0 {
 			c.Room = wire.Room_ROOM_RESERVE

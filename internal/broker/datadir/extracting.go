@@ -118,7 +118,7 @@ func (s *Dir) buildExtract(f *filed, seal *wire.ExtractSeal) error {
 	}
 	x := chapter.NewExtractor(seal, f.Summary)
 	for _, index := range slices.Sorted(maps.Keys(appended)) {
-		bundle, err := v.parseBundle(s.Bundles.Log, int(index))
+		bundle, err := v.parseBundle(s.Bundles, int(index))
 		if err != nil {
 			return err
 		}
@@ -181,12 +181,12 @@ func (s *Dir) PutExtract(summary *chapter.Summary, body []byte) error {
 // may borrow from the reserve.
 func (s *Dir) makeRoom(size int64, freesChapter bool) error {
 	for !s.reserve.spares(size) {
-		if shed, err := s.Bundles.Shed(); err != nil {
+		if shed, err := s.Bundles.log.Shed(); err != nil {
 			return err
 		} else if shed {
 			continue
 		}
-		bundles, _ := s.Bundles.Bytes()
+		bundles, _ := s.Bundles.log.Bytes()
 		if freesChapter && s.extracting.loan.take(size, s.reserve, bundles) {
 			return nil
 		}

@@ -95,11 +95,7 @@ func (x *extracts) find(id lane.ID, met goal, oldest laneSpan, floor uint64) (p 
 		}
 	}
 	if found == nil {
-		var top uint64
-		if len(kept) > 0 {
-			top = kept[len(kept)-1].height
-		}
-		if oldest.After <= floor && x.noneBetween(id.Topic, top, floor) {
+		if oldest.After <= floor && x.noneBetween(id.Topic, kept.top(), floor) {
 			return oldest, ErrTrimmed
 		}
 		return laneSpan{}, ErrMissing
@@ -128,10 +124,13 @@ func (x *extracts) visitCatalogs(visit func(topic wire.TopicID, floor uint64, ne
 	}
 }
 
+// lacksNothing is the test for extracts, which have their own payloads.
+func lacksNothing(key) bool { return false }
+
 // visitGaps calls visit with each run of absent extracts.
 func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64)) {
 	x.visitCatalogs(func(topic wire.TopicID, floor uint64, newest extract.Link) {
-		x.catalog(topic).visitGaps(floor, newest.Height, func(top, bottom uint64, _ bool, _ *key) bool {
+		x.catalog(topic).visitGaps(floor, newest.Height, lacksNothing, func(top, bottom uint64, _ bool, _ *key) bool {
 			visit(topic, top, bottom)
 			return true
 		})
@@ -142,7 +141,8 @@ func (x *extracts) visitGaps(visit func(topic wire.TopicID, top, bottom uint64))
 func (x *extracts) trim(upTo uint64) (err error) {
 	for _, topic := range x.topics() {
 		floor, _ := x.floor(topic)
-		err = errors.Join(err, x.catalog(topic).trim(min(floor, upTo)))
+		_, trimErr := x.catalog(topic).trim(min(floor, upTo))
+		err = errors.Join(err, trimErr)
 	}
 	return err
 }
@@ -160,7 +160,7 @@ func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 		for below := newest.Height + 1; err == nil; {
 			var gap Gap
 			var found bool
-			if gap, found, err = x.catalog(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, below); !found {
+			if gap, found, err = x.catalog(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, lacksNothing, below); !found {
 				break
 			}
 			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}}), gap.Height

@@ -98,19 +98,22 @@ func copyChapter(t *testing.T, st, sound *datadir.Dir, gap datadir.Gap) {
 
 func copyBundles(t *testing.T, st, sound *datadir.Dir, height uint64) {
 	t.Helper()
-	m, err := st.Mend(height)
+	f, err := st.Filing(height)
 	if errors.Is(err, datadir.ErrDamaged) {
 		return // it is another kind of gap now
 	}
 	must(t, err)
-	for _, w := range m.Wanted() {
-		b, err := sound.ReadBundle(height, w.Index)
+	held, err := st.Bundles.File(f.Chapter, f.Table)
+	must(t, err)
+	for _, name := range f.Lacking(held) {
+		b, err := sound.Bundles.ReadBundle(name)
 		must(t, err)
 		bundle, err := batch.ParseBundle(b)
 		must(t, err)
-		must(t, m.Put([]datadir.Fetched{{Index: w.Index, Bundle: bundle}}))
+		must(t, st.Bundles.Mend([]*batch.Bundle{bundle}))
 	}
-	must(t, m.Commit())
+	_, err = st.Bundles.File(f.Chapter, f.Table)
+	must(t, err)
 }
 
 func TestFlippedBitsAreFoundAndMendedAndNeverServed(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
@@ -19,7 +18,7 @@ type Chapter = chapter.Draft
 
 // History is every executed event and group record that is still kept.
 type History struct {
-	bundles  *bundlelog.Log
+	bundles  *Bundles
 	catalog  *catalog
 	extracts *extracts
 	floor    atomic.Uint64 // of the chapters here; raised with mu held

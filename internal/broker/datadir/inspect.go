@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/datadir/votelog"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -23,6 +25,8 @@ type Inspection struct {
 	// Chapters, Events and Bundles count the history between Floor and Checkpoint.
 	Chapters, Events, Bundles int64
 	Loose                     int
+	// Elsewhere counts those of the Bundles that a voter leaves to its stores.
+	Elsewhere int64
 	// Extracts counts what topics keep at or below Floor, and ExtractedEvents their events.
 	Extracts, ExtractedEvents int64
 	// Bytes is the pages that all of that history takes, in its own files and in segments.
@@ -46,6 +50,9 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 	if err != nil {
 		return nil, err
 	}
+	if in.Label != nil && in.Label.IsStore() || in.Label == nil && slices.Contains(names, restartName) {
+		return in, in.checkStore(folder, names, progress)
+	}
 	if in.Votes, err = votelog.Check(folder, names); err != nil {
 		return nil, err
 	} else if in.Votes.Lost {
@@ -62,10 +69,14 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 		return nil, err
 	}
 	in.Checkpoint, in.Floor = s.Latest(), s.History.Floor()
-	if err := errors.Join(in.checkCheckpoints(s), in.checkLoose(s), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
+	if err := errors.Join(in.checkCheckpoints(s), in.checkLoose(s.Bundles.Store), in.checkChapters(s, progress), in.checkExtracts(s)); err != nil {
 		return nil, err
 	}
-	s.visitGaps(func(top, bottom uint64, absent bool, _ *key) bool {
+	lacks := s.lacking(true)
+	if s.elsewhere.any() { // whose folders may have what this one never had
+		lacks = s.Bundles.places.hasLost
+	}
+	s.catalog.visitGaps(in.Floor, in.Checkpoint.Height, lacks, func(top, bottom uint64, absent bool, _ *key) bool {
 		if absent {
 			in.problem("the index of blocks %d to %d is missing or damaged", bottom+1, top)
 		} else {
@@ -107,10 +118,54 @@ func (in *Inspection) checkCheckpoints(s *Dir) error {
 	return nil
 }
 
-func (in *Inspection) checkLoose(s *Dir) error {
-	unreadable := s.Bundles.Holes()
-	for _, ref := range s.Bundles.Loose() {
-		if _, err := s.Bundles.Read(ref); IsAbsent(err) {
+// checkStore checks a store's folder. Only its voter knows which bundles it should have.
+func (in *Inspection) checkStore(folder disk.FS, names []string, progress func(done, total int) error) error {
+	s, err := loadStore(folder, names)
+	if err != nil {
+		return err
+	}
+	if _, err := readRestart(folder); err != nil && slices.Contains(names, restartName) {
+		in.problem("%s is damaged", restartName)
+	}
+	kept := s.places.present()
+	for i, k := range kept {
+		if err := progress(i, len(kept)); err != nil {
+			return err
+		}
+		if err := in.checkPlaces(s, k); err != nil {
+			return err
+		}
+	}
+	return in.checkLoose(s)
+}
+
+func (in *Inspection) checkPlaces(s *Store, k key) error {
+	file, err := s.places.open(k)
+	if file == nil {
+		in.problem("%s is damaged", k.name(kindPlaces))
+		return err
+	}
+	sound := true
+	for i := nextPlace(file.places, 0); i < len(file.places); i = nextPlace(file.places, i+1) {
+		if err := s.log.Check(file.places[i]); IsAbsent(err) {
+			sound = false
+		} else if err != nil {
+			return err
+		} else {
+			in.Bundles++
+		}
+	}
+	if !sound {
+		in.problem("bundles of blocks %d to %d are missing or damaged", k.after+1, k.height)
+	}
+	in.Chapters, in.Bytes = in.Chapters+1, in.Bytes+s.places.bytes(file.places)
+	return nil
+}
+
+func (in *Inspection) checkLoose(s *Store) error {
+	unreadable := s.log.Holes()
+	for _, ref := range s.Loose() {
+		if _, err := s.ReadBundle(payloads.Name{Ref: ref}); IsAbsent(err) {
 			unreadable++
 		} else if err != nil {
 			return err
@@ -170,12 +225,34 @@ func (in *Inspection) scrub(s *Dir, k key) (*chapter.Summary, error) {
 	if err := s.scrubOpen(k); err != nil {
 		return nil, err
 	}
-	summary := s.scrub.current.filed.Summary
-	in.Bytes += s.scrub.current.bytes()
+	v := s.scrub.current
+	in.Bytes += disk.RoundUp(v.filed.bodyAt + v.filed.BodySize)
+	if !v.isExtract() {
+		if err := in.countPlaces(s, v); err != nil {
+			return nil, err
+		}
+	}
 	for s.scrub.current != nil {
 		if _, err := s.scrubStep(); err != nil && !IsAbsent(err) {
 			return nil, err
 		}
 	}
-	return summary, nil
+	return v.filed.Summary, nil
+}
+
+func (in *Inspection) countPlaces(s *Dir, v *payloadIndex) error {
+	stored, err := s.Bundles.places.of(v.chapter())
+	places := make([]bundlelog.Place, v.table.Len())
+	copy(places, stored)
+	for i := range places {
+		if places[i].Exists() {
+			places[i].Size = v.table.At(i).Size
+		} else if s.elsewhere.any() {
+			in.Elsewhere++
+		}
+	}
+	if stored != nil {
+		in.Bytes += s.Bundles.places.bytes(places)
+	}
+	return err
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -13,8 +15,10 @@ import (
 )
 
 const (
-	// Format is the version of every file in a data folder.
+	// Format is the version of every file in a broker's folder.
 	Format = 2
+	// StoreFormat is that of a store's folder, so that no release takes one for a broker's.
+	StoreFormat = 3
 	// oldestFormat is the first whose files this build reads as they are. Open gives such a
 	// folder a new label, so that the build that made it does not misread what is added.
 	oldestFormat = 1
@@ -73,12 +77,35 @@ func checkLabel(folder disk.FS, want Label) (readable, exact bool, err error) {
 	if readable {
 		return true, bytes.Equal(data, want.file()), cmp.Or(got.checkFormat(), got.checkOwner(want))
 	}
-	return false, false, nil
+	// A voter's folder may have lost its label, and a store would trim its bundles without its chapters.
+	names, err := folder.List()
+	if err == nil && slices.ContainsFunc(names, want.foreignFile) {
+		err = want.otherKind()
+	}
+	return false, false, err
+}
+
+// IsStore reports whether the folder is a store's.
+func (l Label) IsStore() bool { return l.Format == StoreFormat }
+
+// foreignFile reports whether only the other kind of folder has a file.
+func (l Label) foreignFile(name string) bool {
+	if l.IsStore() {
+		return strings.HasPrefix(name, checkpointPrefix) || strings.HasPrefix(name, "votes-")
+	}
+	return name == restartName
+}
+
+func (l Label) otherKind() error {
+	if l.IsStore() {
+		return fmt.Errorf("%w: it is a broker's, and a store needs a folder of its own", ErrForeign)
+	}
+	return fmt.Errorf("%w: it is a store's, and a broker needs a folder of its own", ErrForeign)
 }
 
 func (l Label) checkFormat() error {
-	if l.Format < oldestFormat || l.Format > Format {
-		return fmt.Errorf("%w: it has format %d, and this version of tallylog reads formats %d to %d: upgrade tallylog", ErrForeign, l.Format, oldestFormat, Format)
+	if l.Format < oldestFormat || l.Format > StoreFormat {
+		return fmt.Errorf("%w: it has format %d, and this version of tallylog reads formats %d to %d: upgrade tallylog", ErrForeign, l.Format, oldestFormat, StoreFormat)
 	}
 	return nil
 }
@@ -87,6 +114,8 @@ func (l Label) checkOwner(want Label) error {
 	switch {
 	case l.Cluster != want.Cluster:
 		return fmt.Errorf("%w: it belongs to another cluster, %s, not to %s", ErrForeign, l.Cluster, want.Cluster)
+	case l.IsStore() != want.IsStore():
+		return want.otherKind()
 	case l.Member != want.Member:
 		return fmt.Errorf("%w: it belongs to broker %d, not to broker %d", ErrForeign, l.Member, want.Member)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/lane"
 )
 
@@ -109,6 +110,23 @@ func (p *laneSpan) bundleOf(row *chapter.Row) (chapter.Bundle, bool) {
 	}
 	b := p.table.At(int(row.Bundle))
 	return b, int64(row.At)+int64(row.Size) <= int64(b.Size)
+}
+
+// resolve names the bundles of the first rows, up to one that cannot be right or does not fit.
+func (p *laneSpan) resolve(stored chapter.Rows, maxBytes int) []payloads.Row {
+	rows, c := make([]payloads.Row, 0, stored.Len()), p.chapter()
+	for i, size := 0, 0; i < stored.Len(); i++ {
+		row := stored.At(i)
+		b, ok := p.bundleOf(&row)
+		if size += int(row.Size); !ok || i > 0 && size > maxBytes {
+			break
+		}
+		rows = append(rows, payloads.Row{
+			Part:   payloads.Part{Name: payloads.Name{Ref: b.Ref, Size: b.Size, Index: row.Bundle, Chapter: c}, At: row.At, Length: row.Size},
+			Origin: lane.Origin{Member: row.Member, Producer: row.Producer, Time: b.Time}, Chain: row.Chain,
+		})
+	}
+	return rows
 }
 
 // checkedRow returns the row at an offset, and its bundle.

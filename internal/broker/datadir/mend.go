@@ -2,11 +2,9 @@ package datadir
 
 import (
 	"errors"
-	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
-	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -23,12 +21,11 @@ type Gap struct {
 // false. Consecutive absent chapters are one gap, from top down to bottom, and newer
 // is the chapter that follows them, if there is one.
 func (s *Dir) visitGaps(visit func(top, bottom uint64, absent bool, newer *key) bool) {
-	s.catalog.visitGaps(s.History.Floor(), s.Latest().Height, visit)
+	s.catalog.visitGaps(s.History.Floor(), s.Latest().Height, s.lacking(false), visit)
 }
 
-func (s *catalog) visitGaps(floor, top uint64, visit func(top, bottom uint64, absent bool, newer *key) bool) {
-	var sound, incomplete keys
-	s.locked(func() { sound, incomplete = s.sound, s.incomplete })
+func (s *catalog) visitGaps(floor, top uint64, lacks func(key) bool, visit func(top, bottom uint64, absent bool, newer *key) bool) {
+	sound := s.present()
 	var newer *key
 	for i := sound.above(top) - 1; top > floor; i-- {
 		k := key{after: floor, height: floor}
@@ -38,7 +35,7 @@ func (s *catalog) visitGaps(floor, top uint64, visit func(top, bottom uint64, ab
 		if k.height < top && !visit(top, k.height, true, newer) {
 			return
 		}
-		if _, lacks := incomplete.at(k.height); lacks && k.height > floor && !visit(k.height, k.after, false, nil) {
+		if k.height > floor && lacks(k) && !visit(k.height, k.after, false, nil) {
 			return
 		}
 		top, newer = k.after, &k
@@ -49,12 +46,12 @@ func (s *catalog) visitGaps(floor, top uint64, visit func(top, bottom uint64, ab
 // chapters can be named, since each is proved by the one after it.
 func (s *Dir) NextGap(below uint64) (gap Gap, found bool, err error) {
 	latest := s.latest()
-	return s.catalog.nextGap(s.History.Floor(), Gap{Height: latest.Height, Hash: latest.chapter}, below)
+	return s.catalog.nextGap(s.History.Floor(), Gap{Height: latest.Height, Hash: latest.chapter}, s.lacking(false), below)
 }
 
 // nextGap is given the height and hash of the newest that the catalog should have.
-func (s *catalog) nextGap(floor uint64, latest Gap, below uint64) (gap Gap, found bool, err error) {
-	s.visitGaps(floor, latest.Height, func(top, _ uint64, absent bool, newer *key) bool {
+func (s *catalog) nextGap(floor uint64, latest Gap, lacks func(key) bool, below uint64) (gap Gap, found bool, err error) {
+	s.visitGaps(floor, latest.Height, lacks, func(top, _ uint64, absent bool, newer *key) bool {
 		if top >= below || absent && newer == nil && top != latest.Height {
 			return true
 		}
@@ -70,7 +67,7 @@ func (s *catalog) nextGap(floor uint64, latest Gap, below uint64) (gap Gap, foun
 		return false
 	})
 	if errors.Is(err, ErrDamaged) {
-		return s.nextGap(floor, latest, below) // the newer chapter has just become a gap itself
+		return s.nextGap(floor, latest, lacks, below) // the newer chapter has just become a gap itself
 	}
 	return gap, found, err
 }
@@ -79,7 +76,7 @@ func (s *catalog) nextGap(floor uint64, latest Gap, below uint64) (gap Gap, foun
 // It does not block.
 func (s *Dir) WholeThrough() uint64 {
 	height := s.Latest().Height
-	s.visitGaps(func(_, bottom uint64, _ bool, _ *key) bool {
+	s.catalog.visitGaps(s.History.Floor(), height, s.lacking(true), func(_, bottom uint64, _ bool, _ *key) bool {
 		height = min(height, bottom)
 		return true
 	})
@@ -92,81 +89,6 @@ func (s *Dir) PutChapter(summary *chapter.Summary, body []byte) error {
 	s.checkpointing.Lock() // execution may be writing the same one
 	defer s.checkpointing.Unlock()
 	return asFull(s.catalog.putChapter(summary, body))
-}
-
-// Mender fills in the bundles that one chapter lacks. It is not safe for concurrent
-// use, and only one may be in use at a time.
-type Mender struct {
-	store   *Dir
-	key     key
-	table   chapter.Table
-	places  []bundlelog.Place
-	adopted []batch.Ref
-}
-
-// Mend starts to fill in the chapter at a height, with any of its bundles that are loose here.
-func (s *Dir) Mend(height uint64) (*Mender, error) {
-	v, err := s.payloadIndexAt(height)
-	if err != nil {
-		return nil, err
-	}
-	m := &Mender{store: s, key: keyOf(v.filed.Summary), table: v.table, places: slices.Clone(v.places)}
-	for i, p := range m.places {
-		if p.Exists() && !s.catalog.isLost(p) {
-			continue
-		}
-		ref := v.table.At(i).Ref
-		if m.places[i] = s.Bundles.File([]batch.Ref{ref}, height)[0]; m.places[i].Exists() {
-			m.adopted = append(m.adopted, ref)
-		}
-	}
-	return m, nil
-}
-
-// Wanted is a bundle that a chapter lacks.
-type Wanted struct {
-	Index int // in the chapter
-	chapter.Bundle
-}
-
-// Wanted returns the bundles that are still to be put, in order.
-func (m *Mender) Wanted() []Wanted {
-	var wanted []Wanted
-	for i, p := range m.places {
-		if !p.Exists() {
-			wanted = append(wanted, Wanted{i, m.table.At(i)})
-		}
-	}
-	return wanted
-}
-
-// Fetched is a wanted bundle that the caller has checked.
-type Fetched struct {
-	Index  int
-	Bundle *batch.Bundle
-}
-
-// Put stores some wanted bundles. They can be read once Commit has returned.
-func (m *Mender) Put(fetched []Fetched) error {
-	bundles := make([]*batch.Bundle, len(fetched))
-	for i, f := range fetched {
-		bundles[i] = f.Bundle
-	}
-	places, err := m.store.Bundles.Mend(bundles, m.key.height)
-	for i, p := range places {
-		m.places[fetched[i].Index] = p
-	}
-	return err
-}
-
-// Commit makes durable what has been put so far.
-func (m *Mender) Commit() error {
-	if err := m.store.catalog.putPlaces(m.key, m.places); err != nil {
-		return asFull(err)
-	}
-	m.store.Bundles.Discard(m.adopted...)
-	m.adopted = nil
-	return nil
 }
 
 func (s *Dir) filedAt(topic wire.TopicID, height uint64) (*filed, error) {
@@ -206,13 +128,17 @@ func (s *Dir) ReadPiece(topic wire.TopicID, height uint64, piece int) ([]byte, e
 	return f.readPiece(piece)
 }
 
-// ReadBundle returns, for a peer, one checked bundle of the chapter at a height.
-func (s *Dir) ReadBundle(height uint64, index int) ([]byte, error) {
+// NamesIn returns the names of some bundles of the chapter at a height, up to one that it does not have.
+func (s *Dir) NamesIn(height uint64, indexes []uint32) (names []payloads.Name, err error) {
 	v, err := s.payloadIndexAt(height)
 	if err != nil {
 		return nil, err
-	} else if index < 0 || index >= v.table.Len() {
-		return nil, ErrMissing
 	}
-	return v.readBundle(s.Bundles.Log, index)
+	for _, index := range indexes {
+		if int64(index) >= int64(v.table.Len()) {
+			break
+		}
+		names = append(names, v.name(int(index)))
+	}
+	return names, nil
 }

@@ -4,10 +4,9 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
@@ -89,11 +88,10 @@ func (f *filed) readPiece(piece int) ([]byte, error) {
 	return f.readChecked(f.Piece(piece))
 }
 
-// payloadIndex is a chapter's bundles and their places, or an extract's batches. It is immutable.
+// payloadIndex is a chapter's bundles, or an extract's batches. It is immutable.
 type payloadIndex struct {
 	table   chapter.Table
-	places  []bundlelog.Place    // nil for a chapter in memory, whose bundles are loose
-	filed   *filed               // nil likewise
+	filed   *filed               // nil for a chapter in memory, whose bundles are loose
 	index   func() chapter.Index // nil likewise
 	batches []chapter.Span       // in the body of an extract
 }
@@ -104,17 +102,6 @@ func (s *catalog) open(k key) (*payloadIndex, error) {
 	if v, ok := s.payloadIndexes.Get(k); ok {
 		return v, nil
 	}
-	placings := s.countPlacings()
-	v, err := s.readPayloadIndex(k)
-	s.locked(func() {
-		if err == nil && placings == s.placings {
-			s.payloadIndexes.Add(k, v)
-		}
-	})
-	return v, err
-}
-
-func (s *catalog) readPayloadIndex(k key) (*payloadIndex, error) {
 	f, err := s.summary(k)
 	if err != nil {
 		return nil, err
@@ -123,124 +110,86 @@ func (s *catalog) readPayloadIndex(k key) (*payloadIndex, error) {
 	if err != nil {
 		return nil, err
 	}
-	if k.topic != 0 {
-		return &payloadIndex{table: table, filed: f, batches: chapter.Table(table).Batches()}, nil
-	}
-	placings := s.countPlacings()
-	section, _, err := disk.ReadChecked(s.fs, k.name(kindPlaces))
-	if err != nil && !errors.Is(err, ErrDamaged) {
-		return nil, err
-	}
-	places, ok := decodePlaces(section, table)
-	if err != nil || !ok {
-		places = make([]bundlelog.Place, f.Bundles())
-		if !s.noteLost(k, bundlelog.Place{}, placings) {
-			return s.readPayloadIndex(k)
-		}
-	}
-	return &payloadIndex{table, places, f, sync.OnceValue(chapter.Table(table).Index), nil}, nil
-}
-
-func encodePlaces(places []bundlelog.Place) []byte {
-	m := &wire.StoredPlaces{Count: new(uint32(len(places)))}
-	for _, p := range places {
-		m.Segments, m.Offsets = append(m.Segments, p.Segment), append(m.Offsets, p.Offset)
-	}
-	return wire.Encode(m)
-}
-
-func decodePlaces(b []byte, table chapter.Table) ([]bundlelog.Place, bool) {
-	var m wire.StoredPlaces
-	n := table.Len()
-	if wire.Decode(b, &m) != nil || int(m.GetCount()) != n || len(m.Segments) != n || len(m.Offsets) != n {
-		return nil, false
-	}
-	places := make([]bundlelog.Place, n)
-	for i, number := range m.Segments {
-		if number != 0 {
-			places[i] = bundlelog.Place{Segment: number, Offset: m.Offsets[i], Size: table.At(i).Size}
-		}
-	}
-	return places, true
-}
-
-// place also looks among loose bundles, since one may be stored after its chapter.
-func (v *payloadIndex) place(log *bundlelog.Log, index int) bundlelog.Place {
-	if v.places != nil && v.places[index].Exists() {
-		return v.places[index]
-	}
-	return log.Find(v.table.At(index).Ref)
-}
-
-// readBundle returns one checked bundle, and notes a gap if it should be there and is not.
-func (v *payloadIndex) readBundle(log *bundlelog.Log, index int) ([]byte, error) {
+	v := &payloadIndex{table: table, filed: f, index: sync.OnceValue(chapter.Table(table).Index)}
 	if v.isExtract() {
-		return v.filed.readChecked(v.batches[index])
+		v.batches = v.table.Batches()
 	}
-	p := v.place(log, index)
-	b, err := log.ReadAt(v.table.At(index).Ref, p)
-	if v.filed == nil || !IsAbsent(err) {
-		return b, err
-	}
-	// The chapter may have been mended since its places were read.
-	s, k := v.filed.catalog, keyOf(v.filed.Summary)
-	placings := s.countPlacings()
-	now, openErr := s.open(k)
-	if openErr != nil {
-		return nil, openErr
-	}
-	if now.places[index] != v.places[index] || !s.noteLost(k, p, placings) {
-		return now.readBundle(log, index)
-	}
-	return nil, err
+	s.payloadIndexes.Add(k, v)
+	return v, nil
 }
 
-// parseBundle is like readBundle. For an extract, the bundle has only the one batch.
-func (v *payloadIndex) parseBundle(log *bundlelog.Log, index int) (*batch.Bundle, error) {
-	stored, err := v.readBundle(log, index)
+func chapterOf(s *chapter.Summary) payloads.Chapter {
+	return payloads.Chapter{After: s.After, Height: s.Height, Hash: s.Hash}
+}
+
+// chapter is zero for one in memory, and for an extract.
+func (v *payloadIndex) chapter() payloads.Chapter {
+	if v.filed == nil || v.isExtract() {
+		return payloads.Chapter{}
+	}
+	return chapterOf(v.filed.Summary)
+}
+
+func (v *payloadIndex) name(index int) payloads.Name { return nameIn(v.chapter(), v.table, index) }
+
+func nameIn(c payloads.Chapter, table chapter.Table, index int) payloads.Name {
+	b := table.At(index)
+	return payloads.Name{Ref: b.Ref, Size: b.Size, Index: uint32(index), Chapter: c}
+}
+
+// parseBundle returns one checked bundle, if it is at hand. For an extract, it has only the one batch.
+func (v *payloadIndex) parseBundle(from *Bundles, index int) (*batch.Bundle, error) {
+	if !v.isExtract() {
+		stored, err := from.readBundle(v.name(index))
+		if err != nil {
+			return nil, err
+		}
+		return parseStored(stored, v.table.At(index).Ref)
+	}
+	stored, err := v.filed.readChecked(v.batches[index])
 	if err != nil {
 		return nil, err
 	}
-	if v.isExtract() {
-		b, err := chapter.ParseBatch(v.table.At(index), stored)
-		if err != nil {
-			return nil, errors.Join(ErrDamaged, err)
-		}
-		return &batch.Bundle{Batches: []batch.Batch{*b.Batch}}, nil
+	b, err := chapter.ParseBatch(v.table.At(index), stored)
+	if err != nil {
+		return nil, errors.Join(ErrDamaged, err)
+	}
+	return &batch.Bundle{Batches: []batch.Batch{*b.Batch}}, nil
+}
+
+func parseStored(stored []byte, ref batch.Ref) (*batch.Bundle, error) {
+	if stored == nil {
+		return nil, ErrMissing
 	}
 	bundle, err := batch.ParseBundle(stored)
-	if err != nil {
+	if err != nil || bundle.Ref != ref {
 		return nil, errors.Join(ErrDamaged, err)
 	}
 	return bundle, nil
 }
 
-// readExcerpts fills in the excerpt of each of the first rows, unchecked, and returns how
-// many it filled before any error.
-func (v *payloadIndex) readExcerpts(log *bundlelog.Log, rows chapter.Rows, excerpts []bundlelog.Excerpt) (done int, err error) {
-	if !v.isExtract() {
-		for i := range excerpts {
-			excerpts[i].Place = v.place(log, int(rows.At(i).Bundle))
-		}
-		return log.ReadExcerpts(excerpts)
-	}
-	err = v.filed.use(func(file disk.File) error {
-		for ; done < len(excerpts); done++ {
-			at := v.filed.bodyAt + v.batches[rows.At(done).Bundle].Offset + int64(excerpts[done].At)
-			if err := disk.ReadFull(file, excerpts[done].Into, at); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return done, err
-}
-
-// bytes returns the pages that a payloadIndex on disk takes, with its bundles.
-func (v *payloadIndex) bytes() int64 {
-	bytes := disk.RoundUp(v.filed.bodyAt + v.filed.BodySize)
+// readLocal gives rows those bytes that are at hand, unchecked.
+func (v *payloadIndex) readLocal(from *Bundles, rows []payloads.Row) error {
 	if v.isExtract() {
-		return bytes
+		return v.filed.use(func(file disk.File) error {
+			for i := range rows {
+				r := &rows[i]
+				event, err := disk.ReadRange(file, v.filed.bodyAt+v.batches[r.Index].Offset+int64(r.At), int64(r.Length))
+				if err != nil {
+					return err
+				}
+				r.Local = event
+			}
+			return nil
+		})
 	}
-	return bytes + disk.RoundUp(int64(len(encodePlaces(v.places)))) + bundlelog.Occupied(v.places)
+	parts := make([]payloads.Part, len(rows))
+	for i := range rows {
+		parts[i] = rows[i].Part
+	}
+	read, err := from.readParts(parts)
+	for i := range read {
+		rows[i].Local = read[i]
+	}
+	return err
 }

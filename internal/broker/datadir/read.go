@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 )
@@ -34,99 +33,97 @@ func (h *History) Since(time int64) func(height uint64, time int64) bool {
 	return h.steps.Since(time)
 }
 
-// ReadLane returns events from an offset on, each checked against the lane's running
-// hash. The run has at least one event and may stop well short of maxBytes, but at the
-// lane's end it is empty. Errors are ErrTrimmed, ErrMissing and ErrDamaged.
-func (h *History) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
-	run, err := h.readLane(id, from, maxBytes)
+// Locate returns a lane's head at an offset, and the rows of some events from there on, with those
+// bytes that are in this folder. Nothing is checked yet: if an event does not match its row, call
+// Diagnose. There is at least one row, and they may stop well short of maxBytes, but at the lane's
+// end there are none. Errors are ErrTrimmed, ErrMissing and ErrDamaged.
+func (h *History) Locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
+	before, rows, err := h.locate(id, from, maxBytes)
 	if IsAbsent(err) {
 		// The chapter may have moved to disk, or been trimmed, under the first try.
-		again, againErr := h.readLane(id, from, maxBytes)
-		if !errors.Is(againErr, ErrMissing) {
-			return again, againErr
+		if before, rows, again := h.locate(id, from, maxBytes); !errors.Is(again, ErrMissing) {
+			return before, rows, again
 		}
 	}
-	return run, err
+	return before, rows, err
 }
 
-func (h *History) readLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
+func (h *History) locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
 	p, err := h.find(id, pastOffset(from))
 	switch {
 	case err != nil:
-		return lane.Run{}, err
+		return lane.Head{}, nil, err
 	case from == p.End.End:
-		return lane.Run{Lane: id, Before: p.End}, nil
+		return p.End, nil, nil
 	case from > p.End.End:
-		return lane.Run{}, ErrMissing
+		return lane.Head{}, nil, ErrMissing
 	}
 	to := min(p.End.End, from+uint64(min(max(maxBytes/typicalEvent, 1), maxRun)))
-	before, rows, err := p.rows(from, to)
+	before, stored, err := p.rows(from, to)
+	if err != nil {
+		return lane.Head{}, nil, err
+	}
+	rows := p.resolve(stored, maxBytes)
+	if len(rows) == 0 {
+		return lane.Head{}, nil, h.diagnose(&p, from)
+	}
+	if err := p.readLocal(h.bundles, rows); err != nil {
+		return lane.Head{}, nil, err
+	}
+	return before, rows, nil
+}
+
+// ReadLane is Locate for events that are at hand, each checked against the lane's running hash.
+func (h *History) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error) {
+	head, rows, err := h.Locate(id, from, maxBytes)
 	if err != nil {
 		return lane.Run{}, err
 	}
-	run := lane.Run{Lane: id, Before: before}
-	run.Entries, err = h.readEntries(&p, before, rows, maxBytes)
-	if len(run.Entries) == 0 {
-		return lane.Run{}, h.diagnose(&p, from, err)
-	}
-	return run, nil
-}
-
-// readEntries returns the events of the first rows, up to one that is absent or wrong.
-func (h *History) readEntries(p *laneSpan, head lane.Head, rows chapter.Rows, maxBytes int) ([]lane.Entry, error) {
-	entries := make([]lane.Entry, 0, rows.Len())
-	excerpts := make([]bundlelog.Excerpt, 0, rows.Len())
-	size := 0
-	for i := range rows.Len() {
-		row := rows.At(i)
-		b, ok := p.bundleOf(&row)
-		if !ok || i > 0 && size+int(row.Size) > maxBytes {
-			break
-		}
-		size += int(row.Size)
-		origin := lane.Origin{Member: row.Member, Producer: row.Producer, Time: b.Time}
-		entries = append(entries, lane.Entry{Origin: origin, Chain: row.Chain})
-		excerpts = append(excerpts, bundlelog.Excerpt{At: row.At})
-	}
-	buffer := make([]byte, size)
-	for i := range excerpts {
-		n := rows.At(i).Size
-		excerpts[i].Into, buffer = buffer[:n:n], buffer[n:]
-	}
-
-	read, err := p.readExcerpts(h.bundles, rows, excerpts)
-	for i := range read {
-		e := &entries[i]
-		e.Event = excerpts[i].Into
-		e.Digest = e.Event.Digest()
+	run := lane.Run{Lane: id, Before: head}
+	for i := 0; i < len(rows) && rows[i].Local != nil; i++ {
+		e := lane.Entry{Event: rows[i].Local, Size: rows[i].Length, Digest: rows[i].Local.Digest(), Origin: rows[i].Origin, Chain: rows[i].Chain}
 		leaf := lane.Leaf(&e.Digest)
 		if head = head.Next(e.Origin, &leaf); head.Chain != e.Chain {
-			return entries[:i], nil
+			break
 		}
+		run.Entries = append(run.Entries, e)
 	}
-	return entries[:read], err
+	switch {
+	case len(run.Entries) > 0 || len(rows) == 0:
+		return run, nil
+	case rows[0].Local != nil:
+		return lane.Run{}, h.Diagnose(id, from)
+	case rows[0].Chapter.Height > 0 && rows[0].Chapter.Height <= h.Floor():
+		return h.ReadLane(id, from, maxBytes) // its chapter has gone since
+	}
+	return lane.Run{}, ErrMissing
 }
 
-// diagnose finds whether the row or the bundle is to blame for an event that could
-// not be read, so that the right one becomes a gap.
-func (h *History) diagnose(p *laneSpan, offset uint64, cause error) error {
-	if cause != nil && !IsAbsent(cause) {
-		return cause
+// Diagnose finds whether the row or the bundle is to blame for an event that could not be read, so
+// that the right one becomes a gap. It returns ErrMissing if the row is sound and the bundle is not here.
+func (h *History) Diagnose(id lane.ID, offset uint64) error {
+	p, err := h.spanOf(id, offset)
+	if err != nil {
+		return err
 	}
-	if _, rows, err := p.rows(offset, offset+1); err == nil && !p.isExtract() {
-		// Many readers may come to a gap, so one that is known must be cheap.
-		row := rows.At(0)
-		if _, ok := p.bundleOf(&row); ok {
-			if place := p.place(h.bundles, int(row.Bundle)); !place.Exists() || h.catalog.isLost(place) {
-				return ErrMissing
-			}
-		}
-	}
+	return h.diagnose(&p, offset)
+}
+
+func (h *History) diagnose(p *laneSpan, offset uint64) error {
 	row, _, err := p.checkedRow(offset)
 	if err == nil {
-		_, err = p.readBundle(h.bundles, int(row.Bundle))
+		_, err = p.parseBundle(h.bundles, int(row.Bundle))
 	}
 	return cmp.Or(err, fmt.Errorf("the event at offset %d: %w", offset, ErrDamaged))
+}
+
+// spanOf returns the laneSpan that has an event.
+func (h *History) spanOf(id lane.ID, offset uint64) (laneSpan, error) {
+	p, err := h.find(id, pastOffset(offset))
+	if err == nil && offset >= p.End.End {
+		err = ErrMissing
+	}
+	return p, err
 }
 
 // OffsetAt returns a lane's first kept offset that was appended at or after a block
@@ -149,31 +146,52 @@ func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
 
 // Source is the signed batch in which an event came.
 type Source struct {
-	Height uint64       // of the block that appended the event
+	Height uint64 // of the block that appended the event
+	Origin lane.Origin
 	Batch  *batch.Batch // may have only the leaves of other topics' events
 	Index  int          // in Batch.Events
+
+	// Elsewhere is the bundle to fetch for In, if SourceOf gave ErrElsewhere.
+	Elsewhere payloads.Part
+	at        uint32
 }
 
-// SourceOf returns the batch around the event at an offset. Errors are as for ReadLane.
+// SourceOf returns the batch around the event at an offset. Errors are as for Locate, or ErrElsewhere.
 func (h *History) SourceOf(id lane.ID, offset uint64) (Source, error) {
-	p, err := h.find(id, pastOffset(offset))
+	p, err := h.spanOf(id, offset)
 	if err != nil {
 		return Source{}, err
-	} else if offset >= p.End.End {
-		return Source{}, ErrMissing
 	}
 	row, ordered, err := p.checkedRow(offset)
 	if err != nil {
 		return Source{}, err
 	}
+	s := Source{Height: ordered.Height, Origin: lane.Origin{Member: row.Member, Producer: row.Producer, Time: ordered.Time}, at: row.At}
 	bundle, err := p.parseBundle(h.bundles, int(row.Bundle))
+	if IsAbsent(err) && !p.isExtract() {
+		s.Elsewhere = p.name(int(row.Bundle)).Whole()
+		return s, ErrElsewhere
+	} else if err != nil {
+		return Source{}, err
+	}
+	return s.within(bundle)
+}
+
+// In completes a source, given what the stores returned for Elsewhere.
+func (s Source) In(stored []byte) (Source, error) {
+	bundle, err := parseStored(stored, s.Elsewhere.Ref)
 	if err != nil {
 		return Source{}, err
 	}
+	return s.within(bundle)
+}
+
+func (s Source) within(bundle *batch.Bundle) (Source, error) {
 	for i := range bundle.Batches {
 		for j, item := range bundle.Batches[i].Events {
-			if item.At == row.At {
-				return Source{ordered.Height, &bundle.Batches[i], j}, nil
+			if item.At == s.at {
+				s.Batch, s.Index = &bundle.Batches[i], j
+				return s, nil
 			}
 		}
 	}

@@ -27,14 +27,15 @@ const (
 // of it. The reserve is the FS for all but votes.
 type reserve struct {
 	*ballast
-	votes *ballast
-	seen  atomic.Pointer[space]
+	votes  *ballast
+	voting bool // a store's folder has no votes
+	seen   atomic.Pointer[space]
 	// votesHad is the most that the vote log and its ballast have held. Only tend uses it.
 	votesHad int64
 }
 
-func newReserve(folder disk.FS) *reserve {
-	return &reserve{ballast: &ballast{FS: folder, name: "ballast"}, votes: &ballast{FS: folder, name: "ballast-votes"}}
+func newReserve(folder disk.FS, voting bool) *reserve {
+	return &reserve{ballast: &ballast{FS: folder, name: "ballast"}, votes: &ballast{FS: folder, name: "ballast-votes"}, voting: voting}
 }
 
 // space is the free and total bytes of the disk, and those of the ballast files.
@@ -79,6 +80,9 @@ func (r *reserve) tend(votes, bundles int64) error {
 	if s.forNew() < s.reserved() {
 		forVotes, forRest = s.forVotes(), max(forRest, s.reserved()/4)
 	}
+	if !r.voting {
+		forVotes = 0
+	}
 	// If another program has left little, each gets a share. What votes once had stays theirs.
 	left := s.free + s.held + votes
 	forVotes, forRest = min(forVotes, max(left/2, r.votesHad)), min(forRest, left/4)
@@ -93,16 +97,23 @@ func (r *reserve) tend(votes, bundles int64) error {
 // Tend makes the next files ready, so that no append waits for one, and keeps the
 // reserve of space. Calls must not overlap. A broker must stop if one fails.
 func (s *Dir) Tend() error {
-	err := errors.Join(s.Votes.Tend(), s.Bundles.Tend())
+	err := errors.Join(s.Votes.Tend(), s.Bundles.log.Tend())
 	if s.IsLow() {
 		_, shedErr := s.Votes.Shed()
 		err = errors.Join(err, shedErr)
 	}
-	bundles, _ := s.Bundles.Bytes()
 	votes, released := s.Votes.Bytes()
-	err = errors.Join(err, s.reserve.tend(votes+released, bundles))
+	return errors.Join(err, s.Bundles.keepReserve(votes+released))
+}
+
+// Tend is like that of a Dir.
+func (s *Store) Tend() error { return errors.Join(s.log.Tend(), s.keepReserve(0)) }
+
+func (s *Store) keepReserve(votes int64) error {
+	bundles, _ := s.log.Bytes()
+	err := s.reserve.tend(votes, bundles)
 	if s.reserve.lastSeen().room() < 0 {
-		_, shedErr := s.Bundles.Shed()
+		_, shedErr := s.log.Shed()
 		err = errors.Join(err, shedErr)
 	}
 	return err

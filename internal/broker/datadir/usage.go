@@ -21,14 +21,20 @@ type Usage struct {
 }
 
 // Usage does not block.
-func (s *Dir) Usage() Usage {
+func (s *Store) Usage() Usage {
 	space := s.reserve.lastSeen()
-	used, _ := s.Bundles.Bytes()
+	used, _ := s.log.Bytes()
 	return Usage{
 		Free: space.free, Total: space.total, Room: max(s.roomForNew(), 0), Bundles: used, Low: s.IsLow(),
-		MissingBlocks: s.missingBlocks(),
-		Scrubbed:      s.scrub.done.Load(), ScrubPasses: s.scrub.passes.Load(),
+		Scrubbed: s.scrub.done.Load(), ScrubPasses: s.scrub.passes.Load(),
 	}
+}
+
+// Usage does not block.
+func (s *Dir) Usage() Usage {
+	u := s.Bundles.Usage()
+	u.MissingBlocks = s.missingBlocks()
+	return u
 }
 
 func (s *Dir) missingBlocks() (blocks uint64) {
@@ -41,11 +47,17 @@ func (s *Dir) missingBlocks() (blocks uint64) {
 }
 
 // IsLow is Usage().Low, at less cost.
-func (s *Dir) IsLow() bool { return s.roomForNew() < 0 }
+func (s *Store) IsLow() bool { return s.roomForNew() < 0 }
 
-func (s *Dir) roomForNew() int64 { return s.reserve.lastSeen().forNew() + s.Bundles.Spare() }
+func (s *Store) roomForNew() int64 { return s.reserve.lastSeen().forNew() + s.log.Spare() }
 
 // IsFull reports whether there is too little room even to mend history.
-func (s *Dir) IsFull() bool {
-	return s.reserve.lastSeen().room()+s.Bundles.Spare() < bundlelog.MinSegment
+func (s *Store) IsFull() bool {
+	return s.reserve.lastSeen().room()+s.log.Spare() < bundlelog.MinSegment
 }
+
+// IsLow is that of the voter's own store.
+func (s *Dir) IsLow() bool { return s.Bundles.IsLow() }
+
+// IsFull is that of the voter's own store.
+func (s *Dir) IsFull() bool { return s.Bundles.IsFull() }

@@ -7,9 +7,10 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
-// View is a stopped broker's folder, opened for reading alone.
+// View is a stopped broker's or store's folder, opened for reading alone.
 type View struct {
-	*Dir
+	*Dir         // nil for a store's
+	Store *Store // nil for a broker's
 	Label Label
 }
 
@@ -25,10 +26,11 @@ func OpenView(folder disk.FS) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := load(folder, names)
-	if err != nil {
-		return nil, err
+	v := &View{Label: *in.Label}
+	if v.Label.IsStore() {
+		v.Store, err = loadStore(folder, names)
+	} else if v.Dir, err = load(folder, names); err == nil {
+		v.Votes, err = votelog.OpenView(folder, names)
 	}
-	s.Votes, err = votelog.OpenView(folder, names)
-	return &View{s, *in.Label}, err
+	return v, err
 }

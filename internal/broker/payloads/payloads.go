@@ -36,6 +36,9 @@ type Name struct {
 	Chapter     Chapter // zero while it is unwritten
 }
 
+// Whole returns the part that is all of the bundle, which a store checks as it reads.
+func (n Name) Whole() Part { return Part{Name: n, Length: n.Size} }
+
 // Part is a range of a bundle's bytes.
 type Part struct {
 	Name

@@ -3,9 +3,8 @@ package repair
 import (
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -22,8 +21,8 @@ func FuzzAnswers(f *testing.F) {
 		if wire.Decode(head, a.head) != nil {
 			return
 		}
-		bundles := &bundlesDownload{cluster: keys.Cluster, wanted: []datadir.Wanted{{Bundle: chapter.Bundle{Ref: bundle.Ref}}}}
-		if bundles.take(a) == complete && string(bundles.got[0].Bundle.Bytes) != string(bundle.Bytes) {
+		bundles := &bundlesDownload{cluster: keys.Cluster, wanted: []payloads.Name{{Ref: bundle.Ref}}}
+		if bundles.take(a) == complete && string(bundles.got[0].Bytes) != string(bundle.Bytes) {
 			t.Error("another bundle was taken")
 		}
 		for _, d := range []download{&summaryDownload{}, &checkpointDownload{offer: control.Offer{Size: uint64(len(body))}}} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -112,19 +113,20 @@ func (d pieceDownload) take(a answer) verdict {
 // mending is the filling in of one chapter's bundles.
 type mending struct {
 	*keeper
-	height uint64
-	mender *datadir.Mender
-	wanted []datadir.Wanted // and not yet asked for
+	filing datadir.Filing
+	wanted []payloads.Name // and not yet asked for
 	steps  int
 	failed error // why some stay wanted
 	done   func(error)
 }
 
 func (k *keeper) fillBundles(gap datadir.Gap, done func(error)) {
-	m := &mending{keeper: k, height: gap.Height, done: done}
+	m := &mending{keeper: k, done: done}
 	k.onDisk(func() (err error) {
-		if m.mender, err = k.cfg.Store.Mend(gap.Height); err == nil {
-			m.wanted = m.mender.Wanted()
+		if m.filing, err = k.cfg.Store.Filing(gap.Height); err == nil {
+			var held []bool
+			held, err = k.cfg.Store.Bundles.File(m.filing.Chapter, m.filing.Table)
+			m.wanted = m.filing.Lacking(held)
 		}
 		return err
 	}, func(err error) {
@@ -140,14 +142,14 @@ func (k *keeper) fillBundles(gap datadir.Gap, done func(error)) {
 }
 
 func (m *mending) step() {
-	if len(m.wanted) == 0 || m.height <= m.cfg.Store.History.Floor() {
+	if len(m.wanted) == 0 || m.filing.Height <= m.cfg.Store.History.Floor() {
 		m.finish()
 		return
 	}
 	var downloads []*bundlesDownload
 	var bytes int64
 	for len(downloads) < stepPieces && len(m.wanted) > 0 {
-		d := &bundlesDownload{cluster: m.cfg.Trust.Cluster(), height: m.height}
+		d := &bundlesDownload{cluster: m.cfg.Trust.Cluster(), height: m.filing.Height}
 		for size := int64(0); len(m.wanted) > 0 && size < pieceSize && len(d.wanted) < maxBundlesAsked; m.wanted = m.wanted[1:] {
 			d.wanted = append(d.wanted, m.wanted[0])
 			size, bytes = size+int64(m.wanted[0].Size), bytes+int64(m.wanted[0].Size)
@@ -172,42 +174,44 @@ func (m *mending) step() {
 
 // put blocks.
 func (m *mending) put(downloads []*bundlesDownload) error {
-	var got []datadir.Fetched
+	var got []*batch.Bundle
 	for _, d := range downloads {
 		got = append(got, d.got...)
 	}
-	if m.cfg.Store.IsFull() {
-		return datadir.ErrFull
-	}
-	if err := m.mender.Put(got); err != nil || m.steps%commitSteps != 0 {
+	if err := m.cfg.Store.Bundles.Mend(got); err != nil || m.steps%commitSteps != 0 {
 		return err
 	}
-	return m.mender.Commit()
+	return m.commit()
+}
+
+func (m *mending) commit() error {
+	_, err := m.cfg.Store.Bundles.File(m.filing.Chapter, m.filing.Table)
+	return err
 }
 
 func (m *mending) finish() {
-	m.onDisk(m.mender.Commit, func(err error) { m.done(cmp.Or(err, m.failed)) })
+	m.onDisk(m.commit, func(err error) { m.done(cmp.Or(err, m.failed)) })
 }
 
 // bundlesDownload keeps what each peer has, since several may each lack some.
 type bundlesDownload struct {
 	cluster *identity.Cluster
 	height  uint64
-	wanted  []datadir.Wanted
-	got     []datadir.Fetched
+	wanted  []payloads.Name
+	got     []*batch.Bundle
 }
 
 func (d *bundlesDownload) next() *wire.RepairAsk {
 	ask := &wire.RepairAsk{Kind: wire.RepairAsk_BUNDLES, Height: d.height}
 	for _, w := range d.wanted {
-		ask.Bundles = append(ask.Bundles, uint32(w.Index))
+		ask.Bundles = append(ask.Bundles, w.Index)
 	}
 	return ask
 }
 
 func (d *bundlesDownload) take(a answer) verdict {
 	sizes, rest := a.head.GetSizes(), a.body
-	d.wanted = slices.DeleteFunc(d.wanted, func(w datadir.Wanted) bool {
+	d.wanted = slices.DeleteFunc(d.wanted, func(w payloads.Name) bool {
 		if len(sizes) == 0 || int64(sizes[0]) > int64(len(rest)) {
 			return false
 		}
@@ -217,7 +221,7 @@ func (d *bundlesDownload) take(a answer) verdict {
 		if err != nil || b.Ref != w.Ref || !b.Verify(d.cluster) {
 			return false
 		}
-		d.got = append(d.got, datadir.Fetched{Index: w.Index, Bundle: b})
+		d.got = append(d.got, b)
 		return true
 	})
 	if len(d.wanted) > 0 {

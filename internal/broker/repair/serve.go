@@ -118,8 +118,9 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 	case wire.RepairAsk_PIECE:
 		r.add(st.ReadPiece(wire.TopicID(m.Topic), m.Height, int(m.Piece)))
 	case wire.RepairAsk_BUNDLES:
-		for i, size := 0, 0; i < len(m.Bundles) && size < pieceSize; i++ {
-			n := r.add(st.ReadBundle(m.Height, int(m.Bundles[i])))
+		names, _ := st.NamesIn(m.Height, m.Bundles)
+		for i, size := 0, 0; i < len(names) && size < pieceSize; i++ {
+			n := r.add(st.Bundles.ReadBundle(names[i]))
 			r.head.Sizes, size = append(r.head.Sizes, uint32(n)), size+n
 		}
 	}

@@ -303,10 +303,13 @@ func (x *ChapterLane) GetChainBefore() []byte {
 
 // StoredPlaces says where one broker has some bundles. Segment 0 means nowhere.
 type StoredPlaces struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segments      []uint64               `protobuf:"varint,1,rep,packed,name=segments,proto3" json:"segments,omitempty"`
-	Offsets       []uint32               `protobuf:"varint,2,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
-	Count         *uint32                `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"` // always set, so that the message is never empty
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Segments []uint64               `protobuf:"varint,1,rep,packed,name=segments,proto3" json:"segments,omitempty"`
+	Offsets  []uint32               `protobuf:"varint,2,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	Count    *uint32                `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"` // always set, so that the message is never empty
+	// A store's folder has no chapters, so its files also have these.
+	Sizes         []uint32 `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Chapter       []byte   `protobuf:"bytes,5,opt,name=chapter,proto3" json:"chapter,omitempty"` // hash of the summary
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +365,73 @@ func (x *StoredPlaces) GetCount() uint32 {
 	return 0
 }
 
+func (x *StoredPlaces) GetSizes() []uint32 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *StoredPlaces) GetChapter() []byte {
+	if x != nil {
+		return x.Chapter
+	}
+	return nil
+}
+
+// StoredRestart is what a store's folder has in place of a checkpoint.
+type StoredRestart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Manifest      *BundleManifest        `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Scrubbed      uint64                 `protobuf:"varint,2,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"` // height that the scrub has reached
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRestart) Reset() {
+	*x = StoredRestart{}
+	mi := &file_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRestart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRestart) ProtoMessage() {}
+
+func (x *StoredRestart) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRestart.ProtoReflect.Descriptor instead.
+func (*StoredRestart) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoredRestart) GetManifest() *BundleManifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *StoredRestart) GetScrubbed() uint64 {
+	if x != nil {
+		return x.Scrubbed
+	}
+	return 0
+}
+
 // CheckpointContent is all that a broker needs to go on from a checkpoint.
 type CheckpointContent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -373,7 +443,7 @@ type CheckpointContent struct {
 
 func (x *CheckpointContent) Reset() {
 	*x = CheckpointContent{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +455,7 @@ func (x *CheckpointContent) String() string {
 func (*CheckpointContent) ProtoMessage() {}
 
 func (x *CheckpointContent) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +468,7 @@ func (x *CheckpointContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointContent.ProtoReflect.Descriptor instead.
 func (*CheckpointContent) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckpointContent) GetState() []byte {
@@ -425,13 +495,14 @@ type StoredCheckpoint struct {
 	Stable        uint64                 `protobuf:"varint,5,opt,name=stable,proto3" json:"stable,omitempty"`     // the highest checkpoint then known to be stable
 	Copied        uint64                 `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`     // the highest up to which 2f+1 brokers had all chapters
 	Proven        uint64                 `protobuf:"varint,7,opt,name=proven,proto3" json:"proven,omitempty"`     // the highest that f+1 reports in a decided block name
+	Stores        bool                   `protobuf:"varint,8,opt,name=stores,proto3" json:"stores,omitempty"`     // the member had stores, so bundles may be in their folders
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredCheckpoint) Reset() {
 	*x = StoredCheckpoint{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +514,7 @@ func (x *StoredCheckpoint) String() string {
 func (*StoredCheckpoint) ProtoMessage() {}
 
 func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +527,7 @@ func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCheckpoint.ProtoReflect.Descriptor instead.
 func (*StoredCheckpoint) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredCheckpoint) GetContent() *CheckpointContent {
@@ -508,6 +579,13 @@ func (x *StoredCheckpoint) GetProven() uint64 {
 	return 0
 }
 
+func (x *StoredCheckpoint) GetStores() bool {
+	if x != nil {
+		return x.Stores
+	}
+	return false
+}
+
 // BundleManifest spares a restart the reading of old segments.
 type BundleManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -523,7 +601,7 @@ type BundleManifest struct {
 
 func (x *BundleManifest) Reset() {
 	*x = BundleManifest{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +613,7 @@ func (x *BundleManifest) String() string {
 func (*BundleManifest) ProtoMessage() {}
 
 func (x *BundleManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +626,7 @@ func (x *BundleManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleManifest.ProtoReflect.Descriptor instead.
 func (*BundleManifest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BundleManifest) GetScanSegment() uint64 {
@@ -598,7 +676,7 @@ type LooseBundle struct {
 
 func (x *LooseBundle) Reset() {
 	*x = LooseBundle{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +688,7 @@ func (x *LooseBundle) String() string {
 func (*LooseBundle) ProtoMessage() {}
 
 func (x *LooseBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +701,7 @@ func (x *LooseBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LooseBundle.ProtoReflect.Descriptor instead.
 func (*LooseBundle) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LooseBundle) GetRef() []byte {
@@ -683,15 +761,20 @@ const file_store_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06events\x18\x04 \x01(\x04R\x06events\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\fR\x05chain\x12!\n" +
-	"\fchain_before\x18\x06 \x01(\fR\vchainBefore\"i\n" +
+	"\fchain_before\x18\x06 \x01(\fR\vchainBefore\"\x99\x01\n" +
 	"\fStoredPlaces\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\x04R\bsegments\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\rR\aoffsets\x12\x19\n" +
-	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01B\b\n" +
-	"\x06_count\"C\n" +
+	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01\x12\x14\n" +
+	"\x05sizes\x18\x04 \x03(\rR\x05sizes\x12\x18\n" +
+	"\achapter\x18\x05 \x01(\fR\achapterB\b\n" +
+	"\x06_count\"a\n" +
+	"\rStoredRestart\x124\n" +
+	"\bmanifest\x18\x01 \x01(\v2\x18.tallylog.BundleManifestR\bmanifest\x12\x1a\n" +
+	"\bscrubbed\x18\x02 \x01(\x04R\bscrubbed\"C\n" +
 	"\x11CheckpointContent\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\fR\asummary\"\xf9\x01\n" +
+	"\asummary\x18\x02 \x01(\fR\asummary\"\x91\x02\n" +
 	"\x10StoredCheckpoint\x125\n" +
 	"\acontent\x18\x01 \x01(\v2\x1b.tallylog.CheckpointContentR\acontent\x124\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x18.tallylog.BundleManifestR\bmanifest\x12\x14\n" +
@@ -699,7 +782,8 @@ const file_store_proto_rawDesc = "" +
 	"\bscrubbed\x18\x04 \x01(\x04R\bscrubbed\x12\x16\n" +
 	"\x06stable\x18\x05 \x01(\x04R\x06stable\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\x04R\x06copied\x12\x16\n" +
-	"\x06proven\x18\a \x01(\x04R\x06proven\"\xc0\x01\n" +
+	"\x06proven\x18\a \x01(\x04R\x06proven\x12\x16\n" +
+	"\x06stores\x18\b \x01(\bR\x06stores\"\xc0\x01\n" +
 	"\x0eBundleManifest\x12!\n" +
 	"\fscan_segment\x18\x01 \x01(\x04R\vscanSegment\x12\x1f\n" +
 	"\vscan_offset\x18\x02 \x01(\rR\n" +
@@ -725,32 +809,34 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_store_proto_goTypes = []any{
 	(*ChapterSummary)(nil),    // 0: tallylog.ChapterSummary
 	(*ChapterRecords)(nil),    // 1: tallylog.ChapterRecords
 	(*ChapterLane)(nil),       // 2: tallylog.ChapterLane
 	(*StoredPlaces)(nil),      // 3: tallylog.StoredPlaces
-	(*CheckpointContent)(nil), // 4: tallylog.CheckpointContent
-	(*StoredCheckpoint)(nil),  // 5: tallylog.StoredCheckpoint
-	(*BundleManifest)(nil),    // 6: tallylog.BundleManifest
-	(*LooseBundle)(nil),       // 7: tallylog.LooseBundle
-	(*ExtractSeal)(nil),       // 8: tallylog.ExtractSeal
-	(*Floors)(nil),            // 9: tallylog.Floors
+	(*StoredRestart)(nil),     // 4: tallylog.StoredRestart
+	(*CheckpointContent)(nil), // 5: tallylog.CheckpointContent
+	(*StoredCheckpoint)(nil),  // 6: tallylog.StoredCheckpoint
+	(*BundleManifest)(nil),    // 7: tallylog.BundleManifest
+	(*LooseBundle)(nil),       // 8: tallylog.LooseBundle
+	(*ExtractSeal)(nil),       // 9: tallylog.ExtractSeal
+	(*Floors)(nil),            // 10: tallylog.Floors
 }
 var file_store_proto_depIdxs = []int32{
-	1, // 0: tallylog.ChapterSummary.records:type_name -> tallylog.ChapterRecords
-	2, // 1: tallylog.ChapterSummary.lanes:type_name -> tallylog.ChapterLane
-	8, // 2: tallylog.ChapterSummary.seals:type_name -> tallylog.ExtractSeal
-	9, // 3: tallylog.ChapterSummary.floors:type_name -> tallylog.Floors
-	4, // 4: tallylog.StoredCheckpoint.content:type_name -> tallylog.CheckpointContent
-	6, // 5: tallylog.StoredCheckpoint.manifest:type_name -> tallylog.BundleManifest
-	7, // 6: tallylog.BundleManifest.loose:type_name -> tallylog.LooseBundle
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: tallylog.ChapterSummary.records:type_name -> tallylog.ChapterRecords
+	2,  // 1: tallylog.ChapterSummary.lanes:type_name -> tallylog.ChapterLane
+	9,  // 2: tallylog.ChapterSummary.seals:type_name -> tallylog.ExtractSeal
+	10, // 3: tallylog.ChapterSummary.floors:type_name -> tallylog.Floors
+	7,  // 4: tallylog.StoredRestart.manifest:type_name -> tallylog.BundleManifest
+	5,  // 5: tallylog.StoredCheckpoint.content:type_name -> tallylog.CheckpointContent
+	7,  // 6: tallylog.StoredCheckpoint.manifest:type_name -> tallylog.BundleManifest
+	8,  // 7: tallylog.BundleManifest.loose:type_name -> tallylog.LooseBundle
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -766,7 +852,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

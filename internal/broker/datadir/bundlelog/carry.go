@@ -24,7 +24,7 @@ func (l *Log) carryForward() error {
 	if len(bundles) == 0 {
 		return nil
 	}
-	err := l.store(bundles, arrivedLoose, func(b *batch.Bundle, p Place) {
+	err := l.store(bundles, func(b *batch.Bundle, p Place) {
 		if l.loose[b.Ref].Segment == from { // else it was discarded meanwhile
 			l.hold(b.Ref, p)
 		}

@@ -71,6 +71,15 @@ func (t Table) At(i int) Bundle {
 	return Bundle{RefAt(b), le.Uint64(b[RefSize:]), int64(le.Uint64(b[RefSize+8:])), le.Uint32(b[RefSize+16:])}
 }
 
+// Refs returns those of all the bundles.
+func (t Table) Refs() []batch.Ref {
+	refs := make([]batch.Ref, t.Len())
+	for i := range refs {
+		refs[i] = t.ref(int32(i))
+	}
+	return refs
+}
+
 // Index finds a table's bundles by ref.
 type Index struct {
 	table  Table

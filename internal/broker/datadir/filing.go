@@ -1,0 +1,111 @@
+package datadir
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// elsewhere is what a voter knows of its other stores. It is only in memory, and is asked for
+// again whenever one goes, so that an old or empty disk shows as ordinary gaps.
+type elsewhere struct {
+	mu       sync.Mutex
+	stores   bool            // some are listed or connected
+	low      bool            // none of them has room for new bundles
+	whole    map[uint64]bool // by height, the chapters that all stores together have filed
+	awaiting map[uint64]bool // new chapters, until their first answer
+	doubts   uint64
+}
+
+func (e *elsewhere) locked(f func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	f()
+}
+
+func (e *elsewhere) any() (stores bool) {
+	e.locked(func() { stores = e.stores })
+	return stores
+}
+
+// NoteStores takes the conditions of the stores that are listed or connected. It does not block.
+func (s *Dir) NoteStores(stores []*wire.StoreCondition) {
+	in := func(states ...wire.StoreCondition_State) bool {
+		return slices.ContainsFunc(stores, func(c *wire.StoreCondition) bool { return slices.Contains(states, c.State) })
+	}
+	low := in(wire.StoreCondition_FULL) && !in(wire.StoreCondition_SERVING, wire.StoreCondition_SLOW)
+	s.elsewhere.locked(func() { s.elsewhere.stores, s.elsewhere.low = len(stores) > 0, low })
+}
+
+// Filing is a question to the stores about one chapter.
+type Filing struct {
+	payloads.Chapter
+	Table  chapter.Table
+	doubts uint64 // when it was put
+}
+
+// Filing returns the question about the chapter at a height. Give its answer to NoteFiled.
+func (s *Dir) Filing(height uint64) (Filing, error) {
+	v, err := s.payloadIndexAt(height)
+	if err != nil {
+		s.elsewhere.locked(func() { delete(s.elsewhere.awaiting, height) })
+		return Filing{}, err
+	}
+	return s.Again(Filing{Chapter: v.chapter(), Table: v.table}), nil
+}
+
+// Again returns the same question, to be put now. It does not block.
+func (s *Dir) Again(f Filing) Filing {
+	s.elsewhere.locked(func() { f.doubts = s.elsewhere.doubts })
+	return f
+}
+
+// Lacking returns the bundles that an answer leaves out.
+func (f Filing) Lacking(held []bool) (names []payloads.Name) {
+	for i := range f.Table.Len() {
+		if i >= len(held) || !held[i] {
+			names = append(names, nameIn(f.Chapter, f.Table, i))
+		}
+	}
+	return names
+}
+
+// NoteFiled takes the stores' answer. It closes the gap if they have every bundle, unless one has
+// gone or found damage since they were asked. It does not block.
+func (s *Dir) NoteFiled(f Filing, held []bool) {
+	e, all := &s.elsewhere, len(held) >= f.Table.Len() && !slices.Contains(held, false)
+	e.locked(func() {
+		if delete(e.awaiting, f.Height); !all {
+			delete(e.whole, f.Height)
+		} else if f.doubts == e.doubts {
+			e.whole[f.Height] = true
+		}
+	})
+}
+
+// Doubt makes a gap of the chapter at a height, or with 0 of every one, until the stores have
+// answered again. Those that are whole in the voter's own folder stay so. It does not block.
+func (s *Dir) Doubt(height uint64) {
+	e := &s.elsewhere
+	e.locked(func() {
+		e.doubts++
+		if delete(e.whole, height); height == 0 {
+			clear(e.whole)
+		}
+	})
+}
+
+// lacking returns a test of whether a chapter lacks bundles. A new one that the stores have yet
+// to answer for does so only if the caller must be sure.
+func (s *Dir) lacking(sure bool) func(key) bool {
+	e, own := &s.elsewhere, s.Bundles.places.wholeness()
+	return func(k key) (lacks bool) {
+		if !own(k) {
+			e.locked(func() { lacks = !e.whole[k.height] && (sure || !e.awaiting[k.height]) })
+		}
+		return lacks
+	}
+}

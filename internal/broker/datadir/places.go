@@ -1,0 +1,289 @@
+package datadir
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+// maxLost bounds the notes of damaged bundles. The scrub finds the rest later.
+const maxLost = 1 << 16
+
+// placeFiles says where one store has each chapter's bundles. Damage that a read finds is noted
+// only in memory, so reads never write; after a restart it is found again.
+type placeFiles struct {
+	fs disk.FS
+	// alone is set if the chapters are in another folder. The files then have each bundle's size and
+	// the chapter's hash. Otherwise a marker tells a listing which chapters are not all here.
+	alone   bool
+	cache   *lru.Cache[key, *placed]
+	damaged func(key)
+
+	mu         sync.Mutex // never held during a disk call
+	known      keys       // with any file
+	sound      keys       // with a places file that is not known to be damaged
+	incomplete keys       // that are marked, or have lost a bundle
+	lost       map[bundlelog.Place]key
+	puts       int // so that places read before one are neither cached nor blamed
+}
+
+// placed is one places file. It is immutable.
+type placed struct {
+	places  []bundlelog.Place
+	chapter []byte // its hash, if the file has it
+}
+
+func newPlaceFiles(folder disk.FS, names []string, alone bool, damaged func(key)) *placeFiles {
+	s := &placeFiles{fs: folder, alone: alone, damaged: damaged, lost: map[bundlelog.Place]key{}}
+	s.cache, _ = lru.New[key, *placed](cachedPayloadIndexes) // fails only for a size below 1
+	s.sound, s.incomplete = keysNamed(names, kindPlaces), keysNamed(names, kindIncomplete)
+	s.known = slices.Concat(s.sound, s.incomplete)
+	slices.SortFunc(s.known, func(a, b key) int { return cmp.Compare(a.height, b.height) })
+	s.known = slices.Compact(s.known)
+	return s
+}
+
+func keyOfChapter(c payloads.Chapter) key { return key{after: c.After, height: c.Height} }
+
+func (s *placeFiles) locked(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+}
+
+// present returns the chapters that have any bundle here.
+func (s *placeFiles) present() (ks keys) {
+	s.locked(func() { ks = s.sound })
+	return ks
+}
+
+// wholeness returns a test of whether a chapter has all its bundles here, as of now.
+func (s *placeFiles) wholeness() func(key) bool {
+	var sound, incomplete keys
+	s.locked(func() { sound, incomplete = s.sound, s.incomplete })
+	return func(k key) bool { return sound.has(k) && !incomplete.has(k) }
+}
+
+// of returns a chapter's places, or none.
+func (s *placeFiles) of(c payloads.Chapter) ([]bundlelog.Place, error) {
+	p, err := s.open(keyOfChapter(c))
+	if p == nil || len(p.chapter) > 0 && !bytes.Equal(p.chapter, c.Hash[:]) {
+		return nil, err
+	}
+	return p.places, nil
+}
+
+// open returns nil if there is no sound file.
+func (s *placeFiles) open(k key) (*placed, error) {
+	if p, ok := s.cache.Get(k); ok {
+		return p, nil
+	}
+	var puts int
+	var exists, current bool
+	if s.locked(func() { puts, exists = s.puts, s.sound.has(k) }); !exists {
+		return nil, nil
+	}
+	section, _, err := disk.ReadChecked(s.fs, k.name(kindPlaces))
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	var p *placed
+	if err == nil {
+		p = decodePlaces(section)
+	}
+	s.locked(func() {
+		if current = puts == s.puts && s.sound.has(k); current && p == nil {
+			s.sound = s.sound.without(k)
+		} else if current {
+			s.cache.Add(k, p)
+		}
+	})
+	if p == nil && !current {
+		return s.open(k)
+	} else if p == nil {
+		s.damaged(k)
+	}
+	return p, nil
+}
+
+// noteLost makes a gap of one bundle of a chapter, unless that has been mended or trimmed meanwhile.
+func (s *placeFiles) noteLost(k key, index int, p bundlelog.Place) {
+	var puts int
+	s.locked(func() { puts = s.puts })
+	now, _ := s.open(k)
+	if now == nil || index >= len(now.places) || spot(now.places[index]) != spot(p) {
+		return
+	}
+	var current, fresh bool
+	s.locked(func() {
+		_, noted := s.lost[spot(p)]
+		current = puts == s.puts
+		if fresh = current && !noted && s.sound.has(k) && len(s.lost) < maxLost; fresh {
+			if s.lost[spot(p)] = k; !s.incomplete.has(k) {
+				s.incomplete = s.incomplete.with(k)
+			}
+		}
+	})
+	if fresh {
+		s.damaged(k)
+	} else if !current {
+		s.noteLost(k, index, p)
+	}
+}
+
+// spot leaves out the size, which not every file has.
+func spot(p bundlelog.Place) bundlelog.Place {
+	return bundlelog.Place{Segment: p.Segment, Offset: p.Offset}
+}
+
+func (s *placeFiles) isLost(p bundlelog.Place) (lost bool) {
+	s.locked(func() { _, lost = s.lost[spot(p)] })
+	return lost
+}
+
+// withoutLost returns a copy of some places, in which damaged ones are nowhere.
+func (s *placeFiles) withoutLost(places []bundlelog.Place) []bundlelog.Place {
+	places = slices.Clone(places)
+	s.locked(func() {
+		for i := 0; i < len(places) && len(s.lost) > 0; i++ {
+			if _, lost := s.lost[spot(places[i])]; lost {
+				places[i] = bundlelog.Place{}
+			}
+		}
+	})
+	return places
+}
+
+// hasLost reports whether a chapter's places, or a bundle that they name, are known to be damaged.
+func (s *placeFiles) hasLost(k key) (lost bool) {
+	s.locked(func() {
+		lost = s.known.has(k) && !s.sound.has(k) || slices.Contains(slices.Collect(maps.Values(s.lost)), k)
+	})
+	return lost
+}
+
+// beforeLoss returns the height at and below which no bundle is known to be damaged, up to a limit.
+func (s *placeFiles) beforeLoss(limit uint64) uint64 {
+	s.locked(func() {
+		for _, k := range s.lost {
+			limit = min(limit, k.after)
+		}
+	})
+	return limit
+}
+
+// put records where a chapter's bundles are. Calls of put and trim must not overlap.
+func (s *placeFiles) put(c payloads.Chapter, places []bundlelog.Place) error {
+	k, marked := keyOfChapter(c), !s.alone && slices.Contains(places, bundlelog.Place{})
+	var rival key // of a history that a recovery gave up
+	s.locked(func() { rival, _ = s.known.at(k.height) })
+	if rival != k && rival != (key{}) {
+		if err := s.remove(rival); err != nil {
+			return err
+		}
+	}
+	if marked {
+		if err := disk.WriteFile(s.fs, k.name(kindIncomplete)); err != nil {
+			return err
+		}
+	}
+	if err := disk.WriteChecked(s.fs, k.name(kindPlaces), s.encode(c, places), nil); err != nil {
+		return err
+	}
+	if !marked && !s.alone {
+		if err := disk.Discard(s.fs, k.name(kindIncomplete)); err != nil {
+			return err
+		}
+	}
+	s.locked(func() {
+		s.cache.Add(k, &placed{places, c.Hash[:]})
+		s.puts++
+		maps.DeleteFunc(s.lost, func(lost bundlelog.Place, of key) bool {
+			if of.height != k.height {
+				return false
+			}
+			stays := slices.ContainsFunc(places, func(p bundlelog.Place) bool { return spot(p) == lost })
+			marked = marked || stays
+			return !stays
+		})
+		s.known, s.sound, s.incomplete = s.known.with(k), s.sound.with(k), s.incomplete.without(k)
+		if marked {
+			s.incomplete = s.incomplete.with(k)
+		}
+	})
+	return nil
+}
+
+// trim removes the files of the oldest few chapters at or below a height.
+func (s *placeFiles) trim(floor uint64) (err error) {
+	var old keys
+	s.locked(func() {
+		if old = s.known.oldest(floor); len(old) == 0 {
+			return
+		}
+		floor = old.top()
+		for _, ks := range []*keys{&s.known, &s.sound, &s.incomplete} {
+			*ks = (*ks)[ks.above(floor):]
+		}
+		maps.DeleteFunc(s.lost, func(_ bundlelog.Place, k key) bool { return k.height <= floor })
+	})
+	for _, k := range old {
+		err = errors.Join(err, s.remove(k))
+	}
+	return err
+}
+
+func (s *placeFiles) remove(k key) error {
+	s.cache.Remove(k)
+	return errors.Join(disk.DiscardSlowly(s.fs, k.name(kindPlaces)), disk.Discard(s.fs, k.name(kindIncomplete)))
+}
+
+func (s *placeFiles) encode(c payloads.Chapter, places []bundlelog.Place) []byte {
+	m := &wire.StoredPlaces{Count: new(uint32(len(places)))}
+	for _, p := range places {
+		m.Segments, m.Offsets, m.Sizes = append(m.Segments, p.Segment), append(m.Offsets, p.Offset), append(m.Sizes, p.Size)
+	}
+	if s.alone {
+		m.Chapter = c.Hash[:]
+	} else {
+		m.Sizes = nil
+	}
+	return wire.Encode(m)
+}
+
+// bytes returns the pages that some places take, with their bundles.
+func (s *placeFiles) bytes(places []bundlelog.Place) int64 {
+	return disk.RoundUp(int64(len(s.encode(payloads.Chapter{}, places)))) + bundlelog.Occupied(places)
+}
+
+// decodePlaces returns nil for a malformed section.
+func decodePlaces(section []byte) *placed {
+	var m wire.StoredPlaces
+	if wire.Decode(section, &m) != nil {
+		return nil
+	}
+	n := len(m.Segments)
+	if int(m.GetCount()) != n || len(m.Offsets) != n || len(m.Sizes) != n && len(m.Sizes) != 0 {
+		return nil
+	}
+	places := make([]bundlelog.Place, n)
+	for i, number := range m.Segments {
+		if number == 0 {
+			continue
+		}
+		if places[i] = (bundlelog.Place{Segment: number, Offset: m.Offsets[i]}); len(m.Sizes) > 0 {
+			places[i].Size = m.Sizes[i]
+		}
+	}
+	return &placed{places, m.Chapter}
+}

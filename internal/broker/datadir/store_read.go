@@ -1,0 +1,120 @@
+package datadir
+
+import (
+	"cmp"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+)
+
+// location is where a store has a bundle.
+type location struct {
+	bundlelog.Place
+	chapter key // zero if it is loose
+	index   int
+}
+
+// finder locates bundles, and remembers the places of the last chapter.
+type finder struct {
+	*Store
+	chapter payloads.Chapter
+	filed   []bundlelog.Place
+	err     error
+}
+
+// find also looks among loose bundles, since one may be stored after its chapter.
+func (f *finder) find(n *payloads.Name) location {
+	if at := f.inChapter(n.Chapter, int(n.Index), n.Size); at.Exists() {
+		return at
+	}
+	if p := f.log.Find(n.Ref); p.Exists() {
+		return location{Place: p}
+	}
+	if last := f.newest.Load(); last != nil && (n.Chapter.Height == 0 || n.Chapter == last.chapter) {
+		if index, ok := last.index().Find(n.Ref); ok {
+			f.chapter = payloads.Chapter{} // it may have been filed just now
+			return f.inChapter(last.chapter, index, n.Size)
+		}
+	}
+	return location{}
+}
+
+func (f *finder) inChapter(c payloads.Chapter, index int, size uint32) location {
+	if c.Height == 0 {
+		return location{}
+	}
+	if c != f.chapter {
+		places, err := f.places.of(c)
+		f.chapter, f.filed, f.err = c, places, cmp.Or(f.err, err)
+	}
+	if index >= len(f.filed) || !f.filed[index].Exists() {
+		return location{}
+	}
+	p := f.filed[index]
+	if p.Size = cmp.Or(p.Size, size); p.Size == 0 {
+		return location{}
+	}
+	return location{p, keyOfChapter(c), index}
+}
+
+// ReadBundle returns one checked bundle, or ErrMissing or ErrDamaged. A name needs only its ref
+// if the bundle is loose, or in the newest chapter that was filed since the start.
+func (s *Store) ReadBundle(n payloads.Name) ([]byte, error) {
+	var tried location
+	for failure := ErrMissing; ; {
+		f := finder{Store: s}
+		at := f.find(&n)
+		// A second place means that it was mended or carried forward meanwhile.
+		if !at.Exists() || at == tried || s.places.isLost(at.Place) {
+			return nil, cmp.Or(f.err, failure)
+		}
+		bundle, err := s.log.ReadLoose(n.Ref, at.Place)
+		if !IsAbsent(err) {
+			return bundle, err
+		}
+		if tried, failure = at, err; at.chapter.height > 0 {
+			s.places.noteLost(at.chapter, at.index, at.Place)
+		}
+	}
+}
+
+// ReadParts returns the bytes of each part, or nil if they are not here. It checks only a part
+// that is a whole bundle. An error means that the disk is broken.
+func (s *Store) ReadParts(parts []payloads.Part) ([][]byte, error) {
+	f, read := finder{Store: s}, make([][]byte, len(parts))
+	var excerpts []bundlelog.Excerpt
+	var of []int // each excerpt's part
+	size := 0
+	for i := range parts {
+		p := &parts[i]
+		if p.At == 0 && p.Length == p.Size {
+			bundle, err := s.ReadBundle(p.Name)
+			if read[i] = bundle; err != nil && !IsAbsent(err) {
+				return read, err
+			}
+		} else if at := f.find(&p.Name); at.Exists() && uint64(p.At)+uint64(p.Length) <= uint64(at.Size) {
+			if excerpts == nil {
+				excerpts, of = make([]bundlelog.Excerpt, 0, len(parts)-i), make([]int, 0, len(parts)-i)
+			}
+			excerpts, of, size = append(excerpts, bundlelog.Excerpt{Place: at.Place, At: p.At}), append(of, i), size+int(p.Length)
+		}
+	}
+	buffer := make([]byte, size)
+	for j, i := range of {
+		n := parts[i].Length
+		excerpts[j].Into, buffer = buffer[:n:n], buffer[n:]
+	}
+	for next := 0; next < len(excerpts); next++ {
+		done, err := s.log.ReadExcerpts(excerpts[next:])
+		for end := next + done; next < end; next++ {
+			read[of[next]] = excerpts[next].Into
+		}
+		if IsAbsent(err) && next < len(excerpts) {
+			_, err = s.ReadBundle(parts[of[next]].Name) // which notes the loss
+		}
+		if err != nil && !IsAbsent(err) {
+			return read, err
+		}
+	}
+	return read, f.err
+}
