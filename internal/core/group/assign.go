@@ -18,6 +18,8 @@ type problem struct {
 	members []int // of each worker
 	// allowances says how many more lanes each member may take. There is room for every lane.
 	allowances []int
+	// turns lists, by lane, the members that may not take it from another member.
+	turns map[int][]uint32
 }
 
 type planLane struct {
@@ -66,13 +68,19 @@ func (p *problem) solve() (changed []int) {
 func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 	givers := newQueue(shares, richer)
 	var held map[int][]int
-	for p.findTaker(takers) && givers.first().count > takers.first().count+1 {
+	for p.findTaker(takers) && givers.Len() > 0 && givers.first().count > takers.first().count+1 {
 		if held == nil {
 			held = p.lanesOfWorkersAbove(takers.first().count+1, shares)
 		}
 		giver := &shares[givers.first().worker]
 		lanes := held[giver.worker]
 		i := p.evenest(lanes, giver.load, takers.first().load)
+		if mayTake := func(number int) bool { return p.mayTake(takers.first().worker, giver.worker, number) }; !mayTake(lanes[i]) {
+			if i = slices.IndexFunc(lanes, mayTake); i < 0 {
+				heap.Pop(givers)
+				continue
+			}
+		}
 		number := lanes[i]
 		held[giver.worker] = slices.Delete(lanes, i, i+1)
 
@@ -82,6 +90,10 @@ func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 		changed = append(changed, number)
 	}
 	return changed
+}
+
+func (p *problem) mayTake(taker, giver, number int) bool {
+	return p.members[taker] == p.members[giver] || !slices.Contains(p.turns[number], uint32(p.members[taker]))
 }
 
 // lanesOfWorkersAbove lists the lanes of each worker with more than count, loose

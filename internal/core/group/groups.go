@@ -6,8 +6,8 @@
 // and in order, and then calls EndBlock, all with that block's Env. Execute checks
 // roles and access lists itself.
 //
-// Who gets which lane is in ceiling.go, share.go and assign.go, when a lane is taken in stall.go, and
-// what that costs its member in penalty.go.
+// Who gets which lane is in ceiling.go, share.go and assign.go, when a lane is taken in stall.go,
+// who has it next in turns.go, and what that costs its member in penalty.go.
 package group
 
 import (
@@ -142,6 +142,9 @@ func (gs *Groups) EndBlock(env Env) Changes {
 	gs.configure(env)
 	for _, g := range gs.groups {
 		if env.Elapsed-g.ReviewedAt >= reviewPeriod {
+			if g.unsettled && env.takesTurns() { // or an owner could escape each review by letting go just before it
+				g.settle(env)
+			}
 			g.review(env)
 		}
 		if g.unsettled {

@@ -1905,6 +1905,7 @@ type GroupLaneState struct {
 	BaselineAge       int64                  `protobuf:"varint,17,opt,name=baseline_age,json=baselineAge,proto3" json:"baseline_age,omitempty"`
 	Stalls            uint32                 `protobuf:"varint,18,opt,name=stalls,proto3" json:"stalls,omitempty"`      // moves for stalling since it last advanced
 	Suspicion         *GroupSuspicion        `protobuf:"bytes,19,opt,name=suspicion,proto3" json:"suspicion,omitempty"` // only under the first rules
+	Turns             []uint32               `protobuf:"varint,20,rep,packed,name=turns,proto3" json:"turns,omitempty"` // members that have had it since it became overdue, the latest last
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2068,6 +2069,13 @@ func (x *GroupLaneState) GetStalls() uint32 {
 func (x *GroupLaneState) GetSuspicion() *GroupSuspicion {
 	if x != nil {
 		return x.Suspicion
+	}
+	return nil
+}
+
+func (x *GroupLaneState) GetTurns() []uint32 {
+	if x != nil {
+		return x.Turns
 	}
 	return nil
 }
@@ -2592,7 +2600,7 @@ const file_group_proto_rawDesc = "" +
 	" \x01(\x03R\x0esessionTimeout\x123\n" +
 	"\bidentity\x18\v \x01(\v2\x17.tallylog.GroupIdentityR\bidentity\x12\x16\n" +
 	"\x06easing\x18\f \x01(\rR\x06easing\x12\x19\n" +
-	"\beased_at\x18\r \x01(\x03R\aeasedAt\"\xfb\x04\n" +
+	"\beased_at\x18\r \x01(\x03R\aeasedAt\"\x91\x05\n" +
 	"\x0eGroupLaneState\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -2614,7 +2622,8 @@ const file_group_proto_rawDesc = "" +
 	"baselineAt\x12!\n" +
 	"\fbaseline_age\x18\x11 \x01(\x03R\vbaselineAge\x12\x16\n" +
 	"\x06stalls\x18\x12 \x01(\rR\x06stalls\x126\n" +
-	"\tsuspicion\x18\x13 \x01(\v2\x18.tallylog.GroupSuspicionR\tsuspicion\"O\n" +
+	"\tsuspicion\x18\x13 \x01(\v2\x18.tallylog.GroupSuspicionR\tsuspicion\x12\x14\n" +
+	"\x05turns\x18\x14 \x03(\rR\x05turns\"O\n" +
 	"\rGroupLaneMark\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x12\n" +
