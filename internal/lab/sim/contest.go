@@ -11,7 +11,7 @@ import (
 )
 
 // FairLanes holds when no member gets most lanes by opening sessions or through others'
-// penalties, no penalty lasts, and no owner keeps a lane that falls ever further behind.
+// penalties, no penalty lasts, and no f members keep a lane that falls ever further behind.
 const FairLanes check.Promise = "fair-lanes"
 
 // contestOneIn is how rarely a run ends with a contest, which costs more than the rest of it.
@@ -27,10 +27,11 @@ var contests = []struct {
 	{"session-flood", 32, (*arena).sessionFlood},
 	{"crash-loops", 28, (*arena).crashLoops},
 	{"half-pace", 8, (*arena).halfPace},
+	{"timed-joins", 4, (*arena).timedJoins},
 	{"group-made-again", 2, (*arena).madeAgain},
 }
 
-// contest may end a run with an attack by one member's workers. A flood is a run of its own kind.
+// contest may end a run with an attack by hostile workers. A flood is a run of its own kind.
 func (r *run) contest() {
 	if r.failed() || r.plan.flood != nil || r.rand.IntN(contestOneIn) > 0 {
 		return
@@ -151,13 +152,52 @@ func (a *arena) halfPace() {
 	// One late lane has eight stall ages, counted while the others are on time.
 	const limit = 11 * arenaStallAge
 	for start, quiet := a.Elapsed(), a.Elapsed(); !a.failed() && a.info.Lanes[slow].Owner == s.id && a.Elapsed()-start < 4*limit; a.step() {
-		if slices.ContainsFunc(a.info.Lanes, func(l *wire.GroupLaneInfo) bool { return l != a.info.Lanes[slow] && l.Lag >= int64(arenaStallAge/2) }) {
+		if a.othersLate(slow) {
 			quiet = a.Elapsed()
 		}
 		if l := a.info.Lanes[slow]; l.Moving == wire.Cause_CAUSE_NONE && min(time.Duration(l.Lag), a.Elapsed()-quiet) > limit {
 			a.violate(FairLanes, "lane %d is not flooded, and its owner keeps it %v behind", slow, time.Duration(l.Lag))
 		}
 	}
+}
+
+// timedJoins has f members pass one lane among their idle workers. Each other lane has a worker
+// of its own, so when the owner leaves, the worker with the fewest is the one that has just joined.
+func (a *arena) timedJoins() {
+	after := func(n int) wire.MemberID { return (a.hostile + wire.MemberID(n)) % wire.MemberID(len(a.members)) }
+	faulty := a.keys.Cluster.Faulty()
+	for i := range len(a.rates) - 1 {
+		a.join(after(faulty + i))
+	}
+	idle := func(turn int) *modelled {
+		s := a.join(after(turn % faulty))
+		s.reach = func(_ int, l *wire.GroupLaneInfo) uint64 { return l.Committed }
+		a.rest()
+		return s
+	}
+	holder := idle(0)
+	kept := slices.IndexFunc(a.info.GetLanes(), func(l *wire.GroupLaneInfo) bool { return l.Owner == holder.id })
+	a.rates = slices.Repeat([]int{2}, len(a.rates))
+	// The first member has eight stall ages and the second two, counted while the others are on time.
+	// Each has one more to let go, and the group looks only twice in each.
+	const limit = 15 * arenaStallAge
+	tenure, start := between(a.rand, arenaStallAge, 7*arenaStallAge), a.Elapsed()
+	for turn, quiet := 1, start; kept >= 0 && !a.failed() && a.info.Lanes[kept].Committed == 0 && a.Elapsed()-start < 4*limit; a.step() {
+		if a.Elapsed()-start >= time.Duration(turn)*tenure {
+			next := idle(turn)
+			holder.leaving, holder, turn = true, next, turn+1
+		}
+		if a.othersLate(kept) {
+			quiet = a.Elapsed()
+		}
+		if lag := time.Duration(a.info.Lanes[kept].Lag); min(lag, a.Elapsed()-quiet) > limit {
+			a.violate(FairLanes, "f members have kept lane %d still for %v", kept, lag)
+		}
+	}
+}
+
+func (a *arena) othersLate(than int) bool {
+	return slices.ContainsFunc(a.info.Lanes, func(l *wire.GroupLaneInfo) bool { return l != a.info.Lanes[than] && l.Lag >= int64(arenaStallAge/2) })
 }
 
 // madeAgain deletes the group and makes another of its name, while a real worker is frozen.

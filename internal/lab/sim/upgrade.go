@@ -14,7 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// One seed in upgradeEvery starts under the first rules, and upgrades during its storm.
+// One seed in upgradeEvery starts under earlier rules, each version in turn, and upgrades during its storm.
 const upgradeEvery = 8
 
 // firstRulesFaults are those that the first rules can take.
@@ -24,11 +24,11 @@ var firstRulesFaults = []string{
 	"wild-clock", "client-clock", "leave", "zombie", "failing-pulls", "ambush", "old-votes-rot",
 }
 
-// upgrade is the members' way from the first rules to the newest.
+// upgrade is the members' way from earlier rules to the newest.
 type upgrade struct {
 	run      *run
 	without  []uint32
-	old      map[*brokerNode]bool // whose build has only the first rules
+	old      map[*brokerNode]bool // whose build has only those rules
 	executed uint64               // the highest block that such a build has
 	switched uint64               // the block that brought the new rules; the highest, until it is known
 	done     bool
@@ -40,7 +40,8 @@ func (r *run) planUpgrade() {
 	unbounded := p.flood == &hoard // the first rules do not bound what it takes
 	r.upgrade = &upgrade{run: r, old: map[*brokerNode]bool{}, done: r.result.Seed%upgradeEvery != 0 || unbounded}
 	if !r.upgrade.done {
-		p.rules, r.upgrade.switched = identity.FirstRules, math.MaxUint64
+		earlier := r.result.Seed / upgradeEvery % uint64(identity.NewestRules-identity.FirstRules)
+		p.rules, r.upgrade.switched = identity.FirstRules+identity.Rules(earlier), math.MaxUint64
 		if t := p.topics; t != nil { // the first rules give a topic no limits of its own
 			t.early, t.ownSizes, t.quietAge = t.batches/2, false, 0
 		}
@@ -93,7 +94,8 @@ func (u *upgrade) vote() {
 			return
 		}
 		r.result.Fired["upgrade"]++
-		u.switched = result.GetCluster().GetHistory()[0].Height
+		changes := result.GetCluster().GetHistory()
+		u.switched = changes[slices.IndexFunc(changes, func(c *wire.AppliedChange) bool { return c.After.Rules > c.Before.Rules })].Height
 		u.judge()
 	})
 }
@@ -138,7 +140,7 @@ func (u *upgrade) noteExecuted(b *brokerNode) {
 // build gives a broker that is about to start the rules that its member has installed.
 func (u *upgrade) build(b *brokerNode, trust *identity.Trust) {
 	if u.old[b] {
-		trust.NewestRules = identity.FirstRules
+		trust.NewestRules = u.run.plan.rules
 	}
 }
 
