@@ -32,6 +32,9 @@ func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange))
 		account := &wire.RecoveryAccount{
 			Nonce: o.rejoin.nonce, Height: o.state.Height(), Whole: !o.rejoin.lost && o.height() >= o.rejoin.past.reached,
 		}
+		for _, id := range o.core.Awaited() {
+			account.Awaited = append(account.Awaited, uint32(id))
+		}
 		lock, skip := o.core.Proofs()
 		if lock != nil {
 			account.Lock = lock.Wire()
@@ -40,6 +43,9 @@ func (o *Order) Account(done func(*wire.RecoveryAccount, []*wire.MembersChange))
 			account.Skip = skip.Wire()
 		}
 		changes := o.state.MembersChanges()
+		if len(changes) > 0 {
+			account.MembersVersion = changes[len(changes)-1].GetVersion()
+		}
 		o.readDecision(account.Height, func(decision *wire.Agreement) {
 			account.Decision = decision
 			done(account, changes)
@@ -64,6 +70,8 @@ func (o *Order) Resume(r Resumption, done func(error)) {
 		switch {
 		case o.rejoin.nonce == nil || int(o.self) >= len(nonces) || !bytes.Equal(nonces[o.self], o.rejoin.nonce):
 			done(errors.New("the plan is not for this run of the broker, which has started since or was not heard"))
+		case len(r.GetWhole()) != len(o.peers):
+			done(errors.New("the plan was signed with an earlier release, whose recovery can fork the log: upgrade tallylog, and make a new plan"))
 		case !o.hasPassed(r):
 			o.rejoin.resumption = &r
 			o.tendResumption()
@@ -83,6 +91,9 @@ func (o *Order) hasPassed(r Resumption) bool {
 }
 
 func (o *Order) tendResumption() {
+	if !o.rejoin.lost {
+		o.core.Rejoined()
+	}
 	if r := o.rejoin.resumption; r != nil && !r.tried && r.GetDecision() != nil && o.height() == r.GetHeight() {
 		// It proves itself, so it is taken as if a peer had sent it.
 		r.tried = true
@@ -118,8 +129,14 @@ func (o *Order) resumeAbove(r Resumption) error {
 		}
 		lock = m.message
 	}
-	o.cfg.Log.Warn("the members' admins have let the cluster go on", "above", r.GetHeight(), "term", r.GetTerm())
-	o.core.Resume(r.GetTerm(), lock)
+	var whole []wire.MemberID
+	for _, p := range o.peers {
+		if o.rejoin.lost && p.id != o.self && r.GetWhole()[p.id] {
+			whole = append(whole, p.id)
+		}
+	}
+	o.cfg.Log.Warn("the members' admins have let the cluster go on", "above", r.GetHeight(), "term", r.GetTerm(), "awaited", whole)
+	o.core.Resume(r.GetTerm(), lock, whole)
 	if !o.voting {
 		o.startVoting("a recovery plan lets it")
 	}

@@ -59,7 +59,7 @@ func (c *cluster) withhold(lose func(from, to wire.MemberID, claim agree.Claim) 
 }
 
 // Brokers 0 to 2 decide a block and lose their disks. Only 3 and 4 have locked it, and
-// their CHANGEs never arrive, so the marked ones and the two that know nothing are the quorum.
+// their CHANGEs never reach a leader, so the marked ones and the two that know nothing are the quorum.
 func TestRecoveryKeepsABlockThatOnlyLostBrokersKnewDecided(t *testing.T) {
 	t.Parallel()
 	c := running(t, 7, 1)
@@ -71,8 +71,8 @@ func TestRecoveryKeepsABlockThatOnlyLostBrokersKnewDecided(t *testing.T) {
 	for _, b := range c.brokers[:3] {
 		b.Disk.Wipe()
 	}
-	c.withhold(func(from, _ wire.MemberID, claim agree.Claim) bool {
-		return claim.Height == last && (from == 3 || from == 4)
+	c.withhold(func(from, to wire.MemberID, claim agree.Claim) bool {
+		return claim.Height == last && (from == 3 || from == 4) && (claim.Kind != agree.Change || uint64(to) == claim.Term%7)
 	})
 	c.start(c.brokers[:3]...)
 	c.RunFor(3 * time.Second)
@@ -104,8 +104,14 @@ func TestRecoveryNeedsNoBlockFromTheBrokerThatShowedIt(t *testing.T) {
 	if s.Height != last || c.brokers[0].height == last {
 		t.Fatalf("the plan names height %d, and broker 0 is at %d, for a hidden block %d", s.Height, c.brokers[0].height, last)
 	}
-	c.brokers[3].process.Kill()
-	c.edit = nil
+	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+		// It sends no block and casts no vote, but for the CHANGE that the marked broker waits for.
+		if claim, err := agree.Peek(frame.GetAgreement()); from == 3 && err == nil && claim.Kind != agree.Change {
+			frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+		} else if from == 3 && frame.GetDecisions() != nil {
+			frame.GetDecisions().Decisions = nil
+		}
+	}
 	c.resume(s, c.brokers[:3]...)
 	c.awaitProgress(10*time.Second, c.brokers[:3]...)
 }

@@ -15,17 +15,20 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
 
-// Gather asks every broker for its account, and gives each that much patience. Beside the plan,
+// Gather asks every broker for its account, but for those in without, and gives each that much patience. Beside the plan,
 // done gets for each broker why it was not heard, or nil. Call it on the client's loop.
 //
 // The last block may be under the keys before the latest, so give the oldest configuration at hand as from.
-func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, done func(plan *recovery.Plan, unheard []error, err error)) {
+func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, done func(plan *recovery.Plan, unheard []error, err error), without ...wire.MemberID) {
 	known := c.Trust.Cluster()
 	unheard := make([]error, known.Size())
+	for _, id := range without {
+		unheard[id] = errors.New("it was left out")
+	}
 	askAll(c, &wire.RecoveryAsk{}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
 		_, latest := recovery.FollowChanges(known, answers)
 		if c.Trust.Set(latest); latest != known {
-			Gather(c, from, patience, done) // some brokers may be at other addresses
+			Gather(c, from, patience, done, without...) // some brokers may be at other addresses
 			return
 		}
 		challenge := make([]byte, known.Size()*identity.NonceSize)
@@ -35,10 +38,14 @@ func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, do
 		askAll(c, &wire.RecoveryAsk{Challenge: challenge}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
 			var heard []*wire.RecoveryAnswer
 			for id, account := range signedAccounts(known, answers, unheard) {
-				if recovery.Meets(account, wire.MemberID(id), challenge) {
-					heard = append(heard, answers[id])
-				} else if unheard[id] == nil {
+				switch _, proven := recovery.FollowChanges(from, answers[id:id+1]); {
+				case unheard[id] != nil:
+				case !recovery.Meets(account, wire.MemberID(id), challenge):
 					unheard[id] = errors.New("it restarted while it was being asked")
+				case account.GetMembersVersion() > proven.Version():
+					unheard[id] = errors.New("it claims a change of members, and gave no proof of it")
+				default:
+					heard = append(heard, answers[id])
 				}
 			}
 			plan, err := recovery.NewPlan(from, heard)

@@ -1,19 +1,64 @@
 package agree
 
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
 // Resume lets the core go on at this height although more than f brokers may have forgotten
 // votes. It leaves every term before floor, which must be past any in which they could have
 // voted, and from now on ignores those terms' votes and decisions.
 //
 // A broker that forgot its lock would help to overturn a decision, so the core takes lock
 // for its own, unless it has a later one. That is a certificate of WRITEs with its block, or nil.
-func (c *Core) Resume(floor uint64, lock *Message) {
+//
+// The brokers that have forgotten nothing may lock another block until they leave the old terms.
+// So a core that has forgotten is given them as whole, and votes only once each has sent a CHANGE.
+func (c *Core) Resume(floor uint64, lock *Message, whole []wire.MemberID) {
+	if floor > c.floor || floor == c.floor && len(c.whole) > 0 { // a replayed plan must not stop it again
+		c.whole = whole
+	}
 	c.floor, c.resumed = max(c.floor, floor), c.height
 	c.forgetAccepts(floor)
-	if lock != nil && lock.certifies(Write, c.height) && (c.lock == nil || c.lock.Certificate.Term < lock.Certificate.Term) {
-		c.lock = lock
+	if lock != nil {
+		c.inherit(lock)
 	}
 	c.complain(c.floor - 1)
 	c.advance()
+}
+
+func (c *Core) inherit(lock *Message) {
+	if lock.certifies(Write, c.height) && (c.lock == nil || c.lock.Certificate.Term < lock.Certificate.Term) {
+		c.lock = lock
+	}
+}
+
+// Awaited lists the whole brokers that have not shown, at this height, that they have left the old terms.
+// A CHANGE of a term that the core has yet to enter may hold a lock that its own could not name.
+func (c *Core) Awaited() []wire.MemberID {
+	return slices.DeleteFunc(slices.Clone(c.whole), func(id wire.MemberID) bool {
+		return c.changes.reaches(id, c.floor) && c.changes[id].Vote.Term <= c.term
+	})
+}
+
+// inheritLocks ends the wait for the whole brokers, with the latest of their locks.
+func (c *Core) inheritLocks() {
+	if len(c.whole) == 0 || len(c.Awaited()) > 0 {
+		return
+	}
+	for _, id := range c.whole {
+		c.inherit(c.changes[id])
+	}
+	c.whole = nil
+}
+
+// Rejoined ends that wait for a broker that can have forgotten no vote at this height or above.
+func (c *Core) Rejoined() {
+	if len(c.whole) > 0 {
+		c.whole = nil
+		c.advance()
+	}
 }
 
 // IgnoreBefore makes the votes and decisions of earlier terms count no longer at this height.

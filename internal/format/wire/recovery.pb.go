@@ -138,21 +138,23 @@ func (x *RecoveryAnswer) GetRefusal() string {
 
 // RecoveryAccount is what a broker of a stopped cluster knows. Its agreement messages prove themselves.
 type RecoveryAccount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Challenge     []byte                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // of this run of the broker
-	Clock         int64                  `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	Whole         bool                   `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"` // its vote log accounts for every vote that it has cast
-	Height        uint64                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
-	Executed      uint64                 `protobuf:"varint,6,opt,name=executed,proto3" json:"executed,omitempty"`
-	Decision      *Agreement             `protobuf:"bytes,7,opt,name=decision,proto3" json:"decision,omitempty"` // of that height
-	Lock          *Agreement             `protobuf:"bytes,8,opt,name=lock,proto3" json:"lock,omitempty"`         // at the next height
-	Skip          *Agreement             `protobuf:"bytes,9,opt,name=skip,proto3" json:"skip,omitempty"`
-	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,10,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	MissingBlocks uint64                 `protobuf:"varint,11,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // of kept history
-	Backing       []*Agreement           `protobuf:"bytes,12,rep,name=backing,proto3" json:"backing,omitempty"`                                   // decisions whose blocks hold reports of those checkpoints
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Challenge      []byte                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Nonce          []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // of this run of the broker
+	Clock          int64                  `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	Whole          bool                   `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"` // its vote log accounts for every vote that it has cast
+	Height         uint64                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	Executed       uint64                 `protobuf:"varint,6,opt,name=executed,proto3" json:"executed,omitempty"`
+	Decision       *Agreement             `protobuf:"bytes,7,opt,name=decision,proto3" json:"decision,omitempty"` // of that height
+	Lock           *Agreement             `protobuf:"bytes,8,opt,name=lock,proto3" json:"lock,omitempty"`         // at the next height
+	Skip           *Agreement             `protobuf:"bytes,9,opt,name=skip,proto3" json:"skip,omitempty"`
+	Checkpoints    []*OfferedCheckpoint   `protobuf:"bytes,10,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	MissingBlocks  uint64                 `protobuf:"varint,11,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"`    // of kept history
+	Backing        []*Agreement           `protobuf:"bytes,12,rep,name=backing,proto3" json:"backing,omitempty"`                                      // decisions whose blocks hold reports of those checkpoints
+	MembersVersion uint64                 `protobuf:"varint,13,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"` // of the configuration that last changed keys or addresses, which the plan must prove
+	Awaited        []uint32               `protobuf:"varint,14,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                              // whole brokers of an earlier plan that have yet to show this one their locks
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryAccount) Reset() {
@@ -269,6 +271,20 @@ func (x *RecoveryAccount) GetBacking() []*Agreement {
 	return nil
 }
 
+func (x *RecoveryAccount) GetMembersVersion() uint64 {
+	if x != nil {
+		return x.MembersVersion
+	}
+	return 0
+}
+
+func (x *RecoveryAccount) GetAwaited() []uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
 // RecoveryPlan is the answers that a statement follows from.
 type RecoveryPlan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -323,6 +339,7 @@ type RecoveryStatement struct {
 	Lock          *Agreement             `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`               // of a block that may have been decided at the next height
 	Checkpoints   []*OfferedCheckpoint   `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // that f+1 have signed for, smallest first
 	Nonces        [][]byte               `protobuf:"bytes,6,rep,name=nonces,proto3" json:"nonces,omitempty"`           // by broker; empty for one that was not heard
+	Whole         []bool                 `protobuf:"varint,7,rep,packed,name=whole,proto3" json:"whole,omitempty"`     // by broker: the marked ones vote only once these have shown their locks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +412,13 @@ func (x *RecoveryStatement) GetCheckpoints() []*OfferedCheckpoint {
 func (x *RecoveryStatement) GetNonces() [][]byte {
 	if x != nil {
 		return x.Nonces
+	}
+	return nil
+}
+
+func (x *RecoveryStatement) GetWhole() []bool {
+	if x != nil {
+		return x.Whole
 	}
 	return nil
 }
@@ -522,7 +546,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0eRecoveryAnswer\x12*\n" +
 	"\aaccount\x18\x01 \x01(\v2\x10.tallylog.SignedR\aaccount\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.tallylog.MembersChangeR\achanges\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xbd\x03\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x80\x04\n" +
 	"\x0fRecoveryAccount\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x14\n" +
@@ -536,16 +560,19 @@ const file_recovery_proto_rawDesc = "" +
 	"\vcheckpoints\x18\n" +
 	" \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12%\n" +
 	"\x0emissing_blocks\x18\v \x01(\x04R\rmissingBlocks\x12-\n" +
-	"\abacking\x18\f \x03(\v2\x13.tallylog.AgreementR\abacking\"B\n" +
+	"\abacking\x18\f \x03(\v2\x13.tallylog.AgreementR\abacking\x12'\n" +
+	"\x0fmembers_version\x18\r \x01(\x04R\x0emembersVersion\x12\x18\n" +
+	"\aawaited\x18\x0e \x03(\rR\aawaited\"B\n" +
 	"\fRecoveryPlan\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\"\xf0\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x18.tallylog.RecoveryAnswerR\aanswers\"\x86\x02\n" +
 	"\x11RecoveryStatement\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bdecision\x18\x02 \x01(\v2\x13.tallylog.AgreementR\bdecision\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12'\n" +
 	"\x04lock\x18\x04 \x01(\v2\x13.tallylog.AgreementR\x04lock\x12=\n" +
 	"\vcheckpoints\x18\x05 \x03(\v2\x1b.tallylog.OfferedCheckpointR\vcheckpoints\x12\x16\n" +
-	"\x06nonces\x18\x06 \x03(\fR\x06nonces\"k\n" +
+	"\x06nonces\x18\x06 \x03(\fR\x06nonces\x12\x14\n" +
+	"\x05whole\x18\a \x03(\bR\x05whole\"k\n" +
 	"\x11RecoverySignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +

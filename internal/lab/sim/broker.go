@@ -30,6 +30,7 @@ type brokerNode struct {
 	backups   []simhost.Snapshot
 
 	dieAfterVote, syncMayFail bool
+	silent                    bool // toward other brokers, for good
 
 	jumps   jumpFaults
 	custody custody

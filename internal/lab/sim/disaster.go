@@ -34,15 +34,23 @@ func disaster(r *run, lasts time.Duration) string {
 		names = append(names, b.Address)
 	}
 	lost := slices.DeleteFunc(slices.Clone(r.brokers), func(b *brokerNode) bool { return slices.Contains(survivors, b) })
+	// Liars may keep their disks, so that a plan names them as whole, and then never show their locks.
+	refusing := r.rand.IntN(4) == 0
 	wipe := func() {
 		for _, b := range lost {
+			if b.silent = refusing && b.character == lying; b.silent {
+				continue
+			}
 			b.Disk.Wipe()
 			b.keepDown(between(r.rand, time.Millisecond, lasts))
 		}
 	}
-	if r.rand.IntN(3) == 0 {
+	switch {
+	case len(r.plan.gang()) > 0 && r.rand.IntN(2) == 0:
+		r.afterPrivateLock(survivors, wipe)
+	case r.rand.IntN(3) == 0:
 		wipe()
-	} else {
+	default:
 		r.afterPrivateDecision(lost, survivors[1:], wipe)
 	}
 	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin)), survivors: survivors}).watch()
@@ -74,6 +82,7 @@ type rescuer struct {
 	run       *run
 	admin     *client.Client
 	survivors []*brokerNode
+	without   []wire.MemberID // liars that an earlier plan waited for in vain
 	signed    []*recovery.Plan
 }
 
@@ -84,7 +93,7 @@ func (s *rescuer) watch() {
 		s.admin.Trust.Set(r.exported.Cluster())
 		switch {
 		case r.witness.height == height:
-			survey.Gather(s.admin, r.keys.Cluster, 4*rescueEvery, s.planned)
+			survey.Gather(s.admin, r.keys.Cluster, 4*rescueEvery, s.planned, s.without...)
 		case len(s.signed) > 0 && !r.calm:
 			s.deliver(pick(r.rand, s.signed)) // anyone who has seen a plan can replay it
 		default:
@@ -99,6 +108,12 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 		s.watch()
 		return
 	}
+	for _, liar := range r.plan.gang() {
+		if len(plan.Awaiting(liar)) > 0 && !slices.Contains(s.without, liar) {
+			r.result.Fired["recovery-without"]++
+			s.without = append(s.without, liar)
+		}
+	}
 	for member := range wire.MemberID(r.keys.Cluster.Quorum()) {
 		if err := plan.Sign(r.keys.Credential(member, identity.Admin), s.admin.Loop.Wall()); err != nil {
 			r.violate(StaysUp, "signing a recovery plan: %v", err)
@@ -107,7 +122,8 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	r.result.Fired["recovery-plan"]++
 	r.log.Warn("recovering", "height", plan.Statement.GetHeight(), "marked", plan.Marked(), "unheard", plan.Unheard(), "locked", plan.Statement.GetLock() != nil)
 	s.signed = append(s.signed, plan)
-	s.deliver(plan)
+	r.showLateVotes(s.survivors[0])
+	s.admin.Loop.After(between(r.rand, r.plan.latency.Min, 4*r.plan.latency.Max), func() { s.deliver(plan) })
 }
 
 func (s *rescuer) deliver(plan *recovery.Plan) {

@@ -4,7 +4,8 @@
 // An admin gathers a signed account from each broker. A statement follows from those
 // accounts alone, so every admin who signs works it out again. With the signatures of
 // 2f+1 members, it lets the runs of the brokers that gave the accounts vote above the
-// highest block that any of them could prove.
+// highest block that any of them could prove. An account is no promise, so the marked
+// brokers first hear again from each one that the statement names as whole.
 package recovery
 
 import (
@@ -50,6 +51,7 @@ func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, er
 	p.Statement = &wire.RecoveryStatement{Term: agree.RecoveryGap}
 	for _, a := range p.Accounts {
 		p.Statement.Nonces = append(p.Statement.Nonces, a.GetNonce())
+		p.Statement.Whole = append(p.Statement.Whole, a.GetWhole())
 	}
 	p.chooseCheckpoints(p.chooseBlocks())
 	return p, nil
@@ -84,6 +86,10 @@ func (p *Plan) openAccounts() error {
 		if !Meets(account, wire.MemberID(answer.GetAccount().GetBroker()), challenge) {
 			return errors.New("the brokers' accounts are of different moments")
 		}
+		if account.GetMembersVersion() > p.Cluster.Version() {
+			return fmt.Errorf("the broker of %s knows of a change of members in version %d, and the proof of it is left out",
+				p.Cluster.Member(wire.MemberID(answer.GetAccount().GetBroker())).GetName(), account.GetMembersVersion())
+		}
 		p.Accounts[answer.GetAccount().GetBroker()] = account
 	}
 	if heard := p.Cluster.Size() - len(p.Unheard()); heard < p.Cluster.Quorum() {
@@ -117,13 +123,20 @@ func (p *Plan) proof(kind wire.Vote_Kind, w *wire.Agreement) *agree.Message {
 	}
 	w = &wire.Agreement{Block: w.GetBlock(), Certificate: w.GetCertificate()}
 	m, err := agree.Open(p.Cluster, w, hashBlock)
-	if err != nil && kind == agree.Accept {
+	if err != nil && p.predatesChange(w) {
 		m, err = agree.Open(p.former, w, hashBlock)
 	}
 	if err != nil || m.Certificate.Kind != kind || kind != agree.Complaint && (m.Block == nil || m.Block.Hash != m.Certificate.Block) {
 		return nil
 	}
 	return m
+}
+
+// predatesChange reports whether votes may have been cast under the former keys. A change is proved
+// before its block is decided, so they can be the latest votes of all. Complaints name no block.
+func (p *Plan) predatesChange(w *wire.Agreement) bool {
+	var block wire.Block
+	return wire.Decode(w.GetBlock(), &block) == nil && block.GetClusterVersion() < p.Cluster.Version()
 }
 
 // chooseBlocks names the highest decided block and the latest lock above it. It returns all the
@@ -211,9 +224,17 @@ func (p *Plan) Marked() []wire.MemberID {
 // Whole lists the brokers that say that they have forgotten nothing.
 func (p *Plan) Whole() []wire.MemberID { return p.brokers((*wire.RecoveryAccount).GetWhole) }
 
-// Ahead lists the brokers that claim a block above the statement's, and could not prove it.
+// Ahead lists the brokers that claim to have decided or locked a block above the statement's, and could not prove it.
 func (p *Plan) Ahead() []wire.MemberID {
-	return p.brokers(func(a *wire.RecoveryAccount) bool { return a.GetHeight() > p.Statement.GetHeight() })
+	return p.brokers(func(a *wire.RecoveryAccount) bool {
+		lock, _ := agree.Peek(a.GetLock()) // no lock has no height
+		return a.GetHeight() > p.Statement.GetHeight() || lock.Height > p.Statement.GetHeight() && p.proof(agree.Write, a.GetLock()) == nil
+	})
+}
+
+// Awaiting lists the brokers that say that they took an earlier plan, and still wait for that broker's lock.
+func (p *Plan) Awaiting(whole wire.MemberID) []wire.MemberID {
+	return p.brokers(func(a *wire.RecoveryAccount) bool { return slices.Contains(a.GetAwaited(), uint32(whole)) })
 }
 
 // Executed lists the brokers that say that they have executed the statement's block, and so had all its events.

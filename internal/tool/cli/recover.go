@@ -29,13 +29,14 @@ that can run must be running, and must not restart from the first step to the la
 
 func (a *app) recoverPlan() *cobra.Command {
 	var out string
+	var without []string
 	cmd := &cobra.Command{
 		Use:     "plan --out FILE",
 		Short:   "Ask every broker what it can prove, and say what may be lost; changes nothing",
 		Example: "  tallylog recover plan --out recovery.plan",
 		Args:    arguments(0),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
-			file, unheard, err := c.PlanRecovery(ctx)
+			file, unheard, err := c.PlanRecovery(ctx, without...)
 			noteUnheard("was not heard", unheard)
 			if err != nil {
 				return err
@@ -51,6 +52,7 @@ func (a *app) recoverPlan() *cobra.Command {
 		}),
 	}
 	requiredFlag(cmd, &out, "out", "the `FILE` to write the plan to")
+	cmd.Flags().StringSliceVar(&without, "without", nil, "leave out the brokers of these `MEMBERS`, and give up what only they hold")
 	return cmd
 }
 
@@ -101,7 +103,7 @@ func (a *app) recoverApply() *cobra.Command {
 			unheard, err := c.ApplyRecovery(ctx, plan.File())
 			noteUnheard("did not take the plan", unheard)
 			if errors.Is(err, tallylog.ErrUnknown) {
-				return fmt.Errorf("%w\nThose that are catching up act on it when they have: watch tallylog status. If too few took it, make a new plan", err)
+				return fmt.Errorf("%w\nThose that are catching up act on it when they have: watch tallylog status. If the cluster stays stopped, make a new plan, which says whom the marked brokers wait for", err)
 			} else if err != nil {
 				return err
 			}

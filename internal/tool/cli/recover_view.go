@@ -84,7 +84,14 @@ func planRisks(p *recovery.Plan) []string {
 		add("Not heard: %s. Any later block that only they hold is given up, so start them and plan again if you can.", names(unheard))
 	}
 	if ahead := p.Ahead(); len(ahead) > 0 {
-		add("These claim a block above %d, and gave no proof of it: %s. If that is true, they will refuse the plan.", height, names(ahead))
+		add("These claim a block above %d, and gave no proof of it: %s. If that is true, the marked brokers will wait for them.", height, names(ahead))
+	}
+	for _, id := range p.Whole() {
+		if awaiting := p.Awaiting(id); len(awaiting) > 0 {
+			name := p.Cluster.Member(id).GetName()
+			add("These took an earlier plan, and still wait for %s to show its lock: %s. If this plan does not help, plan again with --without %s, "+
+				"which counts it as not heard.", name, names(awaiting), name)
+		}
 	}
 	switch {
 	case len(p.Executed()) == 0:
