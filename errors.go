@@ -22,6 +22,9 @@ var (
 	ErrFenced = client.ErrFenced
 	// ErrTrimmed means that retention has removed the events asked for.
 	ErrTrimmed = client.ErrTrimmed
+	// ErrHistoryLost means that a recovery gave up blocks that this reader, worker or producer had seen.
+	// Other events may now have the offsets of its last ones.
+	ErrHistoryLost = client.ErrHistoryLost
 	// ErrNotFound means that there is no such topic, group, lane or session.
 	ErrNotFound = client.ErrNotFound
 	// ErrDenied means that the certificate's roles or an access list forbid it.

@@ -78,6 +78,7 @@ const (
 	CauseDenied       Cause = "denied"       // the owner may no longer work in the group
 	CauseEnded        Cause = "ended"        // the owner stopped, or its session ended too long ago to say why
 	CauseReconfigured Cause = "reconfigured" // the group's copies or session timeout changed
+	CauseRecovery     Cause = "recovery"     // the cluster was recovered from lost disks
 	CauseVacant       Cause = "vacant"       // the lane had no owner
 )
 

@@ -24,6 +24,8 @@ var (
 	ErrConflict = errors.New("conflict")
 	ErrTrimmed  = errors.New("no longer kept")
 	ErrClosed   = errors.New("closed")
+
+	ErrHistoryLost = errors.New("a recovery gave up history that this client had seen")
 )
 
 var causes = map[wire.Refusal_Code]error{
@@ -33,6 +35,8 @@ var causes = map[wire.Refusal_Code]error{
 	wire.Refusal_FENCED:    ErrFenced,
 	wire.Refusal_LIMIT:     ErrLimit,
 	wire.Refusal_CONFLICT:  ErrConflict,
+
+	wire.Refusal_HISTORY_LOST: ErrHistoryLost,
 }
 
 // RefusalError returns an error that matches ErrRefused and the refusal's cause,

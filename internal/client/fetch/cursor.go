@@ -144,6 +144,7 @@ func (c *cursor) advance() {
 	for _, liar := range found.Liars {
 		f.cfg.Client.Accuse(liar.Broker, liar.Evidence)
 		f.dismiss(f.sources[liar.Broker], lied)
+		f.doubtHistory()
 	}
 	c.mendTracks()
 	c.grant()

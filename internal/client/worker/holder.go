@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
@@ -56,8 +57,9 @@ type User interface {
 // Holder keeps a place in a group, and joins again whenever its session ends.
 type Holder struct {
 	Config
-	user  User
-	links *links
+	user    User
+	links   *links
+	history fetch.History
 
 	session          *session // nil between sessions
 	everJoined       bool
@@ -71,6 +73,7 @@ type Holder struct {
 func Hold(config Config, user User) *Holder {
 	h := &Holder{Config: config, user: user}
 	h.links = newLinks(config.Client, h.Stop)
+	h.history.Lost = h.Stop
 	h.join()
 	return h
 }

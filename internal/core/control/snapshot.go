@@ -13,7 +13,7 @@ import (
 func (s *State) Snapshot() *wire.ControlSnapshot {
 	snapshot := &wire.ControlSnapshot{
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
-		LastStream: uint64(s.streams.last), Used: s.used.snapshot(),
+		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries,
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt), History: slices.Clip(s.history),
 	}
 	if !s.firstRules() {
@@ -45,7 +45,7 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 		return nil, fmt.Errorf("snapshot's configuration: %w", err)
 	}
 	s := New(cluster)
-	s.height, s.term = snapshot.GetHeight(), snapshot.GetTerm()
+	s.height, s.term, s.recoveries = snapshot.GetHeight(), snapshot.GetTerm(), snapshot.GetRecoveries()
 	s.restoreClock(snapshot)
 	copy(s.reportsFrom, snapshot.GetReportsFrom())
 	s.streams.last = wire.StreamID(snapshot.GetLastStream())

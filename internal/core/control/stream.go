@@ -128,10 +128,11 @@ func (s *State) openStream(peer identity.Peer, op *wire.OpenStream) (*wire.Strea
 	return stream.Info(), nil
 }
 
-// closeStreams closes those that are idle, and those whose relay may no longer take part.
+// closeStreams closes those that are idle, and those whose relay may no longer take part. It also
+// closes those from before a recovery, whose relays may have let go of bundles that it gave up.
 func (s *State) closeStreams() {
 	s.streams = s.streams.without(func(stream Stream) bool {
-		return s.elapsed-stream.active >= int64(StreamIdle) ||
+		return s.elapsed-stream.active >= int64(StreamIdle) || uint64(stream.ID) <= s.recoveries.IDFloor() ||
 			StillAdmits(s.cluster, stream.holder, s.settledTime()) != nil || s.cluster.Member(stream.Member).GetBanned()
 	})
 }

@@ -8,6 +8,7 @@ import (
 // configure follows a new version of the cluster's configuration: it adds and
 // removes groups, and ends the sessions that are no longer allowed.
 func (gs *Groups) configure(env Env) {
+	gs.followRecovery(env)
 	config := env.Cluster.Config
 	if gs.state.ClusterVersion == config.Version && gs.state.ClusterRevocations == env.Cluster.Revocations() {
 		return

@@ -30,6 +30,8 @@ type Env struct {
 	Lanes                          Lanes
 	// Room is that of the block.
 	Room wire.Room
+	// IDFloor is that of the latest recovery. New worker ids, epochs and versions are above it.
+	IDFloor uint64
 }
 
 // Lanes gives each lane's oldest kept offset and its end.

@@ -134,6 +134,21 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 	return &wire.GroupResult{}, nil
 }
 
+// followRecovery ends every session in the first block after a recovery. Their workers may
+// have been told of later assignments and epochs, which the cluster no longer knows.
+func (gs *Groups) followRecovery(env Env) {
+	if gs.state.LastWorker >= env.IDFloor {
+		return
+	}
+	gs.state.LastWorker = env.IDFloor
+	for _, g := range gs.groups {
+		g.noteWorkersChanged(env)
+		for _, s := range g.sessions() {
+			g.end(env, s, wire.Cause_CAUSE_RECOVERY)
+		}
+	}
+}
+
 // end closes a session and frees its lanes.
 func (g *group) end(env Env, s *session, cause wire.Cause) {
 	for number, l := range g.Lanes {

@@ -57,10 +57,11 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 		panic("state: Execute was given other bundles than its block orders")
 	}
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
-	env.Room = d.Block.Room(cluster)
+	env.Room, env.IDFloor = d.Block.Room(cluster), d.Recoveries.IDFloor()
+	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
 	out := &Outcome{
 		Height: d.Height, Time: d.Time, Steady: d.Steady, Steps: d.Steps,
-		Cluster: d.Cluster, Bundles: bundles,
+		Cluster: d.Cluster, Recoveries: d.Recoveries, Bundles: bundles,
 	}
 	m.executeBundles(env, out)
 	out.Answers = m.executeRequests(env, d)

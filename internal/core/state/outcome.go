@@ -18,6 +18,7 @@ type Outcome struct {
 	Steps        control.Steps
 	Cluster      *identity.Cluster // in force from the next height
 	Root         *wire.Root
+	Recoveries   control.Recoveries
 
 	Bundles []*batch.Bundle
 	Results []BundleResults // one for each of Bundles

@@ -483,6 +483,7 @@ type FeedStatus struct {
 	Subscribed    bool                   `protobuf:"varint,5,opt,name=subscribed,proto3" json:"subscribed,omitempty"` // it has lanes open here
 	Share         uint64                 `protobuf:"varint,6,opt,name=share,proto3" json:"share,omitempty"`           // the cost of old events that it may be sent in a second, beyond what its own lanes earn
 	Delayed       bool                   `protobuf:"varint,7,opt,name=delayed,proto3" json:"delayed,omitempty"`       // new events are being held up at this broker
+	Recoveries    []*Recovery            `protobuf:"bytes,15,rep,name=recoveries,proto3" json:"recoveries,omitempty"` // in the history that this frame and later ones are of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +565,13 @@ func (x *FeedStatus) GetDelayed() bool {
 		return x.Delayed
 	}
 	return false
+}
+
+func (x *FeedStatus) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
 }
 
 // FeedPart is a lane's next events, from the end of the last part up to a signed head.
@@ -847,7 +855,7 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\btallylog\x1a\rrequest.proto\x1a\fsigned.proto\"\xe8\x01\n" +
+	"feed.proto\x12\btallylog\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xe8\x01\n" +
 	"\x06FeedUp\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.tallylog.FeedHelloR\x05hello\x12@\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1a.tallylog.FeedSubscriptionR\rsubscriptions\x122\n" +
@@ -884,7 +892,7 @@ const file_feed_proto_rawDesc = "" +
 	"\ton_demand\x18\x04 \x01(\bR\bonDemand\x12(\n" +
 	"\x05parts\x18\x05 \x03(\v2\x12.tallylog.FeedPartR\x05parts\x12.\n" +
 	"\anotices\x18\x06 \x03(\v2\x14.tallylog.FeedNoticeR\anotices\x12/\n" +
-	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"\xcb\x01\n" +
+	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"\xff\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x04R\x04load\x12\x12\n" +
@@ -895,7 +903,10 @@ const file_feed_proto_rawDesc = "" +
 	"subscribed\x18\x05 \x01(\bR\n" +
 	"subscribed\x12\x14\n" +
 	"\x05share\x18\x06 \x01(\x04R\x05share\x12\x18\n" +
-	"\adelayed\x18\a \x01(\bR\adelayed\"\xe8\x01\n" +
+	"\adelayed\x18\a \x01(\bR\adelayed\x122\n" +
+	"\n" +
+	"recoveries\x18\x0f \x03(\v2\x12.tallylog.RecoveryR\n" +
+	"recoveries\"\xe8\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\x12\x16\n" +
@@ -944,7 +955,8 @@ var file_feed_proto_goTypes = []any{
 	(*FeedVoucher)(nil),      // 9: tallylog.FeedVoucher
 	(*Signed)(nil),           // 10: tallylog.Signed
 	(*Refusal)(nil),          // 11: tallylog.Refusal
-	(*Path)(nil),             // 12: tallylog.Path
+	(*Recovery)(nil),         // 12: tallylog.Recovery
+	(*Path)(nil),             // 13: tallylog.Path
 }
 var file_feed_proto_depIdxs = []int32{
 	1,  // 0: tallylog.FeedUp.hello:type_name -> tallylog.FeedHello
@@ -957,13 +969,14 @@ var file_feed_proto_depIdxs = []int32{
 	8,  // 7: tallylog.FeedDown.notices:type_name -> tallylog.FeedNotice
 	9,  // 8: tallylog.FeedDown.voucher:type_name -> tallylog.FeedVoucher
 	11, // 9: tallylog.FeedStatus.refusal:type_name -> tallylog.Refusal
-	12, // 10: tallylog.FeedPart.path:type_name -> tallylog.Path
-	10, // 11: tallylog.FeedVoucher.voucher:type_name -> tallylog.Signed
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 10: tallylog.FeedStatus.recoveries:type_name -> tallylog.Recovery
+	13, // 11: tallylog.FeedPart.path:type_name -> tallylog.Path
+	10, // 12: tallylog.FeedVoucher.voucher:type_name -> tallylog.Signed
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -971,6 +984,7 @@ func file_feed_proto_init() {
 	if File_feed_proto != nil {
 		return
 	}
+	file_group_proto_init()
 	file_request_proto_init()
 	file_signed_proto_init()
 	file_feed_proto_msgTypes[0].OneofWrappers = []any{}

@@ -36,6 +36,7 @@ const (
 	Cause_CAUSE_VACANT       Cause = 8  // the lane had no owner
 	Cause_CAUSE_ENDED        Cause = 9  // the session ended too long ago to say why
 	Cause_CAUSE_RECONFIGURED Cause = 10 // the group changed a setting that workers take when they join
+	Cause_CAUSE_RECOVERY     Cause = 11 // the cluster was recovered, and may have forgotten what the worker was told
 )
 
 // Enum value maps for Cause.
@@ -52,6 +53,7 @@ var (
 		8:  "CAUSE_VACANT",
 		9:  "CAUSE_ENDED",
 		10: "CAUSE_RECONFIGURED",
+		11: "CAUSE_RECOVERY",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_NONE":         0,
@@ -65,6 +67,7 @@ var (
 		"CAUSE_VACANT":       8,
 		"CAUSE_ENDED":        9,
 		"CAUSE_RECONFIGURED": 10,
+		"CAUSE_RECOVERY":     11,
 	}
 )
 
@@ -2446,6 +2449,60 @@ func (x *GroupStanding) GetSuspected() bool {
 	return false
 }
 
+// Recovery is the first block that was proposed after admins brought the cluster back. Any
+// other block of that height or above was given up.
+type Recovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_group_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_group_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_group_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Recovery) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Recovery) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_group_proto protoreflect.FileDescriptor
 
 const file_group_proto_rawDesc = "" +
@@ -2659,7 +2716,10 @@ const file_group_proto_rawDesc = "" +
 	"\fnext_lane_at\x18\x03 \x01(\x03R\n" +
 	"nextLaneAt\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1c\n" +
-	"\tsuspected\x18\x06 \x01(\bR\tsuspected*\xd3\x01\n" +
+	"\tsuspected\x18\x06 \x01(\bR\tsuspected\"6\n" +
+	"\bRecovery\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term*\xe7\x01\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\n" +
 	"CAUSE_NONE\x10\x00\x12\x11\n" +
@@ -2673,7 +2733,8 @@ const file_group_proto_rawDesc = "" +
 	"\fCAUSE_VACANT\x10\b\x12\x0f\n" +
 	"\vCAUSE_ENDED\x10\t\x12\x16\n" +
 	"\x12CAUSE_RECONFIGURED\x10\n" +
-	"*\\\n" +
+	"\x12\x12\n" +
+	"\x0eCAUSE_RECOVERY\x10\v*\\\n" +
 	"\aOffence\x12\x10\n" +
 	"\fOFFENCE_NONE\x10\x00\x12\x12\n" +
 	"\x0eOFFENCE_BEHIND\x10\x01\x12\x15\n" +
@@ -2693,7 +2754,7 @@ func file_group_proto_rawDescGZIP() []byte {
 }
 
 var file_group_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_group_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_group_proto_goTypes = []any{
 	(Cause)(0),               // 0: tallylog.Cause
 	(Offence)(0),             // 1: tallylog.Offence
@@ -2724,10 +2785,11 @@ var file_group_proto_goTypes = []any{
 	(*GroupSuspicion)(nil),   // 26: tallylog.GroupSuspicion
 	(*GroupWorkerState)(nil), // 27: tallylog.GroupWorkerState
 	(*GroupStanding)(nil),    // 28: tallylog.GroupStanding
-	(*Group)(nil),            // 29: tallylog.Group
-	(*Signed)(nil),           // 30: tallylog.Signed
-	(Copies)(0),              // 31: tallylog.Copies
-	(*CertifiedPeer)(nil),    // 32: tallylog.CertifiedPeer
+	(*Recovery)(nil),         // 29: tallylog.Recovery
+	(*Group)(nil),            // 30: tallylog.Group
+	(*Signed)(nil),           // 31: tallylog.Signed
+	(Copies)(0),              // 32: tallylog.Copies
+	(*CertifiedPeer)(nil),    // 33: tallylog.CertifiedPeer
 }
 var file_group_proto_depIdxs = []int32{
 	6,  // 0: tallylog.GroupRequest.join:type_name -> tallylog.Join
@@ -2736,9 +2798,9 @@ var file_group_proto_depIdxs = []int32{
 	14, // 3: tallylog.GroupRequest.describe:type_name -> tallylog.DescribeGroup
 	10, // 4: tallylog.GroupResult.lanes:type_name -> tallylog.LaneVerdict
 	15, // 5: tallylog.GroupResult.info:type_name -> tallylog.GroupInfo
-	29, // 6: tallylog.GroupResult.config:type_name -> tallylog.Group
+	30, // 6: tallylog.GroupResult.config:type_name -> tallylog.Group
 	8,  // 7: tallylog.Commit.lanes:type_name -> tallylog.LaneCommit
-	30, // 8: tallylog.Commit.vouchers:type_name -> tallylog.Signed
+	31, // 8: tallylog.Commit.vouchers:type_name -> tallylog.Signed
 	9,  // 9: tallylog.LaneCommit.rejections:type_name -> tallylog.Rejection
 	2,  // 10: tallylog.LaneVerdict.code:type_name -> tallylog.LaneVerdict.Code
 	13, // 11: tallylog.Assignment.grants:type_name -> tallylog.Grant
@@ -2758,12 +2820,12 @@ var file_group_proto_depIdxs = []int32{
 	24, // 25: tallylog.GroupState.lanes:type_name -> tallylog.GroupLaneState
 	27, // 26: tallylog.GroupState.workers:type_name -> tallylog.GroupWorkerState
 	28, // 27: tallylog.GroupState.standings:type_name -> tallylog.GroupStanding
-	31, // 28: tallylog.GroupState.copies:type_name -> tallylog.Copies
+	32, // 28: tallylog.GroupState.copies:type_name -> tallylog.Copies
 	16, // 29: tallylog.GroupState.identity:type_name -> tallylog.GroupIdentity
 	0,  // 30: tallylog.GroupLaneState.moving:type_name -> tallylog.Cause
 	25, // 31: tallylog.GroupLaneState.marks:type_name -> tallylog.GroupLaneMark
 	26, // 32: tallylog.GroupLaneState.suspicion:type_name -> tallylog.GroupSuspicion
-	32, // 33: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
+	33, // 33: tallylog.GroupWorkerState.peer:type_name -> tallylog.CertifiedPeer
 	1,  // 34: tallylog.GroupStanding.offence:type_name -> tallylog.Offence
 	35, // [35:35] is the sub-list for method output_type
 	35, // [35:35] is the sub-list for method input_type
@@ -2791,7 +2853,7 @@ func file_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_group_proto_rawDesc), len(file_group_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -133,6 +133,7 @@ type ControlSnapshot struct {
 	ReportsFrom    []uint64               `protobuf:"varint,20,rep,packed,name=reports_from,json=reportsFrom,proto3" json:"reports_from,omitempty"` // for each broker, the least height that its reports may name
 	Awaited        []uint32               `protobuf:"varint,21,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                            // brokers that have not yet reported under their new keys
 	Clock          *ClockSnapshot         `protobuf:"bytes,22,opt,name=clock,proto3" json:"clock,omitempty"`                                        // none under the first rules
+	Recoveries     []*Recovery            `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                              // the last few under the third rules, oldest first
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -275,6 +276,13 @@ func (x *ControlSnapshot) GetAwaited() []uint32 {
 func (x *ControlSnapshot) GetClock() *ClockSnapshot {
 	if x != nil {
 		return x.Clock
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
 	}
 	return nil
 }
@@ -1215,7 +1223,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\x8a\x05\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xbe\x05\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1234,7 +1242,10 @@ const file_snapshot_proto_rawDesc = "" +
 	"\ahistory\x18\r \x03(\v2\x17.tallylog.AppliedChangeR\ahistory\x12!\n" +
 	"\freports_from\x18\x14 \x03(\x04R\vreportsFrom\x12\x18\n" +
 	"\aawaited\x18\x15 \x03(\rR\aawaited\x12-\n" +
-	"\x05clock\x18\x16 \x01(\v2\x17.tallylog.ClockSnapshotR\x05clock\"\xba\x01\n" +
+	"\x05clock\x18\x16 \x01(\v2\x17.tallylog.ClockSnapshotR\x05clock\x122\n" +
+	"\n" +
+	"recoveries\x18\x1e \x03(\v2\x12.tallylog.RecoveryR\n" +
+	"recoveries\"\xba\x01\n" +
 	"\rClockSnapshot\x12\x16\n" +
 	"\x06steady\x18\x01 \x01(\x03R\x06steady\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x03R\asettled\x12\x1b\n" +
@@ -1345,10 +1356,11 @@ var file_snapshot_proto_goTypes = []any{
 	(*Cluster)(nil),           // 15: tallylog.Cluster
 	(*MembersChange)(nil),     // 16: tallylog.MembersChange
 	(*AppliedChange)(nil),     // 17: tallylog.AppliedChange
-	(*CertifiedPeer)(nil),     // 18: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 19: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 20: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 21: tallylog.RetentionLimit
+	(*Recovery)(nil),          // 18: tallylog.Recovery
+	(*CertifiedPeer)(nil),     // 19: tallylog.CertifiedPeer
+	(*Refusal)(nil),           // 20: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 21: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 22: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
@@ -1364,27 +1376,28 @@ var file_snapshot_proto_depIdxs = []int32{
 	16, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
 	17, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
 	2,  // 12: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
-	3,  // 13: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
-	18, // 14: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	8,  // 15: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	9,  // 16: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	18, // 17: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	19, // 18: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	11, // 19: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	11, // 20: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	11, // 21: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	12, // 22: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	11, // 23: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	13, // 24: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	11, // 25: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	11, // 26: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	20, // 27: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	21, // 28: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 13: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
+	3,  // 14: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
+	19, // 15: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	8,  // 16: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	9,  // 17: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	19, // 18: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	20, // 19: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	11, // 20: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	11, // 21: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	11, // 22: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	12, // 23: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	11, // 24: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	13, // 25: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	11, // 26: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	11, // 27: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	21, // 28: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	22, // 29: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

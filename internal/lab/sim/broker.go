@@ -148,16 +148,22 @@ func (b *brokerNode) rot(time.Duration) {
 
 // rollBack puts an old copy of the disk in place. An honest operator marks it.
 func (b *brokerNode) rollBack(lasts time.Duration) {
-	b.Disk.Restore(pick(b.run.rand, b.backups))
+	if backup := pick(b.run.rand, b.backups); b.character == forgetful {
+		b.restoreMarked(backup)
+	} else {
+		b.Disk.Restore(backup)
+	}
 	b.keepDown(lasts)
-	if b.character == forgetful {
-		s, err := b.open(b.Disk.Mount())
-		if err == nil {
-			err = s.Votes.SetMustRejoin(true)
-		}
-		if err != nil {
-			b.Disk.Wipe() // the other way that the operator has
-		}
+}
+
+func (b *brokerNode) restoreMarked(backup simhost.Snapshot) {
+	b.Disk.Restore(backup)
+	s, err := b.open(b.Disk.Mount())
+	if err == nil {
+		err = s.Votes.SetMustRejoin(true)
+	}
+	if err != nil {
+		b.Disk.Wipe() // the other way that the operator has
 	}
 }
 

@@ -52,6 +52,9 @@ func (r *run) addWorker(index int) {
 			},
 			Stopped: func(err error) {
 				process.Log.Info("stopped", "error", err)
+				if errors.Is(err, client.ErrHistoryLost) {
+					r.violate(StaysUp, "%s stopped, though nothing was lost: %v", n.Address, err)
+				}
 				process.Kill()
 			},
 		}

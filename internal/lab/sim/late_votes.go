@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ func (w *witness) holdsBack(m *wire.Agreement) bool {
 	if w.late.oneShort == nil || err != nil {
 		return false
 	}
-	if claim.Kind == agree.Accept && (w.accepts[claim] | w.hostile).size() == w.quorum()-1 {
+	if claim.Kind == agree.Accept && (w.accepts[claim]|w.hostile).size() == w.quorum()-1 {
 		w.run.After(0, w.late.oneShort)
 	}
 	if claim.Kind != agree.Write || len(m.GetBlock()) > 0 {
@@ -49,10 +50,10 @@ func (w *witness) holdsBack(m *wire.Agreement) bool {
 }
 
 // showLateVotes has the liars send all that was held back to one survivor.
-func (r *run) showLateVotes(to *brokerNode) {
+func (r *run) showLateVotes() {
 	w := r.witness
 	for _, link := range slices.Backward(w.hostileLinks) {
-		if len(w.late.writes) > 0 && link.Peer().Member == to.id {
+		if len(w.late.writes) > 0 && int(link.Peer().Member) == bits.TrailingZeros64(uint64(w.late.survivors)) {
 			for _, vote := range w.late.writes {
 				transport.Send(link, &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: vote}}})
 			}

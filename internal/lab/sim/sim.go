@@ -125,6 +125,10 @@ func play(seed uint64, log io.Writer, script func(*run)) (result Result) {
 }
 
 func (r *run) playSeed() {
+	if r.result.Seed%outliveEvery == outliveEvery-1 {
+		r.outliveLoss()
+		return
+	}
 	r.plan = drawPlan(r.rand)
 	r.planUpgrade()
 	r.result.Plan = r.plan.String()

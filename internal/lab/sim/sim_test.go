@@ -43,3 +43,11 @@ func BenchmarkSeed(b *testing.B) {
 		sim.Run(seed, nil)
 	}
 }
+
+func TestClientsThatOutliveALossyRecoveryStopAndNoIdIsUsedAgain(t *testing.T) {
+	for _, seed := range []uint64{49, 99, 149} {
+		if result := sim.Run(seed, nil); len(result.Violations) > 0 || result.Fired["lossy-recovery"] == 0 {
+			t.Error(result)
+		}
+	}
+}

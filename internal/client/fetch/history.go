@@ -1,0 +1,90 @@
+package fetch
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// History is how much of the log a consumer has seen, so that it can tell when a recovery gave
+// some of that up. A consumer that makes one Fetcher after another gives the same to each.
+type History struct {
+	// Lost, if set, is told of that once, even while no lane is open.
+	Lost func(error)
+
+	term   uint64 // of the last recovery that f+1 sources have named
+	height uint64 // that f+1 sources have executed since
+	err    error
+}
+
+func (s *source) recoveries() control.Recoveries { return s.status.GetRecoveries() }
+
+// inHistory is false for a source that has yet to pass a recovery, or names one that too few bear out.
+func (s *source) inHistory() bool { return s.recoveries().Term() == s.fetcher.cfg.History.term }
+
+// noteHeights follows each frame.
+func (f *Fetcher) noteHeights() {
+	h := f.cfg.History
+	for _, s := range f.sources {
+		reached := func(other *source) bool { return other.height >= s.height && other.inHistory() }
+		if s.height > h.height && quorum.Count(f.sources, reached) >= f.witnesses() {
+			h.height = s.height
+		}
+	}
+}
+
+// followRecoveries goes on to a later history that f+1 sources name, if that has all that the consumer has seen.
+func (f *Fetcher) followRecoveries(named control.Recoveries) {
+	h := f.cfg.History
+	agrees := func(s *source) bool {
+		return slices.EqualFunc(s.recoveries(), named, func(a, b *wire.Recovery) bool { return proto.Equal(a, b) })
+	}
+	if named.Term() <= h.term || quorum.Count(f.sources, agrees) < f.witnesses() {
+		return
+	}
+	first := named[slices.IndexFunc(named, func(r *wire.Recovery) bool { return r.GetTerm() > h.term })]
+	if first.GetHeight() <= h.height {
+		f.loseHistory(fmt.Sprintf("it had seen block %d, and the cluster went on from block %d", h.height, first.GetHeight()-1))
+		return
+	}
+	h.term = named.Term()
+	for _, s := range slices.Clone(f.active) {
+		if !s.inHistory() {
+			f.deactivate(s, refused)
+		}
+	}
+	f.fill()
+}
+
+// doubtHistory is for a loss that no status told of, as under the first two versions of the rules. No more than f brokers lie.
+func (f *Fetcher) doubtHistory() {
+	if caught := quorum.Count(f.sources, func(s *source) bool { return f.cfg.Client.Caught(s.id) }); caught >= f.witnesses() {
+		f.loseHistory(fmt.Sprintf("%d brokers now contradict events that it had verified", caught))
+	}
+}
+
+func (f *Fetcher) loseHistory(how string) {
+	h := f.cfg.History
+	if h.err != nil {
+		return
+	}
+	h.err = fmt.Errorf("%w: %s. Compare the last events that it handled with the log before you start it again", client.ErrHistoryLost, how)
+	if h.Lost != nil {
+		f.loop.Post(func() { h.Lost(h.err) })
+	}
+	for _, c := range f.cursors {
+		c.abandon()
+	}
+}
+
+// abandon drops even the verified events that were not yet taken, since they may be among the lost.
+func (c *cursor) abandon() {
+	c.ready, c.readyCost = nil, 0
+	c.fail(c.fetcher.cfg.History.err)
+}
