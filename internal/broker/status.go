@@ -23,7 +23,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		MissingBlocks: usage.MissingBlocks, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
 		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
-		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()),
+		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: b.stores.Conditions(),
 	}
 	known := cmp.Or(health, &order.Health{})
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)

@@ -1,11 +1,31 @@
 package broker
 
-import "errors"
+import (
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/store"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
 
 // Store is a running store process. Its methods are safe from any goroutine.
-type Store struct{}
+type Store struct {
+	*store.Store
+	Folder *datadir.Store
+}
 
 // StartStore is Start for the store that its member lists, or will list, at an address.
-func StartStore(Config, string) (*Store, error) {
-	return nil, errors.New("this build cannot run a store yet")
+func StartStore(cfg Config, address string) (*Store, error) {
+	folder, err := datadir.OpenStore(cfg.Disk, cfg.Genesis.ID, cfg.Notary.Broker)
+	if err != nil {
+		return nil, err
+	}
+	fatal := func(err error) {
+		cfg.Loop.Stop()
+		cfg.Fatal(err)
+	}
+	s := store.Start(store.Config{
+		Loop: loop.Named(cfg.Loop.Fork(), "store"), Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Broker,
+		Address: address, Disk: folder, Log: cfg.Log, Fatal: fatal,
+		Serving: func(bool) {},
+	})
+	return &Store{s, folder}, nil
 }
