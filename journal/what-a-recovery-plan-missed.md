@@ -25,7 +25,7 @@ With the account cut down to the newest checkpoint again, the simulator failed a
 
 I meant to catch a broker in the old history by comparing each block with the hash of the one before. Blocks hold no such hash, and adding one would not help under the first rules.
 
-An account is no promise: a broker may still lock a block after giving one. To have it stop voting would let any one admin halt the cluster. To have marked brokers wait for every whole one would let one liar block every plan. I built neither, and the manual names the danger.
+An account is no promise: a broker may still lock a block after giving one. To have it stop voting would let any one admin halt the cluster. To have marked brokers wait for every whole one would let one liar block every plan. I built neither at first, which was [wrong](an-account-is-no-promise.md).
 
 Going back to the last block that can be executed, when every copy of a bundle is lost, would mean cutting the vote logs of whole brokers. I did not build that either. A test now shows that the plan sees this case, and that the export gives all the events before it.
 
