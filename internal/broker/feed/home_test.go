@@ -1,0 +1,56 @@
+package feed
+
+import (
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+func TestAVoterServesOnlyWhileItsMemberListsNoStores(t *testing.T) {
+	r := newRig(t, Config{})
+	list := func(edit func(*wire.Cluster)) {
+		r.feed.cfg.Trust.Set(r.log.Execute(nil, r.log.Change(edit)...).Cluster)
+	}
+	p := r.reader(1)
+	p.subscribe(plenty, 0)
+	list(func(c *wire.Cluster) { c.Members[0].Stores = [][]byte{[]byte("store:7400")} })
+	r.append(10, 0)
+	r.RunFor(statusPeriod)
+	if later := r.reader(1); !p.closed || !later.closed || p.lastPart() != nil {
+		t.Fatal("a voter with stores still serves")
+	}
+	list(func(c *wire.Cluster) { c.Members[0].Stores = nil })
+	r.append(10, 0)
+	r.RunFor(statusPeriod)
+	p = r.reader(1)
+	p.subscribe(plenty, 0)
+	if p.lastPart().GetEnd() != 2 {
+		t.Errorf("without stores, it sent %v", p.lastPart())
+	}
+}
+
+func TestEventsThatABlockLacksAreFreeOnlyIfTheyAreOwed(t *testing.T) {
+	for _, owed := range []bool{true, false} {
+		r := newRig(t, Config{})
+		p := r.worker()
+		p.subscribe(plenty, 0)
+		r.log.Executed = func(_ *control.Decided, o *state.Outcome) {
+			b := BlockOf(r.log.Signed(0, o))
+			for i, run := range b.Runs {
+				r.truth[0], b.Unread = append(r.truth[0], run.Entries...), append(b.Unread, GrowthOf(&run))
+				if !owed {
+					b.Unread[i].Cost = 0
+				}
+			}
+			b.Runs = nil
+			r.feed.Publish(b)
+		}
+		r.append(10, 0)
+		r.RunFor(5 * ms)
+		if paid := r.feed.accounts[1].spent > 0; p.lastPart().GetEnd() != 1 || paid == owed {
+			t.Errorf("owed: %v; it sent %v, and charged: %v", owed, p.lastPart(), paid)
+		}
+	}
+}

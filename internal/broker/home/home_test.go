@@ -1,0 +1,231 @@
+package home_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/home"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+func TestAnOwnersNewEventsComeWithTheirBlock(t *testing.T) {
+	r := newRig(t)
+	r.append(100, 0, 0, 1)
+	at := r.homes[0]
+	p := r.dial(r.join(), at, 0, 1)
+	for range 10 {
+		r.append(100, 0, 1, 1, 2)
+		r.RunFor(4 * ms)
+	}
+	r.RunFor(wait)
+	p.wantAll(0, 1)
+	if at.bulk != 3 || at.live != 30 || r.homes[1].live > 0 || p.signed > 0 {
+		t.Errorf("the home read %d old events and %d new ones, and signed %d frames; the other read %d", at.bulk, at.live, p.signed, r.homes[1].live)
+	}
+}
+
+func TestNothingIsGatheredButForAnOwner(t *testing.T) {
+	r := newRig(t)
+	owner, at := r.join(), r.homes[0]
+	thief := worker{r.keys.Credential(2, identity.Worker), owner.hello}
+	peers := []*peer{r.dial(r.reader(), at, 0, 1), r.dial(thief, at, 0, 1), r.dial(r.join(), at, 0, 1)}
+	r.append(100, 0, 1)
+	r.RunFor(wait)
+	for _, p := range peers {
+		p.wantAll(0, 1)
+	}
+	if at.live > 0 {
+		t.Errorf("%d events were gathered", at.live)
+	}
+}
+
+func TestOnlyTheLatestHomeGathersForAWorker(t *testing.T) {
+	r := newRig(t)
+	w := r.join()
+	first, second := r.dial(w, r.homes[0], 0), r.dial(w, r.homes[1], 0)
+	r.append(100, 0)
+	r.RunFor(wait)
+	first.wantAll(0)
+	second.wantAll(0)
+	second.conn.Close()
+	r.RunFor(wait)
+	r.append(100, 0, 0)
+	r.RunFor(wait)
+	first.wantAll(0)
+	if a, b := r.homes[0].live, r.homes[1].live; a != 2 || b != 1 {
+		t.Errorf("the first home gathered %d events, and the second %d", a, b)
+	}
+}
+
+func TestASecondHomeIsPaidFor(t *testing.T) {
+	r := newRig(t)
+	w := r.join()
+	older := r.dial(w, r.homes[0], 0)
+	latest := r.dial(w, r.homes[1], 0)
+	// Readers of the same member use up its share at both.
+	for range 30 {
+		r.append(1<<20, 1)
+	}
+	for range 3 {
+		for _, at := range r.homes {
+			r.dial(worker{r.keys.Credential(1, identity.Reader), r.reader().hello}, at, 1)
+		}
+	}
+	r.append(100, 0)
+	r.RunFor(5 * ms)
+	if older.next[0] != 0 || latest.next[0] != 1 {
+		t.Errorf("the older home sent %d events free of charge, and the latest %d", older.next[0], latest.next[0])
+	}
+}
+
+func TestAHomeSendsNoDamagedEvent(t *testing.T) {
+	r := newRig(t)
+	p := r.dial(r.join(), r.homes[0], 0, 1)
+	r.spoil = func(part payloads.Part, b []byte) []byte {
+		if bad := r.rows[0][1].Part; part.Ref == bad.Ref && part.At == bad.At {
+			b = slices.Clone(b)
+			b[len(b)-1]++
+		}
+		return b
+	}
+	r.append(100, 0, 0, 0, 1)
+	r.append(100, 0, 1)
+	r.RunFor(wait)
+	p.wantAll(1)
+	if p.next[0] != 1 || p.missing != 1 || r.diagnosed != 1 || r.checked != 1 {
+		t.Errorf("%d events and %d notices came, and %d rows and %d bundles were checked", p.next[0], p.missing, r.diagnosed, r.checked)
+	}
+	r.spoil = nil
+	r.RunFor(time.Second)
+	p.wantAll(0)
+}
+
+func TestBlocksAreGatheredTogetherAndPublishedInOrder(t *testing.T) {
+	r := newRig(t)
+	at := r.homes[0]
+	p := r.dial(r.join(), at, 0)
+	for _, r.delay = range []time.Duration{50 * ms, 40 * ms, 0} {
+		r.append(100, 0)
+		r.RunFor(4 * ms)
+	}
+	r.RunFor(45 * ms)
+	p.wantAll(0)
+	if at.bulk > 0 {
+		t.Errorf("%d events were read as old ones", at.bulk)
+	}
+}
+
+func TestALaneWhoseBytesAreLateIsReadAsAnOldOne(t *testing.T) {
+	r := newRig(t)
+	at := r.homes[0]
+	p := r.dial(r.join(), at, 0, 1)
+	r.delay = 10 * ms
+	r.append(100, 0, 1)
+	r.RunFor(ms)
+	r.spoil = func(part payloads.Part, b []byte) []byte {
+		if late := r.rows[0][1].Part; part.Ref == late.Ref && part.At == late.At && at.bulk == 0 {
+			return nil
+		}
+		return b
+	}
+	r.append(100, 0, 1)
+	r.append(100, 0, 1)
+	r.RunFor(3 * wait)
+	p.wantAll(0, 1)
+	// A reader now finds the hole between two runs in memory.
+	reader := r.dial(r.reader(), at, 0, 1)
+	reader.wantAll(0, 1)
+	if at.bulk != 4 || p.missing > 0 {
+		t.Errorf("%d events were read as old ones, and %d notices came", at.bulk, p.missing)
+	}
+}
+
+func TestAVoterSendsTheBytesThatItHasItself(t *testing.T) {
+	r := newRig(t)
+	at := r.homes[0]
+	p := r.dial(r.join(), at, 0, 1)
+	r.pulled = true
+	r.append(100, 0, 1)
+	r.RunFor(wait)
+	p.wantAll(0, 1)
+	if at.live+at.bulk > 0 {
+		t.Errorf("the stores were asked for %d events", at.live+at.bulk)
+	}
+}
+
+func TestAHomeGathersOnlySoMuchAtOnce(t *testing.T) {
+	r := newRig(t)
+	at := r.homes[0]
+	p := r.dial(r.join(), at, 0)
+	r.delay = 50 * ms
+	for range 100 {
+		r.append(1<<20, 0)
+	}
+	r.RunFor(10 * ms)
+	if at.live != 63 {
+		t.Errorf("%d MiB are being gathered", at.live)
+	}
+	r.delay = 0
+	r.RunFor(3 * time.Second)
+	p.wantAll(0)
+}
+
+func TestAHomeThatMissedBlocksGoesOn(t *testing.T) {
+	r := newRig(t)
+	p := r.dial(r.join(), r.homes[0], 0, 1)
+	r.append(100, 0, 1)
+	r.skipping = true
+	r.append(100, 0, 1)
+	r.skipping = false
+	r.append(100, 0)
+	r.append(100, 0)
+	r.RunFor(wait)
+	p.wantAll(0, 1)
+}
+
+func TestAHomeClosesItsConsumersWithoutItsVoter(t *testing.T) {
+	r := newRig(t)
+	w, at := r.join(), r.homes[0]
+	p := r.dial(w, at, 0)
+	r.process.Kill()
+	r.RunFor(wait)
+	if !p.closed || !r.dial(w, at, 0).closed {
+		t.Fatal("a home without a voter keeps consumers from trying another")
+	}
+	r.startVoter(r.process.Machine)
+	r.log.Execute(nil)
+	r.RunFor(time.Second)
+	p = r.dial(w, at, 0)
+	r.append(100, 0)
+	r.RunFor(wait)
+	p.wantAll(0)
+	if at.live != 1 {
+		t.Errorf("the new voter had %d events gathered", at.live)
+	}
+	at.SetServing(false)
+	if r.RunFor(wait); !p.closed {
+		t.Error("a store that stopped serving keeps its consumer")
+	}
+}
+
+func TestAVoterAnswersOnlyItsOwnMembersKey(t *testing.T) {
+	r := newRig(t)
+	other := r.Machine("other").Start(identity.NewTrust(r.keys.Cluster), r.keys.Credential(1, identity.Broker))
+	for _, ch := range []transport.Channel{home.BlocksChannel, home.RowsChannel} {
+		closed := false
+		other.Network.Dial(other.Loop, ch, transport.BrokerOf(r.keys.Cluster, 0), func(conn transport.Conn) transport.Handler {
+			transport.Send(conn, &wire.RowsAsk{Id: 1})
+			return transport.Handler{
+				Receive: func(transport.Frame) (func(), error) { return func() { t.Errorf("%s answered", ch.Name) }, nil },
+				Closed:  func(error) { closed = true },
+			}
+		}, func(error) { closed = true })
+		if r.RunFor(wait); !closed {
+			t.Errorf("%s is open to another member", ch.Name)
+		}
+	}
+}
