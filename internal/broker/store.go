@@ -2,6 +2,7 @@ package broker
 
 import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/home"
 	"github.com/tallyway/tallylog/internal/broker/store"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
@@ -22,10 +23,15 @@ func StartStore(cfg Config, address string) (*Store, error) {
 		cfg.Loop.Stop()
 		cfg.Fatal(err)
 	}
+	var h *home.Home
 	s := store.Start(store.Config{
 		Loop: loop.Named(cfg.Loop.Fork(), "store"), Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Notary.Broker,
 		Address: address, Disk: folder, Log: cfg.Log, Fatal: fatal,
-		Serving: func(bool) {},
+		Serving: func(serving bool) { h.SetServing(serving) },
+	})
+	h = home.Start(home.Config{
+		Loop: loop.Named(cfg.Loop.Fork(), "feed"), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, Log: cfg.Log,
+		Live: s.Live(), Bulk: s.Bulk(), Delayed: s.Delayed, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes,
 	})
 	return &Store{s, folder}, nil
 }

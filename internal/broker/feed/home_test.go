@@ -11,7 +11,8 @@ import (
 func TestAVoterServesOnlyWhileItsMemberListsNoStores(t *testing.T) {
 	r := newRig(t, Config{})
 	list := func(edit func(*wire.Cluster)) {
-		r.feed.cfg.Trust.Set(r.log.Execute(nil, r.log.Change(edit)...).Cluster)
+		r.log.Execute(nil, r.log.Change(edit)...)
+		r.feed.cfg.Trust.Set(r.log.Execute(nil).Cluster)
 	}
 	p := r.reader(1)
 	p.subscribe(plenty, 0)
@@ -19,7 +20,7 @@ func TestAVoterServesOnlyWhileItsMemberListsNoStores(t *testing.T) {
 	r.append(10, 0)
 	r.RunFor(statusPeriod)
 	if later := r.reader(1); !p.closed || !later.closed || p.lastPart() != nil {
-		t.Fatal("a voter with stores still serves")
+		t.Fatalf("a voter with stores %v closed its consumer: %v, and a new one: %v", r.feed.cfg.Trust.Cluster().Stores(0), p.closed, later.closed)
 	}
 	list(func(c *wire.Cluster) { c.Members[0].Stores = nil })
 	r.append(10, 0)

@@ -48,7 +48,9 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if d.workers, err = d.workers.With(changes.Workers); err != nil {
 		return nil, err
 	}
-	b := &block{Block: feed.Block{Height: changes.Height, Time: changes.Time, Root: changes.Root, Lanes: d.lanes, Workers: d.workers}}
+	b := &block{Block: feed.Block{
+		Height: changes.Height, Time: changes.Time, Root: changes.Root, Recoveries: changes.Recoveries, Lanes: d.lanes, Workers: d.workers,
+	}}
 	for _, id := range m.Elsewhere {
 		b.Elsewhere = append(b.Elsewhere, wire.WorkerID(id))
 	}

@@ -107,7 +107,8 @@ func (v *Voter) send(h *served, block *wire.HomeBlock, changes []byte) {
 
 func encodeChanges(e *state.Executed, lanes *state.LaneView, workers group.Workers) []byte {
 	return wire.Marshal(&wire.HomeChanges{
-		Height: e.Height, Time: e.Time, Root: e.Signed, Lanes: e.Lanes.ChangesSince(lanes), Workers: e.Workers.ChangesSince(workers),
+		Height: e.Height, Time: e.Time, Root: e.Signed, Recoveries: e.Recoveries,
+		Lanes: e.Lanes.ChangesSince(lanes), Workers: e.Workers.ChangesSince(workers),
 	})
 }
 

@@ -227,6 +227,7 @@ type HomeChanges struct {
 	Root          *Signed                `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	Lanes         *LaneChanges           `protobuf:"bytes,4,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	Workers       *WorkerChanges         `protobuf:"bytes,5,opt,name=workers,proto3" json:"workers,omitempty"`
+	Recoveries    []*Recovery            `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +293,13 @@ func (x *HomeChanges) GetLanes() *LaneChanges {
 func (x *HomeChanges) GetWorkers() *WorkerChanges {
 	if x != nil {
 		return x.Workers
+	}
+	return nil
+}
+
+func (x *HomeChanges) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
 	}
 	return nil
 }
@@ -903,13 +911,16 @@ const file_home_proto_rawDesc = "" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x19\n" +
-	"\bhas_rows\x18\x04 \x01(\bR\ahasRows\"\xbf\x01\n" +
+	"\bhas_rows\x18\x04 \x01(\bR\ahasRows\"\xf3\x01\n" +
 	"\vHomeChanges\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
 	"\x04root\x18\x03 \x01(\v2\x10.tallylog.SignedR\x04root\x12+\n" +
 	"\x05lanes\x18\x04 \x01(\v2\x15.tallylog.LaneChangesR\x05lanes\x121\n" +
-	"\aworkers\x18\x05 \x01(\v2\x17.tallylog.WorkerChangesR\aworkers\"c\n" +
+	"\aworkers\x18\x05 \x01(\v2\x17.tallylog.WorkerChangesR\aworkers\x122\n" +
+	"\n" +
+	"recoveries\x18\x06 \x03(\v2\x12.tallylog.RecoveryR\n" +
+	"recoveries\"c\n" +
 	"\vLaneChanges\x12.\n" +
 	"\x06topics\x18\x01 \x03(\v2\x16.tallylog.TopicChangesR\x06topics\x12$\n" +
 	"\x05above\x18\x02 \x01(\v2\x0e.tallylog.PathR\x05above\"~\n" +
@@ -987,8 +998,9 @@ var file_home_proto_goTypes = []any{
 	(*EventRows)(nil),     // 10: tallylog.EventRows
 	(*RowBundle)(nil),     // 11: tallylog.RowBundle
 	(*Signed)(nil),        // 12: tallylog.Signed
-	(*Path)(nil),          // 13: tallylog.Path
-	(*Assignment)(nil),    // 14: tallylog.Assignment
+	(*Recovery)(nil),      // 13: tallylog.Recovery
+	(*Path)(nil),          // 14: tallylog.Path
+	(*Assignment)(nil),    // 15: tallylog.Assignment
 }
 var file_home_proto_depIdxs = []int32{
 	2,  // 0: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
@@ -996,17 +1008,18 @@ var file_home_proto_depIdxs = []int32{
 	12, // 2: tallylog.HomeChanges.root:type_name -> tallylog.Signed
 	4,  // 3: tallylog.HomeChanges.lanes:type_name -> tallylog.LaneChanges
 	6,  // 4: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
-	5,  // 5: tallylog.LaneChanges.topics:type_name -> tallylog.TopicChanges
-	13, // 6: tallylog.LaneChanges.above:type_name -> tallylog.Path
-	7,  // 7: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
-	14, // 8: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
-	10, // 9: tallylog.RowsAnswer.rows:type_name -> tallylog.EventRows
-	11, // 10: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 5: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
+	5,  // 6: tallylog.LaneChanges.topics:type_name -> tallylog.TopicChanges
+	14, // 7: tallylog.LaneChanges.above:type_name -> tallylog.Path
+	7,  // 8: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
+	15, // 9: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
+	10, // 10: tallylog.RowsAnswer.rows:type_name -> tallylog.EventRows
+	11, // 11: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_home_proto_init() }
