@@ -29,3 +29,5 @@ Taking the highest height that any source claimed would let one liar stop every 
 
 I thought that only consumers needed this. The first three seeds that put every broker back on a backup all hung for their full two minutes. A producer that has been acknowledged lost batches never sends them again, so all its later ones are skipped for ever.
 Each batch already says how many its producer has had acknowledged, so execution can see that, and now ends the session. A relay that has let go of lost bundles is stuck in the same way until its stream has been idle for 30 s, so a recovery closes the streams too.
+
+The audit of real processes required each epoch to be the last plus one, and so failed at its first recovery. It now allows that one jump, and only in a record that has a recovery.

@@ -7,6 +7,9 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
+// After a recovery, epochs go on from a multiple of recoveryJump.
+const recoveryJump = 1 << 40
+
 // tenure is one epoch of one lane.
 type tenure struct {
 	lane  int
@@ -21,7 +24,8 @@ func (j *judge) oneOwner() {
 	epochs := map[int]uint64{}
 	for _, m := range j.history.Moves {
 		if m.Worker != 0 {
-			j.require(m.Epoch == epochs[m.Lane]+1, "lane %d went from epoch %d to %d", m.Lane, epochs[m.Lane], m.Epoch)
+			recovered := len(j.of[Recovered]) > 0 && m.Epoch > epochs[m.Lane] && m.Epoch%recoveryJump == 1
+			j.require(m.Epoch == epochs[m.Lane]+1 || recovered, "lane %d went from epoch %d to %d", m.Lane, epochs[m.Lane], m.Epoch)
 			epochs[m.Lane] = m.Epoch
 		}
 	}
@@ -40,7 +44,7 @@ func (j *judge) oneOwner() {
 	}
 	for _, c := range j.history.Ledger {
 		grant := j.grants[tenure{c.Lane, c.Epoch}]
-		next, ended := j.grants[tenure{c.Lane, c.Epoch + 1}]
+		next, ended := j.next[tenure{c.Lane, c.Epoch}]
 		j.require(c.Worker == grant.Worker && grant.Height <= c.Height && (!ended || c.Height <= next.Height), "%+v is not its lane's owner's", c.HistoryEntry)
 	}
 	type holder struct {
@@ -125,12 +129,12 @@ func (j *judge) resumeAtCommit() {
 func (j *judge) cleanHandoff() {
 	orderly := []tallylog.Cause{tallylog.CauseBalance, tallylog.CauseLeave, tallylog.CauseRelease, tallylog.CauseStall}
 	for _, h := range j.of[Handled] {
-		if next := j.grants[tenure{h.Fence.Lane, h.Fence.Epoch + 1}]; h.Outcome == Done && slices.Contains(orderly, next.Cause) {
+		if next := j.next[tenureOf(h.Fence)]; h.Outcome == Done && slices.Contains(orderly, next.Cause) {
 			j.require(h.Fence.Offset+uint64(len(h.Events)) <= next.Offset, "%s settled %+v, yet handed over at %d", h.Who, h.Fence, next.Offset)
 		}
 	}
 	for _, l := range j.of[Lost] {
-		if next, ok := j.grants[tenure{l.Fence.Lane, l.Fence.Epoch + 1}]; ok && slices.Contains(orderly, tallylog.Cause(l.Note)) {
+		if next, ok := j.next[tenureOf(l.Fence)]; ok && slices.Contains(orderly, tallylog.Cause(l.Note)) {
 			j.require(l.Fence.Offset == next.Offset, "%s was told that it had handed over %+v, but the next owner began at %d", l.Who, l.Fence, next.Offset)
 		}
 	}

@@ -88,6 +88,8 @@ type judge struct {
 	ends    map[int]uint64
 	history Entry
 	grants  map[tenure]tallylog.LaneMove
+	// next has, for each epoch that was followed by another, the grant of that one.
+	next map[tenure]tallylog.LaneMove
 }
 
 // Judge runs every check on a record that is in order of time. If the run did not get
@@ -121,7 +123,7 @@ func Judge(record []Entry) []Verdict {
 func index(record []Entry) *judge {
 	j := &judge{
 		record: record, of: map[Kind][]Entry{}, sends: map[send]Entry{}, grants: map[tenure]tallylog.LaneMove{},
-		log: map[position]uint64{}, places: map[uint64][]position{}, ends: map[int]uint64{},
+		log: map[position]uint64{}, places: map[uint64][]position{}, ends: map[int]uint64{}, next: map[tenure]tallylog.LaneMove{},
 	}
 	for _, e := range record {
 		j.of[e.Kind] = append(j.of[e.Kind], e)
@@ -134,9 +136,11 @@ func index(record []Entry) *judge {
 			j.learn(e.Events)
 		}
 	}
+	epochs := map[int]uint64{}
 	for _, m := range j.history.Moves {
 		if m.Worker != 0 {
-			j.grants[tenure{m.Lane, m.Epoch}] = m
+			j.grants[tenure{m.Lane, m.Epoch}], j.next[tenure{m.Lane, epochs[m.Lane]}] = m, m
+			epochs[m.Lane] = m.Epoch
 		}
 	}
 	return j
