@@ -67,9 +67,10 @@ func forger() {
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
+		Condition: func(name string) (bool, error) { return os.Getenv(name) != "", nil },
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends,
-			"exits": exits, "eventually": eventually, "capture": capture,
+			"exits": exits, "eventually": eventually, "capture": capture, "install": install,
 		},
 	})
 }
@@ -88,6 +89,7 @@ func setUp(env *testscript.Env) error {
 		env.Setenv(fmt.Sprint("PORT", i), strconv.Itoa(first+i))
 	}
 	env.Setenv("GORACE", raceOptions)
+	env.Setenv(previousRelease, os.Getenv(previousRelease))
 	env.Values[processesKey{}] = processes{}
 	return nil
 }

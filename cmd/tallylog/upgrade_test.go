@@ -40,3 +40,20 @@ func firstRulesOnly(h *server.Host) { h.Trust.NewestRules = identity.FirstRules 
 func oldCluster(ts *testscript.TestScript, _ bool, args []string) {
 	lay(ts, devnet.Spec{Terms: devnet.DefaultTerms(4), Brokers: devnet.Loopback(number(ts, ts.Getenv("PORT0")), number(ts, args[0])), Rules: identity.FirstRules})
 }
+
+// previousRelease names the variable that has the path of the last release's program.
+const previousRelease = "TALLYLOG_PREVIOUS"
+
+// install MEMBER...
+//
+// has each member in turn replace the broker old-MEMBER with this build. Meanwhile, the
+// last release's program must be able to append.
+func install(ts *testscript.TestScript, _ bool, members []string) {
+	for _, m := range members {
+		ts.Check(ts.Exec("tallylog", "broker", "safe-to-stop", "bank-"+m, "--spare", "1", "--wait"))
+		signal(ts, false, []string{"TERM", "old-" + m})
+		ends(ts, false, []string{"0", "old-" + m})
+		ts.Check(ts.Exec("sh", "-c", `echo "down-$0" | tee -a sent.txt | "$`+previousRelease+`" produce payments`, m))
+		start(ts, false, []string{"broker-" + m, "tallylog", "broker", "--config", "c/broker-" + m + "/broker.toml"})
+	}
+}

@@ -13,14 +13,19 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
-// killedFixture is four brokers of the first release, killed under load while one was a
+// Each of these is four brokers of a release, killed under load while one was a
 // checkpoint behind. A producer was sending rows 1, 2, 3..., each with its number as key and
 // cursor, and a worker was committing. Each line of its contentsFile is a fact that a client
 // had read by then, or the start of one for a row that was acknowledged.
-const killedFixture = "testdata/format-1-killed.zip"
+var killedFixtures = []string{"format-1-killed.zip", "format-2-killed.zip"}
 
 func TestFoldersOfAnEarlierBuildThatWasKilledUnderLoadOpenWhole(t *testing.T) {
-	dir := unpackFixture(t, killedFixture)
+	for _, name := range killedFixtures {
+		t.Run(name, func(t *testing.T) { openKilled(t, unpackFixture(t, filepath.Join("testdata", name))) })
+	}
+}
+
+func openKilled(t *testing.T, dir devnet.Dir) {
 	c := start(t, dir)
 	c.wantAllThatWasKnown(dir)
 	c.upgrade()
@@ -78,11 +83,11 @@ func (c *cluster) readFile(dir devnet.Dir, name string) []byte {
 	return contents
 }
 
-// upgrade takes a cluster from the first rules to the newest.
+// upgrade takes a cluster from earlier rules to the newest.
 func (c *cluster) upgrade() {
 	c.t.Helper()
 	status, err := c.Status(c.ctx)
-	if check(c.t, err); status.Rules != 1 || !slices.ContainsFunc(status.Problems, func(p tallylog.Problem) bool { return p.Kind == tallylog.ProblemRules }) {
+	if check(c.t, err); status.Rules >= tallylog.NewestRules || !slices.ContainsFunc(status.Problems, func(p tallylog.Problem) bool { return p.Kind == tallylog.ProblemRules }) {
 		c.t.Fatalf("the cluster follows rules %d, and has the problems %v", status.Rules, status.Problems)
 	}
 	_, err = c.Admin().Upgrade(c.ctx, "", status.RulesOffered())
