@@ -22,3 +22,11 @@ granting lane 0 in epoch 1, so the client looks for the last such move. It does 
   rise more than once in a block.
 - **One ledger for a name, crediting each offset to its first commit.** Someone who moves offsets back wants the events settled again.
 - **Show a description in mid-change, with a version of its own.** A handoff would then show a vacant lane that no worker ever saw.
+
+## Which error a deleted group's worker gives
+
+One audit in several saw such a worker stop with another error than `ErrNotFound`. Its sources had denied its fetch before it heard that its
+session had ended. With its connections broken during the deletion, that happened in 8 simulated runs of 8.
+
+Sources could answer "not found" for a missing group. I rejected that on paper: f+1 must give the same refusal, older brokers would still deny, and
+a source cannot tell a group that was made again. So a denied fetch ends the session, as a denied commit did already, and the next join gives the cause.
