@@ -16,9 +16,10 @@ const (
 	// FirstRules are those of a configuration that names none. They stay for as long as
 	// a folder written under them must open.
 	FirstRules Rules = 1
-	// SecondRules and ThirdRules each add to the ones before. A cluster may skip a version.
+	// SecondRules are those of the second release. A cluster may skip them.
 	SecondRules Rules = 2
-	ThirdRules  Rules = 3
+	// ThirdRules add stores, and turns with a late lane, among other things.
+	ThirdRules Rules = 3
 	// NewestRules are the highest that this build has. A new cluster starts with them.
 	NewestRules = ThirdRules
 )
