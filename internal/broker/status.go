@@ -20,7 +20,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		Height: height, Term: term, Leader: uint32(leader),
 		Executed: b.executed.Load(), ExecutedTime: b.executedTime.Load(), Checkpoint: b.store.Latest().Height,
 		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, DiskLow: usage.Low,
-		MissingBlocks: usage.MissingBlocks, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
+		MissingBlocks: usage.MissingBlocks + b.intake.MissingBlocks(), Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
 		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: b.stores.Conditions(),

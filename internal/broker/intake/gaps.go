@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -13,6 +14,10 @@ import (
 // broken link would keep a stream from its quorum.
 func (in *Intake) pullGaps() {
 	ss, now := in.streams, in.cfg.Loop.Now()
+	grace := gapGrace
+	if in.cfg.split() {
+		grace = crowdedGrace
+	}
 	for _, id := range ss.ids {
 		s := ss.open[id]
 		first := s.missing()
@@ -20,7 +25,7 @@ func (in *Intake) pullGaps() {
 			s.gap, s.gapSince = first, now
 			continue
 		}
-		if now.Sub(s.gapSince) < gapGrace {
+		if now.Sub(s.gapSince) < grace {
 			continue
 		}
 		for n, end := first, first+in.pullRoom(s); n < end; n++ {
@@ -48,16 +53,16 @@ func (in *Intake) pullRoom(s *stream) uint64 {
 func (in *Intake) pulled(b *batch.Bundle) {
 	s := in.streams.open[b.Stream]
 	if s == nil || b.Number < s.Next {
-		in.arrived(b)
+		in.arrived(payloads.Own, b)
 		return
 	}
 	share := in.payer(s)
 	share.spend(b)
-	s.largest = max(s.largest, len(b.Bytes))
-	if in.arrived(b) {
+	s.largest = max(s.largest, b.Size())
+	if in.arrived(payloads.Own, b) {
 		in.relays.window.add(s.Member, b, in.cfg.Loop.Now())
 	} else {
-		share.waste(len(b.Bytes))
+		share.waste(b.Size())
 	}
 }
 

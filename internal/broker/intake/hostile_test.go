@@ -64,21 +64,26 @@ func (r *rogue) bundle(number uint64, b *batch.Batch) *batch.Bundle {
 // send gives bundles to some brokers, each on a new connection.
 func (r *rogue) send(to []wire.MemberID, bundles ...*batch.Bundle) {
 	for _, id := range to {
-		r.core.Network.Dial(r.core.Loop, channel.Stream, r.core.Target(id), func(c transport.Conn) transport.Handler {
-			r.conns[id] = c
-			transport.Send(c, &wire.ToIntake{Stream: uint64(r.stream)})
-			for _, b := range bundles {
-				c.Send(nil, b.Bytes)
-			}
-			return transport.Handler{Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
-				return func() {
-					if m.Status != nil && wire.StreamID(m.Stream) == r.stream {
-						r.statuses[id] = m.Status
-					}
-				}, nil
-			}), Closed: func(error) { r.closed[id] = true }}
-		}, func(error) {})
+		r.sendAt(channel.Stream.ServersOf(r.Keys.Cluster, id)[0], bundles...)
 	}
+}
+
+func (r *rogue) sendAt(to transport.Target, bundles ...*batch.Bundle) {
+	id := to.Member
+	r.core.Network.Dial(r.core.Loop, channel.Stream, to, func(c transport.Conn) transport.Handler {
+		r.conns[id] = c
+		transport.Send(c, &wire.ToIntake{Stream: uint64(r.stream)})
+		for _, b := range bundles {
+			c.Send(nil, b.Bytes)
+		}
+		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
+			return func() {
+				if m.Status != nil && wire.StreamID(m.Stream) == r.stream {
+					r.statuses[id] = m.Status
+				}
+			}, nil
+		}), Closed: func(error) { r.closed[id] = true }}
+	}, func(error) {})
 }
 
 // expectExecuted waits a while, and then asks a broker how many of the stream's bundles it has executed.

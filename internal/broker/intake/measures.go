@@ -24,7 +24,7 @@ func (in *Intake) showControls() {
 	var pastWindow, pastShare bool
 	held := make([]bool, len(in.relays.shares.of))
 	for _, r := range in.relays.conns {
-		pastWindow, held[r.member] = pastWindow || r.past, held[r.member] || r.past || r.shut
+		pastWindow, held[r.member] = pastWindow || r.past, held[r.member] || r.held()
 	}
 	for member, s := range in.relays.shares.of {
 		m.ShowFor(paceGauge, member, s.pace.Seconds())

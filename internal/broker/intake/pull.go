@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -54,6 +55,7 @@ type puller struct {
 	pulls   map[batch.Ref]*pull
 	gaps    []int // pulls of unordered bundles, by member
 	arrived func(*batch.Bundle)
+	halted  bool // there is no store to keep what it would bring
 	// sought has the keys of pulls, for connections to read.
 	sought sync.Map
 }
@@ -106,7 +108,7 @@ func (p *puller) cancel(ref batch.Ref) {
 func (p *puller) ask(pl *pull) {
 	pl.asked = nil
 	pl.untried = slices.DeleteFunc(pl.untried, func(h *holder) bool { return h.link.Conn() == nil || h.owed >= maxAsked })
-	if len(pl.untried) == 0 {
+	if len(pl.untried) == 0 || p.halted {
 		pl.timer = p.cfg.Loop.After(retryRound, func() {
 			p.cancel(pl.ref)
 			if pl.needed {
@@ -137,7 +139,7 @@ func (p *puller) open(h *holder, c transport.Conn) transport.Handler {
 			}
 			var b *batch.Bundle
 			if _, sought := p.sought.Load(ref); sought && len(body) > 0 {
-				if b, err = openBundle(p.cfg.Trust.Cluster(), body); err != nil {
+				if b, err = pass.OpenBundle(p.cfg.Trust.Cluster(), body); err != nil {
 					return nil, err
 				} else if b.Ref != ref {
 					return nil, errUnasked

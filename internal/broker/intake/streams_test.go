@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
@@ -11,15 +12,17 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 // noDisk takes every bundle, and keeps none.
-type noDisk struct{ Bundles }
+type noDisk struct{ payloads.Stores }
 
-func (noDisk) Append([]*batch.Bundle) error { return nil }
-func (noDisk) Loose() []batch.Ref           { return nil }
-func (noDisk) Discard(...batch.Ref)         {}
+func (noDisk) Keep(l loop.Loop, _ payloads.ID, _ wire.MemberID, _ *batch.Bundle, done func(error)) {
+	l.Post(func() { done(nil) })
+}
+func (noDisk) Discard(...batch.Ref) {}
 
 func TestAMemberPaysOnlyForBundlesThatItAbandoned(t *testing.T) {
 	const member, size = 3, 1 << 20
@@ -44,11 +47,12 @@ func TestAMemberPaysOnlyForBundlesThatItAbandoned(t *testing.T) {
 
 		trust := identity.NewTrust(keys.Cluster)
 		process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
-		cfg := &Config{Loop: process.Loop, Trust: trust, Bundles: noDisk{}, Streams: view}
+		cfg := &Config{Loop: process.Loop, Trust: trust, Stores: noDisk{}, Streams: view}
 		shares := newShares(cfg)
-		ss := newStreams(cfg, 7, newWriter(cfg, 7, func() {}), shares)
+		ss := newStreams(cfg, 7, newWriter(cfg, newStores(cfg), func(*held) {}), shares)
 		ss.order(batch.Ref{Stream: id})
-		if !ss.admit(&batch.Bundle{Ref: batch.Ref{Stream: id, Number: 2}, Key: relay.Peer.Key, Bytes: make([]byte, size)}) {
+		b := &batch.Bundle{Ref: batch.Ref{Stream: id, Number: 2}, Key: relay.Peer.Key, Bytes: make([]byte, size)}
+		if !ss.admit(&held{ref: b.Ref, bundle: b, member: member}) {
 			t.Fatal("the bundle was not taken")
 		}
 		world.RunFor(c.sinceOrdered)

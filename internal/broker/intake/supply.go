@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
@@ -65,7 +66,7 @@ func (s *supplier) serve() {
 		ref, _ := pulledRef(m)
 		if c.Queued() > maxSupplyQueue {
 			s.answer(c, m, nil)
-		} else if b := s.writer.pending(ref); b != nil {
+		} else if b := s.writer.pending(ref); b != nil && b.Whole() {
 			s.answer(c, m, b.Bytes)
 		} else {
 			s.read(c, m, ref)
@@ -75,14 +76,18 @@ func (s *supplier) serve() {
 
 func (s *supplier) read(c transport.Conn, m *wire.Pull, ref batch.Ref) {
 	s.reading++
-	var bytes []byte
+	name := payloads.Name{Ref: ref}
 	s.cfg.Loop.Go(func() {
-		// Whatever the error, the answer is that it cannot be had here.
-		bytes, _ = s.cfg.Bundles.Read(ref)
+		// If no chapter can be read, a store may still have it loose.
+		if filed, err := s.cfg.Name(ref); err == nil {
+			name = filed
+		}
 	}, func() {
-		s.reading--
-		s.answer(c, m, bytes)
-		s.serve()
+		s.cfg.Stores.Read(s.cfg.Loop, []payloads.Part{name.Whole()}, func(read [][]byte) {
+			s.reading--
+			s.answer(c, m, read[0])
+			s.serve()
+		})
 	})
 }
 

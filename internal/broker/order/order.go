@@ -75,6 +75,7 @@ type Order struct {
 	lateness   lateness
 	catchUp    catchUp
 	rejoin     rejoin
+	voiding    voiding
 	proven     proven
 	milestones milestones
 	seams      []seam // that it has crossed in this run

@@ -48,21 +48,27 @@ func (o *Order) hasRejoined() bool { return o.voting && !o.rejoin.lost }
 
 func (o *Order) tendRejoin() {
 	o.tendResumption()
+	o.tendVoiding()
 	switch {
 	case o.hasRejoined():
 	case o.mayTrustLog():
 		o.startVoting("the others cannot decide without it, and its vote log is intact")
-	case o.clock.now() >= o.rejoin.next && quorum.Count(o.peers, o.isLive) >= o.state.Cluster().Quorum():
+		o.beginVoiding()
+	case o.clock.now() >= o.rejoin.next && o.hearsQuorum():
 		o.rejoin.next = o.clock.now() + rejoinPeriod
-		o.askToRejoin()
+		o.askToRejoin(o.rejoin.nonce)
 	}
 }
 
+func (o *Order) hearsQuorum() bool {
+	return quorum.Count(o.peers, o.isLive) >= o.state.Cluster().Quorum()
+}
+
 // askToRejoin dates its request by the others' reports, since its own blocks may be old.
-func (o *Order) askToRejoin() {
+func (o *Order) askToRejoin(nonce []byte) {
 	now := o.pool.Steady(o.state)
 	request, err := o.cfg.Credential.SignRequest(o.state.Cluster(), &wire.Request{
-		Nonce: o.rejoin.nonce, Expires: now + int64(control.Lifetime), Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
+		Nonce: nonce, Expires: now + int64(control.Lifetime), Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
 	})
 	if err != nil {
 		o.cfg.Log.Error("cannot sign a request to rejoin", "error", err)
@@ -73,6 +79,7 @@ func (o *Order) askToRejoin() {
 
 func (o *Order) noteRejoins(decided *control.Decided) {
 	for _, r := range decided.Rejoined {
+		o.noteVoided(r)
 		if o.hasRejoined() || o.rejoin.nonce == nil || !bytes.Equal(r.Body.GetNonce(), o.rejoin.nonce) {
 			continue
 		}

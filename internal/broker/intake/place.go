@@ -1,0 +1,133 @@
+package intake
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+)
+
+const (
+	// moveEvery spaces the moves that only even out bytes, since each costs a resend.
+	moveEvery = time.Second
+	// strayAfter leaves a relay time to try a move twice.
+	strayAfter = 5 * moveEvery / 2
+	// A stream counts for idleLoad bytes a second beyond what it sends, so that relays are spread
+	// before their traffic starts. One inside a voter is the last that producers choose.
+	idleLoad, idleEmbeddedLoad = 1 << 20, 1 << 15
+	// loadTicks is the number of ticks that a stream's rate is averaged over.
+	loadTicks = 20
+	// evenEnough is the part of a store's load by which it may exceed the least.
+	evenEnough = 1.0 / 8
+)
+
+// placement is the store that a stream should use.
+type placement struct {
+	at    payloads.ID // Own until it has one
+	rate  float64     // bytes a second
+	since time.Time   // when it was placed, or was last there
+	stray bool        // it has stayed elsewhere, and gets only the least grant
+}
+
+func (s *stream) load() float64 {
+	if s.Embedded {
+		return s.placed.rate + idleEmbeddedLoad
+	}
+	return s.placed.rate + idleLoad
+}
+
+// passed calls f for each open stream that a store passes. Each has one connection.
+func (rs *relays) passed(f func(*relayConn, *stream)) {
+	for _, r := range rs.conns {
+		if s := rs.stream(r); s != nil && r.store.id != payloads.Own {
+			f(r, s)
+		}
+	}
+}
+
+// weigh sets each store's load, leaving out one stream.
+func (rs *relays) weigh(but *stream) {
+	for _, st := range rs.stores.connected {
+		st.load = 0
+	}
+	rs.passed(func(r *relayConn, s *stream) {
+		at := rs.stores.get(s.placed.at)
+		if s.placed.stray {
+			at = r.store
+		}
+		if s != but && at != nil {
+			at.load += s.load()
+		}
+	})
+}
+
+func lightest(stores []*store) *store {
+	return slices.MinFunc(stores, func(a, b *store) int { return cmp.Compare(a.load, b.load) })
+}
+
+// place gives a stream a new store if its own is unfit, or if its relay does not go there. That may be
+// for want of a link, so it is offered another. It stays where it is unless another has clearly less load.
+func (rs *relays) place(r *relayConn, s *stream) {
+	p, now, fit := &s.placed, rs.cfg.Loop.Now(), rs.stores.fittest()
+	if r.store.id == p.at {
+		p.since, p.stray = now, false
+	}
+	i := slices.IndexFunc(fit, func(st *store) bool { return st.id == p.at })
+	if fit == nil || i >= 0 && now.Sub(p.since) < strayAfter {
+		return
+	}
+	if p.stray = p.stray || i >= 0; i >= 0 && len(fit) > 1 {
+		fit = slices.Delete(fit, i, i+1)
+	}
+	rs.weigh(s)
+	to := lightest(fit)
+	if slices.Contains(fit, r.store) && r.store.load-to.load < s.load()/2 {
+		to = r.store
+	}
+	p.at, p.since = to.id, now
+}
+
+// tendPlaces follows the streams' rates and the stores' states.
+func (rs *relays) tendPlaces() {
+	rs.passed(func(r *relayConn, s *stream) {
+		s.placed.rate += (rs.window.rate(s.ID) - s.placed.rate) / loadTicks
+		rs.place(r, s)
+	})
+	if now := rs.cfg.Loop.Now(); now.Sub(rs.evened) >= moveEvery {
+		rs.evened = now
+		rs.evenOut()
+	}
+}
+
+// evenOut makes the one move that most lowers the greater load of two stores.
+func (rs *relays) evenOut() {
+	fit := rs.stores.fittest()
+	if len(fit) < 2 {
+		return
+	}
+	rs.weigh(nil)
+	var best *stream
+	to, most := lightest(fit), float64(idleLoad/2)
+	rs.passed(func(r *relayConn, s *stream) {
+		excess := r.store.load - to.load
+		// A move that nearly swaps the two loads would be undone by noise.
+		worthwhile := r.store.id == s.placed.at && excess > evenEnough*r.store.load && s.load() < excess*2/3
+		if gain := min(s.load(), excess-s.load()); worthwhile && gain > most {
+			best, most = s, gain
+		}
+	})
+	if best != nil {
+		best.placed.at = to.id
+	}
+}
+
+// destination returns the address of the store that a relay should move to, if any.
+func (rs *relays) destination(r *relayConn) string {
+	if s := rs.stream(r); s != nil && s.placed.at != r.store.id {
+		if to := rs.stores.get(s.placed.at); to != nil {
+			return to.address
+		}
+	}
+	return ""
+}

@@ -1,0 +1,107 @@
+package intake
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/batch"
+)
+
+// This file takes up the unordered bundles of a store that comes, and forgets those that no store has.
+
+// adopt takes up a bundle that a store synced earlier, once replay has opened its stream.
+func (ss *streams) adopt(at payloads.ID, ref batch.Ref) {
+	h := &held{ref: ref, at: at, synced: true, unchecked: at != payloads.Own}
+	ss.loose[ref.Stream] = append(ss.loose[ref.Stream], h)
+}
+
+func (ss *streams) adoptLoose() {
+	adopted := false
+	for _, id := range slices.Sorted(maps.Keys(ss.loose)) {
+		s := ss.open[id]
+		if s == nil && !ss.view.Closed(id) {
+			continue
+		}
+		for _, h := range ss.loose[id] {
+			// The rest are left for repair, as in jump.
+			if s != nil && h.ref.Number >= s.Next {
+				h.member, adopted = s.Member, true
+				s.slots[h.ref.Number] = append(s.slots[h.ref.Number], h)
+			}
+		}
+		delete(ss.loose, id)
+	}
+	if adopted {
+		ss.hold()
+	}
+}
+
+// check reads an adopted bundle before it is reported. A store's folder can outlive its
+// voter's, and a recovery may have given the stream's id to another key since.
+func (ss *streams) check(s *stream, h *held) {
+	h.checking = true
+	ss.cfg.Stores.Manifest(ss.cfg.Loop, payloads.Name{Ref: h.ref}, func(_ payloads.ID, b *batch.Bundle) {
+		if b != nil && b.Key == s.Key {
+			h.unchecked = false
+			ss.hold()
+		} else {
+			ss.forget(s, h.ref.Number, func(other *held) bool { return other == h })
+		}
+	})
+}
+
+// lose forgets what a store had, and ends the reports that named any of it.
+func (ss *streams) lose(at payloads.ID) {
+	there := func(h *held) bool { return h.at == at }
+	for id, loose := range ss.loose {
+		ss.loose[id] = slices.DeleteFunc(loose, there)
+	}
+	reported := false
+	for _, id := range ss.ids {
+		s := ss.open[id]
+		for n, copies := range s.slots {
+			reported = reported || slices.ContainsFunc(copies, func(h *held) bool { return there(h) && h.synced })
+			ss.forget(s, n, there)
+		}
+	}
+	if reported {
+		ss.hold()
+		ss.cfg.VoidReports()
+	}
+}
+
+// forget drops some copies under a number, so that the relay or a peer brings the bundle again.
+func (ss *streams) forget(s *stream, number uint64, which func(*held) bool) {
+	copies := slices.DeleteFunc(s.slots[number], func(h *held) bool {
+		if which(h) {
+			ss.unordered[s.Member] -= h.size()
+			s.forgot = true
+		}
+		return which(h)
+	})
+	if s.slots[number] = copies; len(copies) == 0 {
+		delete(s.slots, number)
+	}
+}
+
+// tend moves on the bundles that cannot be reported as they are.
+func (ss *streams) tend() {
+	room := ss.writer.stores.haveRoom()
+	for _, id := range ss.ids {
+		s := ss.open[id]
+		for n := s.Next; n < s.Next+control.Window && s.slots[n] != nil; n++ {
+			switch h := s.slots[n][0]; {
+			case h.unchecked && !h.checking:
+				ss.check(s, h)
+			case h.synced || !room || ss.writer.pending(h.ref) != nil:
+			case h.bundle.Whole():
+				ss.writer.add(h)
+			default:
+				// Its store has dropped the bytes. Until there was room, the manifest saved execution a pull.
+				ss.forget(s, n, func(other *held) bool { return other == h })
+			}
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package intake
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+)
+
+// maxRefills bounds the pulls of executed bundles, so that execution's own find room.
+const maxRefills = maxPulls / 4
+
+// unfiled remembers the store of each ordered bundle until a chapter names it, and
+// pulls again those that no store has. Repair knows of no gap before then.
+type unfiled struct {
+	puller  *puller
+	writer  *writer
+	bundles []*whereabouts // in order
+	byRef   map[batch.Ref]*whereabouts
+}
+
+type whereabouts struct {
+	ref    batch.Ref
+	height uint64
+	at     payloads.ID
+	synced bool
+}
+
+func newUnfiled(p *puller, w *writer) *unfiled {
+	return &unfiled{puller: p, writer: w, byRef: map[batch.Ref]*whereabouts{}}
+}
+
+// add takes an ordered bundle, and what the voter has of it, which may be nil.
+func (u *unfiled) add(height uint64, ref batch.Ref, h *held) {
+	w := &whereabouts{ref: ref, height: height}
+	if h != nil {
+		w.at, w.synced = h.at, h.synced
+	}
+	u.bundles, u.byRef[ref] = append(u.bundles, w), w
+}
+
+func (u *unfiled) found(at payloads.ID, ref batch.Ref) {
+	if w := u.byRef[ref]; w != nil && !w.synced {
+		w.at, w.synced = at, true
+	}
+}
+
+func (u *unfiled) lose(at payloads.ID) {
+	for _, w := range u.bundles {
+		w.synced = w.synced && w.at != at
+	}
+}
+
+// lacks reports whether an ordered bundle is at no store, and on its way to none.
+func (u *unfiled) lacks(ref batch.Ref) bool { return u.lacking(u.byRef[ref]) }
+
+func (u *unfiled) lacking(w *whereabouts) bool {
+	return w != nil && !w.synced && u.writer.pending(w.ref) == nil
+}
+
+// filed leaves the blocks up to a height to repair.
+func (u *unfiled) filed(height uint64) {
+	n := 0
+	for ; n < len(u.bundles) && u.bundles[n].height <= height; n++ {
+		delete(u.byRef, u.bundles[n].ref)
+		u.puller.cancel(u.bundles[n].ref)
+	}
+	u.bundles = slices.Delete(u.bundles, 0, n)
+}
+
+// refill pulls what the blocks up to a height lack, if there is room, and returns how many lack any.
+func (u *unfiled) refill(height uint64) (blocks uint64) {
+	var last uint64
+	pulls, room := 0, u.writer.stores.haveRoom()
+	for _, w := range u.bundles {
+		if w.height > height {
+			break
+		}
+		if !u.lacking(w) {
+			continue
+		}
+		if w.height != last {
+			blocks, last = blocks+1, w.height
+		}
+		if pulls++; room && pulls <= maxRefills && u.puller.pulls[w.ref] == nil {
+			u.puller.need(w.ref)
+		}
+	}
+	return blocks
+}

@@ -1,0 +1,43 @@
+package order
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// voiding is a Rejoin that a broker asks for while it goes on voting, to end its earlier reports.
+type voiding struct {
+	nonce []byte        // nil while none is wanted
+	next  time.Duration // when to ask again
+}
+
+// VoidReports has the reports that this broker has made so far stop counting, since they may
+// name bundles that it no longer has. Liars could otherwise use them to order what nobody holds.
+func (o *Order) VoidReports() {
+	o.cfg.Loop.Post(func() {
+		o.beginVoiding()
+		o.tendVoiding()
+		o.settle()
+	})
+}
+
+// beginVoiding draws a new nonce, since an earlier request may be ordered below the latest report.
+func (o *Order) beginVoiding() {
+	o.voiding = voiding{nonce: loop.Random(o.cfg.Loop, identity.NonceSize)}
+}
+
+func (o *Order) tendVoiding() {
+	if v := &o.voiding; v.nonce != nil && o.clock.now() >= v.next && o.hearsQuorum() {
+		v.next = o.clock.now() + rejoinPeriod
+		o.askToRejoin(v.nonce)
+	}
+}
+
+func (o *Order) noteVoided(r *identity.Request) {
+	if r.Peer.Member == o.self && bytes.Equal(r.Body.GetNonce(), o.voiding.nonce) {
+		o.voiding.nonce = nil
+	}
+}
