@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -26,6 +28,9 @@ const (
 	// allowance of its own for those that are forged, carry no bundle, or are never answered.
 	wasteRate, wasteBurst = 16 << 20, 64 << 20
 	frameCost             = 32 << 10
+	// dialsPerSecond bounds the connections that one member makes a store open. The voter limits
+	// handshakes by host, so more could keep out other members' relays, and the store itself.
+	dialsPerSecond = 32
 )
 
 // forged takes the place of a bundle that failed its checks. It is no manifest, so the
@@ -51,6 +56,7 @@ type Passer struct {
 
 type member struct {
 	fair.Meter
+	dials      *rate.Limiter
 	unanswered int // on open connections
 }
 
@@ -87,7 +93,9 @@ func (g *passage) count(bytes int) {
 func NewPasser(cfg Config) *Passer {
 	p := &Passer{cfg: cfg, unanswered: map[batch.Ref][]waiting{}}
 	for range cfg.Trust.Cluster().Size() {
-		p.members = append(p.members, &member{Meter: fair.NewMeter(cfg.Loop, wasteRate, wasteBurst)})
+		p.members = append(p.members, &member{
+			Meter: fair.NewMeter(cfg.Loop, wasteRate, wasteBurst), dials: rate.NewLimiter(dialsPerSecond, channel.Stream.Conns),
+		})
 	}
 	cfg.Network.Serve(cfg.Loop, channel.Stream, p.open)
 	return p
@@ -137,11 +145,11 @@ func (p *Passer) set(ref batch.Ref, all []waiting) {
 }
 
 func (p *Passer) open(c transport.Conn) transport.Handler {
-	if p.store == payloads.Own {
+	g := &passage{Conn: c, member: p.members[c.Peer().Member]}
+	if p.store == payloads.Own || !g.member.dials.AllowN(p.cfg.Loop.Now(), 1) {
 		c.Close()
 		return transport.Handler{}
 	}
-	g := &passage{Conn: c, member: p.members[c.Peer().Member]}
 	g.member.Add(g)
 	introduction := &wire.PassedRelay{Relay: c.Peer().Wire(), Store: uint32(p.store)}
 	p.cfg.Network.Dial(p.cfg.Loop, Channel(c.Peer().Member), transport.BrokerOf(p.cfg.Trust.Cluster(), p.cfg.Self),

@@ -267,9 +267,6 @@ func (h *Hub) File(l loop.Loop, c payloads.Chapter, t chapter.Table, done func(h
 
 func (h *Hub) tick() {
 	h.ticks++
-	for _, c := range h.cfg.Own.TakeDamaged() {
-		h.tell(func(w watcher) { w.damaged(c) })
-	}
 	for _, r := range slices.Clone(h.remotes) {
 		r.tick()
 	}

@@ -51,7 +51,7 @@ type Config struct {
 	Address string
 	Disk    Disk
 	Log     *slog.Logger
-	// Fatal gets an error of the disk, other than damage or want of space.
+	// Fatal gets an error of the disk, other than damage or want of space, or rules that this build lacks.
 	Fatal func(error)
 	// Serving is told whenever Store.Serving changes.
 	Serving func(bool)

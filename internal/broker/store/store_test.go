@@ -19,6 +19,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 var firstChapter = payloads.Chapter{Height: 10, Hash: proof.Hash{1}}
@@ -153,7 +154,7 @@ func TestAStoreWritesOnlyWhatItsVoterAdmits(t *testing.T) {
 	other.conn.Send(nil, last.Bytes)
 	r.await("another member's bundle passes", time.Second, func() bool { return manifests[len(manifests)-1].Ref == last.Ref })
 
-	for i := 0; i < len(manifests); i++ {
+	for i := range sent + 1 {
 		v.Skip(r.id(s), manifests[i].Ref)
 		r.RunFor(10 * time.Millisecond)
 	}
@@ -395,6 +396,54 @@ func TestARevocationReachesTheStores(t *testing.T) {
 	r.awaitServing()
 	if !s.trust.Cluster().Revoked(relay.credential.Peer) {
 		t.Error("the store went back")
+	}
+}
+
+func TestAStoreStopsAtRulesThatItLacks(t *testing.T) {
+	r := newRig(t, 1)
+	s := r.stores[0]
+	var stopped error
+	s.trust.NewestRules, s.cfg.Fatal = identity.SecondRules, func(err error) { stopped = err }
+	r.voter.trust.Set(identitytest.Changed(r.keys.Cluster, func(*wire.Cluster) {}))
+	r.await("it stops", time.Second, func() bool { return errors.Is(stopped, identity.ErrOutdated) })
+}
+
+func TestOneMembersRelaysCannotMakeAStoreFloodItsVoter(t *testing.T) {
+	r := newRig(t, 1)
+	s, began := r.stores[0], r.Now()
+	for range 4 * channel.Stream.Conns {
+		relay := r.relay(2, s.Process)
+		r.RunFor(2 * time.Millisecond)
+		relay.conn.Close()
+	}
+	if most := channel.Stream.Conns + int(32*r.Now().Sub(began).Seconds()); len(r.voter.relays) > most {
+		t.Errorf("the voter got %d connections, and should get at most %d", len(r.voter.relays), most)
+	}
+	if err := r.send(s.Process, r.bundle(0, 100)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDamageAtAStoreReachesItsVoter(t *testing.T) {
+	r := newRig(t, 1)
+	s, b := r.stores[0], r.bundle(0, 100<<10)
+	if err := r.send(s.Process, b); err != nil {
+		t.Fatal(err)
+	}
+	r.file(firstChapter, tableOf(b))
+	names, err := s.Disk.List()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range names {
+		s.Machine.Disk.FlipBit(name, 50<<10)
+	}
+	if _, m := r.manifest(payloads.Name{Ref: b.Ref, Chapter: firstChapter}); m != nil {
+		t.Fatal("a damaged bundle's manifest came")
+	}
+	r.await("the voter hears of it", time.Second, func() bool { return len(r.voter.damaged) > 0 })
+	if held := r.file(firstChapter, nil); r.voter.damaged[0].Height != firstChapter.Height || slices.Contains(held, true) {
+		t.Errorf("it heard of %v, and the store holds %v", r.voter.damaged, held)
 	}
 }
 

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -62,11 +64,7 @@ func (v *voter) receive(m *wire.ToStore, body []byte) (func(), error) {
 	if m.Refusal != "" {
 		return nil, transport.Refusal{Reason: m.Refusal}
 	}
-	trust := v.store.cfg.Trust
-	orders, err := parseOrders(m.Orders, trust.Cluster().Size())
-	if err == nil && len(m.State.GetCluster()) > 0 {
-		err = follow(trust, m.State.Cluster)
-	}
+	orders, err := parseOrders(m.Orders, v.store.cfg.Trust.Cluster().Size())
 	return func() {
 		v.silent = 0
 		for _, o := range orders {
@@ -79,7 +77,7 @@ func (v *voter) receive(m *wire.ToStore, body []byte) (func(), error) {
 	}, err
 }
 
-// follow moves to the voter's configuration, unless the store started from a later one.
+// follow moves to the voter's configuration, unless that is empty or the store has a later one.
 func follow(trust *identity.Trust, encoded []byte) error {
 	config, own := &wire.Cluster{}, trust.Cluster()
 	if err := wire.Decode(encoded, config); err != nil || !own.Precedes(config) {
@@ -97,6 +95,11 @@ func follow(trust *identity.Trust, encoded []byte) error {
 
 func (v *voter) takeState(state *wire.VoterState) {
 	s := v.store
+	// Dialling again would not help, and each loss of a store costs the voter a rejoin.
+	if err := follow(s.cfg.Trust, state.Cluster); err != nil {
+		s.cfg.Fatal(fmt.Errorf("following the voter's configuration: %w", err))
+		return
+	}
 	if state.Listed {
 		s.passer.Open(payloads.ID(state.Id))
 	} else {
