@@ -45,3 +45,6 @@ moment in which its history could not be read.
 
 `TestALinkMayBreakAtAnyFrame` takes a store through joining, passing, keeping, mending, reading and filing, once for each frame that any end receives, and breaks that
 frame's connection. Every call must end once, no read may give wrong bytes, all that was called synced must be filed, and no bundle may stay in memory.
+
+On one busy machine, with two stores a member at 20,000 events/s, a store spent 13% of its CPU on verifying bundles and 9% on writing them. All the rest
+of these two packages took about 3%, not counting their frames. So reads still go to every sibling, and no home remembers which store has which stream.
