@@ -2,12 +2,13 @@ package home
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
@@ -16,49 +17,107 @@ var (
 	errNoRows  = errors.New("the voter has no row for the event")
 )
 
-// asker is a home's questions about old events, on one connection to its voter.
+// asker reads old events at a home. It has one call to the voter under way, and the reads that come
+// meanwhile share the next. So however many lanes are read, they cost few frames.
 type asker struct {
-	conn    transport.Conn
-	lastID  uint64
-	pending map[uint64]pendingAsk
+	loop    loop.Loop
+	stores  payloads.Reader
+	changed func() // when conn has
+
+	conn            transport.Conn // nil while it is down
+	waiting, called []*read
 }
 
-type pendingAsk struct {
-	from uint64
-	done func(location)
+// ReadLane implements feed.History.
+func (a *asker) ReadLane(_ loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
+	a.ask(&read{lane: id, from: from, maxBytes: maxBytes, done: done})
 }
 
-func (a *asker) ask(q question, done func(location)) {
-	a.lastID++
-	a.pending[a.lastID] = pendingAsk{q.from, done}
-	transport.Send(a.conn, &wire.RowsAsk{
-		Id: a.lastID, Topic: uint32(q.lane.Topic), Lane: q.lane.Number, From: q.from, MaxBytes: uint32(q.maxBytes), Doubted: q.doubted,
-	})
-}
-
-func (a *asker) receive(answer *wire.RowsAnswer, _ []byte) (func(), error) {
-	chain, isHash := proof.ToHash(answer.Before)
-	rows, err := decodeRows(answer.Rows)
-	if err != nil || !isHash {
-		return nil, errMalformed
+func (a *asker) ask(r *read) {
+	if a.waiting = append(a.waiting, r); len(a.waiting) == 1 {
+		a.loop.Post(a.call)
 	}
-	return func() {
-		p, asked := a.pending[answer.Id]
-		delete(a.pending, answer.Id)
-		switch {
-		case !asked:
-			a.conn.Close()
-		case len(rows) == 0:
-			p.done(location{err: errNoRows})
-		default:
-			p.done(location{before: lane.Head{End: p.from, Chain: chain}, rows: rows})
-		}
-	}, nil
 }
 
-// fail ends every question, once the connection has closed.
+func (a *asker) call() {
+	if a.conn == nil {
+		a.fail()
+		return
+	}
+	if len(a.called) > 0 || len(a.waiting) == 0 {
+		return
+	}
+	n := min(len(a.waiting), maxAsks)
+	a.called, a.waiting = a.waiting[:n], slices.Clone(a.waiting[n:])
+	call := &wire.RowsCall{}
+	for _, r := range a.called {
+		call.Asks = append(call.Asks, &wire.RowsAsk{
+			Topic: uint32(r.lane.Topic), Lane: r.lane.Number, From: r.from, MaxBytes: uint32(r.maxBytes), Doubted: r.doubted,
+		})
+	}
+	transport.Send(a.conn, call)
+}
+
+func (a *asker) open(conn transport.Conn) transport.Handler {
+	a.conn = conn
+	a.changed()
+	return transport.Handler{
+		Receive: func(f transport.Frame) (func(), error) {
+			located, err := decodeReply(f.Head)
+			return func() { a.answered(located) }, err
+		},
+		Closed: func(error) {
+			if a.conn == conn {
+				a.close()
+			}
+		},
+	}
+}
+
+func decodeReply(head []byte) ([]read, error) {
+	reply := &wire.RowsReply{}
+	if err := wire.Decode(head, reply); err != nil {
+		return nil, err
+	}
+	rows, err := decodeRows(reply.Rows)
+	located := make([]read, len(reply.Answers))
+	for i, answer := range reply.Answers {
+		chain, isHash := proof.ToHash(answer.Before)
+		if !isHash || int64(answer.Rows) > int64(len(rows)) {
+			return nil, errMalformed
+		}
+		located[i].before.Chain, located[i].rows, rows = chain, rows[:answer.Rows], rows[answer.Rows:]
+	}
+	return located, err
+}
+
+func (a *asker) answered(located []read) {
+	reads := a.called
+	if len(located) != len(reads) {
+		a.conn.Close()
+		return
+	}
+	for i, r := range reads {
+		r.before, r.rows = lane.Head{End: r.from, Chain: located[i].before.Chain}, located[i].rows
+		if len(r.rows) == 0 {
+			r.err = errNoRows
+		}
+	}
+	a.called = nil
+	fetch(a.loop, a.stores, reads, a.ask)
+	a.call()
+}
+
+func (a *asker) close() {
+	a.conn = nil
+	a.changed()
+	a.fail()
+}
+
 func (a *asker) fail() {
-	for _, id := range slices.Sorted(maps.Keys(a.pending)) {
-		a.pending[id].done(location{err: errNoVoter})
+	failed := slices.Concat(a.called, a.waiting)
+	a.called, a.waiting = nil, nil
+	for _, r := range failed {
+		r.done(lane.Run{}, errNoVoter)
 	}
 }

@@ -12,6 +12,9 @@ const (
 	maxBlockLocal = 4 << 20
 )
 
+// maxAsks bounds the lanes of one call for old rows.
+const maxAsks = 8
+
 var (
 	// BlocksChannel carries wire.HomeWant up and wire.HomeBlock down.
 	BlocksChannel = transport.Channel{
@@ -19,13 +22,13 @@ var (
 		Up:   transport.Limits{Head: 64 << 10, Queue: 16 << 20},
 		Down: transport.Limits{Head: 16 << 20, Body: 32 << 20, Queue: 64 << 20},
 	}
-	// RowsChannel carries wire.RowsAsk up and wire.RowsAnswer down, so that no block waits behind old events.
+	// RowsChannel carries wire.RowsCall up and wire.RowsReply down, so that no block waits behind old events.
 	RowsChannel = transport.Channel{
 		Name: "tallylog/rows/1", Callers: identity.Broker, Server: identity.Broker, Conns: maxConns,
-		Up:   transport.Limits{Head: 64, Queue: 64 << 10},
-		Down: transport.Limits{Head: 2 << 20, Queue: 64 << 20},
+		Up:   transport.Limits{Head: 4 << 10, Queue: 8 << 10},
+		Down: transport.Limits{Head: maxAsks * 2 << 20, Queue: maxAsks * 2 << 20},
 	}
 )
 
 // maxConns allows for connections whose end the voter has yet to notice.
-const maxConns = 4 * identity.MaxStores
+const maxConns = 8 * identity.MaxStores

@@ -13,7 +13,6 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -35,18 +34,21 @@ type Config struct {
 
 // Home is the feed of one store, and its end of the channels to its voter.
 type Home struct {
-	cfg          Config
-	feed         *feed.Feed
-	blocks, rows *transport.Link // nil unless the store is serving
-	gatherer     *gatherer       // of the present connection for blocks
-	asker        *asker          // of that for rows
+	cfg      Config
+	feed     *feed.Feed
+	links    []*transport.Link // the first is for blocks; none unless the store is serving
+	gatherer *gatherer         // of the present connection for blocks
+	// Each has its own connection, so that an owner near its lane's end waits for no disk.
+	old, recent *asker
 }
 
 // Start answers consumers. It serves nothing until SetServing.
 func Start(cfg Config) *Home {
 	h := &Home{cfg: cfg}
+	h.old = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
+	h.recent = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
 	h.feed = feed.New(feed.Config{
-		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h, Want: h.want,
+		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Recent: h.recent, Want: h.want,
 		CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: cfg.Delayed, Log: cfg.Log,
 	})
 	return h
@@ -57,13 +59,15 @@ func Start(cfg Config) *Home {
 func (h *Home) SetServing(serving bool) {
 	h.cfg.Loop.Post(func() {
 		switch {
-		case serving && h.blocks == nil:
-			h.blocks, h.rows = h.keep(BlocksChannel, h.openBlocks), h.keep(RowsChannel, h.openRows)
-		case !serving && h.blocks != nil:
-			h.blocks.Close()
-			h.rows.Close()
-			h.blocks, h.rows, h.gatherer, h.asker = nil, nil, nil, nil
-			h.settle()
+		case serving && h.links == nil:
+			h.links = []*transport.Link{h.keep(BlocksChannel, h.openBlocks), h.keep(RowsChannel, h.old.open), h.keep(RowsChannel, h.recent.open)}
+		case !serving && h.links != nil:
+			for _, link := range h.links {
+				link.Close()
+			}
+			h.links, h.gatherer = nil, nil
+			h.old.close()
+			h.recent.close()
 		}
 	})
 }
@@ -73,10 +77,10 @@ func (h *Home) keep(ch transport.Channel, open transport.Opener) *transport.Link
 	return transport.KeepBroker(cfg.Loop, cfg.Network, ch, cfg.Trust, self, pass.Siblings(cfg.Trust, self, open))
 }
 
-// settle serves consumers while both channels are up, once the voter has sent a block. So the
+// settle serves consumers while all connections are up, once the voter has sent a block. So the
 // voter of a new connection has missed no want.
 func (h *Home) settle() {
-	h.feed.SetServing(h.asker != nil && h.gatherer != nil && h.gatherer.published)
+	h.feed.SetServing(h.gatherer != nil && h.gatherer.published && h.old.conn != nil && h.recent.conn != nil)
 }
 
 func (h *Home) openBlocks(transport.Conn) transport.Handler {
@@ -107,34 +111,8 @@ func (h *Home) openBlocks(transport.Conn) transport.Handler {
 	}
 }
 
-func (h *Home) openRows(conn transport.Conn) transport.Handler {
-	a := &asker{conn: conn, pending: make(map[uint64]pendingAsk)}
-	h.asker = a
-	h.settle()
-	return transport.Handler{Receive: transport.Decoding(a.receive), Closed: func(error) {
-		if h.asker == a {
-			h.asker = nil
-			h.settle()
-		}
-		a.fail()
-	}}
-}
-
 func (h *Home) want(worker wire.WorkerID, topic wire.TopicID, lanes []uint32) {
-	if h.blocks != nil && h.blocks.Conn() != nil {
-		transport.Send(h.blocks.Conn(), &wire.HomeWant{Worker: uint64(worker), Topic: uint32(topic), Lanes: lanes})
+	if h.links != nil && h.links[0].Conn() != nil {
+		transport.Send(h.links[0].Conn(), &wire.HomeWant{Worker: uint64(worker), Topic: uint32(topic), Lanes: lanes})
 	}
-}
-
-// ReadLane implements feed.History.
-func (h *Home) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
-	read(l, h.locate, h.cfg.Bulk, question{lane: id, from: from, maxBytes: maxBytes}, done)
-}
-
-func (h *Home) locate(l loop.Loop, q question, done func(location)) {
-	if h.asker == nil {
-		l.Post(func() { done(location{err: errNoVoter}) })
-		return
-	}
-	h.asker.ask(q, done)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/home"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -40,6 +41,21 @@ func TestNothingIsGatheredButForAnOwner(t *testing.T) {
 	}
 	if at.live > 0 {
 		t.Errorf("%d events were gathered", at.live)
+	}
+}
+
+func TestAReadersLanesShareTheirCalls(t *testing.T) {
+	r := newRig(t)
+	var all []uint32
+	for n := range uint32(identitytest.Lanes) {
+		all = append(all, n)
+	}
+	p := r.dial(r.reader(), r.homes[0], all...)
+	r.append(100, all...)
+	r.RunFor(wait)
+	p.wantAll(all...)
+	if r.calls != len(all)/8 {
+		t.Errorf("%d lanes took %d calls to the stores", len(all), r.calls)
 	}
 }
 
@@ -218,7 +234,7 @@ func TestAVoterAnswersOnlyItsOwnMembersKey(t *testing.T) {
 	for _, ch := range []transport.Channel{home.BlocksChannel, home.RowsChannel} {
 		closed := false
 		other.Network.Dial(other.Loop, ch, transport.BrokerOf(r.keys.Cluster, 0), func(conn transport.Conn) transport.Handler {
-			transport.Send(conn, &wire.RowsAsk{Id: 1})
+			transport.Send(conn, &wire.RowsCall{Asks: []*wire.RowsAsk{{Topic: 1}}})
 			return transport.Handler{
 				Receive: func(transport.Frame) (func(), error) { return func() { t.Errorf("%s answered", ch.Name) }, nil },
 				Closed:  func(error) { closed = true },

@@ -48,6 +48,7 @@ type rig struct {
 	delay    time.Duration
 	// spoil, if set, changes what the stores give for a part.
 	spoil              func(payloads.Part, []byte) []byte
+	calls              int // to the stores
 	diagnosed, checked int // rows and bundles
 }
 
@@ -140,6 +141,7 @@ type counted struct {
 
 func (c counted) Read(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
 	*c.parts += len(parts)
+	c.calls++
 	found := make([][]byte, len(parts))
 	for i, p := range parts {
 		if found[i] = c.bundles[p.Ref][p.At:][:p.Length]; c.spoil != nil {

@@ -1,48 +1,45 @@
 package home
 
 import (
+	"errors"
+
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// maxLocating is how many of its homes' questions a voter works on at once.
-const maxLocating = 8
-
-// rowServer tells homes where old events lie. Each home's feed bounds how much it asks, and shares that among members.
-type rowServer struct {
-	loop    loop.Loop
-	history History
-	waiting []func()
-	running int
-}
-
-func (s *rowServer) accept(conn transport.Conn) transport.Handler {
-	return transport.Handler{Receive: transport.Decoding(func(ask *wire.RowsAsk, _ []byte) (func(), error) {
-		return func() {
-			s.waiting = append(s.waiting, func() { s.answer(conn, ask) })
-			s.start()
-		}, nil
+// acceptRows tells a home where old events lie. The home makes one call at a time, and shares its calls among members.
+func (v *Voter) acceptRows(conn transport.Conn) transport.Handler {
+	return transport.Handler{Receive: transport.Decoding(func(call *wire.RowsCall, _ []byte) (func(), error) {
+		if len(call.Asks) == 0 || len(call.Asks) > maxAsks {
+			return nil, errors.New("a call for rows has too few lanes, or too many")
+		}
+		return func() { v.answerRows(conn, call) }, nil
 	})}
 }
 
-func (s *rowServer) start() {
-	for ; s.running < maxLocating && len(s.waiting) > 0; s.waiting = s.waiting[1:] {
-		s.running++
-		s.waiting[0]()
+func (v *Voter) answerRows(conn transport.Conn, call *wire.RowsCall) {
+	reads, left := make([]read, len(call.Asks)), len(call.Asks)
+	for i, ask := range call.Asks {
+		id := lane.ID{Topic: wire.TopicID(ask.Topic), Number: ask.Lane}
+		reads[i] = read{lane: id, from: ask.From, maxBytes: int(ask.MaxBytes), doubted: ask.Doubted}
+		v.cfg.History.locate(v.cfg.RowsLoop, &reads[i], func() {
+			if left--; left == 0 {
+				transport.Send(conn, replyOf(reads))
+			}
+		})
 	}
 }
 
-func (s *rowServer) answer(conn transport.Conn, ask *wire.RowsAsk) {
-	q := question{lane.ID{Topic: wire.TopicID(ask.Topic), Number: ask.Lane}, ask.From, int(ask.MaxBytes), ask.Doubted}
-	s.history.locate(s.loop, q, func(at location) {
-		rows := newRowEncoder()
-		for i := range at.rows {
-			rows.add(&at.rows[i])
+func replyOf(reads []read) *wire.RowsReply {
+	rows := newRowEncoder()
+	reply := &wire.RowsReply{Rows: &rows.EventRows}
+	for i := range reads {
+		r := &reads[i]
+		reply.Answers = append(reply.Answers, &wire.RowsAnswer{Before: r.before.Chain[:], Rows: uint32(len(r.rows))})
+		for j := range r.rows {
+			rows.add(&r.rows[j])
 		}
-		transport.Send(conn, &wire.RowsAnswer{Id: ask.Id, Before: at.before.Chain[:], Rows: &rows.EventRows})
-		s.running--
-		s.start()
-	})
+	}
+	return reply
 }

@@ -15,17 +15,17 @@ var errMalformed = errors.New("the voter sent a malformed frame")
 // rowEncoder writes rows as columns, and names each bundle once.
 type rowEncoder struct {
 	wire.EventRows
-	named map[batch.Ref]uint32
+	named map[payloads.Name]uint32
 	local int // bytes
 }
 
-func newRowEncoder() *rowEncoder { return &rowEncoder{named: make(map[batch.Ref]uint32)} }
+func newRowEncoder() *rowEncoder { return &rowEncoder{named: make(map[payloads.Name]uint32)} }
 
 func (e *rowEncoder) add(row *payloads.Row) {
-	index, named := e.named[row.Ref]
+	index, named := e.named[row.Name]
 	if !named {
 		index = uint32(len(e.Bundles))
-		e.named[row.Ref], e.Bundles = index, append(e.Bundles, encodeName(row.Name))
+		e.named[row.Name], e.Bundles = index, append(e.Bundles, encodeName(row.Name))
 	}
 	if row.Local != nil {
 		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), row.Local)

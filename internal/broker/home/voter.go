@@ -54,9 +54,8 @@ type served struct {
 // NewVoter answers homes. It sends no block until StartServing.
 func NewVoter(cfg VoterConfig) *Voter {
 	v := &Voter{cfg: cfg, claims: make(map[wire.WorkerID][]*served)}
-	rows := &rowServer{loop: cfg.RowsLoop, history: cfg.History}
 	cfg.Network.Serve(cfg.Loop, BlocksChannel, pass.Siblings(cfg.Trust, cfg.Self, v.accept))
-	cfg.Network.Serve(cfg.RowsLoop, RowsChannel, pass.Siblings(cfg.Trust, cfg.Self, rows.accept))
+	cfg.Network.Serve(cfg.RowsLoop, RowsChannel, pass.Siblings(cfg.Trust, cfg.Self, v.acceptRows))
 	return v
 }
 

@@ -47,11 +47,3 @@ func Check(id lane.ID, before lane.Head, rows []Row) lane.Run {
 	}
 	return run
 }
-
-// Fetch is Fill and then Check. Call it on l, where done runs later.
-func Fetch(l loop.Loop, stores Reader, id lane.ID, before lane.Head, rows []Row, done func(lane.Run)) {
-	Fill(l, stores, rows, func() {
-		var run lane.Run
-		l.Go(func() { run = Check(id, before, rows) }, func() { done(run) })
-	})
-}

@@ -552,22 +552,65 @@ func (x *LiveWorker) GetAssignment() *Assignment {
 	return nil
 }
 
-// RowsAsk is a home's call for a lane's rows from an offset on.
+// RowsCall is a home's call for old rows. A RowsReply answers it before the next is made.
+type RowsCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asks          []*RowsAsk             `protobuf:"bytes,1,rep,name=asks,proto3" json:"asks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowsCall) Reset() {
+	*x = RowsCall{}
+	mi := &file_home_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowsCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowsCall) ProtoMessage() {}
+
+func (x *RowsCall) ProtoReflect() protoreflect.Message {
+	mi := &file_home_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowsCall.ProtoReflect.Descriptor instead.
+func (*RowsCall) Descriptor() ([]byte, []int) {
+	return file_home_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RowsCall) GetAsks() []*RowsAsk {
+	if x != nil {
+		return x.Asks
+	}
+	return nil
+}
+
 type RowsAsk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
-	Lane          uint32                 `protobuf:"varint,3,opt,name=lane,proto3" json:"lane,omitempty"`
-	From          uint64                 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
-	MaxBytes      uint32                 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	Doubted       bool                   `protobuf:"varint,6,opt,name=doubted,proto3" json:"doubted,omitempty"` // the first event was absent or wrong, so its row and bundle are to be checked
+	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Lane          uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	MaxBytes      uint32                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Doubted       bool                   `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"` // the first event was absent or wrong, so its row and bundle are to be checked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowsAsk) Reset() {
 	*x = RowsAsk{}
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +622,7 @@ func (x *RowsAsk) String() string {
 func (*RowsAsk) ProtoMessage() {}
 
 func (x *RowsAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,14 +635,7 @@ func (x *RowsAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAsk.ProtoReflect.Descriptor instead.
 func (*RowsAsk) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *RowsAsk) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
+	return file_home_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RowsAsk) GetTopic() uint32 {
@@ -637,19 +673,69 @@ func (x *RowsAsk) GetDoubted() bool {
 	return false
 }
 
-// RowsAnswer has no rows if the voter lacks the first.
+type RowsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*RowsAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"` // one for each ask
+	Rows          *EventRows             `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`       // of them all, in order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowsReply) Reset() {
+	*x = RowsReply{}
+	mi := &file_home_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowsReply) ProtoMessage() {}
+
+func (x *RowsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_home_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowsReply.ProtoReflect.Descriptor instead.
+func (*RowsReply) Descriptor() ([]byte, []int) {
+	return file_home_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RowsReply) GetAnswers() []*RowsAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *RowsReply) GetRows() *EventRows {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type RowsAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Before        []byte                 `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"` // the running hash ahead of the first row
-	Rows          *EventRows             `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Before        []byte                 `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"` // the running hash ahead of the first row
+	Rows          uint32                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`    // none if the voter lacks the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowsAnswer) Reset() {
 	*x = RowsAnswer{}
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +747,7 @@ func (x *RowsAnswer) String() string {
 func (*RowsAnswer) ProtoMessage() {}
 
 func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,14 +760,7 @@ func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAnswer.ProtoReflect.Descriptor instead.
 func (*RowsAnswer) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RowsAnswer) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
+	return file_home_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RowsAnswer) GetBefore() []byte {
@@ -691,11 +770,11 @@ func (x *RowsAnswer) GetBefore() []byte {
 	return nil
 }
 
-func (x *RowsAnswer) GetRows() *EventRows {
+func (x *RowsAnswer) GetRows() uint32 {
 	if x != nil {
 		return x.Rows
 	}
-	return nil
+	return 0
 }
 
 // EventRows says where events lie. Each list but bundles has one entry for each event.
@@ -714,7 +793,7 @@ type EventRows struct {
 
 func (x *EventRows) Reset() {
 	*x = EventRows{}
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +805,7 @@ func (x *EventRows) String() string {
 func (*EventRows) ProtoMessage() {}
 
 func (x *EventRows) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +818,7 @@ func (x *EventRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventRows.ProtoReflect.Descriptor instead.
 func (*EventRows) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{10}
+	return file_home_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EventRows) GetBundles() []*RowBundle {
@@ -808,7 +887,7 @@ type RowBundle struct {
 
 func (x *RowBundle) Reset() {
 	*x = RowBundle{}
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +899,7 @@ func (x *RowBundle) String() string {
 func (*RowBundle) ProtoMessage() {}
 
 func (x *RowBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +912,7 @@ func (x *RowBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBundle.ProtoReflect.Descriptor instead.
 func (*RowBundle) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{11}
+	return file_home_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RowBundle) GetStream() uint64 {
@@ -940,19 +1019,22 @@ const file_home_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x124\n" +
 	"\n" +
 	"assignment\x18\x04 \x01(\v2\x14.tallylog.AssignmentR\n" +
-	"assignment\"\x8e\x01\n" +
-	"\aRowsAsk\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x18\n" +
-	"\adoubted\x18\x06 \x01(\bR\adoubted\"]\n" +
+	"assignment\"1\n" +
+	"\bRowsCall\x12%\n" +
+	"\x04asks\x18\x01 \x03(\v2\x11.tallylog.RowsAskR\x04asks\"~\n" +
+	"\aRowsAsk\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x18\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\"d\n" +
+	"\tRowsReply\x12.\n" +
+	"\aanswers\x18\x01 \x03(\v2\x14.tallylog.RowsAnswerR\aanswers\x12'\n" +
+	"\x04rows\x18\x02 \x01(\v2\x13.tallylog.EventRowsR\x04rows\"8\n" +
 	"\n" +
-	"RowsAnswer\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\fR\x06before\x12'\n" +
-	"\x04rows\x18\x03 \x01(\v2\x13.tallylog.EventRowsR\x04rows\"\xc2\x01\n" +
+	"RowsAnswer\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\fR\x06before\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\rR\x04rows\"\xc2\x01\n" +
 	"\tEventRows\x12-\n" +
 	"\abundles\x18\x01 \x03(\v2\x13.tallylog.RowBundleR\abundles\x12\x16\n" +
 	"\x06bundle\x18\x02 \x03(\rR\x06bundle\x12\x0e\n" +
@@ -983,7 +1065,7 @@ func file_home_proto_rawDescGZIP() []byte {
 	return file_home_proto_rawDescData
 }
 
-var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_home_proto_goTypes = []any{
 	(*HomeWant)(nil),      // 0: tallylog.HomeWant
 	(*HomeBlock)(nil),     // 1: tallylog.HomeBlock
@@ -993,33 +1075,37 @@ var file_home_proto_goTypes = []any{
 	(*TopicChanges)(nil),  // 5: tallylog.TopicChanges
 	(*WorkerChanges)(nil), // 6: tallylog.WorkerChanges
 	(*LiveWorker)(nil),    // 7: tallylog.LiveWorker
-	(*RowsAsk)(nil),       // 8: tallylog.RowsAsk
-	(*RowsAnswer)(nil),    // 9: tallylog.RowsAnswer
-	(*EventRows)(nil),     // 10: tallylog.EventRows
-	(*RowBundle)(nil),     // 11: tallylog.RowBundle
-	(*Signed)(nil),        // 12: tallylog.Signed
-	(*Recovery)(nil),      // 13: tallylog.Recovery
-	(*Path)(nil),          // 14: tallylog.Path
-	(*Assignment)(nil),    // 15: tallylog.Assignment
+	(*RowsCall)(nil),      // 8: tallylog.RowsCall
+	(*RowsAsk)(nil),       // 9: tallylog.RowsAsk
+	(*RowsReply)(nil),     // 10: tallylog.RowsReply
+	(*RowsAnswer)(nil),    // 11: tallylog.RowsAnswer
+	(*EventRows)(nil),     // 12: tallylog.EventRows
+	(*RowBundle)(nil),     // 13: tallylog.RowBundle
+	(*Signed)(nil),        // 14: tallylog.Signed
+	(*Recovery)(nil),      // 15: tallylog.Recovery
+	(*Path)(nil),          // 16: tallylog.Path
+	(*Assignment)(nil),    // 17: tallylog.Assignment
 }
 var file_home_proto_depIdxs = []int32{
 	2,  // 0: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
-	10, // 1: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
-	12, // 2: tallylog.HomeChanges.root:type_name -> tallylog.Signed
+	12, // 1: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
+	14, // 2: tallylog.HomeChanges.root:type_name -> tallylog.Signed
 	4,  // 3: tallylog.HomeChanges.lanes:type_name -> tallylog.LaneChanges
 	6,  // 4: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
-	13, // 5: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
+	15, // 5: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
 	5,  // 6: tallylog.LaneChanges.topics:type_name -> tallylog.TopicChanges
-	14, // 7: tallylog.LaneChanges.above:type_name -> tallylog.Path
+	16, // 7: tallylog.LaneChanges.above:type_name -> tallylog.Path
 	7,  // 8: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
-	15, // 9: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
-	10, // 10: tallylog.RowsAnswer.rows:type_name -> tallylog.EventRows
-	11, // 11: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 9: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
+	9,  // 10: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
+	11, // 11: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
+	12, // 12: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
+	13, // 13: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_home_proto_init() }
@@ -1035,7 +1121,7 @@ func file_home_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_proto_rawDesc), len(file_home_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
