@@ -18,7 +18,7 @@ come at some height, or the broker's rejoin is ordered. The argument in the manu
 Two tests had brokers that are whole in the plan send no CHANGE at all, and expected progress. That is now a stop, by design. In both, the CHANGE now arrives, and all else is still withheld.
 
 The simulator had never found the fork, since its liars forgot their votes with their disks. They now keep the WRITEs that the survivors missed, and show them once a plan is made.
-With a disaster forced into every seed and the wait taken out, 6 of 150 seeds forked. With the wait, none of the first 500 did; 171 of them showed late votes, and 82 liars had to be left out.
+With a disaster forced into nearly every seed and the wait taken out, 6 of 150 seeds forked. With the wait, none of 2,500 did; 883 of them showed late votes, and 441 liars had to be left out.
 
 ## A proof that hid a lock
 
