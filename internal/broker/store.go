@@ -3,6 +3,7 @@ package broker
 import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/home"
+	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/broker/store"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
@@ -33,5 +34,7 @@ func StartStore(cfg Config, address string) (*Store, error) {
 		Loop: loop.Named(cfg.Loop.Fork(), "feed"), Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, Log: cfg.Log,
 		Live: s.Live(), Bulk: s.Bulk(), Delayed: s.Delayed, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes,
 	})
+	scrubbing := loop.Named(cfg.Loop.Fork(), "repair")
+	repair.KeepScrubbing(scrubbing, folder, fatal)
 	return &Store{s, folder}, nil
 }

@@ -2,22 +2,38 @@ package datadir
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// retryEvery so many calls of Extract try again a chapter that could not be extracted.
-const retryEvery = 10
+const (
+	// retryEvery so many calls of Extract try again a chapter that could not be extracted.
+	retryEvery = 10
+	// awaitedBytes bounds one read from the stores, which shares the voter's link with votes.
+	awaitedBytes = 4 << 20
+)
+
+// errAwaiting means that an extract goes on once the stores have been read.
+var errAwaiting = fmt.Errorf("%w, until the stores are read", ErrMissing)
 
 // extracting is the state of Extract.
 type extracting struct {
-	rest int // calls until a failure is tried again
+	rest     int                        // calls until a failure is tried again
+	chapter  proof.Hash                 // of the builds
+	builds   map[wire.TopicID]*building // unfinished
+	awaited  []payloads.Part
+	supplied map[batch.Ref][]byte // nil for one that no store had
+	waitsFor atomic.Uint64
 
 	writing sync.Mutex // held while an extract is written, since a peer may supply the same one
 	loan    loan
@@ -27,13 +43,31 @@ type extracting struct {
 // Extract lets the oldest chapter go if the agreed floor of chapters has passed it, once
 // every topic that still needs it has its extract here. Those that it cannot build become
 // gaps. It reports whether to call it again at once; otherwise call it every TendPeriod.
-// Calls must not overlap. A broker must stop if it fails.
+// Calls must not overlap, nor with Awaited or Supply. A broker must stop if it fails.
 func (s *Dir) Extract() (more bool, err error) {
-	if more, err = s.extractOldest(); IsAbsent(err) || errors.Is(err, ErrFull) {
+	s.extracting.awaited = nil
+	more, err = s.extractOldest()
+	if s.extracting.supplied = nil; IsAbsent(err) || errors.Is(err, ErrFull) {
 		return false, nil
 	}
+	s.extracting.builds = nil
+	s.extracting.waitsFor.Store(0)
 	return more, err
 }
+
+// Awaited returns the bundles that the last Extract needs from the stores. It does not block.
+func (s *Dir) Awaited() []payloads.Part { return s.extracting.awaited }
+
+// Supply gives the next Extract what the stores returned for Awaited. It does not block.
+func (s *Dir) Supply(found [][]byte) {
+	s.extracting.supplied = map[batch.Ref][]byte{}
+	for i, part := range s.extracting.awaited {
+		s.extracting.supplied[part.Ref] = found[i]
+	}
+}
+
+// ExtractWaitsFor returns the height of a chapter that cannot go until it is mended, or 0. It does not block.
+func (s *Dir) ExtractWaitsFor() uint64 { return s.extracting.waitsFor.Load() }
 
 func (s *Dir) extractOldest() (bool, error) {
 	h, x := s.History, s.History.extracts
@@ -45,7 +79,11 @@ func (s *Dir) extractOldest() (bool, error) {
 	if oldest.After > floor || oldest.Height > upTo {
 		return s.passAbsent(oldest), nil
 	}
-	err = s.buildExtracts(oldest)
+	if err = s.buildExtracts(oldest); errors.Is(err, errAwaiting) {
+		return false, err
+	} else if IsAbsent(err) {
+		s.extracting.waitsFor.Store(oldest.Height)
+	}
 	x.noteNewest(oldest.Height, oldest.Seals, extract.Last)
 	return err == nil && h.raiseFloor(oldest.Height), err
 }
@@ -83,69 +121,133 @@ func (x *extracts) noteNewest(height uint64, seals []*wire.ExtractSeal, link fun
 	x.newest.Store(newest)
 }
 
+// buildExtracts tries each topic once, over as many calls as the stores take.
 func (s *Dir) buildExtracts(f *filed) error {
-	x, failure := s.History.extracts, error(nil)
+	e, x, failure := &s.extracting, s.History.extracts, error(nil)
+	if e.builds == nil || e.chapter != f.Hash {
+		e.chapter, e.builds = f.Hash, map[wire.TopicID]*building{}
+	}
 	for _, seal := range f.Seals {
 		topic := wire.TopicID(seal.Topic)
 		floor, _ := x.floor(topic)
 		if _, built := x.kept(topic).at(f.Height); built || seal.Disk == 0 || f.Height <= floor {
+			delete(e.builds, topic)
 			continue
 		}
-		if s.extracting.rest > 0 {
-			s.extracting.rest--
+		if e.rest > 0 {
+			e.rest--
 			return ErrMissing
 		}
-		if err := s.buildExtract(f, seal); IsAbsent(err) || errors.Is(err, ErrFull) {
-			failure = err
-		} else if err != nil {
+		if e.builds[topic] == nil {
+			e.builds[topic] = &building{seal: seal}
+		}
+		b := e.builds[topic]
+		err := b.failed
+		if err == nil {
+			err = s.buildExtract(f, b)
+		}
+		switch {
+		case err == nil:
+			delete(e.builds, topic)
+		case errors.Is(err, errAwaiting) || !IsAbsent(err) && !errors.Is(err, ErrFull):
 			return err
+		default:
+			b.failed, failure = err, err
 		}
 	}
-	if s.extracting.rest = 0; failure != nil {
-		s.extracting.rest = retryEvery
+	for _, b := range e.builds {
+		b.failed = nil
+	}
+	if e.rest = 0; failure != nil {
+		e.rest = retryEvery
 	}
 	return failure
 }
 
-func (s *Dir) buildExtract(f *filed, seal *wire.ExtractSeal) error {
+// building is one extract so far. A later try goes on from the bundle that was missing.
+type building struct {
+	seal      *wire.ExtractSeal
+	extractor *chapter.Extractor
+	appended  map[uint32]map[uint32]wire.MemberID
+	left      []uint32 // the bundles still to add
+	failed    error    // in this try
+
+	summary *chapter.Summary // once it needs only room
+	body    []byte
+}
+
+func (s *Dir) buildExtract(f *filed, b *building) (err error) {
+	if b.extractor == nil {
+		if b.appended, err = f.appendedTo(wire.TopicID(b.seal.Topic)); err != nil {
+			return err
+		}
+		b.extractor, b.left = chapter.NewExtractor(b.seal, f.Summary), slices.Sorted(maps.Keys(b.appended))
+	}
 	v, err := s.catalog.open(keyOf(f.Summary))
 	if err != nil {
 		return err
 	}
-	appended, err := f.appendedTo(wire.TopicID(seal.Topic))
-	if err != nil {
-		return err
-	}
-	x := chapter.NewExtractor(seal, f.Summary)
-	for _, index := range slices.Sorted(maps.Keys(appended)) {
-		bundle, err := v.parseBundle(s.Bundles, int(index))
+	for len(b.left) > 0 {
+		bundle, err := s.bundleToExtract(v, b.left)
 		if err != nil {
 			return err
 		}
-		entry := v.table.At(int(index))
-		for i := range bundle.Batches {
-			b := &bundle.Batches[i]
-			first := slices.IndexFunc(b.Events, func(item batch.Item) bool { return item.Lane.Topic == wire.TopicID(seal.Topic) })
-			if first < 0 {
-				continue
-			}
-			if member, ok := appended[index][b.Events[first].At]; ok {
-				x.AddBatch(extract.Appended{Batch: b, Member: member, Height: entry.Height, Time: entry.Time})
-			}
+		b.add(bundle, v.table.At(int(b.left[0])), b.appended[b.left[0]])
+		b.left = b.left[1:]
+	}
+	if b.summary == nil {
+		if err := b.finish(f); err != nil {
+			*b = building{seal: b.seal}
+			return err
 		}
 	}
+	return s.PutExtract(b.summary, b.body)
+}
+
+// bundleToExtract returns the first of some bundles. If the stores must be asked, that is for the next few too.
+func (s *Dir) bundleToExtract(v *payloadIndex, indexes []uint32) (*batch.Bundle, error) {
+	e, ref := &s.extracting, v.table.At(int(indexes[0])).Ref
+	stored, asked := e.supplied[ref]
+	if asked {
+		return parseStored(stored, ref)
+	}
+	bundle, err := v.parseBundle(s.Bundles, int(indexes[0]))
+	if !IsAbsent(err) || !s.elsewhere.any() {
+		return bundle, err
+	}
+	for i, size := 0, 0; i < len(indexes) && size < awaitedBytes; i++ {
+		n := v.name(int(indexes[i]))
+		e.awaited, size = append(e.awaited, n.Whole()), size+int(n.Size)
+	}
+	return nil, errAwaiting
+}
+
+// add takes the batches of a bundle that added to the topic, given the member of each such event.
+func (b *building) add(bundle *batch.Bundle, entry chapter.Bundle, members map[uint32]wire.MemberID) {
+	for i := range bundle.Batches {
+		one := &bundle.Batches[i]
+		first := slices.IndexFunc(one.Events, func(item batch.Item) bool { return item.Lane.Topic == wire.TopicID(b.seal.Topic) })
+		if first < 0 {
+			continue
+		}
+		if member, ok := members[one.Events[first].At]; ok {
+			b.extractor.AddBatch(extract.Appended{Batch: one, Member: member, Height: entry.Height, Time: entry.Time})
+		}
+	}
+}
+
+func (b *building) finish(f *filed) (err error) {
 	for _, span := range f.Records {
 		records, err := f.readChecked(span.Span)
 		if err != nil {
 			return err
 		}
-		x.AddRecords(records)
+		b.extractor.AddRecords(records)
 	}
-	summary, body, err := x.Finish()
-	if err != nil {
+	if b.summary, b.body, err = b.extractor.Finish(); err != nil {
 		return errors.Join(ErrDamaged, err) // so the chapter stays, and peers are asked
 	}
-	return s.PutExtract(summary, body)
+	return nil
 }
 
 // appendedTo returns the member of each of a topic's events, by its bundle and its first byte in that.

@@ -51,10 +51,14 @@ type Filing struct {
 func (s *Dir) Filing(height uint64) (Filing, error) {
 	v, err := s.payloadIndexAt(height)
 	if err != nil {
-		s.elsewhere.locked(func() { delete(s.elsewhere.awaiting, height) })
 		return Filing{}, err
 	}
 	return s.Again(Filing{Chapter: v.chapter(), Table: v.table}), nil
+}
+
+// FilingOf is Filing for the chapter of the latest checkpoint. It does not block.
+func (s *Dir) FilingOf(c *Chapter) Filing {
+	return s.Again(Filing{Chapter: payloads.Chapter{After: c.After, Height: c.Height, Hash: s.latest().chapter}, Table: c.Table})
 }
 
 // Again returns the same question, to be put now. It does not block.
@@ -73,17 +77,17 @@ func (f Filing) Lacking(held []bool) (names []payloads.Name) {
 	return names
 }
 
-// NoteFiled takes the stores' answer. It closes the gap if they have every bundle, unless one has
-// gone or found damage since they were asked. It does not block.
-func (s *Dir) NoteFiled(f Filing, held []bool) {
+// NoteFiled takes the stores' answer, and reports whether it closes the gap: they have every
+// bundle, and none has gone or found damage since they were asked. It does not block.
+func (s *Dir) NoteFiled(f Filing, held []bool) (whole bool) {
 	e, all := &s.elsewhere, len(held) >= f.Table.Len() && !slices.Contains(held, false)
 	e.locked(func() {
-		if delete(e.awaiting, f.Height); !all {
-			delete(e.whole, f.Height)
-		} else if f.doubts == e.doubts {
+		delete(e.awaiting, f.Height)
+		if whole = all && f.doubts == e.doubts; whole {
 			e.whole[f.Height] = true
 		}
 	})
+	return whole
 }
 
 // Doubt makes a gap of the chapter at a height, or with 0 of every one, until the stores have

@@ -79,15 +79,7 @@ func (h *History) ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, err
 	if err != nil {
 		return lane.Run{}, err
 	}
-	run := lane.Run{Lane: id, Before: head}
-	for i := 0; i < len(rows) && rows[i].Local != nil; i++ {
-		e := lane.Entry{Event: rows[i].Local, Size: rows[i].Length, Digest: rows[i].Local.Digest(), Origin: rows[i].Origin, Chain: rows[i].Chain}
-		leaf := lane.Leaf(&e.Digest)
-		if head = head.Next(e.Origin, &leaf); head.Chain != e.Chain {
-			break
-		}
-		run.Entries = append(run.Entries, e)
-	}
+	run := payloads.Check(id, head, rows)
 	switch {
 	case len(run.Entries) > 0 || len(rows) == 0:
 		return run, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -22,6 +23,7 @@ type Config struct {
 	Trust  *identity.Trust
 	Notary *identity.Notary
 	Store  *datadir.Dir
+	Stores payloads.Stores
 	// Machine is as of the checkpoint that the broker starts from.
 	Machine *state.Machine
 	Log     *slog.Logger
@@ -33,6 +35,8 @@ type Config struct {
 	// Flush calls back, on any loop, once the blocks up to a height, and all bundles
 	// executed so far, are written.
 	Flush func(height uint64, done func())
+	// Filed gets the height and streams of a checkpoint, once the stores have been offered its chapter.
+	Filed func(height uint64, streams control.Streams)
 	// Checkpointed gets the condition of the disk, at each checkpoint and several times a second.
 	Checkpointed func(datadir.Condition)
 	// Behind says, again and again, that a checkpoint at or past height is the quickest way on.

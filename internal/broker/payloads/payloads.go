@@ -73,6 +73,8 @@ type Stores interface {
 	Mend(l loop.Loop, bs []*batch.Bundle, done func(error))
 	// Skip tells a store not to write a bundle whose manifest it passed.
 	Skip(ID, batch.Ref)
+	// Loose lists the loose bundles of every store, or the first of very many.
+	Loose(l loop.Loop, done func([]batch.Ref))
 	// Discard frees loose bundles at every store.
 	Discard(...batch.Ref)
 	// File offers a chapter whose checkpoint is durable, and says which of its bundles the listed

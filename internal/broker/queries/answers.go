@@ -2,9 +2,12 @@ package queries
 
 import (
 	"bytes"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -53,22 +56,23 @@ func (s *Server) offsets(peer identity.Peer, q *wire.OffsetsQuery) (*wire.QueryA
 	return answer, nil
 }
 
-func (s *Server) event(peer identity.Peer, q *wire.EventQuery) (*wire.QueryAnswer, error) {
+func (s *Server) event(peer identity.Peer, q *wire.EventQuery, bundle *fetch) (*wire.QueryAnswer, error) {
 	id := lane.ID{Topic: wire.TopicID(q.Topic), Number: q.Lane}
 	if denial := s.deny(peer, id.Topic, identity.Reader); denial != nil {
 		return denial, nil
 	}
 	source, err := s.cfg.History.SourceOf(id, q.Offset)
+	if errors.Is(err, datadir.ErrElsewhere) && bundle.found == nil {
+		bundle.wanted = []payloads.Part{source.Elsewhere}
+	} else if errors.Is(err, datadir.ErrElsewhere) {
+		source, err = source.In(bundle.found[0])
+	}
 	if err != nil {
 		return nil, err
 	}
-	run, err := s.cfg.History.ReadLane(id, q.Offset, 1)
-	if err != nil {
-		return nil, err
-	}
-	b, entry := source.Batch, run.Entries[0]
+	b := source.Batch
 	facts := &wire.EventFacts{
-		Event: entry.Event, Member: uint32(entry.Origin.Member), Height: source.Height, Time: entry.Origin.Time,
+		Event: b.Events[source.Index].Event, Member: uint32(source.Origin.Member), Height: source.Height, Time: source.Origin.Time,
 		Key: b.Key[:], Session: uint64(b.Session), Sequence: b.Sequence, Acked: b.Acked, Cursor: b.Cursor, Signature: b.Signature(),
 		TopicName: s.cfg.Trust.Cluster().Topic(id.Topic).GetName(),
 	}

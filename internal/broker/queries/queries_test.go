@@ -47,10 +47,6 @@ func (*history) SourceOf(lane.ID, uint64) (datadir.Source, error) {
 	return datadir.Source{}, datadir.ErrMissing
 }
 
-func (*history) ReadLane(lane.ID, uint64, int) (lane.Run, error) {
-	return lane.Run{}, datadir.ErrMissing
-}
-
 type rig struct {
 	*simhost.World
 	keys      *identitytest.Keys
@@ -203,8 +199,8 @@ func FuzzQueries(f *testing.F) {
 		if wire.Decode(data, q) != nil {
 			return
 		}
-		first, _ := r.servers[0].answer(peer, q)
-		if second, _ := r.servers[1].answer(peer, q); !proto.Equal(first, second) {
+		first, _ := r.servers[0].answer(peer, q, &fetch{})
+		if second, _ := r.servers[1].answer(peer, q, &fetch{}); !proto.Equal(first, second) {
 			t.Fatalf("honest brokers answered %v and %v", first, second)
 		}
 	})

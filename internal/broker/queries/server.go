@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -36,7 +37,6 @@ type History interface {
 	Since(time int64) func(height uint64, time int64) bool
 	Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error)
 	OffsetAt(id lane.ID, time int64) (uint64, error)
-	ReadLane(id lane.ID, from uint64, maxBytes int) (lane.Run, error)
 	SourceOf(id lane.ID, offset uint64) (datadir.Source, error)
 }
 
@@ -47,6 +47,7 @@ type Config struct {
 	Trust    *identity.Trust
 	Notary   *identity.Notary
 	History  History
+	Stores   payloads.Reader
 	Evidence *evidence.Keeper
 }
 
@@ -61,8 +62,15 @@ type Server struct {
 }
 
 type job struct {
-	conn transport.Conn
-	call *wire.QueryCall
+	conn   transport.Conn
+	call   *wire.QueryCall
+	bundle fetch
+}
+
+// fetch is a query's read of the stores. The first try sets wanted, and the second has found.
+type fetch struct {
+	wanted []payloads.Part
+	found  [][]byte
 }
 
 // New answers the query channel.
@@ -87,7 +95,7 @@ func (s *Server) accept(conn transport.Conn) transport.Handler {
 		if err == nil && call.Query != nil && wire.Dropped(f.Head, call) {
 			call.Query.Question = nil // so that it is refused as unknown
 		}
-		return func() { s.enqueue(job{conn, call}, chargeFor(1, size)) }, err
+		return func() { s.enqueue(job{conn: conn, call: call}, chargeFor(1, size)) }, err
 	}})
 }
 
@@ -107,22 +115,35 @@ func (s *Server) start() {
 	for s.running < maxRunning && s.queue.Len() > 0 {
 		j := s.queue.Take(1, 0)[0]
 		s.running++
-		var head []byte
-		s.cfg.Loop.Go(func() {
-			head = wire.Encode(s.reply(j))
-			j.conn.Send(head)
-		}, func() {
-			s.meters[j.conn.Peer().Member].Charge(len(head))
-			s.running--
-			s.start()
-		})
+		s.run(&j)
 	}
 }
 
+func (s *Server) run(j *job) {
+	var head []byte
+	s.cfg.Loop.Go(func() {
+		if reply := s.reply(j); j.bundle.wanted == nil {
+			head = wire.Encode(reply)
+			j.conn.Send(head)
+		}
+	}, func() {
+		if j.bundle.wanted != nil {
+			s.cfg.Stores.Read(s.cfg.Loop, j.bundle.wanted, func(found [][]byte) {
+				j.bundle = fetch{found: found}
+				s.run(j)
+			})
+			return
+		}
+		s.meters[j.conn.Peer().Member].Charge(len(head) + transport.BodySize(j.bundle.found))
+		s.running--
+		s.start()
+	})
+}
+
 // reply runs off the loop.
-func (s *Server) reply(j job) *wire.QueryReply {
+func (s *Server) reply(j *job) *wire.QueryReply {
 	q := j.call.Query
-	answer, err := s.answer(j.conn.Peer(), q)
+	answer, err := s.answer(j.conn.Peer(), q, &j.bundle)
 	switch {
 	case errors.Is(err, datadir.ErrTrimmed):
 		answer = &wire.QueryAnswer{Trimmed: true}
@@ -136,14 +157,14 @@ func (s *Server) reply(j job) *wire.QueryReply {
 	return reply
 }
 
-func (s *Server) answer(peer identity.Peer, query *wire.Query) (*wire.QueryAnswer, error) {
+func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*wire.QueryAnswer, error) {
 	switch q := query.GetQuestion().(type) {
 	case *wire.Query_Offsets:
 		return s.offsets(peer, q.Offsets)
 	case *wire.Query_Records:
 		return s.records(peer, query.Height, q.Records)
 	case *wire.Query_Event:
-		return s.event(peer, q.Event)
+		return s.event(peer, q.Event, bundle)
 	case *wire.Query_Outline:
 		return s.outline(peer, q.Outline)
 	case *wire.Query_EvidenceAgainst:

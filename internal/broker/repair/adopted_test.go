@@ -39,7 +39,8 @@ func TestBundlesFiledAfterAJumpSurviveARestart(t *testing.T) {
 		p := c.machines[0].Start(trust, keys.Credential(0, identity.Broker))
 		repair.New(repair.Config{
 			Loop: p.Loop, Network: p.Network, Trust: trust, Notary: keys.Notary(0), Store: st, Streams: streams, Log: p.Log,
-			Fatal: func(err error) { t.Error(err) }, Delayed: func() bool { return false },
+			Stores: c.hub(p, trust, 0, st),
+			Fatal:  func(err error) { t.Error(err) }, Delayed: func() bool { return false },
 		})
 	}
 	restart(ordering.Streams())

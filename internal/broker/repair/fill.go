@@ -1,16 +1,11 @@
 package repair
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
-	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -21,8 +16,6 @@ const (
 	// delayedRate is for while new events are late. On a full link, the refill would
 	// otherwise put the broker behind again, and so make the next gap.
 	delayedRate = 8 << 20
-	// commitSteps is how often progress within a chapter is made durable.
-	commitSteps = 32
 )
 
 var errNotSupplied = errors.New("no peer supplied it")
@@ -107,125 +100,5 @@ func (d pieceDownload) take(a answer) verdict {
 		return tryAnother
 	}
 	copy(d.body[d.summary.Piece(d.index).Offset:], a.body)
-	return complete
-}
-
-// mending is the filling in of one chapter's bundles.
-type mending struct {
-	*keeper
-	filing datadir.Filing
-	wanted []payloads.Name // and not yet asked for
-	steps  int
-	failed error // why some stay wanted
-	done   func(error)
-}
-
-func (k *keeper) fillBundles(gap datadir.Gap, done func(error)) {
-	m := &mending{keeper: k, done: done}
-	k.onDisk(func() (err error) {
-		if m.filing, err = k.cfg.Store.Filing(gap.Height); err == nil {
-			var held []bool
-			held, err = k.cfg.Store.Bundles.File(m.filing.Chapter, m.filing.Table)
-			m.wanted = m.filing.Lacking(held)
-		}
-		return err
-	}, func(err error) {
-		if err != nil {
-			done(err)
-			return
-		}
-		if len(m.wanted) > 0 {
-			k.cfg.Log.Info("filling in history from peers", "height", gap.Height, "bundles", len(m.wanted))
-		}
-		m.step()
-	})
-}
-
-func (m *mending) step() {
-	if len(m.wanted) == 0 || m.filing.Height <= m.cfg.Store.History.Floor() {
-		m.finish()
-		return
-	}
-	var downloads []*bundlesDownload
-	var bytes int64
-	for len(downloads) < stepPieces && len(m.wanted) > 0 {
-		d := &bundlesDownload{cluster: m.cfg.Trust.Cluster(), height: m.filing.Height}
-		for size := int64(0); len(m.wanted) > 0 && size < pieceSize && len(d.wanted) < maxBundlesAsked; m.wanted = m.wanted[1:] {
-			d.wanted = append(d.wanted, m.wanted[0])
-			size, bytes = size+int64(m.wanted[0].Size), bytes+int64(m.wanted[0].Size)
-		}
-		downloads = append(downloads, d)
-	}
-	goOn := m.paced(bytes, m.step)
-	fetchAll(m.cfg.Loop, downloads, m.peers, func(ok bool) {
-		if m.steps++; !ok {
-			m.failed = errNotSupplied
-		}
-		m.onDisk(func() error { return m.put(downloads) }, func(err error) {
-			if err == nil {
-				goOn()
-				return
-			}
-			m.failed = err
-			m.finish()
-		})
-	})
-}
-
-// put blocks.
-func (m *mending) put(downloads []*bundlesDownload) error {
-	var got []*batch.Bundle
-	for _, d := range downloads {
-		got = append(got, d.got...)
-	}
-	if err := m.cfg.Store.Bundles.Mend(got); err != nil || m.steps%commitSteps != 0 {
-		return err
-	}
-	return m.commit()
-}
-
-func (m *mending) commit() error {
-	_, err := m.cfg.Store.Bundles.File(m.filing.Chapter, m.filing.Table)
-	return err
-}
-
-func (m *mending) finish() {
-	m.onDisk(m.commit, func(err error) { m.done(cmp.Or(err, m.failed)) })
-}
-
-// bundlesDownload keeps what each peer has, since several may each lack some.
-type bundlesDownload struct {
-	cluster *identity.Cluster
-	height  uint64
-	wanted  []payloads.Name
-	got     []*batch.Bundle
-}
-
-func (d *bundlesDownload) next() *wire.RepairAsk {
-	ask := &wire.RepairAsk{Kind: wire.RepairAsk_BUNDLES, Height: d.height}
-	for _, w := range d.wanted {
-		ask.Bundles = append(ask.Bundles, w.Index)
-	}
-	return ask
-}
-
-func (d *bundlesDownload) take(a answer) verdict {
-	sizes, rest := a.head.GetSizes(), a.body
-	d.wanted = slices.DeleteFunc(d.wanted, func(w payloads.Name) bool {
-		if len(sizes) == 0 || int64(sizes[0]) > int64(len(rest)) {
-			return false
-		}
-		b, err := batch.ParseBundle(rest[:sizes[0]])
-		sizes, rest = sizes[1:], rest[sizes[0]:]
-		// The hash leaves out the relay's signature, so that must be checked too.
-		if err != nil || b.Ref != w.Ref || !b.Verify(d.cluster) {
-			return false
-		}
-		d.got = append(d.got, b)
-		return true
-	})
-	if len(d.wanted) > 0 {
-		return tryAnother
-	}
 	return complete
 }

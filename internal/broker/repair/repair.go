@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -50,6 +51,7 @@ type Config struct {
 	Trust   *identity.Trust
 	Notary  *identity.Notary
 	Store   *datadir.Dir
+	Stores  payloads.Stores
 	// Streams are those of the checkpoint that the broker starts from.
 	Streams control.Streams
 	Log     *slog.Logger
@@ -85,8 +87,21 @@ func New(cfg Config) *Repair {
 	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
 	r.transfer.keeper = r.keeper
 	r.skipped = startSkipped(&r.cfg)
+	cfg.Stores.Watch(cfg.Loop, r.storeCame, func(payloads.ID) { r.doubt(payloads.Chapter{}) }, r.doubt)
 	serve(&r.cfg)
 	return r
+}
+
+func (r *Repair) storeCame(payloads.ID, []batch.Ref) {
+	r.keeper.storesChanged()
+	r.skipped.storeCame()
+}
+
+// doubt has the stores asked again about a chapter, or with the zero one, about all.
+func (r *Repair) doubt(c payloads.Chapter) {
+	if r.cfg.Store.Doubt(c.Height); c.Height == 0 {
+		r.keeper.storesChanged()
+	}
 }
 
 // Behind says that the broker needs a checkpoint at or past a height. It makes one
@@ -103,9 +118,14 @@ func (r *Repair) Proven(offers []control.Offer) {
 
 // Installed gives the streams of a checkpoint that the broker has jumped to. Call it
 // once the writes of the bundles behind them are over.
-func (r *Repair) Installed(streams control.Streams) {
+func (r *Repair) Installed(height uint64, streams control.Streams) {
 	r.cfg.Loop.Post(func() {
-		r.skipped.add(streams)
+		r.skipped.add(passing{height, streams, true})
 		r.keeper.retrySoon()
 	})
+}
+
+// Filed gives the streams of the broker's own checkpoint, once the stores have been offered its chapter.
+func (r *Repair) Filed(height uint64, streams control.Streams) {
+	r.cfg.Loop.Post(func() { r.skipped.add(passing{height, streams, false}) })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
 	"github.com/tallyway/tallylog/internal/broker/repair"
+	"github.com/tallyway/tallylog/internal/broker/store"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -76,6 +77,7 @@ func (c *cluster) start(id wire.MemberID, lies ...string) *node {
 	})
 	n.repair = repair.New(repair.Config{
 		Loop: n.Loop, Network: network, Trust: trust, Notary: keys.Notary(id), Store: n.store, Log: n.Log,
+		Stores:         c.hub(n.Process, trust, id, n.store),
 		Fatal:          func(err error) { c.t.Errorf("broker %d: %v", id, err) },
 		Delayed:        func() bool { return c.delayed },
 		MembersChanges: func() []*wire.MembersChange { return changes },
@@ -85,6 +87,13 @@ func (c *cluster) start(id wire.MemberID, lies ...string) *node {
 		},
 	})
 	return n
+}
+
+func (c *cluster) hub(p *simhost.Process, trust *identity.Trust, id wire.MemberID, st *datadir.Dir) *store.Hub {
+	return store.NewHub(store.HubConfig{
+		Loop: p.Loop, Network: p.Network, Trust: trust, Self: id, Own: st.Bundles.Store, Floor: st.Trimmed, Log: p.Log,
+		Delayed: func() bool { return c.delayed }, Fatal: func(err error) { c.t.Errorf("broker %d: %v", id, err) },
+	})
 }
 
 func (c *cluster) startAll(ids ...wire.MemberID) {

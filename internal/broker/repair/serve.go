@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -71,11 +72,30 @@ func (s *server) next() {
 	m, c, l := s.asks[0], s.conn, s.cfg.Loop
 	s.asks, s.busy = s.asks[1:], true
 	r := &reply{}
-	l.Go(func() { s.read(m, r) }, func() {
+	send := func() {
 		transport.Send(c, &r.head, r.body...)
 		l.After(fair.Spend(s.allowance, l.Now(), max(r.extraCost+transport.BodySize(r.body), minAskCost)), func() {
 			s.busy = false
 			s.next()
+		})
+	}
+	if m.Kind == wire.RepairAsk_BUNDLES {
+		s.readBundles(m, r, send)
+	} else {
+		l.Go(func() { s.read(m, r) }, send)
+	}
+}
+
+func (s *server) readBundles(m *wire.RepairAsk, r *reply, done func()) {
+	var names []payloads.Name
+	// Whatever the error, they cannot be had here.
+	s.cfg.Loop.Go(func() { names, _ = s.cfg.Store.NamesIn(m.Height, m.Bundles) }, func() {
+		count, _ := onePiece(names)
+		s.cfg.Stores.Read(s.cfg.Loop, wholes(names[:count]), func(found [][]byte) {
+			for _, bundle := range found {
+				r.head.Sizes = append(r.head.Sizes, uint32(r.add(bundle, nil)))
+			}
+			done()
 		})
 	})
 }
@@ -117,12 +137,6 @@ func (s *server) read(m *wire.RepairAsk, r *reply) {
 		}
 	case wire.RepairAsk_PIECE:
 		r.add(st.ReadPiece(wire.TopicID(m.Topic), m.Height, int(m.Piece)))
-	case wire.RepairAsk_BUNDLES:
-		names, _ := st.NamesIn(m.Height, m.Bundles)
-		for i, size := 0, 0; i < len(names) && size < pieceSize; i++ {
-			n := r.add(st.Bundles.ReadBundle(names[i]))
-			r.head.Sizes, size = append(r.head.Sizes, uint32(n)), size+n
-		}
 	}
 }
 

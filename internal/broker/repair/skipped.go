@@ -3,56 +3,75 @@ package repair
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
-// skipped frees the loose bundles behind checkpoints that the broker did not execute up
-// to in this run. Any gap below such a checkpoint may want them, so they stay until
-// those gaps are filled or have expired. Later gaps do not hold them.
+// skipped frees the bundles that a checkpoint has passed and that are still loose: the broker
+// jumped over their blocks, or their store was away. Any gap below that checkpoint may want
+// them, so they stay until those gaps are filled or have expired. Later gaps do not hold them.
 type skipped struct {
-	store *datadir.Dir
-	alarm *loop.Alarm // set while there are jumps
-	jumps []jump      // by rising height
-	known map[batch.Ref]bool
+	cfg    *Config
+	alarm  *loop.Alarm // set while some are due
+	latest passing
+	due    []passing // by rising height
 }
 
-// jump is a checkpoint, and the loose bundles that it was the first to pass.
-type jump struct {
-	height uint64
-	passed []batch.Ref
+// passing is the streams as of a checkpoint.
+type passing struct {
+	height  uint64
+	streams control.Streams
+	// jump is set for one that the broker did not execute up to in this run. Any other is
+	// superseded by the next, so that a lasting gap costs no memory.
+	jump bool
 }
 
 func startSkipped(cfg *Config) *skipped {
-	s := &skipped{store: cfg.Store, known: map[batch.Ref]bool{}}
+	s := &skipped{cfg: cfg}
 	s.alarm = loop.NewAlarm(cfg.Loop, s.sweep)
-	s.add(cfg.Streams)
+	s.add(passing{cfg.Store.Latest().Height, cfg.Streams, true})
 	return s
 }
 
-// add takes the streams of a checkpoint that is on disk.
-func (s *skipped) add(streams control.Streams) {
-	passed := slices.DeleteFunc(s.store.Bundles.Loose(), func(ref batch.Ref) bool { return s.known[ref] || !streams.Passed(ref) })
-	for _, ref := range passed {
-		s.known[ref] = true
+// add takes a checkpoint that is on disk.
+func (s *skipped) add(p passing) {
+	if p.height < s.latest.height {
+		return
 	}
-	if len(passed) > 0 {
-		s.jumps = append(s.jumps, jump{s.store.Latest().Height, slices.Clone(passed)})
+	s.latest = p
+	s.due = append(slices.DeleteFunc(s.due, func(old passing) bool { return !old.jump }), p)
+	s.alarm.Within(0)
+}
+
+// storeCame has the latest checkpoint look at a new store's bundles too.
+func (s *skipped) storeCame() { s.add(passing{s.latest.height, s.latest.streams, false}) }
+
+func (s *skipped) sweep() {
+	whole := s.cfg.Store.WholeThrough()
+	count := 0
+	for count < len(s.due) && s.due[count].height <= whole {
+		count++
+	}
+	if count > 0 {
+		p := s.due[count-1]
+		s.due = slices.Delete(s.due, 0, count)
+		s.cfg.Stores.Loose(s.cfg.Loop, func(loose []batch.Ref) { s.discard(p, loose) })
+	}
+	if len(s.due) > 0 {
 		s.alarm.Within(keepPeriod)
 	}
 }
 
-func (s *skipped) sweep() {
-	for len(s.jumps) > 0 && s.jumps[0].height <= s.store.WholeThrough() {
-		s.store.Bundles.Discard(s.jumps[0].passed...)
-		for _, ref := range s.jumps[0].passed {
-			delete(s.known, ref)
-		}
-		s.jumps = slices.Delete(s.jumps, 0, 1)
+func (s *skipped) discard(p passing, loose []batch.Ref) {
+	passed := slices.DeleteFunc(loose, func(ref batch.Ref) bool { return !p.streams.Passed(ref) })
+	switch {
+	case len(passed) == 0:
+		return
+	case p.height <= s.cfg.Store.WholeThrough(): // a store may have gone meanwhile
+		s.cfg.Stores.Discard(passed...)
 	}
-	if len(s.jumps) > 0 {
-		s.alarm.Within(keepPeriod)
-	}
+	// A store shows only so many at once.
+	s.due = slices.Insert(s.due, 0, p)
+	s.alarm.Within(keepPeriod)
 }

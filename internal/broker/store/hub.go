@@ -128,6 +128,27 @@ func (h *Hub) Skip(at payloads.ID, ref batch.Ref) {
 	})
 }
 
+// Loose implements payloads.Stores.
+func (h *Hub) Loose(l loop.Loop, done func([]batch.Ref)) {
+	h.cfg.Loop.Post(func() {
+		var loose []batch.Ref
+		left := 1 + len(h.up)
+		answered := func(refs []batch.Ref) {
+			if left, loose = left-1, append(loose, refs...); left == 0 {
+				h.deliver(l, func() { done(loose) })
+			}
+		}
+		for _, r := range h.up {
+			r.bulk.call(call{message: &wire.StoreCall{Kind: &wire.StoreCall_Loose{}}, cost: manifestCost, done: func(_ *wire.StoreAnswer, body []byte) {
+				refs, _ := parseRefs(body) // a malformed list has none
+				answered(refs)
+			}})
+		}
+		var own []batch.Ref
+		h.cfg.Loop.Go(func() { own = h.cfg.Own.Loose() }, func() { answered(own) })
+	})
+}
+
 // Discard implements payloads.Stores. A store that is away keeps its copy, and shows it when it comes back.
 func (h *Hub) Discard(refs ...batch.Ref) {
 	refs = slices.Clone(refs)

@@ -70,6 +70,11 @@ func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), err
 	case *wire.StoreCall_Mend:
 		bundles, err := parseBundles(kind.Mend, body)
 		return s.onDisk(r, func(*wire.StoreAnswer) ([]byte, error) { return nil, s.cfg.Disk.Mend(bundles) }), err
+	case *wire.StoreCall_Loose:
+		return s.onDisk(r, func(*wire.StoreAnswer) ([]byte, error) {
+			refs := s.cfg.Disk.Loose()
+			return encodeRefs(refs[:min(len(refs), maxReadBytes/chapter.RefSize)]), nil
+		}), nil
 	case *wire.StoreCall_Offer:
 		return s.file(r, kind.Offer, append(chapter.Table{}, body...)), nil
 	case *wire.StoreCall_Filed:

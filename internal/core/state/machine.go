@@ -47,6 +47,9 @@ func New(genesis *identity.Cluster) *Machine {
 // Height returns the height of the last executed block, or 0.
 func (m *Machine) Height() uint64 { return m.control.Height() }
 
+// Streams returns the streams as of the last block executed.
+func (m *Machine) Streams() control.Streams { return m.control.Streams() }
+
 // Execute runs the next block: its batches, then its requests, all under the
 // configuration that held before it. The bundles are those of the block's
 // control.Decided, and Execute panics if they are not.

@@ -529,6 +529,7 @@ type StoreCall struct {
 	//	*StoreCall_Mend
 	//	*StoreCall_Offer
 	//	*StoreCall_Filed
+	//	*StoreCall_Loose
 	Kind          isStoreCall_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -623,6 +624,15 @@ func (x *StoreCall) GetFiled() *ChapterName {
 	return nil
 }
 
+func (x *StoreCall) GetLoose() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*StoreCall_Loose); ok {
+			return x.Loose
+		}
+	}
+	return false
+}
+
 type isStoreCall_Kind interface {
 	isStoreCall_Kind()
 }
@@ -647,6 +657,10 @@ type StoreCall_Filed struct {
 	Filed *ChapterName `protobuf:"bytes,6,opt,name=filed,proto3,oneof"`
 }
 
+type StoreCall_Loose struct {
+	Loose bool `protobuf:"varint,7,opt,name=loose,proto3,oneof"` // the answer's body is their refs
+}
+
 func (*StoreCall_Read) isStoreCall_Kind() {}
 
 func (*StoreCall_Manifest) isStoreCall_Kind() {}
@@ -656,6 +670,8 @@ func (*StoreCall_Mend) isStoreCall_Kind() {}
 func (*StoreCall_Offer) isStoreCall_Kind() {}
 
 func (*StoreCall_Filed) isStoreCall_Kind() {}
+
+func (*StoreCall_Loose) isStoreCall_Kind() {}
 
 // PartList is ranges of bundles.
 type PartList struct {
@@ -911,14 +927,15 @@ const file_inner_proto_rawDesc = "" +
 	"\fSiblingStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06listed\x18\x03 \x01(\bR\x06listed\"\x8f\x02\n" +
+	"\x06listed\x18\x03 \x01(\bR\x06listed\"\xa7\x02\n" +
 	"\tStoreCall\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +
 	"\x04read\x18\x02 \x01(\v2\x12.tallylog.PartListH\x00R\x04read\x120\n" +
 	"\bmanifest\x18\x03 \x01(\v2\x12.tallylog.PartListH\x00R\bmanifest\x12(\n" +
 	"\x04mend\x18\x04 \x01(\v2\x12.tallylog.PartListH\x00R\x04mend\x12-\n" +
 	"\x05offer\x18\x05 \x01(\v2\x15.tallylog.ChapterNameH\x00R\x05offer\x12-\n" +
-	"\x05filed\x18\x06 \x01(\v2\x15.tallylog.ChapterNameH\x00R\x05filedB\x06\n" +
+	"\x05filed\x18\x06 \x01(\v2\x15.tallylog.ChapterNameH\x00R\x05filed\x12\x16\n" +
+	"\x05loose\x18\a \x01(\bH\x00R\x05looseB\x06\n" +
 	"\x04kind\"r\n" +
 	"\bPartList\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x18\n" +
@@ -994,6 +1011,7 @@ func file_inner_proto_init() {
 		(*StoreCall_Mend)(nil),
 		(*StoreCall_Offer)(nil),
 		(*StoreCall_Filed)(nil),
+		(*StoreCall_Loose)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

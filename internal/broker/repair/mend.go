@@ -1,0 +1,216 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// commitSteps is how often progress within a chapter is made durable.
+const commitSteps = 32
+
+// mending is the filling in of one chapter's bundles.
+type mending struct {
+	*keeper
+	filing  datadir.Filing
+	wanted  []payloads.Name // and not yet asked for
+	steps   int
+	changed int   // the keeper's changes at the start
+	failed  error // why some stay wanted
+	done    func(error)
+}
+
+// fillBundles first only asks the stores, since most gaps at a voter are of its knowledge. Then it
+// offers them the chapter, so that they file what is loose, and fetches what is left.
+func (k *keeper) fillBundles(gap datadir.Gap, done func(error)) {
+	m := &mending{keeper: k, changed: k.changes, done: done}
+	k.onDisk(func() (err error) {
+		m.filing, err = k.cfg.Store.Filing(gap.Height)
+		return err
+	}, func(err error) {
+		switch {
+		case err != nil:
+			done(err)
+		case k.listsStores():
+			m.ask()
+		default:
+			m.offer(m.start)
+		}
+	})
+}
+
+func (m *mending) ask() {
+	m.cfg.Stores.File(m.cfg.Loop, m.filing.Chapter, nil, func(held []bool) {
+		if m.cfg.Store.NoteFiled(m.filing, held) {
+			m.done(nil)
+		} else {
+			m.offer(m.start)
+		}
+	})
+}
+
+func (m *mending) offer(then func(lacking []payloads.Name)) {
+	f := m.cfg.Store.Again(m.filing)
+	m.cfg.Stores.File(m.cfg.Loop, f.Chapter, f.Table, func(held []bool) {
+		m.cfg.Store.NoteFiled(f, held)
+		then(f.Lacking(held))
+	})
+}
+
+func (m *mending) start(lacking []payloads.Name) {
+	if len(lacking) == 0 {
+		m.done(nil)
+		return
+	} else if m.refused != nil {
+		m.done(m.refused)
+		return
+	}
+	m.cfg.Log.Info("filling in history from peers", "height", m.filing.Height, "bundles", len(lacking))
+	m.wanted = lacking
+	m.step()
+}
+
+func (m *mending) step() {
+	// A store that has come may have the rest.
+	if len(m.wanted) == 0 || m.filing.Height <= m.cfg.Store.History.Floor() || m.changes != m.changed {
+		m.finish()
+		return
+	}
+	var downloads []*bundlesDownload
+	var bytes int64
+	for len(downloads) < stepPieces && len(m.wanted) > 0 {
+		count, size := onePiece(m.wanted)
+		downloads = append(downloads, &bundlesDownload{cluster: m.cfg.Trust.Cluster(), height: m.filing.Height, wanted: slices.Clone(m.wanted[:count])})
+		m.wanted, bytes = m.wanted[count:], bytes+size
+	}
+	goOn, left := m.paced(bytes, m.step), len(downloads)
+	for _, d := range downloads {
+		m.download(d, func(ok bool) {
+			if !ok {
+				m.failed = errNotSupplied
+			}
+			if left--; left == 0 {
+				m.put(downloads, goOn)
+			}
+		})
+	}
+}
+
+// onePiece returns how many of the first bundles one ask is for, and their bytes.
+func onePiece(names []payloads.Name) (count int, size int64) {
+	for ; count < min(len(names), maxBundlesAsked) && size < pieceSize; count++ {
+		size += int64(names[count].Size)
+	}
+	return count, size
+}
+
+func wholes(names []payloads.Name) []payloads.Part {
+	parts := make([]payloads.Part, len(names))
+	for i, n := range names {
+		parts[i] = n.Whole()
+	}
+	return parts
+}
+
+// download asks a store that is being drained before it asks other members.
+func (m *mending) download(d *bundlesDownload, done func(ok bool)) {
+	l := m.cfg.Loop
+	if !m.anyStore(wire.StoreCondition_UNLISTED) {
+		fetch(l, d, m.peers, done)
+		return
+	}
+	m.cfg.Stores.Read(l, wholes(d.wanted), func(found [][]byte) {
+		var v verdict
+		l.Go(func() { v = d.keep(found) }, func() {
+			if v == complete {
+				done(true)
+			} else {
+				fetch(l, d, m.peers, done)
+			}
+		})
+	})
+}
+
+func (m *mending) put(downloads []*bundlesDownload, goOn func()) {
+	var got []*batch.Bundle
+	for _, d := range downloads {
+		got = append(got, d.got...)
+	}
+	if len(got) == 0 {
+		goOn()
+		return
+	}
+	m.cfg.Stores.Mend(m.cfg.Loop, got, func(err error) {
+		switch m.steps++; {
+		case err != nil:
+			m.failed, m.refused = err, err
+			m.finish()
+		case m.steps%commitSteps == 0:
+			m.offer(func([]payloads.Name) { goOn() })
+		default:
+			goOn()
+		}
+	})
+}
+
+func (m *mending) finish() {
+	m.offer(func(lacking []payloads.Name) {
+		if len(lacking) == 0 || m.changes != m.changed || m.filing.Height <= m.cfg.Store.History.Floor() {
+			m.done(nil)
+		} else {
+			m.done(cmp.Or(m.failed, datadir.ErrFull)) // a store that took them had no room to file them
+		}
+	})
+}
+
+// bundlesDownload keeps what each peer has, since several may each lack some.
+type bundlesDownload struct {
+	cluster *identity.Cluster
+	height  uint64
+	wanted  []payloads.Name
+	got     []*batch.Bundle
+}
+
+func (d *bundlesDownload) next() *wire.RepairAsk {
+	ask := &wire.RepairAsk{Kind: wire.RepairAsk_BUNDLES, Height: d.height}
+	for _, w := range d.wanted {
+		ask.Bundles = append(ask.Bundles, w.Index)
+	}
+	return ask
+}
+
+func (d *bundlesDownload) take(a answer) verdict {
+	var found [][]byte
+	for _, size := range a.head.GetSizes() {
+		if int64(size) > int64(len(a.body)) {
+			break
+		}
+		found, a.body = append(found, a.body[:size]), a.body[size:]
+	}
+	return d.keep(found)
+}
+
+// keep is given what was found for the first of the wanted bundles.
+func (d *bundlesDownload) keep(found [][]byte) verdict {
+	d.wanted = slices.DeleteFunc(d.wanted, func(w payloads.Name) bool {
+		if len(found) == 0 {
+			return false
+		}
+		b, err := batch.ParseBundle(found[0])
+		// The hash leaves out the relay's signature, so that must be checked too.
+		if found = found[1:]; err != nil || b.Ref != w.Ref || !b.Verify(d.cluster) {
+			return false
+		}
+		d.got = append(d.got, b)
+		return true
+	})
+	if len(d.wanted) > 0 {
+		return tryAnother
+	}
+	return complete
+}
