@@ -86,6 +86,9 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 			return nil, err
 		}
 	}
+	if identity.NamesStores(next) && current.Rules() < identity.ThirdRules {
+		return nil, fmt.Errorf("stores take version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, current.Rules())
+	}
 	checked, err := current.Next(next)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -79,10 +80,21 @@ func MoveMember(member, address string) Change {
 	return changeMember(member, func(m *wire.Member) { m.Address = address })
 }
 
+// SetStores gives a member its whole list of stores. One that is left out is drained, and with
+// none the member's broker keeps and serves events itself. It takes version 3 of the rules.
+func SetStores(member string, addresses ...string) Change {
+	return changeMember(member, func(m *wire.Member) { identity.SetStores(m, addresses...) })
+}
+
 // ReplaceMember gives the member of the card's name its keys and address. Every
-// certificate from the old CA stops working.
+// certificate from the old CA stops working. The member keeps its stores, unless the card lists others.
 func ReplaceMember(card Card) Change {
-	return changeMember(card.Name, func(m *wire.Member) { m.Ca, m.BrokerKey, m.Address = card.CA, card.BrokerKey, card.Address })
+	return changeMember(card.Name, func(m *wire.Member) {
+		m.Ca, m.BrokerKey, m.Address = card.CA, card.BrokerKey, card.Address
+		if len(card.Stores) > 0 {
+			identity.SetStores(m, card.Stores...)
+		}
+	})
 }
 
 func changeMember(name string, edit func(*wire.Member)) Change {

@@ -18,7 +18,7 @@ type (
 	TopicConfig = config.Topic
 	// GroupConfig is a group's topic, access list and timeouts.
 	GroupConfig = config.Group
-	// Card is a member's name, broker address and public keys.
+	// Card is a member's name, addresses and public keys.
 	Card = config.Card
 	// Duration is a time.Duration that is written as in "90s".
 	Duration = config.Duration

@@ -36,9 +36,11 @@ const (
 	ProblemDown        ProblemKind = "down"
 	ProblemUnready     ProblemKind = "unready"
 	ProblemUnheard     ProblemKind = "unheard"
+	ProblemNoStore     ProblemKind = "no_store"
 	ProblemBehind      ProblemKind = "behind"
 	ProblemDisk        ProblemKind = "disk"
 	ProblemLink        ProblemKind = "link"
+	ProblemStore       ProblemKind = "store"
 	ProblemHistory     ProblemKind = "history"
 	ProblemCertificate ProblemKind = "certificate"
 	// ProblemClock is one broker's, or the cluster's if most clocks or block time are wrong.
@@ -71,12 +73,20 @@ func (s Status) ClockAhead() time.Duration {
 // SafeToStop returns nil if the cluster can do without one broker and then still take
 // spare more faults, and otherwise says why not.
 func (s Status) SafeToStop(broker, spare int) error {
-	sound := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.Sound && b.ID != broker })
+	if s.SpareWithout(broker) < spare {
+		return s.tooFewSound(quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.Sound && b.ID != broker }), "other brokers", spare)
+	}
+	return s.readableWithout(broker)
+}
+
+func (s Status) tooFewSound(sound int, of string, spare int) error {
+	return fmt.Errorf("%d %s are sound, and it takes %d that all hear each other", sound, of, s.Quorum+spare)
+}
+
+// readableWithout says if old events could not be read without one broker's copy.
+func (s Status) readableWithout(broker int) error {
 	whole := quorum.Count(s.Brokers, func(b BrokerStatus) bool { return b.Sound && b.ID != broker && b.MissingBlocks == 0 })
-	switch {
-	case s.SpareWithout(broker) < spare:
-		return fmt.Errorf("%d other brokers are sound, and it takes %d that all hear each other", sound, s.Quorum+spare)
-	case whole < s.witnesses:
+	if whole < s.witnesses {
 		return fmt.Errorf("%d other brokers hold all kept history, and reading it takes %d", whole, s.witnesses)
 	}
 	return nil
@@ -166,6 +176,8 @@ func (s *Status) fault(b *BrokerStatus) (ProblemKind, string) {
 		return ProblemUnready, "it is not ready"
 	case s.deafTo(b.ID) >= s.Quorum:
 		return ProblemUnheard, "its votes and reports do not reach the other brokers in time: try tallylog doctor"
+	case b.lostAllStores():
+		return ProblemNoStore, "none of its stores is connected, so it votes but keeps and serves no events"
 	case b.Behind.Duration > maxBehind:
 		return ProblemBehind, fmt.Sprintf("its last executed block is %v old", b.Behind.Round(time.Second))
 	case b.DiskLow:
@@ -182,6 +194,7 @@ func (s *Status) warn(b *BrokerStatus, now time.Time) {
 	if left := b.DiskFullIn.Duration; !b.DiskLow && left > 0 && left < fillWarning {
 		s.complain(ProblemDisk, b.Member, "its disk fills in %v at the recent rate", left)
 	}
+	s.warnOfStores(b)
 	if b.MissingBlocks > 0 {
 		s.complain(ProblemHistory, b.Member, "it has yet to fetch %d blocks of history", b.MissingBlocks)
 	}

@@ -98,6 +98,8 @@ type BrokerStatus struct {
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 	// Links has the other brokers that it has heard from in the last second.
 	Links []BrokerLink `json:"links"`
+	// Stores has those that its member lists, and then any others that are connected to it.
+	Stores []StoreStatus `json:"stores"`
 	// RoundTrip and ClockAhead were measured by this client, the second against its own
 	// clock and to within half of the first.
 	RoundTrip  Duration `json:"round_trip"`
@@ -160,6 +162,7 @@ func newStatus(cluster *identity.Cluster, answers []*wire.BrokerStatus) Status {
 func newBrokerStatus(cluster *identity.Cluster, id int, a *wire.BrokerStatus) BrokerStatus {
 	member := cluster.Member(wire.MemberID(id))
 	b := BrokerStatus{ID: id, Member: member.Name, Address: member.Address, State: Unreachable, Problem: printable(a.Problem), Links: []BrokerLink{}}
+	b.Stores = newStoreStatuses(cluster.Stores(wire.MemberID(id)), a)
 	switch a.State {
 	case wire.BrokerStatus_RECOVERING:
 		b.State = Recovering

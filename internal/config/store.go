@@ -28,5 +28,11 @@ func LoadStore(path string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{*loaded}, nil
+	return &Store{*loaded}, in(path, loaded.CheckStoreAddress(file.Advertise))
+}
+
+// CheckStoreAddress refuses an address that no store of this broker could be listed at.
+func (b *Broker) CheckStoreAddress(address string) error {
+	own := b.Cluster.Member(b.Credential.Member)
+	return identity.CheckStores(Card{Name: own.Name, Address: own.Address, Stores: []string{address}}.Wire())
 }

@@ -59,8 +59,8 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 	return config
 }
 
-// checkStores requires that each store has a valid address, which nothing else has.
-func checkStores(members []*wire.Member) error {
+// CheckStores requires that each store has a valid address, which nothing else has.
+func CheckStores(members ...*wire.Member) error {
 	users := make(map[string]string)
 	for _, m := range members {
 		users[m.Address] = "the broker of " + m.Name

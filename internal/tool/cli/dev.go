@@ -40,8 +40,9 @@ func (a *app) dev() *cobra.Command {
 
 The first run makes keys, the topic "payments" with 512 lanes, the group "settlement",
 and FOLDER/client.toml, a profile that may do everything. Later runs reuse them,
-and upgrade the cluster if an older release made it.
-A broker or store that dies stays dead. The folder holds every member's secrets, so it is for
+and upgrade the cluster if an older release made it. With --stores, each member also has
+a standalone relay, since a broker that has stores carries only its own member's producers.
+A process that dies stays dead. The folder holds every member's secrets, so it is for
 development only. Each server has its metrics 50 ports above its own.`,
 		Example: "  tallylog dev --dir /tmp/tally\n  tallylog status --profile /tmp/tally/client.toml",
 		Args:    arguments(0),
@@ -53,7 +54,7 @@ development only. Each server has its metrics 50 ports above its own.`,
 		if stores > identity.MaxStores {
 			return badInputf("--stores must be from 0 to %d", identity.MaxStores)
 		}
-		if highest := 1<<16 - 1 - devPort(devBrokers*(1+int(stores))-1); basePort == 0 || int(basePort) > highest {
+		if highest := 1<<16 - 1 - devPort(devSize(int(stores))-1); basePort == 0 || int(basePort) > highest {
 			return badInputf("--base-port must be from 1 to %d", highest)
 		}
 		lock, err := prepareDev(devnet.Dir(dir), devSpec(int(basePort), int(stores)), cmd.Flags().Changed)
@@ -68,12 +69,16 @@ development only. Each server has its metrics 50 ports above its own.`,
 // devPort is how far above the base port the ith server listens. It skips the ports of metrics.
 func devPort(i int) int { return i + i/config.MetricsOffset*config.MetricsOffset }
 
+// devSize counts the brokers, their stores and, if there are any, the relays.
+func devSize(stores int) int { return devBrokers * (1 + stores + min(stores, 1)) }
+
 func devSpec(basePort, stores int) devnet.Spec {
 	var servers []devnet.Server
-	for i := range devBrokers * (1 + stores) {
+	for i := range devSize(stores) {
 		servers = append(servers, devnet.Loopback(basePort+devPort(i), 1)...)
 	}
 	spec := devnet.Spec{Terms: devnet.DefaultTerms(devLanes), Brokers: servers[:devBrokers], CacheBytes: devCache, Metrics: true}
+	spec.Relays = servers[devBrokers*(1+stores):]
 	for m := range devBrokers {
 		spec.Stores = append(spec.Stores, servers[devBrokers+m*stores:][:stores])
 	}
@@ -95,7 +100,7 @@ func prepareDev(dir devnet.Dir, spec devnet.Spec, given func(flag string) bool) 
 	fresh := errors.Is(err, fs.ErrNotExist)
 	if fresh {
 		// A port in use must not leave a cluster behind that is bound to it.
-		for _, s := range append(slices.Concat(spec.Stores...), spec.Brokers...) {
+		for _, s := range slices.Concat(spec.Brokers, slices.Concat(spec.Stores...), spec.Relays) {
 			if err := server.CheckListen(s.Address); err != nil {
 				return nil, fmt.Errorf("%w: choose another --base-port", err)
 			}
@@ -171,14 +176,17 @@ func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {
 	return nil
 }
 
-// devServer is a process of dev, whose log and id go beside its settings.
-type devServer struct{ name, command, settings string }
+// devServer is a process of dev. Its log and id go beside its settings, in files whose names start with prefix.
+type devServer struct{ name, command, settings, prefix string }
 
 func devServers(dir devnet.Dir) (all []devServer) {
 	for m := range devBrokers {
-		all = append(all, devServer{fmt.Sprint("broker ", m), "broker", dir.Broker(m)})
+		all = append(all, devServer{fmt.Sprint("broker ", m), "broker", dir.Broker(m), ""})
 		for k := range devStores(dir, m) {
-			all = append(all, devServer{fmt.Sprintf("store %d of broker %d", k, m), "store", dir.Store(m, k)})
+			all = append(all, devServer{fmt.Sprintf("store %d of broker %d", k, m), "store", dir.Store(m, k), ""})
+		}
+		if _, err := os.Stat(dir.Relay(m)); err == nil {
+			all = append(all, devServer{fmt.Sprint("relay ", m), "relay", dir.Relay(m), fmt.Sprintf("relay-%d.", m)})
 		}
 	}
 	return all
@@ -189,7 +197,7 @@ func (s devServer) start(ended func(error)) (*devnet.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := config.Beside(s.settings, "log")
+	log := config.Beside(s.settings, s.prefix+"log")
 	p, err := devnet.Start(exec.Command(self, s.command, "--config", s.settings, "--"+tiedFlag), log)
 	if err != nil {
 		return nil, err
@@ -198,11 +206,11 @@ func (s devServer) start(ended func(error)) (*devnet.Process, error) {
 		how := cmp.Or(p.Wait(), errors.New("told to"))
 		ended(fmt.Errorf("%s stopped (%w): see %s", s.name, how, log))
 	}()
-	return p, config.Replace(config.Beside(s.settings, "pid"), fmt.Appendln(nil, p.PID()), config.Public)
+	return p, config.Replace(config.Beside(s.settings, s.prefix+"pid"), fmt.Appendln(nil, p.PID()), config.Public)
 }
 
-// awaitDev prints the ready line once all brokers vote, an empty batch has gone
-// the whole way of an append, and the newest rules are in force.
+// awaitDev prints the ready line once all brokers vote, all stores and relays serve, an empty batch
+// has gone the whole way of an append, and the newest rules are in force.
 func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 	a.logOnlyWarnings()
 	c, err := dial(ctx, dir.Profile())
@@ -214,10 +222,11 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 	defer slow.Stop()
 	err = poll(ctx, func() (bool, error) {
 		status, err := c.Status(ctx)
-		if err != nil || slices.ContainsFunc(status.Brokers, notVoting) {
+		if err != nil || slices.ContainsFunc(status.Brokers, notServing) {
 			return false, err
 		}
-		return appendNothing(ctx, c) == nil, nil
+		cluster, err := c.DescribeCluster(ctx)
+		return err == nil && lackingRelays(cluster) == nil && appendNothing(ctx, c) == nil, nil
 	})
 	if err == nil {
 		err = upgradeDev(ctx, c)
@@ -234,7 +243,9 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 
 func shellQuoted(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
-func notVoting(b tallylog.BrokerStatus) bool { return b.State != tallylog.Voting }
+func notServing(b tallylog.BrokerStatus) bool {
+	return b.State != tallylog.Voting || slices.ContainsFunc(b.Stores, func(s tallylog.StoreStatus) bool { return s.State == tallylog.StoreUnreachable })
+}
 
 func appendNothing(ctx context.Context, c *tallylog.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)

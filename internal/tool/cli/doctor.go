@@ -22,8 +22,8 @@ func (a *app) doctor() *cobra.Command {
 	var folder string
 	cmd := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check the quorum, links, relays, clocks, certificates and sync speed",
-		Long: `Check the quorum, links, relays, clocks, certificates and sync speed, and exit with 1 if any check fails.
+		Short: "Check the quorum, links, stores, relays, clocks, certificates and sync speed",
+		Long: `Check the quorum, links, stores, relays, clocks, certificates and sync speed, and exit with 1 if any check fails.
 
 It needs no quorum. What is shown for a broker is that broker's own word, so confirm
 a dead link at its other end. With --disk it needs no cluster: it times synced writes
@@ -65,11 +65,24 @@ func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string
 		return err
 	}
 	all := append(examine(status), checkCertificate(thisMachine, profile.Expires()), checkRules(status))
+	all = append(all, examineStores(ctx, c, status)...)
 	// Only a quorum can list the relays.
 	if status.Spare >= 0 {
 		all = append(all, examineRelays(ctx, c)...)
 	}
 	return a.printCheckups(all)
+}
+
+func examineStores(ctx context.Context, c *tallylog.Client, status tallylog.Status) []checkup {
+	var dials []func() checkup
+	for _, b := range status.Brokers {
+		for _, store := range b.Stores {
+			if store.Listed() {
+				dials = append(dials, func() checkup { return checkStore(b, store, c.ReachStore(ctx, b.Member, store.Address)) })
+			}
+		}
+	}
+	return together(dials)
 }
 
 // examineRelays leaves out the embedded ones, which share their brokers' ports.
@@ -78,13 +91,38 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 	if err != nil {
 		return []checkup{checkup{Check: "relay", Subject: thisMachine, Found: "cannot list them: " + err.Error()}.passes(false, "try tallylog status")}
 	}
-	standalone := slices.DeleteFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Embedded })
-	all := make([]checkup, len(standalone))
-	var dialling sync.WaitGroup
-	for i, relay := range standalone {
-		dialling.Go(func() { all[i] = checkRelay(relay, c.ReachRelay(ctx, relay)) })
+	var dials []func() checkup
+	for _, relay := range cluster.Relays {
+		if !relay.Embedded {
+			dials = append(dials, func() checkup { return checkRelay(relay, c.ReachRelay(ctx, relay)) })
+		}
 	}
-	dialling.Wait()
+	all := together(dials)
+	for _, member := range lackingRelays(cluster) {
+		all = append(all, checkup{Check: "relay", Subject: member, Found: "it has stores and no standalone relay, so it carries no other member's producers"}.
+			passes(false, "run one, with a certificate from tallylog cert issue --roles relay"))
+	}
+	return all
+}
+
+// lackingRelays names the members that have stores and no standalone relay.
+func lackingRelays(cluster *tallylog.ClusterInfo) (names []string) {
+	for _, m := range cluster.Members {
+		if len(m.Stores) > 0 && !slices.ContainsFunc(cluster.Relays, func(r tallylog.RelayInfo) bool { return r.Member == m.Name && !r.Embedded }) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// together runs checks side by side, since each may wait for a dial to time out.
+func together(checks []func() checkup) []checkup {
+	all := make([]checkup, len(checks))
+	var running sync.WaitGroup
+	for i, check := range checks {
+		running.Go(func() { all[i] = check() })
+	}
+	running.Wait()
 	return all
 }
 

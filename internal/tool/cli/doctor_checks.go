@@ -106,6 +106,20 @@ func checkRelay(relay tallylog.RelayInfo, err error) checkup {
 	return c.passes(err == nil, reachFix(relay.Address))
 }
 
+// checkStore needs both ends: this machine's dial, and the broker's word that the store works for it.
+func checkStore(b tallylog.BrokerStatus, store tallylog.StoreStatus, dialled error) checkup {
+	c := checkup{Check: "store", Subject: b.Member, Found: store.Address + " answers"}
+	switch {
+	case dialled != nil:
+		c.Found = dialled.Error()
+		return c.passes(false, reachFix(store.Address))
+	case b.State != tallylog.Unreachable && store.State != tallylog.StoreServing:
+		c.Found += ", but its broker finds it " + string(store.State) + when(store.Problem != "", " ("+store.Problem+")")
+		return c.passes(false, "see the store's log and disk, and that it and "+b.Address+" can dial each other")
+	}
+	return c.passes(true, "")
+}
+
 func reachFix(address string) string {
 	return "see that it runs, and that " + address + " is open to this machine"
 }

@@ -11,17 +11,17 @@ import (
 )
 
 func (a *app) member() *cobra.Command {
-	return parent("member", "List and describe members, ban them, and replace their keys or address",
+	return parent("member", "List and describe members, ban them, and change their keys, address or stores",
 		members.list(a, printMembers), members.describe(a, "NAME", "bank-0", printMember),
 		a.memberBan("ban", "Propose to shut out a member's clients and relays", true),
 		a.memberBan("unban", "Propose to let a banned member back", false),
-		a.memberMove(), a.memberReplace())
+		a.memberMove(), a.memberStores(), a.memberReplace())
 }
 
 func printMembers(t *table, all ...tallylog.MemberInfo) {
-	t.row("ID", "MEMBER", "ADDRESS", "BANNED", "REVOKED")
+	t.row("ID", "MEMBER", "ADDRESS", "BANNED", "REVOKED", "STORES")
 	for _, m := range all {
-		t.row(m.ID, m.Name, m.Address, m.Banned, len(m.Revoked))
+		t.row(m.ID, m.Name, m.Address, m.Banned, len(m.Revoked), len(m.Stores))
 	}
 }
 
@@ -29,6 +29,9 @@ func printMember(t *table, m tallylog.MemberInfo) {
 	printMembers(t, m)
 	t.section("broker_key", m.BrokerKey)
 	t.row("ca", m.CA)
+	for _, address := range m.Stores {
+		t.row("store", address)
+	}
 	for _, serial := range m.Revoked {
 		t.row("revoked", serial)
 	}
@@ -49,6 +52,19 @@ func (a *app) memberMove() *cobra.Command {
 	}, offline(func(args []string) tallylog.Change { return tallylog.MoveMember(args[0], args[1]) }))
 }
 
+func (a *app) memberStores() *cobra.Command {
+	return a.proposing(&cobra.Command{
+		Use: "stores MEMBER [ADDRESS...]", Short: "Propose a member's whole list of stores",
+		Long: `Propose a member's whole list of stores. With no address, its broker keeps and serves events itself.
+
+Start a new store before it is listed, since a member whose listed stores are all down counts
+as a fault. A store that is left out is drained: keep it running until "tallylog store
+safe-to-stop" says yes.`,
+		Example: "  tallylog member stores bank-6 s0.bank-6.example:7400 s1.bank-6.example:7400",
+		Args:    cobra.MinimumNArgs(1), ValidArgsFunction: members.complete(a),
+	}, offline(func(args []string) tallylog.Change { return tallylog.SetStores(args[0], args[1:]...) }))
+}
+
 func (a *app) memberReplace() *cobra.Command {
 	return a.proposing(&cobra.Command{
 		Use: "replace CARD", Short: "Propose a member's new card, with new keys",
@@ -56,7 +72,8 @@ func (a *app) memberReplace() *cobra.Command {
 
 Approvers must compare the proposal with a card that they got from that member itself.
 Once it is applied, the old CA's certificates stop working. Give the member the output
-of cluster export as its cluster.toml, and it can start its broker.
+of cluster export as its cluster.toml, and it can start its broker. The member keeps its
+stores unless the card lists others, and each store needs the new key and that file too.
 
 A proposal changes one member. While f brokers have yet to start with their new keys,
 no other member's keys or address can be changed.`,

@@ -17,14 +17,15 @@ func (a *app) relay() *cobra.Command {
 		Short:   "Run one standalone relay in the foreground, or list the open relays",
 		Example: "  tallylog relay --config bank-a/relay-1.toml",
 		Args:    arguments(0),
-		RunE: a.run(func(ctx context.Context, _ []string) error {
-			cfg, err := config.LoadRelay(path)
-			if err != nil {
-				return badInput(err)
-			}
-			return server.RunRelay(ctx, cfg, a.logger())
-		}),
 	}
+	tie := addTiedFlag(cmd)
+	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {
+		cfg, err := config.LoadRelay(path)
+		if err != nil {
+			return badInput(err)
+		}
+		return server.RunRelay(tie(ctx), cfg, a.logger())
+	})
 	requiredFlag(cmd, &path, "config", "the relay's settings `FILE`")
 	cmd.AddCommand(
 		relays.list(a, printRelays),

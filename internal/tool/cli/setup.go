@@ -18,7 +18,7 @@ import (
 
 func (a *app) setup() *cobra.Command {
 	cmd := parent("setup", "Found a cluster among members that keep their own secrets",
-		a.setupInit(), a.setupAssemble(), a.setupSign(), a.setupFinish())
+		a.setupInit(), a.setupAssemble(), a.setupSign(), a.setupFinish(), a.setupStore())
 	cmd.Example = `  tallylog setup init --dir bank-a --name bank-a --address a.example:7400
   tallylog setup assemble terms.toml cards/*.toml --out draft.toml
   tallylog setup sign draft.toml --dir bank-a
@@ -46,13 +46,14 @@ func (a *app) inFolder(cmd *cobra.Command, do func(*member.Folder, []string) err
 
 func (a *app) setupInit() *cobra.Command {
 	var dir, name, address string
+	var stores []string
 	cmd := &cobra.Command{
 		Use:     "init --dir FOLDER --name NAME --address HOST:PORT",
 		Short:   "Make a member's keys, and the public card to send to the others",
 		Example: "  tallylog setup init --dir bank-a --name bank-a --address a.example:7400",
 		Args:    arguments(0),
 		RunE: a.local(func([]string) error {
-			f, err := member.Create(dir, name, address)
+			f, err := member.Create(dir, name, address, stores...)
 			if err != nil {
 				return err
 			}
@@ -62,6 +63,7 @@ func (a *app) setupInit() *cobra.Command {
 	folderFlag(cmd, &dir)
 	requiredFlag(cmd, &name, "name", "the member's `NAME`")
 	requiredFlag(cmd, &address, "address", "the `HOST:PORT` at which others reach its broker")
+	cmd.Flags().StringSliceVar(&stores, "stores", nil, "the `HOST:PORT,...` of its stores, if it starts with any")
 	return cmd
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,8 +19,8 @@ func (a *app) status() *cobra.Command {
 	var check bool
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show the brokers, how many more faults the cluster can take, and its problems",
-		Long: `Show the brokers, how many more faults the cluster can take, and its problems.
+		Short: "Show the brokers and stores, how many more faults the cluster can take, and its problems",
+		Long: `Show the brokers and stores, how many more faults the cluster can take, and its problems.
 
 It needs no quorum. Each row is that broker's own word, but for LIED, which rests on
 signed evidence. A broker's word never counts against another by itself.`,
@@ -32,6 +33,7 @@ signed evidence. A broker's word never counts against another by itself.`,
 			}
 			err = a.print(status, func(t *table) {
 				printBrokers(t, status)
+				printStores(t, status)
 				printHealth(t, status)
 			})
 			if check {
@@ -63,6 +65,21 @@ func printBrokers(t *table, status tallylog.Status) {
 		}
 		t.row(b.ID, b.Member, b.Address, b.State, b.Height, fmt.Sprintf("%.1fs", b.Behind.Seconds()),
 			humanize.IBytes(uint64(b.DiskFree)), fullIn(b), b.CertificateExpires.Format(time.DateOnly), b.NewestRules, b.Version, remark)
+	}
+}
+
+func printStores(t *table, status tallylog.Status) {
+	if slices.ContainsFunc(status.Brokers, func(b tallylog.BrokerStatus) bool { return len(b.Stores) > 0 }) {
+		t.section("MEMBER", "STORE", "STATE", "STORED", "DISK FREE", "VERSION")
+	}
+	for _, b := range status.Brokers {
+		for _, s := range b.Stores {
+			if s.State == tallylog.StoreUnreachable {
+				t.row(b.Member, s.Address, s.State, "-", "-", "-", s.Problem)
+			} else {
+				t.row(b.Member, s.Address, s.State, humanize.IBytes(uint64(s.Stored)), humanize.IBytes(uint64(s.DiskFree)), s.Version)
+			}
+		}
 	}
 }
 

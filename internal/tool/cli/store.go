@@ -17,10 +17,12 @@ func (a *app) store() *cobra.Command {
 		Long: `Run one of a broker's stores in the foreground.
 
 A store takes events from relays, keeps them, and feeds consumers, so that its broker only
-votes. It gets no traffic until the cluster lists its address: see "tallylog member stores".`,
-		Example: "  tallylog store --config bank-a/store-0/store.toml",
+votes. It gets no traffic until the cluster lists its address: see "tallylog member stores".
+"tallylog setup store" makes its settings. It serves /metrics, /alive and /ready as a broker does.`,
+		Example: "  tallylog store --config store-0/store.toml",
 		Args:    arguments(0),
 	}
+	cmd.AddCommand(a.storeSafeToStop())
 	requiredFlag(cmd, &path, "config", "the store's settings `FILE`")
 	tie := addTiedFlag(cmd)
 	cmd.RunE = a.run(func(ctx context.Context, _ []string) error {

@@ -23,9 +23,11 @@ const (
 )
 
 // Identity names the files of a certificate's holder, as seen from the folder.
-func (f *Folder) Identity(name string) config.IdentityFile {
+func (f *Folder) Identity(name string) config.IdentityFile { return holderFiles(f.Card.Name, name) }
+
+func holderFiles(member, name string) config.IdentityFile {
 	return config.IdentityFile{Cluster: ClusterFile, CredentialFile: config.CredentialFile{
-		Member: f.Card.Name, Certificate: name + ".crt", Key: name + ".key",
+		Member: member, Certificate: name + ".crt", Key: name + ".key",
 	}}
 }
 

@@ -37,13 +37,13 @@ type Folder struct {
 
 // Create makes a member's CA, its broker's key, certificate and settings, and its card.
 func Create(dir, name, address string, stores ...string) (*Folder, error) {
-	if err := cmp.Or(identity.CheckName("member", name), identity.CheckAddress(address)); err != nil {
+	f := &Folder{Dir: dir, Card: config.Card{Name: name, Address: address, Stores: stores}}
+	if err := cmp.Or(identity.CheckName("member", name), identity.CheckAddress(address), identity.CheckStores(f.Card.Wire())); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	f := &Folder{Dir: dir, Card: config.Card{Name: name, Address: address, Stores: stores}}
 	key, err := config.CreateKey(f.Path(caKeyFile))
 	if err != nil {
 		return nil, err
@@ -58,22 +58,6 @@ func Create(dir, name, address string, stores ...string) (*Folder, error) {
 	}
 	f.Card.CA, f.Card.BrokerKey = f.authority.Certificate, broker.Key[:]
 	return f, config.Create(f.Path(CardFile), config.Encode(f.Card), config.Public)
-}
-
-// StoreFolder names the folder of a member's kth store, within the member's.
-func StoreFolder(k int) string { return fmt.Sprint("store-", k) }
-
-// CreateStore writes the settings of the member's kth store. It fills in the data folder, and
-// the broker's certificate and key.
-func (f *Folder) CreateStore(k int, file config.StoreFile) error {
-	if err := os.MkdirAll(f.Path(StoreFolder(k)), 0o700); err != nil {
-		return err
-	}
-	file.IdentityFile, file.Data = f.Identity(brokerName), DataFolder
-	for _, path := range []*string{&file.Cluster, &file.Certificate, &file.Key} {
-		*path = filepath.Join("..", *path)
-	}
-	return config.Create(filepath.Join(f.Dir, StoreFolder(k), StoreFile), config.Encode(file), config.Public)
 }
 
 // Open loads a folder that Create made.

@@ -44,13 +44,22 @@ function unanswered(subject, answer) {
   return problem("warn", subject, chosen(`${answer.at ? `Last known at ${clock(answer.at)}` : "Not known"}: ${answer.problem}`));
 }
 
+function stores(all) {
+  const listed = all.filter((s) => s.state !== "unlisted");
+  const serving = listed.filter((s) => s.state === "serving").length;
+  const unlisted = all.length - listed.length;
+  return html("p", { class: "quiet", title: all.map((s) => `${s.address} ${s.state}`).join("\n") },
+    `${serving} of ${plural(listed.length, "store")} serving${unlisted ? ` · ${unlisted} unlisted` : ""}`);
+}
+
 function broker(b, leader) {
   const level = b.lied || b.state === "unreachable" ? "bad" : b.sound ? "good" : "warn";
   const figures = b.state !== "unreachable" && `block ${count(b.height)} · ${bytes(b.disk_free_bytes)} free`;
   return html("article", { class: level, title: b.address },
     html("h2", {}, chosen(b.member), b.lied && html("mark", { class: "bad" }, "lied"), b.id === leader && html("mark", {}, "leader")),
     html("p", { class: "state" }, b.state, html("span", { class: "quiet" }, ` · broker ${b.id}`)),
-    html("p", { class: "quiet" }, b.problem ? chosen(b.problem) : figures));
+    html("p", { class: "quiet" }, b.problem ? chosen(b.problem) : figures),
+    b.stores.length > 0 && stores(b.stores));
 }
 
 export function showHealth(view) {

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+// stopVerdict says whether the cluster can do without one broker or store.
+type stopVerdict struct {
+	Member string `json:"member"`
+	Store  string `json:"store,omitempty"`
+	Safe   bool   `json:"safe"`
+	// Spare is the faults that the cluster could take with it stopped.
+	Spare    int                `json:"spare_faults"`
+	Reason   string             `json:"reason,omitempty"`
+	Problems []tallylog.Problem `json:"problems"`
+}
+
+func (a *app) brokerSafeToStop() *cobra.Command {
+	return a.judgingStop(&cobra.Command{
+		Use:   "safe-to-stop MEMBER",
+		Short: "Say whether the cluster can do without a member's broker now",
+		Long: `Say whether the cluster can do without a member's broker now, and exit with 1 if not.
+
+It can if 2f+1 others are sound and hear each other, and enough of them hold all kept history.
+The answer reserves nothing, so members must still agree on who goes first.`,
+		Example: "  tallylog broker safe-to-stop bank-a && systemctl restart tallylog-broker\n  tallylog broker safe-to-stop bank-a --spare 1 --wait --timeout 10m",
+		Args:    arguments(1),
+	})
+}
+
+func (a *app) storeSafeToStop() *cobra.Command {
+	return a.judgingStop(&cobra.Command{
+		Use:   "safe-to-stop MEMBER ADDRESS",
+		Short: "Say whether the cluster can do without one of a member's stores now",
+		Long: `Say whether the cluster can do without one of a member's stores now, and exit with 1 if not.
+
+A listed store may stop if f+1 other members hold all kept history. If it is its member's
+last, the answer is that for the broker. An unlisted store may stop, for good, once its
+history has been copied to those that are listed.`,
+		Example: "  tallylog store safe-to-stop bank-a s0.a.example:7400 --wait --timeout 1h",
+		Args:    arguments(2),
+	})
+}
+
+// judgingStop completes a command whose arguments are a member and perhaps one of its stores.
+func (a *app) judgingStop(cmd *cobra.Command) *cobra.Command {
+	var wait bool
+	var spare uint8
+	cmd.RunE = a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
+		var verdict *stopVerdict
+		err := poll(ctx, func() (bool, error) {
+			status, err := c.Status(ctx)
+			if err == nil {
+				verdict, err = judgeStop(status, args[0], args[1:], int(spare))
+			}
+			return err == nil && (verdict.Safe || !wait), err
+		})
+		if verdict == nil {
+			return err
+		}
+		return a.printStop(verdict)
+	})
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until it is safe, for up to --timeout")
+	cmd.Flags().Uint8Var(&spare, "spare", 0, "demand that the cluster could then take `N` more faults")
+	return cmd
+}
+
+func judgeStop(status tallylog.Status, member string, store []string, spare int) (*stopVerdict, error) {
+	var names []string
+	for _, b := range status.Brokers {
+		names = append(names, b.Member)
+	}
+	id := slices.Index(names, member)
+	if id < 0 {
+		return nil, badInputf("member %q not found: the cluster has %s", member, strings.Join(names, ", "))
+	}
+	verdict := &stopVerdict{Member: member, Safe: true, Problems: status.Problems}
+	var err error
+	if len(store) == 0 {
+		verdict.Spare, err = status.SpareWithout(id), status.SafeToStop(id, spare)
+	} else {
+		verdict.Store = store[0]
+		verdict.Spare, err = status.SafeToStopStore(id, verdict.Store, spare)
+	}
+	if errors.Is(err, tallylog.ErrNotFound) {
+		return nil, badInput(err)
+	}
+	if err != nil {
+		verdict.Safe, verdict.Reason = false, err.Error()
+	}
+	return verdict, nil
+}
+
+func (a *app) printStop(v *stopVerdict) error {
+	subject := when(v.Store != "", "the store "+v.Store+" of ") + v.Member
+	var refusal error
+	if !v.Safe {
+		refusal = fmt.Errorf("it is not safe to stop %s: %s", subject, v.Reason)
+	}
+	return cmp.Or(a.print(v, func(t *table) {
+		if v.Safe {
+			t.row(fmt.Sprintf("It is safe to stop %s. The cluster can then take %s.", subject, moreFaults(max(v.Spare, 0))))
+		}
+		printProblems(t, v.Problems)
+	}), refusal)
+}
