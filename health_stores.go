@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -110,6 +111,8 @@ func (b BrokerStatus) drained() error {
 	switch {
 	case b.State != Voting:
 		return fmt.Errorf("its broker is not ready: %s", b.Problem)
+	case b.lostAllStores():
+		return errors.New("none of the listed stores is connected to take its history")
 	case b.MissingBlocks > 0:
 		return fmt.Errorf("it is being drained, and %d blocks of history have yet to be copied", b.MissingBlocks)
 	}

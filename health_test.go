@@ -82,6 +82,10 @@ var troubles = []struct {
 	{"full", func(a answers) { a[1].DiskLow = true }, []string{"disk 1"}, 1},
 	{"filling", func(a answers) { a[1].DiskFullIn = int64(time.Hour) }, []string{"disk 1"}, 0},
 	{"a gap", func(a answers) { a[1].MissingBlocks = 9 }, []string{"history 1"}, 0},
+	{"a store down", func(a answers) { a.withStores(serving, away) }, []string{"store 1"}, 0},
+	{"a store full", func(a answers) { a.withStores(serving, full) }, []string{"store 1"}, 0},
+	{"every listed store down", func(a answers) { a.withStores(away, unlisted) }, []string{"no_store 1", "store 1"}, 1},
+	{"a store not yet listed", func(a answers) { a.withStores(unlisted) }, nil, 0},
 	{"expiring", func(a answers) { a[1].CertificateExpires = noon.AddDate(0, 0, 29).UnixNano() }, []string{"certificate 1"}, 0},
 	{"a stopped group", func(a answers) {
 		for _, status := range a[:3] {

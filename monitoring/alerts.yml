@@ -1,4 +1,4 @@
-# Prometheus alert rules for one member's broker and relays, scraped as the job "tallylog".
+# Prometheus alert rules for one member's broker, stores and relays, scraped as the job "tallylog".
 groups:
   - name: tallylog
     rules:
@@ -77,6 +77,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no room for events"
           runbook: docs/monitoring.md#tallylogdiskfull
+      - alert: TallylogStoreAway
+        expr: tallylog_store_connected == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no connection to its store {{ $labels.store }}"
+          runbook: docs/monitoring.md#tallylogstoreaway
+      - alert: TallylogNoStore
+        expr: tallylog_stores_connected == 0 and tallylog_stores_listed > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has none of its stores"
+          runbook: docs/monitoring.md#tallylognostore
+      - alert: TallylogStoreSlow
+        expr: avg_over_time(tallylog_store_slow[10m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store {{ $labels.store }} is slower than its siblings"
+          runbook: docs/monitoring.md#tallylogstoreslow
       - alert: TallylogHistoryNotFilling
         expr: tallylog_missing_blocks > 0 and tallylog_missing_blocks >= tallylog_missing_blocks offset 30m
         labels: {severity: warning}

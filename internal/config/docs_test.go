@@ -27,6 +27,7 @@ func TestEverySettingIsInTheDocsWithItsDefault(t *testing.T) {
 		{given.Topics[0], filled.Topics[0]},
 		{given.Groups[0], filled.Groups[0]},
 		{config.BrokerFile{}, config.BrokerFile{CacheBytes: config.Size(broker.CacheBytes)}},
+		{config.StoreFile{}, config.StoreFile{}},
 		{config.RelayFile{}, config.RelayFile{}},
 	} {
 		before, after := reflect.ValueOf(pair[0]), reflect.ValueOf(pair[1])

@@ -57,10 +57,14 @@ func (m *Monitor) collect(s scrape) {
 	if r := m.relay.Load(); r != nil {
 		s.relay(r.Figures())
 	}
+	if store := m.store.Load(); store != nil {
+		s.store(store)
+	}
 	if b := m.broker.Load(); b != nil {
 		status := b.Status()
 		s.agreement(status)
 		s.disk(status)
+		s.stores(status.Stores)
 		s.peers(status, m.id.Cluster.Config.GetMembers())
 		if figures := b.Figures(); figures != nil {
 			s.state(figures)
@@ -96,13 +100,18 @@ func (s scrape) disk(b *wire.BrokerStatus) {
 	if b.DiskFullIn > 0 {
 		fullIn = seconds(b.DiskFullIn)
 	}
+	s.space(b)
+	s.add("disk_full_in_seconds", fullIn, "When the room will be gone at the recent rate, or +Inf.")
+	s.add("missing_blocks", float64(b.MissingBlocks), "Blocks of kept history still to be fetched from peers.")
+}
+
+// space is the part of disk that a store has too.
+func (s scrape) space(b *wire.BrokerStatus) {
 	s.add("disk_free_bytes", float64(b.DiskFree), "Free space on the data folder's disk.")
 	s.add("disk_size_bytes", float64(b.DiskTotal), "Size of that disk.")
 	s.add("disk_room_bytes", float64(b.DiskRoom), "Bytes that payloads can still take.")
 	s.add("disk_low", measure.Flag(b.DiskLow), "1 if new payloads are refused.")
-	s.add("disk_full_in_seconds", fullIn, "When the room will be gone at the recent rate, or +Inf.")
 	s.add("stored_bytes", float64(b.StoredBytes), "Bytes that payloads take.")
-	s.add("missing_blocks", float64(b.MissingBlocks), "Blocks of kept history still to be fetched from peers.")
 	s.add("scrub_passes_total", float64(b.ScrubPasses), "Checks of the whole disk that have finished.")
 }
 

@@ -1,4 +1,4 @@
-// Package monitor answers Prometheus and supervisors for one broker or relay. At each
+// Package monitor answers Prometheus and supervisors for one broker, store or relay. At each
 // request it reads snapshots that the server keeps anyway, so it costs an event nothing.
 //
 // The caller serves a Monitor over HTTP, and hands it the server once that has started.
@@ -27,6 +27,7 @@ type Monitor struct {
 	http.Handler
 	id       config.Identity
 	broker   atomic.Pointer[broker.Broker]
+	store    atomic.Pointer[broker.Store]
 	relay    atomic.Pointer[relay.Relay]
 	measures atomic.Pointer[measure.Set]
 }
@@ -70,8 +71,11 @@ type progress struct {
 }
 
 func (m *Monitor) readiness() readiness {
-	r, b := m.relay.Load(), m.broker.Load()
+	r, b, store := m.relay.Load(), m.broker.Load(), m.store.Load()
 	switch {
+	case store != nil:
+		problem := store.Problem()
+		return readiness{Ready: problem == "", Problem: problem}
 	case b != nil:
 		s := b.Status()
 		return readiness{s.State == wire.BrokerStatus_VOTING, s.Problem, &progress{s.Executed, s.Target, s.MissingBlocks}}

@@ -26,6 +26,7 @@ import (
 const (
 	brokers  = 4
 	relay    = brokers // its place among the ports
+	store    = relay + 1
 	patience = 30 * time.Second
 )
 
@@ -45,13 +46,29 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func lay(t *testing.T) *cluster {
+func lay(t *testing.T, edits ...func(spec *devnet.Spec, port int)) *cluster {
 	port := devnettest.Ports(t)
 	c := &cluster{t, devnet.Dir(t.TempDir()), port}
-	check(t, c.dir.Lay(devnet.Spec{
+	spec := devnet.Spec{
 		Terms: devnet.DefaultTerms(4), Brokers: devnet.Loopback(port, brokers), Relays: devnet.Loopback(port+relay, 1), Metrics: true,
-	}))
+	}
+	for _, edit := range edits {
+		edit(&spec, port)
+	}
+	check(t, c.dir.Lay(spec))
 	return c
+}
+
+// withStore has member 2 list one store.
+func withStore(spec *devnet.Spec, port int) {
+	spec.Stores = make([][]devnet.Server, brokers)
+	spec.Stores[2] = devnet.Loopback(port+store, 1)
+}
+
+func (c *cluster) startStore() {
+	cfg, err := config.LoadStore(c.dir.Store(2, 0))
+	check(c.t, err)
+	c.run(func(ctx context.Context) error { return server.RunStore(ctx, cfg, quiet) })
 }
 
 func (c *cluster) run(serve func(context.Context) error) {
@@ -127,6 +144,27 @@ func TestAServerThatWaitsForPeersIsAliveAndSaysWhyItIsNotReady(t *testing.T) {
 	c.await(0, "/metrics", `tallylog_peer_voting{peer="bank-3"} 0`)
 }
 
+func TestAStoreIsReadyOnlyWithItsVoter(t *testing.T) {
+	c := lay(t, withStore)
+	c.startStore()
+	c.await(store, "/ready", fmt.Sprint(`503 {"ready":false,"problem":"it has no connection to its voter at 127.0.0.1:`, c.port+2))
+	c.await(store, "/alive", "200 ")
+	c.startBrokers(0, 1, 2)
+	c.await(store, "/ready", `200 {"ready":true}`)
+	c.await(store, "/metrics", "\ntallylog_disk_low 0\n")
+}
+
+func TestAVoterCountsItsStores(t *testing.T) {
+	c := lay(t, withStore)
+	c.startBrokers(0, 1, 2)
+	connected := fmt.Sprintf(`tallylog_store_connected{store="127.0.0.1:%d"} `, c.port+store)
+	c.await(2, "/metrics", connected+"0")
+	c.await(2, "/metrics", "\ntallylog_stores_connected 0\n")
+	c.startStore()
+	c.await(2, "/metrics", connected+"1")
+	c.await(2, "/metrics", "\ntallylog_stores_connected 1\n")
+}
+
 func TestATakenPortStopsAServerOnlyIfItWasChosen(t *testing.T) {
 	c := lay(t)
 	cfg := c.relayConfig()
@@ -149,8 +187,9 @@ func read(t *testing.T, path string) string {
 }
 
 func TestMetricsFollowEventsAndMatchTheRulesAndDocs(t *testing.T) {
-	c := lay(t)
+	c := lay(t, withStore)
 	c.startBrokers(0, 1, 2, 3)
+	c.startStore()
 	c.startRelay()
 	c.await(relay, "/ready", "200 ")
 	client, err := tallylog.Dial(t.Context(), c.dir.Profile())
@@ -172,7 +211,7 @@ func TestMetricsFollowEventsAndMatchTheRulesAndDocs(t *testing.T) {
 		}
 	}
 	page := read(t, "docs/monitoring.md")
-	for _, match := range regexp.MustCompile(`# TYPE tallylog_(\w+)`).FindAllStringSubmatch(served, -1) {
+	for _, match := range regexp.MustCompile(`# TYPE tallylog_(\w+)`).FindAllStringSubmatch(served+c.get(store, "/metrics"), -1) {
 		if !strings.Contains(page, "`"+match[1]+"`") {
 			t.Errorf("docs/monitoring.md does not list %s", match[1])
 		}

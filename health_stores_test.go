@@ -1,0 +1,63 @@
+package tallylog
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	serving  = wire.StoreCondition_SERVING
+	full     = wire.StoreCondition_FULL
+	unlisted = wire.StoreCondition_UNLISTED
+	away     = wire.StoreCondition_UNREACHABLE
+)
+
+// withStores gives broker 1 stores at s0:1, s1:1 and so on.
+func (all answers) withStores(states ...wire.StoreCondition_State) answers {
+	for k, state := range states {
+		all[1].Stores = append(all[1].Stores, &wire.StoreCondition{Address: fmt.Sprintf("s%d:1", k), State: state})
+	}
+	return all
+}
+
+func TestAStoreMayStopOnlyIfItsEventsAreElsewhere(t *testing.T) {
+	nothing := func(answers) {}
+	twoDown := func(a answers) { a[2], a[3] = &wire.BrokerStatus{}, &wire.BrokerStatus{} }
+	othersLack := func(a answers) {
+		for _, b := range a[3:] {
+			b.MissingBlocks = 1
+		}
+	}
+	for name, c := range map[string]struct {
+		first, second wire.StoreCondition_State
+		trouble       func(answers)
+		left          int
+		refusal       string
+	}{
+		"a sibling serves":              {serving, serving, nothing, 2, ""},
+		"and no fault is spare":         {serving, serving, twoDown, 0, ""},
+		"and few others are whole":      {serving, serving, othersLack, 2, "2 other brokers hold all kept history"},
+		"it is the last":                {serving, away, nothing, 1, ""},
+		"the last, with no fault spare": {serving, away, twoDown, -1, "4 other brokers are sound"},
+		"the last with room":            {serving, full, twoDown, -1, "4 other brokers are sound"},
+		"the last that is listed":       {serving, unlisted, twoDown, -1, "4 other brokers are sound"},
+		"drained":                       {unlisted, serving, twoDown, 0, ""},
+		"being drained":                 {unlisted, serving, func(a answers) { a[1].MissingBlocks = 9 }, 2, "9 blocks of history"},
+		"its broker is starting":        {unlisted, serving, func(a answers) { a[1].State = wire.BrokerStatus_RECOVERING }, 1, "not ready"},
+		"its siblings are away":         {unlisted, away, nothing, 1, "none of the listed stores"},
+	} {
+		all := healthyAnswers().withStores(c.first, c.second)
+		c.trouble(all)
+		left, err := all.judged().SafeToStopStore(1, "s0:1", 0)
+		if left != c.left || (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("%s: %d faults left, and %v", name, left, err)
+		}
+	}
+	if _, err := healthyAnswers().withStores(serving).judged().SafeToStopStore(2, "s0:1", 0); !errors.Is(err, ErrNotFound) {
+		t.Errorf("another member's store gave %v", err)
+	}
+}
