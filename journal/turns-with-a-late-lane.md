@@ -42,6 +42,9 @@ In the simulator, f members time their joins in the same way. With turns taken o
   untested, and two idle members then took 54 of 256 lanes at once. An honest member would have starved in the same way. The assignor now picks another lane.
 - **Starting the turns at the stall age,** half a second before a lane is taken. Members whose workers kept leaving then lost their lanes with no blame, and their
   limits grew until under 95% of lanes were on time, 69 s into the attack.
+- **Sending a loose lane to whoever was in turn.** The audit found it, on an overloaded machine: honest workers died with lanes 14 s old, counts were 5, 4, 3 and 4 for a moment,
+  and one lane moved twice. A member that is not held back may now keep its lane, since that restarts no clock, and two loose lanes exchange their places where that
+  keeps both in turn. A lone lane that has passed through two members can still cost one more move.
 
 ## Rejected on paper
 

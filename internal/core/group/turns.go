@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -37,46 +36,59 @@ func patienceSpent(env Env, l *wire.GroupLaneState, stallAge int64) bool {
 	return len(l.Turns) > 1 && len(l.Turns) < 2*env.Cluster.Faulty() && age(env, l) >= patience*stallAge
 }
 
-// keepTurns overrules a solved problem. before has the lanes as they were posed.
+// keepTurns overrules a solved problem where a lane would go out of turn. before has the lanes as they were posed.
 func (g *group) keepTurns(env Env, p *problem, before []planLane) {
-	counts := make([]int, len(p.members))
-	for _, l := range p.lanes {
-		if l.worker != nobody {
-			counts[l.worker]++
+	if len(p.turns) == 0 {
+		return
+	}
+	members := slices.Compact(slices.Sorted(slices.Values(p.members)))
+	inTurn := func(number, worker int) bool { return g.inTurn(env, g.Lanes[number], p.members[worker], members) }
+	var orphans []int
+	for number, l := range before {
+		switch planned := p.lanes[number].worker; {
+		case l.worker == nobody && planned != nobody:
+			orphans = append(orphans, number)
+		case l.worker != nobody && !p.mayTake(planned, l.worker, number): // it was above its member's ceiling
+			p.lanes[number].worker = l.worker
 		}
 	}
-	for number, l := range g.Lanes {
-		was, planned := before[number].worker, p.lanes[number].worker
-		if len(l.Turns) == 0 || was == planned {
+	for _, number := range orphans {
+		planned := &p.lanes[number].worker
+		if inTurn(number, *planned) {
 			continue
 		}
-		next := planned
-		if was == nobody {
-			next = g.nextInTurn(env, l, p, planned, counts)
-		} else if !p.mayTake(planned, was, number) { // it was above its member's ceiling
-			next = was
+		// An exchange keeps the counts even, and moves no other lane.
+		if i := slices.IndexFunc(orphans, func(other int) bool { return inTurn(number, p.lanes[other].worker) && inTurn(other, *planned) }); i >= 0 {
+			other := &p.lanes[orphans[i]].worker
+			*planned, *other = *other, *planned
+		} else {
+			*planned = g.leastBurdened(env, p, func(worker int) bool { return inTurn(number, worker) })
 		}
-		p.lanes[number].worker = next
-		counts[planned]--
-		counts[next]++
 	}
 }
 
-// nextInTurn returns a worker of a member that has had no turn, or else the earliest.
-// That is the planned one if it can be.
-func (g *group) nextInTurn(env Env, l *wire.GroupLaneState, p *problem, planned int, counts []int) int {
-	turn := func(worker int) int { return slices.Index(l.Turns, uint32(p.members[worker])) }
-	burden := func(worker int) int {
-		if g.heldBack(env, uint32(p.members[worker])) {
-			return len(p.lanes) + counts[worker]
-		}
-		return counts[worker]
+// inTurn reports whether a loose lane may go to one of the members with workers: to one that has had
+// no turn, or else the earliest. Its present member may keep it too, since that restarts no clock.
+func (g *group) inTurn(env Env, l *wire.GroupLaneState, member int, members []int) bool {
+	turn := slices.Index(l.Turns, uint32(member))
+	earlier := func(other int) bool { return slices.Index(l.Turns, uint32(other)) < turn }
+	return turn < 0 || uint32(member) == l.Member && !g.heldBack(env, l.Member) || !slices.ContainsFunc(members, earlier)
+}
+
+// leastBurdened returns the eligible worker with the fewest lanes, of a member that is not held back if there is one.
+func (g *group) leastBurdened(env Env, p *problem, eligible func(worker int) bool) int {
+	burdens := make([]int, len(p.members))
+	for _, l := range p.lanes {
+		burdens[l.worker]++
 	}
-	next := planned
-	for worker := range p.members {
-		if turn(worker) < turn(planned) && cmp.Or(turn(worker)-turn(next), burden(worker)-burden(next)) < 0 {
-			next = worker
+	least := nobody
+	for worker, member := range p.members {
+		if g.heldBack(env, uint32(member)) {
+			burdens[worker] += len(p.lanes)
+		}
+		if (least == nobody || burdens[worker] < burdens[least]) && eligible(worker) {
+			least = worker
 		}
 	}
-	return next
+	return least
 }

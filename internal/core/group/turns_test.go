@@ -1,6 +1,7 @@
 package group
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -149,5 +150,39 @@ func TestASlowCallKeepsALaneThatItsLastOwnerLeftLate(t *testing.T) {
 	c.run(30 * time.Second)
 	if taken, penalties := c.moves(wire.Cause_CAUSE_STALL)+c.moves(wire.Cause_CAUSE_DEADLINE), c.describe().Penalties; taken > 0 || len(penalties) > 0 {
 		t.Errorf("%d lanes were taken, and penalties are %v", taken, penalties)
+	}
+}
+
+func TestOverdueLanesOfDeadWorkersAreSharedEvenlyAtOnce(t *testing.T) {
+	for first := range 4 {
+		c := newCrowd(newFixture(t, 512), 256, 4)
+		dead := []*actor{c.actors[first], c.actors[(first+1)%4]}
+		for _, a := range dead {
+			a.habit = idle
+		}
+		c.run(8 * time.Second)
+		for _, a := range dead {
+			c.add(a.peer.Member, honest)
+			c.expire(a.client)
+		}
+		c.step()
+		counts := map[uint64]int{}
+		for _, l := range c.lanes() {
+			counts[l.Target]++
+		}
+		if spread := slices.Collect(maps.Values(counts)); len(spread) != 256 || slices.Max(spread) != 2 {
+			t.Errorf("%d workers have lanes, and one has %d", len(spread), slices.Max(spread))
+		}
+	}
+}
+
+func TestLanesThatWouldGoOutOfTurnAreExchanged(t *testing.T) {
+	c := newCrowd(newFixture(t, 4), 3, 3)
+	g := c.groups.groups[0]
+	g.Lanes[0].Turns, g.Lanes[0].Member = []uint32{0, 2}, 2
+	p := problem{members: []int{0, 1, 2}, turns: map[int][]uint32{0: {0, 2}}, lanes: []planLane{{worker: 0}, {worker: 1}, {worker: 1}, {worker: 2}}}
+	g.keepTurns(c.env, &p, []planLane{{worker: nobody}, {worker: 1}, {worker: nobody}, {worker: 2}})
+	if want := []planLane{{worker: 1}, {worker: 1}, {worker: 0}, {worker: 2}}; !slices.Equal(p.lanes, want) {
+		t.Errorf("the plan is %v, want %v", p.lanes, want)
 	}
 }
