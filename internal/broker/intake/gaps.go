@@ -14,16 +14,16 @@ import (
 // broken link would keep a stream from its quorum.
 func (in *Intake) pullGaps() {
 	ss, now := in.streams, in.cfg.Loop.Now()
-	grace := gapGrace
-	if in.cfg.split() {
-		grace = crowdedGrace
-	}
 	for _, id := range ss.ids {
 		s := ss.open[id]
 		first := s.missing()
 		if _, holders := ss.reported(id, first); holders == nil || first != s.gap {
 			s.gap, s.gapSince = first, now
 			continue
+		}
+		grace := gapGrace
+		if in.cfg.split() && in.relays.bringing(batch.Ref{Stream: id, Number: first}) != nil {
+			grace = crowdedGrace
 		}
 		if now.Sub(s.gapSince) < grace {
 			continue

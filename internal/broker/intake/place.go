@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 const (
@@ -69,18 +70,19 @@ func lightest(stores []*store) *store {
 // place gives a stream a new store if its own is unfit, or if its relay does not go there. That may be
 // for want of a link, so it is offered another. It stays where it is unless another has clearly less load.
 func (rs *relays) place(r *relayConn, s *stream) {
-	p, now, fit := &s.placed, rs.cfg.Loop.Now(), rs.stores.fittest()
+	p, now, fit := &s.placed, rs.cfg.Loop.Now(), rs.stores.fit()
 	if r.store.id == p.at {
 		p.since, p.stray = now, false
 	}
 	i := slices.IndexFunc(fit, func(st *store) bool { return st.id == p.at })
-	if fit == nil || i >= 0 && now.Sub(p.since) < strayAfter {
+	if len(fit) == 0 || i >= 0 && now.Sub(p.since) < strayAfter {
 		return
 	}
 	if p.stray = p.stray || i >= 0; i >= 0 && len(fit) > 1 {
 		fit = slices.Delete(fit, i, i+1)
 	}
 	rs.weigh(s)
+	fit = rs.stores.rested(fit)
 	to := lightest(fit)
 	if slices.Contains(fit, r.store) && r.store.load-to.load < s.load()/2 {
 		to = r.store
@@ -102,8 +104,8 @@ func (rs *relays) tendPlaces() {
 
 // evenOut makes the one move that most lowers the greater load of two stores.
 func (rs *relays) evenOut() {
-	fit := rs.stores.fittest()
-	if len(fit) < 2 {
+	fit := slices.DeleteFunc(rs.stores.in(wire.StoreCondition_SERVING), rs.stores.resting)
+	if len(fit) == 0 {
 		return
 	}
 	rs.weigh(nil)
@@ -112,7 +114,7 @@ func (rs *relays) evenOut() {
 	rs.passed(func(r *relayConn, s *stream) {
 		excess := r.store.load - to.load
 		// A move that nearly swaps the two loads would be undone by noise.
-		worthwhile := r.store.id == s.placed.at && excess > evenEnough*r.store.load && s.load() < excess*2/3
+		worthwhile := r.store.id == s.placed.at && excess > evenEnough*r.store.load && s.load() < excess*3/4
 		if gain := min(s.load(), excess-s.load()); worthwhile && gain > most {
 			best, most = s, gain
 		}

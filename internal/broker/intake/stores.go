@@ -2,11 +2,23 @@ package intake
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
+
+// A store that has been slow or has gone is given no stream for a time that doubles with each
+// relapse. A bad disk looks as good as any while it has nothing to write.
+const minRest, maxRest = 2 * time.Second, time.Minute
+
+type rest struct {
+	until time.Time
+	span  time.Duration
+}
 
 // store is what the intake knows of one connected store.
 type store struct {
@@ -18,17 +30,15 @@ type store struct {
 	load      float64 // of the streams placed on it
 }
 
-// fitness lists the states of a store that takes bundles, best first.
-var fitness = []wire.StoreCondition_State{wire.StoreCondition_SERVING, wire.StoreCondition_SLOW, wire.StoreCondition_FULL}
-
 // stores follows which of the member's stores are connected, and which take new bundles.
 type stores struct {
 	cfg       *Config
-	connected []*store // Own is the first
+	connected []*store        // Own is the first
+	rests     map[string]rest // by address
 }
 
 func newStores(cfg *Config) *stores {
-	st := &stores{cfg: cfg}
+	st := &stores{cfg: cfg, rests: map[string]rest{}}
 	st.add(payloads.Own)
 	return st
 }
@@ -47,6 +57,9 @@ func (st *stores) add(id payloads.ID) {
 }
 
 func (st *stores) remove(id payloads.ID) {
+	if s := st.get(id); s.takes() {
+		st.rest(s)
+	}
 	st.connected = slices.DeleteFunc(st.connected, func(s *store) bool { return s.id == id })
 }
 
@@ -68,32 +81,61 @@ func (st *stores) refresh() {
 	for _, c := range st.cfg.Stores.Conditions() {
 		if s := st.get(payloads.ID(c.Id)); s != nil && s.id != payloads.Own {
 			s.address, s.state = c.Address, c.State
+			if s.state == wire.StoreCondition_SLOW {
+				st.rest(s)
+			}
 		}
 	}
 }
 
-// takes reports whether new bundles may be sent to a store, which may be nil.
-func (s *store) takes() bool { return s != nil && slices.Contains(fitness, s.state) }
-
-// fittest returns the stores that are in the best state of any. There are none while all are down.
-func (st *stores) fittest() (best []*store) {
-	for _, state := range fitness {
-		for _, s := range st.connected {
-			if s.state == state {
-				best = append(best, s)
-			}
-		}
-		if best != nil {
-			break
-		}
+func (st *stores) rest(s *store) {
+	now := st.cfg.Loop.Now()
+	maps.DeleteFunc(st.rests, func(_ string, r rest) bool { return now.Sub(r.until) > maxRest })
+	r := st.rests[s.address]
+	if !st.resting(s) {
+		r.span = loop.Backoff(r.span, minRest, maxRest)
 	}
-	return best
+	st.rests[s.address] = rest{now.Add(r.span), r.span}
+}
+
+func (st *stores) resting(s *store) bool { return st.cfg.Loop.Now().Before(st.rests[s.address].until) }
+
+// takes reports whether new bundles may be sent to a store, which may be nil.
+func (s *store) takes() bool {
+	return s != nil && s.state != wire.StoreCondition_UNLISTED && s.state != wire.StoreCondition_UNREACHABLE
+}
+
+func (st *stores) in(state wire.StoreCondition_State) []*store {
+	return slices.DeleteFunc(slices.Clone(st.connected), func(s *store) bool { return s.state != state })
+}
+
+// fit returns the stores that streams may stay on. There are none while all are down.
+func (st *stores) fit() []*store {
+	serving, slow := st.in(wire.StoreCondition_SERVING), st.in(wire.StoreCondition_SLOW)
+	switch {
+	case len(slow) > len(serving): // the few could not carry the streams of the many
+		return append(serving, slow...)
+	case len(serving) > 0:
+		return serving
+	}
+	return st.in(wire.StoreCondition_FULL)
+}
+
+// rested returns those of some stores that should be given more, which is all if all are resting.
+func (st *stores) rested(some []*store) []*store {
+	if rested := slices.DeleteFunc(slices.Clone(some), st.resting); len(rested) > 0 {
+		return rested
+	}
+	return some
 }
 
 // forWhole returns the store for a bundle that the voter has whole, or nil.
 func (st *stores) forWhole(size int) *store {
-	best := st.fittest()
-	if best == nil {
+	if !st.cfg.split() {
+		return st.connected[0]
+	}
+	best := st.rested(st.fit())
+	if len(best) == 0 {
 		return nil
 	}
 	s := slices.MinFunc(best, func(a, b *store) int { return cmp.Compare(a.handed, b.handed) })
@@ -103,6 +145,6 @@ func (st *stores) forWhole(size int) *store {
 
 // haveRoom reports whether a new bundle is likely to be kept.
 func (st *stores) haveRoom() bool {
-	best := st.fittest()
-	return best != nil && best[0].state != wire.StoreCondition_FULL && !st.cfg.Low()
+	best := st.fit()
+	return len(best) > 0 && best[0].state != wire.StoreCondition_FULL && !st.cfg.Low()
 }

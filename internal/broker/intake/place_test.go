@@ -1,0 +1,189 @@
+package intake_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+)
+
+// loaded is four members with stores. Each has a relay, and a producer that sends every 20 ms.
+type loaded struct {
+	*brokertest.Cluster
+	relays []*simhost.Process
+	sizes  []int // of each member's events
+}
+
+func startLoaded(t *testing.T, stores int, sizes ...int) *loaded {
+	l := &loaded{Cluster: brokertest.StartCounted(t, identitytest.New(4, 1, identitytest.Stores(stores)), 1), sizes: sizes}
+	for id := range wire.MemberID(4) {
+		l.relays = append(l.relays, l.Relay(id))
+		core, _ := l.Client(id, identity.Producer)
+		producer.Open(producer.Config{Client: core}, time.Second, func(p *producer.Producer, err error) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			loop.Every(core.Loop, 20*time.Millisecond, func() {
+				if _, _, err := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: identitytest.TopicID}, Value: make([]byte, l.sizes[id])}}); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+	l.RunFor(300 * time.Millisecond)
+	return l
+}
+
+// streams returns, for each store of a member, the members whose events it takes in half a second.
+func (l *loaded) streams(id wire.MemberID) [][]wire.MemberID {
+	stores := l.Nodes[id].Stores
+	read := func(k int, from wire.MemberID) int {
+		return stores[k].Usage.With(simhost.Party{Channel: channel.Stream.Name, Member: from, Calls: true}).Read
+	}
+	before, at := make([][4]int, len(stores)), make([][]wire.MemberID, len(stores))
+	for k := range stores {
+		for from := range wire.MemberID(4) {
+			before[k][from] = read(k, from)
+		}
+	}
+	l.RunFor(500 * time.Millisecond)
+	for k := range stores {
+		for from := range wire.MemberID(4) {
+			if read(k, from)-before[k][from] > 20*l.sizes[from] {
+				at[k] = append(at[k], from)
+			}
+		}
+	}
+	return at
+}
+
+func (l *loaded) counts(id wire.MemberID) (counts []int) {
+	for _, members := range l.streams(id) {
+		counts = append(counts, len(members))
+	}
+	return counts
+}
+
+func TestStreamsStartSpreadOverStoresAndNothingIsPulled(t *testing.T) {
+	l := startLoaded(t, 4, 1000, 1000, 1000, 1000)
+	// One member's stores are further away than the rest.
+	for _, store := range l.Nodes[3].Stores {
+		store.Machine.Latency = 10 * time.Millisecond
+	}
+	for id := range wire.MemberID(4) {
+		if counts := l.counts(id); !slices.Equal(counts, []int{1, 1, 1, 1}) || pulled(l.Cluster, id) > 0 {
+			t.Errorf("member %d's stores have %v streams, and it pulled %d bundles", id, counts, pulled(l.Cluster, id))
+		}
+	}
+}
+
+func TestStreamsMoveToEvenOutBytesAndThenStay(t *testing.T) {
+	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+	heavy := l.streams(0)[0]
+	for _, member := range heavy {
+		l.sizes[member] = 60 << 10
+	}
+	l.RunFor(4 * time.Second)
+	after := l.streams(0)
+	if slices.Contains(after[0], heavy[0]) == slices.Contains(after[0], heavy[1]) {
+		t.Errorf("members %v send the most, and the stores have %v", heavy, after)
+	}
+	if l.RunFor(2 * time.Second); !slices.EqualFunc(after, l.streams(0), slices.Equal) {
+		t.Errorf("streams moved on from %v", after)
+	}
+}
+
+func TestStreamsLeaveAStoreThatFailsAndComeBackAfter(t *testing.T) {
+	for name, c := range map[string]struct {
+		fail, mend func(*loaded, *simhost.Process)
+	}{
+		"killed": {func(_ *loaded, p *simhost.Process) { p.Kill() }, func(l *loaded, _ *simhost.Process) { l.RestartStore(1, 0) }},
+		"frozen": {func(_ *loaded, p *simhost.Process) { p.Freeze() }, func(_ *loaded, p *simhost.Process) { p.Thaw() }},
+		"slow": {
+			func(_ *loaded, p *simhost.Process) { p.Machine.SyncTime = 600 * time.Millisecond },
+			func(_ *loaded, p *simhost.Process) { p.Machine.SyncTime = 0 },
+		},
+		"full": {
+			func(l *loaded, p *simhost.Process) {
+				p.Machine.Disk.SetCapacity(1)
+				l.sizes = slices.Repeat([]int{100 << 10}, 4)
+				l.Await("it has used up its segment", 20*time.Second, func() bool { return l.Nodes[1].Broker.Status().Stores[0].State == wire.StoreCondition_FULL })
+				l.sizes = slices.Repeat([]int{1000}, 4)
+			},
+			func(_ *loaded, p *simhost.Process) { p.Machine.Disk.SetCapacity(1 << 40) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+			c.fail(l, l.Nodes[1].Stores[0])
+			l.RunFor(2 * time.Second)
+			if counts := l.counts(1); !slices.Equal(counts, []int{0, 4}) {
+				t.Errorf("the stores have %v streams", counts)
+			}
+			if own, other := l.Nodes[1].Broker.Status(), l.Nodes[0].Broker.Status(); own.Executed+3 < other.Executed || own.MissingBlocks > 0 {
+				t.Errorf("it has executed %d blocks of %d, and lacks %d", own.Executed, other.Executed, own.MissingBlocks)
+			}
+			c.mend(l, l.Nodes[1].Stores[0])
+			l.RunFor(8 * time.Second)
+			if counts := l.counts(1); !slices.Equal(counts, []int{2, 2}) {
+				t.Errorf("once it is mended, the stores have %v streams", counts)
+			}
+		})
+	}
+}
+
+func TestARelayThatCannotReachItsStoreIsGivenAnother(t *testing.T) {
+	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+	member, store := l.streams(0)[0][0], l.Nodes[0].Stores[0].Machine
+	l.Cut(l.relays[member].Machine, store)
+	l.Cut(store, l.relays[member].Machine)
+	l.RunFor(15 * time.Second)
+	if at := l.streams(0); !slices.Contains(at[1], member) || len(at[0]) != 2 {
+		t.Errorf("member %d's relay cannot reach the first store, and they have %v", member, at)
+	}
+}
+
+func TestAStreamThatStaysElsewhereGetsTheLeastGrant(t *testing.T) {
+	c := start(t, identitytest.Stores(3))
+	first, second := rogueOf(t, c, 2), rogueOf(t, c, 3)
+	for _, r := range []*rogue{first, second} {
+		r.sendAt(transport.Target{Address: identitytest.StoreAddress(0, 0)})
+		c.RunFor(100 * time.Millisecond)
+	}
+	if status := second.statuses[0]; status.Store == "" || status.Grant == 0 {
+		t.Errorf("the second at one store is told {%v}", status)
+	}
+	if c.RunFor(4 * time.Second); second.statuses[0].Grant != 0 {
+		t.Errorf("once it has stayed, it is told {%v}", second.statuses[0])
+	}
+	second.sendAt(transport.Target{Address: second.statuses[0].Store})
+	if c.RunFor(200 * time.Millisecond); second.statuses[0].Store != "" || second.statuses[0].Grant == 0 {
+		t.Errorf("once it has moved, it is told {%v}", second.statuses[0])
+	}
+}
+
+// Hostile relays could otherwise hold each honest voter's execution back by the whole grace.
+func TestAVoterStopsWaitingForARelayThatIsAlwaysLate(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	r.send(everyone)
+	r.RunFor(100 * time.Millisecond)
+	for number := range uint64(30) {
+		for _, conn := range r.conns[:6] {
+			conn.Send(nil, r.bundle(number, r.batch(1)).Bytes)
+		}
+		r.RunFor(100 * time.Millisecond)
+		if waits := pulled(r.Cluster, 6) <= int(number); number == 0 && !waits || number > 20 && waits {
+			t.Errorf("at bundle %d, it has pulled %d", number, pulled(r.Cluster, 6))
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package intake_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/broker/intake"
+	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// hoarder takes the place of the last two brokers. It keeps the reports that name a bundle.
+type hoarder struct {
+	*brokertest.Cluster
+	conns   []transport.Conn
+	reports map[wire.MemberID]*control.Report
+}
+
+func newHoarder(c *brokertest.Cluster, stream wire.StreamID) *hoarder {
+	h := &hoarder{Cluster: c, reports: map[wire.MemberID]*control.Report{}}
+	c.Nodes[5].Kill()
+	c.Nodes[6].Kill()
+	trust := identity.NewTrust(c.Keys.Cluster)
+	p := c.Nodes[6].Machine.Start(trust, c.Keys.Credential(6, identity.Broker))
+	for _, id := range everyone[:5] {
+		transport.KeepBroker(p.Loop, p.Network, order.Channel, trust, id, func(conn transport.Conn) transport.Handler {
+			h.conns = append(h.conns, conn)
+			return transport.Handler{Receive: transport.Decoding(func(m *wire.OrderFrame, _ []byte) (func(), error) {
+				transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Hello{Hello: &wire.OrderHello{}}})
+				r, err := control.OpenReport(c.Keys.Cluster, m.Report)
+				if err == nil && slices.ContainsFunc(r.Body.Holdings, func(held *wire.Holding) bool { return held.Stream == uint64(stream) }) {
+					h.reports[id] = r
+				}
+				return nil, nil
+			})}
+		})
+	}
+	return h
+}
+
+// spend offers the reports to every broker, with two of its own that say the same.
+func (h *hoarder) spend() {
+	due := new(wire.OrderDue)
+	for _, id := range everyone[:3] {
+		due.Reports = append(due.Reports, h.reports[id].Signed)
+	}
+	for _, id := range everyone[5:] {
+		due.Reports = append(due.Reports, control.SignReport(h.Keys.Cluster, h.Keys.Notary(id), h.reports[2].Body).Signed)
+	}
+	for _, conn := range h.conns {
+		transport.Send(conn, &wire.OrderFrame{Content: &wire.OrderFrame_Due{Due: due}})
+	}
+}
+
+func TestReportsOfWipedStoresCannotOrderWhatNobodyHolds(t *testing.T) {
+	for name, lose := range map[string]func(*rogue, wire.MemberID){
+		"the voter sees it": func(r *rogue, id wire.MemberID) { r.wipeStore(id, 0) },
+		// The others cannot decide without it, so it trusts its log.
+		"the voter restarts too": func(r *rogue, id wire.MemberID) {
+			r.Nodes[id].Kill()
+			r.wipeStore(id, 0)
+			r.Restart(id)
+			r.Await("it votes", 30*time.Second, func() bool { return r.Nodes[id].Broker.Status().State == wire.BrokerStatus_VOTING })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRogue(t, start(t, identitytest.Stores(1)))
+			liars, b := newHoarder(r.Cluster, r.stream), r.bundle(0, r.batch(1))
+			for _, id := range everyone[:3] {
+				r.send([]wire.MemberID{id}, b)
+				r.Await("it is reported", 2*time.Second, func() bool { return liars.reports[id] != nil })
+				lose(r, id)
+				r.RunFor(500 * time.Millisecond)
+			}
+			liars.spend()
+			r.RunFor(time.Second)
+			// Had the first been ordered, this one could not be, and execution would wait for ever.
+			r.send(everyone[:5], r.bundle(0, r.batch(2)))
+			r.expectExecuted(0, 1)
+		})
+	}
+}
+
+func (r *rogue) wipeStore(id wire.MemberID, k int) {
+	r.Nodes[id].Stores[k].Kill()
+	r.Nodes[id].Stores[k].Machine.Disk.Wipe()
+	r.RestartStore(id, k)
+}
+
+func TestAVoterWithStoresTakesNoStreamItself(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	for _, id := range everyone {
+		r.sendAt(r.core.Target(id), r.bundle(0, r.batch(1)))
+	}
+	if r.expectExecuted(0, 0); slices.Contains(r.closed[:], false) {
+		t.Errorf("the voters closed these connections: %v", r.closed)
+	}
+}
+
+func TestUnorderedBundlesOutliveRestarts(t *testing.T) {
+	for name, restart := range map[string]func(*rogue, wire.MemberID){
+		"of stores": func(r *rogue, id wire.MemberID) {
+			r.Nodes[id].Stores[0].Machine.PowerLoss()
+			r.RestartStore(id, 0)
+		},
+		"of voters": func(r *rogue, id wire.MemberID) {
+			r.Nodes[id].Machine.PowerLoss()
+			r.Restart(id)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRogue(t, start(t, identitytest.Stores(1)))
+			b := r.bundle(0, r.batch(1))
+			r.send(everyone[:2], b)
+			r.RunFor(100 * time.Millisecond)
+			restart(r, 0)
+			restart(r, 1)
+			r.RunFor(5 * time.Second)
+			r.send(everyone[2:3], b)
+			r.expectExecuted(6, 1)
+		})
+	}
+}
+
+// The store that comes back may have the only honest copy of the one that is ordered.
+func TestAVoterKeepsBothBundlesThatItReportedUnderOneNumber(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(2)))
+	first, second := r.bundle(0, r.batch(100<<10)), r.bundle(0, r.batch(1))
+	r.send(everyone[:1], first)
+	r.RunFor(100 * time.Millisecond)
+	r.Nodes[0].Stores[0].Kill()
+	r.RunFor(100 * time.Millisecond)
+	r.sendAt(transport.Target{Address: identitytest.StoreAddress(0, 1)}, second)
+	r.RunFor(100 * time.Millisecond)
+	r.RestartStore(0, 0)
+	r.RunFor(time.Second)
+
+	r.send(everyone[1:], first)
+	if r.expectExecuted(0, 1); traffic(r.Cluster, 0, intake.PullChannel.Name, false).Read > first.Size() {
+		t.Error("it pulled a bundle that its store has")
+	}
+}
+
+func pulled(c *brokertest.Cluster, id wire.MemberID) int {
+	return traffic(c, id, intake.PullChannel.Name, false).Frames
+}
+
+func TestAnOrderedBundleThatAStoreLosesIsPulledAgain(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	r.send(everyone, r.bundle(0, r.batch(1)))
+	r.expectExecuted(0, 1)
+	missing := func() bool { return r.Nodes[0].Broker.Status().MissingBlocks > 0 }
+	r.Nodes[0].Stores[0].Kill()
+	r.Await("it is missed", 200*time.Millisecond, missing)
+	if r.RunFor(200 * time.Millisecond); pulled(r.Cluster, 0) > 0 {
+		t.Error("it pulled with no store to keep the bundle")
+	}
+	r.wipeStore(0, 0)
+	r.Await("it is pulled", time.Second, func() bool { return !missing() && pulled(r.Cluster, 0) > 0 })
+}
+
+func TestAForgedBundleCostsItsMemberAtTheVoter(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	forged := slices.Clone(r.bundle(0, r.batch(1)).Bytes)
+	forged[0]++
+	r.send(everyone, &batch.Bundle{Bytes: forged})
+	if r.expectExecuted(0, 0); slices.Contains(r.closed[:], false) {
+		t.Errorf("these connections were closed: %v", r.closed)
+	}
+}
