@@ -29,7 +29,9 @@ type HubConfig struct {
 	Floor func() uint64
 	// Delayed says whether new events are being held up.
 	Delayed func() bool
-	Log     *slog.Logger
+	// Kept, if set, follows each group of writes, once their callers on Loop have heard of them.
+	Kept func()
+	Log  *slog.Logger
 	// Fatal gets an error of Own, other than damage or want of space.
 	Fatal func(error)
 }
@@ -62,6 +64,7 @@ func NewHub(cfg HubConfig) *Hub {
 	// A store may still use an id of the voter's last process, which must mean nothing to this one.
 	h := &Hub{cfg: cfg, lastID: payloads.ID(cfg.Loop.Rand().Uint32() >> 1), problems: map[string]string{}}
 	h.writer = newWriter(cfg.Loop, cfg.Own, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
+	h.writer.finished = h.kept
 	h.publish()
 	cfg.Network.Serve(cfg.Loop, controlChannel, pass.Siblings(cfg.Trust, cfg.Self, h.open))
 	loop.Every(cfg.Loop, tickEvery, h.tick)
@@ -69,6 +72,12 @@ func NewHub(cfg HubConfig) *Hub {
 }
 
 func (h *Hub) deliver(l loop.Loop, f func()) { deliver(h.cfg.Loop, l, f) }
+
+func (h *Hub) kept() {
+	if h.cfg.Kept != nil {
+		h.cfg.Kept()
+	}
+}
 
 func (h *Hub) find(id payloads.ID) *remote {
 	for _, r := range h.up {
@@ -106,13 +115,18 @@ func (h *Hub) Conditions() []*wire.StoreCondition { return *h.conditions.Load() 
 
 // Keep implements payloads.Stores.
 func (h *Hub) Keep(l loop.Loop, at payloads.ID, m wire.MemberID, b *batch.Bundle, done func(error)) {
-	h.cfg.Loop.Post(func() {
-		finish := func(err error) { h.deliver(l, func() { done(err) }) }
-		if r := h.find(at); r != nil {
-			r.keep(m, b, finish)
-		} else if at == payloads.Own && b.Whole() {
+	finish := func(err error) { h.deliver(l, func() { done(err) }) }
+	if at == payloads.Own && b.Whole() {
+		// On the hub's own loop, a write starts without waiting for another turn.
+		deliver(l, h.cfg.Loop, func() {
 			h.writer.add(m, b, finish)
 			h.writer.start()
+		})
+		return
+	}
+	h.cfg.Loop.Post(func() {
+		if r := h.find(at); r != nil {
+			r.keep(m, b, finish)
 		} else {
 			finish(payloads.ErrGone)
 		}

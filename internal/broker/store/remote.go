@@ -86,6 +86,9 @@ func (r *remote) receive(m *wire.ToVoter, body []byte) (func(), error) {
 		r.finish(m.Synced, nil)
 		r.finish(m.Gone, payloads.ErrGone)
 		r.finish(m.Full, datadir.ErrFull)
+		if len(m.Synced) > 0 {
+			r.hub.kept()
+		}
 	}, err
 }
 

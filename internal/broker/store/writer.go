@@ -20,14 +20,15 @@ const (
 
 // writer syncs bundles in groups, taking members in turn.
 type writer struct {
-	loop    loop.Loop
-	disk    Disk
-	log     *slog.Logger
-	fatal   func(error)
-	queue   *fair.Queue[write]
-	writing bool
-	full    bool
-	idle    func() // waits until nothing is left to write
+	loop     loop.Loop
+	disk     Disk
+	log      *slog.Logger
+	fatal    func(error)
+	queue    *fair.Queue[write]
+	writing  bool
+	full     bool
+	idle     func() // waits until nothing is left to write
+	finished func() // follows the outcomes of each group
 }
 
 type write struct {
@@ -36,7 +37,7 @@ type write struct {
 }
 
 func newWriter(l loop.Loop, disk Disk, members int, log *slog.Logger, fatal func(error)) *writer {
-	return &writer{loop: l, disk: disk, log: log, fatal: fatal, queue: fair.NewQueue[write](members)}
+	return &writer{loop: l, disk: disk, log: log, fatal: fatal, finished: func() {}, queue: fair.NewQueue[write](members)}
 }
 
 // add queues a bundle. The caller calls start once it has added all that it has.
@@ -94,4 +95,5 @@ func (w *writer) finish(group []write, err error) {
 	for _, one := range group {
 		one.done(err)
 	}
+	w.finished()
 }
