@@ -117,7 +117,7 @@ func TestStreamsLeaveAStoreThatFailsAndComeBackAfter(t *testing.T) {
 			func(l *loaded, p *simhost.Process) {
 				p.Machine.Disk.SetCapacity(4 << 20)
 				l.sizes = slices.Repeat([]int{100 << 10}, 4)
-				l.Await("it has used up its segment", 20*time.Second, func() bool { return l.Nodes[1].Broker.Status().Stores[0].State == wire.StoreCondition_FULL })
+				l.RunFor(500 * time.Millisecond) // to use up its segment
 				l.sizes = slices.Repeat([]int{1000}, 4)
 			},
 			func(_ *loaded, p *simhost.Process) { p.Machine.Disk.SetCapacity(1 << 40) },

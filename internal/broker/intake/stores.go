@@ -11,7 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
-// A store that has been slow or has gone is given no stream for a time that doubles with each
+// A store that has been slow or full, or has gone, is given no stream for a time that doubles with each
 // relapse. A bad disk looks as good as any while it has nothing to write.
 const minRest, maxRest = 2 * time.Second, time.Minute
 
@@ -25,6 +25,7 @@ type store struct {
 	id        payloads.ID
 	address   string
 	state     wire.StoreCondition_State
+	refused   bool    // a bundle, since it began to rest
 	unwritten []int   // bytes, by member
 	handed    int64   // bytes of whole bundles, since any store last came
 	load      float64 // of the streams placed on it
@@ -84,7 +85,18 @@ func (st *stores) refresh() {
 			if s.state == wire.StoreCondition_SLOW {
 				st.rest(s)
 			}
+			if s.refused = s.refused && st.resting(s); s.refused && s.takes() {
+				s.state = wire.StoreCondition_FULL
+			}
 		}
+	}
+}
+
+// noteFull takes a store for full while it rests. It may show room that is too little for a new segment.
+func (st *stores) noteFull(s *store) {
+	if s.id != payloads.Own && !s.refused && !st.cfg.Low() {
+		s.refused = true
+		st.rest(s)
 	}
 }
 
