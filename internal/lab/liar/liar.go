@@ -59,6 +59,13 @@ var lies = map[string]func(l *liar, told func()){
 	"misreport":         misreport,
 }
 
+// OfARelay returns those of the named lies that a standalone relay can tell.
+func OfARelay(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return !slices.Contains([]string{"send-to-few", "send-gaps", "replay-batches", "skip-batches", "forge-results"}, name)
+	})
+}
+
 // Names lists the lies.
 func Names() []string { return slices.Sorted(maps.Keys(lies)) }
 

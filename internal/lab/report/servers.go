@@ -121,7 +121,7 @@ func (b *builder) addLiars() {
 	for _, spec := range b.scenario.Liars {
 		liar := Liar{Broker: spec.Broker, Told: map[string]uint64{}, Caught: *grow.At(&caught, spec.Broker)}
 		caught[spec.Broker] = 0
-		for _, server := range b.scenario.ServersOf(spec.Broker) {
+		for _, server := range slices.Concat(b.scenario.ServersOf(spec.Broker), b.scenario.RelaysOf(spec.Broker)) {
 			b.usages(server, func(_, _ time.Duration, now, before record.Usage) {
 				for lie, n := range now.Lies {
 					liar.Told[lie] += n - before.Lies[lie]
