@@ -115,10 +115,8 @@ func TestStreamsLeaveAStoreThatFailsAndComeBackAfter(t *testing.T) {
 		},
 		"full": {
 			func(l *loaded, p *simhost.Process) {
-				p.Machine.Disk.SetCapacity(4 << 20)
-				l.sizes = slices.Repeat([]int{100 << 10}, 4)
-				l.RunFor(500 * time.Millisecond) // to use up its segment
-				l.sizes = slices.Repeat([]int{1000}, 4)
+				p.Machine.Disk.SetCapacity(1 << 20)
+				l.sizes = slices.Repeat([]int{30 << 10}, 4) // to use up its segment
 			},
 			func(_ *loaded, p *simhost.Process) { p.Machine.Disk.SetCapacity(1 << 40) },
 		},
@@ -139,6 +137,16 @@ func TestStreamsLeaveAStoreThatFailsAndComeBackAfter(t *testing.T) {
 				t.Errorf("once it is mended, the stores have %v streams", counts)
 			}
 		})
+	}
+}
+
+func TestStreamsLeaveAStoreThatShowsRoomAndRefusesBundles(t *testing.T) {
+	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+	l.Nodes[1].Stores[0].Machine.Disk.SetCapacity(4 << 20)
+	l.sizes = slices.Repeat([]int{100 << 10}, 4)
+	l.RunFor(1500 * time.Millisecond)
+	if counts, status := l.counts(1), l.Nodes[1].Broker.Status(); counts[0] > 0 || status.MissingBlocks > 0 {
+		t.Errorf("the stores have %v streams, and the voter says {%v}", counts, status)
 	}
 }
 
