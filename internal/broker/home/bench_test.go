@@ -1,0 +1,72 @@
+package home
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// BenchmarkBlock takes 4 ms of 400,000 events a second in 512 lanes, of which a home gathers one in 14.
+func BenchmarkBlock(b *testing.B) {
+	const lanes, events = 512, 1600
+	log := statetest.New(identitytest.New(7, 1, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes }).Cheap())
+	p, random := log.OpenProducer(0, ""), rand.New(rand.NewPCG(1, 1))
+	execute := func() *state.Executed {
+		bundles := make([][]*batch.Batch, 20)
+		for i := range bundles {
+			fields := make([]lane.Fields, events/len(bundles))
+			for j := range fields {
+				fields[j] = statetest.Event(random.Uint32N(lanes), strings.Repeat("x", 1000))
+			}
+			bundles[i] = []*batch.Batch{p.Next(fields...)}
+		}
+		return log.Signed(0, log.Execute(log.Bundles(bundles...)))
+	}
+	previous, v, h := execute(), &Voter{latest: execute()}, &served{}
+	for n := uint32(0); n < lanes; n += 14 {
+		h.lanes = append(h.lanes, lane.ID{Topic: identitytest.TopicID, Number: n})
+	}
+	whole, _ := decodeRows(v.blockFor(h).Rows)
+	for _, run := range v.latest.Runs {
+		for i := range run.Entries {
+			run.Entries[i].Event = nil
+		}
+	}
+
+	var f transport.Frame
+	b.Run("changes", func(b *testing.B) {
+		for b.Loop() {
+			f.Body = encodeChanges(v.latest, previous.Lanes, previous.Workers)
+		}
+		b.ReportMetric(float64(len(f.Body)), "bytes")
+	})
+	b.Run("rows", func(b *testing.B) {
+		for b.Loop() {
+			f.Head = wire.Marshal(v.blockFor(h))
+		}
+		b.ReportMetric(float64(len(f.Head)), "bytes")
+	})
+	var decoded *block
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			decoded, _ = (&blockDecoder{lanes: previous.Lanes}).decode(f)
+		}
+	})
+	b.Run("check", func(b *testing.B) {
+		decoded.rows = whole
+		for b.Loop() {
+			decoded.check()
+		}
+		if len(decoded.Runs) != len(decoded.wanted) {
+			b.Fatal("true events were refused")
+		}
+	})
+}
