@@ -54,6 +54,9 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	for _, id := range m.Elsewhere {
 		b.Elsewhere = append(b.Elsewhere, wire.WorkerID(id))
 	}
+	if m.Complete {
+		return b, nil // the feed sees the jump, and no lane is owed anything
+	}
 	if b.rows, err = decodeRows(m.Rows); err != nil {
 		return nil, err
 	}

@@ -9,9 +9,13 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
-// maxGathering bounds the cost of the events that are being gathered. Those past it are read as
-// old ones, at the pace of their owners' credit.
-const maxGathering = 64 << 20
+const (
+	// maxGathering bounds the cost of the events that are being gathered. Those past it are read as
+	// old ones, at the pace of their owners' credit.
+	maxGathering = 64 << 20
+	// slowGathering is several round trips within a site, so a block that takes longer met a queue.
+	slowGathering = 10 * time.Millisecond
+)
 
 // gatherer fetches the events of many blocks at once, and publishes the blocks in order.
 type gatherer struct {
@@ -21,6 +25,7 @@ type gatherer struct {
 	published bool
 	queue     []*gathering // oldest first
 	cost      uint64       // of those
+	excess    int          // of slow blocks over quick ones, since delayed was called
 }
 
 type gathering struct {
@@ -45,7 +50,25 @@ func (g *gatherer) finish(job *gathering) {
 	for len(g.queue) > 0 && g.queue[0].done {
 		first := g.queue[0]
 		g.queue[0], g.queue, g.cost = nil, g.queue[1:], g.cost-first.cost
-		g.loop.Measures().Observe(measure.Gathering, measure.Cohort{Since: first.arrived, Events: len(first.rows)}, g.loop.Now())
+		g.time(first)
 		g.publish(first.Block)
 	}
+}
+
+func (g *gatherer) time(job *gathering) {
+	now := g.loop.Now()
+	g.loop.Measures().Observe(measure.Gathering, measure.Cohort{Since: job.arrived, Events: len(job.rows)}, now)
+	if now.Sub(job.arrived) > slowGathering {
+		g.excess++
+	} else if len(job.rows) > 0 {
+		g.excess--
+	}
+}
+
+// delayed reports whether most blocks were slow since the last call. The voter cannot see that
+// readers crowd the links between its stores.
+func (g *gatherer) delayed() bool {
+	slow := g.excess > 0
+	g.excess = 0
+	return slow
 }

@@ -49,7 +49,7 @@ func Start(cfg Config) *Home {
 	h.recent = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
 	h.feed = feed.New(feed.Config{
 		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Recent: h.recent, Want: h.want,
-		CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: cfg.Delayed, Log: cfg.Log,
+		CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Log: cfg.Log,
 	})
 	return h
 }
@@ -109,6 +109,10 @@ func (h *Home) openBlocks(transport.Conn) transport.Handler {
 			}
 		},
 	}
+}
+
+func (h *Home) delayed() bool {
+	return h.gatherer != nil && h.gatherer.delayed() || h.cfg.Delayed != nil && h.cfg.Delayed()
 }
 
 func (h *Home) want(worker wire.WorkerID, topic wire.TopicID, lanes []uint32) {

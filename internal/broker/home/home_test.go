@@ -135,6 +135,40 @@ func TestBlocksAreGatheredTogetherAndPublishedInOrder(t *testing.T) {
 	}
 }
 
+func TestAHomeIsDelayedWhileGatheringIsSlow(t *testing.T) {
+	r := newRig(t)
+	p := r.dial(r.join(), r.homes[0], 0)
+	for _, r.delay = range []time.Duration{ms, 30 * ms, ms} {
+		for range 100 {
+			r.append(100, 0)
+			r.RunFor(10 * ms)
+		}
+		if p.delayed != (r.delay > ms) {
+			t.Errorf("with stores that answer in %v, the home says delayed: %v", r.delay, p.delayed)
+		}
+	}
+}
+
+func TestAFrozenHomeCostsItsVoterLittleMemory(t *testing.T) {
+	r := newRig(t)
+	at := r.homes[0]
+	p := r.dial(r.join(), at, 0)
+	r.pulled = true
+	at.Freeze()
+	for range 40 {
+		r.append(1<<20, 0)
+		r.RunFor(ms)
+	}
+	at.Thaw()
+	r.RunFor(wait)
+	r.log.Execute(nil)
+	r.RunFor(time.Second)
+	p.wantAll(0)
+	if at.bulk < 20 {
+		t.Errorf("only %d MiB of 40 were left for the home to read later", at.bulk)
+	}
+}
+
 func TestALaneWhoseBytesAreLateIsReadAsAnOldOne(t *testing.T) {
 	r := newRig(t)
 	at := r.homes[0]

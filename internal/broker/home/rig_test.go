@@ -184,6 +184,7 @@ type peer struct {
 	rig     *rig
 	conn    transport.Conn
 	closed  bool
+	delayed bool // as the last status said
 	next    map[uint32]int
 	missing int // notices
 	signed  int // frames that were signed on demand
@@ -209,6 +210,9 @@ func (r *rig) dial(w worker, at *store, lanes ...uint32) *peer {
 func (p *peer) receive(down *wire.FeedDown, body []byte) (func(), error) {
 	r := p.rig
 	p.missing += len(down.Notices)
+	if down.Status != nil {
+		p.delayed = down.Status.Delayed
+	}
 	if down.OnDemand {
 		p.signed++
 	}

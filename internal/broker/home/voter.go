@@ -42,7 +42,7 @@ type Voter struct {
 // served is a home, as its voter knows it.
 type served struct {
 	conn  transport.Conn
-	sent  *state.Executed // the last block; nil before the first
+	sent  uint64 // the height of the last block, or 0
 	wants map[wire.WorkerID]*wire.HomeWant
 
 	// These follow from all homes' wants and the grants, unless stale.
@@ -79,8 +79,7 @@ func (v *Voter) publish(e *state.Executed) {
 	for _, h := range v.homes {
 		switch {
 		case h.conn.Queued() > deepQueue:
-			h.sent = nil
-		case h.sent == nil || h.sent.Height+1 != e.Height:
+		case h.sent == 0 || h.sent+1 != e.Height:
 			v.sendComplete(h)
 		default:
 			if changes == nil {
@@ -101,7 +100,7 @@ func (v *Voter) sendComplete(h *served) {
 
 func (v *Voter) send(h *served, block *wire.HomeBlock, changes []byte) {
 	transport.Send(h.conn, block, changes)
-	h.sent = v.latest
+	h.sent = v.latest.Height
 }
 
 func encodeChanges(e *state.Executed, lanes *state.LaneView, workers group.Workers) []byte {

@@ -41,7 +41,9 @@ func TestWorkersCommitThroughTheirHomes(t *testing.T) {
 }
 
 func TestAWorkerKeepsItsLanesWhileItsHomesAreLost(t *testing.T) {
-	faults := map[string]struct{ begin, end func(*cluster, wire.MemberID, int) }{
+	faults := map[string]struct {
+		begin, end func(*cluster, wire.MemberID, int)
+	}{
 		"killed": {
 			func(c *cluster, m wire.MemberID, k int) { c.Nodes[m].Stores[k].Kill() },
 			func(c *cluster, m wire.MemberID, k int) { c.RestartStore(m, k) },

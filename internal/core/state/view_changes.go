@@ -2,7 +2,6 @@ package state
 
 import (
 	"errors"
-	"iter"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -17,10 +16,11 @@ func (v *LaneView) ChangesSince(old *LaneView) *wire.LaneChanges {
 	changes := &wire.LaneChanges{Above: v.above}
 	for i := range v.topics {
 		t, was := &v.topics[i], old.topic(i)
-		c := &wire.TopicChanges{Topic: uint32(topicID(i))}
-		for number := range t.changedSince(was) {
-			head := &t.heads[number]
-			c.Lanes, c.Ends, c.Chains = append(c.Lanes, number), append(c.Ends, head.End), append(c.Chains, head.Chain[:]...)
+		c := &wire.TopicChanges{Topic: uint32(topicID(i)), Lanes: t.changedSince(was)}
+		c.Ends, c.Chains = make([]uint64, len(c.Lanes)), make([]byte, len(c.Lanes)*proof.Size)
+		for j, number := range c.Lanes {
+			c.Ends[j] = t.heads[number].End
+			copy(c.Chains[j*proof.Size:], t.heads[number].Chain[:])
 		}
 		if !shared(t.starts, was.starts) {
 			c.Starts = t.starts
@@ -57,17 +57,16 @@ func (v *LaneView) topic(index int) *topicView {
 	return &v.topics[index]
 }
 
-func (t *topicView) changedSince(old *topicView) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		if shared(t.heads, old.heads) {
-			return
-		}
-		for i := range t.heads {
-			if (i >= len(old.heads) || t.heads[i].End != old.heads[i].End) && !yield(uint32(i)) {
-				return
-			}
+func (t *topicView) changedSince(old *topicView) (lanes []uint32) {
+	if shared(t.heads, old.heads) {
+		return nil
+	}
+	for i := range t.heads {
+		if i >= len(old.heads) || t.heads[i].End != old.heads[i].End {
+			lanes = append(lanes, uint32(i))
 		}
 	}
+	return lanes
 }
 
 // apply reports whether the changes fit. It writes to nothing that another view shares.

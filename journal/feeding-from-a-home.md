@@ -1,0 +1,70 @@
+# Feeding consumers from a store
+
+## The problem
+
+With 300 workers, one machine of each member took every byte, fed every worker and voted, and the cluster delivered 163,000 of 400,000
+events/s. Once bundles lie at several stores, no machine has a whole lane, yet a source must send a lane's events in order under a signed
+head. The feed had also assumed that every block brings the bytes of every lane, and that reading the disk may block.
+
+The choices below come from counting frames and bytes, and are checked in the simulator. Only the costs in the table were timed.
+
+## The same feed, given blocks with holes
+
+A home runs the broker's feed unchanged in its rules. A block now lists the lanes that grew without their bytes, and those are read as old
+events. That one path serves readers, new subscriptions, late bytes, damaged bytes and blocks too large to gather, so none of them has code of its own.
+
+`go test ./internal/broker/home -run - -bench Block`, on one core of a busy EPYC machine, two runs. The block is 4 ms of 400,000 events/s in 512 lanes, and the
+home gathers 37 lanes.
+
+| Step | Where | Time | Bytes |
+|---|---|---|---|
+| Encode the changed heads | The voter, once | 27 to 33 µs | 17,200 to each home |
+| Encode the rows | The voter, for each home | 42 to 56 µs | 6,500 |
+| Decode, and rebuild the tree | The home, off its loop | 195 to 260 µs | |
+| Hash and check the events | The home, off its loop | 90 to 100 µs | |
+
+**Every home gets every changed head.** That is 26 MB/s from a voter with six homes, beside 10 of rows. Sending only the lanes' ends and the 180 or so nodes that the wanted
+lanes' paths need would take about 7 KB in place of 17. But the home's tree would be partly stale, each lane would need a mark of whether its path holds, and a
+home that wants most of many quiet lanes would be sent more. It is not built. It is the first thing to try if a voter's link shows in the tail.
+
+**Each row has its running hash,** though for a new block the lane's head would check them all. That would halve the rows, but an old read needs the good part
+before a mismatch, and so there would be two encodings and two checks.
+
+**Blocks are published in order.** I first planned to let lanes pass a slow block. At this load a lane gets an event from each store every 8 ms, so a slow store
+holds up every busy lane anyway, and parts that are not at the latest head each cost a signature. Quiet lanes wait 100 ms at most.
+
+## Old events
+
+The first version asked the voter and all stores once for each lane. A reader at the ends of many lanes then cost 12 frames for each lane and block, with six stores,
+and no share of bytes bounded that. Batches of eight would fall apart, since a read that ends alone frees one place and starts one read. So a home has one call to
+the voter under way, and all that comes meanwhile shares the next, and then one call to the stores. That needs no timer, and bounds the voter's frames by the round trip.
+
+A new subscription always starts with such a read, and handoffs and spares set the tail. So owners within 1,024 events of the end have their own places and their own
+connection, and wait for no reader's disk.
+
+There is no message for a mismatch. A read is tried twice anyway, since a chapter may be filed between locating and fetching. The second try says that it
+is one, and the voter then has the row and the bundle checked. So checks are bounded as reads are.
+
+## No free bytes at a second home
+
+Gathering only at the worker's latest home was not enough. The older home still took the worker for an owner, and read its new events as old ones free of charge.
+Now a subscription earns only from growth that the voter says is owed there. Another group's owner at that home would still have earned for it, so the block also names the
+workers that a later home has. Closing their older connections would be simpler, but a late want from a slow home would then close the live one.
+
+## Giving way
+
+Paid traffic gives way while the voter sees new events delayed. The voter cannot see readers crowd the links between its stores, so a home also counts itself delayed
+while most blocks take over 10 ms to gather. That figure is a guess from the 2 ms that gathering and delivery took on real machines, and suits stores on one site.
+
+## Losing a home
+
+`fetch` needed no change: a lost home looks like a lost broker. In the simulator, with four members of three stores and an event in each lane every 20 ms:
+
+| Fault, for 2.5 or 3 s | Longest time between a lane's events | Lanes lost |
+|---|---|---|
+| Each store killed in turn | 25 ms | 0 |
+| Each store frozen in turn | 46 ms | 0 |
+| One store of every member killed at once | 1.0 s | 0 |
+| One store of every member frozen at once | 3.1 s, until they thawed | 0 |
+
+A home that is not serving closes each connection at once, where a recovering broker keeps it. Silence would cost the consumer 1.5 s before it tried a sibling.
