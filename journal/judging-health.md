@@ -53,3 +53,17 @@ Each of seven brokers stopped in turn while it led; 5,000 events/s, 14 producers
 Hand-over shortens the cluster's gap, since followers need not first miss a block. The worst producer and lane are within the noise of the machine.
 
 What really stalls a rolling restart is not waiting. With 210 producers and 300 workers at 10,000 events/s on that machine, a broker took 3 to 8 s to replay and serve again. Stopping the next every 2.5 s regardless left too few sources, and one lane stood for 4.9 s. A profile of a replay had no single cause: reading bundles 20%, checking signatures 19%, executing 15%. So the manual's loop waits on `safe-to-stop`, which counts a broker only once it serves. In the simulator, with that wait, the slowest event of a rolling restart took 10 ms.
+
+## Stores
+
+A store's state is its own broker's word, so it counts against that member alone. `doctor` dials only addresses that the configuration lists. Dialling what a broker names would let a liar aim every operator's machine at any address.
+
+| Question | Rejected | Why | Chosen |
+|---|---|---|---|
+| When is a member with dead stores a fault? | At the first | Its siblings take over in a second, so six stores would make a member six times as likely to count as down | When it has none. Until then the gaps show as missing history, which `safe-to-stop` already counts |
+| How is a store named in `safe-to-stop`? | By its address alone | A liar could claim another member's address as its own drained store | By member and address |
+| Does `dev --stores` need relays? | No, the embedded ones will do | They take no guests then, so killing one broker would leave its member unable to append | One standalone relay a member |
+
+Two faults showed only on real processes. I had expected a broker to show a store as unlisted once the proposal was applied, but its first answer after that still said `serving`, with 402 blocks about to go missing. A listed store may stop for a restart, so a script that drains would have been told yes, and deleted the folder. The command now confirms that kind of yes with an ordered read of the configuration. And `doctor` dialled stores before it had read the configuration, so with the founding cluster file it knew none that were added later.
+
+Draining 27 MB to a sibling took under a second on one machine, under 10 MB/s of appends, and 115 MB back to the broker's folder took 0.9 s.

@@ -65,12 +65,11 @@ func (a *app) examineCluster(ctx context.Context, c *tallylog.Client, _ []string
 		return err
 	}
 	all := append(examine(status), checkCertificate(thisMachine, profile.Expires()), checkRules(status))
-	all = append(all, examineStores(ctx, c, status)...)
-	// Only a quorum can list the relays.
+	// Only a quorum can list the relays. Asking also brings this client's list of stores up to date.
 	if status.Spare >= 0 {
 		all = append(all, examineRelays(ctx, c)...)
 	}
-	return a.printCheckups(all)
+	return a.printCheckups(append(all, examineStores(ctx, c, status)...))
 }
 
 func examineStores(ctx context.Context, c *tallylog.Client, status tallylog.Status) []checkup {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -110,6 +111,9 @@ func checkRelay(relay tallylog.RelayInfo, err error) checkup {
 func checkStore(b tallylog.BrokerStatus, store tallylog.StoreStatus, dialled error) checkup {
 	c := checkup{Check: "store", Subject: b.Member, Found: store.Address + " answers"}
 	switch {
+	case errors.Is(dialled, tallylog.ErrNotFound):
+		c.Found = dialled.Error()
+		return c.passes(false, "if the cluster file is old, replace it with one from tallylog cluster export")
 	case dialled != nil:
 		c.Found = dialled.Error()
 		return c.passes(false, reachFix(store.Address))

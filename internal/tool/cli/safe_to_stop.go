@@ -17,7 +17,9 @@ import (
 type stopVerdict struct {
 	Member string `json:"member"`
 	Store  string `json:"store,omitempty"`
-	Safe   bool   `json:"safe"`
+	// Listed says that the store is to come back, with its folder.
+	Listed bool `json:"listed,omitempty"`
+	Safe   bool `json:"safe"`
 	// Spare is the faults that the cluster could take with it stopped.
 	Spare    int                `json:"spare_faults"`
 	Reason   string             `json:"reason,omitempty"`
@@ -62,6 +64,9 @@ func (a *app) judgingStop(cmd *cobra.Command) *cobra.Command {
 			if err == nil {
 				verdict, err = judgeStop(status, args[0], args[1:], int(spare))
 			}
+			if err == nil && verdict.Listed && verdict.Safe {
+				err = verdict.confirmListed(ctx, c)
+			}
 			return err == nil && (verdict.Safe || !wait), err
 		})
 		if verdict == nil {
@@ -89,6 +94,7 @@ func judgeStop(status tallylog.Status, member string, store []string, spare int)
 		verdict.Spare, err = status.SpareWithout(id), status.SafeToStop(id, spare)
 	} else {
 		verdict.Store = store[0]
+		verdict.Listed = slices.ContainsFunc(status.Brokers[id].Stores, func(s tallylog.StoreStatus) bool { return s.Address == verdict.Store && s.Listed() })
 		verdict.Spare, err = status.SafeToStopStore(id, verdict.Store, spare)
 	}
 	if errors.Is(err, tallylog.ErrNotFound) {
@@ -100,6 +106,19 @@ func judgeStop(status tallylog.Status, member string, store []string, spare int)
 	return verdict, nil
 }
 
+// confirmListed takes back a yes that was for a restart, if the store has just been unlisted.
+// Its broker shows that a moment later, and whoever drains it would delete it meanwhile.
+func (v *stopVerdict) confirmListed(ctx context.Context, c *tallylog.Client) error {
+	v.Safe, v.Reason = false, "its broker has yet to start draining it"
+	cluster, err := c.DescribeCluster(ctx)
+	if err != nil {
+		v.Reason = "the cluster did not say whether it is listed: " + err.Error()
+	} else if slices.ContainsFunc(cluster.Members, func(m tallylog.MemberInfo) bool { return slices.Contains(m.Stores, v.Store) }) {
+		v.Safe, v.Reason = true, ""
+	}
+	return err
+}
+
 func (a *app) printStop(v *stopVerdict) error {
 	subject := when(v.Store != "", "the store "+v.Store+" of ") + v.Member
 	var refusal error
@@ -108,7 +127,8 @@ func (a *app) printStop(v *stopVerdict) error {
 	}
 	return cmp.Or(a.print(v, func(t *table) {
 		if v.Safe {
-			t.row(fmt.Sprintf("It is safe to stop %s. The cluster can then take %s.", subject, moreFaults(max(v.Spare, 0))))
+			t.row(fmt.Sprintf("It is safe to stop %s. The cluster can then take %s.", subject, moreFaults(max(v.Spare, 0))) +
+				when(v.Listed, " The store is still listed, so keep its folder."))
 		}
 		printProblems(t, v.Problems)
 	}), refusal)
