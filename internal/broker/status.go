@@ -14,6 +14,7 @@ import (
 // Status is the broker's own account of itself.
 func (b *Broker) Status() *wire.BrokerStatus {
 	height, term, leader, voting := b.order.Status()
+	stores := b.stores.Conditions() // before the gaps, which an unlisted store has just opened
 	usage, health := b.store.Usage(), b.order.Health()
 	status := &wire.BrokerStatus{
 		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
@@ -23,7 +24,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		MissingBlocks: usage.MissingBlocks + b.intake.MissingBlocks(), Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
 		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
-		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: b.stores.Conditions(),
+		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
 	}
 	known := cmp.Or(health, &order.Health{})
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)
