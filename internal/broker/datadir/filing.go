@@ -98,6 +98,7 @@ func (s *Dir) Doubt(height uint64) {
 		e.doubts++
 		if delete(e.whole, height); height == 0 {
 			clear(e.whole)
+			clear(e.awaiting)
 		}
 	})
 }

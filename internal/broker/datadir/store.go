@@ -198,8 +198,13 @@ func (s *Store) Trim(floor uint64) error {
 	}
 	defer s.filing.Unlock()
 	s.floor.Store(floor)
+	err := s.places.trim(floor)
+	// A store cannot tell after a restart that a file which is left has expired.
+	if left := s.places.present(); s.places.alone && len(left) > 0 {
+		floor = min(floor, left[0].height-1)
+	}
 	s.log.Trim(floor)
-	return s.places.trim(floor)
+	return err
 }
 
 func (s *Store) noteDamaged(k key) {

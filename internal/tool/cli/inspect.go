@@ -16,9 +16,10 @@ import (
 func (a *app) inspect() *cobra.Command {
 	return &cobra.Command{
 		Use:   "inspect FOLDER",
-		Short: "Check a stopped broker's data folder",
-		Long: `Check every checksum in a stopped broker's data folder, and list what is damaged or
-missing. It changes nothing, needs no keys, and exits with 1 if it finds a problem.
+		Short: "Check a stopped broker's or store's data folder",
+		Long: `Check every checksum in a stopped broker's or store's data folder, and list what is
+damaged or missing. It changes nothing, needs no keys, and exits with 1 if it finds a problem.
+Only a running broker can tell whether its stores together have every bundle.
 
 A broker repairs such problems from its peers once it is started.`,
 		Example: "  tallylog inspect bank-a/data",
@@ -66,6 +67,7 @@ type folderLabel struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
 	Broker  int    `json:"broker"`
+	Store   bool   `json:"store"`
 }
 
 type folderReport struct {
@@ -78,6 +80,7 @@ type folderReport struct {
 	Chapters        int64    `json:"chapters"`
 	Events          int64    `json:"events"`
 	Bundles         int64    `json:"bundles"`
+	BundlesInStores int64    `json:"bundles_in_stores"`
 	Extracts        int64    `json:"extracts"`
 	ExtractedEvents int64    `json:"extracted_events"`
 	Bytes           int64    `json:"history_bytes"`
@@ -88,13 +91,13 @@ type folderReport struct {
 func newFolderReport(in *datadir.Inspection) folderReport {
 	var label *folderLabel
 	if l := in.Label; l != nil {
-		label = &folderLabel{l.Format, l.Cluster.String(), int(l.Member)}
+		label = &folderLabel{l.Format, l.Cluster.String(), int(l.Member), l.IsStore()}
 	}
 	return folderReport{
 		folderLabel: label,
 		MustRejoin:  in.Votes.Marked || in.Votes.Lost, LastVote: in.Votes.Height,
 		Checkpoint: in.Checkpoint.Height, CheckpointHash: when(in.Checkpoint.Height > 0, in.Checkpoint.Hash.String()), Floor: in.Floor,
-		Chapters: in.Chapters, Events: in.Events, Bundles: in.Bundles, LooseBundles: in.Loose,
+		Chapters: in.Chapters, Events: in.Events, Bundles: in.Bundles, BundlesInStores: in.Elsewhere, LooseBundles: in.Loose,
 		Extracts: in.Extracts, ExtractedEvents: in.ExtractedEvents, Bytes: in.Bytes,
 		Problems: append([]string{}, in.Problems...),
 	}
@@ -106,10 +109,18 @@ func (r folderReport) print(t *table) {
 		t.row("cluster", r.Cluster)
 		t.row("format", r.Format)
 	}
-	t.row("vote log", fmt.Sprintf("to height %d%s", r.LastVote, when(r.MustRejoin, "; must rejoin")))
+	if r.folderLabel != nil && r.Store {
+		t.row("store", fmt.Sprintf("%d bundles of %d chapters", r.Bundles, r.Chapters))
+		t.row("on disk", humanize.IBytes(uint64(r.Bytes)))
+	} else {
+		t.row("vote log", fmt.Sprintf("to height %d%s", r.LastVote, when(r.MustRejoin, "; must rejoin")))
+	}
 	if r.Checkpoint > 0 {
 		t.row("checkpoint", fmt.Sprintf("height %d, hash %s", r.Checkpoint, r.CheckpointHash))
 		t.row("history", fmt.Sprintf("%d events in %d bundles and %d chapters, above height %d", r.Events, r.Bundles, r.Chapters, r.Floor))
+		if r.BundlesInStores > 0 {
+			t.row("in stores", fmt.Sprintf("%d of those bundles, which are not checked here", r.BundlesInStores))
+		}
 		t.row("older history", fmt.Sprintf("%d events in %d extracts", r.ExtractedEvents, r.Extracts))
 		t.row("on disk", humanize.IBytes(uint64(r.Bytes)))
 	}

@@ -25,6 +25,7 @@ func (a *app) recoverExport() *cobra.Command {
 		Use:   "export TOPIC FOLDER... --cluster FILE",
 		Short: "Print a topic's verified events from stopped brokers' data folders",
 		Long: `Print a topic's events from stopped brokers' data folders, as consume --json does.
+If a member has stores, give their folders too.
 
 It prints only what the signatures in the folders, or f+1 folders together, prove. It lists
 what it had to leave out, and then exits with 1. It changes nothing and needs no keys.`,

@@ -49,6 +49,7 @@ func (h *History) Lane(ctx context.Context, id lane.ID, emit func(lane.Run) erro
 func (h *History) doubtRange(id lane.ID, from, to uint64) {
 	if from < to {
 		h.doubt("offsets %d to %d of lane %d are missing, or nothing proves them", from, to-1, id.Number)
+		h.doubtStores()
 	}
 }
 

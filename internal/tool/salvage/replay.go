@@ -33,6 +33,7 @@ func (h *History) replay(machine *state.Machine, ordering *control.State, topic 
 		for i, ref := range decided.Bundles {
 			if bundles[i] = h.bundle(ref); bundles[i] == nil {
 				h.doubt("no folder has bundle %d of stream %d, so any events of blocks %d to %d are left out", ref.Number, ref.Stream, height, highest)
+				h.doubtStores()
 				return
 			}
 		}

@@ -16,6 +16,8 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // History is what some folders prove.
@@ -27,7 +29,8 @@ type History struct {
 	Doubts []string
 
 	genesis *identity.Cluster
-	folders []*datadir.View
+	folders []*datadir.View // of brokers
+	stores  []*datadir.View
 	base    *state.LaneView        // as of the checkpoint
 	tail    map[lane.ID][]lane.Run // of one topic, after it
 
@@ -36,17 +39,12 @@ type History struct {
 }
 
 // Open proves as much of one topic's history as it can. The folders must be of distinct brokers
-// of the cluster, of which known is the latest configuration at hand.
+// of the cluster, of which known is the latest configuration at hand, and of any stores.
 func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic string) (*History, error) {
-	for i, f := range folders {
-		if f.Label.Cluster != genesis.ID {
-			return nil, fmt.Errorf("%w: folder %d belongs to cluster %s, not to %s", datadir.ErrForeign, i+1, f.Label.Cluster, genesis.ID)
-		}
-		if genesis.Member(f.Label.Member) == nil || slices.ContainsFunc(folders[:i], func(g *datadir.View) bool { return g.Label == f.Label }) {
-			return nil, fmt.Errorf("%w: folder %d is of broker %d, which is unknown or has been given already", datadir.ErrForeign, i+1, f.Label.Member)
-		}
+	h := &History{genesis: genesis, tail: map[lane.ID][]lane.Run{}, givenUp: map[control.Checkpoint]bool{}}
+	if err := h.take(folders); err != nil {
+		return nil, err
 	}
-	h := &History{genesis: genesis, folders: folders, tail: map[lane.ID][]lane.Run{}, givenUp: map[control.Checkpoint]bool{}}
 	machine, ordering := state.New(genesis), control.New(genesis)
 	if snapshot := h.provenCheckpoint(known); snapshot != nil {
 		var err error
@@ -59,7 +57,7 @@ func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic strin
 	}
 	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
 	h.replay(machine, ordering, topic)
-	for _, f := range folders {
+	for _, f := range h.folders {
 		if height := f.Latest().Height; h.givenUp[f.Latest()] {
 			h.doubtGivenUp(f)
 		} else if height > h.Height {
@@ -67,6 +65,51 @@ func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic strin
 		}
 	}
 	return h, nil
+}
+
+// take gives each broker's folder those of its stores, and then of the stores that came without their broker's.
+func (h *History) take(folders []*datadir.View) error {
+	for i, f := range folders {
+		switch {
+		case f.Label.Cluster != h.genesis.ID:
+			return fmt.Errorf("%w: folder %d belongs to cluster %s, not to %s", datadir.ErrForeign, i+1, f.Label.Cluster, h.genesis.ID)
+		case h.genesis.Member(f.Label.Member) == nil || !f.Label.IsStore() && anyOf(h.folders, f.Label.Member):
+			return fmt.Errorf("%w: folder %d is of broker %d, which is unknown or has been given already", datadir.ErrForeign, i+1, f.Label.Member)
+		case f.Label.IsStore():
+			h.stores = append(h.stores, f)
+		default:
+			h.folders = append(h.folders, f)
+		}
+	}
+	if len(h.folders) == 0 {
+		return fmt.Errorf("%w: a store's folder has no index, so give a broker's folder too", datadir.ErrForeign)
+	}
+	for _, f := range h.folders {
+		var others []*datadir.Store
+		for _, s := range h.stores {
+			if s.Label.Member == f.Label.Member {
+				f.Attach(s.Store)
+			} else if !anyOf(h.folders, s.Label.Member) {
+				others = append(others, s.Store)
+			}
+		}
+		f.Attach(others...)
+	}
+	return nil
+}
+
+func anyOf(folders []*datadir.View, member wire.MemberID) bool {
+	return slices.ContainsFunc(folders, func(f *datadir.View) bool { return f.Label.Member == member })
+}
+
+// doubtStores follows a doubt about missing bytes with the likeliest cause.
+func (h *History) doubtStores() {
+	for _, f := range h.folders {
+		given := quorum.Count(h.stores, func(s *datadir.View) bool { return s.Label.Member == f.Label.Member })
+		if listed := len(h.Cluster.Stores(f.Label.Member)); given < listed {
+			h.doubt("%s keeps its events in stores, and the folders of %d of its %d were given", h.nameOf(f), given, listed)
+		}
+	}
 }
 
 func (h *History) doubt(format string, args ...any) {

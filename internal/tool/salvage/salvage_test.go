@@ -306,3 +306,26 @@ func TestEventsThatOutliveTheirChaptersAreExported(t *testing.T) {
 	}
 	s.expectAll(s.disk(1))
 }
+
+func TestEventsAreExportedFromStoresFolders(t *testing.T) {
+	s := start(t, uint32(identity.ThirdRules), identitytest.Stores(2))
+	add := s.produce("", firstLane)
+	for range 23 {
+		add(40_000)
+	}
+	s.RunFor(300 * time.Millisecond)
+	s.stop()
+	storesOf := func(id int) (disks []*simhost.Disk) {
+		for _, p := range s.Nodes[id].Stores {
+			p.Kill()
+			disks = append(disks, p.Machine.Disk)
+		}
+		return disks
+	}
+	voters := []*simhost.Disk{s.disk(0), s.disk(1)}
+	s.expectAll(slices.Concat(storesOf(1), voters)...)
+	s.expectAll(slices.Concat(voters, storesOf(3))...) // of a member whose broker's folder is lost
+	if values, doubts := s.export(voters...); len(values) > 0 || !strings.Contains(strings.Join(doubts, "\n"), "the folders of 0 of its 2 were given") {
+		t.Errorf("without the stores, it exported %d events, with the doubts %q", len(values), doubts)
+	}
+}
