@@ -46,6 +46,18 @@ second without the rule, and at most 200 with it.
 
 Reports rode with votes, which is too early when a pause follows. A broker now sends one just in time for the next proposal.
 
+## With stores
+
+A prototype with stores cut its median from 36 to between 24 and 28 ms with 4 ms between blocks, 3 between bundles and 5 between batches. I tried the same gaps on seven brokers without stores, at
+5,000 events a second on one busy machine, in two alternating runs of 5 s each.
+
+| Least gap | Blocks a second | Cores of the busiest broker | p50 in ms |
+|---|---|---|---|
+| 8 ms | 119, 120 | 0.96, 1.02 | 16.8, 14.7 |
+| 4 ms | 206, 231 | 1.19, 1.32 | 15.2, 12.8 |
+
+That is a quarter more processor time for 2 ms. The leader sets the gap for everyone, so it is halved only when every member lists stores.
+
 ## Idle
 
 | An idle broker | Core | Thread switches a second | Written to disk a second |

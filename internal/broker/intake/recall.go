@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
-	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 )
 
@@ -13,8 +12,7 @@ import (
 
 // adopt takes up a bundle that a store synced earlier, once replay has opened its stream.
 func (ss *streams) adopt(at payloads.ID, ref batch.Ref) {
-	h := &held{ref: ref, at: at, synced: true, unchecked: at != payloads.Own}
-	ss.loose[ref.Stream] = append(ss.loose[ref.Stream], h)
+	ss.loose[ref.Stream] = append(ss.loose[ref.Stream], &held{ref: ref, at: at, synced: true})
 }
 
 func (ss *streams) adoptLoose() {
@@ -36,20 +34,6 @@ func (ss *streams) adoptLoose() {
 	if adopted {
 		ss.hold()
 	}
-}
-
-// check reads an adopted bundle before it is reported. A store's folder can outlive its
-// voter's, and a recovery may have given the stream's id to another key since.
-func (ss *streams) check(s *stream, h *held) {
-	h.checking = true
-	ss.cfg.Stores.Manifest(ss.cfg.Loop, payloads.Name{Ref: h.ref}, func(_ payloads.ID, b *batch.Bundle) {
-		if b != nil && b.Key == s.Key {
-			h.unchecked = false
-			ss.hold()
-		} else {
-			ss.forget(s, h.ref.Number, func(other *held) bool { return other == h })
-		}
-	})
 }
 
 // lose forgets what a store had, and ends the reports that named any of it.
@@ -86,16 +70,16 @@ func (ss *streams) forget(s *stream, number uint64, which func(*held) bool) {
 	}
 }
 
-// tend moves on the bundles that cannot be reported as they are.
-func (ss *streams) tend() {
-	room := ss.writer.stores.haveRoom()
+// rewrite tries again for the bundles that stores turned away, once there is room.
+func (ss *streams) rewrite() {
+	if !ss.writer.stores.haveRoom() {
+		return
+	}
 	for _, id := range ss.ids {
 		s := ss.open[id]
-		for n := s.Next; n < s.Next+control.Window && s.slots[n] != nil; n++ {
+		for n := s.Next; s.slots[n] != nil; n++ {
 			switch h := s.slots[n][0]; {
-			case h.unchecked && !h.checking:
-				ss.check(s, h)
-			case h.synced || !room || ss.writer.pending(h.ref) != nil:
+			case h.synced || ss.writer.pending(h.ref) != nil:
 			case h.bundle.Whole():
 				ss.writer.add(h)
 			default:
