@@ -22,8 +22,8 @@ at random. The first rule moved a stream only if it was under two thirds of the 
 
 I first trusted the state that a store shows, and that failed twice.
 
-- A store whose syncs took 600 ms was dropped after a second, came back at once with nothing to write, was the least loaded, and got streams again. The member never caught up.
-- A store with less room than one new segment refused bundles and still showed room. Its relays sent the same bundles again without end.
+- A store whose syncs took 600 ms was dropped after a second, came back at once with nothing to write, was the least loaded, and got streams again. It was dropped again 1.5 s later.
+- A store with less room than one new segment refused bundles and still showed room. So its streams were not moved for that.
 
 So a store now rests after any failure, for a time that doubles. A rest only keeps new streams away. If it also moved streams off, a general overload would herd them all onto one store.
 For the same reason, streams stay put while more stores are slow than are not. That last case is reasoned, and was not measured.

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
 // hoarder takes the place of the last two brokers. It keeps the reports that name a bundle.
@@ -104,6 +105,23 @@ func TestAVoterWithStoresTakesNoStreamItself(t *testing.T) {
 	}
 }
 
+func TestTheRelayInsideAVoterWithStoresTakesNoGuests(t *testing.T) {
+	c := start(t, identitytest.Stores(1, 0))
+	for _, call := range []struct {
+		from, to wire.MemberID
+		refused  bool
+	}{{0, 0, false}, {1, 0, true}, {0, 1, false}} {
+		core, _ := c.Client(call.from, identity.Producer)
+		closed := false
+		core.Network.Dial(core.Loop, channel.Produce, core.Target(call.to), func(transport.Conn) transport.Handler {
+			return transport.Handler{Closed: func(error) { closed = true }}
+		}, func(err error) { t.Error(err) })
+		if c.RunFor(200 * time.Millisecond); closed != call.refused {
+			t.Errorf("member %d's producer at member %d's broker: closed is %v", call.from, call.to, closed)
+		}
+	}
+}
+
 func TestUnorderedBundlesOutliveRestarts(t *testing.T) {
 	for name, restart := range map[string]func(*rogue, wire.MemberID){
 		"of stores": func(r *rogue, id wire.MemberID) {
@@ -166,7 +184,7 @@ func TestAnOrderedBundleThatAStoreLosesIsPulledAgain(t *testing.T) {
 	r.Await("it is pulled", time.Second, func() bool { return !missing() && pulled(r.Cluster, 0) > 0 })
 }
 
-func TestAForgedBundleCostsItsMemberAtTheVoter(t *testing.T) {
+func TestAForgedBundleEndsItsConnectionToAStore(t *testing.T) {
 	r := newRogue(t, start(t, identitytest.Stores(1)))
 	forged := slices.Clone(r.bundle(0, r.batch(1)).Bytes)
 	forged[0]++
