@@ -92,7 +92,7 @@ func (w *groupWorker) handle(call worker.Call, done func(error)) func(wire.Cause
 
 // addReader adds a program that follows one lane from a random offset, outside any group.
 func (r *run) addReader() {
-	r.addClient("reader", identity.Reader, func(_ *node, c *client.Client) {
+	r.reader = r.addClient("reader", identity.Reader, func(_ *node, c *client.Client) {
 		number := r.rand.Uint32N(r.plan.lanes)
 		tenure := r.history.Tenure(check.Owner{Lane: number, Worker: "the reader"})
 		var fetcher *fetch.Fetcher

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +30,8 @@ const (
 	// A gap may be filled again within moments, so a broker is asked often. Its disk is slow to read.
 	statusEvery = 40 * time.Millisecond
 	sightEvery  = 500 * time.Millisecond
+	// storesSettle is how long a voter may take to count what a change of its stores has cost.
+	storesSettle = time.Second
 )
 
 // custody is what a broker has ever written of history.
@@ -39,34 +40,39 @@ type custody struct {
 	checkpoint uint64
 }
 
-// watchedDisk follows a broker by the files that get their names.
+// watchedDisk follows a server by the files that get their names.
 type watchedDisk struct {
 	disk.FS
-	broker *brokerNode
+	renamed func(from, to string)
 }
 
 func (d watchedDisk) Rename(from, to string) error {
-	if err := d.FS.Rename(from, to); err != nil {
-		return err
+	err := d.FS.Rename(from, to)
+	if err == nil {
+		d.renamed(from, to)
 	}
-	b, c := d.broker, &d.broker.custody
+	return err
+}
+
+func named(name, format string, numbers ...any) bool {
+	_, err := fmt.Sscanf(name+"\n", format+"\n", numbers...)
+	return err == nil
+}
+
+func (b *brokerNode) renamed(from, to string) {
+	c := &b.custody
 	var after, height uint64
-	named := func(format string, numbers ...any) bool {
-		_, err := fmt.Sscanf(to+"\n", format+"\n", numbers...)
-		return err == nil
-	}
 	switch {
-	case named("chapter-%d-%d", &after, &height):
+	case named(to, "chapter-%d-%d", &after, &height):
 		c.chapters = append(c.chapters, height)
-	case named("checkpoint-%d", &height) && height > c.checkpoint:
+	case named(to, "checkpoint-%d", &height) && height > c.checkpoint:
 		c.checkpoint = height
 		b.run.countCopies()
-	case named("places-%d-%d", &after, &height) && height <= c.checkpoint:
+	case named(to, "places-%d-%d", &after, &height) && height <= c.checkpoint:
 		b.onceWhole(func() { b.reach(refillEnded) })
 	case strings.HasPrefix(from, "bundles-") && !strings.HasSuffix(from, disk.TempSuffix) && b.run.plan.retention == ampleRetention:
 		b.onceWhole(b.checkWhole) // a segment was freed
 	}
-	return nil
 }
 
 // onceWhole runs f after the disk call in hand, if the broker then says that it lacks nothing.
@@ -109,6 +115,9 @@ type sighting struct {
 
 // watchCustody checks a broker for as long as a process of its runs.
 func (b *brokerNode) watchCustody(p *simhost.Process) {
+	if !b.run.plan.jumps || b.character != sound {
+		return
+	}
 	every, look := statusEvery, b.gapWatcher()
 	if b.run.plan.retention != ampleRetention {
 		every, look = sightEvery, b.spaceWatcher()
@@ -123,13 +132,17 @@ func (b *brokerNode) watchCustody(p *simhost.Process) {
 	b.run.After(0, again)
 }
 
-// gapWatcher knows that only a new checkpoint can leave a gap.
+// gapWatcher knows that only a new checkpoint can leave a gap, or a store that is away or has just come.
 func (b *brokerNode) gapWatcher() func(*wire.BrokerStatus) {
 	var last *wire.BrokerStatus
+	var steadyFrom time.Duration
 	return func(s *wire.BrokerStatus) {
+		if away := func(c *wire.StoreCondition) bool { return c.Id == 0 }; connections(s) != connections(last) || slices.ContainsFunc(s.Stores, away) {
+			steadyFrom = b.run.Elapsed() + storesSettle
+		}
 		switch {
 		case last == nil:
-		case s.Checkpoint == last.Checkpoint && s.MissingBlocks > last.MissingBlocks:
+		case s.Checkpoint == last.Checkpoint && b.run.Elapsed() >= steadyFrom && s.MissingBlocks > last.MissingBlocks:
 			b.run.violate(KnowsItsGaps, "%s lacked %d blocks, and now lacks %d", b.Address, last.MissingBlocks, s.MissingBlocks)
 		case s.MissingBlocks == 0 && last.MissingBlocks > 0:
 			b.checkWhole()
@@ -141,7 +154,12 @@ func (b *brokerNode) gapWatcher() func(*wire.BrokerStatus) {
 func (b *brokerNode) spaceWatcher() func(*wire.BrokerStatus) {
 	var seen []sighting
 	var checkpoint uint64
+	var stores string
 	return func(s *wire.BrokerStatus) {
+		// A store that comes back has its loose bundles judged anew.
+		if now := connections(s); now != stores {
+			seen, stores = nil, now
+		}
 		if s.Checkpoint > checkpoint {
 			seen, checkpoint = append(seen, b.sight()), s.Checkpoint
 			b.checkFreed(seen)
@@ -149,27 +167,28 @@ func (b *brokerNode) spaceWatcher() func(*wire.BrokerStatus) {
 	}
 }
 
-// checkWhole reads all history from a copy of the disk.
+// checkWhole reads all history from a copy of the disks.
 func (b *brokerNode) checkWhole() {
 	if b.jumps.damaged {
 		return
 	}
-	s, err := b.openCopy(b.Disk.Snapshot())
-	for passes := 0; passes < 2 && err == nil; passes++ { // the first may start in the middle
-		_, err = s.Scrub(math.MaxInt64)
+	var missing uint64
+	s, err := b.openKept()
+	if err == nil {
+		missing, err = s.missingBlocks()
 	}
-	if err != nil || s.Usage().MissingBlocks > 0 {
+	if err != nil || missing > 0 {
 		b.run.violate(KnowsItsGaps, "%s says that it lacks nothing, and not all of its history can be read (error: %v)", b.Address, err)
 	}
 }
 
 func (b *brokerNode) sight() sighting {
-	s, err := b.openCopy(b.Disk.Snapshot())
+	s, err := b.openCopy((*simhost.Disk).Snapshot)
 	if err != nil {
 		b.run.violate(StaysUp, "%s could not start again: %v", b.Address, err)
 		return sighting{}
 	}
-	return sighting{s.Latest().Height, s.History.Floor(), b.passedOver(s)}
+	return sighting{s.Latest().Height, s.History.Floor(), b.passedOver(s.Dir)}
 }
 
 func (b *brokerNode) passedOver(s *datadir.Dir) []batch.Ref {
@@ -179,7 +198,13 @@ func (b *brokerNode) passedOver(s *datadir.Dir) []batch.Ref {
 		b.run.violate(StaysUp, "%s could not start again: %v", b.Address, err)
 		return nil
 	}
-	return slices.DeleteFunc(s.Bundles.Loose(), func(ref batch.Ref) bool { return !ordering.Streams().Passed(ref) })
+	loose, status := s.Bundles.Loose(), b.broker.Status()
+	for _, store := range b.keptStores() {
+		if store.alive() && store.shownAs(status, wire.StoreCondition_SERVING) {
+			loose = append(loose, store.store.Folder.Loose()...)
+		}
+	}
+	return slices.DeleteFunc(loose, func(ref batch.Ref) bool { return !ordering.Streams().Passed(ref) })
 }
 
 // checkFreed gives the broker two more checkpoints after the one whose floor lets bundles go,

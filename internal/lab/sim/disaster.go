@@ -16,7 +16,7 @@ import (
 
 const rescueEvery = time.Second
 
-// disaster wipes, once a run, every disk but those of f+1 sound brokers. That is the most
+// disaster wipes, once a run, every voter's disk, and some or all stores', but those of f+1 sound brokers. That is the most
 // that a recovery can make up for with no loss, so every promise must still hold.
 func disaster(r *run, lasts time.Duration) string {
 	// Gaps in the survivors' history could be filled only from the lost disks.
@@ -41,8 +41,10 @@ func disaster(r *run, lasts time.Duration) string {
 			if b.silent = refusing && b.character == lying; b.silent {
 				continue
 			}
-			b.Disk.Wipe()
-			b.keepDown(between(r.rand, time.Millisecond, lasts))
+			b.diskReplaced = true
+			for _, s := range append(some(r.rand, b.servers()[1:], pick(r.rand, []float64{0.3, 1})), b.server) {
+				s.wipe(between(r.rand, time.Millisecond, lasts))
+			}
 		}
 	}
 	switch {

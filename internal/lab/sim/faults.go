@@ -36,17 +36,22 @@ var faults = []fault{
 	{"reconfigure", reconfigure},
 	{"stolen-keys", stealKeys},
 	{"disaster", disaster},
+	{"restock", restock},
+	{"cut-store", cutStore},
+	{"lose-stores", onBroker(loseStores)},
 
-	{"power-loss-mid-write", onBroker(func(b *brokerNode, _ time.Duration) { b.Disk.PowerLossAt(1 + b.run.rand.IntN(12)) })},
+	{"power-loss-mid-write", onServer(func(s *server, _ time.Duration) { s.Disk.PowerLossAt(1 + s.run.rand.IntN(12)) })},
 	{"power-loss-after-vote", onBroker(func(b *brokerNode, _ time.Duration) { b.dieAfterVote = true })},
 	{"resign", onBroker((*brokerNode).resign)},
-	{"failed-sync", onBroker(func(b *brokerNode, _ time.Duration) { b.failSync() })},
-	{"slow-disk", onBroker(func(b *brokerNode, lasts time.Duration) { swell(b.run, &b.SyncTime, lasts) })},
-	{"full-disk", onBroker((*brokerNode).fillDisk)},
+	{"failed-sync", onServer((*server).failSync)},
+	{"slow-disk", onServer(func(s *server, lasts time.Duration) { swell(s.run, &s.SyncTime, lasts) })},
+	{"full-disk", onServer((*server).fillDisk)},
 
-	{"wipe", onBroker(func(b *brokerNode, lasts time.Duration) { b.Disk.Wipe(); b.keepDown(lasts) }, forgetful, twinned)},
-	{"rot", onBroker((*brokerNode).rot, forgetful)},
-	{"old-disk", onBroker((*brokerNode).rollBack, forgetful, rolledBack, twinned)},
+	{"wipe", onServer((*server).wipe, forgetful, twinned)},
+	{"wipe-all", onBroker(wipeAll, forgetful)},
+	{"rot", onServer((*server).rot, forgetful)},
+	{"rot-events", onServer((*server).rotEvents, forgetful)},
+	{"old-disk", onServer((*server).rollBack, forgetful, rolledBack, twinned)},
 	{"wild-clock", onBroker(func(b *brokerNode, _ time.Duration) { stepClock(b.node, 24*time.Hour) }, forgetful, rolledBack, twinned, lying)},
 
 	{"client-clock", onClient(func(n *node, _ time.Duration) { stepClock(n, 24*time.Hour) })},
@@ -81,23 +86,33 @@ func (r *run) undoAfter(lasts time.Duration, undo func()) {
 func (r *run) endFaults() {
 	r.calm = true
 	r.Latency.Rare, r.Scheduling.Rare, r.Work.Rare = 0, 0, 0
-	for _, b := range r.brokers {
-		b.Disk.PowerLossAt(0)
-		b.Disk.FailSyncAt(0)
-		b.dieAfterVote = false
+	for _, s := range r.servers() {
+		s.Disk.PowerLossAt(0)
+		s.Disk.FailSyncAt(0)
+		s.of.dieAfterVote = false
 	}
 }
 
 func (r *run) nodes() []*node {
 	nodes := slices.Clone(r.clients)
-	for _, b := range r.brokers {
-		nodes = append(nodes, b.node)
+	for _, s := range r.servers() {
+		nodes = append(nodes, s.node)
 	}
 	return nodes
 }
 
 // onBroker strikes a broker with one of the given characters, or with none given, any.
 func onBroker(strike func(*brokerNode, time.Duration), characters ...character) func(*run, time.Duration) string {
+	voter := func(b *brokerNode) *server { return b.server }
+	return aim(voter, func(s *server, lasts time.Duration) { strike(s.of, lasts) }, characters)
+}
+
+// onServer is onBroker for the voter or one of its stores.
+func onServer(strike func(*server, time.Duration), characters ...character) func(*run, time.Duration) string {
+	return aim(func(b *brokerNode) *server { return pick(b.run.rand, append(b.servers(), b.server)) }, strike, characters)
+}
+
+func aim(at func(*brokerNode) *server, strike func(*server, time.Duration), characters []character) func(*run, time.Duration) string {
 	return func(r *run, lasts time.Duration) string {
 		fit := slices.DeleteFunc(slices.Clone(r.brokers), func(b *brokerNode) bool {
 			return len(characters) > 0 && !slices.Contains(characters, b.character)
@@ -105,9 +120,9 @@ func onBroker(strike func(*brokerNode, time.Duration), characters ...character) 
 		if len(fit) == 0 {
 			return ""
 		}
-		b := pick(r.rand, fit)
-		strike(b, lasts)
-		return b.Address
+		s := at(pick(r.rand, fit))
+		strike(s, lasts)
+		return s.Address
 	}
 }
 
@@ -124,7 +139,7 @@ func onAnyNode(strike func(*node, time.Duration)) func(*run, time.Duration) stri
 		if r.rand.IntN(3) == 0 {
 			return onClient(strike)(r, lasts)
 		}
-		return onBroker(func(b *brokerNode, lasts time.Duration) { strike(b.node, lasts) })(r, lasts)
+		return onServer(func(s *server, lasts time.Duration) { strike(s.node, lasts) })(r, lasts)
 	}
 }
 
@@ -176,8 +191,8 @@ func partition(r *run, lasts time.Duration) string {
 
 func cutOneWay(r *run, lasts time.Duration) string {
 	var cuts []string
-	for range 1 + r.rand.IntN(2*len(r.brokers)) {
-		from, to := pick(r.rand, r.nodes()), pick(r.rand, r.brokers).node
+	for range 1 + r.rand.IntN(2*len(r.servers())) {
+		from, to := pick(r.rand, r.nodes()), pick(r.rand, r.servers()).node
 		if r.rand.IntN(2) == 0 {
 			from, to = to, from
 		}
@@ -201,11 +216,25 @@ func loseVotes(r *run, lasts time.Duration) string {
 }
 
 func blackout(r *run, lasts time.Duration) string {
-	for _, b := range r.brokers {
-		b.PowerLoss()
-		b.keepDown(between(r.rand, time.Millisecond, lasts))
+	for _, s := range r.servers() {
+		s.PowerLoss()
+		s.keepDown(between(r.rand, time.Millisecond, lasts))
 	}
-	return "all brokers"
+	return "all voters and stores"
+}
+
+// loseStores leaves a voter running alone.
+func loseStores(b *brokerNode, lasts time.Duration) {
+	for _, s := range b.keptStores() {
+		pick(b.run.rand, []func(){s.kill, s.PowerLoss})()
+		s.keepDown(lasts)
+	}
+}
+
+func wipeAll(b *brokerNode, lasts time.Duration) {
+	for _, s := range b.servers() {
+		s.wipe(between(b.run.rand, time.Millisecond, lasts))
+	}
 }
 
 func (r *run) leader() *brokerNode { return r.brokers[r.witness.term%uint64(r.keys.Cluster.Size())] }

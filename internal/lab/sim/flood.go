@@ -38,11 +38,13 @@ type flood struct {
 	start func(*flooder) (judge func())
 	// asBroker says that it uses its member's broker's key, in that broker's place.
 	asBroker bool
+	// atStore says that it may be aimed at a store. Each member then has one.
+	atStore bool
 }
 
 var floods = []flood{
-	{name: "flood-withheld-bundles", settings: budget(250), start: withholdBundles},
-	{name: "flood-stray-bundles", settings: budget(200), start: strayBundles},
+	{name: "flood-withheld-bundles", settings: budget(250), start: withholdBundles, atStore: true},
+	{name: "flood-stray-bundles", settings: budget(200), start: strayBundles, atStore: true},
 	{name: "flood-as-guest", settings: budget(1600), start: crowdRelays},
 	{name: "flood-requests", start: submitRequests},
 	{name: "flood-commits", start: submitCommits},
@@ -50,7 +52,7 @@ var floods = []flood{
 	{name: "flood-forged-calls", start: forgeCalls},
 	{name: "flood-queries", start: padQueries},
 	{name: "flood-heartbeats", settings: wideSandbox, start: reaskAssignments},
-	{name: "flood-hellos", start: padHellos},
+	{name: "flood-hellos", start: padHellos, atStore: true},
 	{name: "flood-skipped-results", start: skipResults},
 	{name: "flood-agreement", start: breakAgreementLinks, asBroker: true},
 	{name: "flood-results", start: padResults, asBroker: true},
@@ -133,10 +135,18 @@ func (f *flooder) mustCostAtMost(perSecond float64, burst, cost int, what string
 }
 
 func (f *flooder) judgeWhatIsKept() {
-	b, folder := f.victim, f.victim.Disk.Mount()
-	free, total, _ := folder.Space()
-	f.mustCostAtMost(0, keptAnyway+keptPerByte*b.process.Usage.ReadFrom(f.member), int(total-free), "bytes of disk")
-	f.mustCostAtMost(0, maxSnapshot, largestCheckpoint(folder), "bytes in a snapshot")
+	b, read := f.victim, 0
+	for _, s := range b.servers() {
+		read += s.process.Usage.ReadFrom(f.member)
+	}
+	for _, s := range b.servers() {
+		free, total, _ := s.Disk.Mount().Space()
+		f.mustCostAtMost(0, keptAnyway+keptPerByte*read, int(total-free), "bytes of disk at "+s.Address)
+	}
+	for _, s := range b.stores {
+		f.mustCostAtMost(0, maxHeld, simhost.Held(s.store), "bytes of memory at "+s.Address)
+	}
+	f.mustCostAtMost(0, maxSnapshot, largestCheckpoint(b.Disk.Mount()), "bytes in a snapshot")
 	if f.run.plan.flood != &hoard {
 		f.mustCostAtMost(0, maxHeld, simhost.Held(b.broker), "bytes of memory")
 	}
@@ -155,7 +165,7 @@ func largestCheckpoint(folder disk.FS) (largest int) {
 
 // submit calls done only if the request succeeds.
 func (f *flooder) submit(request *wire.Request, done func(*wire.Result)) {
-	f.Submit(request, f.run.plan.storm, func(result *wire.Result, err error) {
+	f.Submit(request, max(f.run.plan.storm, requestDeadline), func(result *wire.Result, err error) {
 		if err == nil {
 			done(result)
 		}

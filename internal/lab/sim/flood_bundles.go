@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/batch/batchtest"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -95,7 +96,9 @@ func (f *flooder) signatures() (perSecond float64, burst int) {
 // takes all that comes. That makes f+1 reports, so the rest pull.
 func withholdBundles(f *flooder) func() {
 	own, cluster := f.run.brokers[f.member], f.Trust.Cluster()
-	own.wrapCallers(channel.Stream, func(c transport.Conn) transport.Conn { return &unheldConn{c} })
+	unheld := func(c transport.Conn) transport.Conn { return &unheldConn{c} }
+	own.front(channel.Stream).wrapCallers(channel.Stream, unheld)
+	own.wrapCallers(pass.Channel(f.member), unheld)
 	var streams []*floodStream
 	for _, b := range f.run.brokers[:f.member] {
 		streams = append(streams, f.openStream("to-"+b.Address, []*brokerNode{own, b}, f.tinyBatches))
@@ -124,7 +127,7 @@ func strayBundles(f *flooder) func() {
 	f.pump(conn, transport.Frame{Body: slices.Concat(parts...)})
 	return func() {
 		perSecond, burst := f.signatures()
-		checks := f.run.meter.checked[signing{f.victim.process, f.Credential.Peer.Key}]
+		checks := f.run.meter.checked[signing{f.victim.front(channel.Stream).process, f.Credential.Peer.Key}]
 		f.mustCostAtMost(perSecond, burst+readAhead*(1+batchesEach), checks, "signature checks")
 	}
 }

@@ -46,7 +46,7 @@ func (f *flooder) keep(ch transport.Channel, to wire.MemberID, greeting ...[]byt
 // redial sends one head on each of a stream of new connections.
 func (f *flooder) redial(ch transport.Channel, head []byte) {
 	loop.Every(f.Loop, 2*pumpEvery, func() {
-		f.Network.Dial(f.Loop, ch, f.Target(f.victim.id), func(c transport.Conn) transport.Handler {
+		f.Network.Dial(f.Loop, ch, transport.Target{Member: f.victim.id, Address: f.victim.front(ch).Address}, func(c transport.Conn) transport.Handler {
 			c.Send(head)
 			return transport.Handler{}
 		}, func(error) {})
@@ -54,7 +54,7 @@ func (f *flooder) redial(ch transport.Channel, head []byte) {
 }
 
 func (f *flooder) traffic(b *brokerNode, ch transport.Channel) *simhost.Traffic {
-	return b.process.Usage.With(simhost.Party{Channel: ch.Name, Member: f.member, Calls: ch.Name != channel.Stream.Name})
+	return b.front(ch).process.Usage.With(simhost.Party{Channel: ch.Name, Member: f.member, Calls: ch.Name != channel.Stream.Name})
 }
 
 // bytesAtMost returns a check of what the victim reads and sends. It may save up a second's

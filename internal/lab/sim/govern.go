@@ -131,19 +131,23 @@ func rekeyed(c, next *identity.Cluster) (count int) {
 	return count
 }
 
-// operate plays the broker's operator, who restarts it with its new key and address.
+// operate plays the broker's operator, who restarts its servers with their new key and address.
 func (b *brokerNode) operate() {
 	r := b.run
 	cluster := r.exported.Cluster()
 	if member := cluster.Member(b.id); !slices.Equal(member.BrokerKey, b.cluster.Member(b.id).BrokerKey) {
 		for version := range cluster.Version() + 1 {
 			if key := r.brokerKey(b.id, version); key.Public().(ed25519.PublicKey).Equal(ed25519.PublicKey(member.BrokerKey)) {
-				b.notary = identity.NewNotary(cluster, b.id, key)
+				b.notary, b.credential = identity.NewNotary(cluster, b.id, key), r.keys.BrokerCredential(b.id, key)
 			}
 		}
-		b.kill()
-		b.cluster, b.Address = cluster, member.Address
+		for _, s := range b.servers() {
+			s.kill()
+			s.cluster, s.credential = cluster, b.credential
+		}
+		b.Address = member.Address
 		r.result.Fired["new-broker-key"]++
 	}
+	b.tendStores()
 	r.After(between(r.rand, 50*time.Millisecond, time.Second), b.operate)
 }

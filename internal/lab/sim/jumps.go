@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
@@ -104,10 +103,11 @@ func failPulls(r *run, _ time.Duration) string {
 func layAmbushes(r *run, lasts time.Duration) string {
 	for _, b := range r.soundBrokers() {
 		b.jumps.ambushAt = pick(r.rand, []moment{checkpointAsked, chapterAsked, bundlesAsked, refillEnded, refillEnded, refillEnded})
+		s := pick(r.rand, append(b.servers(), b.server))
 		b.jumps.ambush = pick(r.rand, []func(){
-			b.kill, b.kill, b.kill, b.PowerLoss, r.damageHistory,
-			func() { b.Disk.PowerLossAt(1 + r.rand.IntN(24)) },
-			func() { b.fillDisk(lasts) },
+			s.kill, s.kill, s.kill, s.PowerLoss, r.damageHistory,
+			func() { s.Disk.PowerLossAt(1 + r.rand.IntN(24)) },
+			func() { s.fillDisk(lasts) },
 		})
 	}
 	return "every sound broker"
@@ -144,24 +144,19 @@ func (b *brokerNode) reach(m moment) {
 // broker. All history has f+1 honest copies, so that may come on top of f faulty brokers.
 func (r *run) damageHistory() {
 	b := r.soundBrokers()[0]
-	names := b.files(pick(r.rand, []string{"chapter-", "chapter-", "places-", "bundles-", "checkpoint-"}))
+	s := pick(r.rand, b.servers())
+	names := s.files(pick(r.rand, []string{"chapter-", "chapter-", "places-", "bundles-", "checkpoint-"}))
 	if len(names) > 0 {
 		name := pick(r.rand, names[max(len(names)-3, 0):])
-		b.jumps.damaged = b.Disk.FlipBit(name, r.rand.Int64N(1<<r.rand.IntN(14))) || b.jumps.damaged
-		r.log.Info("flipped a bit", "where", b.Address, "file", name)
+		b.jumps.damaged = s.Disk.FlipBit(name, r.rand.Int64N(1<<r.rand.IntN(14))) || b.jumps.damaged
+		r.log.Info("flipped a bit", "where", s.Address, "file", name)
 	}
 }
 
-func (b *brokerNode) files(prefix string) []string {
-	names, _ := b.Disk.Mount().List() // a fresh mount cannot fail
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
-}
-
-// exposeToJumps puts a sound broker's network and disk within reach of these faults and checks.
-func (b *brokerNode) exposeToJumps(config *broker.Config) {
-	if b.run.plan.jumps && b.character == sound {
-		config.Network, config.Disk = failingNetwork{config.Network, b}, watchedDisk{config.Disk, b}
-		b.watchCustody(b.process)
+// exposeToJumps puts a sound server's network and disk within reach of these faults and checks.
+func (s *server) exposeToJumps(config *broker.Config) {
+	if b := s.of; s.run.plan.jumps && b.character == sound {
+		config.Network, config.Disk = failingNetwork{config.Network, b}, watchedDisk{config.Disk, b.renamed}
 	}
 }
 

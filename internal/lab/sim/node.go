@@ -62,17 +62,18 @@ func (n *node) kill() {
 func (n *node) keepDown(d time.Duration) { n.downUntil = n.run.Elapsed() + d }
 
 // addClient adds a node of a random member, whose program needs a client.
-func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) {
+func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) *node {
 	member := wire.MemberID(r.rand.IntN(r.keys.Cluster.Size()))
-	r.addClientAs(name, r.keys.Credential(member, roles), program)
+	return r.addClientAs(name, r.keys.Credential(member, roles), program)
 }
 
-func (r *run) addClientAs(name string, credential *identity.Credential, program func(*node, *client.Client)) {
+func (r *run) addClientAs(name string, credential *identity.Credential, program func(*node, *client.Client)) *node {
 	var n *node
 	n = r.newNode(name, credential, func(p *simhost.Process, trust *identity.Trust) {
 		program(n, client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential, Lied: r.accuse}))
 	})
 	r.clients = append(r.clients, n)
+	return n
 }
 
 func (r *run) accuse(broker wire.MemberID) {

@@ -111,18 +111,11 @@ func (o *observer) brokersBehind(height uint64) error {
 	}
 	var honest []*brokerNode
 	for _, b := range o.run.brokers {
-		if !b.character.honest() || b.gone {
+		if !b.character.honest() || b.lost() {
 			continue
 		}
-		if !b.alive() {
-			return fmt.Errorf("%s is down", b.Address)
-		}
-		s := b.broker.Status()
-		for _, liar := range s.Liars {
-			o.run.accuse(wire.MemberID(liar))
-		}
-		if s.State != wire.BrokerStatus_VOTING || s.Executed < o.catchUpTo {
-			return fmt.Errorf("%s is %v, and has decided %d and executed %d of %d", b.Address, s.State, s.Height, s.Executed, o.catchUpTo)
+		if err := b.unsettled(o.catchUpTo); err != nil {
+			return err
 		}
 		honest = append(honest, b)
 	}
@@ -134,9 +127,27 @@ func (o *observer) brokersBehind(height uint64) error {
 	return nil
 }
 
+// unsettled says what an honest broker has yet to do, by its own account.
+func (b *brokerNode) unsettled(height uint64) error {
+	if !b.alive() {
+		return fmt.Errorf("%s is down", b.Address)
+	}
+	s := b.broker.Status()
+	for _, liar := range s.Liars {
+		b.run.accuse(wire.MemberID(liar))
+	}
+	if s.State != wire.BrokerStatus_VOTING || s.Executed < height {
+		return fmt.Errorf("%s is %v, and has decided %d and executed %d of %d", b.Address, s.State, s.Height, s.Executed, height)
+	}
+	if s.MissingBlocks > 0 {
+		return fmt.Errorf("%s lacks %d blocks", b.Address, s.MissingBlocks)
+	}
+	return b.storesUnsettled(s)
+}
+
 // historyMissing compares a broker's checkpointed history with what consumers got.
 func (b *brokerNode) historyMissing(starts []uint64) error {
-	s, err := b.openCopy(b.Disk.Snapshot())
+	s, err := b.openKept()
 	if err != nil {
 		return err
 	}

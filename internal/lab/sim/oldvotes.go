@@ -1,12 +1,11 @@
 package sim
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 // rotOldVotes damages, on every sound broker, a vote that a checkpoint and a later decision
@@ -18,7 +17,7 @@ func rotOldVotes(r *run, lasts time.Duration) string {
 		vote, top, _ := b.syncedVotes()
 		strikes = append(strikes, func() {
 			if _, _, decided := b.syncedVotes(); vote != nil && b.alive() && min(decided, b.broker.Status().Checkpoint) > top {
-				b.flipIn("votes-", vote)
+				b.flipIn("votes-", vote, 0)
 			}
 		})
 	}
@@ -36,7 +35,7 @@ func rotOldVotes(r *run, lasts time.Duration) string {
 // syncedVotes returns the signature of the last vote in the synced log, the highest height
 // there, and the highest that is decided.
 func (b *brokerNode) syncedVotes() (signature []byte, top, decided uint64) {
-	s, err := b.openCopy(b.Disk.Synced())
+	s, err := b.openCopy((*simhost.Disk).Synced)
 	if err != nil {
 		return nil, 0, 0
 	}
@@ -53,16 +52,4 @@ func (b *brokerNode) syncedVotes() (signature []byte, top, decided uint64) {
 		}
 	}
 	return signature, top, decided
-}
-
-// flipIn damages the first place where the files of a kind hold some bytes.
-func (b *brokerNode) flipIn(prefix string, content []byte) {
-	for _, name := range b.files(prefix) {
-		data, err := disk.ReadFile(b.Disk.Mount(), name)
-		if at := bytes.Index(data, content); err == nil && at >= 0 {
-			b.Disk.FlipBit(name, int64(at))
-			b.run.log.Info("flipped a bit", "where", b.Address, "file", name)
-			return
-		}
-	}
 }

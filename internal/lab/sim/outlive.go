@@ -49,6 +49,7 @@ func (r *run) outliveLoss() {
 	}
 	p.faults, p.flood, p.topics, p.jumps, p.storm, p.rowsAtOnce, p.sizeBits = nil, nil, nil, false, time.Hour, 6, 12
 	p.retention = ampleRetention
+	p.drawStores(r.rand)
 	r.upgrade, r.result.Plan = &upgrade{run: r, done: true}, "a recovery from old backups: "+p.String()
 	r.buildServers(p.keys())
 	r.addOutbox(0)
@@ -57,8 +58,8 @@ func (r *run) outliveLoss() {
 
 	o.await("the first rows", func() bool { return r.outboxes[0].stored > 0 })
 	var backups []simhost.Snapshot
-	for _, b := range r.brokers {
-		backups = append(backups, b.Disk.Snapshot())
+	for _, s := range r.servers() {
+		backups = append(backups, s.Disk.Snapshot())
 	}
 	// A worker is replaced, so that the lost blocks give out ids and epochs.
 	consumers[0].kill()
@@ -71,8 +72,12 @@ func (r *run) outliveLoss() {
 	for _, n := range consumers {
 		o.old[n.process] = true
 	}
-	for id, b := range r.brokers {
-		b.restoreMarked(backups[id])
+	for i, s := range r.servers() {
+		if s.of.diskReplaced = true; s == s.of.server {
+			s.of.restoreMarked(backups[i])
+		} else {
+			s.Disk.Restore(backups[i])
+		}
 	}
 	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin))}).watch()
 	o.await("every consumer to say that its history is lost", func() bool { return len(o.old) == 0 })

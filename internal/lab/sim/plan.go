@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -38,6 +39,7 @@ func (c character) honest() bool { return c == sound || c == forgetful || c == d
 type plan struct {
 	rules      identity.Rules // that the cluster is founded with
 	characters []character    // by member
+	stores     []int          // that each lists at first
 	lies       []string
 	honestFor  time.Duration // before the lies begin
 	faults     []fault
@@ -122,6 +124,10 @@ func drawCharacters(r *rand.Rand, n int) []character {
 	return characters
 }
 
+func (p *plan) has(name string) bool {
+	return slices.ContainsFunc(p.faults, func(f fault) bool { return f.name == name })
+}
+
 // gang is the members whose brokers lie.
 func (p *plan) gang() (members []wire.MemberID) {
 	for id, c := range p.characters {
@@ -139,7 +145,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, addSandbox, p.topics.configure, p.floodSettings)
+	}, identitytest.Stores(p.stores...), addSandbox, p.topics.configure, p.floodSettings)
 }
 
 func (p *plan) String() string {
@@ -150,7 +156,7 @@ func (p *plan) String() string {
 	if p.flood != nil {
 		names = append(names, p.flood.name)
 	}
-	return fmt.Sprintf("rules %d, brokers %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
-		p.rules, p.characters, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),
+	return fmt.Sprintf("rules %d, brokers %v, stores %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
+		p.rules, p.characters, p.stores, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),
 		p.lanes, p.copies, p.checkpointBytes, p.retention)
 }

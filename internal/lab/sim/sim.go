@@ -86,6 +86,7 @@ type run struct {
 
 	brokers   []*brokerNode // by member, and then the twins
 	clients   []*node       // relays too
+	reader    *node
 	admins    []*client.Client
 	exported  *identity.Trust
 	outboxes  []*outbox
@@ -131,6 +132,7 @@ func (r *run) playSeed() {
 	}
 	r.plan = drawPlan(r.rand)
 	r.planUpgrade()
+	r.plan.drawStores(r.rand)
 	r.result.Plan = r.plan.String()
 	r.log.Info(r.result.Plan)
 	r.build()
@@ -138,6 +140,7 @@ func (r *run) playSeed() {
 	r.settle()
 	r.topics.settle()
 	r.judge()
+	r.strand()
 	r.contest()
 }
 

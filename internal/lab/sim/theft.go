@@ -63,13 +63,13 @@ func (r *run) proposeKey(b *brokerNode) {
 
 func (r *run) allHonestPassed(height uint64) bool {
 	return !slices.ContainsFunc(r.brokers, func(b *brokerNode) bool {
-		return b.character != lying && !b.gone && (!b.alive() || b.broker.Status().Height < height)
+		return b.character != lying && !b.lost() && (!b.alive() || b.broker.Status().Height < height)
 	})
 }
 
 // exposeToTheft lets whoever has stolen a broker's key sign on its connections.
 func (b *brokerNode) exposeToTheft(config *broker.Config) {
-	if b.character != sound || !slices.ContainsFunc(b.run.plan.faults, func(f fault) bool { return f.name == "stolen-keys" }) {
+	if b.character != sound || !b.run.plan.has("stolen-keys") {
 		return
 	}
 	config.Network, _ = liar.Wrap(liar.Config{

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,7 +20,6 @@ import (
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/check"
-	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 // Plans with several topics add these checks.
@@ -102,8 +102,8 @@ func (r *run) addTopics() {
 	t.stored = -t.early
 	r.topics, t.client = t, r.steadyClient("topics", r.keys.Credential(0, identity.Clients))
 	r.result.Fired["several topics: "+t.name]++
-	for _, b := range r.brokers {
-		b.Disk.SetCapacity(smallDisk)
+	for _, s := range r.servers() {
+		s.Disk.SetCapacity(smallDisk)
 	}
 	t.open()
 	loop.Every(t.client.Loop, observeEvery, t.look)
@@ -210,7 +210,7 @@ func (t *topics) unsettled() (check.Promise, error) {
 		return SpaceComesBack, errors.New("the quiet topic's event is past its age")
 	}
 	for _, b := range t.run.brokers {
-		if b.character.honest() && !b.gone {
+		if b.character.honest() && !b.lost() {
 			if promise, err := t.checkFolder(b); err != nil {
 				return promise, fmt.Errorf("%s: %w", b.Address, err)
 			}
@@ -220,31 +220,37 @@ func (t *topics) unsettled() (check.Promise, error) {
 }
 
 func (t *topics) checkFolder(b *brokerNode) (check.Promise, error) {
-	held, snapshot := (t.batches+heldEvery-1)/heldEvery, b.Disk.Snapshot()
-	s, err := b.openCopy(snapshot)
+	held := (t.batches + heldEvery - 1) / heldEvery
+	s, err := b.openKept()
 	if err == nil {
-		err = readKept(s, t.held, held)
+		err = readKept(s.Dir, t.held, held)
 	}
 	if err == nil && t.quietAge == 0 {
-		err = readKept(s, t.quiet, 1)
+		err = readKept(s.Dir, t.quiet, 1)
 	}
 	if err != nil {
 		return StoredByAll, err
 	}
-	scratch := simhost.NewDisk(0)
-	scratch.Restore(snapshot)
-	found, err := datadir.Inspect(scratch.Mount(), func(_, _ int) error { return nil })
+	inspect := func(s *server) *datadir.Inspection {
+		found, inspectErr := datadir.Inspect(mountCopy(s.Disk.Snapshot()), func(_, _ int) error { return nil })
+		err = errors.Join(err, inspectErr)
+		return cmp.Or(found, &datadir.Inspection{})
+	}
+	found, inStores := inspect(b.server), int64(0)
+	for _, store := range b.keptStores() {
+		inStores += inspect(store.server).Bytes
+	}
 	if err != nil {
 		return StoredByAll, err
 	}
 	// A bundle that starts inside a page can touch one more than it is counted for.
-	if counted, floor := countedBytes(s); found.Floor == floor && found.Bytes > counted*3/2 {
+	if counted, floor := countedBytes(s.Dir); found.Floor == floor && found.Bytes > counted*3/2 {
 		t.run.violate(SpaceComesBack, "%s has %d KiB of history, which counts as %d", b.Address, found.Bytes>>10, counted>>10)
 	}
 	// History goes in steps of a chapter, which is large beside so small a size. A held event
 	// has a file to itself, with the leaves of its batch.
-	if most := 2*int64(t.retention) + int64(held)*disk.RoundUp(int64(page+33*(t.events-1))); found.Bytes > most {
-		return SpaceComesBack, fmt.Errorf("history takes %d KiB, with a retention of %d", found.Bytes>>10, t.retention>>10)
+	if most := 2*int64(t.retention) + int64(held)*disk.RoundUp(int64(page+33*(t.events-1))); max(found.Bytes, inStores) > most {
+		return SpaceComesBack, fmt.Errorf("history takes %d KiB, and %d in stores, with a retention of %d", found.Bytes>>10, inStores>>10, t.retention>>10)
 	}
 	return "", nil
 }

@@ -22,6 +22,7 @@ var firstRulesFaults = []string{
 	"kill", "power-loss", "freeze", "reset", "slow-link", "clock-step", "partition", "one-way-cuts", "lost-votes", "blackout", "kill-leader",
 	"power-loss-mid-write", "power-loss-after-vote", "resign", "failed-sync", "slow-disk", "full-disk", "wipe", "rot", "old-disk",
 	"wild-clock", "client-clock", "leave", "zombie", "failing-pulls", "ambush", "old-votes-rot",
+	"restock", "cut-store", "lose-stores", "rot-events", "wipe-all",
 }
 
 // upgrade is the members' way from earlier rules to the newest.

@@ -92,6 +92,13 @@ func (d *Disk) Synced() Snapshot {
 	return s
 }
 
+// SyncedNames returns the names of the files in Synced, at less cost.
+func (d *Disk) SyncedNames() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.durable.names()
+}
+
 // Restore is a power loss that rolls the disk back to a snapshot, of any disk.
 func (d *Disk) Restore(s Snapshot) {
 	d.reboot(func() {

@@ -112,6 +112,11 @@ func (k *Keys) Notary(m wire.MemberID) *identity.Notary {
 	return identity.NewNotary(k.Cluster, m, k.brokerKey(m))
 }
 
+// BrokerCredential is a broker's, for a key that replaces its first.
+func (k *Keys) BrokerCredential(m wire.MemberID, key ed25519.PrivateKey) *identity.Credential {
+	return k.issue(m, "broker", identity.Broker|identity.Relay, key)
+}
+
 // Key returns the same key for the same seed and label.
 func (k *Keys) Key(label string) ed25519.PrivateKey {
 	seed := sha256.Sum256(fmt.Append(nil, k.seed, "/", label))

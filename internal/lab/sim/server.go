@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/lab/liar"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// ampleDisk is more room than any run needs.
+const ampleDisk = 1 << 40
+
+// server is a machine that has a broker's key and a data folder: a voter's or a store's.
+type server struct {
+	*node
+	of          *brokerNode
+	backups     []simhost.Snapshot
+	syncMayFail bool
+}
+
+func (r *run) newServer(of *brokerNode, address string, credential *identity.Credential, program func(*simhost.Process, *identity.Trust)) *server {
+	s := &server{node: r.newNode(address, credential, program), of: of}
+	s.SyncTime = r.plan.syncTime
+	return s
+}
+
+func (s *server) config(p *simhost.Process, trust *identity.Trust) broker.Config {
+	return broker.Config{
+		Loop: p.Loop, Network: p.Network, Disk: p.Disk, Log: p.Log,
+		Genesis: s.run.keys.Cluster, Trust: trust, Credential: s.credential, Notary: s.of.notary,
+		CacheBytes: s.run.plan.cacheBytes, Fatal: func(err error) { s.stopped(p, err) },
+	}
+}
+
+// corrupt has a liar's server tell the plan's lies.
+func (s *server) corrupt(config *broker.Config) {
+	if r := s.run; s.of.character == lying {
+		config.Network, config.Disk = liar.Wrap(liar.Config{
+			Loop: config.Loop, Network: config.Network, Disk: config.Disk, Trust: config.Trust, Credential: s.credential, Notary: config.Notary,
+			Lies: r.plan.lies, Gang: r.plan.gang(), Tally: &r.lies,
+			Active: func() bool { return r.Elapsed() >= r.plan.honestFor },
+		})
+	}
+}
+
+// stopped judges why a server gave up.
+func (s *server) stopped(p *simhost.Process, err error) {
+	if !p.Alive() {
+		return // it saw its own power fail
+	}
+	p.Log.Warn("stopped", "error", err)
+	p.Kill()
+	s.keepDown(superviseEvery)
+	switch b := s.of; {
+	case s.syncMayFail && errors.Is(err, syscall.EIO):
+	case s == b.server && s.run.upgrade.leftBehind(b, err):
+	case b.character != lying:
+		s.run.violate(StaysUp, "%s stopped: %v", s.Address, err)
+	}
+}
+
+func (s *server) perish() {
+	r := s.run
+	r.log.Warn("fault", "kind", "death", "where", s.Address)
+	r.result.Fired["death"]++
+	s.gone = true
+	if s.alive() {
+		pick(r.rand, []func(){s.kill, s.PowerLoss, s.process.Freeze})()
+	}
+}
+
+func (s *server) backUp() {
+	if c := s.of.character; c != sound && c != doomed && !s.run.calm {
+		s.backups = append(s.backups, s.Disk.Snapshot())
+		s.run.After(between(s.run.rand, 200*time.Millisecond, 2*time.Second), s.backUp)
+	}
+}
+
+func (s *server) failSync(time.Duration) {
+	s.syncMayFail = true
+	s.Disk.FailSyncAt(1 + s.run.rand.IntN(6))
+}
+
+func (s *server) fillDisk(lasts time.Duration) {
+	free, total, err := s.Disk.Mount().Space()
+	if err == nil && s.alive() {
+		s.Disk.SetCapacity(total - free + s.run.rand.Int64N(1<<s.run.rand.IntN(22)))
+		s.run.undoAfter(lasts, func() { s.Disk.SetCapacity(ampleDisk) })
+	}
+}
+
+func (s *server) wipe(lasts time.Duration) {
+	s.Disk.Wipe()
+	s.keepDown(lasts)
+}
+
+func (s *server) rot(time.Duration) {
+	s.run.log.Info("flipped a bit", "where", s.Address, "file", s.Disk.Rot())
+	if s.run.rand.IntN(2) == 0 {
+		s.kill()
+	}
+}
+
+// rollBack puts an old copy of the disk in place. An honest operator marks a voter's.
+func (s *server) rollBack(lasts time.Duration) {
+	if b, backup := s.of, pick(s.run.rand, s.backups); s == b.server && b.character == forgetful {
+		b.restoreMarked(backup)
+	} else {
+		s.Disk.Restore(backup)
+	}
+	s.keepDown(lasts)
+}
+
+func (s *server) files(prefix string) []string {
+	names, _ := s.Disk.Mount().List() // a fresh mount cannot fail
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
+}
+
+// flipIn damages the first place where the files of a kind hold some bytes, at so many bytes in.
+func (s *server) flipIn(prefix string, content []byte, in int) {
+	for _, name := range s.files(prefix) {
+		data, err := disk.ReadFile(s.Disk.Mount(), name)
+		if at := bytes.Index(data, content); err == nil && at >= 0 {
+			s.Disk.FlipBit(name, int64(at+in))
+			s.run.log.Info("flipped a bit", "where", s.Address, "file", name)
+			return
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+const (
+	// One seed in unsplitOneIn starts with no store at any member.
+	unsplitOneIn = 3
+	maxStores    = 3
+)
+
+// storeNode is a store's machine. It is gone once it has died for good, or has been drained.
+type storeNode struct {
+	*server
+	store *broker.Store // nil until it has started
+}
+
+// drawStores must follow all that settles the plan's rules, members and faults.
+func (p *plan) drawStores(r *rand.Rand) {
+	p.stores = make([]int, len(p.characters))
+	if p.rules >= identity.ThirdRules && r.IntN(unsplitOneIn) > 0 {
+		for id := range p.stores {
+			if p.flood == nil {
+				p.stores[id] = r.IntN(maxStores + 1)
+			} else if p.flood.atStore {
+				p.stores[id] = 1
+			}
+		}
+	}
+	// A voter with stores takes no guests, so a faulty member's producers need another relay.
+	if (slices.Max(p.stores) > 0 || p.has("restock")) && slices.ContainsFunc(p.characters, func(c character) bool { return c != sound }) {
+		p.relays = 1
+	}
+}
+
+func (b *brokerNode) addStore(address string) {
+	s := &storeNode{}
+	s.server = b.run.newServer(b, address, b.credential, s.start)
+	if s.cluster = b.cluster; b.run.plan.topics != nil {
+		s.Disk.SetCapacity(smallDisk)
+	}
+	b.stores = append(b.stores, s)
+	s.backUp()
+}
+
+func (s *storeNode) start(p *simhost.Process, trust *identity.Trust) {
+	config := s.config(p, trust)
+	s.corrupt(&config)
+	s.exposeToJumps(&config)
+	s.watchFiling(&config)
+	var err error
+	if s.store, err = broker.StartStore(config, s.Address); err != nil {
+		s.stopped(p, err)
+	}
+}
+
+func (b *brokerNode) keptStores() []*storeNode {
+	return slices.DeleteFunc(slices.Clone(b.stores), func(s *storeNode) bool { return s.gone })
+}
+
+// servers returns the voter, and then the stores that are not gone.
+func (b *brokerNode) servers() []*server {
+	servers := []*server{b.server}
+	for _, s := range b.keptStores() {
+		servers = append(servers, s.server)
+	}
+	return servers
+}
+
+func (r *run) servers() (servers []*server) {
+	for _, b := range r.brokers {
+		servers = append(servers, b.servers()...)
+	}
+	return servers
+}
+
+// front is the server that answers a channel, if the member has at most one store.
+func (b *brokerNode) front(ch transport.Channel) *server {
+	if ch.AtStores && len(b.stores) > 0 {
+		return b.stores[0].server
+	}
+	return b.server
+}
+
+func (b *brokerNode) listed() []string { return b.run.exported.Cluster().Stores(b.id) }
+
+// lost reports whether the voter has died for good, or all its listed stores have.
+func (b *brokerNode) lost() bool {
+	dead := func(address string) bool {
+		return slices.ContainsFunc(b.stores, func(s *storeNode) bool { return s.Address == address && s.gone })
+	}
+	listed := b.listed()
+	return b.gone || len(listed) > 0 && !slices.ContainsFunc(listed, func(address string) bool { return !dead(address) })
+}
+
+// restock has the members vote for another list of stores for one of them. Each new address is used once.
+func restock(r *run, _ time.Duration) string {
+	if r.exported.Cluster().Rules() < identity.ThirdRules {
+		return ""
+	}
+	b := r.brokers[r.rand.IntN(r.keys.Cluster.Size())]
+	stores := some(r.rand, b.listed(), pick(r.rand, []float64{0, 0.6, 0.6, 1}))
+	for range min(r.rand.IntN(3), maxStores-len(stores)) {
+		stores = append(stores, identitytest.StoreAddress(b.id, maxStores+b.restocked))
+		b.restocked++
+	}
+	next := r.nextConfig()
+	identity.SetStores(next.Members[b.id], stores...)
+	r.propose(next)
+	return fmt.Sprint(b.Address, " to ", stores)
+}
+
+// tendStores plays the operator, who starts each store that is listed, and throws one away as soon as the manual allows.
+func (b *brokerNode) tendStores() {
+	for _, address := range b.listed() {
+		if !slices.ContainsFunc(b.stores, func(s *storeNode) bool { return s.Address == address }) {
+			b.addStore(address)
+			b.run.result.Fired["store-added"]++
+		}
+	}
+	for _, s := range b.keptStores() {
+		if slices.Contains(b.listed(), s.Address) || !b.alive() || b.process.Frozen() {
+			continue
+		}
+		if status := b.broker.Status(); s.shownAs(status, wire.StoreCondition_UNLISTED) && status.MissingBlocks == 0 && status.State == wire.BrokerStatus_VOTING {
+			b.run.log.Warn("drained", "where", s.Address)
+			b.run.result.Fired["store-drained"]++
+			s.gone = true
+			s.kill()
+			if b.character == sound && b.run.plan.retention == ampleRetention {
+				b.checkWhole()
+			}
+		}
+	}
+}
+
+func (s *storeNode) shownAs(status *wire.BrokerStatus, state wire.StoreCondition_State) bool {
+	return slices.ContainsFunc(status.Stores, func(c *wire.StoreCondition) bool { return c.Address == s.Address && c.State == state })
+}
+
+// storesUnsettled says what an honest member's stores have yet to do in the calm.
+func (b *brokerNode) storesUnsettled(status *wire.BrokerStatus) error {
+	for _, s := range b.keptStores() {
+		if !s.alive() || !s.shownAs(status, wire.StoreCondition_SERVING) || !s.store.Serving() {
+			return fmt.Errorf("%s neither serves nor has been drained: its voter lacks %d blocks, and has %v", s.Address, status.MissingBlocks, status.Stores)
+		}
+	}
+	return nil
+}
+
+// connections is the same for as long as no store comes, goes or is unlisted.
+func connections(status *wire.BrokerStatus) (text string) {
+	for _, c := range status.GetStores() {
+		text += fmt.Sprint(c.Id, c.State == wire.StoreCondition_UNLISTED)
+	}
+	return text
+}
+
+// cutStore parts one store from its voter, its siblings, or all outside its member.
+func cutStore(r *run, lasts time.Duration) string {
+	b := pick(r.rand, r.brokers)
+	own := b.servers()
+	if len(own) == 1 {
+		return ""
+	}
+	s, from := pick(r.rand, own[1:]), pick(r.rand, []string{"its voter", "its siblings", "all others"})
+	for _, n := range r.nodes() {
+		i := slices.IndexFunc(own, func(s *server) bool { return s.node == n })
+		if from == "its voter" && i == 0 || from == "its siblings" && i > 0 || from == "all others" && i < 0 {
+			r.Cut(s.Machine, n.Machine)
+			r.Cut(n.Machine, s.Machine)
+		}
+	}
+	r.undoAfter(lasts, r.Heal)
+	return s.Address + " from " + from
+}
+
+// rotEvents damages some of the events that have been delivered, and restarts the reader, which then asks for old ones.
+func (s *server) rotEvents(time.Duration) {
+	for _, events := range s.run.delivered {
+		for _, offset := range some(s.run.rand, slices.Sorted(maps.Keys(events)), 8/float64(len(events))) {
+			s.flipIn("bundles-", events[offset], len(events[offset])-1)
+		}
+	}
+	s.kill() // so that it has none in memory
+	s.run.After(between(s.run.rand, 100*time.Millisecond, time.Second), s.run.reader.kill)
+}

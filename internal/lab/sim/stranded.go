@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/lab/check"
+)
+
+const (
+	// KeptUntilTold says that a store keeps a bundle that may yet be ordered, whatever becomes of its voter.
+	KeptUntilTold check.Promise = "kept-until-told"
+	// TakenBack says that a voter takes back its reports of what a lost store held.
+	TakenBack check.Promise = "taken-back"
+)
+
+const strandOneIn = 8
+
+// strand follows the calm of some seeds. A relay gives one bundle to a single member, so that it is
+// reported and never ordered. The member's voter loses power, and then its store loses its disk.
+// Every honest member is whole by now, so that is no more than they can bear.
+func (r *run) strand() {
+	fit := slices.DeleteFunc(r.soundBrokers(), func(b *brokerNode) bool { return len(b.keptStores()) == 0 })
+	if r.failed() || r.plan.flood != nil || len(fit) == 0 || r.rand.IntN(strandOneIn) > 0 {
+		return
+	}
+	b := pick(r.rand, fit)
+	r.log.Warn("stranding a bundle", "where", b.Address)
+	r.result.Fired["stranded-bundle"]++
+	holder, ref := b.takeStray()
+	if r.failed() {
+		return
+	}
+
+	b.PowerLoss()
+	r.runUntil(between(r.rand, time.Second, 5*time.Second), func() bool { return false })
+	r.awaitSettled(b)
+	if !holder.alive() || holder.gone {
+		return // a late vote has drained it
+	}
+	if !holder.store.Folder.Has(ref) {
+		r.violate(KeptUntilTold, "%s has dropped a bundle that its voter reported", holder.Address)
+	}
+
+	at, w := slot{ref.Stream, ref.Number}, r.witness
+	// A report that is older than the voter's last rejoin counts no more.
+	counts := func() bool { return w.lastReported[at][b.id] >= w.rejoinedAt[uint32(b.id)] }
+	r.runUntil(time.Second, counts)
+	holder.Disk.Wipe()
+	r.runUntil(5*time.Second, func() bool { return false })
+	if !r.runUntil(calmLimit, func() bool { return !counts() }) {
+		r.violate(TakenBack, "%s has lost a bundle, and its voter's report at height %d still counts", holder.Address, w.lastReported[at][b.id])
+	}
+	r.awaitSettled(b)
+}
+
+// takeStray returns once the member has reported a bundle that no other has. Its relay is then dead.
+func (b *brokerNode) takeStray() (holder *storeNode, ref batch.Ref) {
+	r := b.run
+	c, process := r.steadyProcess("stray", r.exported.Cluster(), r.keys.Credential(b.id, identity.Clients|identity.Relay))
+	defer process.Kill()
+	f, sent := &flooder{Client: c, run: r, process: process, member: b.id}, false
+	stream := f.openStream("stray:1", []*brokerNode{b}, func() []*batch.Batch {
+		if sent {
+			return nil
+		}
+		sent = true
+		return []*batch.Batch{f.batch(0, 1)}
+	})
+	reported := func() bool { return r.witness.holders[slot{stream.packer.Stream, 0}]&(1<<b.id) != 0 }
+	if !r.runUntil(calmLimit, reported) {
+		r.violate(Progress, "%s never reported a new stream's bundle", b.Address)
+		return nil, ref
+	}
+	for _, s := range b.keptStores() {
+		for _, ref := range s.store.Folder.Loose() {
+			if ref.Stream == stream.packer.Stream {
+				return s, ref
+			}
+		}
+	}
+	r.violate(SyncedFirst, "%s reported a bundle that none of its stores has", b.Address)
+	return nil, ref
+}
+
+// awaitSettled waits until a member votes, and has all history again.
+func (r *run) awaitSettled(b *brokerNode) {
+	for deadline := r.Elapsed() + calmLimit; !r.failed(); r.runUntil(observeCalmEvery, func() bool { return false }) {
+		err := b.unsettled(r.observer.catchUpTo)
+		if err == nil {
+			err = b.historyMissing(r.observer.starts)
+		}
+		if err == nil {
+			return
+		} else if r.Elapsed() >= deadline {
+			r.violate(Progress, "%v", err)
+		}
+	}
+}
