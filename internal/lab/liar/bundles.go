@@ -154,16 +154,20 @@ func forgeBundles(l *liar, told func()) {
 // floodPulls asks every other broker for a bundle again and again, and throws the answers away.
 func floodPulls(l *liar, told func()) {
 	var wanted atomic.Pointer[[]byte] // an encoded wire.Pull
-	l.tap(channel.Stream, func(link) tap {
-		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
-			if len(f.Body) > 0 && wanted.Load() == nil {
-				if b, err := batch.ParseBundle(f.Body); err == nil {
-					wanted.Store(new(wire.Encode(&wire.Pull{Stream: uint64(b.Stream), Number: b.Number, Hash: b.Hash[:]})))
+	learn := func(parse func([]byte) (*batch.Bundle, error)) func(link) tap {
+		return func(link) tap {
+			return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
+				if len(f.Body) > 0 && wanted.Load() == nil {
+					if b, err := parse(f.Body); err == nil {
+						wanted.Store(new(wire.Encode(&wire.Pull{Stream: uint64(b.Stream), Number: b.Number, Hash: b.Hash[:]})))
+					}
 				}
-			}
-			return receive(f)
-		}}
-	})
+				return receive(f)
+			}}
+		}
+	}
+	l.tap(channel.Stream, learn(batch.ParseBundle))
+	l.tapPassed(learn(batch.ParseManifest))
 	l.tap(intake.PullChannel, func(c link) tap {
 		if c.served {
 			return tap{}

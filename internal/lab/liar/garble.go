@@ -29,11 +29,14 @@ var statementDomains = []identity.Domain{
 	delivery.DomainHeads, group.DomainVoucher, evidence.DomainAttestation, repair.DomainOffer,
 }
 
-// garble spoils some frames on every channel, and signs whatever of its own it has
+// garble spoils some frames on every channel to others, and signs whatever of its own it has
 // changed, so that the damage gets past signature checks. It needs no Notary.
 func garble(l *liar, told func()) {
 	var frames atomic.Uint64
-	l.Network = tapped{l.Network, l.Active, func(_ string, c link) tap {
+	l.Network = tapped{l.Network, l.Active, func(ch transport.Channel, c link) tap {
+		if l.isInner(ch, c.Peer().Member) {
+			return tap{} // it would only put the liar out of action
+		}
 		var kept atomic.Pointer[transport.Frame]
 		return tap{out: func(f transport.Frame) {
 			g := garbler{l, rand.New(rand.NewPCG(frames.Add(1), uint64(crc32.ChecksumIEEE(f.Head))))}

@@ -1,4 +1,4 @@
-// Package liar makes a real broker hostile, by wrapping its network and disk with
+// Package liar makes a real broker or store hostile, by wrapping its network and disk with
 // code that has its keys. Nothing that ships may import it.
 //
 // A lie is a function in the table of lies that taps a channel or wraps the disk.
@@ -56,6 +56,9 @@ var lies = map[string]func(l *liar, told func()){
 	"complain":          complain,
 	"complain-far":      complainFar,
 	"deny-voting":       denyVoting,
+	"forge-manifests":   forgeManifests,
+	"send-manifests":    sendManifests,
+	"pose-as-store":     poseAsStore,
 	"misreport":         misreport,
 }
 
@@ -103,7 +106,7 @@ type liar struct {
 	deceits []deceit
 }
 
-// Wrap returns the network and disk to start the broker with.
+// Wrap returns the network and disk to start the broker or store with.
 func Wrap(cfg Config) (transport.Network, disk.FS) {
 	l := &liar{Config: cfg}
 	names := slices.Clone(cfg.Lies)

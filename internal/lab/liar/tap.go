@@ -33,8 +33,8 @@ type receiver = func(transport.Frame) (step func(), err error)
 
 // tap has open make a tap for each connection of a channel. Taps apply only while the liar is active.
 func (l *liar) tap(ch transport.Channel, open func(link) tap) {
-	l.Network = tapped{l.Network, l.Active, func(name string, c link) tap {
-		if name != ch.Name {
+	l.Network = tapped{l.Network, l.Active, func(of transport.Channel, c link) tap {
+		if of.Name != ch.Name {
 			return tap{}
 		}
 		return open(c)
@@ -43,7 +43,7 @@ func (l *liar) tap(ch transport.Channel, open func(link) tap) {
 
 // Delayed returns a network whose every incoming frame arrives late.
 func Delayed(n transport.Network, delay time.Duration) transport.Network {
-	return tapped{n, func() bool { return true }, func(_ string, c link) tap {
+	return tapped{n, func() bool { return true }, func(_ transport.Channel, c link) tap {
 		var waiting []func() // timers may fire out of order, and steps must not
 		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
 			step, err := receive(f)
@@ -66,7 +66,7 @@ func Delayed(n transport.Network, delay time.Duration) transport.Network {
 type tapped struct {
 	inner  transport.Network
 	active func() bool
-	open   func(channel string, c link) tap
+	open   func(transport.Channel, link) tap
 }
 
 func (n tapped) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
@@ -78,7 +78,7 @@ func (n tapped) Dial(l loop.Loop, ch transport.Channel, to transport.Target, ope
 }
 
 func (n tapped) opened(ch transport.Channel, c link, open transport.Opener) transport.Handler {
-	t, conn := n.open(ch.Name, c), c.Conn
+	t, conn := n.open(ch, c), c.Conn
 	if t.out != nil {
 		conn = &tappedConn{conn, n.active, t.out}
 	}

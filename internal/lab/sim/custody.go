@@ -191,20 +191,25 @@ func (b *brokerNode) sight() sighting {
 	return sighting{s.Latest().Height, s.History.Floor(), b.passedOver(s.Dir)}
 }
 
-func (b *brokerNode) passedOver(s *datadir.Dir) []batch.Ref {
+// passedBy returns a test of whether a bundle is behind a folder's latest checkpoint.
+func (b *brokerNode) passedBy(s *datadir.Dir) func(batch.Ref) bool {
 	_, encoded, readErr := s.LatestCheckpoint()
 	ordering, err := state.ControlOf(b.run.keys.Cluster, encoded)
 	if err := errors.Join(readErr, err); err != nil {
 		b.run.violate(StaysUp, "%s could not start again: %v", b.Address, err)
-		return nil
+		return func(batch.Ref) bool { return false }
 	}
-	loose, status := s.Bundles.Loose(), b.broker.Status()
+	return ordering.Streams().Passed
+}
+
+func (b *brokerNode) passedOver(s *datadir.Dir) []batch.Ref {
+	loose, status, passed := s.Bundles.Loose(), b.broker.Status(), b.passedBy(s)
 	for _, store := range b.keptStores() {
 		if store.alive() && store.shownAs(status, wire.StoreCondition_SERVING) {
 			loose = append(loose, store.store.Folder.Loose()...)
 		}
 	}
-	return slices.DeleteFunc(loose, func(ref batch.Ref) bool { return !ordering.Streams().Passed(ref) })
+	return slices.DeleteFunc(loose, func(ref batch.Ref) bool { return !passed(ref) })
 }
 
 // checkFreed gives the broker two more checkpoints after the one whose floor lets bundles go,

@@ -139,9 +139,29 @@ func (b *brokerNode) tendStores() {
 			b.run.result.Fired["store-drained"]++
 			s.gone = true
 			s.kill()
-			if b.character == sound && b.run.plan.retention == ampleRetention {
-				b.checkWhole()
-			}
+			s.checkDrained()
+		}
+	}
+}
+
+// checkDrained fails the run if a sound member has lost anything with the store.
+func (s *storeNode) checkDrained() {
+	b, r := s.of, s.run
+	if b.character != sound || b.jumps.damaged || b.diskReplaced {
+		return
+	}
+	if r.plan.retention == ampleRetention {
+		b.checkWhole()
+	}
+	kept, err := b.openKept()
+	if err != nil {
+		r.violate(StaysUp, "%s could not start again: %v", b.Address, err)
+		return
+	}
+	passed := b.passedBy(kept.Dir)
+	for _, ref := range s.store.Folder.Loose() {
+		if _, err := kept.Bundles.Read(ref); err != nil && !passed(ref) && ref.Number < r.witness.next[ref.Stream] {
+			r.violate(KnowsItsGaps, "%s was said to be drained, and had its member's only copy of bundle %d of stream %d", s.Address, ref.Number, ref.Stream)
 		}
 	}
 }
@@ -152,6 +172,11 @@ func (s *storeNode) shownAs(status *wire.BrokerStatus, state wire.StoreCondition
 
 // storesUnsettled says what an honest member's stores have yet to do in the calm.
 func (b *brokerNode) storesUnsettled(status *wire.BrokerStatus) error {
+	for _, c := range status.Stores {
+		if !slices.ContainsFunc(b.stores, func(s *storeNode) bool { return s.Address == c.Address }) && c.Id != 0 {
+			b.run.violate(Blameless, "%s has taken %s for its own store", b.Address, c.Address)
+		}
+	}
 	for _, s := range b.keptStores() {
 		if !s.alive() || !s.shownAs(status, wire.StoreCondition_SERVING) || !s.store.Serving() {
 			return fmt.Errorf("%s neither serves nor has been drained: its voter lacks %d blocks, and has %v", s.Address, status.MissingBlocks, status.Stores)
