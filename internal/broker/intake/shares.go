@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
@@ -40,14 +41,10 @@ type share struct {
 }
 
 func (s *share) spend(b *batch.Bundle) {
-	checks := 1
 	for i := range b.Batches {
-		if b.Batches[i].Small() {
-			checks++
-		}
 		s.batches[b.Batches[i].Session]++
 	}
-	s.valve.Charge(s.checks, checks)
+	s.valve.Charge(s.checks, pass.ChargedChecks(b))
 }
 
 // busy counts the producers that send as often as they may. A quieter one counts in part.

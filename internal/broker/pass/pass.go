@@ -55,3 +55,14 @@ func OpenBundle(c *identity.Cluster, bytes []byte) (*batch.Bundle, error) {
 	}
 	return b, err
 }
+
+// ChargedChecks counts the signatures of a bundle that its member's budget pays for.
+func ChargedChecks(b *batch.Bundle) int {
+	checks := 1
+	for i := range b.Batches {
+		if b.Batches[i].Small() {
+			checks++
+		}
+	}
+	return checks
+}

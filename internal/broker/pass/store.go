@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/relay"
 )
 
 const (
@@ -56,6 +57,7 @@ type Passer struct {
 
 type member struct {
 	fair.Meter
+	checks     *rate.Limiter
 	dials      *rate.Limiter
 	unanswered int // on open connections
 }
@@ -95,6 +97,7 @@ func NewPasser(cfg Config) *Passer {
 	for range cfg.Trust.Cluster().Size() {
 		p.members = append(p.members, &member{
 			Meter: fair.NewMeter(cfg.Loop, wasteRate, wasteBurst), dials: rate.NewLimiter(dialsPerSecond, channel.Stream.Conns),
+			checks: rate.NewLimiter(rate.Limit(p.budget()), p.budget()),
 		})
 	}
 	cfg.Network.Serve(cfg.Loop, channel.Stream, p.open)
@@ -201,13 +204,28 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 		})
 		return nil, err
 	}
-	ref, manifest := b.Ref, b.Manifest()
+	ref, manifest, checks := b.Ref, b.Manifest(), ChargedChecks(b)
+	l.Post(func() { p.chargeChecks(g.member, checks) })
 	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
 	return func() {
 		p.unanswered[ref] = append(p.unanswered[ref], waiting{f.Body, g})
 		g.count(len(f.Body) + bundleCost)
 		g.voter.Send(f.Head, manifest)
 	}, nil
+}
+
+func (p *Passer) budget() int {
+	return int(p.cfg.Trust.Cluster().Config.GetSettings().GetBatchesPerSecond())
+}
+
+// chargeChecks holds a member to the most that a voter ever gives one. The voter's own hold
+// would come only after thousands of tiny bundles, and again for each new connection.
+func (p *Passer) chargeChecks(m *member, checks int) {
+	if most := rate.Limit(p.budget()) * (1 + 1.0/relay.SpareParts); m.checks.Limit() != most {
+		m.checks.SetLimitAt(p.cfg.Loop.Now(), most)
+		m.checks.SetBurstAt(p.cfg.Loop.Now(), p.budget())
+	}
+	m.Valve.Charge(m.checks, checks)
 }
 
 func (p *Passer) closed(g *passage) {

@@ -424,6 +424,24 @@ func TestOneMembersRelaysCannotMakeAStoreFloodItsVoter(t *testing.T) {
 	}
 }
 
+func TestAStoreChecksNoMoreSignaturesThanAMembersBudget(t *testing.T) {
+	r := newRig(t, 1)
+	const budget = 100
+	r.voter.trust.Set(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Settings.BatchesPerSecond = budget }))
+	r.RunFor(time.Second)
+	passed := 0
+	r.voter.answer = func(payloads.ID, *batch.Bundle) { passed++ }
+	relay, b := r.relay(2, r.stores[0].Process), r.bundle(0, 1)
+	for range 2000 {
+		relay.conn.Send(nil, b.Bytes)
+		r.RunFor(time.Millisecond)
+	}
+	const readAhead = 256 // frames
+	if checks := passed * pass.ChargedChecks(b); checks < budget || checks > 4*budget+2*readAhead {
+		t.Errorf("it checked %d signatures in 2 s, with a budget of %d a second", checks, budget)
+	}
+}
+
 func TestDamageAtAStoreReachesItsVoter(t *testing.T) {
 	r := newRig(t, 1)
 	s, b := r.stores[0], r.bundle(0, 100<<10)
