@@ -12,18 +12,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// carry has the admins of some members propose and approve a configuration.
-func (l *loaded) carry(next *wire.Cluster, members ...wire.MemberID) {
-	request := &wire.Request{Op: &wire.Request_Propose{Propose: &wire.Propose{Next: next}}}
-	for _, member := range members {
-		admin, _ := l.Client(member, identity.Admin)
-		var id []byte
-		admin.Submit(request, 5*time.Second, func(result *wire.Result, _ error) { id = result.GetProposal().GetId() })
-		l.Await("the proposal is approved", 5*time.Second, func() bool { return id != nil })
-		request = &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: id}}}
-	}
-}
-
 // export runs until it has the proof of a change, and no longer.
 func (l *loaded) export() (exported *identity.Cluster) {
 	c, _ := l.Client(1, identity.Reader)
@@ -50,7 +38,7 @@ func TestAKeyThatWasExportedOutlastsAPowerLossBesideADeadBroker(t *testing.T) {
 	l.RunFor(5 * time.Second)
 	key, next := l.Keys.Key("replacement"), control.Unchanged(l.Keys.Cluster)
 	next.Members[2].BrokerKey = key.Public().(ed25519.PublicKey)
-	l.carry(next, 1, 2, 3)
+	l.Carry(next, 1, 2, 3)
 	first := l.export()
 
 	for _, n := range l.Nodes[1:] {
@@ -94,7 +82,7 @@ func TestAMoveThatWasDecidedAndNotSyncedIsFinishedBesideADeadBroker(t *testing.T
 
 	next := control.Unchanged(l.Keys.Cluster)
 	next.Members[2].Address = moved
-	l.carry(next, 1, 2, 3)
+	l.Carry(next, 1, 2, 3)
 	l.Await("the move is in force", 5*time.Second, func() bool { return trusts[2].Cluster().Member(2).GetAddress() == moved })
 
 	for _, n := range l.Nodes[1:] {

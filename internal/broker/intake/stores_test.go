@@ -170,6 +170,22 @@ func pulled(c *brokertest.Cluster, id wire.MemberID) int {
 	return traffic(c, id, intake.PullChannel.Name, false).Frames
 }
 
+func TestAStoreIsNotDrainedWhileItHasTheOnlyCopyOfAnUnfiledBundle(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	r.send(everyone, r.bundle(0, r.batch(1)))
+	r.expectExecuted(0, 1)
+	next := control.Unchanged(r.Keys.Cluster)
+	identity.SetStores(next.Members[0])
+	r.Carry(next, 0, 1, 2, 3, 4)
+	r.Await("it is drained", time.Second, func() bool {
+		s := r.Nodes[0].Broker.Status()
+		return s.Stores[0].State == wire.StoreCondition_UNLISTED && s.MissingBlocks == 0
+	})
+	if pulled(r.Cluster, 0) == 0 {
+		t.Error("the voter lacks nothing, though it has copied nothing")
+	}
+}
+
 func TestAnOrderedBundleThatAStoreLosesIsPulledAgain(t *testing.T) {
 	r := newRogue(t, start(t, identitytest.Stores(1)))
 	r.send(everyone, r.bundle(0, r.batch(1)))

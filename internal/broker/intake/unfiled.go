@@ -40,7 +40,7 @@ func (u *unfiled) add(height uint64, ref batch.Ref, h *held) {
 }
 
 func (u *unfiled) found(at payloads.ID, ref batch.Ref) {
-	if w := u.byRef[ref]; w != nil && !w.synced {
+	if w := u.byRef[ref]; w != nil && !u.kept(w) {
 		w.at, w.synced = at, true
 	}
 }
@@ -51,11 +51,16 @@ func (u *unfiled) lose(at payloads.ID) {
 	}
 }
 
-// lacks reports whether an ordered bundle is at no store, and on its way to none.
+// kept does not count a store that is being drained. The voter's own folder always stays.
+func (u *unfiled) kept(w *whereabouts) bool {
+	return w.synced && (w.at == payloads.Own || u.writer.stores.get(w.at).takes())
+}
+
+// lacks reports whether an ordered bundle is at no store that stays, and on its way to none.
 func (u *unfiled) lacks(ref batch.Ref) bool { return u.lacking(u.byRef[ref]) }
 
 func (u *unfiled) lacking(w *whereabouts) bool {
-	return w != nil && !w.synced && u.writer.pending(w.ref) == nil
+	return w != nil && !u.kept(w) && u.writer.pending(w.ref) == nil
 }
 
 // filed leaves the blocks up to a height to repair.
@@ -73,10 +78,8 @@ func (u *unfiled) refill(height uint64) (blocks uint64) {
 	var last uint64
 	pulls, room := 0, u.writer.stores.haveRoom()
 	for _, w := range u.bundles {
-		if w.height > height {
-			break
-		}
-		if !u.lacking(w) {
+		// Execution fetches those of later blocks, unless it can read them.
+		if !u.lacking(w) || w.height > height && !w.synced {
 			continue
 		}
 		if w.height != last {
