@@ -40,8 +40,10 @@ func (r *run) contest() {
 	r.log.Warn("contest", "kind", c.name)
 	r.result.Fired[c.name]++
 	for _, n := range r.clients {
-		n.gone = true
-		n.kill()
+		if !n.isRelay() {
+			n.gone = true
+			n.kill()
+		}
 	}
 	if a := r.newArena(c.lanes); !r.failed() {
 		c.play(a)

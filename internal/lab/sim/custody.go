@@ -132,12 +132,14 @@ func (b *brokerNode) watchCustody(p *simhost.Process) {
 	b.run.After(0, again)
 }
 
-// gapWatcher knows that only a new checkpoint can leave a gap, or a store that is away or has just come.
+// gapWatcher knows that only a new checkpoint can leave a gap, or a store that is away, full, being drained, or new.
 func (b *brokerNode) gapWatcher() func(*wire.BrokerStatus) {
 	var last *wire.BrokerStatus
 	var steadyFrom time.Duration
 	return func(s *wire.BrokerStatus) {
-		if away := func(c *wire.StoreCondition) bool { return c.Id == 0 }; connections(s) != connections(last) || slices.ContainsFunc(s.Stores, away) {
+		away := slices.ContainsFunc(s.Stores, func(c *wire.StoreCondition) bool { return c.Id == 0 || c.State == wire.StoreCondition_UNLISTED })
+		full := len(s.Stores) > 0 && slices.ContainsFunc(b.servers(), func(s *server) bool { return s.full })
+		if away || full || connections(s) != connections(last) {
 			steadyFrom = b.run.Elapsed() + storesSettle
 		}
 		switch {
@@ -194,6 +196,9 @@ func (b *brokerNode) sight() sighting {
 // passedBy returns a test of whether a bundle is behind a folder's latest checkpoint.
 func (b *brokerNode) passedBy(s *datadir.Dir) func(batch.Ref) bool {
 	_, encoded, readErr := s.LatestCheckpoint()
+	if encoded == nil && readErr == nil {
+		return func(batch.Ref) bool { return false }
+	}
 	ordering, err := state.ControlOf(b.run.keys.Cluster, encoded)
 	if err := errors.Join(readErr, err); err != nil {
 		b.run.violate(StaysUp, "%s could not start again: %v", b.Address, err)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
@@ -152,7 +151,7 @@ func freeze(n *node, lasts time.Duration) {
 
 // zombie starts a client again while its frozen process is yet to wake.
 func zombie(n *node, lasts time.Duration) {
-	if old := n.process; n.alive() && !n.credential.Peer.Roles.Has(identity.Relay) {
+	if old := n.process; n.alive() && !n.isRelay() {
 		freeze(n, lasts)
 		n.start()
 		n.run.undoAfter(2*lasts, old.Kill)

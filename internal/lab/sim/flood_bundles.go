@@ -97,7 +97,7 @@ func (f *flooder) signatures() (perSecond float64, burst int) {
 func withholdBundles(f *flooder) func() {
 	own, cluster := f.run.brokers[f.member], f.Trust.Cluster()
 	unheld := func(c transport.Conn) transport.Conn { return &unheldConn{c} }
-	own.front(channel.Stream).wrapCallers(channel.Stream, unheld)
+	own.wrapCallers(channel.Stream, unheld)
 	own.wrapCallers(pass.Channel(f.member), unheld)
 	var streams []*floodStream
 	for _, b := range f.run.brokers[:f.member] {

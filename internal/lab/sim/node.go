@@ -44,6 +44,8 @@ func (n *node) supervise() {
 
 func (n *node) alive() bool { return n.process != nil && n.process.Alive() }
 
+func (n *node) isRelay() bool { return n.credential.Peer.Roles.Has(identity.Relay) }
+
 func (n *node) start() {
 	if n.process != nil {
 		n.restarted = n.run.Elapsed()

@@ -86,6 +86,15 @@ func (o *observer) lookAgain() {
 	o.client.Loop.After(min(observeEvery, max(r.plan.storm-r.Elapsed(), 0)+observeCalmEvery), o.look)
 }
 
+// finishAgain waits until every honest member has got over a fault that came after the calm.
+func (o *observer) finishAgain() {
+	o.finished, o.catchUpTo = false, 0
+	o.lookAgain()
+	if !o.run.runUntil(calmLimit, func() bool { return o.finished }) {
+		o.run.violate(Progress, "%v", o.waitingFor)
+	}
+}
+
 func (o *observer) rowsLeft() error {
 	if !o.run.calm {
 		return errors.New("the storm is not over")

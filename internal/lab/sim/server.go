@@ -24,6 +24,7 @@ type server struct {
 	of          *brokerNode
 	backups     []simhost.Snapshot
 	syncMayFail bool
+	full        bool
 }
 
 func (r *run) newServer(of *brokerNode, address string, credential *identity.Credential, program func(*simhost.Process, *identity.Trust)) *server {
@@ -93,7 +94,11 @@ func (s *server) fillDisk(lasts time.Duration) {
 	free, total, err := s.Disk.Mount().Space()
 	if err == nil && s.alive() {
 		s.Disk.SetCapacity(total - free + s.run.rand.Int64N(1<<s.run.rand.IntN(22)))
-		s.run.undoAfter(lasts, func() { s.Disk.SetCapacity(ampleDisk) })
+		s.full = true
+		s.run.undoAfter(lasts, func() {
+			s.full = false
+			s.Disk.SetCapacity(ampleDisk)
+		})
 	}
 }
 

@@ -36,7 +36,7 @@ func (r *run) strand() {
 
 	b.PowerLoss()
 	r.runUntil(between(r.rand, time.Second, 5*time.Second), func() bool { return false })
-	r.awaitSettled(b)
+	r.observer.finishAgain()
 	if !holder.alive() || holder.gone {
 		return // a late vote has drained it
 	}
@@ -53,7 +53,7 @@ func (r *run) strand() {
 	if !r.runUntil(calmLimit, func() bool { return !counts() }) {
 		r.violate(TakenBack, "%s has lost a bundle, and its voter's report at height %d still counts", holder.Address, w.lastReported[at][b.id])
 	}
-	r.awaitSettled(b)
+	r.observer.finishAgain()
 }
 
 // takeStray returns once the member has reported a bundle that no other has. Its relay is then dead.
@@ -83,19 +83,4 @@ func (b *brokerNode) takeStray() (holder *storeNode, ref batch.Ref) {
 	}
 	r.violate(SyncedFirst, "%s reported a bundle that none of its stores has", b.Address)
 	return nil, ref
-}
-
-// awaitSettled waits until a member votes, and has all history again.
-func (r *run) awaitSettled(b *brokerNode) {
-	for deadline := r.Elapsed() + calmLimit; !r.failed(); r.runUntil(observeCalmEvery, func() bool { return false }) {
-		err := b.unsettled(r.observer.catchUpTo)
-		if err == nil {
-			err = b.historyMissing(r.observer.starts)
-		}
-		if err == nil {
-			return
-		} else if r.Elapsed() >= deadline {
-			r.violate(Progress, "%v", err)
-		}
-	}
 }
