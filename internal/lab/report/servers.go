@@ -183,10 +183,10 @@ func (b *builder) nextAck(after time.Duration) Millis {
 	return Millis(record.Never)
 }
 
-// addReturn measures how soon a broker that was restarted or woken was in full service.
+// addReturn measures how soon a broker or store that was restarted or woken was in full service.
 func (b *builder) addReturn(f *Fault, undone record.Note) {
-	broker := slices.Index(b.scenario.Servers(), undone.Server)
-	if broker >= b.scenario.Cluster.Brokers {
+	broker, ok := b.scenario.BrokerOf(undone.Server)
+	if !ok {
 		return
 	}
 	until := func(reached func(record.Broker) bool) Millis {
@@ -201,7 +201,9 @@ func (b *builder) addReturn(f *Fault, undone record.Note) {
 	if voting == Millis(record.Never) {
 		b.problem("%s was not voting again by the end", undone.Server)
 	}
-	f.VotingAgain = max(f.VotingAgain, voting)
+	if undone.Server == scenario.BrokerName(broker) {
+		f.VotingAgain = max(f.VotingAgain, voting)
+	}
 	if f.Do == scenario.Wipe {
 		f.Refilled = max(f.Refilled, until(func(s record.Broker) bool { return s.Voting && s.Whole }))
 	}
