@@ -33,6 +33,8 @@ func auditCommand() *cobra.Command {
 				return failed(judgeAudit(record))
 			case cfg.Rate < 1 || seeds < 1:
 				return errors.New("--rate and --seeds must be at least 1")
+			case cfg.Stores < 0 || cfg.Stores > audit.MaxStores:
+				return fmt.Errorf("--stores must be from 0 to %d", audit.MaxStores)
 			case cfg.FullDisks && len(operations) > 0:
 				return errors.New("--with cannot be used with --full-disks")
 			}
@@ -50,7 +52,8 @@ func auditCommand() *cobra.Command {
 	flags.Uint64Var(&seeds, "seeds", 1, "how many seeds to run, one after another")
 	flags.DurationVar(&cfg.Duration, "duration", 45*time.Second, "how long faults go on starting, for each seed")
 	flags.IntVar(&cfg.Rate, "rate", 2000, "events a second")
-	flags.BoolVar(&cfg.FullDisks, "full-disks", false, "give brokers small disks, and start the workers only once those are full")
+	flags.IntVar(&cfg.Stores, "stores", audit.MaxStores, "the most stores that a member starts with; with 0, none is added either")
+	flags.BoolVar(&cfg.FullDisks, "full-disks", false, "give brokers and stores small disks, and start the workers only once those are full")
 	flags.StringSliceVar(&operations, "with", nil, fmt.Sprint("what admins do amid the faults, in order: any of ", audit.Operations()))
 	flags.StringVar(&record, "judge", "", "run nothing, and judge the record in the `FOLDER` that a failed seed left")
 	flags.StringVar(&part, "part", "", "be one of the audit's processes")
@@ -101,6 +104,10 @@ func printCounts(record []audit.Entry) {
 		entries[e.Kind]++
 		events[e.Kind] += len(e.Events)
 		switch e.Kind {
+		case audit.Cast:
+			fmt.Printf("  members %v lie, and the members start with %s stores\n", e.Brokers, e.Note)
+		case audit.Drained:
+			fmt.Printf("  %s was drained in %v\n", e.Note, time.Duration(e.At-e.Began).Round(time.Millisecond))
 		case audit.Lied:
 			lies[e.Note] = true
 		case audit.Lost:
@@ -117,7 +124,7 @@ func printCounts(record []audit.Entry) {
 	}
 	fmt.Println("  lies told:", slices.Sorted(maps.Keys(lies)))
 	fmt.Println("  lanes lost:", losses)
-	fmt.Printf("  %d faults, %d outages, %d lost disks, %d producer sessions, %d joins, %d grants\n", entries[audit.Fault],
-		entries[audit.Outage], entries[audit.Returned], entries[audit.Opened], entries[audit.Joined], entries[audit.Granted])
+	fmt.Printf("  %d faults, %d outages, %d voters' disks lost, %d stores added, %d producer sessions, %d joins, %d grants\n", entries[audit.Fault],
+		entries[audit.Outage], entries[audit.Returned], entries[audit.Added], entries[audit.Opened], entries[audit.Joined], entries[audit.Granted])
 	fmt.Printf("  %d events sent, %d acknowledged, %d handled, %d proved\n", events[audit.Sent], events[audit.Answered], events[audit.Handled], events[audit.Proved])
 }

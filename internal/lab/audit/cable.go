@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 )
@@ -21,9 +20,9 @@ var errCut = errors.New("the connection lost bytes while its cable was cut")
 // cable carries all of one process's sockets. While cut, it swallows bytes in silence.
 type cable struct{ deaf, mute atomic.Bool }
 
-func plugIn(ctx context.Context, dir, name string) *cable {
+func (p part) plugIn(ctx context.Context) *cable {
 	exists := func(suffix string) bool {
-		_, err := os.Stat(filepath.Join(dir, name+suffix))
+		_, err := os.Stat(p.flag(suffix))
 		return err == nil
 	}
 	c := &cable{}

@@ -34,8 +34,12 @@ type fault func(saboteur, context.Context) error
 
 var (
 	anyFaults = []fault{saboteur.kill, saboteur.restart, saboteur.freeze, saboteur.cut}
-	allFaults = map[role][]fault{
-		broker:   append([]fault{saboteur.wipe, saboteur.rollBack, saboteur.damage, saboteur.outage, saboteur.outage, saboteur.crashLoop}, anyFaults...),
+	// serverFaults are for both voters and stores.
+	serverFaults = append([]fault{saboteur.wipe, saboteur.rollBack, saboteur.damage, saboteur.fillDisks, saboteur.crashLoop}, anyFaults...)
+	allFaults    = map[role][]fault{
+		broker:   append([]fault{saboteur.outage, saboteur.outage, saboteur.blackout, saboteur.wipeMember}, serverFaults...),
+		store:    append([]fault{saboteur.strand}, serverFaults...),
+		admin:    {saboteur.addStore, saboteur.drainStore},
 		relay:    anyFaults,
 		producer: append([]fault{saboteur.twin}, anyFaults...),
 		worker:   append([]fault{saboteur.standstill}, anyFaults...),
@@ -53,7 +57,7 @@ func (r *run) sabotage(faults map[role][]fault) step {
 			return r.operate(ctx)
 		})
 		for role, list := range faults {
-			s := saboteur{r, role, rand.New(rand.NewPCG(r.Seed, uint64(slices.Index(everyRole, role)+1)))}
+			s := saboteur{r, role, rand.New(rand.NewPCG(r.Seed, uint64(slices.Index(append(everyRole, admin), role)+1)))}
 			group.Go(func() error { return s.repeat(ctx, list, &over) })
 		}
 		return group.Wait()
@@ -66,10 +70,7 @@ func (s saboteur) repeat(ctx context.Context, faults []fault, over *atomic.Bool)
 			if over.Load() || !pause(ctx, s.while()/2) {
 				return ctx.Err()
 			}
-			s.turns[s.role].Lock()
-			err := fault(s, ctx)
-			s.turns[s.role].Unlock()
-			if err != nil {
+			if err := s.inTurnOf(s.role, func() error { return fault(s, ctx) }); err != nil {
 				return err
 			}
 		}
@@ -78,20 +79,34 @@ func (s saboteur) repeat(ctx context.Context, faults []fault, over *atomic.Bool)
 
 func (s saboteur) while() time.Duration { return time.Duration(s.random.Int64N(int64(longestFault))) }
 
-// victims picks one node or, of brokers, up to f+1.
+// victims picks one node or, of brokers or stores, up to f+1.
 func (s saboteur) victims() []*node {
 	count := 1
-	if s.role == broker {
+	if s.role == broker || s.role == store {
 		count += s.random.IntN(faulty + 1)
 	}
-	return shuffled(s.random, s.nodes[s.role])[:count]
+	return s.pick(s.all(s.role), count)
+}
+
+// pick takes one draw however many nodes there are, so that a store's coming or going changes no later fault.
+func (s saboteur) pick(nodes []*node, most int) []*node {
+	return shuffled(rand.New(rand.NewPCG(s.random.Uint64(), 0)), nodes)[:min(most, len(nodes))]
+}
+
+// honestVictim picks an honest broker or one's store, if there is any.
+func (s saboteur) honestVictim() []*node {
+	return s.pick(slices.DeleteFunc(s.all(s.role), func(n *node) bool { return n.Lies != nil }), 1)
+}
+
+func (s saboteur) noteFault(what string, nodes []*node) {
+	for _, n := range nodes {
+		s.note(Entry{Kind: Fault, Note: what + " " + n.name()})
+	}
 }
 
 // during does something to nodes, and after a while undoes it.
 func (s saboteur) during(ctx context.Context, what string, nodes []*node, do, undo func(*node) error) error {
-	for _, n := range nodes {
-		s.note(Entry{Kind: Fault, Note: what + " " + n.name()})
-	}
+	s.noteFault(what, nodes)
 	if err := each(nodes, do); err != nil {
 		return err
 	}
@@ -118,13 +133,21 @@ func (s saboteur) cut(ctx context.Context) error {
 	eachWay := func(do func(path string) error) func(*node) error {
 		return func(n *node) (err error) {
 			for _, way := range ways {
-				err = errors.Join(err, do(filepath.Join(n.Dir, n.name()+way)))
+				err = errors.Join(err, do(n.flag(way)))
 			}
 			return err
 		}
 	}
 	create := func(path string) error { return os.WriteFile(path, nil, 0o600) }
 	return s.during(ctx, fmt.Sprint("cut ", ways), s.victims(), eachWay(create), eachWay(os.Remove))
+}
+
+// fillDisks leaves some disks no room, and half the time has their processes start on them.
+func (s saboteur) fillDisks(ctx context.Context) error {
+	if s.random.IntN(2) == 0 {
+		return s.during(ctx, "fill", s.victims(), (*node).fill, (*node).unfill)
+	}
+	return s.during(ctx, "kill, fill and start", s.victims(), func(n *node) error { return errors.Join(n.kill(), n.fill(), n.start()) }, (*node).unfill)
 }
 
 // twin has two processes fight over one producer's name.
@@ -135,21 +158,24 @@ func (s saboteur) twin(ctx context.Context) error {
 
 // outage kills more than f brokers, up to all.
 func (s saboteur) outage(ctx context.Context) error {
-	dead := shuffled(s.random, s.nodes[broker])[:faulty+1+s.random.IntN(members-faulty)]
+	return s.killMany(ctx, s.pick(s.nodes[broker], faulty+1+s.random.IntN(members-faulty)))
+}
+
+func (s saboteur) killMany(ctx context.Context, dead []*node) error {
 	if err := each(dead, (*node).kill); err != nil {
 		return err
 	}
 	began := now()
 	pause(ctx, s.while())
-	s.note(Entry{Kind: Outage, Began: began, Note: fmt.Sprint(len(dead), " brokers")})
+	s.note(Entry{Kind: Outage, Began: began, Note: fmt.Sprint(len(dead), " servers")})
 	return errors.Join(each(dead, (*node).start), s.awaitFlow(ctx))
 }
 
-// crashLoop kills some brokers, or all, again and again while they are still starting.
+// crashLoop kills some brokers or stores, or all, again and again while they are still starting.
 func (s saboteur) crashLoop(ctx context.Context) error {
-	victims := shuffled(s.random, s.nodes[broker])[:1+s.random.IntN(members)]
+	victims := s.pick(s.all(s.role), 1+s.random.IntN(len(s.nodes[s.role])))
 	for range 4 {
-		s.note(Entry{Kind: Fault, Note: fmt.Sprint("kill and start at once brokers ", indexes(victims))})
+		s.noteFault("kill and start at once", victims)
 		if err := errors.Join(each(victims, (*node).kill), each(victims, (*node).start)); err != nil {
 			return err
 		}
@@ -188,10 +214,10 @@ func (r *run) catchUp(ctx context.Context) error {
 	}))
 }
 
-// damage flips a bit every 64 KiB in about a third of a broker's files, other than its votes.
+// damage flips a bit every 64 KiB in about a third of a folder's files, other than votes.
 func (s saboteur) damage(ctx context.Context) error {
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0)) // the number of files must not change later faults
-	return s.replaceDisk(ctx, "damage", shuffled(s.random, s.honest)[0], func(cfg *config.Broker) error {
+	return s.replaceDisks(ctx, "damage", s.honestVictim(), func(cfg *config.Broker) error {
 		paths, err := filepath.Glob(filepath.Join(cfg.Data, "*-*"))
 		paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "votes") })
 		for _, path := range shuffled(random, paths)[:len(paths)/3] {
@@ -206,20 +232,22 @@ func (s saboteur) damage(ctx context.Context) error {
 }
 
 func (s saboteur) wipe(ctx context.Context) error {
-	return s.replaceDisk(ctx, "wipe", shuffled(s.random, s.honest)[0], removeData)
+	return s.replaceDisks(ctx, "wipe", s.honestVictim(), removeData)
 }
 
 func removeData(cfg *config.Broker) error { return os.RemoveAll(cfg.Data) }
 
-// rollBack puts back an older copy of a data folder, and half the time does not even mark it.
+// rollBack puts back an older copy of a data folder, and marks only half of the voters'.
 func (s saboteur) rollBack(ctx context.Context) error {
-	n, marked := shuffled(s.random, s.honest)[0], s.random.IntN(2) == 0
-	backUp := func(cfg *config.Broker) error { return os.CopyFS(cfg.Data+".old", os.DirFS(cfg.Data)) }
-	if err := errors.Join(n.kill(), n.withConfig(backUp), n.start(), s.awaitFlow(ctx)); err != nil {
+	victim, marked := s.honestVictim(), s.random.IntN(2) == 0 && s.role == broker
+	backUp := func(cfg *config.Broker) error { // a new store may be yet to make its folder
+		return errors.Join(os.MkdirAll(cfg.Data, 0o700), os.CopyFS(cfg.Data+".old", os.DirFS(cfg.Data)))
+	}
+	if err := errors.Join(each(victim, func(n *node) error { return errors.Join(n.kill(), n.withConfig(backUp), n.start()) }), s.awaitFlow(ctx)); err != nil {
 		return err
 	}
 	pause(ctx, s.while())
-	return s.replaceDisk(ctx, fmt.Sprint("roll back, marked: ", marked, ","), n, func(cfg *config.Broker) error {
+	return s.replaceDisks(ctx, fmt.Sprint("roll back, marked: ", marked, ","), victim, func(cfg *config.Broker) error {
 		if err := errors.Join(os.RemoveAll(cfg.Data), os.Rename(cfg.Data+".old", cfg.Data)); err != nil || !marked {
 			return err
 		}
@@ -227,25 +255,39 @@ func (s saboteur) rollBack(ctx context.Context) error {
 	})
 }
 
-// replaceDisk loses one honest broker's disk while the others are whole, and waits for it to vote again.
-func (s saboteur) replaceDisk(ctx context.Context, what string, n *node, replace func(*config.Broker) error) error {
+// replaceDisks loses disks of one honest member while the others are whole, and waits for the first node to be back at work.
+func (s saboteur) replaceDisks(ctx context.Context, what string, nodes []*node, replace func(*config.Broker) error) error {
+	if len(nodes) == 0 {
+		return nil
+	}
+	s.losing.Lock()
+	defer s.losing.Unlock()
 	if err := s.awaitWhole(ctx); err != nil {
 		return err
 	}
-	returned := Entry{Kind: Returned, Note: n.name()}
+	first := nodes[0]
+	returned := Entry{Kind: Returned, Note: first.name()}
 	lose := func(n *node) error { return errors.Join(n.kill(), n.withConfig(replace)) }
-	err := s.during(ctx, what, []*node{n}, lose, func(n *node) error {
-		for _, b := range s.honestStatus(ctx) {
-			returned.Height = max(returned.Height, b.Height)
+	err := s.during(ctx, what, nodes, lose, func(n *node) error {
+		if n == first && n.Role == broker {
+			for _, b := range s.honestStatus(ctx) {
+				returned.Height = max(returned.Height, b.Height)
+			}
 		}
 		return n.start()
 	})
 	if err != nil {
 		return err
 	}
-	return await(ctx, n.name()+" to vote after losing its disk", func(ctx context.Context) bool {
+	if first.Role == store {
+		return await(ctx, first.name()+" to connect after losing its disk", func(ctx context.Context) bool {
+			state := s.stateOf(ctx, first)
+			return state != "" && state != tallylog.StoreUnreachable
+		})
+	}
+	return await(ctx, first.name()+" to vote after losing its disk", func(ctx context.Context) bool {
 		for _, b := range s.honestStatus(ctx) {
-			if b.ID == n.Index && b.State == tallylog.Voting {
+			if b.ID == first.Index && b.State == tallylog.Voting {
 				returned.Number = b.Height
 				s.note(returned)
 				return true
@@ -263,6 +305,9 @@ func (r *run) honestStatus(ctx context.Context) []tallylog.BrokerStatus {
 func (r *run) awaitWhole(ctx context.Context) error {
 	return await(ctx, "every honest broker to vote and hold all history", func(ctx context.Context) bool {
 		brokers := r.honestStatus(ctx)
-		return len(brokers) > 0 && !slices.ContainsFunc(brokers, func(b tallylog.BrokerStatus) bool { return b.State != tallylog.Voting || b.MissingBlocks > 0 })
+		return len(brokers) > 0 && !slices.ContainsFunc(brokers, func(b tallylog.BrokerStatus) bool {
+			return b.State != tallylog.Voting || b.MissingBlocks > 0 ||
+				slices.ContainsFunc(b.Stores, func(s tallylog.StoreStatus) bool { return s.State == tallylog.StoreUnreachable })
+		})
 	})
 }

@@ -18,7 +18,7 @@ import (
 // given to release an event, which it must not.
 const tooFewWait = 2 * time.Second
 
-// finish demands progress with the liars still at work. It then kills every broker,
+// finish demands progress with the liars still at work. It then kills every broker and store,
 // brings back only the honest ones, and notes what they hold.
 func (r *run) finish(ctx context.Context) error {
 	return inTurn(ctx, r.windDown, r.proveLies, r.keepHonest, r.readStored, r.noteRules, r.noteRetention, r.readHistory)
@@ -30,7 +30,7 @@ func (r *run) windDown(ctx context.Context) error {
 }
 
 func (r *run) keepHonest(ctx context.Context) error {
-	return inTurn(ctx, toEach(r.nodes[broker], (*node).kill), toEach(r.honest, (*node).start), r.awaitWhole)
+	return inTurn(ctx, toEach(r.all(broker, store), (*node).kill), toEach(slices.Concat(r.honest, r.storesOf(r.honest...)), (*node).start), r.awaitWhole)
 }
 
 // fenceProducers settles every send whose outcome is still unknown.
@@ -71,8 +71,8 @@ func (r *run) readFromEveryHonest(ctx context.Context, kind Kind) error {
 // readFrom reads the whole topic with a client that can get events from only some brokers.
 func (r *run) readFrom(ctx context.Context, kind Kind, sources []*node, limit time.Duration) error {
 	stored, allowed := Entry{Kind: kind, Brokers: indexes(sources)}, map[string]bool{}
-	for _, n := range sources {
-		allowed[r.addresses[n.Index].Address] = true
+	for _, n := range slices.Concat(sources, r.storesOf(sources...)) {
+		allowed[n.address] = true
 	}
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)

@@ -13,8 +13,8 @@ import (
 // brokers different gaps. Once workers come, everything must go on unaided.
 func (r *run) fillAndDrain(ctx context.Context) error {
 	return inTurn(ctx,
-		toEach(r.all(broker, relay, producer), (*node).start),
-		r.sabotage(map[role][]fault{broker: anyFaults, relay: anyFaults, producer: anyFaults}),
+		toEach(r.all(broker, store, relay, producer), (*node).start),
+		r.sabotage(map[role][]fault{broker: anyFaults, store: anyFaults, relay: anyFaults, producer: anyFaults}),
 		r.awaitFull, r.catchUp, r.windDown, r.proveLies, r.keepHonest, r.readKept, r.readTrimmed, r.readHistory,
 	)
 }

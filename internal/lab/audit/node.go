@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -23,6 +24,7 @@ type role string
 
 const (
 	broker   role = "broker"
+	store    role = "store"
 	relay    role = "relay"
 	producer role = "producer"
 	worker   role = "worker"
@@ -30,13 +32,13 @@ const (
 	admin    role = "admin" // runs one command, and is spared the faults
 )
 
-var everyRole = []role{broker, relay, producer, worker, reader}
+var everyRole = []role{broker, relay, producer, worker, reader, store}
 
 // part is all that a process is told.
 type part struct {
 	Dir    string
 	Role   role
-	Index  int
+	Index  int // a store's is among its member's
 	Member int
 	Seed   uint64
 	Rate   int // a producer's events a second
@@ -49,7 +51,39 @@ type part struct {
 	Args    []string
 }
 
-func (p part) name() string { return fmt.Sprint(p.Role, "-", p.Index) }
+func (p part) name() string {
+	if p.Role == store {
+		return fmt.Sprint(p.Role, "-", p.Member, "-", p.Index)
+	}
+	return fmt.Sprint(p.Role, "-", p.Index)
+}
+
+// flag is the path of a file whose presence does something to the process.
+func (p part) flag(suffix string) string { return filepath.Join(p.Dir, p.name()+suffix) }
+
+// settings is the path of a broker's or a store's.
+func (p part) settings() string {
+	if p.Role == store {
+		return clusterDir(p.Dir).Store(p.Member, p.Index)
+	}
+	return clusterDir(p.Dir).Broker(p.Index)
+}
+
+// withConfig is for a broker or a store.
+func (p part) withConfig(use func(*config.Broker) error) error {
+	if p.Role == store {
+		cfg, err := config.LoadStore(p.settings())
+		if err != nil {
+			return err
+		}
+		return use(&cfg.Broker)
+	}
+	cfg, err := config.LoadBroker(p.settings())
+	if err != nil {
+		return err
+	}
+	return use(cfg)
+}
 
 // Play is the whole life of one process that Run started.
 func Play(ctx context.Context, encoded string) error {
@@ -65,14 +99,20 @@ func Play(ctx context.Context, encoded string) error {
 	if err != nil {
 		return err
 	}
-	cable := plugIn(context.WithoutCancel(ctx), p.Dir, p.name())
+	cable := p.plugIn(context.WithoutCancel(ctx))
 	switch p.Role {
 	case broker:
-		cfg, err := config.LoadBroker(clusterDir(p.Dir).Broker(p.Index))
+		cfg, err := config.LoadBroker(p.settings())
 		if err != nil {
 			return err
 		}
 		return p.serve(cable, d, &cfg.Listen, cfg.Data, func(o server.Option) error { return server.RunBroker(ctx, cfg, slog.Default(), o) })
+	case store:
+		cfg, err := config.LoadStore(p.settings())
+		if err != nil {
+			return err
+		}
+		return p.serve(cable, d, &cfg.Listen, cfg.Data, func(o server.Option) error { return server.RunStore(ctx, cfg, slog.Default(), o) })
 	case relay:
 		cfg, err := config.LoadRelay(clusterDir(p.Dir).Relay(p.Index))
 		if err != nil {
@@ -97,8 +137,8 @@ func (p part) serve(cable *cable, d diary, listen *string, folder string, run fu
 		h.Network = transport.NewTLS(transport.TLSConfig{
 			Trust: h.Trust, Credential: h.Credential.Current, Listener: cabledListener{listener, cable}, Dial: cable.dial,
 		})
-		if p.FullDisks && h.Disk != nil {
-			h.Disk = &smallDisk{FS: h.Disk, folder: folder}
+		if h.Disk != nil {
+			h.Disk = &smallDisk{FS: h.Disk, folder: folder, small: p.FullDisks, filled: p.flag(filled)}
 		}
 		liar.Corrupt(h, liar.Config{Lies: p.Lies, Gang: p.Gang, Active: func() bool { return true }, Tally: tally})
 	})

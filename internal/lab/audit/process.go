@@ -19,6 +19,10 @@ type node struct {
 	part
 	command func(part string) *exec.Cmd
 	process *devnet.Process
+	// address is a broker's or a store's.
+	address string
+	// vacant is set for a store that is yet to be added, or has been drained. Changing it takes the admins' and the stores' turns.
+	vacant bool
 }
 
 func (n *node) start() error {

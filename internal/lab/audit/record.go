@@ -1,5 +1,5 @@
 // Package audit tests the promises from outside, as a second opinion to the lab's
-// checker, with which it shares no code. Every broker, relay and client is a process
+// checker, with which it shares no code. Every broker, store, relay and client is a process
 // of its own. Clients use only the public API, and write down each call and answer.
 // Run injects the faults, and Judge holds the record against each promise.
 package audit
@@ -44,7 +44,7 @@ const (
 	Returned  Kind = "returned"  // a broker with a lost disk voted at height Number; others had Height before it started
 	Proved    Kind = "proved"    // Fence was asked for, with Number committed; Outcome, and if Done, Events, Appended, Ledger, Rejections
 	Accused   Kind = "accused"   // a client or the cluster's status called Brokers liars; Outcome is Failed if the evidence did not hold
-	Cast      Kind = "cast"      // Brokers are the liars
+	Cast      Kind = "cast"      // Brokers are the liars, and Note has how many stores each member starts with
 	Behind    Kind = "behind"    // from Began to At the group caught up with Number events
 	Filled    Kind = "filled"    // appends had stopped, Brokers had no room, and Number had gaps
 	Kept      Kind = "kept"      // Events: all that retention had left and Brokers alone served
@@ -55,6 +55,8 @@ const (
 	Retained  Kind = "retained"  // Retention of the topic in Note, its first event as Events, and a broker's extracts as Number
 	Revoked   Kind = "revoked"   // the stolen key's revocation was acknowledged
 	Made      Kind = "made"      // Group and Ledger of one of a name's groups; Outcome is Refused if its worker ended with ErrNotFound
+	Added     Kind = "added"     // the store in Note was listed
+	Drained   Kind = "drained"   // the store in Note was unlisted after Began, and was safe to stop by At
 	Examined  Kind = "examined"  // Status, after a wait in vain
 	Hung      Kind = "hung"      // Note says what never happened
 )

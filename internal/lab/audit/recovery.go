@@ -14,12 +14,15 @@ import (
 func (r *run) loseAndRecover(ctx context.Context) error {
 	r.turns[broker].Lock()
 	defer r.turns[broker].Unlock()
+	r.turns[store].Lock()
+	defer r.turns[store].Unlock()
 	lost := slices.Concat(r.liars[:1], r.honest[len(r.honest)-faulty:])
-	if err := inTurn(ctx, r.awaitWhole, toEach(lost, (*node).kill)); err != nil {
+	wiped := slices.Concat(lost, r.storesOf(lost[:faulty]...)) // the last member keeps its stores
+	if err := inTurn(ctx, r.awaitWhole, toEach(wiped, (*node).kill)); err != nil {
 		return err
 	}
 	outage := Entry{Kind: Outage, Began: now(), Note: "lost disks"}
-	if err := each(lost, func(n *node) error { return errors.Join(n.withConfig(removeData), n.start()) }); err != nil {
+	if err := each(wiped, func(n *node) error { return errors.Join(n.withConfig(removeData), n.start()) }); err != nil {
 		return err
 	}
 	pause(ctx, longestFault)

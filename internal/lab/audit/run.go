@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/liar"
@@ -39,12 +38,14 @@ var relayLies = []string{"garble", "send-to-few", "send-gaps", "replay-batches",
 type Config struct {
 	// Dir is a new folder. The run leaves its record and every process's log there.
 	Dir string
-	// Seed picks the liars, their lies, the kind of copies and the faults. Timing is the machine's.
+	// Seed picks the liars, their lies, the stores, the kind of copies and the faults. Timing is the machine's.
 	Seed uint64
 	// Duration is how long faults go on starting, and Rate the events a second meanwhile.
 	Duration time.Duration
 	Rate     int
-	// FullDisks gives brokers small disks, and starts the workers only once those are full.
+	// Stores is the most that a member starts with, up to MaxStores. With 0, none is added either.
+	Stores int
+	// FullDisks gives brokers and stores small disks, and starts the workers only once those are full.
 	FullDisks bool
 	// Operations are done one after another, amid faults that go on until the last is over.
 	Operations []Operation
@@ -60,9 +61,20 @@ type run struct {
 	nodes  map[role][]*node
 	// honest and liars are brokers.
 	honest, liars []*node
-	addresses     []devnet.Server
+	// awaitingUpgrade are the stores to add once the rules allow them. The admins' turn guards upgraded.
+	awaitingUpgrade []*node
+	upgraded        bool
 	// turns has a lock for each role, held by whoever is stopping or starting its nodes.
+	// The stores' may be taken by one who has the brokers' or the admins'.
 	turns map[role]*sync.Mutex
+	// losing is held while a disk is lost, so that only one member's is at a time. It is taken last.
+	losing sync.Mutex
+}
+
+func (r *run) inTurnOf(role role, do func() error) error {
+	r.turns[role].Lock()
+	defer r.turns[role].Unlock()
+	return do()
 }
 
 func clusterDir(dir string) devnet.Dir { return devnet.Dir(filepath.Join(dir, "cluster")) }
@@ -70,7 +82,7 @@ func clusterDir(dir string) devnet.Dir { return devnet.Dir(filepath.Join(dir, "c
 // Run plays one audit, and leaves its record for Load. What goes wrong in the cluster
 // is in the record, so an error means that the audit itself could not run.
 func Run(ctx context.Context, cfg Config) error {
-	r := &run{Config: cfg, nodes: map[role][]*node{}, turns: map[role]*sync.Mutex{}}
+	r := &run{Config: cfg, nodes: map[role][]*node{}, turns: map[role]*sync.Mutex{store: {}, admin: {}}}
 	port, ports, err := devnet.ClaimPorts()
 	if err != nil {
 		return err
@@ -85,7 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if r.client, err = tallylog.Dial(ctx, clusterDir(r.Dir).MemberProfile(r.honest[0].Member), tallylog.OnLie(r.accuse)); err != nil {
 		return err
 	}
-	r.note(Entry{Kind: Cast, Brokers: indexes(r.liars)})
+	r.note(Entry{Kind: Cast, Brokers: indexes(r.liars), Note: r.storeCounts()})
 	play := r.play
 	if r.FullDisks {
 		play = r.fillAndDrain
@@ -104,7 +116,7 @@ func (r *run) all(roles ...role) (nodes []*node) {
 	for _, role := range roles {
 		nodes = append(nodes, r.nodes[role]...)
 	}
-	return nodes
+	return slices.DeleteFunc(nodes, func(n *node) bool { return n.vacant })
 }
 
 func indexes(nodes []*node) (list []int) {
@@ -122,8 +134,7 @@ func (r *run) play(ctx context.Context) error {
 // lay writes the cluster's files, and casts the parts.
 func (r *run) lay(port int) error {
 	random := rand.New(rand.NewPCG(r.Seed, 0))
-	r.addresses = devnet.Loopback(port, members)
-	spec := devnet.Spec{Terms: devnet.DefaultTerms(lanes), Brokers: r.addresses, Relays: devnet.Loopback(port+members, relays), CacheBytes: 16 << 20}
+	spec := devnet.Spec{Terms: devnet.DefaultTerms(lanes), Brokers: devnet.Loopback(port, members), Relays: devnet.Loopback(port+members, relays), CacheBytes: 16 << 20}
 	spec.Terms.Settings.RetentionBytes, spec.Terms.Settings.CheckpointBytes = 1<<40, 1<<20
 	spec.Terms.Groups[0].Copies = []string{"full", "digest"}[random.IntN(2)]
 	if r.FullDisks {
@@ -138,9 +149,6 @@ func (r *run) lay(port int) error {
 	order := random.Perm(members)
 	gang := []wire.MemberID{wire.MemberID(order[0]), wire.MemberID(order[1])}
 	spec.RelayOwners = []int{order[0], 1, 2}
-	if err := clusterDir(r.Dir).Lay(spec); err != nil {
-		return err
-	}
 	for role, count := range map[role]int{broker: members, relay: relays, producer: producers, worker: workers, reader: 1} {
 		r.turns[role] = new(sync.Mutex)
 		for i := range count {
@@ -151,6 +159,7 @@ func (r *run) lay(port int) error {
 	}
 	for i, m := range order {
 		n := r.nodes[broker][m]
+		n.address = spec.Brokers[m].Address
 		if i < faulty {
 			n.Lies = shuffled(random, liar.Names())[:liesEach]
 			r.liars = append(r.liars, n)
@@ -161,20 +170,16 @@ func (r *run) lay(port int) error {
 	// A producer starts on a relay of its own member, so this one meets the lying relay at each session.
 	r.nodes[producer][0].Member = order[0]
 	r.nodes[relay][0].Lies = []string{"forge-results", shuffled(random, relayLies)[0]}
+	r.castStores(random, port+members+relays, &spec)
+	if err := clusterDir(r.Dir).Lay(spec); err != nil {
+		return err
+	}
 	if r.with(Revocation) {
 		if err := r.castThieves(); err != nil {
 			return err
 		}
 	}
 	return each(r.nodes[broker], func(n *node) error { return n.withConfig(server.CreateData) })
-}
-
-func (n *node) withConfig(use func(*config.Broker) error) error {
-	cfg, err := config.LoadBroker(clusterDir(n.Dir).Broker(n.Index))
-	if err != nil {
-		return err
-	}
-	return use(cfg)
 }
 
 func shuffled[T any](random *rand.Rand, list []T) []T {

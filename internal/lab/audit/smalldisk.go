@@ -1,10 +1,14 @@
 package audit
 
 import (
+	"errors"
+	"io/fs"
 	"os"
+	"strconv"
 	"sync"
 	"syscall"
 
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
@@ -13,24 +17,54 @@ const (
 	smallRetention = 32 << 20
 )
 
-// smallDisk is a real folder whose files cannot grow past smallDiskBytes in all.
-// A small file system would need privileges to mount.
+// A disk is full while a file of its process's name has this suffix. The file says how much the folder held then.
+const filled = ".filled"
+
+// smallDisk is a real folder whose files cannot grow past smallDiskBytes in all if it is small,
+// nor past what they were when it was filled. A small file system would need privileges to mount.
 type smallDisk struct {
 	disk.FS
-	folder  string
-	growing sync.Mutex
+	folder, filled string
+	small          bool
+	growing        sync.Mutex
 }
 
 func (d *smallDisk) Space() (free, total int64, err error) {
-	files, err := os.ReadDir(d.folder)
-	free = smallDiskBytes
+	if d.small {
+		used, err := folderBytes(d.folder)
+		return max(smallDiskBytes-used, 0), smallDiskBytes, err
+	}
+	free, total, err = d.FS.Space()
+	text, _ := os.ReadFile(d.filled) // without it there is no number
+	if limit, unfilled := strconv.ParseInt(string(text), 10, 64); err == nil && unfilled == nil {
+		used, err := folderBytes(d.folder)
+		return max(limit-used, 0), total, err
+	}
+	return free, total, err
+}
+
+func folderBytes(folder string) (used int64, _ error) {
+	files, err := os.ReadDir(folder)
 	for _, file := range files {
 		if info, err := file.Info(); err == nil { // it may just have been removed
-			free -= info.Size()
+			used += info.Size()
 		}
 	}
-	return max(free, 0), smallDiskBytes, err
+	return used, err
 }
+
+// fill leaves a broker or a store no room but what it frees itself.
+func (n *node) fill() error {
+	return n.withConfig(func(cfg *config.Broker) error {
+		used, err := folderBytes(cfg.Data)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // it is yet to make its folder
+		}
+		return errors.Join(err, os.WriteFile(n.flag(filled), strconv.AppendInt(nil, used, 10), 0o600))
+	})
+}
+
+func (n *node) unfill() error { return os.RemoveAll(n.flag(filled)) }
 
 func (d *smallDisk) Create(name string, mode disk.Mode) (disk.File, error) {
 	return d.limit(d.FS.Create(name, mode))

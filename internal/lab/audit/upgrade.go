@@ -8,7 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
-// upgrade goes without the liars, either of whom could otherwise hold it up for ever.
+// upgrade goes without the liars, either of whom could otherwise hold it up for ever. The members then add their stores.
 func (r *run) upgrade(ctx context.Context) error {
 	args := []string{"cluster", "upgrade"}
 	for _, n := range r.liars {
@@ -28,7 +28,15 @@ func (r *run) upgrade(ctx context.Context) error {
 		return err
 	}
 	r.note(Entry{Kind: Upgraded, Number: uint64(before.Rules), Height: applied[0].Height})
-	return nil
+	return r.inTurnOf(admin, func() error {
+		r.upgraded = true
+		for _, n := range r.awaitingUpgrade {
+			if err := r.add(ctx, n); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // noteRules notes the status, for the rules that it shows.
