@@ -61,9 +61,10 @@ func (l *loaded) awaitWhole(id int) {
 	l.Await("the history is whole", time.Minute, func() bool { return l.AllVoting() && l.status(id).MissingBlocks == 0 })
 }
 
-// expectStored reads the first lane from copies of a member's folders, and looks for bundles that should have been freed.
-func (l *loaded) expectStored(id int, stores ...int) {
+// expectStored reads the first lane from copies of the last member's folders, and looks for bundles that should have been freed.
+func (l *loaded) expectStored(stores ...int) {
 	l.t.Helper()
+	const id = 3
 	l.awaitWhole(id)
 	// A folder says which bundles are loose only as of its last filing.
 	for height := l.status(id).Checkpoint + 1; l.status(id).Checkpoint <= height; {
@@ -150,7 +151,7 @@ func TestAStoreWithAnEmptyOldOrDamagedDiskIsRefilled(t *testing.T) {
 			if found, _ := datadir.Inspect(copyOf(l.storeDisk(3, k)).Mount(), func(_, _ int) error { return nil }); l.status(3).MissingBlocks == 0 && len(found.Problems) == 0 {
 				t.Fatal("nothing was lost")
 			}
-			l.expectStored(3, 0, 1)
+			l.expectStored(0, 1)
 		})
 	}
 }
@@ -162,7 +163,7 @@ func TestAStoreThatStaysAwayIsReplacedByItsSibling(t *testing.T) {
 	l.Nodes[3].Stores[k].Kill()
 	l.Await("its history is missed", time.Second, func() bool { return l.status(3).MissingBlocks > 0 })
 	l.appendMany(10, 7_000)
-	l.expectStored(3, 1-k)
+	l.expectStored(1 - k)
 }
 
 // With two of the four members stopped, the copy can come from nowhere but the store itself.
@@ -185,7 +186,7 @@ func TestADrainedStoreIsCopiedWithoutPeers(t *testing.T) {
 				l.RestartStore(id, 1)
 			}
 			l.RunFor(3 * time.Second)
-			l.expectStored(3, rest...)
+			l.expectStored(rest...)
 		})
 	}
 }
@@ -216,7 +217,7 @@ func TestAVoterThatJumpsRefillsItsStores(t *testing.T) {
 	l.Nodes[3].Machine.Disk.Wipe()
 	l.appendMany(30, 7_000)
 	l.Restart(3)
-	l.expectStored(3, 0, 1)
+	l.expectStored(0, 1)
 }
 
 func TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained(t *testing.T) {

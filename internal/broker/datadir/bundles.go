@@ -61,19 +61,14 @@ func (b *Bundles) readBundle(n payloads.Name) ([]byte, error) {
 	return bundle, err
 }
 
-// readParts is ReadParts of all stores at hand.
-func (b *Bundles) readParts(parts []payloads.Part) ([][]byte, error) {
-	read, err := b.ReadParts(parts)
+// fillRows gives rows those bytes that any store at hand has.
+func (b *Bundles) fillRows(rows []payloads.Row) error {
+	part := func(i int) (*payloads.Part, *[]byte) { return &rows[i].Part, (*[]byte)(&rows[i].Local) }
+	err := b.fill(len(rows), part)
 	for _, s := range b.attached {
-		more, moreErr := s.ReadParts(parts)
-		for i := range more {
-			if read[i] == nil {
-				read[i] = more[i]
-			}
-		}
-		err = errors.Join(err, moreErr)
+		err = errors.Join(err, s.fill(len(rows), part))
 	}
-	return read, err
+	return err
 }
 
 // Attach has reads look in the folders of stopped stores too. Call it before any read.

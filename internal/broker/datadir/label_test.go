@@ -1,11 +1,16 @@
 package datadir_test
 
 import (
+	"archive/zip"
+	"errors"
 	"fmt"
+	"io/fs"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
@@ -30,5 +35,28 @@ func TestAFolderOfTheFirstFormatOpensAndTakesTheNewLabel(t *testing.T) {
 	label, err := disk.ReadFile(d.Mount(), "label")
 	if must(t, err); strings.Count(string(label), fmt.Sprint("format ", datadir.Format)) != 2 {
 		t.Errorf("its label is %q", label)
+	}
+}
+
+// The second release wrote this folder. It mended a bundle of height 7, and still lacked that of height 13.
+func TestAFolderOfTheSecondReleaseKeepsItsMendedBundleAndItsGap(t *testing.T) {
+	archive, err := zip.OpenReader("testdata/format-2-gaps.zip")
+	must(t, err)
+	defer func() { must(t, archive.Close()) }()
+	d := simhost.NewDisk(1)
+	for _, f := range archive.File {
+		data, err := fs.ReadFile(archive, f.Name)
+		must(t, errors.Join(err, disk.WriteFile(d.Mount(), f.Name, data)))
+	}
+	st := open(t, d.Mount())
+	_, err = st.Scrub(math.MaxInt64)
+	must(t, err)
+	if st.Latest().Height != 20 || st.WholeThrough() != 10 || st.Usage().MissingBlocks != 5 || len(st.Bundles.Loose()) != 3 {
+		t.Errorf("at checkpoint %d, it is whole through %d, with %+v", st.Latest().Height, st.WholeThrough(), st.Usage())
+	}
+	for offset := range uint64(36) {
+		if _, err := st.History.ReadLane(datadirtest.Lane(0), offset, 1); (err != nil) != (offset == 20 || offset == 21) {
+			t.Errorf("offset %d: %v", offset, err)
+		}
 	}
 }

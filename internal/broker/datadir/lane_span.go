@@ -114,17 +114,21 @@ func (p *laneSpan) bundleOf(row *chapter.Row) (chapter.Bundle, bool) {
 
 // resolve names the bundles of the first rows, up to one that cannot be right or does not fit.
 func (p *laneSpan) resolve(stored chapter.Rows, maxBytes int) []payloads.Row {
-	rows, c := make([]payloads.Row, 0, stored.Len()), p.chapter()
-	for i, size := 0, 0; i < stored.Len(); i++ {
-		row := stored.At(i)
-		b, ok := p.bundleOf(&row)
-		if size += int(row.Size); !ok || i > 0 && size > maxBytes {
+	count := 1
+	for size := int(stored.At(0).Size); count < stored.Len(); count++ {
+		if size += int(stored.At(count).Size); size > maxBytes {
 			break
 		}
-		rows = append(rows, payloads.Row{
-			Part:   payloads.Part{Name: payloads.Name{Ref: b.Ref, Size: b.Size, Index: row.Bundle, Chapter: c}, At: row.At, Length: row.Size},
-			Origin: lane.Origin{Member: row.Member, Producer: row.Producer, Time: b.Time}, Chain: row.Chain,
-		})
+	}
+	rows, c := make([]payloads.Row, count), p.chapter()
+	for i := range rows {
+		row, r := stored.At(i), &rows[i]
+		b, ok := p.bundleOf(&row)
+		if !ok {
+			return rows[:i]
+		}
+		r.Ref, r.Size, r.Index, r.Chapter, r.At, r.Length = b.Ref, b.Size, row.Bundle, c, row.At, row.Size
+		r.Origin, r.Chain = lane.Origin{Member: row.Member, Producer: row.Producer, Time: b.Time}, row.Chain
 	}
 	return rows
 }

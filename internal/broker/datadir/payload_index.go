@@ -170,26 +170,18 @@ func parseStored(stored []byte, ref batch.Ref) (*batch.Bundle, error) {
 
 // readLocal gives rows those bytes that are at hand, unchecked.
 func (v *payloadIndex) readLocal(from *Bundles, rows []payloads.Row) error {
-	if v.isExtract() {
-		return v.filed.use(func(file disk.File) error {
-			for i := range rows {
-				r := &rows[i]
-				event, err := disk.ReadRange(file, v.filed.bodyAt+v.batches[r.Index].Offset+int64(r.At), int64(r.Length))
-				if err != nil {
-					return err
-				}
-				r.Local = event
+	if !v.isExtract() {
+		return from.fillRows(rows)
+	}
+	return v.filed.use(func(file disk.File) error {
+		for i := range rows {
+			r := &rows[i]
+			event, err := disk.ReadRange(file, v.filed.bodyAt+v.batches[r.Index].Offset+int64(r.At), int64(r.Length))
+			if err != nil {
+				return err
 			}
-			return nil
-		})
-	}
-	parts := make([]payloads.Part, len(rows))
-	for i := range rows {
-		parts[i] = rows[i].Part
-	}
-	read, err := from.readParts(parts)
-	for i := range read {
-		rows[i].Local = read[i]
-	}
-	return err
+			r.Local = event
+		}
+		return nil
+	})
 }

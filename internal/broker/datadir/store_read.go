@@ -81,40 +81,49 @@ func (s *Store) ReadBundle(n payloads.Name) ([]byte, error) {
 // ReadParts returns the bytes of each part, or nil if they are not here. It checks only a part
 // that is a whole bundle. An error means that the disk is broken.
 func (s *Store) ReadParts(parts []payloads.Part) ([][]byte, error) {
-	f, read := finder{Store: s}, make([][]byte, len(parts))
+	found := make([][]byte, len(parts))
+	return found, s.fill(len(parts), func(i int) (*payloads.Part, *[]byte) { return &parts[i], &found[i] })
+}
+
+// fill is ReadParts for so many parts, each with the place for its bytes. It passes over those that have some.
+func (s *Store) fill(count int, part func(int) (*payloads.Part, *[]byte)) (err error) {
+	f, size := finder{Store: s}, 0
 	var excerpts []bundlelog.Excerpt
-	var of []int // each excerpt's part
-	size := 0
-	for i := range parts {
-		p := &parts[i]
+	var of []int32 // each excerpt's part
+	for i := range count {
+		p, into := part(i)
+		if *into != nil {
+			continue
+		}
 		if p.At == 0 && p.Length == p.Size {
-			bundle, err := s.ReadBundle(p.Name)
-			if read[i] = bundle; err != nil && !IsAbsent(err) {
-				return read, err
+			if *into, err = s.ReadBundle(p.Name); err != nil && !IsAbsent(err) {
+				return err
 			}
 		} else if at := f.find(&p.Name); at.Exists() && uint64(p.At)+uint64(p.Length) <= uint64(at.Size) {
 			if excerpts == nil {
-				excerpts, of = make([]bundlelog.Excerpt, 0, len(parts)-i), make([]int, 0, len(parts)-i)
+				excerpts, of = make([]bundlelog.Excerpt, 0, count-i), make([]int32, 0, count-i)
 			}
-			excerpts, of, size = append(excerpts, bundlelog.Excerpt{Place: at.Place, At: p.At}), append(of, i), size+int(p.Length)
+			excerpts, of, size = append(excerpts, bundlelog.Excerpt{Place: at.Place, At: p.At}), append(of, int32(i)), size+int(p.Length)
 		}
 	}
 	buffer := make([]byte, size)
 	for j, i := range of {
-		n := parts[i].Length
-		excerpts[j].Into, buffer = buffer[:n:n], buffer[n:]
+		p, _ := part(int(i))
+		excerpts[j].Into, buffer = buffer[:p.Length:p.Length], buffer[p.Length:]
 	}
 	for next := 0; next < len(excerpts); next++ {
 		done, err := s.log.ReadExcerpts(excerpts[next:])
 		for end := next + done; next < end; next++ {
-			read[of[next]] = excerpts[next].Into
+			_, into := part(int(of[next]))
+			*into = excerpts[next].Into
 		}
 		if IsAbsent(err) && next < len(excerpts) {
-			_, err = s.ReadBundle(parts[of[next]].Name) // which notes the loss
+			p, _ := part(int(of[next]))
+			_, err = s.ReadBundle(p.Name) // which notes the loss
 		}
 		if err != nil && !IsAbsent(err) {
-			return read, err
+			return err
 		}
 	}
-	return read, f.err
+	return f.err
 }

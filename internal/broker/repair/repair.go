@@ -87,7 +87,7 @@ func New(cfg Config) *Repair {
 	r.keeper = startKeeper(&r.cfg, r.transfer.peers)
 	r.transfer.keeper = r.keeper
 	r.skipped = startSkipped(&r.cfg)
-	cfg.Stores.Watch(cfg.Loop, r.storeCame, func(payloads.ID) { r.doubt(payloads.Chapter{}) }, r.doubt)
+	cfg.Stores.Watch(cfg.Loop, r.storeCame, func(payloads.ID) { r.keeper.storesChanged() }, r.damaged)
 	serve(&r.cfg)
 	return r
 }
@@ -97,10 +97,12 @@ func (r *Repair) storeCame(payloads.ID, []batch.Ref) {
 	r.skipped.storeCame()
 }
 
-// doubt has the stores asked again about a chapter, or with the zero one, about all.
-func (r *Repair) doubt(c payloads.Chapter) {
-	if r.cfg.Store.Doubt(c.Height); c.Height == 0 {
+// damaged has the stores asked again about a chapter. The zero one stands for a change of their list.
+func (r *Repair) damaged(c payloads.Chapter) {
+	if c.Height == 0 {
 		r.keeper.storesChanged()
+	} else {
+		r.cfg.Store.Doubt(c.Height)
 	}
 }
 

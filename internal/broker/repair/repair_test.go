@@ -91,7 +91,7 @@ func (c *cluster) start(id wire.MemberID, lies ...string) *node {
 
 func (c *cluster) hub(p *simhost.Process, trust *identity.Trust, id wire.MemberID, st *datadir.Dir) *store.Hub {
 	return store.NewHub(store.HubConfig{
-		Loop: p.Loop, Network: p.Network, Trust: trust, Self: id, Own: st.Bundles.Store, Floor: st.Trimmed, Log: p.Log,
+		Loop: p.Loop, Network: p.Network, Trust: trust, Self: id, Own: st.Bundles.Store, Floor: st.Trimmed, Doubt: func() { st.Doubt(0) }, Log: p.Log,
 		Delayed: func() bool { return c.delayed }, Fatal: func(err error) { c.t.Errorf("broker %d: %v", id, err) },
 	})
 }

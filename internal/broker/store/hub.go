@@ -27,6 +27,8 @@ type HubConfig struct {
 	Own Disk
 	// Floor returns the height at and below which history may be deleted.
 	Floor func() uint64
+	// Doubt says that what the stores have filed may no longer count. It is called before Conditions show why.
+	Doubt func()
 	// Delayed says whether new events are being held up.
 	Delayed func() bool
 	// Kept, if set, follows each group of writes, once their callers on Loop have heard of them.
@@ -314,6 +316,9 @@ func (h *Hub) announce() {
 	for _, r := range h.up {
 		now := slices.Contains(listed, r.hello.Address)
 		r.listed, recount = now, recount || now != r.listed
+	}
+	if recount {
+		h.cfg.Doubt()
 	}
 	h.publish()
 	if recount {

@@ -158,6 +158,7 @@ func (r *remote) drop(why error) {
 	}
 	if r.id != payloads.Own {
 		h.cfg.Log.Warn("lost a store", "address", r.hello.Address, "because", reason)
+		h.cfg.Doubt()
 		h.announce()
 		h.tell(func(w watcher) { w.down(r.id) })
 	}

@@ -120,7 +120,8 @@ func (r *rig) startVoter(m *simhost.Machine) {
 	}
 	network := pass.Network(breaking{p.Network, &r.breaker}, trust, self)
 	v.Hub = NewHub(HubConfig{
-		Loop: p.Loop, Network: network, Trust: trust, Self: self, Own: disk, Log: p.Log, Fatal: r.fatal,
+		Doubt: func() {},
+		Loop:  p.Loop, Network: network, Trust: trust, Self: self, Own: disk, Log: p.Log, Fatal: r.fatal,
 		Floor: func() uint64 { return v.floor }, Delayed: func() bool { return false },
 	})
 	v.Watch(p.Loop, func(id payloads.ID, loose []batch.Ref) { v.connected[id] = loose }, func(id payloads.ID) {
