@@ -55,17 +55,18 @@ func (l *loaded) swapStoreDisk(id, k int, contents simhost.Snapshot) {
 	l.RestartStore(wire.MemberID(id), k)
 }
 
-func (l *loaded) awaitWhole(id int) {
+// awaitWhole waits for the last member.
+func (l *loaded) awaitWhole() {
 	l.t.Helper()
 	l.RunFor(time.Second)
-	l.Await("the history is whole", time.Minute, func() bool { return l.AllVoting() && l.status(id).MissingBlocks == 0 })
+	l.Await("the history is whole", time.Minute, func() bool { return l.AllVoting() && l.status(3).MissingBlocks == 0 })
 }
 
 // expectStored reads the first lane from copies of the last member's folders, and looks for bundles that should have been freed.
 func (l *loaded) expectStored(stores ...int) {
 	l.t.Helper()
 	const id = 3
-	l.awaitWhole(id)
+	l.awaitWhole()
 	// A folder says which bundles are loose only as of its last filing.
 	for height := l.status(id).Checkpoint + 1; l.status(id).Checkpoint <= height; {
 		l.appendMany(2, 15_000)
@@ -180,7 +181,7 @@ func TestADrainedStoreIsCopiedWithoutPeers(t *testing.T) {
 				}
 			}
 			l.listStores(3, rest...)
-			l.awaitWhole(3)
+			l.awaitWhole()
 			for id := range wire.MemberID(3) {
 				l.RestartStore(id, 0)
 				l.RestartStore(id, 1)
@@ -204,7 +205,7 @@ func TestAVoterWithAnEmptyDiskFindsItsBundlesFiled(t *testing.T) {
 	l.Nodes[3].Kill()
 	l.Nodes[3].Machine.Disk.Wipe()
 	l.Restart(3)
-	l.awaitWhole(3)
+	l.awaitWhole()
 	if s := l.status(3); s.Checkpoint < l.status(0).Checkpoint {
 		t.Errorf("it is at the checkpoint of height %d", s.Checkpoint)
 	}
@@ -249,10 +250,10 @@ func TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained(t *testing.T) {
 	k := l.fullestStore(3)
 	l.listStores(3, 1-k)
 	load()
-	l.awaitWhole(3)
+	l.awaitWhole()
 	l.Nodes[3].Stores[k].Kill()
 	l.appendMany(150, 100_000)
-	l.awaitWhole(3)
+	l.awaitWhole()
 
 	if values, err := l.readOther(uint64(len(want))); err != nil || !slices.Equal(values, want) {
 		t.Errorf("read %q, %v", values, err)
