@@ -23,11 +23,26 @@ That changes execution, so it belongs to version 3 of the rules.
 | Stop every client at every recovery | Not built. Most recoveries lose nothing |
 | Brokers name each recovery's first height, and a consumer compares it with the height that f+1 had shown it | Chosen. It may stop a consumer whose own lanes lost nothing |
 
-Taking the highest height that any source claimed would let one liar stop every consumer at a recovery that lost nothing. With f+1, liars can hide only blocks that the other brokers had not yet mentioned.
+Taking the highest height that any source claimed would let one liar stop every consumer at a recovery that lost nothing.
 
 ## What the simulator added
 
 I thought that only consumers needed this. The first three seeds that put every broker back on a backup all hung for their full two minutes. A producer that has been acknowledged lost batches never sends them again, so all its later ones are skipped for ever.
 Each batch already says how many its producer has had acknowledged, so execution can see that, and now ends the session. A relay that has let go of lost bundles is stuck in the same way until its stream has been idle for 30 s, so a recovery closes the streams too.
 
-The audit of real processes required each epoch to be the last plus one, and so failed at its first recovery. It now allows that one jump, and only in a record that has a recovery.
+The audit of real processes required each epoch to be the last plus one, and so failed at its first recovery. It now requires a jump at each lane's first grant after a recovery, and allows none elsewhere.
+
+## The term alone was a constant too
+
+A second reading found that numbering from the term had the very flaw of adding a constant. A plan's term was the last proven one plus 2²⁰, so a second recovery from the same backups named the same term.
+With a second loss added to the simulator's seeds, all three that the tests run hung: no consumer saw a later recovery, and the producer was skipped for ever. Marked brokers also voted again in terms that they had used.
+
+| Option | Result |
+|---|---|
+| Number from the first new block's time | Not built. A hostile leader can build that block from the lost history's reports, and votes would still share terms |
+| Date the term by the middle of the clocks in the accounts, 2²⁰ terms a second, and number from the term itself | Chosen. Accounts are fresh, and liars cannot move the middle past an honest clock. The proven term plus 2²⁰ is still the least |
+
+The price is that a recovery made while most clocks were far ahead leaves later ones only 2²⁰ ids of room each, until the calendar catches up.
+
+Three smaller holes closed with it. One source that understated its height hid the loss of the last blocks, which is the commonest loss, so a recovery now names the latest kept time, and a consumer compares its last verified event with that.
+A consumer did not notice that the recovery it had followed was itself given up. And a producer whose session was opened in a lost block was told that it was fenced.

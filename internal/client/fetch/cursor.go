@@ -162,6 +162,7 @@ func (c *cursor) released(count int, cost uint64, live bool) {
 		c.tell(c.announce)
 	}
 	c.readyCost += cost
+	f.cfg.History.time = max(f.cfg.History.time, c.ready[len(c.ready)-1].Origin.Time)
 	f.choice.received += cost
 	f.released.Join(measure.Cohort{Since: first, Events: count})
 	c.unhandled.Join(measure.Cohort{Since: f.loop.Now(), Events: count})

@@ -20,6 +20,7 @@ type History struct {
 
 	term   uint64 // of the last recovery that f+1 sources have named
 	height uint64 // that f+1 sources have executed since
+	time   int64  // of the latest event that it has verified, which no source can understate
 	err    error
 }
 
@@ -48,9 +49,8 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 	if named.Term() <= h.term || quorum.Count(f.sources, agrees) < f.witnesses() {
 		return
 	}
-	first := named[slices.IndexFunc(named, func(r *wire.Recovery) bool { return r.GetTerm() > h.term })]
-	if first.GetHeight() <= h.height {
-		f.loseHistory(fmt.Sprintf("it had seen block %d, and the cluster went on from block %d", h.height, first.GetHeight()-1))
+	if how := h.lostBy(named); how != "" {
+		f.loseHistory(how)
 		return
 	}
 	h.term = named.Term()
@@ -60,6 +60,20 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 		}
 	}
 	f.fill()
+}
+
+// lostBy says what a later history lacks, or is empty.
+func (h *History) lostBy(later control.Recoveries) string {
+	i := slices.IndexFunc(later, func(r *wire.Recovery) bool { return r.GetTerm() > h.term })
+	switch first := later[i]; {
+	case later[:i].Term() != h.term:
+		return "the cluster went back to before an earlier recovery"
+	case first.GetHeight() <= h.height:
+		return fmt.Sprintf("it had seen block %d, and the cluster went on from block %d", h.height, first.GetHeight()-1)
+	case first.GetKeptUntil() < h.time:
+		return fmt.Sprintf("it had verified an event from after block %d, which the cluster went on from", first.GetHeight()-1)
+	}
+	return ""
 }
 
 // doubtHistory is for a loss that no status told of, as under the first two versions of the rules. No more than f brokers lie.

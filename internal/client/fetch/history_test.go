@@ -2,6 +2,8 @@ package fetch
 
 import (
 	"errors"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +16,8 @@ import (
 // nameRecovery has some brokers say that the block of a height was the first after a recovery.
 func nameRecovery(height uint64, brokers ...*broker) {
 	for _, b := range brokers {
-		b.misstate = func(s *wire.FeedStatus) { s.Recoveries = []*wire.Recovery{{Height: height, Term: agree.RecoveryGap}} }
+		recoveries := []*wire.Recovery{{Height: height, Term: agree.RecoveryGap, KeptUntil: b.latest.Time}}
+		b.misstate = func(s *wire.FeedStatus) { s.Recoveries = recoveries }
 	}
 }
 
@@ -58,6 +61,46 @@ func TestAConsumerStopsWhenMoreThanFBrokersContradictWhatItVerified(t *testing.T
 		b.feed.SetServing(true)
 	}
 	if r.idle(time.Minute); !errors.Is(c.failures[0], client.ErrHistoryLost) {
+		t.Errorf("the lane failed with %v", c.failures[0])
+	}
+}
+
+func TestAConsumerStopsIfALaterRecoveryGaveUpTheOneThatItFollowed(t *testing.T) {
+	r := newRig(t, setup{seed: 1})
+	nameRecovery(1, r.brokers...)
+	c := r.consume(0, 0)
+	r.append(2, 10, 0)
+	c.mustCatchUp(time.Second)
+	for _, b := range r.brokers {
+		b.misstate = func(s *wire.FeedStatus) {
+			s.Recoveries = []*wire.Recovery{{Height: 1000, Term: 2 * agree.RecoveryGap, KeptUntil: math.MaxInt64}}
+		}
+	}
+	if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], client.ErrHistoryLost) {
+		t.Errorf("the lane failed with %v", c.failures[0])
+	}
+}
+
+// The disks are lost before any idle source has told of the last block.
+func TestASourceThatUnderstatesItsHeightCannotHideALoss(t *testing.T) {
+	r := newRig(t, setup{seed: 1})
+	c := r.consume(0, 0)
+	r.flow(time.Second, 0)
+	r.world.RunFor(2 * time.Second)
+	kept := r.brokers[0].latest
+	for id, b := range r.brokers {
+		b.cutOff = !slices.Contains(c.sourceIDs(), wire.MemberID(id))
+	}
+	r.brokers[c.sourceIDs()[0]].understated = kept.Height
+	r.log.Advance(blockTime)
+	r.append(2, 10, 0)
+	c.mustCatchUp(time.Second)
+	for _, b := range r.brokers {
+		b.misstate = func(s *wire.FeedStatus) {
+			s.Recoveries = []*wire.Recovery{{Height: kept.Height + 1, Term: agree.RecoveryGap, KeptUntil: kept.Time}}
+		}
+	}
+	if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], client.ErrHistoryLost) {
 		t.Errorf("the lane failed with %v", c.failures[0])
 	}
 }

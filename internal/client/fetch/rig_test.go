@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,18 +61,19 @@ type rig struct {
 }
 
 type broker struct {
-	dawdle   time.Duration
-	delayed  bool                   // its new events are held up
-	misstate func(*wire.FeedStatus) // if set, it changes each status
-	rig      *rig
-	process  *simhost.Process
-	trust    *identity.Trust
-	feed     *feed.Feed
-	latest   feed.Block
-	cutOff   bool                               // from the other brokers, so that it executes nothing
-	gap      bool                               // its disk has nothing
-	start    uint64                             // of every lane
-	lacks    func(lane uint32, offset int) bool // if set, the holes in what its disk has
+	dawdle      time.Duration
+	delayed     bool                   // its new events are held up
+	misstate    func(*wire.FeedStatus) // if set, it changes each status
+	understated uint64                 // if set, the height that each frame names
+	rig         *rig
+	process     *simhost.Process
+	trust       *identity.Trust
+	feed        *feed.Feed
+	latest      feed.Block
+	cutOff      bool                               // from the other brokers, so that it executes nothing
+	gap         bool                               // its disk has nothing
+	start       uint64                             // of every lane
+	lacks       func(lane uint32, offset int) bool // if set, the holes in what its disk has
 }
 
 func newRig(t testing.TB, s setup) *rig {
@@ -101,7 +103,7 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 		})
 	}
 	network = dawdling{network, &b.dawdle}
-	network = misstating{network, &b.misstate}
+	network = misstating{network, b}
 	if r.loadEach > 0 {
 		// This spares a test the real bytes.
 		b.misstate = func(s *wire.FeedStatus) { s.Load = r.loadEach * uint64(r.loads()[id]) }
@@ -154,25 +156,28 @@ func (r *rig) loads() []int {
 	return counts
 }
 
-// misstating is a network that changes a feed's statuses.
+// misstating is a network that changes a feed's statuses and heights.
 type misstating struct {
 	transport.Network
-	edit *func(*wire.FeedStatus)
+	broker *broker
 }
 
 type misstatingConn struct {
 	transport.Conn
-	edit *func(*wire.FeedStatus)
+	broker *broker
 }
 
 func (n misstating) Serve(l loop.Loop, ch transport.Channel, open transport.Opener) {
-	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&misstatingConn{c, n.edit}) })
+	n.Network.Serve(l, ch, func(c transport.Conn) transport.Handler { return open(&misstatingConn{c, n.broker}) })
 }
 
 func (c *misstatingConn) Send(head []byte, body ...[]byte) {
 	var down wire.FeedDown
-	if edit := *c.edit; edit != nil && wire.Decode(head, &down) == nil && down.Status != nil {
-		edit(down.Status)
+	if b := c.broker; (b.misstate != nil || b.understated > 0) && wire.Decode(head, &down) == nil {
+		if b.misstate != nil && down.Status != nil {
+			b.misstate(down.Status)
+		}
+		down.Height = cmp.Or(b.understated, down.Height)
 		head = wire.Encode(&down)
 	}
 	c.Conn.Send(head, body...)

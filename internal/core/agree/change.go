@@ -6,7 +6,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// maxLead is more terms than an honest broker is ever ahead by. Later complaints are
+// maxLead is more terms than an honest broker is ever ahead by, but for a recovery's. Later complaints are
 // ignored, so that stolen keys can skip terms but cannot use them all up.
 const maxLead = 1 << 32
 
@@ -29,7 +29,7 @@ func (c *Core) complain(term uint64) {
 }
 
 func (c *Core) takeComplaint(v *Vote) {
-	if v.Term <= c.term || v.Term-c.term <= maxLead {
+	if reached := max(c.term, lastDatedTerm); v.Term <= reached || v.Term-reached <= maxLead {
 		c.count(c.complaints, &Message{Vote: v})
 	}
 }

@@ -8,13 +8,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-const (
-	// keptRecoveries is more than any client stays out of reach for.
-	keptRecoveries = 8
-	// idBits is the room for the ids and epochs between two recoveries. Those of
-	// the first 8,000 recoveries are still exact as JSON numbers.
-	idBits = 40
-)
+// keptRecoveries is more than any client stays out of reach for.
+const keptRecoveries = 8
 
 // Recoveries is the last few that a history has been through, oldest first. It is immutable.
 type Recoveries []*wire.Recovery
@@ -28,15 +23,20 @@ func (rs Recoveries) Term() uint64 {
 }
 
 // IDFloor is above every id, epoch and version from before the latest, even those in blocks that
-// it gave up. Nobody knows what they reached, so it follows from the term, which only rises.
-func (rs Recoveries) IDFloor() uint64 { return rs.Term() / agree.RecoveryGap << idBits }
+// it gave up. Nobody knows what they reached, so it is the term, which rises by a million for
+// each second between two recoveries. It is still exact as a JSON number.
+func (rs Recoveries) IDFloor() uint64 { return rs.Term() }
 
 // noteRecovery looks at a block before it is applied.
 func (s *State) noteRecovery(b *Block) {
 	if s.cluster.Rules() < identity.ThirdRules || !agree.Supersedes(b.Term, s.term) {
 		return
 	}
+	recovery := &wire.Recovery{Height: b.Height, Term: b.Term, KeptUntil: s.time}
+	for _, step := range s.steps {
+		recovery.KeptUntil = max(recovery.KeptUntil, step.GetFrom())
+	}
 	kept := s.recoveries[max(len(s.recoveries)+1-keptRecoveries, 0):]
-	s.recoveries = append(slices.Clip(kept), &wire.Recovery{Height: b.Height, Term: b.Term})
+	s.recoveries = append(slices.Clip(kept), recovery)
 	s.streams.last = max(s.streams.last, wire.StreamID(s.recoveries.IDFloor()))
 }

@@ -2455,6 +2455,7 @@ type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	KeptUntil     int64                  `protobuf:"varint,3,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"` // the latest time of any block below that height
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2499,6 +2500,13 @@ func (x *Recovery) GetHeight() uint64 {
 func (x *Recovery) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Recovery) GetKeptUntil() int64 {
+	if x != nil {
+		return x.KeptUntil
 	}
 	return 0
 }
@@ -2716,10 +2724,12 @@ const file_group_proto_rawDesc = "" +
 	"\fnext_lane_at\x18\x03 \x01(\x03R\n" +
 	"nextLaneAt\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1c\n" +
-	"\tsuspected\x18\x06 \x01(\bR\tsuspected\"6\n" +
+	"\tsuspected\x18\x06 \x01(\bR\tsuspected\"U\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term*\xe7\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"kept_until\x18\x03 \x01(\x03R\tkeptUntil*\xe7\x01\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\n" +
 	"CAUSE_NONE\x10\x00\x12\x11\n" +

@@ -38,7 +38,7 @@ type outliving struct {
 	handled  map[rowID]bool // by workers that started after it
 }
 
-// outliveLoss puts every broker back on an old backup, while all clients go on running.
+// outliveLoss puts every broker back on an old backup, twice, while all clients go on running.
 func (r *run) outliveLoss() {
 	r.plan = drawPlan(r.rand)
 	p := &r.plan
@@ -67,7 +67,19 @@ func (r *run) outliveLoss() {
 	o.await("blocks to lose", func() bool { return len(o.workers) > joined && r.outboxes[0].stored > stored })
 	r.runUntil(between(r.rand, 3*time.Second, 6*time.Second), func() bool { return false })
 
-	r.witness.retired, o.old, o.lostRows = true, map[*simhost.Process]bool{}, len(r.outboxes[0].rows)
+	r.witness.retired = true
+	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin))}).watch()
+	o.lose(backups, consumers)
+	// The same backups again, which know nothing of the first recovery or of what it gave out.
+	r.runUntil(3*time.Second, func() bool { return false })
+	o.lose(backups, consumers)
+}
+
+// lose restores the backups, and waits until the clients that were running have given way to new ones.
+func (o *outliving) lose(backups []simhost.Snapshot, consumers []*node) {
+	r, outbox := o.run, o.outboxes[0]
+	o.old, o.lostRows = map[*simhost.Process]bool{}, len(outbox.rows)
+	session := outbox.sessions[len(outbox.sessions)-1]
 	r.result.Fired["lossy-recovery"]++
 	for _, n := range consumers {
 		o.old[n.process] = true
@@ -79,14 +91,13 @@ func (r *run) outliveLoss() {
 			s.Disk.Restore(backups[i])
 		}
 	}
-	(&rescuer{run: r, admin: r.steadyClient("rescuer", r.keys.Credential(0, identity.Admin))}).watch()
 	o.await("every consumer to say that its history is lost", func() bool { return len(o.old) == 0 })
 
 	r.endFaults()
-	r.outboxes[0].grow()
-	last := rowID{row: len(r.outboxes[0].rows) - 1}
+	outbox.grow()
+	last := rowID{row: len(outbox.rows) - 1}
 	o.await("a new worker to get the last row", func() bool { return o.handled[last] })
-	if err := r.outboxes[0].sessions[0].err; !errors.Is(err, client.ErrHistoryLost) {
+	if err := session.err; !errors.Is(err, client.ErrHistoryLost) {
 		r.violate(LossIsTold, "the producer that ran at the loss ended with %v", err)
 	}
 }

@@ -46,7 +46,7 @@ func BenchmarkSeed(b *testing.B) {
 
 func TestClientsThatOutliveALossyRecoveryStopAndNoIdIsUsedAgain(t *testing.T) {
 	for _, seed := range []uint64{49, 99, 149} {
-		if result := sim.Run(seed, nil); len(result.Violations) > 0 || result.Fired["lossy-recovery"] == 0 {
+		if result := sim.Run(seed, nil); len(result.Violations) > 0 || result.Fired["lossy-recovery"] < 2 {
 			t.Error(result)
 		}
 	}

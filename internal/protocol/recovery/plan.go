@@ -54,6 +54,8 @@ func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, er
 		p.Statement.Whole = append(p.Statement.Whole, a.GetWhole())
 	}
 	p.chooseCheckpoints(p.chooseBlocks())
+	// An earlier recovery may have been lost with the disks, and then only the clocks are past it.
+	p.Statement.Term = max(p.Statement.Term, agree.TermAt(p.Made()))
 	return p, nil
 }
 

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"bytes"
 	"encoding/pem"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -203,5 +204,20 @@ func TestALiarCannotCrowdOutAnHonestCheckpointOrBringBackAGivenUpOne(t *testing.
 	}).Statement
 	if !slices.EqualFunc(s.Checkpoints, []*wire.OfferedCheckpoint{misstated, honest, withheld}, func(a, b *wire.OfferedCheckpoint) bool { return proto.Equal(a, b) }) {
 		t.Errorf("got %v", s.Checkpoints)
+	}
+}
+
+func TestALaterRecoveryFromTheSameBackupsUsesLaterTerms(t *testing.T) {
+	termAt := func(now time.Time) uint64 {
+		return mustPlan(t, func(all []*wire.RecoveryAccount) {
+			for _, a := range all {
+				a.Clock = now.UnixNano()
+			}
+			all[3].Clock = math.MaxInt64
+		}).Statement.Term
+	}
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	if first, second := termAt(now), termAt(now.Add(time.Second)); !agree.Supersedes(second, first) || second > 1<<53 {
+		t.Errorf("the plans name the terms %d and %d", first, second)
 	}
 }
