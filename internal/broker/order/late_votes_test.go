@@ -147,6 +147,31 @@ func TestAWholeBrokerThatShowsNoLockIsNamedAndCanBeLeftOut(t *testing.T) {
 	c.awaitProgress(20*time.Second, c.brokers[:6]...)
 }
 
+func TestAReplayedPlanDoesNotDisplaceALaterOneWhileABrokerCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.withhold(func(from, _ wire.MemberID, _ agree.Claim) bool { return from == 6 })
+	silent := c.edit
+	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+		if silent(from, to, frame); frame.GetDecisions() != nil && to == 0 {
+			frame.GetDecisions().Decisions = nil
+		}
+	}
+	for _, b := range c.brokers[:3] {
+		b.Disk.Wipe()
+	}
+	c.start(c.brokers[:3]...)
+	c.RunFor(3 * time.Second)
+	first := c.recover(c.brokers...)
+	c.RunFor(5 * time.Second)
+	c.brokers[5].process.Kill()
+	c.recover(c.brokers[:5]...)
+	c.resume(first, c.brokers[0])
+	c.RunFor(time.Second)
+	c.edit = silent
+	c.awaitProgress(time.Minute, c.brokers[:5]...)
+}
+
 func TestAPlanThatNamesNoWholeBrokersIsRefused(t *testing.T) {
 	t.Parallel()
 	c := running(t, 4, 1)

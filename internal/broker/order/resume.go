@@ -72,6 +72,8 @@ func (o *Order) Resume(r Resumption, done func(error)) {
 			done(errors.New("the plan is not for this run of the broker, which has started since or was not heard"))
 		case len(r.GetWhole()) != len(o.peers):
 			done(errors.New("the plan was signed with an earlier release, whose recovery can fork the log: upgrade tallylog, and make a new plan"))
+		case o.rejoin.resumption != nil && o.rejoin.resumption.GetTerm() > r.GetTerm():
+			done(nil) // anyone can replay an earlier plan
 		case !o.hasPassed(r):
 			o.rejoin.resumption = &r
 			o.tendResumption()
