@@ -7,8 +7,8 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// After a recovery, epochs go on from a multiple of recoveryJump.
-const recoveryJump = 1 << 40
+// recoveryJump is more epochs than a lane can pass in blocks that a recovery gives up.
+const recoveryJump = 1 << 19
 
 // tenure is one epoch of one lane.
 type tenure struct {
@@ -18,17 +18,32 @@ type tenure struct {
 
 func tenureOf(f tallylog.Fence) tenure { return tenure{f.Lane, f.Epoch} }
 
+// epochsFollow: each epoch is the last plus one, but for a lane's first after a recovery, which jumps.
+func (j *judge) epochsFollow() {
+	last := map[int]tallylog.LaneMove{}
+	var recovered uint64 // the height of the latest recovery
+	for _, m := range j.history.Moves {
+		if m.Cause == tallylog.CauseRecovery {
+			j.require(len(j.of[Recovered]) > 0, "lane %d moved for a recovery that was never made", m.Lane)
+			recovered = m.Height
+		}
+		if m.Worker == 0 {
+			continue
+		}
+		before := last[m.Lane]
+		follows := m.Epoch == before.Epoch+1
+		if before.Height < recovered {
+			follows = m.Epoch > before.Epoch+recoveryJump
+		}
+		j.require(follows, "lane %d went from epoch %d to %d", m.Lane, before.Epoch, m.Epoch)
+		last[m.Lane] = m
+	}
+}
+
 // oneOwner: each epoch is granted once, and only its owner is told of it, is called, or
 // commits in it. It commits only while the epoch lasts, and its calls for a lane never overlap.
 func (j *judge) oneOwner() {
-	epochs := map[int]uint64{}
-	for _, m := range j.history.Moves {
-		if m.Worker != 0 {
-			recovered := len(j.of[Recovered]) > 0 && m.Epoch > epochs[m.Lane] && m.Epoch%recoveryJump == 1
-			j.require(m.Epoch == epochs[m.Lane]+1 || recovered, "lane %d went from epoch %d to %d", m.Lane, epochs[m.Lane], m.Epoch)
-			epochs[m.Lane] = m.Epoch
-		}
-	}
+	j.epochsFollow()
 	process := map[uint64]string{}
 	for _, e := range j.of[Joined] {
 		process[e.Worker] = e.Who

@@ -333,3 +333,22 @@ func TestTheGuaranteesNameEveryCheckAndOnlyTestsThatExist(t *testing.T) {
 		t.Error("the page has no table of tests")
 	}
 }
+
+func TestAnEpochJumpsAtARecoveryAndOnlyThen(t *testing.T) {
+	const far = 1<<40 + 1
+	for _, test := range []struct {
+		epoch uint64
+		cause tallylog.Cause
+		sound bool
+	}{
+		{far, tallylog.CauseRecovery, true}, {2, tallylog.CauseRecovery, false}, {far, tallylog.CauseEnded, false},
+	} {
+		s := newOperatedStory()
+		history := s.entries["history"]
+		history.Moves = append(history.Moves, tallylog.LaneMove{HistoryEntry: at(9, 0, test.epoch, 2), Offset: 2, Cause: test.cause})
+		broken := slices.ContainsFunc(s.judge(), func(v Verdict) bool { return v.Check == "one-owner" && len(v.Violations) > 0 })
+		if broken == test.sound {
+			t.Errorf("%+v is judged broken: %v", test, broken)
+		}
+	}
+}
