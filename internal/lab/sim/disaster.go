@@ -124,6 +124,7 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 	r.result.Fired["recovery-plan"]++
 	r.log.Warn("recovering", "height", plan.Statement.GetHeight(), "marked", plan.Marked(), "unheard", plan.Unheard(), "locked", plan.Statement.GetLock() != nil)
 	s.signed = append(s.signed, plan)
+	r.witness.plannedTerms = append(r.witness.plannedTerms, plan.Statement.GetTerm())
 	r.showLateVotes()
 	s.admin.Loop.After(between(r.rand, r.plan.latency.Min, 4*r.plan.latency.Max), func() { s.deliver(plan) })
 }
