@@ -82,6 +82,36 @@ func TestRecoveryKeepsABlockThatOnlyLostBrokersKnewDecided(t *testing.T) {
 	c.awaitProgress(5*time.Second, c.brokers...) // which fails on a fork
 }
 
+// Only broker 0 has locked the block. It is marked, so nobody waits for it, and it dies once it has given its account.
+func TestRecoveryKeepsALockThatOnlyThePlanCarries(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	last := uint64(len(c.chain)) + 3
+	var locked agree.Claim
+	c.withhold(func(from, to wire.MemberID, claim agree.Claim) bool {
+		if from == 0 && claim.Kind == agree.Accept {
+			locked = claim
+		}
+		return claim.Height >= last && (claim.Term > 0 || from == 1 && to != 0 || to >= 5)
+	})
+	c.await(time.Second, "broker 0 to lock", func() bool { return locked.Height == last })
+	c.must(c.brokers[0].votes.SetMustRejoin(true))
+	c.brokers[0].process.Kill()
+	for _, b := range c.brokers[1:3] {
+		b.Disk.Wipe()
+	}
+	c.start(c.brokers[:3]...)
+	c.RunFor(3 * time.Second)
+	s := c.plan(c.brokers...).Statement
+	c.brokers[0].process.Kill()
+	c.resume(s, c.brokers[1:]...)
+	c.RunFor(100 * time.Millisecond)
+	c.edit = nil
+	if c.awaitProgress(time.Minute, c.brokers[1:]...); c.chain[last-1].Hash != locked.Block {
+		t.Error("another block was decided")
+	}
+}
+
 // Only broker 3 sees a block decided. It shows that to the plan's author, and to no broker.
 func TestRecoveryNeedsNoBlockFromTheBrokerThatShowedIt(t *testing.T) {
 	t.Parallel()
