@@ -70,7 +70,8 @@ func (ss *streams) forget(s *stream, number uint64, which func(*held) bool) {
 	}
 }
 
-// rewrite tries again for the bundles that stores turned away, once there is room.
+// rewrite tries again for the bundles that stores turned away, once there is room. It does the same for
+// those that a slow store has yet to sync, since a quorum that has not ordered them may need this voter.
 func (ss *streams) rewrite() {
 	if !ss.writer.stores.haveRoom() {
 		return
@@ -78,7 +79,8 @@ func (ss *streams) rewrite() {
 	for _, id := range ss.ids {
 		s := ss.open[id]
 		for n := s.Next; s.slots[n] != nil; n++ {
-			switch h := s.slots[n][0]; {
+			h := s.slots[n][0]
+			switch ss.writer.giveUp(h); {
 			case h.synced || ss.writer.pending(h.ref) != nil:
 			case h.bundle.Whole():
 				ss.writer.add(h)

@@ -133,6 +133,11 @@ func (st *stores) fit() []*store {
 	return st.in(wire.StoreCondition_FULL)
 }
 
+// shuns reports whether streams are being moved off a store, which may be nil, because it is slow.
+func (st *stores) shuns(s *store) bool {
+	return s != nil && s.state == wire.StoreCondition_SLOW && !slices.Contains(st.fit(), s)
+}
+
 // rested returns those of some stores that should be given more, which is all if all are resting.
 func (st *stores) rested(some []*store) []*store {
 	if rested := slices.DeleteFunc(slices.Clone(some), st.resting); len(rested) > 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
@@ -93,6 +94,48 @@ func (r *rogue) wipeStore(id wire.MemberID, k int) {
 	r.Nodes[id].Stores[k].Kill()
 	r.Nodes[id].Stores[k].Machine.Disk.Wipe()
 	r.RestartStore(id, k)
+}
+
+// With f other members gone, nothing is ordered without this one's reports. The relay moves only when it is told to.
+func TestAFailedStoreOfANeededMemberDelaysNoBundleByASecond(t *testing.T) {
+	for name, fail := range map[string]func(*simhost.Process){
+		"killed":  (*simhost.Process).Kill,
+		"frozen":  (*simhost.Process).Freeze,
+		"hanging": func(p *simhost.Process) { p.Machine.SyncTime = time.Hour },
+		"full":    func(p *simhost.Process) { p.Machine.Disk.SetCapacity(1 << 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const every = 20 * time.Millisecond
+			r := newRogue(t, start(t, identitytest.Stores(2)))
+			r.Nodes[5].Kill()
+			r.Nodes[6].Kill()
+			store := r.Nodes[0].Stores[0]
+			store.Machine.SyncTime = 2 * every // so that a write is always under way
+			r.send(everyone[:5])
+			r.RunFor(100 * time.Millisecond)
+			var longest time.Duration
+			var sent []*batch.Bundle
+			moved := false
+			for number := range uint64(120) {
+				if number == 10 {
+					fail(store)
+				}
+				b := r.bundle(number, r.batch(50<<10))
+				for _, conn := range r.conns[:5] {
+					conn.Send(nil, b.Bytes)
+				}
+				if sent = append(sent, b); !moved && r.statuses[0].GetStore() != "" {
+					moved = true
+					r.sendAt(transport.Target{Address: r.statuses[0].Store}, sent[r.statuses[0].Executed:]...)
+				}
+				r.RunFor(every)
+				longest = max(longest, time.Duration(number+1-r.statuses[1].GetExecuted())*every)
+			}
+			if longest >= time.Second {
+				t.Errorf("a bundle waited for %v", longest)
+			}
+		})
+	}
 }
 
 func TestAVoterWithStoresTakesNoStreamItself(t *testing.T) {
