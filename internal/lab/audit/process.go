@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -46,11 +47,15 @@ func (n *node) kill() error {
 	n.process = nil
 	_ = process.Signal(os.Kill) // Wait tells
 	var exit *exec.ExitError
-	if err := process.Wait(); !errors.As(err, &exit) || exit.Sys().(syscall.WaitStatus).Signal() != os.Kill {
-		return errors.Join(fmt.Errorf("%s ended by itself", n.name()), err)
+	err := process.Wait()
+	if errors.As(err, &exit) && (exit.Sys().(syscall.WaitStatus).Signal() == os.Kill || n.misled() && exit.ExitCode() == 1) {
+		return nil
 	}
-	return nil
+	return errors.Join(fmt.Errorf("%s ended by itself", n.name()), err)
 }
+
+// misled reports whether a voter is lied to by its own stores. It must stop once it sees that it has diverged.
+func (n *node) misled() bool { return n.Role == broker && slices.Contains(n.Lies, "forge-manifests") }
 
 // stop ends the process in good order.
 func (n *node) stop() error {
