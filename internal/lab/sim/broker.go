@@ -26,6 +26,7 @@ type brokerNode struct {
 
 	dieAfterVote bool
 	diskReplaced bool // by a disaster
+	refilling    bool // since one of its stores was wiped in its turn
 	silent       bool // toward other brokers, for good
 
 	jumps   jumpFaults

@@ -43,7 +43,7 @@ var faults = []fault{
 	{"power-loss-after-vote", onBroker(func(b *brokerNode, _ time.Duration) { b.dieAfterVote = true })},
 	{"resign", onBroker((*brokerNode).resign)},
 	{"failed-sync", onServer((*server).failSync)},
-	{"slow-disk", onServer(func(s *server, lasts time.Duration) { swell(s.run, &s.SyncTime, lasts) })},
+	{"slow-disk", onServer((*server).slowDisk)},
 	{"full-disk", onServer((*server).fillDisk)},
 
 	{"wipe", onServer((*server).wipe, forgetful, twinned)},

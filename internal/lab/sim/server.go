@@ -90,6 +90,8 @@ func (s *server) failSync(time.Duration) {
 	s.Disk.FailSyncAt(1 + s.run.rand.IntN(6))
 }
 
+func (s *server) slowDisk(lasts time.Duration) { swell(s.run, &s.SyncTime, lasts) }
+
 func (s *server) fillDisk(lasts time.Duration) {
 	free, total, err := s.Disk.Mount().Space()
 	if err == nil && s.alive() {

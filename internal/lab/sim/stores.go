@@ -38,6 +38,9 @@ func (p *plan) drawStores(r *rand.Rand) {
 				p.stores[id] = 1
 			}
 		}
+		if len(p.faults) > 0 && !p.jumps && r.IntN(storeStormOneIn) == 0 {
+			p.aimAtStores(r)
+		}
 	}
 	// A voter with stores takes no guests, so a faulty member's producers need another relay.
 	if (slices.Max(p.stores) > 0 || p.has("restock")) && slices.ContainsFunc(p.characters, func(c character) bool { return c != sound }) {
@@ -147,7 +150,7 @@ func (b *brokerNode) tendStores() {
 // checkDrained fails the run if a sound member has lost anything with the store.
 func (s *storeNode) checkDrained() {
 	b, r := s.of, s.run
-	if b.character != sound || b.jumps.damaged || b.diskReplaced {
+	if b.character != sound || b.jumps.damaged || b.diskReplaced || b.refilling {
 		return
 	}
 	if r.plan.retention == ampleRetention {
