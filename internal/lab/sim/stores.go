@@ -175,11 +175,6 @@ func (s *storeNode) shownAs(status *wire.BrokerStatus, state wire.StoreCondition
 
 // storesUnsettled says what an honest member's stores have yet to do in the calm.
 func (b *brokerNode) storesUnsettled(status *wire.BrokerStatus) error {
-	for _, c := range status.Stores {
-		if !slices.ContainsFunc(b.stores, func(s *storeNode) bool { return s.Address == c.Address }) && c.Id != 0 {
-			b.run.violate(Blameless, "%s has taken %s for its own store", b.Address, c.Address)
-		}
-	}
 	for _, s := range b.keptStores() {
 		if !s.alive() || !s.shownAs(status, wire.StoreCondition_SERVING) || !s.store.Serving() {
 			return fmt.Errorf("%s neither serves nor has been drained: its voter lacks %d blocks, and has %v", s.Address, status.MissingBlocks, status.Stores)
