@@ -214,18 +214,21 @@ func pulled(c *brokertest.Cluster, id wire.MemberID) int {
 }
 
 func TestAStoreIsNotDrainedWhileItHasTheOnlyCopyOfAnUnfiledBundle(t *testing.T) {
-	r := newRogue(t, start(t, identitytest.Stores(1)))
-	r.send(everyone, r.bundle(0, r.batch(1)))
-	r.expectExecuted(0, 1)
-	next := control.Unchanged(r.Keys.Cluster)
-	identity.SetStores(next.Members[0])
-	r.Carry(next, 0, 1, 2, 3, 4)
-	r.Await("it is drained", time.Second, func() bool {
-		s := r.Nodes[0].Broker.Status()
-		return s.Stores[0].State == wire.StoreCondition_UNLISTED && s.MissingBlocks == 0
-	})
-	if pulled(r.Cluster, 0) == 0 {
-		t.Error("the voter lacks nothing, though it has copied nothing")
+	for _, syncTime := range []time.Duration{0, 400 * time.Millisecond} { // with the second, it is still being written
+		r := newRogue(t, start(t, identitytest.Stores(1)))
+		r.Nodes[0].Stores[0].Machine.SyncTime = syncTime
+		r.send(everyone, r.bundle(0, r.batch(1)))
+		r.expectExecuted(0, 1)
+		next := control.Unchanged(r.Keys.Cluster)
+		identity.SetStores(next.Members[0])
+		r.Carry(next, 0, 1, 2, 3, 4)
+		r.Await("it is drained", 5*time.Second, func() bool {
+			s := r.Nodes[0].Broker.Status()
+			return s.Stores[0].State == wire.StoreCondition_UNLISTED && s.MissingBlocks == 0
+		})
+		if pulled(r.Cluster, 0) == 0 {
+			t.Errorf("with syncs of %v, the voter lacks nothing, though it has copied nothing", syncTime)
+		}
 	}
 }
 

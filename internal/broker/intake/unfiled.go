@@ -51,9 +51,12 @@ func (u *unfiled) lose(at payloads.ID) {
 	}
 }
 
-// kept does not count a store that is being drained. The voter's own folder always stays.
-func (u *unfiled) kept(w *whereabouts) bool {
-	return w.synced && (w.at == payloads.Own || u.writer.stores.get(w.at).takes())
+func (u *unfiled) kept(w *whereabouts) bool { return w.synced && !u.draining(w) }
+
+// draining reports whether a bundle is at an unlisted store, or being written there. The voter's own folder always stays.
+func (u *unfiled) draining(w *whereabouts) bool {
+	s := u.writer.stores.get(w.at)
+	return w.at != payloads.Own && s != nil && !s.takes()
 }
 
 // lacks reports whether an ordered bundle is at no store that stays, and on its way to none.
@@ -78,14 +81,14 @@ func (u *unfiled) refill(height uint64) (blocks uint64) {
 	var last uint64
 	pulls, room := 0, u.writer.stores.haveRoom()
 	for _, w := range u.bundles {
-		// Execution fetches those of later blocks, unless it can read them.
-		if !u.lacking(w) || w.height > height && !w.synced {
+		// Execution fetches for the later blocks what no store has.
+		if !u.draining(w) && (w.height > height || !u.lacking(w)) {
 			continue
 		}
 		if w.height != last {
 			blocks, last = blocks+1, w.height
 		}
-		if pulls++; room && pulls <= maxRefills && u.puller.pulls[w.ref] == nil {
+		if pulls++; room && pulls <= maxRefills && u.lacking(w) && u.puller.pulls[w.ref] == nil {
 			u.puller.need(w.ref)
 		}
 	}
