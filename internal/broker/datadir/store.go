@@ -140,6 +140,8 @@ func (s *Store) File(c payloads.Chapter, table chapter.Table) (held []bool, err 
 			s.log.Discard(adopted...)
 			err = s.saveRestart()
 		}
+	} else if s.places.hasLost(keyOfChapter(c)) {
+		err = s.forgetLost(c)
 	}
 	places, askErr := s.places.of(c)
 	for _, p := range s.places.withoutLost(places) {
@@ -177,6 +179,18 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 		s.newest.Store(&filing{c, sync.OnceValue(table.Index)})
 	}
 	return adopted, nil
+}
+
+// forgetLost takes damaged bundles out of a chapter's places. If a sibling has sound copies, no mending
+// follows, and after a restart the damaged ones would be read in their stead.
+func (s *Store) forgetLost(c payloads.Chapter) error {
+	s.filing.Lock()
+	defer s.filing.Unlock()
+	places, err := s.places.of(c)
+	if err != nil || places == nil {
+		return err
+	}
+	return s.places.put(c, s.places.withoutLost(places))
 }
 
 // saveRestart only shortens the next start. Without it, filed bundles would be loose again.

@@ -47,7 +47,7 @@ func (f *finder) inChapter(c payloads.Chapter, index int, size uint32) location 
 		places, err := f.places.of(c)
 		f.chapter, f.filed, f.err = c, places, cmp.Or(f.err, err)
 	}
-	if index >= len(f.filed) || !f.filed[index].Exists() {
+	if index >= len(f.filed) || !f.filed[index].Exists() || f.places.isLost(f.filed[index]) {
 		return location{}
 	}
 	p := f.filed[index]

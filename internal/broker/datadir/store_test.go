@@ -218,6 +218,29 @@ func TestAStoreFindsDamageAndTakesAMendedBundle(t *testing.T) {
 	}
 }
 
+func TestAStoreStopsGivingADamagedCopyThatNobodyMends(t *testing.T) {
+	script, d, voter := newScript(20, 1000), simhost.NewDisk(0), createVoter(t, simhost.NewDisk(1))
+	s := openStore(t, d)
+	_, err := playThrough(script, script.Blocks, voter, s)
+	must(t, err)
+	d.FlipBit(named(t, d.Mount(), "bundles")[0], 200)
+	_, err = s.Scrub(math.MaxInt64)
+	must(t, err)
+	f, err := voter.Filing(s.TakeDamaged()[0].Height)
+	must(t, err)
+	part := payloads.Part{Name: f.Lacking(nil)[0], At: 1, Length: 1}
+	wantNothing := func(when string) {
+		if found, err := s.ReadParts([]payloads.Part{part}); err != nil || found[0] != nil {
+			t.Errorf("%s, it gave %x and %v", when, found[0], err)
+		}
+	}
+	wantNothing("once it had found the damage")
+	_, err = s.File(f.Chapter, nil) // a sibling has the rest, so this is all that its voter asks
+	must(t, err)
+	s = openStore(t, d)
+	wantNothing("after a restart")
+}
+
 func TestInspectLeavesAVotersBundlesToItsStores(t *testing.T) {
 	script, own, other := newScript(12, 100), simhost.NewDisk(0), simhost.NewDisk(1)
 	voter := create(t, own.Mount())
