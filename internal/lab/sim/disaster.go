@@ -121,12 +121,24 @@ func (s *rescuer) planned(plan *recovery.Plan, _ []error, err error) {
 			r.violate(StaysUp, "signing a recovery plan: %v", err)
 		}
 	}
+	s.handOutClusterFile()
 	r.result.Fired["recovery-plan"]++
 	r.log.Warn("recovering", "height", plan.Statement.GetHeight(), "marked", plan.Marked(), "unheard", plan.Unheard(), "locked", plan.Statement.GetLock() != nil)
 	s.signed = append(s.signed, plan)
 	r.witness.plannedTerms = append(r.witness.plannedTerms, plan.Statement.GetTerm())
 	r.showLateVotes()
 	s.admin.Loop.After(between(r.rand, r.plan.latency.Min, 4*r.plan.latency.Max), func() { s.deliver(plan) })
+}
+
+// handOutClusterFile restarts with the newest file each broker whose own has no survivor's address.
+func (s *rescuer) handOutClusterFile() {
+	for _, b := range s.run.brokers {
+		known := func(survivor *brokerNode) bool { return b.cluster.Member(survivor.id).Address == survivor.Address }
+		if current := s.run.exported.Cluster(); len(s.survivors) > 0 && !slices.ContainsFunc(s.survivors, known) && b.notary.InForce(current) {
+			b.cluster = current
+			b.kill()
+		}
+	}
 }
 
 func (s *rescuer) deliver(plan *recovery.Plan) {

@@ -30,6 +30,9 @@ type server struct {
 func (r *run) newServer(of *brokerNode, address string, credential *identity.Credential, program func(*simhost.Process, *identity.Trust)) *server {
 	s := &server{node: r.newNode(address, credential, program), of: of}
 	s.SyncTime = r.plan.syncTime
+	if of.character == forgetful {
+		s.watchFeed()
+	}
 	return s
 }
 

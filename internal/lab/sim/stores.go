@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -208,15 +207,4 @@ func cutStore(r *run, lasts time.Duration) string {
 	}
 	r.undoAfter(lasts, r.Heal)
 	return s.Address + " from " + from
-}
-
-// rotEvents damages some of the events that have been delivered, and restarts the reader, which then asks for old ones.
-func (s *server) rotEvents(time.Duration) {
-	for _, events := range s.run.delivered {
-		for _, offset := range some(s.run.rand, slices.Sorted(maps.Keys(events)), 8/float64(len(events))) {
-			s.flipIn("bundles-", events[offset], len(events[offset])-1)
-		}
-	}
-	s.kill() // so that it has none in memory
-	s.run.After(between(s.run.rand, 100*time.Millisecond, time.Second), s.run.reader.kill)
 }
