@@ -49,10 +49,9 @@ type Config struct {
 // Passer is a store's end. It verifies bundles, and holds each until the voter has answered
 // its manifest. It belongs to its loop.
 type Passer struct {
-	cfg        Config
-	store      payloads.ID // Own while it takes no streams
-	members    []*member
-	unanswered map[batch.Ref][]waiting // a relay may send one bundle several times
+	cfg     Config
+	store   payloads.ID // Own while it takes no streams
+	members []*member
 }
 
 type member struct {
@@ -60,6 +59,8 @@ type member struct {
 	checks     *rate.Limiter
 	dials      *rate.Limiter
 	unanswered int // on open connections
+	// A relay may send a bundle several times, or one of another member's, whose answer it must not take.
+	waiting map[batch.Ref][]waiting
 }
 
 type waiting struct {
@@ -93,11 +94,11 @@ func (g *passage) count(bytes int) {
 
 // NewPasser answers channel.Stream, but turns relays away until Open.
 func NewPasser(cfg Config) *Passer {
-	p := &Passer{cfg: cfg, unanswered: map[batch.Ref][]waiting{}}
+	p := &Passer{cfg: cfg}
 	for range cfg.Trust.Cluster().Size() {
 		p.members = append(p.members, &member{
 			Meter: fair.NewMeter(cfg.Loop, wasteRate, wasteBurst), dials: rate.NewLimiter(dialsPerSecond, channel.Stream.Conns),
-			checks: rate.NewLimiter(rate.Limit(p.budget()), p.budget()),
+			checks: rate.NewLimiter(rate.Limit(p.budget()), p.budget()), waiting: map[batch.Ref][]waiting{},
 		})
 	}
 	cfg.Network.Serve(cfg.Loop, channel.Stream, p.open)
@@ -119,31 +120,37 @@ func (p *Passer) Shut() {
 
 // Peek returns a bundle whose manifest is unanswered, or nil.
 func (p *Passer) Peek(ref batch.Ref) []byte {
-	if all := p.unanswered[ref]; len(all) > 0 {
-		return all[0].bytes
+	for _, m := range p.members {
+		if all := m.waiting[ref]; len(all) > 0 {
+			return all[0].bytes
+		}
 	}
 	return nil
 }
 
-// Answered notes one answer to a manifest, and returns what Peek would have.
-func (p *Passer) Answered(ref batch.Ref) []byte {
-	all := p.unanswered[ref]
+// Answered notes one answer to a manifest that a member brought, and returns its bundle, or nil.
+func (p *Passer) Answered(from wire.MemberID, ref batch.Ref) []byte {
+	m := p.members[from]
+	all := m.waiting[ref]
 	if len(all) == 0 {
 		return nil
 	}
-	// A closed connection's copy may never be answered, so it must not take an open one's answer.
-	i := max(slices.IndexFunc(all, func(w waiting) bool { return !w.from.closed }), 0)
+	// The copy on a connection that is closed, or that the voter has closed for a newer one, may never be answered.
+	i := len(all) - 1
+	for i > 0 && all[i].from.closed {
+		i--
+	}
 	w := all[i]
 	w.from.count(-len(w.bytes) - bundleCost)
-	p.set(ref, slices.Delete(all, i, i+1))
+	m.set(ref, slices.Delete(all, i, i+1))
 	return w.bytes
 }
 
-func (p *Passer) set(ref batch.Ref, all []waiting) {
+func (m *member) set(ref batch.Ref, all []waiting) {
 	if len(all) == 0 {
-		delete(p.unanswered, ref)
+		delete(m.waiting, ref)
 	} else {
-		p.unanswered[ref] = all
+		m.waiting[ref] = all
 	}
 }
 
@@ -208,7 +215,7 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 	l.Post(func() { p.chargeChecks(g.member, checks) })
 	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
 	return func() {
-		p.unanswered[ref] = append(p.unanswered[ref], waiting{f.Body, g})
+		g.member.waiting[ref] = append(g.member.waiting[ref], waiting{f.Body, g})
 		g.count(len(f.Body) + bundleCost)
 		g.voter.Send(f.Head, manifest)
 	}, nil
@@ -241,8 +248,8 @@ func (p *Passer) closed(g *passage) {
 	}
 	g.member.Charge(left)
 	p.cfg.Loop.After(lateAnswers, func() {
-		for ref, all := range p.unanswered {
-			p.set(ref, slices.DeleteFunc(all, func(w waiting) bool { return w.from == g }))
+		for ref, all := range g.member.waiting {
+			g.member.set(ref, slices.DeleteFunc(all, func(w waiting) bool { return w.from == g }))
 		}
 	})
 }

@@ -71,8 +71,8 @@ type Stores interface {
 	Keep(l loop.Loop, at ID, m wire.MemberID, b *batch.Bundle, done func(error))
 	// Mend is Keep for repair. It picks the store, and may use the room kept for that.
 	Mend(l loop.Loop, bs []*batch.Bundle, done func(error))
-	// Skip tells a store not to write a bundle whose manifest it passed.
-	Skip(ID, batch.Ref)
+	// Skip tells a store not to write a bundle whose manifest it passed for a relay of member m.
+	Skip(at ID, m wire.MemberID, ref batch.Ref)
 	// Loose lists the loose bundles of every store, or the first of very many.
 	Loose(l loop.Loop, done func([]batch.Ref))
 	// Discard frees loose bundles at every store.

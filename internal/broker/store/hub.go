@@ -136,10 +136,10 @@ func (h *Hub) Keep(l loop.Loop, at payloads.ID, m wire.MemberID, b *batch.Bundle
 }
 
 // Skip implements payloads.Stores.
-func (h *Hub) Skip(at payloads.ID, ref batch.Ref) {
+func (h *Hub) Skip(at payloads.ID, m wire.MemberID, ref batch.Ref) {
 	h.cfg.Loop.Post(func() {
 		if r := h.find(at); r != nil {
-			r.order(order{verb: verbSkip, ref: ref})
+			r.order(order{verbSkip, m, ref})
 		}
 	})
 }

@@ -48,7 +48,10 @@ type testVoter struct {
 	outcomes  map[batch.Ref]error
 	keptAt    map[batch.Ref]payloads.ID
 	relays    []identity.Peer
+	frames    int
 	malformed int
+	// ignoresErrors keeps a connection open after a malformed frame.
+	ignoresErrors bool
 	// answer, if set, replaces the keeping of a bundle.
 	answer func(payloads.ID, *batch.Bundle)
 }
@@ -140,9 +143,12 @@ func (v *testVoter) openStream(c transport.Conn) transport.Handler {
 		parse = batch.ParseBundle
 	}
 	return transport.Handler{Receive: func(f transport.Frame) (func(), error) {
+		v.frames++
 		b, err := parse(f.Body)
 		if err != nil {
-			v.malformed++
+			if v.malformed++; v.ignoresErrors {
+				return nil, nil
+			}
 			return nil, err
 		}
 		return func() {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
@@ -154,8 +155,10 @@ func TestAStoreWritesOnlyWhatItsVoterAdmits(t *testing.T) {
 	other.conn.Send(nil, last.Bytes)
 	r.await("another member's bundle passes", time.Second, func() bool { return manifests[len(manifests)-1].Ref == last.Ref })
 
+	members := slices.Repeat([]wire.MemberID{1}, sent+1)
+	members[len(manifests)-1] = 2
 	for i := range sent + 1 {
-		v.Skip(r.id(s), manifests[i].Ref)
+		v.Skip(r.id(s), members[i], manifests[i].Ref)
 		r.RunFor(10 * time.Millisecond)
 	}
 	if len(manifests) != sent+1 || len(s.disk.Loose()) > 0 || s.inMemory(manifests[0].Ref) != nil {
@@ -177,7 +180,7 @@ func TestABundleSentTwiceSurvivesOneSkipAndItsConnection(t *testing.T) {
 	r.await("both manifests come", time.Second, func() bool { return len(manifests) == 2 })
 	relay.conn.Close()
 	r.RunFor(100 * time.Millisecond)
-	v.Skip(r.id(s), b.Ref)
+	v.Skip(r.id(s), 1, b.Ref)
 	if err := r.keep(r.id(s), manifests[1]); err != nil || !s.disk.Has(b.Ref) {
 		t.Fatalf("keeping it gave %v", err)
 	}
@@ -494,5 +497,82 @@ func TestALargeReadIsSplit(t *testing.T) {
 		if parts[i] == wild && got != nil || parts[i] != wild && !bytes.Equal(got, event[:parts[i].Length]) {
 			t.Fatalf("part %d came as %d bytes", i, len(got))
 		}
+	}
+}
+
+// A hostile broker has every relay's bundles, and its relay can bring them to a store first.
+func TestCopiesOfAMembersBundlesCannotHoldItsRelays(t *testing.T) {
+	r := newRig(t, 1)
+	s := r.stores[0]
+	honest, copier := r.relay(1, s.Process), r.relay(2, s.Process)
+	for number := range uint64(20) {
+		b := r.bundle(number, 512<<10)
+		r.voter.answer = func(payloads.ID, *batch.Bundle) {} // as when the copier's member is in debt
+		copier.conn.Send(nil, b.Bytes)
+		r.RunFor(20 * time.Millisecond)
+		r.voter.answer = nil
+		honest.conn.Send(nil, b.Bytes)
+		r.await(fmt.Sprint("bundle ", number, " is kept"), time.Second, func() bool { return s.disk.Has(b.Ref) })
+	}
+}
+
+func TestAStoreChargesForWhatItsVoterNeverReads(t *testing.T) {
+	const size, allowed = 900 << 10, 64<<20 + 2*16<<20 // in two seconds
+	for name, tc := range map[string]struct {
+		body   func(*batch.Bundle) []byte
+		each   int // frames on one connection
+		charge int
+	}{
+		"abandoned bundles": {func(b *batch.Bundle) []byte { return b.Bytes }, 4, size},
+		"forgeries":         {func(b *batch.Bundle) []byte { return b.Bytes[:200] }, 1, batch.MaxBundleBytes},
+		"empty frames":      {func(*batch.Bundle) []byte { return nil }, 100, 32 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			s, body := r.stores[0], tc.body(r.bundle(0, size))
+			r.voter.answer = func(payloads.ID, *batch.Bundle) {}
+			r.voter.ignoresErrors = true
+			for range 50 {
+				relay := r.relay(2, s.Process)
+				for range tc.each {
+					relay.conn.Send(nil, body)
+				}
+				r.RunFor(38 * time.Millisecond)
+				relay.conn.Close()
+			}
+			if spent := r.voter.frames * tc.charge; spent < allowed/2 || spent > allowed*5/4 {
+				t.Errorf("it passed %d frames of %d, which cost %d MiB", r.voter.frames, 50*tc.each, spent>>20)
+			}
+			r.voter.answer = nil
+			if err := r.send(s.Process, r.bundle(1, 100)); err != nil {
+				t.Errorf("another member's bundle met %v", err)
+			}
+		})
+	}
+}
+
+func TestStoresKeepNothingNewWhileTheVotersOwnDiskIsLow(t *testing.T) {
+	r := newRig(t, 1)
+	s, b := r.stores[0], r.bundle(0, 100)
+	resize := func(bytes int64) {
+		r.voter.Machine.Disk.SetCapacity(bytes)
+		if err := r.voter.cfg.Own.Tend(); err != nil {
+			t.Fatal(err)
+		}
+		r.RunFor(2 * tickEvery)
+	}
+	if err := disk.WriteFile(r.voter.Disk, "index", make([]byte, 12<<20)); err != nil {
+		t.Fatal(err)
+	}
+	resize(16 << 20)
+	if err := r.send(s.Process, b); !errors.Is(err, datadir.ErrFull) || s.disk.Has(b.Ref) {
+		t.Fatalf("keeping gave %v, and the store has %v", err, s.disk.Loose())
+	}
+	if err := r.mend(r.bundle(1, 100)); err != nil {
+		t.Errorf("mending, which adds nothing to the index, gave %v", err)
+	}
+	resize(1 << 40)
+	if err := r.send(s.Process, b); err != nil {
+		t.Errorf("with room, keeping gave %v", err)
 	}
 }

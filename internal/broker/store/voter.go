@@ -116,7 +116,7 @@ func (v *voter) obey(o order, body []byte) {
 	s := v.store
 	switch o.verb {
 	case verbKeep:
-		bundle := s.passer.Answered(o.ref)
+		bundle := s.passer.Answered(o.member, o.ref)
 		if bundle == nil {
 			bundle = s.recent.get(o.ref) // a full disk turned it away before
 		}
@@ -124,7 +124,7 @@ func (v *voter) obey(o order, body []byte) {
 	case verbPut:
 		v.keep(o, body)
 	case verbSkip:
-		s.passer.Answered(o.ref)
+		s.passer.Answered(o.member, o.ref)
 	case verbDiscard:
 		s.cfg.Disk.Discard(o.ref)
 	}
