@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -82,7 +83,8 @@ func (f Filing) Lacking(held []bool) (names []payloads.Name) {
 func (s *Dir) NoteFiled(f Filing, held []bool) (whole bool) {
 	e, all := &s.elsewhere, len(held) >= f.Table.Len() && !slices.Contains(held, false)
 	e.locked(func() {
-		delete(e.awaiting, f.Height)
+		// Answers may pass each other, and intake takes this one for all before it.
+		maps.DeleteFunc(e.awaiting, func(height uint64, _ bool) bool { return height <= f.Height })
 		if whole = all && f.doubts == e.doubts; whole {
 			e.whole[f.Height] = true
 		}

@@ -173,6 +173,16 @@ func TestAChapterIsWholeOnlyWhileItsStoresSaySo(t *testing.T) {
 	}
 }
 
+func TestAChapterWhoseAnswerIsOvertakenIsAGap(t *testing.T) {
+	script, voter, s := newScript(10, 100), createVoter(t, simhost.NewDisk(0)), openStore(t, simhost.NewDisk(1))
+	for _, o := range script.Blocks {
+		must(t, errors.Join(s.Append(o.Bundles), script.Execute(voter, o)))
+	}
+	if _, err := offer(voter, 10, s); err != nil || voter.Usage().MissingBlocks != 5 {
+		t.Errorf("%d blocks are missing, though nothing is known of the first 5: %v", voter.Usage().MissingBlocks, err)
+	}
+}
+
 func TestARowFromBeforeItsChapterWasWrittenIsStillRead(t *testing.T) {
 	script, voter, s := newScript(5, 100), createVoter(t, simhost.NewDisk(0)), openStore(t, simhost.NewDisk(1))
 	_, err := playThrough(script, script.Blocks[:4], voter, s)
