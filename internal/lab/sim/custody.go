@@ -132,14 +132,15 @@ func (b *brokerNode) watchCustody(p *simhost.Process) {
 	b.run.After(0, again)
 }
 
-// gapWatcher knows that only a new checkpoint can leave a gap, or a store that is away, full, being drained, or new.
+// gapWatcher knows that only a new checkpoint can leave a gap, or a store that is away, hindered, being drained, or new.
 func (b *brokerNode) gapWatcher() func(*wire.BrokerStatus) {
 	var last *wire.BrokerStatus
 	var steadyFrom time.Duration
 	return func(s *wire.BrokerStatus) {
 		away := slices.ContainsFunc(s.Stores, func(c *wire.StoreCondition) bool { return c.Id == 0 || c.State == wire.StoreCondition_UNLISTED })
-		full := len(s.Stores) > 0 && slices.ContainsFunc(b.servers(), func(s *server) bool { return s.full })
-		if away || full || connections(s) != connections(last) {
+		// A new chapter's gaps show only once the stores have answered for it.
+		troubled := len(s.Stores) > 0 && (s.Checkpoint != last.GetCheckpoint() || slices.ContainsFunc(b.servers(), (*server).hindered))
+		if away || troubled || connections(s) != connections(last) {
 			steadyFrom = b.run.Elapsed() + storesSettle
 		}
 		switch {

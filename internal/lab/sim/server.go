@@ -108,6 +108,11 @@ func (s *server) fillDisk(lasts time.Duration) {
 	}
 }
 
+// hindered reports whether a fault keeps the server from writing and answering at once.
+func (s *server) hindered() bool {
+	return s.full || s.SyncTime > s.run.plan.syncTime || s.Latency > 0 || !s.alive() || s.process.Frozen()
+}
+
 func (s *server) wipe(lasts time.Duration) {
 	s.Disk.Wipe()
 	s.keepDown(lasts)

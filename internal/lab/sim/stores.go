@@ -162,7 +162,8 @@ func (s *storeNode) checkDrained() {
 	}
 	passed := b.passedBy(kept.Dir)
 	for _, ref := range s.store.Folder.Loose() {
-		if _, err := kept.Bundles.Read(ref); err != nil && !passed(ref) && ref.Number < r.witness.next[ref.Stream] {
+		reported := r.witness.holders[slot{ref.Stream, ref.Number}]&(1<<b.id) != 0
+		if _, err := kept.Bundles.Read(ref); err != nil && reported && !passed(ref) && ref.Number < r.witness.next[ref.Stream] {
 			r.violate(KnowsItsGaps, "%s was said to be drained, and had its member's only copy of bundle %d of stream %d", s.Address, ref.Number, ref.Stream)
 		}
 	}
