@@ -7,10 +7,11 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
-	// moveEvery spaces the moves that only even out bytes, since each costs a resend.
+	// moveEvery spaces the moves that only even out bytes, and bounds how long one takes.
 	moveEvery = time.Second
 	// strayAfter leaves a relay time to try a move twice.
 	strayAfter = 5 * moveEvery / 2
@@ -20,15 +21,16 @@ const (
 	// loadTicks is the number of ticks that a stream's rate is averaged over.
 	loadTicks = 20
 	// evenEnough is the part of a store's load by which it may exceed the least.
-	evenEnough = 1.0 / 8
+	evenEnough = 1.0 / 4
 )
 
 // placement is the store that a stream should use.
 type placement struct {
-	at    payloads.ID // Own until it has one
-	rate  float64     // bytes a second
-	since time.Time   // when it was placed, or was last there
-	stray bool        // it has stayed elsewhere, and gets only the least grant
+	at     payloads.ID // Own until it has one
+	rate   float64     // bytes a second
+	since  time.Time   // when it was placed, or was last there
+	useful time.Time   // since when moving it would have evened out the stores
+	stray  bool        // it has stayed elsewhere, and gets only the least grant
 }
 
 func (s *stream) load() float64 {
@@ -38,10 +40,10 @@ func (s *stream) load() float64 {
 	return s.placed.rate + idleLoad
 }
 
-// passed calls f for each open stream that a store passes. Each has one connection.
+// passed calls f for each open stream that a store passes, with its latest connection.
 func (rs *relays) passed(f func(*relayConn, *stream)) {
 	for _, r := range rs.conns {
-		if s := rs.stream(r); s != nil && r.store.id != payloads.Own {
+		if s := rs.stream(r); s != nil && r.store.id != payloads.Own && !r.leaving() {
 			f(r, s)
 		}
 	}
@@ -87,7 +89,23 @@ func (rs *relays) place(r *relayConn, s *stream) {
 	if slices.Contains(fit, r.store) && r.store.load-to.load < s.load()/2 {
 		to = r.store
 	}
-	p.at, p.since = to.id, now
+	switch {
+	case p.at == payloads.Own:
+		rs.send(r, s, to, "it is new")
+	case i >= 0:
+		rs.send(r, s, to, "its relay did not go to the last one")
+	default:
+		rs.send(r, s, to, "its store is slow, full or gone")
+	}
+}
+
+// send places a stream on a store, and counts a move if it is at another.
+func (rs *relays) send(r *relayConn, s *stream, to *store, why string) {
+	s.placed.at, s.placed.since = to.id, rs.cfg.Loop.Now()
+	if to != r.store {
+		rs.cfg.Loop.Measures().Changed(s.placed.since, measure.MovedStream, why)
+		rs.cfg.Log.Info(string(measure.MovedStream), "because", why, "stream", s.ID, "from", r.store.address, "to", to.address)
+	}
 }
 
 // tendPlaces follows the streams' rates and the stores' states.
@@ -96,31 +114,31 @@ func (rs *relays) tendPlaces() {
 		s.placed.rate += (rs.window.rate(s.ID) - s.placed.rate) / loadTicks
 		rs.place(r, s)
 	})
-	if now := rs.cfg.Loop.Now(); now.Sub(rs.evened) >= moveEvery {
-		rs.evened = now
-		rs.evenOut()
-	}
+	rs.evenOut(rs.cfg.Loop.Now())
 }
 
-// evenOut makes the one move that most lowers the greater load of two stores.
-func (rs *relays) evenOut() {
+// evenOut makes the one move that most lowers the greater load of two stores, if it has been worthwhile for moveEvery.
+func (rs *relays) evenOut(now time.Time) {
 	fit := slices.DeleteFunc(rs.stores.in(wire.StoreCondition_SERVING), rs.stores.resting)
 	if len(fit) == 0 {
 		return
 	}
 	rs.weigh(nil)
-	var best *stream
+	var best *relayConn
 	to, most := lightest(fit), float64(idleLoad/2)
 	rs.passed(func(r *relayConn, s *stream) {
 		excess := r.store.load - to.load
 		// A move that nearly swaps the two loads would be undone by noise.
 		worthwhile := r.store.id == s.placed.at && excess > evenEnough*r.store.load && s.load() < excess*3/4
-		if gain := min(s.load(), excess-s.load()); worthwhile && gain > most {
-			best, most = s, gain
+		if gain := min(s.load(), excess-s.load()); !worthwhile || s.placed.useful.IsZero() {
+			s.placed.useful = now
+		} else if gain > most && now.Sub(s.placed.useful) >= moveEvery {
+			best, most = r, gain
 		}
 	})
-	if best != nil {
-		best.placed.at = to.id
+	if best != nil && now.Sub(rs.evened) >= moveEvery {
+		rs.evened = now
+		rs.send(best, rs.stream(best), to, "that evens out the stores")
 	}
 }
 

@@ -195,3 +195,29 @@ func TestAVoterStopsWaitingForARelayThatIsAlwaysLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveSendsNothingTwiceAndLeavesNoGap(t *testing.T) {
+	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+	heavy := l.streams(0)[0]
+	// Bundles are always on their way to the store that is left, and those to the other overtake them.
+	l.Nodes[0].Stores[0].Machine.Latency = 3 * time.Millisecond
+	for _, member := range heavy {
+		l.sizes[member] = 60 << 10
+	}
+	read := func(id wire.MemberID) (bytes int) {
+		for _, store := range l.Nodes[id].Stores {
+			for _, member := range heavy {
+				bytes += store.Usage.With(simhost.Party{Channel: channel.Stream.Name, Member: member, Calls: true}).Read
+			}
+		}
+		return bytes
+	}
+	l.RunFor(5 * time.Second)
+	if at := l.streams(0); slices.Contains(at[0], heavy[0]) == slices.Contains(at[0], heavy[1]) {
+		t.Fatalf("members %v send the most, and the stores have %v", heavy, at)
+	}
+	clear(l.sizes)
+	if l.RunFor(200 * time.Millisecond); read(0) > read(1)+30<<10 || pulled(l.Cluster, 0) > 0 {
+		t.Errorf("it read %d bytes where another read %d, and pulled %d bundles", read(0), read(1), pulled(l.Cluster, 0))
+	}
+}

@@ -409,10 +409,12 @@ type StreamStatus struct {
 	Streams  uint32                 `protobuf:"varint,6,opt,name=streams,proto3" json:"streams,omitempty"`                   // that the member has open, which share what it can spare for guests
 	Grant    int64                  `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`                       // the bytes that may be sent and not yet executed
 	// From a bundle's arrival to its execution: with no queue, and now for this member's.
-	Least         int64  `protobuf:"varint,8,opt,name=least,proto3" json:"least,omitempty"`
-	Delay         int64  `protobuf:"varint,9,opt,name=delay,proto3" json:"delay,omitempty"`
-	Late          bool   `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"`  // that delay shows a queue
-	Store         string `protobuf:"bytes,11,opt,name=store,proto3" json:"store,omitempty"` // the address of the store that the relay should use, if it is at another
+	Least int64  `protobuf:"varint,8,opt,name=least,proto3" json:"least,omitempty"`
+	Delay int64  `protobuf:"varint,9,opt,name=delay,proto3" json:"delay,omitempty"`
+	Late  bool   `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"`  // that delay shows a queue
+	Store string `protobuf:"bytes,11,opt,name=store,proto3" json:"store,omitempty"` // the address of the store that the relay should use, if it is at another
+	// The connection that the relay moved from is still read, so what was sent on it need not be sent again.
+	CarryOn       bool `protobuf:"varint,20,opt,name=carry_on,json=carryOn,proto3" json:"carry_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +526,13 @@ func (x *StreamStatus) GetStore() string {
 	return ""
 }
 
+func (x *StreamStatus) GetCarryOn() bool {
+	if x != nil {
+		return x.CarryOn
+	}
+	return false
+}
+
 // Pull names a bundle. A broker sends it to ask, and gets it back with the bundle
 // as the body, or with no body if the peer cannot supply it.
 type Pull struct {
@@ -617,7 +626,7 @@ const file_append_proto_rawDesc = "" +
 	"\rBundleOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\"\n" +
-	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xa1\x02\n" +
+	"\x04path\x18\x03 \x01(\v2\x0e.tallylog.PathR\x04path\"\xbc\x02\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x1a\n" +
 	"\bexecuted\x18\x02 \x01(\x04R\bexecuted\x12\x1b\n" +
@@ -630,7 +639,8 @@ const file_append_proto_rawDesc = "" +
 	"\x05delay\x18\t \x01(\x03R\x05delay\x12\x12\n" +
 	"\x04late\x18\n" +
 	" \x01(\bR\x04late\x12\x14\n" +
-	"\x05store\x18\v \x01(\tR\x05storeB\t\n" +
+	"\x05store\x18\v \x01(\tR\x05store\x12\x19\n" +
+	"\bcarry_on\x18\x14 \x01(\bR\acarryOnB\t\n" +
 	"\a_resend\"J\n" +
 	"\x04Pull\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +

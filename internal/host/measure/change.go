@@ -13,7 +13,7 @@ const (
 	linePeriod  = 10 * time.Second
 )
 
-// Action is something that a client does about its place in the cluster.
+// Action is something that a client or a voter does about its place in the cluster.
 type Action string
 
 // An action is also the message of its line in the log.
@@ -22,6 +22,7 @@ const (
 	AddedSource   Action = "the consumer added a source"
 	DroppedSource Action = "the consumer dropped a source"
 	Rejoined      Action = "the worker is joining its group again"
+	MovedStream   Action = "the voter is moving a stream to another store"
 )
 
 // Change is an action and the reason for it.

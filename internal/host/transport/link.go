@@ -39,7 +39,8 @@ type Link struct {
 	open    Opener
 
 	conn     Conn
-	opens    int // so far, which tells conn from those before it
+	left     Conn // by the last move
+	opens    int  // so far, which tells conn from those before it
 	err      error
 	backoff  time.Duration
 	patience time.Duration
@@ -82,14 +83,14 @@ func (k *Link) Close() {
 	if k.retry != nil {
 		k.retry.Stop()
 	}
-	if k.conn != nil {
+	if k.leave(nil); k.conn != nil {
 		k.conn.Close()
 		k.conn = nil
 	}
 }
 
 // Move takes an open link to the target at an address, if there is one and it answers. The link is
-// never down for it, so the old handler's Closed runs after the new connection has been opened.
+// never down for it. The old connection stays open for what it still carries, until either end closes it or the link moves again.
 func (k *Link) Move(address string) {
 	targets, opens := k.choice.targets(), k.opens
 	i := slices.IndexFunc(targets, func(t Target) bool { return t.Address == address })
@@ -101,10 +102,17 @@ func (k *Link) Move(address string) {
 		if k.moving = false; k.conn == nil || k.opens != opens {
 			return turnAway(c)
 		}
-		k.conn.Close()
+		k.leave(k.conn)
 		k.choice.current = targets[i]
 		return k.opened(c)
 	}, func(error) { k.moving = false })
+}
+
+func (k *Link) leave(c Conn) {
+	if k.left != nil {
+		k.left.Close()
+	}
+	k.left = c
 }
 
 func (k *Link) dial() { k.attempt(k.choice.pick(), k.opened, k.down) }

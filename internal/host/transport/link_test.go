@@ -48,10 +48,16 @@ type caller struct {
 
 func (s *siblings) call() *caller {
 	c := new(caller)
-	c.Link = transport.KeepAny(s.client.Loop, s.client.Network, beats, func() []transport.Target { return s.targets }, func(transport.Conn) transport.Handler {
+	c.Link = transport.KeepAny(s.client.Loop, s.client.Network, beats, func() []transport.Target { return s.targets }, func(conn transport.Conn) transport.Handler {
 		return transport.Handler{
-			Receive: func(f transport.Frame) (func(), error) { return func() { c.server = string(f.Head) }, nil },
-			Closed:  func(err error) { c.closed = append(c.closed, err) },
+			Receive: func(f transport.Frame) (func(), error) {
+				return func() {
+					if conn == c.Conn() {
+						c.server = string(f.Head)
+					}
+				}, nil
+			},
+			Closed: func(err error) { c.closed = append(c.closed, err) },
 		}
 	})
 	return c
@@ -138,7 +144,11 @@ func TestALinkMovesOnlyToATargetThatAnswers(t *testing.T) {
 			t.Errorf("told to use %s, it is at %s: %v", step.to, c.server, c.Err())
 		}
 	}
-	if len(c.closed) != 1 {
+	if len(c.closed) != 0 {
+		t.Errorf("it closed the connection that it left: %v", c.closed)
+	}
+	c.Close()
+	if s.RunFor(time.Second); len(c.closed) != 2 {
 		t.Errorf("it closed %d connections", len(c.closed))
 	}
 }
