@@ -23,19 +23,38 @@ type History struct {
 	extracts *extracts
 	floor    atomic.Uint64 // of the chapters here; raised with mu held
 
-	mu    sync.Mutex // never held during a disk call
-	cut   []*Chapter
-	open  *chapter.Draft
+	mu    sync.Mutex      // never held during a disk call
+	added []chapter.Block // and not yet indexed
 	steps control.Steps
+
+	drafts sync.Mutex // taken by lockDrafts
+	cut    []*Chapter
+	open   *chapter.Draft
 }
 
-// Add appends the next executed block. It does not block.
+// Add appends the next executed block. It does not block, and leaves the work to Index or to the next reader.
 func (h *History) Add(o *state.Outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.open.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors})
+	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors})
 	h.steps = o.Steps
 	h.follow(o.Floor, o.Floors)
+}
+
+// Index writes the rows of the blocks that were added, so that neither a reader nor Cut has to.
+func (h *History) Index() { h.lockDrafts().Unlock() }
+
+// lockDrafts returns the held lock of the chapters in memory, once they have every block that was added.
+func (h *History) lockDrafts() *sync.Mutex {
+	h.drafts.Lock()
+	h.mu.Lock()
+	added := h.added
+	h.added = nil
+	h.mu.Unlock()
+	for _, b := range added {
+		h.open.Add(b)
+	}
+	return &h.drafts
 }
 
 // follow takes the agreed floors. Chapters up to the first need no extracts, so may go at once.
@@ -58,8 +77,7 @@ func (h *History) raiseFloor(height uint64) bool {
 // Cut ends the chapter at the last block added. The chapter stays in memory until it
 // is given to WriteCheckpoint. Cut does not block.
 func (h *History) Cut() *Chapter {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	defer h.lockDrafts().Unlock()
 	c := h.open
 	h.cut, h.open = append(h.cut, c), c.Next()
 	return c
@@ -81,13 +99,13 @@ func (h *History) FloorOf(topic wire.TopicID) uint64 {
 }
 
 func (h *History) written(c *Chapter) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	defer h.lockDrafts().Unlock()
 	h.cut = slices.DeleteFunc(h.cut, func(d *Chapter) bool { return d == c })
 }
 
 // restart drops the chapters in memory, and goes on from a later one.
 func (h *History) restart(summary *chapter.Summary) {
+	defer h.lockDrafts().Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.cut, h.open = nil, chapter.NewDraft(summary)
@@ -96,8 +114,7 @@ func (h *History) restart(summary *chapter.Summary) {
 
 // inMemory visits, with the lock held, the first chapter in memory that matches, or else the last.
 func (h *History) inMemory(match func(*chapter.Draft) bool, visit func(*chapter.Draft)) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	defer h.lockDrafts().Unlock()
 	if i := slices.IndexFunc(h.cut, match); i >= 0 {
 		visit(h.cut[i])
 	} else {

@@ -96,7 +96,7 @@ func (e *Executor) run() {
 }
 
 func (e *Executor) execute(b readyBlock) error {
-	outcome := e.cfg.Machine.Execute(b.block, b.bundles)
+	outcome := e.cfg.Machine.ExecuteWith(loop.Spread(e.cfg.Loop), b.block, b.bundles)
 	if err := e.roots.own(outcome.Height, outcome.Root.Tree); err != nil {
 		return err
 	}
@@ -105,6 +105,7 @@ func (e *Executor) execute(b readyBlock) error {
 	e.cfg.Store.NoteProven(proven)
 	e.cfg.Executed(&state.Executed{Outcome: outcome, Signed: e.cfg.Notary.Sign(identity.DomainRoot, outcome.Root)})
 	e.cfg.Loop.Measures().Observe(measure.Execution, measure.Cohort{Since: b.since, Events: batch.EventCount(b.bundles)}, e.cfg.Loop.Now())
+	e.cfg.Loop.Go(e.cfg.Store.History.Index, func() {})
 	e.retention.note(e.cfg.Loop.Now(), outcome)
 	if outcome.Checkpoint {
 		e.checkpoints.take()

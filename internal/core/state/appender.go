@@ -1,19 +1,33 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // appender turns one block's accepted batches into runs. It first counts each lane's
-// events, so that all entries share one allocation and no lane's list ever grows.
+// events, so that many lanes' entries share one allocation and no lane's list ever grows.
 type appender struct {
 	topics   []topicCounts // as in LaneView
 	accepted []acceptedBatch
 	events   int
-	lanes    int // that have any
+	lanes    int      // that have any
+	sources  []source // of each entry, in the order of lanes
+	pieces   []piece
 }
+
+// pieceEvents take several times as long to hash as another processor takes to wake.
+const pieceEvents = 512
+
+// piece is consecutive runs, and their events, that are hashed together.
+type piece struct{ run, endRun, event, endEvent int }
+
+// source is an event of an accepted batch.
+type source struct{ batch, event uint32 }
 
 type topicCounts struct {
 	any bool
@@ -51,40 +65,59 @@ func (a *appender) accept(v *LaneView, b acceptedBatch, offsets []uint64) []uint
 	return offsets
 }
 
-// finish returns the block's runs, and leaves the appender empty.
-func (a *appender) finish(v *LaneView, now int64) []lane.Run {
-	entries := make([]lane.Entry, a.events)
-	runs := a.layOut(v, entries)
-	for _, b := range a.accepted {
-		origin := lane.Origin{Member: b.member, Producer: b.Session, Time: now}
-		for i := range b.Events {
-			item := &b.Events[i]
-			id := item.Lane
+// finish returns the block's runs and the leaves of their heads, and leaves the appender empty.
+func (a *appender) finish(spread Spread, v *LaneView, now int64) ([]lane.Run, []proof.Change) {
+	runs := a.layOut(v)
+	a.sources = slices.Grow(a.sources[:0], a.events)[:a.events]
+	for i, b := range a.accepted {
+		for j := range b.Events {
+			id := b.Events[j].Lane
 			slot := &a.topics[id.Topic-1].slots[id.Number]
-			// Chain holds the event's leaf until the lane's turn comes below.
-			entries[*slot] = lane.Entry{Event: item.Event, Origin: origin, Digest: item.Digest, Chain: item.Leaf, Bundle: b.bundle, At: item.At, Size: item.Size}
+			a.sources[*slot] = source{uint32(i), uint32(j)}
 			*slot++
 		}
 	}
+	leaves := make([]proof.Change, len(runs))
+	spread(len(a.pieces), func(i int) { a.hash(runs, leaves, a.pieces[i], now) })
+	for i := range runs {
+		a.topics[runs[i].Lane.Topic-1].slots[runs[i].Lane.Number] = 0
+	}
+	clear(a.accepted)
+	a.accepted, a.pieces, a.events, a.lanes = a.accepted[:0], a.pieces[:0], 0, 0
+	return runs, leaves
+}
+
+// hash gives one piece's runs their entries and leaves. It changes nothing else.
+func (a *appender) hash(runs []lane.Run, leaves []proof.Change, p piece, now int64) {
+	runs, leaves = runs[p.run:p.endRun], leaves[p.run:]
+	sources, first := a.sources[p.event:p.endEvent], uint32(p.event)
+	entries := make([]lane.Entry, len(sources))
+	for i, s := range sources {
+		b := &a.accepted[s.batch]
+		item, e := &b.Events[s.event], &entries[i]
+		// Chain holds the event's leaf until the lane's turn comes below.
+		e.Event, e.Digest, e.Chain, e.Bundle, e.At, e.Size = item.Event, item.Digest, item.Leaf, b.bundle, item.At, item.Size
+		e.Origin = lane.Origin{Member: b.member, Producer: b.Session, Time: now}
+	}
 	for i := range runs {
 		run := &runs[i]
+		count := a.topics[run.Lane.Topic-1].slots[run.Lane.Number] - first
+		first += count
+		run.Entries, entries = entries[:count:count], entries[count:]
 		head := run.Before
 		for j := range run.Entries {
 			entry := &run.Entries[j]
 			head = head.Next(entry.Origin, &entry.Chain)
 			entry.Chain = head.Chain
 		}
-		a.topics[run.Lane.Topic-1].slots[run.Lane.Number] = 0
+		leaves[i] = proof.Change{Index: int(run.Lane.Number), Leaf: head.Leaf(run.Lane)}
 	}
-	clear(a.accepted)
-	a.accepted, a.events, a.lanes = a.accepted[:0], 0, 0
-	return runs
 }
 
-// layOut gives each lane that has events its part of entries.
-func (a *appender) layOut(v *LaneView, entries []lane.Entry) []lane.Run {
+// layOut returns a run for each lane that has events, and parts them into pieces.
+func (a *appender) layOut(v *LaneView) []lane.Run {
 	runs := make([]lane.Run, 0, a.lanes)
-	var at uint32
+	var p piece
 	for i := range a.topics {
 		t := &a.topics[i]
 		if !t.any {
@@ -92,10 +125,13 @@ func (a *appender) layOut(v *LaneView, entries []lane.Entry) []lane.Run {
 		}
 		t.any = false
 		for number, count := range t.slots {
-			if count > 0 {
-				id := lane.ID{Topic: topicID(i), Number: uint32(number)}
-				runs = append(runs, lane.Run{Lane: id, Before: v.topics[i].heads[number], Entries: entries[at : at+count : at+count]})
-				t.slots[number], at = at, at+count
+			if count == 0 {
+				continue
+			}
+			runs = append(runs, lane.Run{Lane: lane.ID{Topic: topicID(i), Number: uint32(number)}, Before: v.topics[i].heads[number]})
+			t.slots[number], p.endEvent, p.endRun = uint32(p.endEvent), p.endEvent+int(count), len(runs)
+			if p.endEvent-p.event >= pieceEvents || p.endEvent == a.events {
+				a.pieces, p.run, p.event = append(a.pieces, p), p.endRun, p.endEvent
 			}
 		}
 	}

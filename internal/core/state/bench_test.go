@@ -4,15 +4,18 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
 // load is blocks as they come at 400,000 events a second: every 5 ms, with ten
@@ -21,11 +24,13 @@ type load struct {
 	*statetest.Log
 	author  *identity.Credential
 	bundles []*batch.Bundle
+	spread  state.Spread
 }
 
 func newLoad(lanes, producers, eventsPerBatch int) *load {
 	l := &load{Log: newLog(func(c *wire.Cluster) { c.Topics[0].Lanes = uint32(lanes) })}
 	l.author = l.Keys.Credential(0, identity.Reader)
+	l.spread = loop.Spread(nil)
 	random, value := rand.New(rand.NewPCG(1, 1)), string(make([]byte, 1000))
 	lists := make([][]*batch.Batch, max(20, producers/200))
 	for i := range producers {
@@ -62,7 +67,7 @@ func (l *load) step() time.Duration {
 	}
 	block := l.Decide(refs, requests...).Block
 	start := time.Now()
-	outcome := l.Machine.Execute(block, l.bundles)
+	outcome := l.Machine.ExecuteWith(l.spread, block, l.bundles)
 	took := time.Since(start)
 	if head, _ := outcome.Lanes.Head(outcome.Runs[0].Lane); head.End == 0 {
 		panic("nothing was appended")
@@ -71,9 +76,10 @@ func (l *load) step() time.Duration {
 }
 
 func BenchmarkExecute(b *testing.B) {
-	for _, c := range []struct{ lanes, producers, events int }{{512, 200, 10}, {512, 20, 100}, {4096, 200, 10}, {4096, 1, 1}} {
+	for _, c := range []struct{ lanes, producers, events int }{{512, 200, 10}, {512, 200, 40}, {512, 20, 100}, {4096, 200, 10}, {4096, 1, 1}} {
 		b.Run(fmt.Sprintf("lanes=%d/batches=%d/events=%d", c.lanes, c.producers, c.events), func(b *testing.B) {
 			l := newLoad(c.lanes, c.producers, c.events)
+			l.spread = spreadOf(b)
 			var total time.Duration
 			for b.Loop() {
 				total += l.step()
@@ -111,5 +117,27 @@ func TestAllocationsDoNotGrowWithEvents(t *testing.T) {
 	}
 	if few, many := allocations(10), allocations(1000); many > few+50 {
 		t.Errorf("a block of 40 events takes %v allocations, and one of 4000 takes %v", few, many)
+	}
+}
+
+func spreadOf(t testing.TB) state.Spread {
+	l := loop.New()
+	t.Cleanup(l.Stop)
+	return loop.Spread(l)
+}
+
+func TestSpreadingChangesNoOutcome(t *testing.T) {
+	outcome := func(spread state.Spread) *state.Outcome {
+		l := newLoad(512, 20, 1)
+		events := make([]lane.Fields, 5000)
+		for i := range events {
+			events[i] = statetest.Event(uint32(i*i%509), "x")
+		}
+		bundles := l.Bundles([]*batch.Batch{l.OpenProducer(0, "").Next(events...)})
+		return l.Machine.ExecuteWith(spread, l.Decide([]batch.Ref{bundles[0].Ref}).Block, bundles)
+	}
+	a, b := outcome(loop.Spread(nil)), outcome(spreadOf(t))
+	if len(a.Runs) < 200 || !reflect.DeepEqual(a.Runs, b.Runs) || !reflect.DeepEqual(a.Root.Tree, b.Root.Tree) {
+		t.Errorf("%d runs and the root %x became %d and %x", len(a.Runs), a.Root.Tree, len(b.Runs), b.Root.Tree)
 	}
 }

@@ -54,6 +54,20 @@ func (m *Machine) Streams() control.Streams { return m.control.Streams() }
 // configuration that held before it. The bundles are those of the block's
 // control.Decided, and Execute panics if they are not.
 func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcome {
+	return m.ExecuteWith(inTurn, block, bundles)
+}
+
+// Spread calls piece with each number below n, in any order or at once, and returns when all have.
+type Spread func(n int, piece func(int))
+
+func inTurn(n int, piece func(int)) {
+	for i := range n {
+		piece(i)
+	}
+}
+
+// ExecuteWith is Execute, with the hashing of lanes spread out. The outcome is the same.
+func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*batch.Bundle) *Outcome {
 	cluster, elapsed := m.control.Cluster(), m.control.Elapsed()
 	d := m.control.Apply(block)
 	if !slices.EqualFunc(d.Bundles, bundles, func(ref batch.Ref, b *batch.Bundle) bool { return ref == b.Ref }) {
@@ -66,7 +80,7 @@ func (m *Machine) Execute(block *control.Block, bundles []*batch.Bundle) *Outcom
 		Height: d.Height, Time: d.Time, Steady: d.Steady, Steps: d.Steps,
 		Cluster: d.Cluster, Recoveries: d.Recoveries, Bundles: bundles,
 	}
-	m.executeBundles(env, out)
+	m.executeBundles(spread, env, out)
 	out.Answers = m.executeRequests(env, d)
 
 	env.Cluster = d.Cluster

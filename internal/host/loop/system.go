@@ -3,6 +3,7 @@ package loop
 import (
 	crand "crypto/rand"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,30 @@ func Named(l Loop, name string) Loop {
 		s.usage.Store(s.measures.Usage(measure.Loop, name))
 	}
 	return l
+}
+
+// Spread returns a function that calls piece with each number below n, on up to half of the
+// processors, and waits for them all. The pieces may only compute, and must share nothing that
+// they change. On a simulated loop they run in turn.
+func Spread(l Loop) func(n int, piece func(int)) {
+	_, parallel := l.(*System)
+	return func(n int, piece func(int)) {
+		// The caller takes pieces too, so it never waits for one that no processor has begun.
+		var next atomic.Int64
+		var pieces sync.WaitGroup
+		pieces.Add(n)
+		work := func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				piece(i)
+				pieces.Done()
+			}
+		}
+		for i := 1; parallel && i < min(n, runtime.GOMAXPROCS(0)/2); i++ {
+			go work()
+		}
+		work()
+		pieces.Wait()
+	}
 }
 
 func (s *System) markBusy(busy bool) {
