@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyway/tallylog/internal/broker/feed"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -61,11 +62,14 @@ func BenchmarkBlock(b *testing.B) {
 		}
 	})
 	b.Run("check", func(b *testing.B) {
-		decoded.rows = whole
-		for b.Loop() {
-			decoded.check()
+		for i := range decoded.wanted {
+			whole = whole[copy(decoded.wanted[i].rows, whole):]
 		}
-		if len(decoded.Runs) != len(decoded.wanted) {
+		var refused []feed.Growth
+		for b.Loop() {
+			_, _, refused = check(decoded.wanted)
+		}
+		if len(refused) > 0 {
 			b.Fatal("true events were refused")
 		}
 	})

@@ -12,16 +12,17 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// block is an executed block whose events have yet to be gathered.
+// block is an executed block as it comes from the voter.
 type block struct {
 	feed.Block
-	wanted []wantedRun
-	rows   []payloads.Row // of all those, in order
+	wanted   []wantedRun    // until they are in Runs or Unread
+	gathered *wire.LaneList // nil unless it has changed
 }
 
 type wantedRun struct {
 	feed.Growth
 	before lane.Head
+	rows   []payloads.Row
 }
 
 // blockDecoder follows one connection's blocks, off the loop.
@@ -48,7 +49,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if d.workers, err = d.workers.With(changes.Workers); err != nil {
 		return nil, err
 	}
-	b := &block{Block: feed.Block{
+	b := &block{gathered: m.Gathered, Block: feed.Block{
 		Height: changes.Height, Time: changes.Time, Root: changes.Root, Recoveries: changes.Recoveries, Lanes: d.lanes, Workers: d.workers,
 	}}
 	for _, id := range m.Elsewhere {
@@ -57,15 +58,16 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if m.Complete {
 		return b, nil // the feed sees the jump, and no lane is owed anything
 	}
-	if b.rows, err = decodeRows(m.Rows); err != nil {
+	rows, err := decodeRows(m.Rows)
+	if err != nil {
 		return nil, err
 	}
-	return b, b.sortGrowth(changes.Lanes, m.Runs, before)
+	return b, b.sortGrowth(changes.Lanes, m.Runs, rows, before)
 }
 
 // sortGrowth parts the lanes that grew into those that have rows and the rest.
-func (b *block) sortGrowth(changes *wire.LaneChanges, runs []*wire.HomeRun, old *state.LaneView) error {
-	var rows uint64
+func (b *block) sortGrowth(changes *wire.LaneChanges, runs []*wire.HomeRun, rows []payloads.Row, old *state.LaneView) error {
+	b.wanted = make([]wantedRun, 0, len(runs))
 	for _, topic := range changes.GetTopics() {
 		b.Unread = slices.Grow(b.Unread, len(topic.Lanes))
 		for i, number := range topic.Lanes {
@@ -75,48 +77,19 @@ func (b *block) sortGrowth(changes *wire.LaneChanges, runs []*wire.HomeRun, old 
 			if len(runs) > 0 && runs[0].Topic == topic.Topic && runs[0].Lane == number {
 				g.Cost, hasRows, runs = runs[0].Cost, runs[0].HasRows, runs[1:]
 			}
-			switch {
+			switch events := g.To - g.From; {
 			case g.To <= g.From:
-			case hasRows:
-				b.wanted, rows = append(b.wanted, wantedRun{g, before}), rows+g.To-g.From
-			default:
+			case !hasRows:
 				b.Unread = append(b.Unread, g)
+			case events > uint64(len(rows)):
+				return errMalformed
+			default:
+				b.wanted, rows = append(b.wanted, wantedRun{g, before, rows[:events]}), rows[events:]
 			}
 		}
 	}
-	if rows != uint64(len(b.rows)) {
+	if len(rows) > 0 {
 		return errMalformed
 	}
 	return nil
-}
-
-// check makes runs of the lanes whose bytes have all come, and are true. It runs off the loop.
-func (b *block) check() {
-	rows := b.rows
-	b.Runs = make([]lane.Run, 0, len(b.wanted))
-	for _, w := range b.wanted {
-		events := w.To - w.From
-		if run := payloads.Check(w.Lane, w.before, rows[:events]); run.After().End == w.To {
-			b.Runs, b.Bytes = append(b.Runs, run), b.Bytes+int64(w.Cost)
-		} else {
-			b.Unread = append(b.Unread, w.Growth)
-		}
-		rows = rows[events:]
-	}
-}
-
-// limit gives up the runs that would cost more than so much together, and returns what the rest cost.
-func (b *block) limit(most uint64) (cost uint64) {
-	rows := 0
-	for i, w := range b.wanted {
-		if cost+w.Cost > most {
-			for _, late := range b.wanted[i:] {
-				b.Unread = append(b.Unread, late.Growth)
-			}
-			b.wanted, b.rows = b.wanted[:i], b.rows[:rows]
-			break
-		}
-		cost, rows = cost+w.Cost, rows+int(w.To-w.From)
-	}
-	return cost
 }

@@ -1,66 +1,150 @@
 package home
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
-	// maxGathering bounds the cost of the events that are being gathered. Those past it are read as
+	// maxGathering bounds the cost of the events that are being waited for. Those past it are read as
 	// old ones, at the pace of their owners' credit.
 	maxGathering = 64 << 20
 	// slowGathering is several round trips within a site, so a block that takes longer met a queue.
 	slowGathering = 10 * time.Millisecond
 )
 
-// gatherer fetches the events of many blocks at once, and publishes the blocks in order.
+// gatherer gives blocks their events. A block goes on at once with those that are here, and each
+// other lane follows when its own have come.
 type gatherer struct {
 	loop      loop.Loop
-	stores    payloads.Reader
+	stores    payloads.Live
 	publish   func(feed.Block)
+	supply    func(ended []feed.Growth, runs []lane.Run, bytes int64)
 	published bool
-	queue     []*gathering // oldest first
-	cost      uint64       // of those
-	excess    int          // of slow blocks over quick ones, since delayed was called
+	cost      uint64 // of the runs that are being waited for
+	excess    int    // of slow blocks over quick ones, since delayed was called
 }
 
-type gathering struct {
-	*block
-	arrived time.Time
-	cost    uint64
-	done    bool
-}
-
-func (g *gatherer) add(b *block, arrived time.Time) {
-	job := &gathering{block: b, arrived: arrived, cost: b.limit(maxGathering - g.cost)}
-	g.queue, g.cost = append(g.queue, job), g.cost+job.cost
-	if len(b.rows) == 0 {
-		g.finish(job)
-		return
+// take checks the runs of a block whose bytes are here, and returns the step that goes on. It runs off the loop.
+func (g *gatherer) take(b *block, arrived time.Time) (step func()) {
+	for _, w := range b.wanted {
+		for i := range w.rows {
+			if row := &w.rows[i]; row.Local == nil {
+				row.Local = g.stores.Peek(&row.Part)
+			}
+		}
 	}
-	payloads.Fill(g.loop, g.stores, b.rows, func() { g.loop.Go(b.check, func() { g.finish(job) }) })
-}
-
-func (g *gatherer) finish(job *gathering) {
-	job.done = true
-	for len(g.queue) > 0 && g.queue[0].done {
-		first := g.queue[0]
-		g.queue[0], g.queue, g.cost = nil, g.queue[1:], g.cost-first.cost
-		g.time(first)
-		g.publish(first.Block)
+	whole, late := partWhole(b.wanted)
+	var damaged []feed.Growth
+	b.Runs, b.Bytes, damaged = check(whole)
+	b.Unread = append(b.Unread, damaged...)
+	return func() {
+		if b.gathered != nil {
+			g.stores.Expect(lane.Listed(b.gathered))
+		}
+		late = slices.DeleteFunc(late, func(w wantedRun) bool {
+			if g.cost+w.Cost > maxGathering {
+				b.Unread = append(b.Unread, w.Growth)
+				return true
+			}
+			b.Coming, g.cost = append(b.Coming, w.Growth), g.cost+w.Cost
+			return false
+		})
+		g.publish(b.Block)
+		if g.time(whole, arrived); len(late) > 0 {
+			g.await(late, arrived)
+		} else if len(whole) > 0 {
+			g.judge(arrived)
+		}
 	}
 }
 
-func (g *gatherer) time(job *gathering) {
-	now := g.loop.Now()
-	g.loop.Measures().Observe(measure.Gathering, measure.Cohort{Since: job.arrived, Events: len(job.rows)}, now)
-	if now.Sub(job.arrived) > slowGathering {
+func (g *gatherer) await(late []wantedRun, arrived time.Time) {
+	var rows []*payloads.Row
+	var parts []payloads.Part
+	for _, w := range late {
+		for i := range w.rows {
+			if row := &w.rows[i]; row.Local == nil {
+				rows, parts = append(rows, row), append(parts, row.Part)
+			}
+		}
+	}
+	g.stores.Await(g.loop, parts, func(found [][]byte, over bool) {
+		for i, row := range rows {
+			if row.Local == nil {
+				row.Local = found[i]
+			}
+		}
+		ended := late
+		if over {
+			g.judge(arrived)
+		} else {
+			ended, late = partWhole(late)
+		}
+		if len(ended) > 0 {
+			g.finish(ended, arrived)
+		}
+	})
+}
+
+func (g *gatherer) finish(ended []wantedRun, arrived time.Time) {
+	var runs []lane.Run
+	var bytes int64
+	g.loop.Go(func() { runs, bytes, _ = check(ended) }, func() {
+		growth := make([]feed.Growth, len(ended))
+		for i, w := range ended {
+			growth[i], g.cost = w.Growth, g.cost-w.Cost
+		}
+		g.supply(growth, runs, bytes)
+		g.time(ended, arrived)
+	})
+}
+
+// partWhole parts runs into those that have all their bytes, and the rest.
+func partWhole(runs []wantedRun) (whole, rest []wantedRun) {
+	whole = make([]wantedRun, 0, len(runs))
+	for _, w := range runs {
+		if slices.ContainsFunc(w.rows, func(r payloads.Row) bool { return r.Local == nil }) {
+			rest = append(rest, w)
+		} else {
+			whole = append(whole, w)
+		}
+	}
+	return whole, rest
+}
+
+// check returns the runs whose bytes are all true, what those cost, and the others. It runs off the loop.
+func check(wanted []wantedRun) (runs []lane.Run, cost int64, others []feed.Growth) {
+	runs = make([]lane.Run, 0, len(wanted))
+	for _, w := range wanted {
+		if run := payloads.Check(w.Lane, w.before, w.rows); run.After().End == w.To {
+			runs, cost = append(runs, run), cost+int64(w.Cost)
+		} else {
+			others = append(others, w.Growth)
+		}
+	}
+	return runs, cost, others
+}
+
+func (g *gatherer) time(runs []wantedRun, arrived time.Time) {
+	events := measure.Cohort{Since: arrived}
+	for _, w := range runs {
+		events.Events += len(w.rows)
+	}
+	g.loop.Measures().Observe(measure.Gathering, events, g.loop.Now())
+}
+
+// judge counts a block that waits for no more.
+func (g *gatherer) judge(arrived time.Time) {
+	if g.loop.Now().Sub(arrived) > slowGathering {
 		g.excess++
-	} else if len(job.rows) > 0 {
+	} else {
 		g.excess--
 	}
 }

@@ -1,7 +1,7 @@
 // Package home lets a member's stores feed its consumers. The voter sends each home the signed
-// heads of every block, and the rows of the lanes whose owners are at that home. The home gathers
-// the bytes from all stores, checks them against the rows, and gives them to its feed. Old events
-// are read alike, once the home has asked for their rows.
+// heads of every block, and the rows of the lanes whose owners are at that home. All stores have
+// pushed it the bytes meanwhile. It asks them for any that it lacks, checks them against the rows,
+// and gives them to its feed. For old events, the home first asks for the rows.
 //
 // A home signs with the broker's key, so nothing unchecked may reach its feed.
 package home
@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -24,8 +25,8 @@ type Config struct {
 	Network transport.Network
 	Trust   *identity.Trust
 	Notary  *identity.Notary
-	// Live reads stores' memory, and gives up soon on one that is slow. Bulk reads their disks too.
-	Live, Bulk payloads.Reader
+	Live    payloads.Live
+	Bulk    payloads.Reader
 	// The rest is as in feed.Config.
 	Delayed               func() bool
 	CacheBytes, SendBytes int64
@@ -65,7 +66,8 @@ func (h *Home) SetServing(serving bool) {
 			for _, link := range h.links {
 				link.Close()
 			}
-			h.links, h.gatherer = nil, nil
+			h.links = nil
+			h.stopGathering()
 			h.old.close()
 			h.recent.close()
 		}
@@ -94,21 +96,35 @@ func (h *Home) openBlocks(transport.Conn) transport.Handler {
 			h.settle()
 		}
 	}
+	g.supply = func(ended []feed.Growth, runs []lane.Run, bytes int64) {
+		if h.gatherer != g {
+			runs = nil // a recovery may have come between
+		}
+		h.feed.Supply(ended, runs, bytes)
+	}
 	h.gatherer = g
 	decoder := newBlockDecoder()
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
 			arrived := h.cfg.Loop.Now()
 			b, err := decoder.decode(f)
-			return func() { g.add(b, arrived) }, err
+			if err != nil {
+				return nil, err
+			}
+			return g.take(b, arrived), nil
 		},
 		Closed: func(error) {
 			if h.gatherer == g {
-				h.gatherer = nil
-				h.settle()
+				h.stopGathering()
 			}
 		},
 	}
+}
+
+func (h *Home) stopGathering() {
+	h.gatherer = nil
+	h.cfg.Live.Expect(nil)
+	h.settle()
 }
 
 func (h *Home) delayed() bool {

@@ -29,6 +29,50 @@ func TestAnOwnersNewEventsComeWithTheirBlock(t *testing.T) {
 	}
 }
 
+func TestEventsThatCameAheadOfTheirBlockAreNotAskedFor(t *testing.T) {
+	r := newRig(t)
+	w := r.join()
+	first, second := r.dial(w, r.homes[0], 0, 1), r.dial(r.reader(), r.homes[1], 0, 1)
+	r.pushed = func(payloads.Part) bool { return true }
+	r.append(100, 0, 1, 1)
+	r.RunFor(wait)
+	first.wantAll(0, 1)
+	second.wantAll(0, 1)
+	if a, b := r.homes[0], r.homes[1]; a.live+a.bulk > 0 || len(a.expected) != 2 || len(b.expected) > 0 {
+		t.Errorf("the owner's home asked for %d events and expects %v, and the reader's %v", a.live+a.bulk, a.expected, b.expected)
+	}
+	r.dial(w, r.homes[1], 0)
+	r.log.Execute(nil)
+	r.RunFor(wait)
+	if a, b := r.homes[0], r.homes[1]; len(a.expected) > 0 || len(b.expected) != 1 {
+		t.Errorf("the owner's older home expects %v, and the latest %v", a.expected, b.expected)
+	}
+}
+
+func TestASlowStoreDelaysOnlyTheLanesThatNeedIt(t *testing.T) {
+	r := newRig(t)
+	p := r.dial(r.join(), r.homes[0], 0, 1, 2)
+	is := func(part payloads.Part, n uint32) bool {
+		return part.Ref == r.rows[n][0].Ref && part.At == r.rows[n][0].At
+	}
+	// Lane 1 has to be asked for, and the first event of lane 2 is at a store that does not answer.
+	r.delay, r.pushed = 2*wait, func(part payloads.Part) bool { return !is(part, 1) }
+	r.spoil = func(part payloads.Part, b []byte) []byte {
+		if is(part, 2) && r.homes[0].bulk == 0 {
+			return nil
+		}
+		return b
+	}
+	r.append(100, 0, 1, 2)
+	r.append(100, 0, 1, 2)
+	for _, want := range [][3]int{{2, 0, 0}, {2, 2, 0}, {2, 2, 0}, {2, 2, 2}} {
+		r.RunFor(35 * ms)
+		if got := [3]int{p.next[0], p.next[1], p.next[2]}; got != want {
+			t.Fatalf("the lanes are at %v, not %v", got, want)
+		}
+	}
+}
+
 func TestNothingIsGatheredButForAnOwner(t *testing.T) {
 	r := newRig(t)
 	owner, at := r.join(), r.homes[0]
@@ -99,7 +143,14 @@ func TestASecondHomeIsPaidFor(t *testing.T) {
 }
 
 func TestAHomeSendsNoDamagedEvent(t *testing.T) {
-	r := newRig(t)
+	for _, pushed := range []bool{false, true} {
+		r := newRig(t)
+		r.pushed = func(payloads.Part) bool { return pushed }
+		sendsNoDamagedEvent(t, r)
+	}
+}
+
+func sendsNoDamagedEvent(t *testing.T, r *rig) {
 	p := r.dial(r.join(), r.homes[0], 0, 1)
 	r.spoil = func(part payloads.Part, b []byte) []byte {
 		if bad := r.rows[0][1].Part; part.Ref == bad.Ref && part.At == bad.At {

@@ -46,6 +46,8 @@ type rig struct {
 	pulled   bool // the voter has new bundles whole
 	skipping bool // it will get past new blocks by a checkpoint
 	delay    time.Duration
+	// pushed, if set, says which new events are at a home before their block.
+	pushed func(payloads.Part) bool
 	// spoil, if set, changes what the stores give for a part.
 	spoil              func(payloads.Part, []byte) []byte
 	calls              int // to the stores
@@ -57,6 +59,7 @@ type store struct {
 	*home.Home
 	*simhost.Process
 	live, bulk int
+	expected   []lane.ID
 }
 
 func newRig(t testing.TB) *rig {
@@ -71,7 +74,7 @@ func newRig(t testing.TB) *rig {
 		s.Process = r.Machine(address).Start(trust, keys.Credential(0, identity.Broker))
 		s.Home = home.Start(home.Config{
 			Loop: s.Loop, Network: s.Network, Trust: trust, Notary: keys.Notary(0), Log: s.Log,
-			SendBytes: 1, Live: counted{r, &s.live}, Bulk: counted{r, &s.bulk},
+			SendBytes: 1, Live: live{counted{r, &s.live}, s}, Bulk: counted{r, &s.bulk},
 		})
 		s.SetServing(true)
 		r.homes = append(r.homes, s)
@@ -149,6 +152,34 @@ func (c counted) Read(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
 		}
 	}
 	l.After(c.delay, func() { done(found) })
+}
+
+type live struct {
+	counted
+	store *store
+}
+
+func (lv live) Expect(lanes []lane.ID) { lv.store.expected = lanes }
+
+func (lv live) Peek(p *payloads.Part) []byte {
+	if lv.pushed == nil || !lv.pushed(*p) {
+		return nil
+	}
+	b := lv.bundles[p.Ref][p.At:][:p.Length]
+	if lv.spoil != nil {
+		return lv.spoil(*p, b)
+	}
+	return b
+}
+
+func (lv live) Await(l loop.Loop, parts []payloads.Part, came func([][]byte, bool)) {
+	lv.Read(l, parts, func(found [][]byte) {
+		if came(found, false); slices.ContainsFunc(found, func(b []byte) bool { return b == nil }) {
+			l.After(lv.delay, func() { came(found, true) })
+		} else {
+			came(found, true)
+		}
+	})
 }
 
 // append runs a block with one event of a size for each mention of a lane.

@@ -48,6 +48,7 @@ type served struct {
 	// These follow from all homes' wants and the grants, unless stale.
 	stale     bool
 	lanes     []lane.ID // in order
+	told      []lane.ID // those, as the home knows them
 	elsewhere []uint64
 }
 
@@ -99,6 +100,9 @@ func (v *Voter) sendComplete(h *served) {
 }
 
 func (v *Voter) send(h *served, block *wire.HomeBlock, changes []byte) {
+	if !slices.Equal(h.lanes, h.told) {
+		block.Gathered, h.told = lane.List(h.lanes), slices.Clone(h.lanes)
+	}
 	transport.Send(h.conn, block, changes)
 	h.sent = v.latest.Height
 }

@@ -64,8 +64,8 @@ type member struct {
 }
 
 type waiting struct {
-	bytes []byte
-	from  *passage
+	*batch.Bundle
+	from *passage
 }
 
 // passage is a relay's connection, and its twin to the voter.
@@ -122,14 +122,14 @@ func (p *Passer) Shut() {
 func (p *Passer) Peek(ref batch.Ref) []byte {
 	for _, m := range p.members {
 		if all := m.waiting[ref]; len(all) > 0 {
-			return all[0].bytes
+			return all[0].Bytes
 		}
 	}
 	return nil
 }
 
 // Answered notes one answer to a manifest that a member brought, and returns its bundle, or nil.
-func (p *Passer) Answered(from wire.MemberID, ref batch.Ref) []byte {
+func (p *Passer) Answered(from wire.MemberID, ref batch.Ref) *batch.Bundle {
 	m := p.members[from]
 	all := m.waiting[ref]
 	if len(all) == 0 {
@@ -141,9 +141,9 @@ func (p *Passer) Answered(from wire.MemberID, ref batch.Ref) []byte {
 		i--
 	}
 	w := all[i]
-	w.from.count(-len(w.bytes) - bundleCost)
+	w.from.count(-len(w.Bytes) - bundleCost)
 	m.set(ref, slices.Delete(all, i, i+1))
-	return w.bytes
+	return w.Bundle
 }
 
 func (m *member) set(ref batch.Ref, all []waiting) {
@@ -215,7 +215,7 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 	l.Post(func() { p.chargeChecks(g.member, checks) })
 	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
 	return func() {
-		g.member.waiting[ref] = append(g.member.waiting[ref], waiting{f.Body, g})
+		g.member.waiting[ref] = append(g.member.waiting[ref], waiting{b, g})
 		g.count(len(f.Body) + bundleCost)
 		g.voter.Send(f.Head, manifest)
 	}, nil

@@ -60,6 +60,17 @@ type Reader interface {
 	Read(l loop.Loop, parts []Part, done func([][]byte))
 }
 
+// Live gives a home new events, unchecked, from stores' memory. Its methods are safe from any goroutine, and do not block.
+type Live interface {
+	// Expect has the events of these lanes, and of no others, brought here while they are being ordered.
+	Expect([]lane.ID)
+	// Peek returns an event's bytes if they are here already.
+	Peek(*Part) []byte
+	// Await asks all stores, and gives up soon on one that is slow. came runs on l with all that
+	// has come so far, whenever there is more, and a last time when the read is over.
+	Await(l loop.Loop, parts []Part, came func(found [][]byte, over bool))
+}
+
 // Stores is the voter's end of all its stores. Its methods are safe from any loop and do not
 // block, and done runs once, on l.
 type Stores interface {

@@ -31,6 +31,8 @@ type call struct {
 
 // caller makes calls on one live or bulk connection at a time. It belongs to that connection's loop.
 type caller struct {
+	pushed func(*wire.PartList, []byte) error // if set; it runs off the loop
+
 	conn          transport.Conn // nil while it is down
 	waiting, sent []call
 	cost          int // of sent
@@ -43,6 +45,9 @@ func (c *caller) open(conn transport.Conn) transport.Handler {
 	c.conn = conn
 	return transport.Handler{
 		Receive: transport.Decoding(func(m *wire.StoreAnswer, body []byte) (func(), error) {
+			if m.Pushed != nil && c.pushed != nil {
+				return nil, c.pushed(m.Pushed, body)
+			}
 			return func() { c.answered(m, body) }, nil
 		}),
 		Closed: func(error) { c.close() },

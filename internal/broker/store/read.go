@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -16,7 +15,6 @@ const (
 	maxReadParts = 16 << 10
 	// partCost is at least what a part adds to the heads of a call and its answer.
 	partCost = 128
-	liveWait = 100 * time.Millisecond
 )
 
 type reader func(l loop.Loop, parts []payloads.Part, done func([][]byte))
@@ -32,6 +30,9 @@ type reading struct {
 	left    int // parts
 	asked   int // answers to come
 	done    func([][]byte)
+	// A live read also looks among what was pushed, and tells of each answer that brings only some parts.
+	peek     func(*payloads.Part) []byte
+	progress func()
 }
 
 func newReading(parts []payloads.Part, found [][]byte, done func([][]byte)) *reading {
@@ -61,14 +62,26 @@ func (r *reading) take(first int, answer [][]byte) {
 	if r.over() {
 		return
 	}
+	left := r.left
 	for i, b := range answer {
-		if place := &r.found[r.index[first+i]]; b != nil && *place == nil {
-			*place = b
-			r.left--
+		r.put(first+i, b)
+	}
+	for i := 0; r.peek != nil && i < len(r.lacking); i++ {
+		if r.found[r.index[i]] == nil {
+			r.put(i, r.peek(&r.lacking[i]))
 		}
 	}
 	if r.asked--; r.asked == 0 || r.left == 0 {
 		r.end()
+	} else if r.progress != nil && r.left < left {
+		r.progress()
+	}
+}
+
+func (r *reading) put(lacking int, b []byte) {
+	if place := &r.found[r.index[lacking]]; b != nil && *place == nil {
+		*place = b
+		r.left--
 	}
 }
 
@@ -125,22 +138,6 @@ func oneCall(parts []payloads.Part) (count, bytes int) {
 		bytes += size
 	}
 	return count, bytes
-}
-
-func (s *Store) readLive(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
-	own := s.cfg.Loop
-	own.Post(func() {
-		var deadline loop.Timer
-		r := newReading(parts, s.readMemory(parts), func(found [][]byte) {
-			if deadline != nil {
-				deadline.Stop()
-			}
-			deliver(own, l, func() { done(found) })
-		})
-		if r.ask(s.siblings.live, false); !r.over() {
-			deadline = own.After(liveWait, r.end)
-		}
-	})
 }
 
 func (s *Store) readBulk(l loop.Loop, parts []payloads.Part, done func([][]byte)) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
@@ -14,48 +15,66 @@ const (
 	maxRecentBytes = 512 << 20
 )
 
-// recent is the bundles that the voter has lately told a store to keep.
-type recent struct {
-	loop    loop.Loop
-	bundles map[batch.Ref][]byte
-	order   []arrival // oldest first
-	bytes   int
+// recent remembers a list for each of the latest bundles. It is safe from any goroutine.
+type recent[T any] struct {
+	loop  loop.Loop
+	limit int
+
+	mu    sync.Mutex
+	lists map[batch.Ref][]T
+	order []arrival // oldest first
+	bytes int
 }
 
 type arrival struct {
-	ref batch.Ref
-	at  time.Time
+	ref   batch.Ref
+	at    time.Time
+	bytes int
 }
 
-func newRecent(l loop.Loop) *recent { return &recent{loop: l, bundles: map[batch.Ref][]byte{}} }
+func newRecent[T any](l loop.Loop, limit int) *recent[T] {
+	return &recent[T]{loop: l, limit: limit, lists: map[batch.Ref][]T{}}
+}
 
-func (r *recent) get(ref batch.Ref) []byte { return r.bundles[ref] }
+func (r *recent[T]) get(ref batch.Ref) []T {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lists[ref]
+}
 
-func (r *recent) add(ref batch.Ref, bundle []byte) {
-	if r.bundles[ref] == nil {
-		r.bundles[ref], r.order, r.bytes = bundle, append(r.order, arrival{ref, r.loop.Now()}), r.bytes+len(bundle)
+// add leaves alone a list that is there already.
+func (r *recent[T]) add(ref batch.Ref, list []T, bytes int) {
+	r.mu.Lock()
+	if r.lists[ref] == nil {
+		r.lists[ref], r.order, r.bytes = list, append(r.order, arrival{ref, r.loop.Now(), bytes}), r.bytes+bytes
 	}
+	r.mu.Unlock()
 	r.expire()
 }
 
-func (r *recent) expire() {
-	for now := r.loop.Now(); len(r.order) > 0 && (r.bytes > maxRecentBytes || now.Sub(r.order[0].at) >= recentFor); r.order = r.order[1:] {
-		r.bytes -= len(r.bundles[r.order[0].ref])
-		delete(r.bundles, r.order[0].ref)
+func (r *recent[T]) expire() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for now := r.loop.Now(); len(r.order) > 0 && (r.bytes > r.limit || now.Sub(r.order[0].at) >= recentFor); r.order = r.order[1:] {
+		r.bytes -= r.order[0].bytes
+		delete(r.lists, r.order[0].ref)
 	}
 }
 
-// readMemory returns the parts that are in memory, and nil for the others.
+// readMemory returns the parts that are in this store's own bundles in memory, and nil for the others.
 func (s *Store) readMemory(parts []payloads.Part) [][]byte {
 	found := make([][]byte, len(parts))
 	for i := range parts {
-		p := &parts[i]
-		b, end := s.inMemory(p.Ref), int(p.At)+int(p.Length)
-		if p.Length == 0 {
-			found[i] = b
-		} else if end <= len(b) {
-			found[i] = b[p.At:end:end]
-		}
+		found[i] = partOf(s.inMemory(parts[i].Ref), &parts[i])
 	}
 	return found
+}
+
+func partOf(bundle []byte, p *payloads.Part) []byte {
+	if end := int(p.At) + int(p.Length); p.Length > 0 && end <= len(bundle) {
+		return bundle[p.At:end:end]
+	} else if p.Length > 0 {
+		return nil
+	}
+	return bundle
 }

@@ -63,6 +63,17 @@ type testStore struct {
 	disk  *datadir.Store
 }
 
+// live reads as a home does what it lacks, and gives all that has come once the read is over.
+func (s *testStore) live() payloads.Reader {
+	return reader(func(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
+		s.Live().Await(l, parts, func(found [][]byte, over bool) {
+			if over {
+				done(found)
+			}
+		})
+	})
+}
+
 func newRig(t *testing.T, stores int) *rig {
 	r := &rig{World: simhost.New(1), t: t, keys: identitytest.New(4, 1, identitytest.Stores(stores)).Cheap()}
 	if testing.Verbose() {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -27,23 +28,35 @@ func (r reply) parts(found [][]byte) {
 }
 
 func (s *Store) serveCalls() {
-	serve := func(ch transport.Channel, answer func(*wire.StoreCall, []byte, reply) (func(), error)) {
-		s.cfg.Network.Serve(s.cfg.Loop, ch, pass.Siblings(s.cfg.Trust, s.cfg.Self, func(c transport.Conn) transport.Handler {
-			return transport.Handler{Receive: transport.Decoding(func(m *wire.StoreCall, body []byte) (func(), error) {
-				return answer(m, body, func(a *wire.StoreAnswer, body ...[]byte) {
-					a.Number = m.Number
-					transport.Send(c, a, body...)
-				})
-			})}
-		}))
-	}
-	serve(liveChannel, s.answerLive)
-	serve(bulkChannel, s.answerBulk)
+	cfg := s.cfg
+	cfg.Network.Serve(cfg.Loop, liveChannel, pass.Siblings(cfg.Trust, cfg.Self, s.acceptLive))
+	cfg.Network.Serve(cfg.Loop, bulkChannel, pass.Siblings(cfg.Trust, cfg.Self, func(c transport.Conn) transport.Handler { return answering(c, s.answerBulk) }))
 }
 
-func (s *Store) answerLive(m *wire.StoreCall, _ []byte, r reply) (func(), error) {
-	parts, err := parseParts(m.GetRead())
-	return func() { r.parts(s.readMemory(parts)) }, err
+func answering(c transport.Conn, answer func(*wire.StoreCall, []byte, reply) (func(), error)) transport.Handler {
+	return transport.Handler{Receive: transport.Decoding(func(m *wire.StoreCall, body []byte) (func(), error) {
+		return answer(m, body, func(a *wire.StoreAnswer, body ...[]byte) {
+			a.Number = m.Number
+			transport.Send(c, a, body...)
+		})
+	})}
+}
+
+func (s *Store) acceptLive(c transport.Conn) transport.Handler {
+	home := s.pusher.add(c)
+	h := answering(c, func(m *wire.StoreCall, _ []byte, r reply) (func(), error) {
+		parts, err := parseParts(m.GetRead())
+		return func() {
+			if lanes := m.GetExpect(); lanes != nil {
+				s.pusher.route(home, lane.Listed(lanes))
+			}
+			found := s.readMemory(parts)
+			home.sendOnce(parts, found)
+			r.parts(found)
+		}, err
+	})
+	h.Closed = func(error) { s.pusher.remove(home) }
+	return h
 }
 
 func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), error) {

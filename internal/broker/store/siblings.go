@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -20,6 +21,8 @@ const (
 type siblings struct {
 	cfg        *Config
 	changed    func()
+	pushed     func(*wire.PartList, []byte) error
+	expected   *wire.LaneList
 	all        []*sibling
 	live, bulk []*caller // of all
 }
@@ -39,7 +42,7 @@ func (ss *siblings) follow(connected []*wire.SiblingStore) {
 			s = old[i]
 			s.SiblingStore, old = named, slices.Delete(old, i, i+1)
 		} else {
-			s = &sibling{SiblingStore: named}
+			s = &sibling{SiblingStore: named, live: caller{pushed: ss.pushed}}
 			s.links = []*transport.Link{ss.keep(liveChannel, named.Address, &s.live), ss.keep(bulkChannel, named.Address, &s.bulk)}
 		}
 		ss.all, ss.live, ss.bulk = append(ss.all, s), append(ss.live, &s.live), append(ss.bulk, &s.bulk)
@@ -58,8 +61,29 @@ func (ss *siblings) keep(ch transport.Channel, address string, c *caller) *trans
 	target := func() transport.Target { return transport.Target{Member: cfg.Self, Address: address} }
 	return transport.Keep(cfg.Loop, cfg.Network, ch, target, pass.Siblings(cfg.Trust, cfg.Self, func(conn transport.Conn) transport.Handler {
 		cfg.Loop.Post(ss.changed)
-		return c.open(conn)
+		h := c.open(conn)
+		if c.pushed != nil {
+			ss.tellExpected(c)
+		}
+		return h
 	}))
+}
+
+// expect has all siblings push the new events of some lanes.
+func (ss *siblings) expect(lanes []lane.ID) {
+	ss.expected = lane.List(lanes)
+	for _, c := range ss.live {
+		ss.tellExpected(c)
+	}
+}
+
+func (ss *siblings) tellExpected(c *caller) {
+	if lanes := ss.expected; lanes != nil {
+		c.call(call{
+			message: &wire.StoreCall{Kind: &wire.StoreCall_Expect{Expect: lanes}}, cost: partCost * len(lanes.Lanes),
+			moot: func() bool { return ss.expected != lanes }, done: func(*wire.StoreAnswer, []byte) {},
+		})
+	}
 }
 
 func (ss *siblings) tick() {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -62,7 +63,9 @@ type Store struct {
 	cfg      Config
 	process  uint64
 	passer   *pass.Passer
-	recent   *recent
+	recent   *recent[byte] // the bundles that the voter has told it to keep
+	pushed   *recent[pushedEvent]
+	pusher   *pusher
 	writer   *writer
 	siblings *siblings
 	link     *transport.Link
@@ -77,10 +80,12 @@ type Store struct {
 
 // Start answers relays, siblings and the voter, and keeps a connection to the voter.
 func Start(cfg Config) *Store {
-	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64(), recent: newRecent(cfg.Loop)}
+	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64()}
+	s.recent, s.pushed = newRecent[byte](cfg.Loop, maxRecentBytes), newRecent[pushedEvent](cfg.Loop, maxPushedBytes)
+	s.pusher = &pusher{loop: cfg.Loop, routes: map[lane.ID][]*expectant{}}
 	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self})
 	s.writer = newWriter(cfg.Loop, cfg.Disk, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
-	s.siblings = &siblings{cfg: &s.cfg, changed: s.review}
+	s.siblings = &siblings{cfg: &s.cfg, changed: s.review, pushed: s.takePushed}
 	s.serveCalls()
 	s.link = transport.KeepBroker(cfg.Loop, cfg.Network, controlChannel, cfg.Trust, cfg.Self, pass.Siblings(cfg.Trust, cfg.Self, s.join))
 	s.warned = cfg.Loop.Now()
@@ -89,11 +94,10 @@ func Start(cfg Config) *Store {
 	return s
 }
 
-// Live reads new bundles, from the memory of this store and its siblings. A read gives what
-// it has after 100 ms, so that one slow store does not hold up the bytes of the others.
-func (s *Store) Live() payloads.Reader { return reader(s.readLive) }
+// Live gives a home new events.
+func (s *Store) Live() Live { return Live{s} }
 
-// Bulk reads from their disks too.
+// Bulk reads from the memory and disks of this store and its siblings.
 func (s *Store) Bulk() payloads.Reader { return reader(s.readBulk) }
 
 // Serving reports whether the store may be a home: it is listed, and reaches its voter and its siblings.
@@ -107,6 +111,7 @@ func (s *Store) Delayed() bool { return s.delayed.Load() }
 
 func (s *Store) tick() {
 	s.recent.expire()
+	s.pushed.expire()
 	s.siblings.tick()
 	if s.voter != nil {
 		s.voter.tick()

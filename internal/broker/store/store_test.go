@@ -103,7 +103,7 @@ func TestALinkMayBreakAtAnyFrame(t *testing.T) {
 		synced := []bool{answered && err == nil, r.keep(r.id(r.stores[0]), bundles[1]) == nil, r.mend(bundles[2]) == nil}
 		for _, b := range bundles {
 			part, event := eventOf(b)
-			for _, got := range slices.Concat(r.read(home.Live(), home.Loop, part), r.read(home.Bulk(), home.Loop, part), r.read(v, v.Loop, part)) {
+			for _, got := range slices.Concat(r.read(home.live(), home.Loop, part), r.read(home.Bulk(), home.Loop, part), r.read(v, v.Loop, part)) {
 				if got != nil && !bytes.Equal(got, event) {
 					t.Fatalf("frame %d: a read gave other bytes", at)
 				}
@@ -251,7 +251,7 @@ func TestAStoreThatFailsIsDroppedAndComesBackWithItsBundles(t *testing.T) {
 			began := r.Now()
 			missing, _ := eventOf(r.bundle(9, 100))
 			part, event := eventOf(elsewhere)
-			if got := r.read(home.Live(), home.Loop, missing, part); !bytes.Equal(got[1], event) || r.Now().Sub(began) > liveWait+10*time.Millisecond {
+			if got := r.read(home.live(), home.Loop, missing, part); !bytes.Equal(got[1], event) || r.Now().Sub(began) > liveWait+10*time.Millisecond {
 				t.Errorf("a live read took %v, and found %d bytes", r.Now().Sub(began), len(got[1]))
 			}
 			err := r.keep(id, during)
@@ -306,7 +306,7 @@ func TestAFullStoreSaysSoAndStillFeedsHomes(t *testing.T) {
 		t.Fatalf("keeping gave %v", err)
 	}
 	part, event := eventOf(b)
-	if got := r.read(home.Live(), home.Loop, part); !bytes.Equal(got[0], event) {
+	if got := r.read(home.live(), home.Loop, part); !bytes.Equal(got[0], event) {
 		t.Error("a sibling could not read it from memory")
 	}
 	if err := r.mend(b); err != nil || !home.disk.Has(b.Ref) {

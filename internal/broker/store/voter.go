@@ -116,11 +116,12 @@ func (v *voter) obey(o order, body []byte) {
 	s := v.store
 	switch o.verb {
 	case verbKeep:
-		bundle := s.passer.Answered(o.member, o.ref)
-		if bundle == nil {
-			bundle = s.recent.get(o.ref) // a full disk turned it away before
+		if b := s.passer.Answered(o.member, o.ref); b != nil {
+			v.keep(o, b.Bytes)
+			s.pusher.push(b)
+		} else {
+			v.keep(o, s.recent.get(o.ref)) // a full disk turned it away before
 		}
-		v.keep(o, bundle)
 	case verbPut:
 		v.keep(o, body)
 	case verbSkip:
@@ -142,7 +143,7 @@ func (v *voter) keep(o order, bundle []byte) {
 		return
 	}
 	// Homes read it from memory even if the disk has no room.
-	v.store.recent.add(o.ref, bundle)
+	v.store.recent.add(o.ref, bundle, len(bundle))
 	if v.state.GetLow() {
 		note(&v.outcomes.Full)
 		return

@@ -89,6 +89,7 @@ type HomeBlock struct {
 	Runs          []*HomeRun             `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`          // the wanted lanes that grew, in order
 	Rows          *EventRows             `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	Elsewhere     []uint64               `protobuf:"varint,4,rep,packed,name=elsewhere,proto3" json:"elsewhere,omitempty"` // workers that it wants, and that a later home has, in order
+	Gathered      *LaneList              `protobuf:"bytes,5,opt,name=gathered,proto3" json:"gathered,omitempty"`           // the lanes that get rows, if those have changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +152,57 @@ func (x *HomeBlock) GetElsewhere() []uint64 {
 	return nil
 }
 
+func (x *HomeBlock) GetGathered() *LaneList {
+	if x != nil {
+		return x.Gathered
+	}
+	return nil
+}
+
+type LaneList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lanes         []uint64               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"` // each has its topic in the upper half
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneList) Reset() {
+	*x = LaneList{}
+	mi := &file_home_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneList) ProtoMessage() {}
+
+func (x *LaneList) ProtoReflect() protoreflect.Message {
+	mi := &file_home_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneList.ProtoReflect.Descriptor instead.
+func (*LaneList) Descriptor() ([]byte, []int) {
+	return file_home_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LaneList) GetLanes() []uint64 {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
 type HomeRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
@@ -163,7 +215,7 @@ type HomeRun struct {
 
 func (x *HomeRun) Reset() {
 	*x = HomeRun{}
-	mi := &file_home_proto_msgTypes[2]
+	mi := &file_home_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +227,7 @@ func (x *HomeRun) String() string {
 func (*HomeRun) ProtoMessage() {}
 
 func (x *HomeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[2]
+	mi := &file_home_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +240,7 @@ func (x *HomeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeRun.ProtoReflect.Descriptor instead.
 func (*HomeRun) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{2}
+	return file_home_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HomeRun) GetTopic() uint32 {
@@ -234,7 +286,7 @@ type HomeChanges struct {
 
 func (x *HomeChanges) Reset() {
 	*x = HomeChanges{}
-	mi := &file_home_proto_msgTypes[3]
+	mi := &file_home_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +298,7 @@ func (x *HomeChanges) String() string {
 func (*HomeChanges) ProtoMessage() {}
 
 func (x *HomeChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[3]
+	mi := &file_home_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +311,7 @@ func (x *HomeChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeChanges.ProtoReflect.Descriptor instead.
 func (*HomeChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{3}
+	return file_home_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HomeChanges) GetHeight() uint64 {
@@ -314,7 +366,7 @@ type LaneChanges struct {
 
 func (x *LaneChanges) Reset() {
 	*x = LaneChanges{}
-	mi := &file_home_proto_msgTypes[4]
+	mi := &file_home_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +378,7 @@ func (x *LaneChanges) String() string {
 func (*LaneChanges) ProtoMessage() {}
 
 func (x *LaneChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[4]
+	mi := &file_home_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +391,7 @@ func (x *LaneChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneChanges.ProtoReflect.Descriptor instead.
 func (*LaneChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{4}
+	return file_home_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LaneChanges) GetTopics() []*TopicChanges {
@@ -369,7 +421,7 @@ type TopicChanges struct {
 
 func (x *TopicChanges) Reset() {
 	*x = TopicChanges{}
-	mi := &file_home_proto_msgTypes[5]
+	mi := &file_home_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +433,7 @@ func (x *TopicChanges) String() string {
 func (*TopicChanges) ProtoMessage() {}
 
 func (x *TopicChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[5]
+	mi := &file_home_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +446,7 @@ func (x *TopicChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicChanges.ProtoReflect.Descriptor instead.
 func (*TopicChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{5}
+	return file_home_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TopicChanges) GetTopic() uint32 {
@@ -442,7 +494,7 @@ type WorkerChanges struct {
 
 func (x *WorkerChanges) Reset() {
 	*x = WorkerChanges{}
-	mi := &file_home_proto_msgTypes[6]
+	mi := &file_home_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +506,7 @@ func (x *WorkerChanges) String() string {
 func (*WorkerChanges) ProtoMessage() {}
 
 func (x *WorkerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[6]
+	mi := &file_home_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +519,7 @@ func (x *WorkerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerChanges.ProtoReflect.Descriptor instead.
 func (*WorkerChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{6}
+	return file_home_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkerChanges) GetChanged() []*LiveWorker {
@@ -496,7 +548,7 @@ type LiveWorker struct {
 
 func (x *LiveWorker) Reset() {
 	*x = LiveWorker{}
-	mi := &file_home_proto_msgTypes[7]
+	mi := &file_home_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +560,7 @@ func (x *LiveWorker) String() string {
 func (*LiveWorker) ProtoMessage() {}
 
 func (x *LiveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[7]
+	mi := &file_home_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +573,7 @@ func (x *LiveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveWorker.ProtoReflect.Descriptor instead.
 func (*LiveWorker) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{7}
+	return file_home_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LiveWorker) GetGroup() string {
@@ -562,7 +614,7 @@ type RowsCall struct {
 
 func (x *RowsCall) Reset() {
 	*x = RowsCall{}
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +626,7 @@ func (x *RowsCall) String() string {
 func (*RowsCall) ProtoMessage() {}
 
 func (x *RowsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +639,7 @@ func (x *RowsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsCall.ProtoReflect.Descriptor instead.
 func (*RowsCall) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{8}
+	return file_home_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RowsCall) GetAsks() []*RowsAsk {
@@ -610,7 +662,7 @@ type RowsAsk struct {
 
 func (x *RowsAsk) Reset() {
 	*x = RowsAsk{}
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +674,7 @@ func (x *RowsAsk) String() string {
 func (*RowsAsk) ProtoMessage() {}
 
 func (x *RowsAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +687,7 @@ func (x *RowsAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAsk.ProtoReflect.Descriptor instead.
 func (*RowsAsk) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{9}
+	return file_home_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RowsAsk) GetTopic() uint32 {
@@ -683,7 +735,7 @@ type RowsReply struct {
 
 func (x *RowsReply) Reset() {
 	*x = RowsReply{}
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +747,7 @@ func (x *RowsReply) String() string {
 func (*RowsReply) ProtoMessage() {}
 
 func (x *RowsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +760,7 @@ func (x *RowsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsReply.ProtoReflect.Descriptor instead.
 func (*RowsReply) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{10}
+	return file_home_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RowsReply) GetAnswers() []*RowsAnswer {
@@ -735,7 +787,7 @@ type RowsAnswer struct {
 
 func (x *RowsAnswer) Reset() {
 	*x = RowsAnswer{}
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +799,7 @@ func (x *RowsAnswer) String() string {
 func (*RowsAnswer) ProtoMessage() {}
 
 func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +812,7 @@ func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAnswer.ProtoReflect.Descriptor instead.
 func (*RowsAnswer) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{11}
+	return file_home_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RowsAnswer) GetBefore() []byte {
@@ -793,7 +845,7 @@ type EventRows struct {
 
 func (x *EventRows) Reset() {
 	*x = EventRows{}
-	mi := &file_home_proto_msgTypes[12]
+	mi := &file_home_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +857,7 @@ func (x *EventRows) String() string {
 func (*EventRows) ProtoMessage() {}
 
 func (x *EventRows) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[12]
+	mi := &file_home_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +870,7 @@ func (x *EventRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventRows.ProtoReflect.Descriptor instead.
 func (*EventRows) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{12}
+	return file_home_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EventRows) GetBundles() []*RowBundle {
@@ -887,7 +939,7 @@ type RowBundle struct {
 
 func (x *RowBundle) Reset() {
 	*x = RowBundle{}
-	mi := &file_home_proto_msgTypes[13]
+	mi := &file_home_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +951,7 @@ func (x *RowBundle) String() string {
 func (*RowBundle) ProtoMessage() {}
 
 func (x *RowBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[13]
+	mi := &file_home_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +964,7 @@ func (x *RowBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBundle.ProtoReflect.Descriptor instead.
 func (*RowBundle) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{13}
+	return file_home_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RowBundle) GetStream() uint64 {
@@ -980,12 +1032,15 @@ const file_home_proto_rawDesc = "" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
-	"\x05lanes\x18\x03 \x03(\rR\x05lanes\"\x95\x01\n" +
+	"\x05lanes\x18\x03 \x03(\rR\x05lanes\"\xc5\x01\n" +
 	"\tHomeBlock\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x04runs\x18\x02 \x03(\v2\x11.tallylog.HomeRunR\x04runs\x12'\n" +
 	"\x04rows\x18\x03 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x1c\n" +
-	"\telsewhere\x18\x04 \x03(\x04R\telsewhere\"b\n" +
+	"\telsewhere\x18\x04 \x03(\x04R\telsewhere\x12.\n" +
+	"\bgathered\x18\x05 \x01(\v2\x12.tallylog.LaneListR\bgathered\" \n" +
+	"\bLaneList\x12\x14\n" +
+	"\x05lanes\x18\x01 \x03(\x04R\x05lanes\"b\n" +
 	"\aHomeRun\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
@@ -1065,47 +1120,49 @@ func file_home_proto_rawDescGZIP() []byte {
 	return file_home_proto_rawDescData
 }
 
-var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_home_proto_goTypes = []any{
 	(*HomeWant)(nil),      // 0: tallylog.HomeWant
 	(*HomeBlock)(nil),     // 1: tallylog.HomeBlock
-	(*HomeRun)(nil),       // 2: tallylog.HomeRun
-	(*HomeChanges)(nil),   // 3: tallylog.HomeChanges
-	(*LaneChanges)(nil),   // 4: tallylog.LaneChanges
-	(*TopicChanges)(nil),  // 5: tallylog.TopicChanges
-	(*WorkerChanges)(nil), // 6: tallylog.WorkerChanges
-	(*LiveWorker)(nil),    // 7: tallylog.LiveWorker
-	(*RowsCall)(nil),      // 8: tallylog.RowsCall
-	(*RowsAsk)(nil),       // 9: tallylog.RowsAsk
-	(*RowsReply)(nil),     // 10: tallylog.RowsReply
-	(*RowsAnswer)(nil),    // 11: tallylog.RowsAnswer
-	(*EventRows)(nil),     // 12: tallylog.EventRows
-	(*RowBundle)(nil),     // 13: tallylog.RowBundle
-	(*Signed)(nil),        // 14: tallylog.Signed
-	(*Recovery)(nil),      // 15: tallylog.Recovery
-	(*Path)(nil),          // 16: tallylog.Path
-	(*Assignment)(nil),    // 17: tallylog.Assignment
+	(*LaneList)(nil),      // 2: tallylog.LaneList
+	(*HomeRun)(nil),       // 3: tallylog.HomeRun
+	(*HomeChanges)(nil),   // 4: tallylog.HomeChanges
+	(*LaneChanges)(nil),   // 5: tallylog.LaneChanges
+	(*TopicChanges)(nil),  // 6: tallylog.TopicChanges
+	(*WorkerChanges)(nil), // 7: tallylog.WorkerChanges
+	(*LiveWorker)(nil),    // 8: tallylog.LiveWorker
+	(*RowsCall)(nil),      // 9: tallylog.RowsCall
+	(*RowsAsk)(nil),       // 10: tallylog.RowsAsk
+	(*RowsReply)(nil),     // 11: tallylog.RowsReply
+	(*RowsAnswer)(nil),    // 12: tallylog.RowsAnswer
+	(*EventRows)(nil),     // 13: tallylog.EventRows
+	(*RowBundle)(nil),     // 14: tallylog.RowBundle
+	(*Signed)(nil),        // 15: tallylog.Signed
+	(*Recovery)(nil),      // 16: tallylog.Recovery
+	(*Path)(nil),          // 17: tallylog.Path
+	(*Assignment)(nil),    // 18: tallylog.Assignment
 }
 var file_home_proto_depIdxs = []int32{
-	2,  // 0: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
-	12, // 1: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
-	14, // 2: tallylog.HomeChanges.root:type_name -> tallylog.Signed
-	4,  // 3: tallylog.HomeChanges.lanes:type_name -> tallylog.LaneChanges
-	6,  // 4: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
-	15, // 5: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
-	5,  // 6: tallylog.LaneChanges.topics:type_name -> tallylog.TopicChanges
-	16, // 7: tallylog.LaneChanges.above:type_name -> tallylog.Path
-	7,  // 8: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
-	17, // 9: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
-	9,  // 10: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
-	11, // 11: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
-	12, // 12: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
-	13, // 13: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
+	13, // 1: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
+	2,  // 2: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
+	15, // 3: tallylog.HomeChanges.root:type_name -> tallylog.Signed
+	5,  // 4: tallylog.HomeChanges.lanes:type_name -> tallylog.LaneChanges
+	7,  // 5: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
+	16, // 6: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
+	6,  // 7: tallylog.LaneChanges.topics:type_name -> tallylog.TopicChanges
+	17, // 8: tallylog.LaneChanges.above:type_name -> tallylog.Path
+	8,  // 9: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
+	18, // 10: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
+	10, // 11: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
+	12, // 12: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
+	13, // 13: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
+	14, // 14: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_home_proto_init() }
@@ -1121,7 +1178,7 @@ func file_home_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_proto_rawDesc), len(file_home_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

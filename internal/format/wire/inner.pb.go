@@ -530,6 +530,7 @@ type StoreCall struct {
 	//	*StoreCall_Offer
 	//	*StoreCall_Filed
 	//	*StoreCall_Loose
+	//	*StoreCall_Expect
 	Kind          isStoreCall_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -633,6 +634,15 @@ func (x *StoreCall) GetLoose() bool {
 	return false
 }
 
+func (x *StoreCall) GetExpect() *LaneList {
+	if x != nil {
+		if x, ok := x.Kind.(*StoreCall_Expect); ok {
+			return x.Expect
+		}
+	}
+	return nil
+}
+
 type isStoreCall_Kind interface {
 	isStoreCall_Kind()
 }
@@ -661,6 +671,10 @@ type StoreCall_Loose struct {
 	Loose bool `protobuf:"varint,7,opt,name=loose,proto3,oneof"` // the answer's body is their refs
 }
 
+type StoreCall_Expect struct {
+	Expect *LaneList `protobuf:"bytes,8,opt,name=expect,proto3,oneof"` // from now on, push the new events of these lanes and no others
+}
+
 func (*StoreCall_Read) isStoreCall_Kind() {}
 
 func (*StoreCall_Manifest) isStoreCall_Kind() {}
@@ -672,6 +686,8 @@ func (*StoreCall_Offer) isStoreCall_Kind() {}
 func (*StoreCall_Filed) isStoreCall_Kind() {}
 
 func (*StoreCall_Loose) isStoreCall_Kind() {}
+
+func (*StoreCall_Expect) isStoreCall_Kind() {}
 
 // PartList is ranges of bundles.
 type PartList struct {
@@ -761,6 +777,7 @@ type StoreAnswer struct {
 	Held          []bool                 `protobuf:"varint,3,rep,packed,name=held,proto3" json:"held,omitempty"`       // for each bundle of a chapter
 	Full          bool                   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
 	Process       uint64                 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
+	Pushed        *PartList              `protobuf:"bytes,6,opt,name=pushed,proto3" json:"pushed,omitempty"` // makes it no answer, but expected events, which are the body
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +847,13 @@ func (x *StoreAnswer) GetProcess() uint64 {
 	return 0
 }
 
+func (x *StoreAnswer) GetPushed() *PartList {
+	if x != nil {
+		return x.Pushed
+	}
+	return nil
+}
+
 // PassedRelay is the first frame that a store sends on a relay's behalf. An empty frame accepts it.
 type PassedRelay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -887,7 +911,8 @@ var File_inner_proto protoreflect.FileDescriptor
 
 const file_inner_proto_rawDesc = "" +
 	"\n" +
-	"\vinner.proto\x12\btallylog\x1a\rcluster.proto\"\xa4\x01\n" +
+	"\vinner.proto\x12\btallylog\x1a\n" +
+	"home.proto\x1a\rcluster.proto\"\xa4\x01\n" +
 	"\aToVoter\x12*\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.tallylog.StoreHelloR\x05hello\x12-\n" +
 	"\x06health\x18\x02 \x01(\v2\x15.tallylog.StoreHealthR\x06health\x12\x16\n" +
@@ -927,7 +952,7 @@ const file_inner_proto_rawDesc = "" +
 	"\fSiblingStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06listed\x18\x03 \x01(\bR\x06listed\"\xa7\x02\n" +
+	"\x06listed\x18\x03 \x01(\bR\x06listed\"\xd5\x02\n" +
 	"\tStoreCall\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +
 	"\x04read\x18\x02 \x01(\v2\x12.tallylog.PartListH\x00R\x04read\x120\n" +
@@ -935,20 +960,22 @@ const file_inner_proto_rawDesc = "" +
 	"\x04mend\x18\x04 \x01(\v2\x12.tallylog.PartListH\x00R\x04mend\x12-\n" +
 	"\x05offer\x18\x05 \x01(\v2\x15.tallylog.ChapterNameH\x00R\x05offer\x12-\n" +
 	"\x05filed\x18\x06 \x01(\v2\x15.tallylog.ChapterNameH\x00R\x05filed\x12\x16\n" +
-	"\x05loose\x18\a \x01(\bH\x00R\x05looseB\x06\n" +
+	"\x05loose\x18\a \x01(\bH\x00R\x05loose\x12,\n" +
+	"\x06expect\x18\b \x01(\v2\x12.tallylog.LaneListH\x00R\x06expectB\x06\n" +
 	"\x04kind\"r\n" +
 	"\bPartList\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x18\n" +
 	"\afilings\x18\x02 \x01(\fR\afilings\x12\x10\n" +
 	"\x03ref\x18\x03 \x03(\rR\x03ref\x12\x0e\n" +
 	"\x02at\x18\x04 \x03(\rR\x02at\x12\x16\n" +
-	"\x06length\x18\x05 \x03(\rR\x06length\"\x81\x01\n" +
+	"\x06length\x18\x05 \x03(\rR\x06length\"\xad\x01\n" +
 	"\vStoreAnswer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\alengths\x18\x02 \x03(\rR\alengths\x12\x12\n" +
 	"\x04held\x18\x03 \x03(\bR\x04held\x12\x12\n" +
 	"\x04full\x18\x04 \x01(\bR\x04full\x12\x18\n" +
-	"\aprocess\x18\x05 \x01(\x04R\aprocess\"R\n" +
+	"\aprocess\x18\x05 \x01(\x04R\aprocess\x12*\n" +
+	"\x06pushed\x18\x06 \x01(\v2\x12.tallylog.PartListR\x06pushed\"R\n" +
 	"\vPassedRelay\x12-\n" +
 	"\x05relay\x18\x01 \x01(\v2\x17.tallylog.CertifiedPeerR\x05relay\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05storeB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
@@ -978,7 +1005,8 @@ var file_inner_proto_goTypes = []any{
 	(*PartList)(nil),      // 8: tallylog.PartList
 	(*StoreAnswer)(nil),   // 9: tallylog.StoreAnswer
 	(*PassedRelay)(nil),   // 10: tallylog.PassedRelay
-	(*CertifiedPeer)(nil), // 11: tallylog.CertifiedPeer
+	(*LaneList)(nil),      // 11: tallylog.LaneList
+	(*CertifiedPeer)(nil), // 12: tallylog.CertifiedPeer
 }
 var file_inner_proto_depIdxs = []int32{
 	1,  // 0: tallylog.ToVoter.hello:type_name -> tallylog.StoreHello
@@ -991,12 +1019,14 @@ var file_inner_proto_depIdxs = []int32{
 	8,  // 7: tallylog.StoreCall.mend:type_name -> tallylog.PartList
 	3,  // 8: tallylog.StoreCall.offer:type_name -> tallylog.ChapterName
 	3,  // 9: tallylog.StoreCall.filed:type_name -> tallylog.ChapterName
-	11, // 10: tallylog.PassedRelay.relay:type_name -> tallylog.CertifiedPeer
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 10: tallylog.StoreCall.expect:type_name -> tallylog.LaneList
+	8,  // 11: tallylog.StoreAnswer.pushed:type_name -> tallylog.PartList
+	12, // 12: tallylog.PassedRelay.relay:type_name -> tallylog.CertifiedPeer
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_inner_proto_init() }
@@ -1004,6 +1034,7 @@ func file_inner_proto_init() {
 	if File_inner_proto != nil {
 		return
 	}
+	file_home_proto_init()
 	file_cluster_proto_init()
 	file_inner_proto_msgTypes[7].OneofWrappers = []any{
 		(*StoreCall_Read)(nil),
@@ -1012,6 +1043,7 @@ func file_inner_proto_init() {
 		(*StoreCall_Offer)(nil),
 		(*StoreCall_Filed)(nil),
 		(*StoreCall_Loose)(nil),
+		(*StoreCall_Expect)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

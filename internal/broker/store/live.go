@@ -1,0 +1,79 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+const (
+	liveWait       = 100 * time.Millisecond
+	maxPushedBytes = maxRecentBytes / 4
+)
+
+// Live implements payloads.Live, with the memory of a store and its siblings.
+type Live struct{ s *Store }
+
+// pushedEvent is one that a sibling sent ahead of its block.
+type pushedEvent struct {
+	at    uint32
+	bytes []byte
+}
+
+// Expect implements payloads.Live.
+func (lv Live) Expect(lanes []lane.ID) { lv.s.cfg.Loop.Post(func() { lv.s.siblings.expect(lanes) }) }
+
+// Peek implements payloads.Live.
+func (lv Live) Peek(p *payloads.Part) []byte {
+	events := lv.s.pushed.get(p.Ref)
+	if i, found := slices.BinarySearchFunc(events, p.At, func(e pushedEvent, at uint32) int { return cmp.Compare(e.at, at) }); found {
+		return events[i].bytes
+	}
+	return partOf(lv.s.recent.get(p.Ref), p)
+}
+
+// Await implements payloads.Live. It gives up after 100 ms.
+func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byte, over bool)) {
+	s, own := lv.s, lv.s.cfg.Loop
+	own.Post(func() {
+		var deadline loop.Timer
+		r := newReading(parts, s.readMemory(parts), func(found [][]byte) {
+			if deadline != nil {
+				deadline.Stop()
+			}
+			deliver(own, l, func() { came(found, true) })
+		})
+		r.peek, r.progress = lv.Peek, func() {
+			found := slices.Clone(r.found)
+			deliver(own, l, func() { came(found, false) })
+		}
+		if r.ask(s.siblings.live, false); !r.over() {
+			deadline = own.After(liveWait, r.end)
+		}
+	})
+}
+
+// takePushed runs off the loop, and so before any answer that follows.
+func (s *Store) takePushed(list *wire.PartList, body []byte) error {
+	refs, err := parseRefs(list.Refs)
+	bodies, short := cut(body, list.Length)
+	if err != nil || short != nil || len(list.At) != len(bodies) || len(list.Ref) != len(bodies) {
+		return errMalformed
+	}
+	events := make([]pushedEvent, len(bodies))
+	next := 0
+	for i, ref := range refs {
+		first, bytes := next, chapter.RefSize
+		for ; next < len(events) && int(list.Ref[next]) == i; next++ {
+			events[next], bytes = pushedEvent{list.At[next], bodies[next]}, bytes+len(bodies[next])+partCost
+		}
+		s.pushed.add(ref, events[first:next], bytes)
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+const (
+	// pushGap lets many bundles share a frame, and is well within the time that ordering them takes.
+	pushGap = 4 * time.Millisecond
+	// deepQueue is how much may wait for a home before it has to ask for events.
+	deepQueue = 4 << 20
+)
+
+// pusher sends each home the events that it expects while they are being ordered, so that they are
+// there when their block comes. Nothing rests on it, since a home asks for whatever it lacks.
+type pusher struct {
+	loop    loop.Loop
+	homes   []*expectant
+	routes  map[lane.ID][]*expectant
+	resting bool // since the last frames went
+}
+
+// expectant is a sibling's live connection.
+type expectant struct {
+	conn  transport.Conn
+	lanes []lane.ID
+	sent  *recent[uint32] // where the events lie that were pushed, in order
+	taken []*batch.Item   // of the bundle in hand
+
+	// The next frame.
+	list  *wire.PartList
+	body  [][]byte
+	bytes int
+}
+
+func (p *pusher) add(c transport.Conn) *expectant {
+	e := &expectant{conn: c, sent: newRecent[uint32](p.loop, maxPushedBytes), list: &wire.PartList{}}
+	p.homes = append(p.homes, e)
+	return e
+}
+
+func (p *pusher) remove(e *expectant) {
+	p.route(e, nil)
+	p.homes = slices.DeleteFunc(p.homes, e.is)
+}
+
+func (e *expectant) is(other *expectant) bool { return e == other }
+
+func (p *pusher) route(e *expectant, lanes []lane.ID) {
+	for _, id := range e.lanes {
+		p.routes[id] = slices.DeleteFunc(p.routes[id], e.is)
+	}
+	e.lanes = lanes
+	for _, id := range lanes {
+		p.routes[id] = append(p.routes[id], e)
+	}
+}
+
+// push takes a bundle that the voter has admitted.
+func (p *pusher) push(b *batch.Bundle) {
+	for i := range b.Batches {
+		for j := range b.Batches[i].Events {
+			item := &b.Batches[i].Events[j]
+			for _, e := range p.routes[item.Lane] {
+				e.taken = append(e.taken, item)
+			}
+		}
+	}
+	for _, e := range p.homes {
+		if len(e.taken) > 0 && len(e.taken) <= maxReadParts && e.conn.Queued() <= deepQueue && e.sent.get(b.Ref) == nil {
+			e.take(b.Ref)
+		}
+		clear(e.taken)
+		e.taken = e.taken[:0]
+	}
+	if !p.resting {
+		p.flush()
+	}
+}
+
+func (p *pusher) flush() {
+	p.resting = false
+	for _, e := range p.homes {
+		p.resting = e.flush() || p.resting
+	}
+	if p.resting {
+		p.loop.After(pushGap, p.flush)
+	}
+}
+
+func (e *expectant) take(ref batch.Ref) {
+	list, first := e.list, len(e.body)
+	index := uint32(len(list.Refs) / chapter.RefSize)
+	list.Refs = chapter.AppendRef(list.Refs, ref)
+	for _, item := range e.taken {
+		list.Ref, list.At, list.Length = append(list.Ref, index), append(list.At, item.At), append(list.Length, item.Size)
+		e.body, e.bytes = append(e.body, item.Event), e.bytes+len(item.Event)
+	}
+	e.sent.add(ref, slices.Clone(list.At[first:]), partCost*len(e.taken))
+	if len(e.body) >= maxReadParts || e.bytes >= maxReadBytes-batch.MaxBundleBytes {
+		e.flush()
+	}
+}
+
+// flush reports whether there was anything to send.
+func (e *expectant) flush() bool {
+	if len(e.body) == 0 {
+		return false
+	}
+	transport.Send(e.conn, &wire.StoreAnswer{Pushed: e.list}, e.body...)
+	l := e.list
+	l.Refs, l.Ref, l.At, l.Length = l.Refs[:0], l.Ref[:0], l.At[:0], l.Length[:0]
+	e.body, e.bytes = make([][]byte, 0, len(e.body)), 0
+	return true
+}
+
+// sendOnce has what was pushed of some parts go ahead of their answer, and leaves it out of that.
+// Otherwise a link that fell behind would carry everything twice.
+func (e *expectant) sendOnce(parts []payloads.Part, found [][]byte) {
+	for i := range parts {
+		if _, pushed := slices.BinarySearch(e.sent.get(parts[i].Ref), parts[i].At); pushed {
+			found[i] = nil
+			e.flush()
+		}
+	}
+}

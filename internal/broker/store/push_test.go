@@ -1,0 +1,83 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
+)
+
+var firstLane = []lane.ID{{Topic: 1}}
+
+func TestEventsArePushedOnlyToHomesThatExpectThem(t *testing.T) {
+	r := newRig(t, 3)
+	home, other := r.stores[1], r.stores[2]
+	other.Live().Expect([]lane.ID{{Topic: 1, Number: 1}})
+	number := uint64(0)
+	check := func(when string, want bool) {
+		t.Helper()
+		r.RunFor(tickEvery)
+		number++
+		b := r.bundle(number, 100)
+		r.relay(1, r.stores[0].Process).conn.Send(nil, b.Bytes)
+		r.RunFor(tickEvery)
+		part, event := eventOf(b)
+		if got := home.Live().Peek(&part); bytes.Equal(got, event) != want || other.Live().Peek(&part) != nil {
+			t.Errorf("%s, the home has %d bytes, and the other %d", when, len(got), len(other.Live().Peek(&part)))
+		}
+	}
+	check("before it expects the lane", false)
+	home.Live().Expect(firstLane)
+	check("once it does", true)
+	r.stores[0].Kill()
+	r.stores[0] = r.startStore(r.stores[0].Machine, r.stores[0].cfg.Address)
+	r.awaitServing()
+	check("after the sibling's restart", true)
+	r.voter.answer = func(at payloads.ID, b *batch.Bundle) { r.voter.Skip(at, 1, b.Ref) }
+	check("when the voter turns the bundle away", false)
+	r.voter.answer = nil
+	home.Live().Expect(nil)
+	check("once it no longer does", false)
+}
+
+func TestAnEventThatIsAskedForAheadOfItsPushCrossesOnce(t *testing.T) {
+	r := newRig(t, 2)
+	from, home := r.stores[0], r.stores[1]
+	home.Live().Expect(firstLane)
+	r.RunFor(tickEvery)
+	from.pusher.resting = true
+	b := r.bundle(0, 100)
+	if err := r.send(from.Process, b); err != nil {
+		t.Fatal(err)
+	}
+	part, event := eventOf(b)
+	if home.Live().Peek(&part) != nil {
+		t.Fatal("the event did not wait for its frame")
+	}
+	got, pushed := r.read(home.live(), home.Loop, part)[0], home.Live().Peek(&part)
+	if !bytes.Equal(got, event) || pushed == nil || &got[0] != &pushed[0] {
+		t.Errorf("the read gave %d bytes that are not the %d pushed", len(got), len(pushed))
+	}
+}
+
+func TestALiveReadTellsOfWhatHasComeWhileAStoreIsFrozen(t *testing.T) {
+	r := newRig(t, 3)
+	var parts []payloads.Part
+	for i, s := range r.stores[:2] {
+		b := r.bundle(uint64(i), 100)
+		if err := r.send(s.Process, b); err != nil {
+			t.Fatal(err)
+		}
+		part, _ := eventOf(b)
+		parts = append(parts, part)
+	}
+	r.stores[0].Freeze()
+	home, found, over := r.stores[2], make([][]byte, 2), false
+	home.Live().Await(home.Loop, parts, func(f [][]byte, o bool) { found, over = f, o })
+	if r.RunFor(10 * time.Millisecond); found[0] != nil || found[1] == nil || over {
+		t.Errorf("%d and %d bytes came, and the read is over: %v", len(found[0]), len(found[1]), over)
+	}
+}
