@@ -103,12 +103,13 @@ func (c *consumer) sendFrame() {
 
 // prove puts the frame's heads under a signature: the block's own, if it can.
 func (f *Feed) prove(topic wire.TopicID, fr *frame) {
-	if fr.behind {
-		delivery.SignHeads(f.cfg.Notary, topic, &fr.down)
-		return
-	}
 	for _, part := range fr.down.Parts {
-		fr.down.Root = f.block.Root
-		part.Path = f.block.Lanes.Path(lane.ID{Topic: topic, Number: part.Lane})
+		if !fr.behind {
+			fr.down.Root, part.Path = f.block.Root, f.block.Lanes.Path(lane.ID{Topic: topic, Number: part.Lane})
+		}
+		if part.Path == nil {
+			delivery.SignHeads(f.cfg.Notary, topic, &fr.down)
+			return
+		}
 	}
 }

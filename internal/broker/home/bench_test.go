@@ -35,7 +35,8 @@ func BenchmarkBlock(b *testing.B) {
 	for n := uint32(0); n < lanes; n += 14 {
 		h.lanes = append(h.lanes, lane.ID{Topic: identitytest.TopicID, Number: n})
 	}
-	whole, _ := decodeRows(v.blockFor(h).Rows)
+	h.open = h.lanes
+	whole, _ := decodeRows(v.blockFor(h, previous.Lanes).Rows)
 	for _, run := range v.latest.Runs {
 		for i := range run.Entries {
 			run.Entries[i].Event = nil
@@ -51,14 +52,14 @@ func BenchmarkBlock(b *testing.B) {
 	})
 	b.Run("rows", func(b *testing.B) {
 		for b.Loop() {
-			f.Head = wire.Marshal(v.blockFor(h))
+			f.Head = wire.Marshal(v.blockFor(h, previous.Lanes))
 		}
 		b.ReportMetric(float64(len(f.Head)), "bytes")
 	})
 	var decoded *block
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
-			decoded, _ = (&blockDecoder{lanes: previous.Lanes}).decode(f)
+			decoded, _ = (&blockDecoder{lanes: laneView{LaneView: previous.Lanes}}).decode(f)
 		}
 	})
 	b.Run("check", func(b *testing.B) {

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
@@ -27,11 +28,40 @@ type wantedRun struct {
 
 // blockDecoder follows one connection's blocks, off the loop.
 type blockDecoder struct {
-	lanes   *state.LaneView
+	lanes   laneView
 	workers group.Workers
 }
 
-func newBlockDecoder() *blockDecoder { return &blockDecoder{lanes: &state.LaneView{}} }
+// laneView has the paths only of the lanes that the voter knows to be open here. It is immutable.
+type laneView struct {
+	*state.LaneView
+	open map[lane.ID]bool
+}
+
+func (v laneView) Path(id lane.ID) *wire.Path {
+	if !v.open[id] {
+		return nil
+	}
+	return v.LaneView.Path(id)
+}
+
+func (v laneView) with(m *wire.HomeBlock, changes *wire.LaneChanges) (_ laneView, err error) {
+	if m.Watch != nil {
+		v.open = maps.Clone(v.open)
+		for _, id := range lane.Listed(m.Watch.Opened) {
+			v.open[id] = true
+		}
+		for _, id := range lane.Listed(m.Watch.Closed) {
+			delete(v.open, id)
+		}
+	}
+	v.LaneView, err = v.With(changes, m.Paths)
+	return v, err
+}
+
+func newBlockDecoder() *blockDecoder {
+	return &blockDecoder{lanes: laneView{&state.LaneView{}, map[lane.ID]bool{}}}
+}
 
 func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	m, changes := &wire.HomeBlock{}, &wire.HomeChanges{}
@@ -43,7 +73,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	}
 	before := d.lanes
 	var err error
-	if d.lanes, err = before.With(changes.Lanes); err != nil {
+	if d.lanes, err = before.with(m, changes.Lanes); err != nil {
 		return nil, err
 	}
 	if d.workers, err = d.workers.With(changes.Workers); err != nil {
@@ -62,7 +92,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b, b.sortGrowth(changes.Lanes, m.Runs, rows, before)
+	return b, b.sortGrowth(changes.Lanes, m.Runs, rows, before.LaneView)
 }
 
 // sortGrowth parts the lanes that grew into those that have rows and the rest.
@@ -72,9 +102,10 @@ func (b *block) sortGrowth(changes *wire.LaneChanges, runs []*wire.HomeRun, rows
 		b.Unread = slices.Grow(b.Unread, len(topic.Lanes))
 		for i, number := range topic.Lanes {
 			id := lane.ID{Topic: wire.TopicID(topic.Topic), Number: number}
-			before, _ := old.Head(id)
-			g, hasRows := feed.Growth{Lane: id, From: before.End, To: topic.Ends[i]}, false
+			before := lane.Head{End: old.End(id)}
+			g, hasRows := feed.Growth{Lane: id, From: before.End, To: before.End + topic.Grown[i]}, false
 			if len(runs) > 0 && runs[0].Topic == topic.Topic && runs[0].Lane == number {
+				copy(before.Chain[:], runs[0].Before)
 				g.Cost, hasRows, runs = runs[0].Cost, runs[0].HasRows, runs[1:]
 			}
 			switch events := g.To - g.From; {

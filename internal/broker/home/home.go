@@ -1,7 +1,7 @@
 // Package home lets a member's stores feed its consumers. The voter sends each home the signed
-// heads of every block, and the rows of the lanes whose owners are at that home. All stores have
-// pushed it the bytes meanwhile. It asks them for any that it lacks, checks them against the rows,
-// and gives them to its feed. For old events, the home first asks for the rows.
+// root of every block, the paths of the lanes that are open there, and the rows of those whose owners
+// are there. All stores have pushed it the bytes meanwhile. It asks them for any that it lacks,
+// checks them against the rows, and gives them to its feed. For old events, it first asks for the rows.
 //
 // A home signs with the broker's key, so nothing unchecked may reach its feed.
 package home
@@ -49,8 +49,8 @@ func Start(cfg Config) *Home {
 	h.old = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
 	h.recent = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
 	h.feed = feed.New(feed.Config{
-		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Recent: h.recent, Want: h.want,
-		CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Log: cfg.Log,
+		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Recent: h.recent,
+		Want: h.want, Watch: h.watch, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Log: cfg.Log,
 	})
 	return h
 }
@@ -110,6 +110,8 @@ func (h *Home) openBlocks(transport.Conn) transport.Handler {
 			b, err := decoder.decode(f)
 			if err != nil {
 				return nil, err
+			} else if len(f.Body) == 0 {
+				return func() { h.feed.Reprove(b.Lanes) }, nil
 			}
 			return g.take(b, arrived), nil
 		},
@@ -132,7 +134,19 @@ func (h *Home) delayed() bool {
 }
 
 func (h *Home) want(worker wire.WorkerID, topic wire.TopicID, lanes []uint32) {
+	h.tell(&wire.HomeWant{Worker: uint64(worker), Topic: uint32(topic), Lanes: lanes})
+}
+
+func (h *Home) watch(opened, closed []lane.ID) {
+	for len(opened)+len(closed) > 0 {
+		o, c := min(len(opened), maxWatched), min(len(closed), maxWatched)
+		h.tell(&wire.HomeWant{Watch: &wire.HomeWatch{Opened: lane.List(opened[:o]), Closed: lane.List(closed[:c])}})
+		opened, closed = opened[o:], closed[c:]
+	}
+}
+
+func (h *Home) tell(want *wire.HomeWant) {
 	if h.links != nil && h.links[0].Conn() != nil {
-		transport.Send(h.links[0].Conn(), &wire.HomeWant{Worker: uint64(worker), Topic: uint32(topic), Lanes: lanes})
+		transport.Send(h.links[0].Conn(), want)
 	}
 }

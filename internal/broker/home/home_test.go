@@ -88,6 +88,22 @@ func TestNothingIsGatheredButForAnOwner(t *testing.T) {
 	}
 }
 
+func TestALaneGoesOutUnderItsBlocksRootWheneverItIsOpened(t *testing.T) {
+	r := newRig(t)
+	for n := range uint32(2 * identitytest.Lanes) {
+		n %= identitytest.Lanes
+		r.append(100, 0, 1, 2, n)
+		p := r.dial(r.reader(), r.homes[0], n)
+		r.append(100, 1, n)
+		r.RunFor(wait)
+		if p.wantAll(n); p.signed > 0 {
+			t.Errorf("%d frames of lane %d were signed on demand", p.signed, n)
+		}
+		p.conn.Close()
+		r.RunFor(wait)
+	}
+}
+
 func TestAReadersLanesShareTheirCalls(t *testing.T) {
 	r := newRig(t)
 	var all []uint32

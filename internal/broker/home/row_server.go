@@ -3,6 +3,7 @@ package home
 import (
 	"errors"
 
+	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -32,13 +33,23 @@ func (v *Voter) answerRows(conn transport.Conn, call *wire.RowsCall) {
 }
 
 func replyOf(reads []read) *wire.RowsReply {
-	rows := newRowEncoder()
+	count := 0
+	for i := range reads {
+		count += len(reads[i].rows)
+	}
+	rows, named := newRowEncoder(count), map[payloads.Name]uint32{}
 	reply := &wire.RowsReply{Rows: &rows.EventRows}
 	for i := range reads {
 		r := &reads[i]
 		reply.Answers = append(reply.Answers, &wire.RowsAnswer{Before: r.before.Chain[:], Rows: uint32(len(r.rows))})
 		for j := range r.rows {
-			rows.add(&r.rows[j])
+			row := &r.rows[j]
+			index, known := named[row.Name]
+			if !known {
+				index = rows.name(row.Name)
+				named[row.Name] = index
+			}
+			rows.add(index, row)
 		}
 	}
 	return reply

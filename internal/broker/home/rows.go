@@ -12,21 +12,28 @@ import (
 
 var errMalformed = errors.New("the voter sent a malformed frame")
 
-// rowEncoder writes rows as columns, and names each bundle once.
+// rowEncoder writes rows as columns.
 type rowEncoder struct {
 	wire.EventRows
-	named map[payloads.Name]uint32
 	local int // bytes
 }
 
-func newRowEncoder() *rowEncoder { return &rowEncoder{named: make(map[payloads.Name]uint32)} }
+// newRowEncoder has room for so many rows.
+func newRowEncoder(rows int) *rowEncoder {
+	e := &rowEncoder{}
+	e.Bundle, e.At, e.Length = make([]uint32, 0, rows), make([]uint32, 0, rows), make([]uint32, 0, rows)
+	e.Origins, e.Chains = make([]byte, 0, rows*delivery.OriginSize), make([]byte, 0, rows*proof.Size)
+	return e
+}
 
-func (e *rowEncoder) add(row *payloads.Row) {
-	index, named := e.named[row.Name]
-	if !named {
-		index = uint32(len(e.Bundles))
-		e.named[row.Name], e.Bundles = index, append(e.Bundles, encodeName(row.Name))
-	}
+// name adds a bundle, and returns its index.
+func (e *rowEncoder) name(n payloads.Name) uint32 {
+	e.Bundles = append(e.Bundles, encodeName(n))
+	return uint32(len(e.Bundles) - 1)
+}
+
+// add takes the index of the row's bundle in place of its name.
+func (e *rowEncoder) add(index uint32, row *payloads.Row) {
 	if row.Local != nil {
 		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), row.Local)
 		e.local += len(row.Local)

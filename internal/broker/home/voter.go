@@ -44,6 +44,7 @@ type served struct {
 	conn  transport.Conn
 	sent  uint64 // the height of the last block, or 0
 	wants map[wire.WorkerID]*wire.HomeWant
+	open  []lane.ID // in order
 
 	// These follow from all homes' wants and the grants, unless stale.
 	stale     bool
@@ -87,7 +88,7 @@ func (v *Voter) publish(e *state.Executed) {
 				changes = encodeChanges(e, previous.Lanes, previous.Workers)
 			}
 			h.stale = h.stale || !e.Workers.Same(previous.Workers)
-			v.send(h, v.blockFor(h), changes)
+			v.send(h, v.blockFor(h, previous.Lanes), changes)
 		}
 	}
 }
@@ -95,8 +96,33 @@ func (v *Voter) publish(e *state.Executed) {
 func (v *Voter) sendComplete(h *served) {
 	if v.serving && v.latest != nil {
 		v.route(h)
-		v.send(h, &wire.HomeBlock{Complete: true, Elsewhere: h.elsewhere}, encodeChanges(v.latest, &state.LaneView{}, group.Workers{}))
+		block := v.answerWatch(&wire.HomeWatch{Opened: lane.List(h.open)})
+		block.Complete, block.Elsewhere = true, h.elsewhere
+		v.send(h, block, encodeChanges(v.latest, &state.LaneView{}, group.Workers{}))
 	}
+}
+
+// watch sends the paths of newly opened lanes at once, so that their first events go out under the block's root.
+func (v *Voter) watch(h *served, m *wire.HomeWatch) {
+	for _, id := range lane.Listed(m.Opened) {
+		if i, open := slices.BinarySearchFunc(h.open, id, lane.ID.Compare); !open {
+			h.open = slices.Insert(h.open, i, id)
+		}
+	}
+	for _, id := range lane.Listed(m.Closed) {
+		if i, open := slices.BinarySearchFunc(h.open, id, lane.ID.Compare); open {
+			h.open = slices.Delete(h.open, i, i+1)
+		}
+	}
+	if h.sent == 0 || h.sent != v.latest.Height || h.conn.Queued() > deepQueue {
+		h.sent = 0 // the next block is complete
+		return
+	}
+	transport.Send(h.conn, v.answerWatch(m))
+}
+
+func (v *Voter) answerWatch(m *wire.HomeWatch) *wire.HomeBlock {
+	return &wire.HomeBlock{Watch: m, Paths: v.latest.Lanes.PathsSince(&state.LaneView{}, lane.Listed(m.Opened))}
 }
 
 func (v *Voter) send(h *served, block *wire.HomeBlock, changes []byte) {
@@ -114,32 +140,50 @@ func encodeChanges(e *state.Executed, lanes *state.LaneView, workers group.Worke
 	})
 }
 
-// blockFor has the latest block's rows of the lanes whose owners are at a home.
-func (v *Voter) blockFor(h *served) *wire.HomeBlock {
+// blockFor has the latest block's paths for a home, and its rows of the lanes whose owners are there.
+func (v *Voter) blockFor(h *served, previous *state.LaneView) *wire.HomeBlock {
 	if h.stale {
 		v.route(h)
 	}
-	e, rows := v.latest, newRowEncoder()
-	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere}
-	for i := range e.Runs {
-		run := &e.Runs[i]
-		if _, wanted := slices.BinarySearchFunc(h.lanes, run.Lane, lane.ID.Compare); !wanted {
-			continue
-		}
+	e := v.latest
+	runs, events := runsOf(e.Runs, h.lanes)
+	rows, named := newRowEncoder(min(events, maxBlockRows)), make([]uint32, len(e.Bundles)) // each one's index, plus 1
+	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Paths: e.Lanes.PathsSince(previous, h.open), Runs: make([]*wire.HomeRun, len(runs))}
+	for i, run := range runs {
 		local := 0
 		for j := range run.Entries {
 			local += len(run.Entries[j].Event)
 		}
 		fits := len(rows.At)+len(run.Entries) <= maxBlockRows && rows.local+local <= maxBlockLocal
-		block.Runs = append(block.Runs, &wire.HomeRun{Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost, HasRows: fits})
+		block.Runs[i] = &wire.HomeRun{
+			Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost, HasRows: fits, Before: run.Before.Chain[:],
+		}
 		for j := 0; fits && j < len(run.Entries); j++ {
 			entry := &run.Entries[j]
-			bundle := e.Bundles[entry.Bundle]
-			name := payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())}
-			rows.add(&payloads.Row{Part: payloads.Part{Name: name, At: entry.At, Length: entry.Size}, Origin: entry.Origin, Chain: entry.Chain, Local: entry.Event})
+			if bundle := e.Bundles[entry.Bundle]; named[entry.Bundle] == 0 {
+				named[entry.Bundle] = 1 + rows.name(payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())})
+			}
+			rows.add(named[entry.Bundle]-1, &payloads.Row{Part: payloads.Part{At: entry.At, Length: entry.Size}, Origin: entry.Origin, Chain: entry.Chain, Local: entry.Event})
 		}
 	}
 	return block
+}
+
+// runsOf picks the runs of some lanes, and counts their events. Both lists are in order.
+func runsOf(all []lane.Run, lanes []lane.ID) (runs []*lane.Run, events int) {
+	runs = make([]*lane.Run, 0, min(len(all), len(lanes)))
+	for len(all) > 0 && len(lanes) > 0 {
+		order := all[0].Lane.Compare(lanes[0])
+		if order == 0 {
+			runs, events = append(runs, &all[0]), events+len(all[0].Entries)
+		}
+		if order <= 0 {
+			all = all[1:]
+		} else {
+			lanes = lanes[1:]
+		}
+	}
+	return runs, events
 }
 
 // route finds the lanes that a home gathers: those that it wants for their owner, unless a later home wants that worker.
@@ -171,6 +215,9 @@ func (v *Voter) accept(conn transport.Conn) transport.Handler {
 	v.sendComplete(h)
 	return transport.Handler{
 		Receive: transport.Decoding(func(want *wire.HomeWant, _ []byte) (func(), error) {
+			if want.Watch != nil {
+				return func() { v.watch(h, want.Watch) }, nil
+			}
 			return func() { v.want(h, want) }, nil
 		}),
 		Closed: func(error) {

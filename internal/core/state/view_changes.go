@@ -1,27 +1,23 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 var errChanges = errors.New("the changes do not fit the lanes")
 
-// ChangesSince returns what With needs to make this view of an older one. The zero view has no lanes.
+// ChangesSince returns what With needs to follow the lanes' ends and starts from an older view. The zero view has no lanes.
 func (v *LaneView) ChangesSince(old *LaneView) *wire.LaneChanges {
 	changes := &wire.LaneChanges{Above: v.above}
 	for i := range v.topics {
 		t, was := &v.topics[i], old.topic(i)
-		c := &wire.TopicChanges{Topic: uint32(topicID(i)), Lanes: t.changedSince(was)}
-		c.Ends, c.Chains = make([]uint64, len(c.Lanes)), make([]byte, len(c.Lanes)*proof.Size)
-		for j, number := range c.Lanes {
-			c.Ends[j] = t.heads[number].End
-			copy(c.Chains[j*proof.Size:], t.heads[number].Chain[:])
-		}
+		c := &wire.TopicChanges{Topic: uint32(topicID(i))}
+		c.Lanes, c.Grown = t.grownSince(was)
 		if !shared(t.starts, was.starts) {
 			c.Starts = t.starts
 		}
@@ -32,8 +28,23 @@ func (v *LaneView) ChangesSince(old *LaneView) *wire.LaneChanges {
 	return changes
 }
 
-// With returns the view after some changes.
-func (v *LaneView) With(changes *wire.LaneChanges) (*LaneView, error) {
+// PathsSince returns what With needs to follow the paths of some sorted lanes from an older view.
+func (v *LaneView) PathsSince(old *LaneView, lanes []lane.ID) (paths []*wire.TopicNodes) {
+	numbers := make([]uint32, 0, len(lanes))
+	for i := range v.topics {
+		for numbers = numbers[:0]; len(lanes) > 0 && lanes[0].Topic <= topicID(i); lanes = lanes[1:] {
+			numbers = append(numbers, lanes[0].Number)
+		}
+		if places, hashes := v.topics[i].tree.PathsSince(old.topic(i).tree, numbers); len(places) > 0 {
+			paths = append(paths, &wire.TopicNodes{Topic: uint32(topicID(i)), Places: places, Hashes: hashes})
+		}
+	}
+	return paths
+}
+
+// With returns the view after some changes, which may be nil. Its heads have no running hashes,
+// and only the paths hold that have been followed.
+func (v *LaneView) With(changes *wire.LaneChanges, paths []*wire.TopicNodes) (*LaneView, error) {
 	topics := slices.Clone(v.topics)
 	for _, c := range changes.GetTopics() {
 		i := int(c.Topic) - 1
@@ -44,8 +55,18 @@ func (v *LaneView) With(changes *wire.LaneChanges) (*LaneView, error) {
 			return nil, errChanges
 		}
 	}
+	for _, p := range paths {
+		i := int(p.Topic) - 1
+		fits := i >= 0 && i < len(topics)
+		if fits {
+			topics[i].tree, fits = topics[i].tree.WithPaths(p.Places, p.Hashes)
+		}
+		if !fits {
+			return nil, errChanges
+		}
+	}
 	next := newLaneView(topics)
-	next.above = changes.GetAbove()
+	next.above = cmp.Or(changes.GetAbove(), v.above)
 	return &next, nil
 }
 
@@ -57,36 +78,36 @@ func (v *LaneView) topic(index int) *topicView {
 	return &v.topics[index]
 }
 
-func (t *topicView) changedSince(old *topicView) (lanes []uint32) {
+func (t *topicView) grownSince(old *topicView) (lanes []uint32, grown []uint64) {
 	if shared(t.heads, old.heads) {
-		return nil
+		return nil, nil
 	}
+	lanes, grown = make([]uint32, 0, len(t.heads)), make([]uint64, 0, len(t.heads))
 	for i := range t.heads {
-		if i >= len(old.heads) || t.heads[i].End != old.heads[i].End {
-			lanes = append(lanes, uint32(i))
+		if i >= len(old.heads) {
+			lanes, grown = append(lanes, uint32(i)), append(grown, t.heads[i].End)
+		} else if events := t.heads[i].End - old.heads[i].End; events != 0 {
+			lanes, grown = append(lanes, uint32(i)), append(grown, events)
 		}
 	}
-	return lanes
+	return lanes, grown
 }
 
 // apply reports whether the changes fit. It writes to nothing that another view shares.
 func (t *topicView) apply(c *wire.TopicChanges) bool {
-	if len(c.Ends) != len(c.Lanes) || len(c.Chains) != len(c.Lanes)*proof.Size {
+	if len(c.Grown) != len(c.Lanes) {
 		return false
 	}
 	if len(c.Starts) > 0 {
 		t.starts = c.Starts
 	}
 	t.heads = slices.Clone(t.heads)
-	leaves := make([]proof.Change, len(c.Lanes))
 	for i, number := range c.Lanes {
 		if int64(number) >= int64(len(t.heads)) {
 			return false
 		}
-		t.heads[number] = lane.Head{End: c.Ends[i], Chain: proof.Hash(c.Chains[i*proof.Size:])}
-		leaves[i] = proof.Change{Index: int(number), Leaf: t.heads[number].Leaf(lane.ID{Topic: wire.TopicID(c.Topic), Number: number})}
+		t.heads[number].End += c.Grown[i]
 	}
-	t.tree = t.tree.With(leaves)
 	return len(t.starts) == len(t.heads)
 }
 

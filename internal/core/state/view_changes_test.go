@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ type follower struct {
 	workers      group.Workers
 	topics, most int // the most workers
 	trimmed      bool
+	open         []lane.ID // whose paths it follows
 }
 
 func (f *follower) follow(t *testing.T, o *state.Outcome) {
@@ -34,7 +36,14 @@ func (f *follower) follow(t *testing.T, o *state.Outcome) {
 	sent := wire.Marshal(&wire.HomeChanges{Lanes: o.Lanes.ChangesSince(f.last.Lanes), Workers: o.Workers.ChangesSince(f.last.Workers)})
 	err := wire.Decode(sent, &changes)
 	if err == nil {
-		f.lanes, err = f.lanes.With(changes.Lanes)
+		f.lanes, err = f.lanes.With(changes.Lanes, o.Lanes.PathsSince(f.last.Lanes, f.open))
+	}
+	// One lane is opened or closed at each block, of a topic that may not exist yet.
+	next := lane.ID{Topic: wire.TopicID(o.Height%2 + 1), Number: uint32(o.Height/3) % identitytest.Lanes}
+	if i, open := slices.BinarySearchFunc(f.open, next, lane.ID.Compare); open {
+		f.open = slices.Delete(f.open, i, i+1)
+	} else if f.open = slices.Insert(f.open, i, next); err == nil {
+		f.lanes, err = f.lanes.With(nil, o.Lanes.PathsSince(&state.LaneView{}, []lane.ID{next}))
 	}
 	if err == nil {
 		f.workers, err = f.workers.With(changes.Workers)
@@ -46,8 +55,8 @@ func (f *follower) follow(t *testing.T, o *state.Outcome) {
 	for i, topic := range o.Cluster.Config.Topics {
 		for number := range topic.Lanes {
 			id := lane.ID{Topic: wire.TopicID(i + 1), Number: number}
-			got, _ := f.lanes.Head(id)
-			if want, _ := o.Lanes.Head(id); got != want || f.lanes.Start(id) != o.Lanes.Start(id) || !proto.Equal(f.lanes.Path(id), o.Lanes.Path(id)) {
+			if f.lanes.End(id) != o.Lanes.End(id) || f.lanes.Start(id) != o.Lanes.Start(id) ||
+				slices.Contains(f.open, id) && !proto.Equal(f.lanes.Path(id), o.Lanes.Path(id)) {
 				t.Fatalf("lane %v differs at height %d", id, o.Height)
 			}
 			f.trimmed = f.trimmed || f.lanes.Start(id) > 0

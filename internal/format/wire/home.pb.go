@@ -27,6 +27,7 @@ type HomeWant struct {
 	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
 	Lanes         []uint32               `protobuf:"varint,3,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	Watch         *HomeWatch             `protobuf:"bytes,4,opt,name=watch,proto3" json:"watch,omitempty"` // in place of the rest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,7 +83,68 @@ func (x *HomeWant) GetLanes() []uint32 {
 	return nil
 }
 
+func (x *HomeWant) GetWatch() *HomeWatch {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+// HomeWatch is a change of the lanes that anybody has open at a home, and whose paths it so needs.
+type HomeWatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Opened        *LaneList              `protobuf:"bytes,1,opt,name=opened,proto3" json:"opened,omitempty"` // in order
+	Closed        *LaneList              `protobuf:"bytes,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HomeWatch) Reset() {
+	*x = HomeWatch{}
+	mi := &file_home_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HomeWatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HomeWatch) ProtoMessage() {}
+
+func (x *HomeWatch) ProtoReflect() protoreflect.Message {
+	mi := &file_home_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HomeWatch.ProtoReflect.Descriptor instead.
+func (*HomeWatch) Descriptor() ([]byte, []int) {
+	return file_home_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HomeWatch) GetOpened() *LaneList {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
+func (x *HomeWatch) GetClosed() *LaneList {
+	if x != nil {
+		return x.Closed
+	}
+	return nil
+}
+
 // HomeBlock is one home's part of an executed block. The frame's body is a HomeChanges.
+// With no body, it answers a HomeWatch, and has only that and the paths for the last block.
 type HomeBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Complete      bool                   `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"` // the changes are from nothing, and not from the block before
@@ -90,13 +152,15 @@ type HomeBlock struct {
 	Rows          *EventRows             `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	Elsewhere     []uint64               `protobuf:"varint,4,rep,packed,name=elsewhere,proto3" json:"elsewhere,omitempty"` // workers that it wants, and that a later home has, in order
 	Gathered      *LaneList              `protobuf:"bytes,5,opt,name=gathered,proto3" json:"gathered,omitempty"`           // the lanes that get rows, if those have changed
+	Watch         *HomeWatch             `protobuf:"bytes,6,opt,name=watch,proto3" json:"watch,omitempty"`
+	Paths         []*TopicNodes          `protobuf:"bytes,7,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HomeBlock) Reset() {
 	*x = HomeBlock{}
-	mi := &file_home_proto_msgTypes[1]
+	mi := &file_home_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +172,7 @@ func (x *HomeBlock) String() string {
 func (*HomeBlock) ProtoMessage() {}
 
 func (x *HomeBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[1]
+	mi := &file_home_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +185,7 @@ func (x *HomeBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeBlock.ProtoReflect.Descriptor instead.
 func (*HomeBlock) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{1}
+	return file_home_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HomeBlock) GetComplete() bool {
@@ -159,6 +223,81 @@ func (x *HomeBlock) GetGathered() *LaneList {
 	return nil
 }
 
+func (x *HomeBlock) GetWatch() *HomeWatch {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+func (x *HomeBlock) GetPaths() []*TopicNodes {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+// TopicNodes is some nodes of the tree over a topic's heads.
+type TopicNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Places        []uint32               `protobuf:"varint,2,rep,packed,name=places,proto3" json:"places,omitempty"` // the root is at 1, and the children of i at 2i and 2i+1
+	Hashes        []byte                 `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopicNodes) Reset() {
+	*x = TopicNodes{}
+	mi := &file_home_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopicNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopicNodes) ProtoMessage() {}
+
+func (x *TopicNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_home_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopicNodes.ProtoReflect.Descriptor instead.
+func (*TopicNodes) Descriptor() ([]byte, []int) {
+	return file_home_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TopicNodes) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *TopicNodes) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *TopicNodes) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type LaneList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []uint64               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"` // each has its topic in the upper half
@@ -168,7 +307,7 @@ type LaneList struct {
 
 func (x *LaneList) Reset() {
 	*x = LaneList{}
-	mi := &file_home_proto_msgTypes[2]
+	mi := &file_home_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +319,7 @@ func (x *LaneList) String() string {
 func (*LaneList) ProtoMessage() {}
 
 func (x *LaneList) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[2]
+	mi := &file_home_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +332,7 @@ func (x *LaneList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneList.ProtoReflect.Descriptor instead.
 func (*LaneList) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{2}
+	return file_home_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LaneList) GetLanes() []uint64 {
@@ -209,13 +348,14 @@ type HomeRun struct {
 	Lane          uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
 	Cost          uint64                 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	HasRows       bool                   `protobuf:"varint,4,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"` // the next rows are those of all its events
+	Before        []byte                 `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`                   // the running hash ahead of them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HomeRun) Reset() {
 	*x = HomeRun{}
-	mi := &file_home_proto_msgTypes[3]
+	mi := &file_home_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +367,7 @@ func (x *HomeRun) String() string {
 func (*HomeRun) ProtoMessage() {}
 
 func (x *HomeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[3]
+	mi := &file_home_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +380,7 @@ func (x *HomeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeRun.ProtoReflect.Descriptor instead.
 func (*HomeRun) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{3}
+	return file_home_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HomeRun) GetTopic() uint32 {
@@ -271,6 +411,13 @@ func (x *HomeRun) GetHasRows() bool {
 	return false
 }
 
+func (x *HomeRun) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 // HomeChanges is the same for every home.
 type HomeChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -286,7 +433,7 @@ type HomeChanges struct {
 
 func (x *HomeChanges) Reset() {
 	*x = HomeChanges{}
-	mi := &file_home_proto_msgTypes[4]
+	mi := &file_home_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +445,7 @@ func (x *HomeChanges) String() string {
 func (*HomeChanges) ProtoMessage() {}
 
 func (x *HomeChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[4]
+	mi := &file_home_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +458,7 @@ func (x *HomeChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeChanges.ProtoReflect.Descriptor instead.
 func (*HomeChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{4}
+	return file_home_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HomeChanges) GetHeight() uint64 {
@@ -366,7 +513,7 @@ type LaneChanges struct {
 
 func (x *LaneChanges) Reset() {
 	*x = LaneChanges{}
-	mi := &file_home_proto_msgTypes[5]
+	mi := &file_home_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +525,7 @@ func (x *LaneChanges) String() string {
 func (*LaneChanges) ProtoMessage() {}
 
 func (x *LaneChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[5]
+	mi := &file_home_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +538,7 @@ func (x *LaneChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneChanges.ProtoReflect.Descriptor instead.
 func (*LaneChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{5}
+	return file_home_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LaneChanges) GetTopics() []*TopicChanges {
@@ -411,17 +558,16 @@ func (x *LaneChanges) GetAbove() *Path {
 type TopicChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	Lanes         []uint32               `protobuf:"varint,2,rep,packed,name=lanes,proto3" json:"lanes,omitempty"` // whose heads changed, in order; all those of a new topic
-	Ends          []uint64               `protobuf:"varint,3,rep,packed,name=ends,proto3" json:"ends,omitempty"`
-	Chains        []byte                 `protobuf:"bytes,4,opt,name=chains,proto3" json:"chains,omitempty"`
-	Starts        []uint64               `protobuf:"varint,5,rep,packed,name=starts,proto3" json:"starts,omitempty"` // of every lane, or of none
+	Lanes         []uint32               `protobuf:"varint,2,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`   // whose heads changed, in order; all those of a new topic
+	Grown         []uint64               `protobuf:"varint,3,rep,packed,name=grown,proto3" json:"grown,omitempty"`   // by how many events
+	Starts        []uint64               `protobuf:"varint,4,rep,packed,name=starts,proto3" json:"starts,omitempty"` // of every lane, or of none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TopicChanges) Reset() {
 	*x = TopicChanges{}
-	mi := &file_home_proto_msgTypes[6]
+	mi := &file_home_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +579,7 @@ func (x *TopicChanges) String() string {
 func (*TopicChanges) ProtoMessage() {}
 
 func (x *TopicChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[6]
+	mi := &file_home_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +592,7 @@ func (x *TopicChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicChanges.ProtoReflect.Descriptor instead.
 func (*TopicChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{6}
+	return file_home_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TopicChanges) GetTopic() uint32 {
@@ -463,16 +609,9 @@ func (x *TopicChanges) GetLanes() []uint32 {
 	return nil
 }
 
-func (x *TopicChanges) GetEnds() []uint64 {
+func (x *TopicChanges) GetGrown() []uint64 {
 	if x != nil {
-		return x.Ends
-	}
-	return nil
-}
-
-func (x *TopicChanges) GetChains() []byte {
-	if x != nil {
-		return x.Chains
+		return x.Grown
 	}
 	return nil
 }
@@ -494,7 +633,7 @@ type WorkerChanges struct {
 
 func (x *WorkerChanges) Reset() {
 	*x = WorkerChanges{}
-	mi := &file_home_proto_msgTypes[7]
+	mi := &file_home_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +645,7 @@ func (x *WorkerChanges) String() string {
 func (*WorkerChanges) ProtoMessage() {}
 
 func (x *WorkerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[7]
+	mi := &file_home_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +658,7 @@ func (x *WorkerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerChanges.ProtoReflect.Descriptor instead.
 func (*WorkerChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{7}
+	return file_home_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WorkerChanges) GetChanged() []*LiveWorker {
@@ -548,7 +687,7 @@ type LiveWorker struct {
 
 func (x *LiveWorker) Reset() {
 	*x = LiveWorker{}
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +699,7 @@ func (x *LiveWorker) String() string {
 func (*LiveWorker) ProtoMessage() {}
 
 func (x *LiveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +712,7 @@ func (x *LiveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveWorker.ProtoReflect.Descriptor instead.
 func (*LiveWorker) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{8}
+	return file_home_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LiveWorker) GetGroup() string {
@@ -614,7 +753,7 @@ type RowsCall struct {
 
 func (x *RowsCall) Reset() {
 	*x = RowsCall{}
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +765,7 @@ func (x *RowsCall) String() string {
 func (*RowsCall) ProtoMessage() {}
 
 func (x *RowsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +778,7 @@ func (x *RowsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsCall.ProtoReflect.Descriptor instead.
 func (*RowsCall) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{9}
+	return file_home_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RowsCall) GetAsks() []*RowsAsk {
@@ -662,7 +801,7 @@ type RowsAsk struct {
 
 func (x *RowsAsk) Reset() {
 	*x = RowsAsk{}
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +813,7 @@ func (x *RowsAsk) String() string {
 func (*RowsAsk) ProtoMessage() {}
 
 func (x *RowsAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +826,7 @@ func (x *RowsAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAsk.ProtoReflect.Descriptor instead.
 func (*RowsAsk) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{10}
+	return file_home_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RowsAsk) GetTopic() uint32 {
@@ -735,7 +874,7 @@ type RowsReply struct {
 
 func (x *RowsReply) Reset() {
 	*x = RowsReply{}
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +886,7 @@ func (x *RowsReply) String() string {
 func (*RowsReply) ProtoMessage() {}
 
 func (x *RowsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +899,7 @@ func (x *RowsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsReply.ProtoReflect.Descriptor instead.
 func (*RowsReply) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{11}
+	return file_home_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RowsReply) GetAnswers() []*RowsAnswer {
@@ -787,7 +926,7 @@ type RowsAnswer struct {
 
 func (x *RowsAnswer) Reset() {
 	*x = RowsAnswer{}
-	mi := &file_home_proto_msgTypes[12]
+	mi := &file_home_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +938,7 @@ func (x *RowsAnswer) String() string {
 func (*RowsAnswer) ProtoMessage() {}
 
 func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[12]
+	mi := &file_home_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +951,7 @@ func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAnswer.ProtoReflect.Descriptor instead.
 func (*RowsAnswer) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{12}
+	return file_home_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RowsAnswer) GetBefore() []byte {
@@ -845,7 +984,7 @@ type EventRows struct {
 
 func (x *EventRows) Reset() {
 	*x = EventRows{}
-	mi := &file_home_proto_msgTypes[13]
+	mi := &file_home_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +996,7 @@ func (x *EventRows) String() string {
 func (*EventRows) ProtoMessage() {}
 
 func (x *EventRows) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[13]
+	mi := &file_home_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +1009,7 @@ func (x *EventRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventRows.ProtoReflect.Descriptor instead.
 func (*EventRows) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{13}
+	return file_home_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EventRows) GetBundles() []*RowBundle {
@@ -939,7 +1078,7 @@ type RowBundle struct {
 
 func (x *RowBundle) Reset() {
 	*x = RowBundle{}
-	mi := &file_home_proto_msgTypes[14]
+	mi := &file_home_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1090,7 @@ func (x *RowBundle) String() string {
 func (*RowBundle) ProtoMessage() {}
 
 func (x *RowBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[14]
+	mi := &file_home_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1103,7 @@ func (x *RowBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBundle.ProtoReflect.Descriptor instead.
 func (*RowBundle) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{14}
+	return file_home_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RowBundle) GetStream() uint64 {
@@ -1028,24 +1167,36 @@ var File_home_proto protoreflect.FileDescriptor
 const file_home_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"home.proto\x12\btallylog\x1a\vgroup.proto\x1a\fsigned.proto\"N\n" +
+	"home.proto\x12\btallylog\x1a\vgroup.proto\x1a\fsigned.proto\"y\n" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
-	"\x05lanes\x18\x03 \x03(\rR\x05lanes\"\xc5\x01\n" +
+	"\x05lanes\x18\x03 \x03(\rR\x05lanes\x12)\n" +
+	"\x05watch\x18\x04 \x01(\v2\x13.tallylog.HomeWatchR\x05watch\"c\n" +
+	"\tHomeWatch\x12*\n" +
+	"\x06opened\x18\x01 \x01(\v2\x12.tallylog.LaneListR\x06opened\x12*\n" +
+	"\x06closed\x18\x02 \x01(\v2\x12.tallylog.LaneListR\x06closed\"\x9c\x02\n" +
 	"\tHomeBlock\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x04runs\x18\x02 \x03(\v2\x11.tallylog.HomeRunR\x04runs\x12'\n" +
 	"\x04rows\x18\x03 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x1c\n" +
 	"\telsewhere\x18\x04 \x03(\x04R\telsewhere\x12.\n" +
-	"\bgathered\x18\x05 \x01(\v2\x12.tallylog.LaneListR\bgathered\" \n" +
+	"\bgathered\x18\x05 \x01(\v2\x12.tallylog.LaneListR\bgathered\x12)\n" +
+	"\x05watch\x18\x06 \x01(\v2\x13.tallylog.HomeWatchR\x05watch\x12*\n" +
+	"\x05paths\x18\a \x03(\v2\x14.tallylog.TopicNodesR\x05paths\"R\n" +
+	"\n" +
+	"TopicNodes\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x16\n" +
+	"\x06places\x18\x02 \x03(\rR\x06places\x12\x16\n" +
+	"\x06hashes\x18\x03 \x01(\fR\x06hashes\" \n" +
 	"\bLaneList\x12\x14\n" +
-	"\x05lanes\x18\x01 \x03(\x04R\x05lanes\"b\n" +
+	"\x05lanes\x18\x01 \x03(\x04R\x05lanes\"z\n" +
 	"\aHomeRun\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x19\n" +
-	"\bhas_rows\x18\x04 \x01(\bR\ahasRows\"\xf3\x01\n" +
+	"\bhas_rows\x18\x04 \x01(\bR\ahasRows\x12\x16\n" +
+	"\x06before\x18\x05 \x01(\fR\x06before\"\xf3\x01\n" +
 	"\vHomeChanges\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
@@ -1057,13 +1208,12 @@ const file_home_proto_rawDesc = "" +
 	"recoveries\"c\n" +
 	"\vLaneChanges\x12.\n" +
 	"\x06topics\x18\x01 \x03(\v2\x16.tallylog.TopicChangesR\x06topics\x12$\n" +
-	"\x05above\x18\x02 \x01(\v2\x0e.tallylog.PathR\x05above\"~\n" +
+	"\x05above\x18\x02 \x01(\v2\x0e.tallylog.PathR\x05above\"h\n" +
 	"\fTopicChanges\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
-	"\x05lanes\x18\x02 \x03(\rR\x05lanes\x12\x12\n" +
-	"\x04ends\x18\x03 \x03(\x04R\x04ends\x12\x16\n" +
-	"\x06chains\x18\x04 \x01(\fR\x06chains\x12\x16\n" +
-	"\x06starts\x18\x05 \x03(\x04R\x06starts\"U\n" +
+	"\x05lanes\x18\x02 \x03(\rR\x05lanes\x12\x14\n" +
+	"\x05grown\x18\x03 \x03(\x04R\x05grown\x12\x16\n" +
+	"\x06starts\x18\x04 \x03(\x04R\x06starts\"U\n" +
 	"\rWorkerChanges\x12.\n" +
 	"\achanged\x18\x01 \x03(\v2\x14.tallylog.LiveWorkerR\achanged\x12\x14\n" +
 	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\x82\x01\n" +
@@ -1120,49 +1270,56 @@ func file_home_proto_rawDescGZIP() []byte {
 	return file_home_proto_rawDescData
 }
 
-var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_home_proto_goTypes = []any{
 	(*HomeWant)(nil),      // 0: tallylog.HomeWant
-	(*HomeBlock)(nil),     // 1: tallylog.HomeBlock
-	(*LaneList)(nil),      // 2: tallylog.LaneList
-	(*HomeRun)(nil),       // 3: tallylog.HomeRun
-	(*HomeChanges)(nil),   // 4: tallylog.HomeChanges
-	(*LaneChanges)(nil),   // 5: tallylog.LaneChanges
-	(*TopicChanges)(nil),  // 6: tallylog.TopicChanges
-	(*WorkerChanges)(nil), // 7: tallylog.WorkerChanges
-	(*LiveWorker)(nil),    // 8: tallylog.LiveWorker
-	(*RowsCall)(nil),      // 9: tallylog.RowsCall
-	(*RowsAsk)(nil),       // 10: tallylog.RowsAsk
-	(*RowsReply)(nil),     // 11: tallylog.RowsReply
-	(*RowsAnswer)(nil),    // 12: tallylog.RowsAnswer
-	(*EventRows)(nil),     // 13: tallylog.EventRows
-	(*RowBundle)(nil),     // 14: tallylog.RowBundle
-	(*Signed)(nil),        // 15: tallylog.Signed
-	(*Recovery)(nil),      // 16: tallylog.Recovery
-	(*Path)(nil),          // 17: tallylog.Path
-	(*Assignment)(nil),    // 18: tallylog.Assignment
+	(*HomeWatch)(nil),     // 1: tallylog.HomeWatch
+	(*HomeBlock)(nil),     // 2: tallylog.HomeBlock
+	(*TopicNodes)(nil),    // 3: tallylog.TopicNodes
+	(*LaneList)(nil),      // 4: tallylog.LaneList
+	(*HomeRun)(nil),       // 5: tallylog.HomeRun
+	(*HomeChanges)(nil),   // 6: tallylog.HomeChanges
+	(*LaneChanges)(nil),   // 7: tallylog.LaneChanges
+	(*TopicChanges)(nil),  // 8: tallylog.TopicChanges
+	(*WorkerChanges)(nil), // 9: tallylog.WorkerChanges
+	(*LiveWorker)(nil),    // 10: tallylog.LiveWorker
+	(*RowsCall)(nil),      // 11: tallylog.RowsCall
+	(*RowsAsk)(nil),       // 12: tallylog.RowsAsk
+	(*RowsReply)(nil),     // 13: tallylog.RowsReply
+	(*RowsAnswer)(nil),    // 14: tallylog.RowsAnswer
+	(*EventRows)(nil),     // 15: tallylog.EventRows
+	(*RowBundle)(nil),     // 16: tallylog.RowBundle
+	(*Signed)(nil),        // 17: tallylog.Signed
+	(*Recovery)(nil),      // 18: tallylog.Recovery
+	(*Path)(nil),          // 19: tallylog.Path
+	(*Assignment)(nil),    // 20: tallylog.Assignment
 }
 var file_home_proto_depIdxs = []int32{
-	3,  // 0: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
-	13, // 1: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
-	2,  // 2: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
-	15, // 3: tallylog.HomeChanges.root:type_name -> tallylog.Signed
-	5,  // 4: tallylog.HomeChanges.lanes:type_name -> tallylog.LaneChanges
-	7,  // 5: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
-	16, // 6: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
-	6,  // 7: tallylog.LaneChanges.topics:type_name -> tallylog.TopicChanges
-	17, // 8: tallylog.LaneChanges.above:type_name -> tallylog.Path
-	8,  // 9: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
-	18, // 10: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
-	10, // 11: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
-	12, // 12: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
-	13, // 13: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
-	14, // 14: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 0: tallylog.HomeWant.watch:type_name -> tallylog.HomeWatch
+	4,  // 1: tallylog.HomeWatch.opened:type_name -> tallylog.LaneList
+	4,  // 2: tallylog.HomeWatch.closed:type_name -> tallylog.LaneList
+	5,  // 3: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
+	15, // 4: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
+	4,  // 5: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
+	1,  // 6: tallylog.HomeBlock.watch:type_name -> tallylog.HomeWatch
+	3,  // 7: tallylog.HomeBlock.paths:type_name -> tallylog.TopicNodes
+	17, // 8: tallylog.HomeChanges.root:type_name -> tallylog.Signed
+	7,  // 9: tallylog.HomeChanges.lanes:type_name -> tallylog.LaneChanges
+	9,  // 10: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
+	18, // 11: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
+	8,  // 12: tallylog.LaneChanges.topics:type_name -> tallylog.TopicChanges
+	19, // 13: tallylog.LaneChanges.above:type_name -> tallylog.Path
+	10, // 14: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
+	20, // 15: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
+	12, // 16: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
+	14, // 17: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
+	15, // 18: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
+	16, // 19: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_home_proto_init() }
@@ -1178,7 +1335,7 @@ func file_home_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_proto_rawDesc), len(file_home_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
