@@ -103,11 +103,14 @@ func printCounts(record []audit.Entry) {
 	for _, e := range record {
 		entries[e.Kind]++
 		events[e.Kind] += len(e.Events)
+		took := time.Duration(e.At - e.Began).Round(time.Millisecond)
 		switch e.Kind {
 		case audit.Cast:
 			fmt.Printf("  members %v lie, and the members start with %s stores\n", e.Brokers, e.Note)
 		case audit.Drained:
-			fmt.Printf("  %s was drained in %v\n", e.Note, time.Duration(e.At-e.Began).Round(time.Millisecond))
+			fmt.Printf("  %s was drained in %v\n", e.Note, took)
+		case audit.Stored:
+			fmt.Printf("  brokers %v alone gave %d events in %v\n", e.Brokers, len(e.Events), took)
 		case audit.Lied:
 			lies[e.Note] = true
 		case audit.Lost:
@@ -115,11 +118,11 @@ func printCounts(record []audit.Entry) {
 		case audit.Filled:
 			fmt.Printf("  honest brokers %v were full, and %d had gaps\n", e.Brokers, e.Number)
 		case audit.Recovered:
-			fmt.Printf("  brokers %v lost their disks, and the cluster was back after %v\n", e.Brokers, time.Duration(e.At-e.Began).Round(time.Millisecond))
+			fmt.Printf("  brokers %v lost their disks, and the cluster was back after %v\n", e.Brokers, took)
 		case audit.Retained:
 			fmt.Printf("  %s keeps %d bytes, on a disk with %d extracts\n", e.Note, e.Retention.KeptBytes, e.Number)
 		case audit.Behind:
-			fmt.Printf("  %d events behind, for %v\n", e.Number, time.Duration(e.At-e.Began).Round(time.Millisecond))
+			fmt.Printf("  %d events behind, for %v\n", e.Number, took)
 		}
 	}
 	fmt.Println("  lies told:", slices.Sorted(maps.Keys(lies)))

@@ -70,7 +70,7 @@ func (r *run) readFromEveryHonest(ctx context.Context, kind Kind) error {
 
 // readFrom reads the whole topic with a client that can get events from only some brokers.
 func (r *run) readFrom(ctx context.Context, kind Kind, sources []*node, limit time.Duration) error {
-	stored, allowed := Entry{Kind: kind, Brokers: indexes(sources)}, map[string]bool{}
+	stored, allowed := Entry{Kind: kind, Began: now(), Brokers: indexes(sources)}, map[string]bool{}
 	for _, n := range slices.Concat(sources, r.storesOf(sources...)) {
 		allowed[n.address] = true
 	}
