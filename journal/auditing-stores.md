@@ -12,7 +12,8 @@ Splitting a broker into a voter and stores gave a member several disks and proce
 | A full disk | A fault like any other: the folder may not grow for a while, and half the time the process starts on it | Only `--full-disks`, whose record most checks cannot judge |
 | Whether a fault costs under a second | The lab and a test on the simulated host | The audit, in which faults overlap and the wall clock is the machine's |
 
-A voter whose own stores forge manifests must stop when it sees that it has diverged. That exit is the only one that the audit excuses.
+A voter whose own stores forge manifests must stop when it sees that it has diverged. That exit is the only one that the audit excuses. In seed 22 both liars drew that lie,
+and then an honest disk was rolled back. The cluster stopped, as it must with three faults, so now only one liar may tell it.
 
 ## A frozen store of a member that is needed
 

@@ -54,8 +54,7 @@ func (n *node) kill() error {
 	return errors.Join(fmt.Errorf("%s ended by itself", n.name()), err)
 }
 
-// misled reports whether a voter is lied to by its own stores. It must stop once it sees that it has diverged.
-func (n *node) misled() bool { return n.Role == broker && slices.Contains(n.Lies, "forge-manifests") }
+func (n *node) misled() bool { return n.Role == broker && slices.Contains(n.Lies, fatalLie) }
 
 // stop ends the process in good order.
 func (n *node) stop() error {

@@ -32,6 +32,9 @@ const (
 	patience = 90 * time.Second
 )
 
+// fatalLie is told by a member's stores to their own voter, which must stop once it sees that it has diverged.
+const fatalLie = "forge-manifests"
+
 var relayLies = []string{"garble", "send-to-few", "send-gaps", "replay-batches", "skip-batches"}
 
 // Config describes one run.
@@ -161,7 +164,8 @@ func (r *run) lay(port int) error {
 		n := r.nodes[broker][m]
 		n.address = spec.Brokers[m].Address
 		if i < faulty {
-			n.Lies = shuffled(random, liar.Names())[:liesEach]
+			// With both liars stopped, one lost disk would be a fault too many.
+			n.Lies = slices.DeleteFunc(shuffled(random, liar.Names()), func(lie string) bool { return i > 0 && lie == fatalLie })[:liesEach]
 			r.liars = append(r.liars, n)
 		} else {
 			r.honest = append(r.honest, n)
