@@ -2,10 +2,12 @@ package feed
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 func TestAVoterServesOnlyWhileItsMemberListsNoStores(t *testing.T) {
@@ -53,5 +55,25 @@ func TestEventsThatABlockLacksAreFreeOnlyIfTheyAreOwed(t *testing.T) {
 		if paid := r.feed.accounts[1].spent > 0; p.lastPart().GetEnd() != 1 || paid == owed {
 			t.Errorf("owed: %v; it sent %v, and charged: %v", owed, p.lastPart(), paid)
 		}
+	}
+}
+
+// Each change goes to the voter with all of the worker's lanes, from each of up to 16 homes.
+func TestAWorkerPaysForWhatItsHomeTellsTheVoter(t *testing.T) {
+	const lanes = 512
+	wants := 0
+	r := newRig(t, Config{Want: func(wire.WorkerID, wire.TopicID, []uint32) { wants++ }}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	p := r.worker()
+	all := make([]uint32, lanes)
+	for n := range all {
+		all[n] = uint32(n)
+	}
+	p.subscribe(plenty, all...)
+	for i := range uint64(20_000) {
+		transport.Send(p.conn, &wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: i % 2, Epoch: 1}}})
+		r.RunFor(50 * time.Microsecond)
+	}
+	if wants < 100 || wants > 3000 {
+		t.Errorf("the voter was told of %d lanes %d times in a second", lanes, wants)
 	}
 }
