@@ -94,3 +94,22 @@ func TestAMoveThatWasDecidedAndNotSyncedIsFinishedBesideADeadBroker(t *testing.T
 		t.Errorf("after five minutes, brokers 1, 2 and 3 are %v, %v and %v", l.status(1).State, l.status(2).State, l.status(3).State)
 	}
 }
+
+func TestAStoreThatMissedItsVotersMoveFindsIt(t *testing.T) {
+	t.Parallel()
+	const moved = "broker-2:7404"
+	l := startStored(t)
+	l.Nodes[2].Stores[0].Kill()
+	next := control.Unchanged(l.Keys.Cluster)
+	next.Members[2].Address = moved
+	l.Carry(next, 1, 2, 3)
+	exported := l.export()
+	l.Nodes[2].Kill()
+	l.Nodes[2].Machine.Address = moved
+	l.Restart(2, func(c *broker.Config) { c.Trust.Set(exported) })
+	l.RestartStore(2, 0)
+	l.Await("both stores serve", 20*time.Second, func() bool {
+		stores := l.status(2).Stores
+		return stores[0].State == wire.StoreCondition_SERVING && stores[1].State == wire.StoreCondition_SERVING
+	})
+}

@@ -1,10 +1,13 @@
 package broker
 
 import (
+	"time"
+
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/home"
 	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/broker/store"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
@@ -36,5 +39,23 @@ func StartStore(cfg Config, address string) (*Store, error) {
 	})
 	scrubbing := loop.Named(cfg.Loop.Fork(), "repair")
 	repair.KeepScrubbing(scrubbing, folder, fatal)
+	followWhileIdle(cfg, s.Serving)
 	return &Store{s, folder}, nil
+}
+
+// followWhileIdle has a store that is not serving learn the configuration as a client does. Otherwise
+// it has it only from its voter, which may have moved.
+func followWhileIdle(cfg Config, serving func() bool) {
+	l := cfg.Loop.Fork()
+	var follower *client.Client
+	loop.Every(l, time.Second, func() {
+		switch idle := !serving(); {
+		case idle && follower == nil:
+			follower = client.New(client.Config{Loop: l, Network: cfg.Network, Trust: cfg.Trust, Credential: cfg.Credential})
+			follower.Connect()
+		case !idle && follower != nil:
+			follower.Close()
+			follower = nil
+		}
+	})
 }
