@@ -313,8 +313,11 @@ func (h *Hub) tick() {
 // announce tells the stores, and the callers of Conditions, how things stand.
 func (h *Hub) announce() {
 	listed, recount := h.listed(), false
+	named := slices.DeleteFunc(slices.Clone(h.up), func(r *remote) bool { return !slices.Contains(listed, r.hello.Address) })
+	aside := setAside(named)
 	for _, r := range h.up {
-		now := slices.Contains(listed, r.hello.Address)
+		r.aside = slices.Contains(aside, r)
+		now := slices.Contains(named, r) && !r.aside
 		r.listed, recount = now, recount || now != r.listed
 	}
 	if recount {
@@ -334,7 +337,7 @@ func (h *Hub) publish() {
 	var all []*wire.StoreCondition
 	problems := map[string]string{}
 	for _, address := range h.listed() {
-		if i := slices.IndexFunc(h.up, func(r *remote) bool { return r.listed && r.hello.Address == address }); i >= 0 {
+		if i := slices.IndexFunc(h.up, func(r *remote) bool { return (r.listed || r.aside) && r.hello.Address == address }); i >= 0 {
 			all = append(all, h.up[i].condition())
 		} else {
 			problems[address] = h.problems[address]
@@ -342,7 +345,7 @@ func (h *Hub) publish() {
 		}
 	}
 	for _, r := range h.up {
-		if !r.listed {
+		if !r.listed && !r.aside {
 			all = append(all, r.condition())
 		}
 	}

@@ -44,7 +44,8 @@ type remote struct {
 	loose  []batch.Ref
 	health *wire.StoreHealth
 	id     payloads.ID // Own until it is accepted
-	listed bool
+	listed bool        // and not set aside
+	aside  bool
 	gone   bool
 	knows  *identity.Cluster
 
@@ -204,6 +205,8 @@ func (r *remote) condition() *wire.StoreCondition {
 		DiskFree: r.health.DiskFree, DiskTotal: r.health.DiskTotal, DiskRoom: r.health.DiskRoom, StoredBytes: r.health.StoredBytes,
 	}
 	switch {
+	case r.aside:
+		c.State, c.Problem = wire.StoreCondition_UNREACHABLE, "it reaches its voter, but is cut off from its siblings"
 	case !r.listed:
 		c.State = wire.StoreCondition_UNLISTED
 	case r.health.Low:

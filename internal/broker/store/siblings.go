@@ -96,12 +96,24 @@ func (ss *siblings) tick() {
 	}
 }
 
+func (s *sibling) cutOff() bool {
+	return s.live.quiet() >= cutOffAfter || s.bulk.conn == nil && s.bulk.quiet() >= cutOffAfter
+}
+
+func (ss *siblings) cutOff() (ids []uint32) {
+	for _, s := range ss.all {
+		if s.cutOff() {
+			ids = append(ids, s.Id)
+		}
+	}
+	return ids
+}
+
 // outOfReach returns the address of a listed sibling that this store cannot read from, if there
 // is one. A store that is serving waits for its connections to come back, and any other does not.
 func (ss *siblings) outOfReach(serving bool) string {
 	for _, s := range ss.all {
-		cutOff := s.live.quiet() >= cutOffAfter || s.bulk.conn == nil && s.bulk.quiet() >= cutOffAfter
-		if s.Listed && (cutOff || !serving && (s.live.conn == nil || s.bulk.conn == nil)) {
+		if s.Listed && (s.cutOff() || !serving && (s.live.conn == nil || s.bulk.conn == nil)) {
 			return s.Address
 		}
 	}

@@ -8,6 +8,7 @@ package store
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -146,6 +147,8 @@ func (s *Store) unready() string {
 		return fmt.Sprintf("it has no connection to its voter at %s: %v", voter, s.link.Err())
 	case s.voter == nil || s.voter.state == nil:
 		return "it is waiting for its voter at " + voter
+	case !s.voter.state.Listed && slices.Contains(s.cfg.Trust.Cluster().Stores(s.cfg.Self), s.cfg.Address):
+		return "its voter has set it aside, as it does a store that its siblings cannot reach"
 	case !s.voter.state.Listed:
 		return "its member does not list the address " + s.cfg.Address
 	}

@@ -576,3 +576,33 @@ func TestStoresKeepNothingNewWhileTheVotersOwnDiskIsLow(t *testing.T) {
 		t.Errorf("with room, keeping gave %v", err)
 	}
 }
+
+func TestAStoreThatWouldStopEveryHomeIsSetAside(t *testing.T) {
+	for _, stores := range []int{2, 4} {
+		r := newRig(t, stores)
+		alone, rest := r.stores[0], r.stores[1:]
+		for _, s := range rest {
+			r.Cut(alone.Machine, s.Machine)
+		}
+		r.RunFor(3 * time.Second)
+		if stores == 2 && alone.Serving() { // either will do
+			alone, rest = rest[0], r.stores[:1]
+		}
+		for range 100 {
+			if r.RunFor(tickEvery); alone.Serving() || slices.ContainsFunc(rest, func(s *testStore) bool { return !s.Serving() }) {
+				t.Fatalf("of %d stores, one says %q, and another %q", stores, alone.Problem(), rest[0].Problem())
+			}
+		}
+		relay, b := r.relay(1, alone.Process), r.bundle(0, 100)
+		if err := r.keep(r.id(alone), b); err != nil || slices.Contains(r.file(firstChapter, tableOf(b)), true) {
+			t.Errorf("keeping gave %v, or its history still counts", err)
+		}
+		if c := r.condition(alone); c.State != wire.StoreCondition_UNREACHABLE || c.Problem == "" || !relay.closed || len(r.voter.Conditions()) != stores {
+			t.Errorf("the voter says %v, and the store closed its relay: %v", r.voter.Conditions(), relay.closed)
+		}
+		r.Heal()
+		if r.awaitServing(); r.voter.downs > 0 || len(r.voter.damaged) != 2 {
+			t.Errorf("%d stores went, and history was counted %d times", r.voter.downs, len(r.voter.damaged))
+		}
+	}
+}

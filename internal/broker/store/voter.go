@@ -48,6 +48,7 @@ func (s *Store) join(c transport.Conn) transport.Handler {
 func (s *Store) health() *wire.StoreHealth {
 	usage := s.cfg.Disk.Usage()
 	h := &wire.StoreHealth{DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, Low: usage.Low}
+	h.CutOff = s.siblings.cutOff()
 	for _, c := range s.cfg.Disk.TakeDamaged() {
 		h.Damaged = append(h.Damaged, chapterName(c))
 	}

@@ -73,7 +73,7 @@ func (BrokerStatus_State) EnumDescriptor() ([]byte, []int) {
 type StoreCondition_State int32
 
 const (
-	StoreCondition_UNREACHABLE StoreCondition_State = 0 // listed, and not connected
+	StoreCondition_UNREACHABLE StoreCondition_State = 0 // listed, and not connected or set aside
 	StoreCondition_SERVING     StoreCondition_State = 1
 	StoreCondition_SLOW        StoreCondition_State = 2
 	StoreCondition_FULL        StoreCondition_State = 3

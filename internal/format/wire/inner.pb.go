@@ -166,7 +166,8 @@ type StoreHealth struct {
 	DiskRoom      int64                  `protobuf:"varint,3,opt,name=disk_room,json=diskRoom,proto3" json:"disk_room,omitempty"`
 	StoredBytes   int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	Low           bool                   `protobuf:"varint,5,opt,name=low,proto3" json:"low,omitempty"`
-	Damaged       []*ChapterName         `protobuf:"bytes,6,rep,name=damaged,proto3" json:"damaged,omitempty"` // since the last health
+	Damaged       []*ChapterName         `protobuf:"bytes,6,rep,name=damaged,proto3" json:"damaged,omitempty"`                     // since the last health
+	CutOff        []uint32               `protobuf:"varint,7,rep,packed,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // the ids of the siblings that it cannot reach
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *StoreHealth) GetLow() bool {
 func (x *StoreHealth) GetDamaged() []*ChapterName {
 	if x != nil {
 		return x.Damaged
+	}
+	return nil
+}
+
+func (x *StoreHealth) GetCutOff() []uint32 {
+	if x != nil {
+		return x.CutOff
 	}
 	return nil
 }
@@ -923,7 +931,7 @@ const file_inner_proto_rawDesc = "" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x04R\aprocess\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\tR\aversion\"\xcc\x01\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\"\xe5\x01\n" +
 	"\vStoreHealth\x12\x1b\n" +
 	"\tdisk_free\x18\x01 \x01(\x03R\bdiskFree\x12\x1d\n" +
 	"\n" +
@@ -931,7 +939,8 @@ const file_inner_proto_rawDesc = "" +
 	"\tdisk_room\x18\x03 \x01(\x03R\bdiskRoom\x12!\n" +
 	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x12\x10\n" +
 	"\x03low\x18\x05 \x01(\bR\x03low\x12/\n" +
-	"\adamaged\x18\x06 \x03(\v2\x15.tallylog.ChapterNameR\adamaged\"O\n" +
+	"\adamaged\x18\x06 \x03(\v2\x15.tallylog.ChapterNameR\adamaged\x12\x17\n" +
+	"\acut_off\x18\a \x03(\rR\x06cutOff\"O\n" +
 	"\vChapterName\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
