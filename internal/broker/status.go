@@ -14,14 +14,14 @@ import (
 // Status is the broker's own account of itself.
 func (b *Broker) Status() *wire.BrokerStatus {
 	height, term, leader, voting := b.order.Status()
-	stores := b.stores.Conditions() // before the gaps, which an unlisted store has just opened
+	stores, unfiled := b.intake.Custody() // before the gaps, which take over from these
 	usage, health := b.store.Usage(), b.order.Health()
 	status := &wire.BrokerStatus{
 		Broker: uint32(b.cfg.Notary.Broker), State: wire.BrokerStatus_RECOVERING,
 		Height: height, Term: term, Leader: uint32(leader),
 		Executed: b.executed.Load(), ExecutedTime: b.executedTime.Load(), Checkpoint: b.store.Latest().Height,
 		DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, DiskLow: usage.Low,
-		MissingBlocks: usage.MissingBlocks + b.intake.MissingBlocks(), Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
+		MissingBlocks: usage.MissingBlocks + unfiled, Scrubbed: usage.Scrubbed, ScrubPasses: usage.ScrubPasses, Liars: b.evidence.Liars(),
 		Clock: b.cfg.Loop.Wall().UnixNano(), CertificateExpires: b.cfg.Credential.Current().Peer.NotAfter,
 		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
