@@ -221,3 +221,15 @@ func TestAMoveSendsNothingTwiceAndLeavesNoGap(t *testing.T) {
 		t.Errorf("it read %d bytes where another read %d, and pulled %d bundles", read(0), read(1), pulled(l.Cluster, 0))
 	}
 }
+
+func TestStreamsStayPutWhileMostStoresAreSlow(t *testing.T) {
+	l := startLoaded(t, 3, 1000, 1000, 1000, 1000)
+	for _, store := range l.Nodes[1].Stores[:2] {
+		store.Machine.SyncTime = 450 * time.Millisecond
+	}
+	l.RunFor(3 * time.Second)
+	stores := l.Nodes[1].Broker.Status().Stores
+	if counts := l.counts(1); slices.Contains(counts, 0) || stores[0].State != wire.StoreCondition_SLOW || stores[1].State != wire.StoreCondition_SLOW {
+		t.Errorf("the stores have %v streams, and are %v", counts, stores)
+	}
+}

@@ -21,16 +21,24 @@ import (
 // hoarder takes the place of the last two brokers. It keeps the reports that name a bundle.
 type hoarder struct {
 	*brokertest.Cluster
+	process *simhost.Process
 	conns   []transport.Conn
 	reports map[wire.MemberID]*control.Report
 }
 
 func newHoarder(c *brokertest.Cluster, stream wire.StreamID) *hoarder {
 	h := &hoarder{Cluster: c, reports: map[wire.MemberID]*control.Report{}}
+	h.takeOver(stream)
+	return h
+}
+
+func (h *hoarder) takeOver(stream wire.StreamID) {
+	c := h.Cluster
 	c.Nodes[5].Kill()
 	c.Nodes[6].Kill()
 	trust := identity.NewTrust(c.Keys.Cluster)
 	p := c.Nodes[6].Machine.Start(trust, c.Keys.Credential(6, identity.Broker))
+	h.process, h.conns = p, nil
 	for _, id := range everyone[:5] {
 		transport.KeepBroker(p.Loop, p.Network, order.Channel, trust, id, func(conn transport.Conn) transport.Handler {
 			h.conns = append(h.conns, conn)
@@ -44,7 +52,6 @@ func newHoarder(c *brokertest.Cluster, stream wire.StreamID) *hoarder {
 			})}
 		})
 	}
-	return h
 }
 
 // spend offers the reports to every broker, with two of its own that say the same.
@@ -88,6 +95,32 @@ func TestReportsOfWipedStoresCannotOrderWhatNobodyHolds(t *testing.T) {
 			r.expectExecuted(0, 1)
 		})
 	}
+}
+
+// When all start together, they trust their logs before any has asked to rejoin.
+func TestReportsFromBeforeEveryBrokerRestartedCannotOrderWhatNobodyHolds(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	liars, b := newHoarder(r.Cluster, r.stream), r.bundle(0, r.batch(1))
+	for _, id := range everyone[:3] {
+		r.send([]wire.MemberID{id}, b)
+		r.Await("it is reported", 2*time.Second, func() bool { return liars.reports[id] != nil })
+		liars.process.Kill()
+		for _, node := range r.Nodes[:5] {
+			node.Kill()
+		}
+		r.wipeStore(id, 0)
+		for _, id := range everyone {
+			r.Restart(id)
+		}
+		r.Await("all vote", 10*time.Second, r.AllVoting)
+		r.RunFor(time.Second)
+		liars.takeOver(r.stream)
+		r.RunFor(500 * time.Millisecond)
+	}
+	liars.spend()
+	r.RunFor(time.Second)
+	r.send(everyone[:5], r.bundle(0, r.batch(2)))
+	r.expectExecuted(0, 1)
 }
 
 func (r *rogue) wipeStore(id wire.MemberID, k int) {
@@ -253,5 +286,24 @@ func TestAForgedBundleEndsItsConnectionToAStore(t *testing.T) {
 	r.send(everyone, &batch.Bundle{Bytes: forged})
 	if r.expectExecuted(0, 0); slices.Contains(r.closed[:], false) {
 		t.Errorf("these connections were closed: %v", r.closed)
+	}
+}
+
+// Neither store has had more forgeries than its own allowance covers.
+func TestForgeriesAtSeveralStoresAddUpAtTheVoter(t *testing.T) {
+	c := start(t, identitytest.Stores(3))
+	r, other := rogueOf(t, c, 3), rogueOf(t, c, 2)
+	forged := slices.Clone(r.bundle(0, r.batch(1)).Bytes)
+	forged[0]++
+	for i := range 20 {
+		r.sendAt(transport.Target{Address: identitytest.StoreAddress(0, i%2)}, &batch.Bundle{Bytes: forged})
+		c.RunFor(10 * time.Millisecond)
+	}
+	clear(r.statuses)
+	for _, relay := range []*rogue{r, other} {
+		relay.sendAt(transport.Target{Address: identitytest.StoreAddress(0, 2)})
+	}
+	if c.RunFor(20 * time.Millisecond); r.statuses[0].GetStreams() > 0 && r.statuses[0].Resend != nil || other.statuses[0] == nil {
+		t.Errorf("the forger is told {%v}, and another member {%v}", r.statuses[0], other.statuses[0])
 	}
 }
