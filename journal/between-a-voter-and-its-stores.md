@@ -48,3 +48,26 @@ frame's connection. Every call must end once, no read may give wrong bytes, all 
 
 On one busy machine, with two stores a member at 20,000 events/s, a store spent 13% of its CPU on verifying bundles and 9% on writing them. All the rest
 of these two packages took about 3%, not counting their frames. So reads still go to every sibling, and no home remembers which store has which stream.
+
+## What a second reading found
+
+The finished code was read against its invariants by someone who had not written it. No path was found that frees data early, reports an unsynced bundle, or signs unchecked bytes.
+These were found, and all but the last were first shown by a failing test.
+
+**One member could shut another out of a store.** The store kept unanswered bundles by ref alone, and gave an answer to the first copy. A hostile broker has every relay's bundles, so
+its relay could bring them first, while the voter was not reading it. Each answer then cleared the hostile copy, and the honest one stayed counted. After 16 bundles of half a MiB, the
+store stopped reading the honest member for as long as its connection lasted. Answers now name the member. A ticket in each manifest would be exact, but would have had to pass through all of intake.
+
+**A worker could load the voter through its homes.** Opening or closing one lane has the home send all the worker's lanes, and was charged as one small call. One worker with 512 lanes caused over 4,000
+such lists in a second, at one home. The call now pays for the list. Charging every call would have made an honest worker that opens thousands of lanes one by one wait many seconds, so calls that share a list pay once.
+
+**One store could stop every home, unseen.** Cut off from its siblings and not from the voter, it made each of them stop serving, while the status showed all as serving. Dropping it would
+not do, since it comes back at once and each drop costs a rejoin. The voter now treats it as unlisted, which needs no new state in intake or repair. It does so only when no store could serve
+otherwise, because its history is then copied again.
+
+**A store that missed its voter's move never found it,** since it learnt the configuration only from that voter. While it is not serving, it now follows the configuration as a client does.
+
+**A status could show a store as drained too soon.** It read the stores' states and the count of unfiled bundles at two moments. Intake now publishes them together. The simulator has one thread, and cannot show this.
+
+One gap is left. A bundle that an unlisted store holds, and that is not yet ordered, does not keep it from counting as drained, or a hostile relay could delay a drain for hours. If the store stops in
+the moment before such a bundle is ordered, the voter pulls it, as it would after a crash.

@@ -9,11 +9,13 @@ A report counts for 512 blocks. Three honest members can each report a bundle an
 Two liars who kept those reports can then order a bundle that nobody holds, and execution waits for ever. So a voter that forgets a reported bundle has a `Rejoin` ordered,
 under a new nonce each time. `TestReportsOfWipedStoresCannotOrderWhatNobodyHolds` plays this, and fails without the rule.
 
-A broker that starts by trusting its log asks for one too. That costs one request, so it is done with or without stores. The test passes without this second rule,
-because the request that the broker made before it trusted its log is usually still queued, and is ordered. The rule covers the case in which that one has expired.
+A broker that starts by trusting its log asks for one too. That costs one request, so it is done with or without stores. That test passes without this second rule,
+because the request that the broker made before it trusted its log is usually still queued, and is ordered. When all start together they make no such request, and
+`TestReportsFromBeforeEveryBrokerRestartedCannotOrderWhatNobodyHolds` fails without the rule.
 
 The design had the voter read each adopted bundle to check its stream's key, since a recovery could reuse a stream's id. I built that, and removed it: stores need version 3 of the
-rules, under which no id is used again.
+rules, under which no id is used again. A voter's own folder under version 2 can still hold a bundle of a reused id, as it always could, if power failed between syncing the bundle and the
+block that opened its stream, and a recovery then gave that block up. By reasoning, the worst that follows is one stream that stalls until it closes, since each batch is authorised by itself.
 
 ## Placing
 
@@ -26,7 +28,7 @@ I first trusted the state that a store shows, and that failed twice.
 - A store with less room than one new segment refused bundles and still showed room. So its streams were not moved for that.
 
 So a store now rests after any failure, for a time that doubles. A rest only keeps new streams away. If it also moved streams off, a general overload would herd them all onto one store.
-For the same reason, streams stay put while more stores are slow than are not. That last case is reasoned, and was not measured.
+For the same reason, streams stay put while more stores are slow than are not. Without that rule, two slow stores of three sent all four streams to the third.
 
 A relay dials the new store before it leaves the old. Otherwise one that cannot reach its place would lose a second in every two.
 
