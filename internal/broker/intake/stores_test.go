@@ -70,11 +70,11 @@ func (h *hoarder) spend() {
 
 func TestReportsOfWipedStoresCannotOrderWhatNobodyHolds(t *testing.T) {
 	for name, lose := range map[string]func(*rogue, wire.MemberID){
-		"the voter sees it": func(r *rogue, id wire.MemberID) { r.wipeStore(id, 0) },
+		"the voter sees it": func(r *rogue, id wire.MemberID) { r.wipeStore(id) },
 		// The others cannot decide without it, so it trusts its log.
 		"the voter restarts too": func(r *rogue, id wire.MemberID) {
 			r.Nodes[id].Kill()
-			r.wipeStore(id, 0)
+			r.wipeStore(id)
 			r.Restart(id)
 			r.Await("it votes", 30*time.Second, func() bool { return r.Nodes[id].Broker.Status().State == wire.BrokerStatus_VOTING })
 		},
@@ -108,7 +108,7 @@ func TestReportsFromBeforeEveryBrokerRestartedCannotOrderWhatNobodyHolds(t *test
 		for _, node := range r.Nodes[:5] {
 			node.Kill()
 		}
-		r.wipeStore(id, 0)
+		r.wipeStore(id)
 		for _, id := range everyone {
 			r.Restart(id)
 		}
@@ -123,10 +123,10 @@ func TestReportsFromBeforeEveryBrokerRestartedCannotOrderWhatNobodyHolds(t *test
 	r.expectExecuted(0, 1)
 }
 
-func (r *rogue) wipeStore(id wire.MemberID, k int) {
-	r.Nodes[id].Stores[k].Kill()
-	r.Nodes[id].Stores[k].Machine.Disk.Wipe()
-	r.RestartStore(id, k)
+func (r *rogue) wipeStore(id wire.MemberID) {
+	r.Nodes[id].Stores[0].Kill()
+	r.Nodes[id].Stores[0].Machine.Disk.Wipe()
+	r.RestartStore(id, 0)
 }
 
 // With f other members gone, nothing is ordered without this one's reports. The relay moves only when it is told to.
@@ -275,7 +275,7 @@ func TestAnOrderedBundleThatAStoreLosesIsPulledAgain(t *testing.T) {
 	if r.RunFor(200 * time.Millisecond); pulled(r.Cluster, 0) > 0 {
 		t.Error("it pulled with no store to keep the bundle")
 	}
-	r.wipeStore(0, 0)
+	r.wipeStore(0)
 	r.Await("it is pulled", time.Second, func() bool { return !missing() && pulled(r.Cluster, 0) > 0 })
 }
 
