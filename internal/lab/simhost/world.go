@@ -46,6 +46,8 @@ type World struct {
 	Scheduling Delay // from a Post until the loop runs
 	Work       Delay // from a Go until its work runs, and again until it is done
 	Latency    Delay // of a frame, one way
+	// RoundTrips, if set, is the further time from each site to each other and back.
+	RoundTrips [][]time.Duration
 	// Log, if set before a process starts, gets that process's log.
 	Log io.Writer
 
