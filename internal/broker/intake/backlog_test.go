@@ -18,7 +18,7 @@ func TestRelaysThatChatterCannotPutOffPullsForEver(t *testing.T) {
 	trust := identity.NewTrust(keys.Cluster)
 	process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
 	cfg := &Config{Loop: process.Loop, Network: process.Network, Trust: trust}
-	puller := newPuller(cfg, nil)
+	puller := newPuller(cfg, noStore, nil)
 
 	// Two hostile relays send all but the ordered bundle, and an honest one has just died.
 	decided := &control.Decided{Block: &control.Block{}, Bundles: []batch.Ref{{Stream: 1}, {Stream: 2}, {Stream: 3}}}

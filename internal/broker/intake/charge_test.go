@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
-	"github.com/tallyway/tallylog/internal/broker/intake"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/batch/batchtest"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -17,11 +17,13 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
-// traffic sums what all members have cost a broker on a channel that they call, or that it calls.
+// traffic sums what all members have cost a broker and its stores on a channel that they call, or that it calls.
 func traffic(c *brokertest.Cluster, id wire.MemberID, channel string, calls bool) (sum simhost.Traffic) {
 	for _, member := range everyone {
-		t := c.Nodes[id].Usage.With(simhost.Party{Channel: channel, Member: member, Calls: calls})
-		sum.Frames, sum.Read, sum.Checks = sum.Frames+t.Frames, sum.Read+t.Read, sum.Checks+t.Checks
+		for _, p := range append([]*simhost.Process{c.Nodes[id].Process}, c.Nodes[id].Stores...) {
+			t := p.Usage.With(simhost.Party{Channel: channel, Member: member, Calls: calls})
+			sum.Frames, sum.Read, sum.Checks = sum.Frames+t.Frames, sum.Read+t.Read, sum.Checks+t.Checks
+		}
 	}
 	return sum
 }
@@ -82,7 +84,7 @@ func (r *rogue) withhold(count uint64, bundle func(number uint64) *batch.Bundle)
 		node.Thaw()
 	}
 	r.RunFor(2 * time.Second)
-	return traffic(r.Cluster, 3, intake.PullChannel.Name, false)
+	return traffic(r.Cluster, 3, pull.Channel.Name, false)
 }
 
 func TestPulledBundlesCountAgainstTheirMembersSignatures(t *testing.T) {
@@ -110,12 +112,12 @@ func TestABundleThatWasNotAskedForIsNotChecked(t *testing.T) {
 	b := r.full(0)
 	r.Nodes[6].Kill()
 	hostile := r.Nodes[6].Machine.Start(identity.NewTrust(r.Keys.Cluster), r.Keys.Credential(6, identity.Broker))
-	hostile.Network.Serve(hostile.Loop, intake.PullChannel, func(c transport.Conn) transport.Handler {
+	hostile.Network.Serve(hostile.Loop, pull.Channel, func(c transport.Conn) transport.Handler {
 		transport.Send(c, &wire.Pull{Stream: uint64(b.Stream), Hash: b.Hash[:]}, b.Bytes)
 		return transport.Handler{}
 	})
 	r.RunFor(time.Second)
-	if spent := traffic(r.Cluster, 0, intake.PullChannel.Name, false); spent.Frames == 0 || spent.Checks > 0 {
+	if spent := traffic(r.Cluster, 0, pull.Channel.Name, false); spent.Frames == 0 || spent.Checks > 0 {
 		t.Errorf("they cost %+v", spent)
 	}
 }

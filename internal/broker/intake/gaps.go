@@ -2,6 +2,9 @@ package intake
 
 import (
 	"cmp"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -13,27 +16,60 @@ import (
 // not brought here in time. Without it, liars that withhold their reports and one
 // broken link would keep a stream from its quorum.
 func (in *Intake) pullGaps() {
-	ss, now := in.streams, in.cfg.Loop.Now()
-	for _, id := range ss.ids {
-		s := ss.open[id]
-		first := s.missing()
-		if _, holders := ss.reported(id, first); holders == nil || first != s.gap {
-			s.gap, s.gapSince = first, now
-			continue
-		}
-		grace := gapGrace
-		if in.cfg.split() && in.relays.bringing(batch.Ref{Stream: id, Number: first}) != nil {
-			grace = crowdedGrace
-		}
-		if now.Sub(s.gapSince) < grace {
-			continue
-		}
-		for n, end := first, first+in.pullRoom(s); n < end; n++ {
-			if ref, holders := ss.reported(id, n); holders != nil && s.slots[n] == nil {
-				in.puller.offer(s.Member, ref, holders)
-			}
+	maps.DeleteFunc(in.backlog.late.gaps, func(id wire.StreamID, _ owing) bool { return in.streams.open[id] == nil })
+	for _, id := range in.streams.ids {
+		in.pullGap(in.streams.open[id])
+	}
+}
+
+// pullReported looks at once at the streams of which a report has more than this broker.
+func (in *Intake) pullReported(report *wire.Report) {
+	for _, h := range report.GetHoldings() {
+		if s := in.streams.open[wire.StreamID(h.Stream)]; s != nil && h.First+uint64(len(h.Hashes)/proof.Size) > s.missing() {
+			in.pullGap(s)
 		}
 	}
+}
+
+func (in *Intake) pullGap(s *stream) {
+	ss, late, first := in.streams, in.backlog.late, s.missing()
+	ref, holders := ss.reported(s.ID, first)
+	if delete(late.gaps, s.ID); holders == nil {
+		s.gapSince = time.Time{}
+		return
+	} else if s.gapSince.IsZero() || first != s.gap {
+		s.gap, s.gapSince = first, in.cfg.Loop.Now()
+	}
+	var relay *relayConn
+	grace := in.cfg.graces().reported
+	if in.cfg.split() {
+		if relay = in.relays.bringing(ref); relay != nil {
+			late.gaps[s.ID] = owing{relay, ref}
+		}
+		// A relay that has not brought the last bundle that was pulled will not be in time with this one.
+		if relay == nil || relay.next < s.pulledTo {
+			grace = 0
+		}
+	}
+	if wait := late.wait(relay, s.gapSince, grace); wait > 0 {
+		in.gapAlarm.Within(wait)
+		return
+	}
+	for n, end := first, first+in.pullRoom(s); n < end; n++ {
+		if s.slots[n] != nil {
+			continue
+		}
+		if ref, holders := ss.reported(s.ID, n); holders != nil {
+			in.puller.offer(s.Member, ref, holders)
+		}
+	}
+}
+
+// pullingStore returns the store that makes the next pull, or nil while all are down.
+// It passes over those at which relays are late, since the store may be the cause.
+func (in *Intake) pullingStore() *store {
+	_, late := in.backlog.late.spread()
+	return in.stores.next(late)
 }
 
 func (in *Intake) payer(s *stream) *share { return in.relays.shares.of[s.Member] }
@@ -50,16 +86,19 @@ func (in *Intake) pullRoom(s *stream) uint64 {
 // pulled takes a verified bundle from a peer. An unordered one costs its stream's member what
 // it would from a relay. An ordered one was paid for at f+1 honest brokers, and charging for
 // it again would keep a broker that has just caught up from reading honest relays.
-func (in *Intake) pulled(b *batch.Bundle) {
+func (in *Intake) pulled(at payloads.ID, b *batch.Bundle) {
 	s := in.streams.open[b.Stream]
+	if s != nil {
+		s.pulledTo = max(s.pulledTo, b.Number+1)
+	}
 	if s == nil || b.Number < s.Next {
-		in.arrived(payloads.Own, b)
+		in.arrived(at, b)
 		return
 	}
 	share := in.payer(s)
 	share.spend(b)
 	s.largest = max(s.largest, b.Size())
-	if in.arrived(payloads.Own, b) {
+	if in.arrived(at, b) {
 		in.relays.window.add(s.Member, b, in.cfg.Loop.Now())
 	} else {
 		share.waste(b.Size())
@@ -73,11 +112,10 @@ func (ss *streams) reported(id wire.StreamID, number uint64) (batch.Ref, []wire.
 	var most []wire.MemberID
 	holders := map[proof.Hash][]wire.MemberID{}
 	for peer, report := range ss.reports {
-		for _, h := range report.GetHoldings() {
-			if wire.StreamID(h.Stream) != id || number < h.First || number-h.First >= uint64(len(h.Hashes)/proof.Size) {
-				continue
-			}
-			hash := proof.Hash(h.Hashes[(number-h.First)*proof.Size:])
+		all := report.GetHoldings()
+		i, found := slices.BinarySearchFunc(all, uint64(id), func(h *wire.Holding, id uint64) int { return cmp.Compare(h.Stream, id) })
+		if found && number >= all[i].First && number-all[i].First < uint64(len(all[i].Hashes)/proof.Size) {
+			hash := proof.Hash(all[i].Hashes[(number-all[i].First)*proof.Size:])
 			if holders[hash] = append(holders[hash], wire.MemberID(peer)); len(holders[hash]) > len(most) {
 				ref.Hash, most = hash, holders[hash]
 			}

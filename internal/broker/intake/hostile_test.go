@@ -23,11 +23,12 @@ func start(t *testing.T, edits ...func(*wire.Cluster)) *brokertest.Cluster {
 // rogue is a relay that sends whatever a test tells it to.
 type rogue struct {
 	*brokertest.Cluster
-	t      *testing.T
-	core   *client.Client
-	stream wire.StreamID
-	conns  [7]transport.Conn // the latest to each broker
-	closed [7]bool           // whether any to that broker has closed
+	t        *testing.T
+	core     *client.Client
+	stream   wire.StreamID
+	conns    [7]transport.Conn // the latest to each broker
+	closed   [7]bool           // whether any to that broker has closed
+	executed [7]uint64         // one past the last number whose results each broker sent
 	// These hold the last word of each broker about the stream.
 	statuses map[wire.MemberID]*wire.StreamStatus
 }
@@ -78,6 +79,9 @@ func (r *rogue) sendAt(to transport.Target, bundles ...*batch.Bundle) {
 		}
 		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
 			return func() {
+				for _, b := range m.Bundles {
+					r.executed[id] = b.Number + 1
+				}
 				if m.Status != nil && wire.StreamID(m.Stream) == r.stream {
 					r.statuses[id] = m.Status
 				}

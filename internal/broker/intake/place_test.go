@@ -76,9 +76,9 @@ func (l *loaded) counts(id wire.MemberID) (counts []int) {
 
 func TestStreamsStartSpreadOverStoresAndNothingIsPulled(t *testing.T) {
 	l := startLoaded(t, 4, 1000, 1000, 1000, 1000)
-	// One member's stores are further away than the rest.
+	// One member's stores are further away than the rest, by less than a relay's grace.
 	for _, store := range l.Nodes[3].Stores {
-		store.Machine.Latency = 10 * time.Millisecond
+		store.Machine.Latency = time.Millisecond
 	}
 	for id := range wire.MemberID(4) {
 		if counts := l.counts(id); !slices.Equal(counts, []int{1, 1, 1, 1}) || pulled(l.Cluster, id) > 0 {
@@ -180,27 +180,11 @@ func TestAStreamThatStaysElsewhereGetsTheLeastGrant(t *testing.T) {
 	}
 }
 
-// Hostile relays could otherwise hold each honest voter's execution back by the whole grace.
-func TestAVoterStopsWaitingForARelayThatIsAlwaysLate(t *testing.T) {
-	r := newRogue(t, start(t, identitytest.Stores(1)))
-	r.send(everyone)
-	r.RunFor(100 * time.Millisecond)
-	for number := range uint64(30) {
-		for _, conn := range r.conns[:6] {
-			conn.Send(nil, r.bundle(number, r.batch(1)).Bytes)
-		}
-		r.RunFor(100 * time.Millisecond)
-		if waits := pulled(r.Cluster, 6) <= int(number); number == 0 && !waits || number > 20 && waits {
-			t.Errorf("at bundle %d, it has pulled %d", number, pulled(r.Cluster, 6))
-		}
-	}
-}
-
 func TestAMoveSendsNothingTwiceAndLeavesNoGap(t *testing.T) {
 	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
 	heavy := l.streams(0)[0]
 	// Bundles are always on their way to the store that is left, and those to the other overtake them.
-	l.Nodes[0].Stores[0].Machine.Latency = 3 * time.Millisecond
+	l.Nodes[0].Stores[0].Machine.Latency = time.Millisecond
 	for _, member := range heavy {
 		l.sizes[member] = 60 << 10
 	}

@@ -10,11 +10,13 @@ import (
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
+func noStore() *store { return nil }
+
 func TestEachMemberHasItsOwnRoomForPullsOfUnorderedBundles(t *testing.T) {
 	world, keys := simhost.New(1), identitytest.New(7, 1).Cheap()
 	trust := identity.NewTrust(keys.Cluster)
 	process := world.Machine("broker:7400").Start(trust, keys.Credential(0, identity.Broker))
-	p := newPuller(&Config{Loop: process.Loop, Network: process.Network, Trust: trust}, nil)
+	p := newPuller(&Config{Loop: process.Loop, Network: process.Network, Trust: trust}, noStore, nil)
 	offer := func(member wire.MemberID, stream wire.StreamID) (started int) {
 		before := len(p.pulls)
 		for number := range uint64(maxPulls) {

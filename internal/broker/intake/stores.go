@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -27,7 +26,6 @@ type store struct {
 	state     wire.StoreCondition_State
 	refused   bool    // a bundle, since it began to rest
 	unwritten []int   // bytes, by member
-	handed    int64   // bytes of whole bundles, since any store last came
 	load      float64 // of the streams placed on it
 }
 
@@ -36,6 +34,7 @@ type stores struct {
 	cfg       *Config
 	connected []*store        // Own is the first
 	rests     map[string]rest // by address
+	turns     int
 }
 
 func newStores(cfg *Config) *stores {
@@ -50,9 +49,6 @@ func (cfg *Config) split() bool { return len(cfg.Trust.Cluster().Stores(cfg.Self
 func (st *stores) add(id payloads.ID) {
 	if st.get(id) == nil {
 		st.connected = append(st.connected, &store{id: id, unwritten: make([]int, st.cfg.Trust.Cluster().Size())})
-	}
-	for _, s := range st.connected {
-		s.handed = 0
 	}
 	st.refresh()
 }
@@ -146,18 +142,21 @@ func (st *stores) rested(some []*store) []*store {
 	return some
 }
 
-// forWhole returns the store for a bundle that the voter has whole, or nil.
-func (st *stores) forWhole(size int) *store {
+// next returns the store whose turn it is to take a bundle that no relay brought to it, or nil.
+// It picks a busy one only if all are.
+func (st *stores) next(busy map[*store]bool) *store {
 	if !st.cfg.split() {
 		return st.connected[0]
 	}
 	best := st.rested(st.fit())
+	if idle := slices.DeleteFunc(slices.Clone(best), func(s *store) bool { return busy[s] }); len(idle) > 0 {
+		best = idle
+	}
 	if len(best) == 0 {
 		return nil
 	}
-	s := slices.MinFunc(best, func(a, b *store) int { return cmp.Compare(a.handed, b.handed) })
-	s.handed += int64(size)
-	return s
+	st.turns++
+	return best[st.turns%len(best)]
 }
 
 // haveRoom reports whether a new bundle is likely to be kept.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
-	"github.com/tallyway/tallylog/internal/broker/intake"
 	"github.com/tallyway/tallylog/internal/broker/order"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -237,13 +237,13 @@ func TestAVoterKeepsBothBundlesThatItReportedUnderOneNumber(t *testing.T) {
 	r.RunFor(time.Second)
 
 	r.send(everyone[1:], first)
-	if r.expectExecuted(0, 1); traffic(r.Cluster, 0, intake.PullChannel.Name, false).Read > first.Size() {
+	if r.expectExecuted(0, 1); traffic(r.Cluster, 0, pull.Channel.Name, false).Read > first.Size() {
 		t.Error("it pulled a bundle that its store has")
 	}
 }
 
 func pulled(c *brokertest.Cluster, id wire.MemberID) int {
-	return traffic(c, id, intake.PullChannel.Name, false).Frames
+	return traffic(c, id, pull.Channel.Name, false).Frames
 }
 
 func TestAStoreIsNotDrainedWhileItHasTheOnlyCopyOfAnUnfiledBundle(t *testing.T) {

@@ -80,6 +80,9 @@ type Stores interface {
 	// Keep has a store sync a bundle of member m: the one whose manifest it passed, or a whole one.
 	// It fails with ErrGone or disk.ErrFull.
 	Keep(l loop.Loop, at ID, m wire.MemberID, b *batch.Bundle, done func(error))
+	// Pull has a store ask another member for a bundle. done gets its manifest, which Keep takes like one
+	// that the store passed, or all of it at Own, or nil. It never runs if that member stays silent.
+	Pull(l loop.Loop, at ID, from wire.MemberID, ref batch.Ref, done func(*batch.Bundle))
 	// Mend is Keep for repair. It picks the store, and may use the room kept for that.
 	Mend(l loop.Loop, bs []*batch.Bundle, done func(error))
 	// Skip tells a store not to write a bundle whose manifest it passed for a relay of member m.

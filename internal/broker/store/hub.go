@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -25,6 +26,8 @@ type HubConfig struct {
 	Self    wire.MemberID
 	// Own is the voter's folder. The hub does not trim or tend it.
 	Own Disk
+	// Name says where stores have a bundle that may be filed. It blocks.
+	Name func(batch.Ref) (payloads.Name, error)
 	// Floor returns the height at and below which history may be deleted.
 	Floor func() uint64
 	// Doubt says that what the stores have filed may no longer count. It is called before Conditions show why.
@@ -41,7 +44,8 @@ type HubConfig struct {
 // Hub is the voter's end of all its stores. Calls from one loop take effect in their order.
 type Hub struct {
 	cfg      HubConfig
-	writer   *writer // of Own
+	writer   *writer     // of Own
+	peers    *pull.Peers // from which Own pulls
 	remotes  []*remote
 	up       []*remote // those that are accepted
 	lastID   payloads.ID
@@ -67,7 +71,10 @@ func NewHub(cfg HubConfig) *Hub {
 	h := &Hub{cfg: cfg, lastID: payloads.ID(cfg.Loop.Rand().Uint32() >> 1), problems: map[string]string{}}
 	h.writer = newWriter(cfg.Loop, cfg.Own, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
 	h.writer.finished = h.kept
-	h.publish()
+	pulls := pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}
+	pull.Supply(pulls, h.supply)
+	h.peers = pull.NewPeers(pulls)
+	h.announce()
 	cfg.Network.Serve(cfg.Loop, controlChannel, pass.Siblings(cfg.Trust, cfg.Self, h.open))
 	loop.Every(cfg.Loop, tickEvery, h.tick)
 	return h
@@ -313,6 +320,7 @@ func (h *Hub) tick() {
 // announce tells the stores, and the callers of Conditions, how things stand.
 func (h *Hub) announce() {
 	listed, recount := h.listed(), false
+	h.peers.Follow(len(listed) == 0)
 	named := slices.DeleteFunc(slices.Clone(h.up), func(r *remote) bool { return !slices.Contains(listed, r.hello.Address) })
 	aside := setAside(named)
 	for _, r := range h.up {

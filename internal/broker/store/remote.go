@@ -49,6 +49,7 @@ type remote struct {
 	gone   bool
 	knows  *identity.Cluster
 
+	pulls    questions[*batch.Bundle]
 	orders   []byte
 	gatherer gatherer
 	// writes are the orders to keep a bundle, from the oldest that has no outcome, whose number is firstWrite.
@@ -71,6 +72,12 @@ func (h *Hub) open(c transport.Conn) transport.Handler {
 }
 
 func (r *remote) receive(m *wire.ToVoter, body []byte) (func(), error) {
+	if m.Pulled != 0 {
+		b, _ := batch.ParseManifest(body) // there is none if the pull failed
+		return func() { r.pulls.answer(m.Pulled, b) }, nil
+	} else if m.Locate != nil {
+		return func() { r.locate(m.Locate) }, nil
+	}
 	loose, err := parseRefs(body)
 	if m.Hello != nil && m.Health == nil {
 		return nil, errMalformed
@@ -170,6 +177,7 @@ func (r *remote) drop(why error) {
 			w.done(payloads.ErrGone)
 		}
 	}
+	r.pulls.fail()
 	r.bulk.close()
 }
 

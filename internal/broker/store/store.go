@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -66,9 +67,11 @@ type Store struct {
 	passer   *pass.Passer
 	recent   *recent[byte] // the bundles that the voter has told it to keep
 	pushed   *recent[pushedEvent]
+	pulled   *recent[*batch.Bundle] // one in each list, for the voter to say whether to keep it
 	pusher   *pusher
 	writer   *writer
 	siblings *siblings
+	peers    *pull.Peers
 	link     *transport.Link
 	voter    *voter // nil while the link is down
 	floor    uint64
@@ -87,6 +90,9 @@ func Start(cfg Config) *Store {
 	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self})
 	s.writer = newWriter(cfg.Loop, cfg.Disk, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
 	s.siblings = &siblings{cfg: &s.cfg, changed: s.review, pushed: s.takePushed}
+	pulls := pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}
+	pull.Supply(pulls, s.supply)
+	s.peers, s.pulled = pull.NewPeers(pulls), newRecent[*batch.Bundle](cfg.Loop, maxRecentBytes)
 	s.serveCalls()
 	s.link = transport.KeepBroker(cfg.Loop, cfg.Network, controlChannel, cfg.Trust, cfg.Self, pass.Siblings(cfg.Trust, cfg.Self, s.join))
 	s.warned = cfg.Loop.Now()
@@ -112,6 +118,7 @@ func (s *Store) Delayed() bool { return s.delayed.Load() }
 
 func (s *Store) tick() {
 	s.recent.expire()
+	s.pulled.expire()
 	s.pushed.expire()
 	s.siblings.tick()
 	if s.voter != nil {

@@ -23,6 +23,7 @@ type voter struct {
 	kept     uint64           // how many orders to keep a bundle have come
 	outcomes *wire.ToVoter
 	gatherer gatherer
+	filings  questions[filing]
 }
 
 func (s *Store) join(c transport.Conn) transport.Handler {
@@ -39,6 +40,7 @@ func (s *Store) join(c transport.Conn) transport.Handler {
 	})
 	return transport.Handler{Receive: transport.Decoding(v.receive), Closed: func(error) {
 		s.voter = nil
+		v.filings.fail()
 		s.passer.Shut()
 		s.siblings.follow(nil)
 		s.review()
@@ -72,7 +74,12 @@ func (v *voter) receive(m *wire.ToStore, body []byte) (func(), error) {
 			v.obey(o, body)
 		}
 		v.store.writer.start()
-		if m.State != nil {
+		switch {
+		case m.Pull != nil:
+			v.pull(m.Pull)
+		case m.Located != 0:
+			v.located(m, body)
+		case m.State != nil:
 			v.takeState(m.State)
 		}
 	}, err
@@ -109,6 +116,7 @@ func (v *voter) takeState(state *wire.VoterState) {
 	v.state, s.floor = state, state.Floor
 	s.delayed.Store(state.Delayed)
 	s.siblings.follow(state.Siblings)
+	s.peers.Follow(state.Listed)
 	s.review()
 	transport.Send(v.conn, &wire.ToVoter{Health: s.health()})
 }
@@ -117,7 +125,11 @@ func (v *voter) obey(o order, body []byte) {
 	s := v.store
 	switch o.verb {
 	case verbKeep:
-		if b := s.passer.Answered(o.member, o.ref); b != nil {
+		b := s.passer.Answered(o.member, o.ref)
+		if pulled := s.pulled.get(o.ref); b == nil && pulled != nil {
+			b = pulled[0]
+		}
+		if b != nil {
 			v.keep(o, b.Bytes)
 			s.pusher.push(b)
 		} else {

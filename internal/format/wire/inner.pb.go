@@ -30,6 +30,8 @@ type ToVoter struct {
 	Synced        []uint64 `protobuf:"varint,3,rep,packed,name=synced,proto3" json:"synced,omitempty"`
 	Full          []uint64 `protobuf:"varint,4,rep,packed,name=full,proto3" json:"full,omitempty"`
 	Gone          []uint64 `protobuf:"varint,5,rep,packed,name=gone,proto3" json:"gone,omitempty"`
+	Pulled        uint64   `protobuf:"varint,6,opt,name=pulled,proto3" json:"pulled,omitempty"` // the errand that this ends, with the manifest as the body if the bundle came
+	Locate        *Errand  `protobuf:"bytes,7,opt,name=locate,proto3" json:"locate,omitempty"`  // asks how to find a bundle that another member pulls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,81 @@ func (x *ToVoter) GetGone() []uint64 {
 	return nil
 }
 
+func (x *ToVoter) GetPulled() uint64 {
+	if x != nil {
+		return x.Pulled
+	}
+	return 0
+}
+
+func (x *ToVoter) GetLocate() *Errand {
+	if x != nil {
+		return x.Locate
+	}
+	return nil
+}
+
+// Errand is a pull that a voter has a store make, or that a store has been sent.
+type Errand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // from 1 on each connection
+	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"` // to pull from
+	Pull          *Pull                  `protobuf:"bytes,3,opt,name=pull,proto3" json:"pull,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Errand) Reset() {
+	*x = Errand{}
+	mi := &file_inner_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Errand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Errand) ProtoMessage() {}
+
+func (x *Errand) ProtoReflect() protoreflect.Message {
+	mi := &file_inner_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Errand.ProtoReflect.Descriptor instead.
+func (*Errand) Descriptor() ([]byte, []int) {
+	return file_inner_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Errand) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Errand) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Errand) GetPull() *Pull {
+	if x != nil {
+		return x.Pull
+	}
+	return nil
+}
+
 type StoreHello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -110,7 +187,7 @@ type StoreHello struct {
 
 func (x *StoreHello) Reset() {
 	*x = StoreHello{}
-	mi := &file_inner_proto_msgTypes[1]
+	mi := &file_inner_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +199,7 @@ func (x *StoreHello) String() string {
 func (*StoreHello) ProtoMessage() {}
 
 func (x *StoreHello) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[1]
+	mi := &file_inner_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +212,7 @@ func (x *StoreHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHello.ProtoReflect.Descriptor instead.
 func (*StoreHello) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{1}
+	return file_inner_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreHello) GetAddress() string {
@@ -174,7 +251,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_inner_proto_msgTypes[2]
+	mi := &file_inner_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +263,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[2]
+	mi := &file_inner_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +276,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{2}
+	return file_inner_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreHealth) GetDiskFree() int64 {
@@ -262,7 +339,7 @@ type ChapterName struct {
 
 func (x *ChapterName) Reset() {
 	*x = ChapterName{}
-	mi := &file_inner_proto_msgTypes[3]
+	mi := &file_inner_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +351,7 @@ func (x *ChapterName) String() string {
 func (*ChapterName) ProtoMessage() {}
 
 func (x *ChapterName) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[3]
+	mi := &file_inner_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +364,7 @@ func (x *ChapterName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChapterName.ProtoReflect.Descriptor instead.
 func (*ChapterName) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{3}
+	return file_inner_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChapterName) GetAfter() uint64 {
@@ -315,16 +392,20 @@ func (x *ChapterName) GetHash() []byte {
 type ToStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is u8 verb, u32 member and a ref. A body is the bundle of the last one.
-	Orders        []byte      `protobuf:"bytes,1,opt,name=orders,proto3" json:"orders,omitempty"`
-	State         *VoterState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Refusal       string      `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"` // why the voter closes the connection
+	Orders  []byte      `protobuf:"bytes,1,opt,name=orders,proto3" json:"orders,omitempty"`
+	State   *VoterState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Refusal string      `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"` // why the voter closes the connection
+	Pull    *Errand     `protobuf:"bytes,4,opt,name=pull,proto3" json:"pull,omitempty"`
+	// These answer an errand to locate. A body is the bundle, from the voter's own folder.
+	Located       uint64    `protobuf:"varint,5,opt,name=located,proto3" json:"located,omitempty"`
+	Filing        *PartList `protobuf:"bytes,6,opt,name=filing,proto3" json:"filing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToStore) Reset() {
 	*x = ToStore{}
-	mi := &file_inner_proto_msgTypes[4]
+	mi := &file_inner_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +417,7 @@ func (x *ToStore) String() string {
 func (*ToStore) ProtoMessage() {}
 
 func (x *ToStore) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[4]
+	mi := &file_inner_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +430,7 @@ func (x *ToStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToStore.ProtoReflect.Descriptor instead.
 func (*ToStore) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{4}
+	return file_inner_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ToStore) GetOrders() []byte {
@@ -373,6 +454,27 @@ func (x *ToStore) GetRefusal() string {
 	return ""
 }
 
+func (x *ToStore) GetPull() *Errand {
+	if x != nil {
+		return x.Pull
+	}
+	return nil
+}
+
+func (x *ToStore) GetLocated() uint64 {
+	if x != nil {
+		return x.Located
+	}
+	return 0
+}
+
+func (x *ToStore) GetFiling() *PartList {
+	if x != nil {
+		return x.Filing
+	}
+	return nil
+}
+
 // VoterState comes every 100 ms. The first one accepts the store.
 type VoterState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +491,7 @@ type VoterState struct {
 
 func (x *VoterState) Reset() {
 	*x = VoterState{}
-	mi := &file_inner_proto_msgTypes[5]
+	mi := &file_inner_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +503,7 @@ func (x *VoterState) String() string {
 func (*VoterState) ProtoMessage() {}
 
 func (x *VoterState) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[5]
+	mi := &file_inner_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +516,7 @@ func (x *VoterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterState.ProtoReflect.Descriptor instead.
 func (*VoterState) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{5}
+	return file_inner_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VoterState) GetId() uint32 {
@@ -477,7 +579,7 @@ type SiblingStore struct {
 
 func (x *SiblingStore) Reset() {
 	*x = SiblingStore{}
-	mi := &file_inner_proto_msgTypes[6]
+	mi := &file_inner_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +591,7 @@ func (x *SiblingStore) String() string {
 func (*SiblingStore) ProtoMessage() {}
 
 func (x *SiblingStore) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[6]
+	mi := &file_inner_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +604,7 @@ func (x *SiblingStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiblingStore.ProtoReflect.Descriptor instead.
 func (*SiblingStore) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{6}
+	return file_inner_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiblingStore) GetId() uint32 {
@@ -546,7 +648,7 @@ type StoreCall struct {
 
 func (x *StoreCall) Reset() {
 	*x = StoreCall{}
-	mi := &file_inner_proto_msgTypes[7]
+	mi := &file_inner_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +660,7 @@ func (x *StoreCall) String() string {
 func (*StoreCall) ProtoMessage() {}
 
 func (x *StoreCall) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[7]
+	mi := &file_inner_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +673,7 @@ func (x *StoreCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCall.ProtoReflect.Descriptor instead.
 func (*StoreCall) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{7}
+	return file_inner_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreCall) GetNumber() uint64 {
@@ -714,7 +816,7 @@ type PartList struct {
 
 func (x *PartList) Reset() {
 	*x = PartList{}
-	mi := &file_inner_proto_msgTypes[8]
+	mi := &file_inner_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +828,7 @@ func (x *PartList) String() string {
 func (*PartList) ProtoMessage() {}
 
 func (x *PartList) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[8]
+	mi := &file_inner_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +841,7 @@ func (x *PartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartList.ProtoReflect.Descriptor instead.
 func (*PartList) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{8}
+	return file_inner_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartList) GetRefs() []byte {
@@ -792,7 +894,7 @@ type StoreAnswer struct {
 
 func (x *StoreAnswer) Reset() {
 	*x = StoreAnswer{}
-	mi := &file_inner_proto_msgTypes[9]
+	mi := &file_inner_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +906,7 @@ func (x *StoreAnswer) String() string {
 func (*StoreAnswer) ProtoMessage() {}
 
 func (x *StoreAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[9]
+	mi := &file_inner_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +919,7 @@ func (x *StoreAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAnswer.ProtoReflect.Descriptor instead.
 func (*StoreAnswer) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{9}
+	return file_inner_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreAnswer) GetNumber() uint64 {
@@ -873,7 +975,7 @@ type PassedRelay struct {
 
 func (x *PassedRelay) Reset() {
 	*x = PassedRelay{}
-	mi := &file_inner_proto_msgTypes[10]
+	mi := &file_inner_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +987,7 @@ func (x *PassedRelay) String() string {
 func (*PassedRelay) ProtoMessage() {}
 
 func (x *PassedRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[10]
+	mi := &file_inner_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1000,7 @@ func (x *PassedRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedRelay.ProtoReflect.Descriptor instead.
 func (*PassedRelay) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{10}
+	return file_inner_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PassedRelay) GetRelay() *CertifiedPeer {
@@ -919,14 +1021,20 @@ var File_inner_proto protoreflect.FileDescriptor
 
 const file_inner_proto_rawDesc = "" +
 	"\n" +
-	"\vinner.proto\x12\btallylog\x1a\n" +
-	"home.proto\x1a\rcluster.proto\"\xa4\x01\n" +
+	"\vinner.proto\x12\btallylog\x1a\fappend.proto\x1a\n" +
+	"home.proto\x1a\rcluster.proto\"\xe6\x01\n" +
 	"\aToVoter\x12*\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.tallylog.StoreHelloR\x05hello\x12-\n" +
 	"\x06health\x18\x02 \x01(\v2\x15.tallylog.StoreHealthR\x06health\x12\x16\n" +
 	"\x06synced\x18\x03 \x03(\x04R\x06synced\x12\x12\n" +
 	"\x04full\x18\x04 \x03(\x04R\x04full\x12\x12\n" +
-	"\x04gone\x18\x05 \x03(\x04R\x04gone\"Z\n" +
+	"\x04gone\x18\x05 \x03(\x04R\x04gone\x12\x16\n" +
+	"\x06pulled\x18\x06 \x01(\x04R\x06pulled\x12(\n" +
+	"\x06locate\x18\a \x01(\v2\x10.tallylog.ErrandR\x06locate\"\\\n" +
+	"\x06Errand\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\x12\"\n" +
+	"\x04pull\x18\x03 \x01(\v2\x0e.tallylog.PullR\x04pull\"Z\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -944,11 +1052,14 @@ const file_inner_proto_rawDesc = "" +
 	"\vChapterName\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"g\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xd3\x01\n" +
 	"\aToStore\x12\x16\n" +
 	"\x06orders\x18\x01 \x01(\fR\x06orders\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.tallylog.VoterStateR\x05state\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xc4\x01\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12$\n" +
+	"\x04pull\x18\x04 \x01(\v2\x10.tallylog.ErrandR\x04pull\x12\x18\n" +
+	"\alocated\x18\x05 \x01(\x04R\alocated\x12*\n" +
+	"\x06filing\x18\x06 \x01(\v2\x12.tallylog.PartListR\x06filing\"\xc4\x01\n" +
 	"\n" +
 	"VoterState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
@@ -1001,41 +1112,47 @@ func file_inner_proto_rawDescGZIP() []byte {
 	return file_inner_proto_rawDescData
 }
 
-var file_inner_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_inner_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_inner_proto_goTypes = []any{
 	(*ToVoter)(nil),       // 0: tallylog.ToVoter
-	(*StoreHello)(nil),    // 1: tallylog.StoreHello
-	(*StoreHealth)(nil),   // 2: tallylog.StoreHealth
-	(*ChapterName)(nil),   // 3: tallylog.ChapterName
-	(*ToStore)(nil),       // 4: tallylog.ToStore
-	(*VoterState)(nil),    // 5: tallylog.VoterState
-	(*SiblingStore)(nil),  // 6: tallylog.SiblingStore
-	(*StoreCall)(nil),     // 7: tallylog.StoreCall
-	(*PartList)(nil),      // 8: tallylog.PartList
-	(*StoreAnswer)(nil),   // 9: tallylog.StoreAnswer
-	(*PassedRelay)(nil),   // 10: tallylog.PassedRelay
-	(*LaneList)(nil),      // 11: tallylog.LaneList
-	(*CertifiedPeer)(nil), // 12: tallylog.CertifiedPeer
+	(*Errand)(nil),        // 1: tallylog.Errand
+	(*StoreHello)(nil),    // 2: tallylog.StoreHello
+	(*StoreHealth)(nil),   // 3: tallylog.StoreHealth
+	(*ChapterName)(nil),   // 4: tallylog.ChapterName
+	(*ToStore)(nil),       // 5: tallylog.ToStore
+	(*VoterState)(nil),    // 6: tallylog.VoterState
+	(*SiblingStore)(nil),  // 7: tallylog.SiblingStore
+	(*StoreCall)(nil),     // 8: tallylog.StoreCall
+	(*PartList)(nil),      // 9: tallylog.PartList
+	(*StoreAnswer)(nil),   // 10: tallylog.StoreAnswer
+	(*PassedRelay)(nil),   // 11: tallylog.PassedRelay
+	(*Pull)(nil),          // 12: tallylog.Pull
+	(*LaneList)(nil),      // 13: tallylog.LaneList
+	(*CertifiedPeer)(nil), // 14: tallylog.CertifiedPeer
 }
 var file_inner_proto_depIdxs = []int32{
-	1,  // 0: tallylog.ToVoter.hello:type_name -> tallylog.StoreHello
-	2,  // 1: tallylog.ToVoter.health:type_name -> tallylog.StoreHealth
-	3,  // 2: tallylog.StoreHealth.damaged:type_name -> tallylog.ChapterName
-	5,  // 3: tallylog.ToStore.state:type_name -> tallylog.VoterState
-	6,  // 4: tallylog.VoterState.siblings:type_name -> tallylog.SiblingStore
-	8,  // 5: tallylog.StoreCall.read:type_name -> tallylog.PartList
-	8,  // 6: tallylog.StoreCall.manifest:type_name -> tallylog.PartList
-	8,  // 7: tallylog.StoreCall.mend:type_name -> tallylog.PartList
-	3,  // 8: tallylog.StoreCall.offer:type_name -> tallylog.ChapterName
-	3,  // 9: tallylog.StoreCall.filed:type_name -> tallylog.ChapterName
-	11, // 10: tallylog.StoreCall.expect:type_name -> tallylog.LaneList
-	8,  // 11: tallylog.StoreAnswer.pushed:type_name -> tallylog.PartList
-	12, // 12: tallylog.PassedRelay.relay:type_name -> tallylog.CertifiedPeer
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: tallylog.ToVoter.hello:type_name -> tallylog.StoreHello
+	3,  // 1: tallylog.ToVoter.health:type_name -> tallylog.StoreHealth
+	1,  // 2: tallylog.ToVoter.locate:type_name -> tallylog.Errand
+	12, // 3: tallylog.Errand.pull:type_name -> tallylog.Pull
+	4,  // 4: tallylog.StoreHealth.damaged:type_name -> tallylog.ChapterName
+	6,  // 5: tallylog.ToStore.state:type_name -> tallylog.VoterState
+	1,  // 6: tallylog.ToStore.pull:type_name -> tallylog.Errand
+	9,  // 7: tallylog.ToStore.filing:type_name -> tallylog.PartList
+	7,  // 8: tallylog.VoterState.siblings:type_name -> tallylog.SiblingStore
+	9,  // 9: tallylog.StoreCall.read:type_name -> tallylog.PartList
+	9,  // 10: tallylog.StoreCall.manifest:type_name -> tallylog.PartList
+	9,  // 11: tallylog.StoreCall.mend:type_name -> tallylog.PartList
+	4,  // 12: tallylog.StoreCall.offer:type_name -> tallylog.ChapterName
+	4,  // 13: tallylog.StoreCall.filed:type_name -> tallylog.ChapterName
+	13, // 14: tallylog.StoreCall.expect:type_name -> tallylog.LaneList
+	9,  // 15: tallylog.StoreAnswer.pushed:type_name -> tallylog.PartList
+	14, // 16: tallylog.PassedRelay.relay:type_name -> tallylog.CertifiedPeer
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_inner_proto_init() }
@@ -1043,9 +1160,10 @@ func file_inner_proto_init() {
 	if File_inner_proto != nil {
 		return
 	}
+	file_append_proto_init()
 	file_home_proto_init()
 	file_cluster_proto_init()
-	file_inner_proto_msgTypes[7].OneofWrappers = []any{
+	file_inner_proto_msgTypes[8].OneofWrappers = []any{
 		(*StoreCall_Read)(nil),
 		(*StoreCall_Manifest)(nil),
 		(*StoreCall_Mend)(nil),
@@ -1060,7 +1178,7 @@ func file_inner_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_inner_proto_rawDesc), len(file_inner_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/intake"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -120,7 +120,7 @@ func forgeResults(l *liar, told func()) {
 
 // answerPulls changes each bundle that another broker pulls.
 func (l *liar) answerPulls(told func(), change func(bundle []byte) []byte) {
-	l.tap(intake.PullChannel, func(c link) tap {
+	l.tap(pull.Channel, func(c link) tap {
 		if !c.served {
 			return tap{}
 		}
@@ -168,7 +168,7 @@ func floodPulls(l *liar, told func()) {
 	}
 	l.tap(channel.Stream, learn(batch.ParseBundle))
 	l.tapPassed(learn(batch.ParseManifest))
-	l.tap(intake.PullChannel, func(c link) tap {
+	l.tap(pull.Channel, func(c link) tap {
 		if c.served {
 			return tap{}
 		}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tallyway/tallylog/internal/broker/intake"
 	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -65,7 +65,7 @@ func sendManifests(l *liar, told func()) {
 		told()
 		return falseManifest(b)
 	}
-	for _, ch := range []transport.Channel{intake.PullChannel, channel.Stream} {
+	for _, ch := range []transport.Channel{pull.Channel, channel.Stream} {
 		l.tap(ch, func(c link) tap {
 			return tap{out: func(f transport.Frame) { c.Send(f.Head, swap(f.Body)) }}
 		})

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker"
-	"github.com/tallyway/tallylog/internal/broker/intake"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/broker/repair"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
@@ -175,7 +175,7 @@ func (n failingNetwork) Serve(l loop.Loop, ch transport.Channel, open transport.
 func (n failingNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
 	wrapped := open
 	switch ch.Name {
-	case intake.PullChannel.Name:
+	case pull.Channel.Name:
 		wrapped = n.failing(open, &n.broker.jumps.pullsFailUntil)
 	case repair.Channel.Name:
 		wrapped = func(c transport.Conn) transport.Handler { return open(&askingConn{c, n.broker}) }

@@ -1,0 +1,84 @@
+package intake
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// While more than f members' bundles are late, this broker's own links are the likely
+	// cause, and pulls would fill them further. Then a relay must be silent for crowdedGrace.
+	crowdedGrace = 250 * time.Millisecond
+	// maxGrace ends the wait for a relay that sends anything but the bundle.
+	maxGrace = time.Second
+)
+
+// graces are how long a connected relay has to bring a bundle that is ordered, or that f+1 peers report.
+// The two slowest brokers often have it in transit, and a pull would add to their load.
+type graces struct{ ordered, reported time.Duration }
+
+// graces are longer without stores, since pulls then share a link with votes.
+func (cfg *Config) graces() graces {
+	if cfg.split() {
+		return graces{4 * time.Millisecond, 4 * time.Millisecond}
+	}
+	return graces{10 * time.Millisecond, 100 * time.Millisecond}
+}
+
+// lateness knows the relays that have yet to bring bundles which other members have.
+type lateness struct {
+	cfg     *Config
+	ordered map[*relayConn]int // how many each owes
+	gaps    map[wire.StreamID]owing
+}
+
+// owing is a relay that may still bring an unordered bundle.
+type owing struct {
+	relay *relayConn
+	ref   batch.Ref
+}
+
+func newLateness(cfg *Config) *lateness {
+	return &lateness{cfg: cfg, ordered: map[*relayConn]int{}, gaps: map[wire.StreamID]owing{}}
+}
+
+func (l *lateness) count(r *relayConn, bundles int) {
+	if l.ordered[r] += bundles; l.ordered[r] == 0 {
+		delete(l.ordered, r)
+	}
+}
+
+// spread returns the members of the late relays, and the stores that they are at.
+func (l *lateness) spread() (map[wire.MemberID]bool, map[*store]bool) {
+	members, stores := map[wire.MemberID]bool{}, map[*store]bool{}
+	for r := range l.ordered {
+		members[r.member], stores[r.store] = true, true
+	}
+	for _, o := range l.gaps {
+		if o.relay.mayBring(o.ref) {
+			members[o.relay.member], stores[o.relay.store] = true, true
+		}
+	}
+	return members, stores
+}
+
+// crowded is false while most stores are on time, since they can pull for the rest.
+func (l *lateness) crowded() bool {
+	members, stores := l.spread()
+	cluster := l.cfg.Trust.Cluster()
+	return len(members) > cluster.Faulty() && 2*len(stores) > len(cluster.Stores(l.cfg.Self))
+}
+
+// wait returns when to look again at a bundle that has been lacking since a time, or zero to pull it. The relay may be nil.
+func (l *lateness) wait(r *relayConn, since time.Time, grace time.Duration) time.Duration {
+	now := l.cfg.Loop.Now()
+	if wait := grace - now.Sub(since); wait > 0 {
+		return wait
+	}
+	if r != nil && now.Sub(r.heard) < crowdedGrace && now.Sub(since) < maxGrace && l.crowded() {
+		return l.cfg.graces().ordered
+	}
+	return 0
+}

@@ -1,0 +1,143 @@
+package pull
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+var errUnasked = errors.New("a peer answered a pull that was not made")
+
+// Peers is a process's connections to all that supply other members' bundles. It belongs to its loop.
+type Peers struct {
+	cfg     Config
+	follows *identity.Cluster // nil while it has no connections
+	servers []*server         // the one that was asked longest ago comes first
+}
+
+type server struct {
+	transport.Target
+	link *transport.Link
+	asks []*ask // on its connection, oldest first
+
+	mu sync.Mutex
+	// expected counts the answers that have yet to be read, so that nothing else costs a check.
+	expected map[batch.Ref]int
+}
+
+type ask struct {
+	ref  batch.Ref
+	done func(*batch.Bundle)
+}
+
+// NewPeers dials nobody until Follow.
+func NewPeers(cfg Config) *Peers { return &Peers{cfg: cfg} }
+
+// Follow keeps connections to the addresses that members now list, or to none if this process does not pull.
+func (p *Peers) Follow(pulls bool) {
+	var cluster *identity.Cluster
+	if pulls {
+		cluster = p.cfg.Trust.Cluster()
+	}
+	if cluster == p.follows {
+		return
+	}
+	old := p.servers
+	p.follows, p.servers = cluster, nil
+	for id := wire.MemberID(0); pulls && int(id) < cluster.Size(); id++ {
+		for _, to := range Channel.ServersOf(cluster, id) {
+			if i := slices.IndexFunc(old, func(s *server) bool { return s.Target == to }); i >= 0 {
+				p.servers = append(p.servers, old[i])
+				old = slices.Delete(old, i, i+1)
+			} else if id != p.cfg.Self {
+				p.servers = append(p.servers, p.dial(to))
+			}
+		}
+	}
+	for _, s := range old {
+		s.link.Close()
+	}
+}
+
+func (p *Peers) dial(to transport.Target) *server {
+	s := &server{Target: to, expected: map[batch.Ref]int{}}
+	s.link = transport.Keep(p.cfg.Loop, p.cfg.Network, Channel, func() transport.Target { return to }, func(transport.Conn) transport.Handler {
+		return transport.Handler{Closed: s.closed, Receive: transport.Decoding(func(m *wire.Pull, body []byte) (func(), error) {
+			return s.receive(p.cfg.Trust.Cluster(), m, body)
+		})}
+	})
+	return s
+}
+
+// Ask pulls a bundle from a member, at the server that owes the fewest answers. It calls done at most once, and
+// never before it returns, with the verified bundle or nil. A member that stays connected may never answer.
+func (p *Peers) Ask(from wire.MemberID, m *wire.Pull, done func(*batch.Bundle)) {
+	best := -1
+	for i, s := range p.servers {
+		if s.Member == from && s.link.Conn() != nil && (best < 0 || len(s.asks) < len(p.servers[best].asks)) {
+			best = i
+		}
+	}
+	ref, err := RefOf(m)
+	if best < 0 || err != nil || len(p.servers[best].asks) >= MaxAsked {
+		p.cfg.Loop.Post(func() { done(nil) })
+		return
+	}
+	s := p.servers[best]
+	p.servers = append(slices.Delete(p.servers, best, best+1), s)
+	s.asks = append(s.asks, &ask{ref, done})
+	s.mu.Lock()
+	s.expected[ref]++
+	s.mu.Unlock()
+	transport.Send(s.link.Conn(), m)
+}
+
+// expects uses up one expected answer.
+func (s *server) expects(ref batch.Ref) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	left := s.expected[ref] - 1
+	if s.expected[ref] = left; left <= 0 {
+		delete(s.expected, ref)
+	}
+	return left >= 0
+}
+
+func (s *server) receive(cluster *identity.Cluster, m *wire.Pull, body []byte) (func(), error) {
+	ref, err := RefOf(m)
+	if err != nil || !s.expects(ref) {
+		return nil, errUnasked
+	}
+	var b *batch.Bundle
+	if len(body) > 0 {
+		if b, err = pass.OpenBundle(cluster, body); err != nil {
+			return nil, err
+		} else if b.Ref != ref {
+			return nil, errUnasked
+		}
+	}
+	return func() {
+		if i := slices.IndexFunc(s.asks, func(a *ask) bool { return a.ref == ref }); i >= 0 {
+			done := s.asks[i].done
+			s.asks = slices.Delete(s.asks, i, i+1)
+			done(b)
+		}
+	}, nil
+}
+
+func (s *server) closed(error) {
+	s.mu.Lock()
+	clear(s.expected)
+	s.mu.Unlock()
+	failed := s.asks
+	s.asks = nil
+	for _, a := range failed {
+		a.done(nil)
+	}
+}

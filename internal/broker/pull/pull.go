@@ -1,0 +1,49 @@
+// Package pull carries bundles from one member to another, by hash. Each end is the member's
+// stores if it lists any, and otherwise its voter. What to pull, and from whom, is for the intake to say.
+package pull
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// Channel carries wire.Pull both ways.
+var Channel = transport.Channel{
+	Name:     "tallylog/pull/2",
+	Callers:  identity.Broker,
+	Server:   identity.Broker,
+	Conns:    4 * identity.MaxStores,
+	AtStores: true,
+	Up:       transport.Limits{Head: 128, Queue: 1 << 20},
+	Down:     transport.Limits{Head: 128, Body: batch.MaxBundleBytes, Queue: 2 * maxSupplyQueue},
+}
+
+// Config is the process that pulls or supplies.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Trust   *identity.Trust
+	Self    wire.MemberID
+}
+
+var errBadPull = errors.New("a pull names no hash")
+
+// For returns the pull of a bundle.
+func For(ref batch.Ref) *wire.Pull {
+	return &wire.Pull{Stream: uint64(ref.Stream), Number: ref.Number, Hash: ref.Hash[:]}
+}
+
+// RefOf returns the bundle that a pull names.
+func RefOf(m *wire.Pull) (batch.Ref, error) {
+	hash, ok := proof.ToHash(m.GetHash())
+	if !ok {
+		return batch.Ref{}, errBadPull
+	}
+	return batch.Ref{Stream: wire.StreamID(m.Stream), Number: m.Number, Hash: hash}, nil
+}

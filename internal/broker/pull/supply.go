@@ -1,0 +1,131 @@
+package pull
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// What one member's pulls may cost another.
+const (
+	// MaxAsked is how many may be unanswered.
+	MaxAsked       = 256
+	maxSupplyReads = 4
+	supplyRate     = 100 << 20 // bytes a second, which the stores split evenly
+	askCost        = 8 << 10   // bytes that each pull counts for at each store that it may be sought at
+	maxSupplyQueue = 32 << 20
+	// minPause keeps small debts from costing the loop a timer each.
+	minPause = time.Millisecond
+)
+
+// Source finds the bundle that a pull names. It calls done once, on the loop and
+// never before it returns, with nil if it has none.
+type Source func(ref batch.Ref, m *wire.Pull, done func([]byte))
+
+// supplier answers one member's pulls.
+type supplier struct {
+	cfg       Config
+	source    Source
+	valve     *fair.Valve
+	debt      loop.Timer // nil unless the allowance is overdrawn, and nothing is read or answered
+	allowance *rate.Limiter
+	asks      []asked
+	reading   int
+}
+
+type asked struct {
+	ref  batch.Ref
+	pull *wire.Pull
+	conn transport.Conn
+}
+
+// Supply answers other members' pulls.
+func Supply(cfg Config, source Source) {
+	suppliers := make([]*supplier, cfg.Trust.Cluster().Size())
+	for i := range suppliers {
+		suppliers[i] = &supplier{cfg: cfg, source: source, valve: fair.NewValve(cfg.Loop), allowance: rate.NewLimiter(supplyRate, maxSupplyQueue/2)}
+	}
+	cfg.Network.Serve(cfg.Loop, Channel, func(c transport.Conn) transport.Handler { return suppliers[c.Peer().Member].open(c) })
+}
+
+func (s *supplier) open(c transport.Conn) transport.Handler {
+	// The oldest make room, since a machine that lost power leaves its connection open.
+	if conns := s.valve.Conns(); len(conns) >= Channel.Conns/2 {
+		conns[0].Close()
+		s.forget(conns[0])
+	}
+	s.valve.Add(c)
+	return transport.Handler{
+		Receive: transport.Decoding(func(m *wire.Pull, _ []byte) (func(), error) {
+			s.cfg.Loop.Post(func() { s.charge(askCost * s.servers()) })
+			ref, err := RefOf(m)
+			return func() { s.ask(asked{ref, m, c}) }, err
+		}),
+		Closed: func(error) { s.forget(c) },
+	}
+}
+
+func (s *supplier) forget(c transport.Conn) {
+	s.valve.Remove(c)
+	s.asks = slices.DeleteFunc(s.asks, func(a asked) bool { return a.conn == c })
+}
+
+func (s *supplier) servers() int { return max(len(s.cfg.Trust.Cluster().Stores(s.cfg.Self)), 1) }
+
+func (s *supplier) charge(bytes int) {
+	if part := supplyRate / rate.Limit(s.servers()); part != s.allowance.Limit() {
+		s.allowance.SetLimitAt(s.cfg.Loop.Now(), part)
+	}
+	wait := fair.Spend(s.allowance, s.cfg.Loop.Now(), bytes)
+	if wait == 0 {
+		return
+	} else if s.debt != nil {
+		s.debt.Stop()
+	}
+	s.valve.SetFull(true)
+	s.debt = s.cfg.Loop.After(max(wait, minPause), func() {
+		s.debt = nil
+		s.serve()
+		s.valve.SetFull(s.debt != nil)
+	})
+}
+
+func (s *supplier) ask(a asked) {
+	if len(s.asks) >= MaxAsked {
+		a.conn.Close()
+		return
+	}
+	s.asks = append(s.asks, a)
+	s.serve()
+}
+
+func (s *supplier) serve() {
+	for len(s.asks) > 0 && s.reading < maxSupplyReads && s.debt == nil {
+		a := s.asks[0]
+		if s.asks = s.asks[1:]; s.queued() > maxSupplyQueue {
+			transport.Send(a.conn, a.pull)
+			continue
+		}
+		s.reading++
+		s.source(a.ref, a.pull, func(bundle []byte) {
+			s.reading--
+			transport.Send(a.conn, a.pull, bundle)
+			s.charge(len(bundle))
+			s.serve()
+		})
+	}
+}
+
+func (s *supplier) queued() (bytes int) {
+	for _, c := range s.valve.Conns() {
+		bytes += c.Queued()
+	}
+	return bytes
+}

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/pull"
+	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// This file has stores pull and supply bundles in their voter's place.
+
+// questions are those that one end of a control connection has put to the other. The zero answer ends them all.
+type questions[T any] struct {
+	last uint64
+	open map[uint64]func(T)
+}
+
+func (q *questions[T]) put(done func(T)) (number uint64) {
+	if q.open == nil {
+		q.open = map[uint64]func(T){}
+	}
+	q.last++
+	q.open[q.last] = done
+	return q.last
+}
+
+func (q *questions[T]) answer(number uint64, answer T) {
+	if done := q.open[number]; done != nil {
+		delete(q.open, number)
+		done(answer)
+	}
+}
+
+func (q *questions[T]) fail() {
+	var none T
+	for _, number := range slices.Sorted(maps.Keys(q.open)) {
+		q.answer(number, none)
+	}
+}
+
+// Pull implements payloads.Stores.
+func (h *Hub) Pull(l loop.Loop, at payloads.ID, from wire.MemberID, ref batch.Ref, done func(*batch.Bundle)) {
+	finish := func(b *batch.Bundle) { h.deliver(l, func() { done(b) }) }
+	h.cfg.Loop.Post(func() {
+		if at == payloads.Own {
+			h.peers.Ask(from, pull.For(ref), finish)
+		} else if r := h.find(at); r != nil {
+			transport.Send(r.conn, &wire.ToStore{Pull: &wire.Errand{Number: r.pulls.put(finish), Member: uint32(from), Pull: pull.For(ref)}})
+		} else {
+			finish(nil)
+		}
+	})
+}
+
+// pull leaves the bundle in memory, where an order to keep it finds it.
+func (v *voter) pull(e *wire.Errand) {
+	v.store.peers.Ask(wire.MemberID(e.Member), e.Pull, func(b *batch.Bundle) {
+		var manifest []byte
+		if b != nil {
+			v.store.pulled.add(b.Ref, []*batch.Bundle{b}, b.Size())
+			manifest = b.Manifest()
+		}
+		transport.Send(v.conn, &wire.ToVoter{Pulled: e.Number}, manifest)
+	})
+}
+
+// name says where stores have a bundle that may be filed. It blocks.
+func (h *Hub) name(ref batch.Ref) payloads.Name {
+	if filed, err := h.cfg.Name(ref); err == nil {
+		return filed
+	}
+	return payloads.Name{Ref: ref} // no chapter can be read, but a store may still have it loose
+}
+
+// filing is how stores find a bundle, or the bundle itself if the voter's folder has it.
+type filing struct {
+	name   *payloads.Name
+	bundle []byte
+}
+
+func (h *Hub) locate(ref batch.Ref, done func(filing)) {
+	var f filing
+	h.onOwn(func() (err error) {
+		f.name = new(h.name(ref))
+		f.bundle, err = h.cfg.Own.ReadBundle(*f.name)
+		return err
+	}, func(error) { done(f) })
+}
+
+// supply is the voter's source. One that lists stores gives only what its own folder has, for
+// members that have yet to learn of them.
+func (h *Hub) supply(ref batch.Ref, _ *wire.Pull, done func([]byte)) {
+	h.locate(ref, func(f filing) {
+		if f.bundle != nil || len(h.listed()) > 0 {
+			done(f.bundle)
+		} else {
+			h.Read(h.cfg.Loop, []payloads.Part{f.name.Whole()}, func(found [][]byte) { done(found[0]) })
+		}
+	})
+}
+
+func (r *remote) locate(e *wire.Errand) {
+	ref, _ := pull.RefOf(e.Pull) // nothing has the zero ref
+	r.hub.locate(ref, func(f filing) {
+		transport.Send(r.conn, &wire.ToStore{Located: e.Number, Filing: listParts([]payloads.Part{f.name.Whole()}, true)}, f.bundle)
+	})
+}
+
+// supply is a store's source. It asks the voter only about a bundle that is no longer new.
+func (s *Store) supply(ref batch.Ref, m *wire.Pull, done func([]byte)) {
+	read := func(n payloads.Name, done func([]byte)) {
+		s.readBulk(s.cfg.Loop, []payloads.Part{n.Whole()}, func(found [][]byte) { done(found[0]) })
+	}
+	located := func(f filing) {
+		if f.name == nil || f.bundle != nil || f.name.Chapter == (payloads.Chapter{}) {
+			done(f.bundle)
+		} else {
+			read(*f.name, done)
+		}
+	}
+	read(payloads.Name{Ref: ref}, func(bundle []byte) {
+		if v := s.voter; bundle != nil || v == nil {
+			done(bundle)
+		} else {
+			transport.Send(v.conn, &wire.ToVoter{Locate: &wire.Errand{Number: v.filings.put(located), Pull: m}})
+		}
+	})
+}
+
+func (v *voter) located(m *wire.ToStore, body []byte) {
+	var f filing
+	if parts, _ := parseParts(m.Filing); len(parts) == 1 { // nothing is found by a malformed one
+		f.name = &parts[0].Name
+	}
+	if len(body) > 0 {
+		f.bundle = body
+	}
+	v.filings.answer(m.Located, f)
+}
