@@ -1,0 +1,51 @@
+# Stores in the simulator
+
+Splitting a broker into a voter and stores put a network, and separate fates, between parts that had shared one process and one disk.
+The handling of those faults had been worked out by reading, so the simulator had to try it.
+
+## Choices
+
+**A store is a machine like any other, and has its member's character.** The faults that took a broker now take a *server*, which is a voter or a store. So no
+fault was written twice, and a sound member's stores never lose their disks. The exception is wiping them in turn while fewer than f members are faulty, each
+once the last says that it is whole. That is the only way in which more than f members can lose what they once reported.
+
+**The operator believes the product.** A drained store is thrown away at the first status that allows it, and a copy of the remaining disks is read at that instant.
+Waiting a little longer would have been more like a person, and would have hidden three of the bugs below.
+
+**Check the cause, again.** To make stale reports order a bundle that nobody holds takes three wipes and a lying leader in the right order. So one bundle is
+stranded at one member after the calm, and the checks ask only whether its store kept it and whether a rejoin followed its loss. The four bugs planted there
+fell within 54 seeds. Filing is watched in the same way, by the names of files, and its planted bug fell at seed 6.
+
+**A third of the seeds keep no stores**, since most small clusters will run so. With zero to three drawn for every member, only one cluster of four in 256 would have had none.
+
+**Garbling spares the channels inside a member.** One bad frame in eight there would only take the liar's stores out of action, and its lies to others with them.
+Three lies of their own took its place: false manifests to its own voter, manifests in place of bundles to others, and posing as another member's store.
+
+## What it found
+
+| Bug | Effect |
+|---|---|
+| A store verified bundles until 8 MiB were unanswered, and only the voter kept a budget of signatures | A member with a budget of 200 a second cost a store 34,000 checks in 4 s, ten times the bound |
+| A bundle that was ordered and not yet in a chapter counted as safe at an unlisted store | The voter said that it lacked nothing, and the store was thrown away with its member's only copy |
+| The same, while that store's slow disk was still writing it | The same. It came in 1 of 700 seeds after the first was mended |
+| Stores answered for a later chapter first. Intake then forgot the earlier one's bundles, while it still counted as only awaited | The same, by a third way |
+| One of two copies within a member rotted. The chapter stayed whole, so nothing was mended, and reads took the first answer | A member that had an event could fail to serve it for good |
+
+None lost an acknowledged event, since other members had copies. But each of the three in draining made an honest member one of the f without saying so.
+
+## Where the simulator was wrong
+
+Two planted bugs passed 400 seeds at first. A voter that took any broker for its store was saved by its call back to the store's address, so no
+check at the end of a run saw it. A home that checked no event was never called a liar. Both are now checked on the wire.
+
+The first seeds with stores were clean so soon that I doubted them. In 1,600, only 80 had drained a store and 129 had cut one off. Seeds that strike stores three times as often
+then found the last three bugs above within 900.
+
+The simulated operator had replaced a broker's key and kept its certificate, which no real broker accepts. Nothing had minded until stores knew their voter by that key.
+
+Four failures were the checks' own. A gap grows without a new checkpoint when a store is full, or answers late for a chapter. An unreported copy backs no
+acknowledgement, so a drained store may take one with it. After a recovery, liars and one honest broker can lead the rest to any term below the plan's. And two emptied brokers
+whose cluster file had neither survivor's address could never find them: the manual now says to hand out the newest file.
+
+One stall is a real limit. A voter with stores takes no guests, so when a member's own voter is dead and nobody runs a standalone relay, its producers cannot write.
+Seeds with a faulty member therefore have one.
