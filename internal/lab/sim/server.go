@@ -21,10 +21,10 @@ const ampleDisk = 1 << 40
 // server is a machine that has a broker's key and a data folder: a voter's or a store's.
 type server struct {
 	*node
-	of          *brokerNode
-	backups     []simhost.Snapshot
-	syncMayFail bool
-	full        bool
+	of              *brokerNode
+	backups         []simhost.Snapshot
+	syncMayFail     bool
+	full, staysFull bool
 }
 
 func (r *run) newServer(of *brokerNode, address string, credential *identity.Credential, program func(*simhost.Process, *identity.Trust)) *server {
@@ -102,8 +102,9 @@ func (s *server) fillDisk(lasts time.Duration) {
 		s.Disk.SetCapacity(total - free + s.run.rand.Int64N(1<<s.run.rand.IntN(22)))
 		s.full = true
 		s.run.undoAfter(lasts, func() {
-			s.full = false
-			s.Disk.SetCapacity(ampleDisk)
+			if s.full = s.staysFull; !s.full {
+				s.Disk.SetCapacity(ampleDisk)
+			}
 		})
 	}
 }

@@ -37,6 +37,10 @@ func (p *plan) aimAtStores(r *rand.Rand) {
 		aimed = append(aimed, fault{"stores-wiped-in-turn", wipeInTurn})
 	}
 	p.faults = append(some(r, p.faults, 0.3), some(r, aimed, 0.4)...)
+	// No other fault may take the store's sibling, or another sound member's copy.
+	if !p.has("disaster") && !p.has("restock") && !p.has("stores-wiped-in-turn") {
+		p.faults = append(p.faults, fault{"store-fails-for-good", failForGood})
+	}
 	p.storm, p.faultGap, p.rowGap = max(p.storm, 5*time.Second), p.faultGap/3, p.rowGap/2
 }
 
@@ -46,6 +50,23 @@ func onStore(strike func(*server, time.Duration), characters ...character) func(
 		servers := b.servers()
 		return pick(b.run.rand, servers[min(1, len(servers)-1):])
 	}, strike, characters)
+}
+
+// failForGood has one store of a sound member die, freeze or stay full, once a run. All history has f+1
+// honest copies, so that may come on top of f faulty members, and the quorum may then rest on its sibling.
+func failForGood(r *run, _ time.Duration) string {
+	stores := pick(r.rand, r.soundBrokers()).keptStores()
+	if r.result.Fired["store-fails-for-good"] > 0 || len(stores) < 2 {
+		return ""
+	}
+	s := pick(r.rand, stores)
+	if r.rand.IntN(2) == 0 || !s.alive() {
+		s.perish()
+		return s.Address
+	}
+	s.staysFull = true
+	s.fillDisk(0)
+	return s.Address + ", which is full"
 }
 
 // wipeInTurn makes a sound member one of the f, if there is room for one, until it says that it is whole

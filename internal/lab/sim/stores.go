@@ -176,7 +176,8 @@ func (s *storeNode) shownAs(status *wire.BrokerStatus, state wire.StoreCondition
 // storesUnsettled says what an honest member's stores have yet to do in the calm.
 func (b *brokerNode) storesUnsettled(status *wire.BrokerStatus) error {
 	for _, s := range b.keptStores() {
-		if !s.alive() || !s.shownAs(status, wire.StoreCondition_SERVING) || !s.store.Serving() {
+		shown := s.shownAs(status, wire.StoreCondition_SERVING) || s.staysFull && s.shownAs(status, wire.StoreCondition_FULL)
+		if !s.alive() || !shown || !s.store.Serving() {
 			return fmt.Errorf("%s neither serves nor has been drained: its voter lacks %d blocks, and has %v", s.Address, status.MissingBlocks, status.Stores)
 		}
 	}
