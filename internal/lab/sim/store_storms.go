@@ -37,6 +37,9 @@ func (p *plan) aimAtStores(r *rand.Rand) {
 		aimed = append(aimed, fault{"stores-wiped-in-turn", wipeInTurn})
 	}
 	p.faults = append(some(r, p.faults, 0.3), some(r, aimed, 0.4)...)
+	if i := slices.IndexFunc(p.characters, func(c character) bool { return c != sound }); i >= 0 && p.has("stores-wiped-in-turn") && r.IntN(2) == 0 {
+		p.characters[i] = sound // to leave room among the f
+	}
 	// No other fault may take the store's sibling, or another sound member's copy.
 	if !p.has("disaster") && !p.has("restock") && !p.has("stores-wiped-in-turn") {
 		p.faults = append(p.faults, fault{"store-fails-for-good", failForGood})
