@@ -3,6 +3,7 @@ package pass
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/time/rate"
 
@@ -66,6 +67,11 @@ type member struct {
 type waiting struct {
 	*batch.Bundle
 	from *passage
+}
+
+// costOf is about what a parsed bundle takes in memory.
+func costOf(b *batch.Bundle) int {
+	return len(b.Bytes) + bundleCost + b.EventCount()*int(unsafe.Sizeof(batch.Item{}))
 }
 
 // passage is a relay's connection, and its twin to the voter.
@@ -141,7 +147,7 @@ func (p *Passer) Answered(from wire.MemberID, ref batch.Ref) *batch.Bundle {
 		i--
 	}
 	w := all[i]
-	w.from.count(-len(w.Bytes) - bundleCost)
+	w.from.count(-costOf(w.Bundle))
 	m.set(ref, slices.Delete(all, i, i+1))
 	return w.Bundle
 }
@@ -216,7 +222,7 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
 	return func() {
 		g.member.waiting[ref] = append(g.member.waiting[ref], waiting{b, g})
-		g.count(len(f.Body) + bundleCost)
+		g.count(costOf(b))
 		g.voter.Send(f.Head, manifest)
 	}, nil
 }
