@@ -32,6 +32,27 @@ lanes' chains 38%, and the tree of lane heads 26% with its copying. At 4,096 lan
 - **Hashing lanes on several cores.** The core would need goroutines, which the simulator cannot replay. Worth another look only if execution becomes the limit.
 - **One chain step for a run of events.** A consumer could then verify only at the ends of runs, and a delivery could not stop short.
 
+## Lifting the ceiling
+
+With stores, execution did become the limit. In 15 s at 400,000 events a second on a real voter, its loop took 5.3 s: indexing 1.0, the lanes' chains 1.35,
+judging batches and encoding their results 1.0, the tree of heads 0.75, and the rest 1.2. About 3 s of that grows with the events, so 2 million would not fit.
+
+**Indexing left the loop.** A loop of its own would have let a home ask for rows that were not there yet, and so tell a worker that an event was missing. So `History.Add`
+only queues the block, a goroutine indexes it, and any reader first indexes what is left. Nobody can see the difference.
+
+**Lanes are hashed in pieces of 512 events.** The core still has no goroutine: its caller passes a function that runs the pieces, in turn in the simulator. The loop takes pieces
+too, so on a busy machine it never waits for a thread that has not begun. The serial pass now moves 8 bytes an event, and each piece allocates and fills its own entries in order.
+
+| A block, in 512 lanes, on 8 processors | Before | After |
+|---|---|---|
+| 200 batches of 10 | 1.2 to 1.9 ms | 1.1 to 1.3 ms |
+| 200 batches of 40, as at 2 million a second | 2.7 to 3.2 ms | 1.7 to 2.2 ms |
+
+Those are five runs each on a machine with twice as many busy threads as cores. I expected the cores to give the gain, but with one processor for the pieces the second row took 1.8 to 2.3 ms:
+most of it is from filling the entries in order. So what idle cores give is not measured here. In the profile of that row, 71% of execution is in the pieces, which leaves about 0.7 ms that is serial.
+
+Results' trees and retention's hashes could be pieces too. They are 0.15 ms a block together, and would wake a thread for the smallest block, so they stay.
+
 ## Snapshots
 
 The plan had `Snapshot` build the protobuf message. For 5,000 sessions that is thousands of allocations on the serial stage, so it only copies flat values, and

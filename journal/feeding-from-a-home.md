@@ -33,6 +33,42 @@ before a mismatch, and so there would be two encodings and two checks.
 **Blocks are published in order.** I first planned to let lanes pass a slow block. At this load a lane gets an event from each store every 8 ms, so a slow store
 holds up every busy lane anyway, and parts that are not at the latest head each cost a signature. Quiet lanes wait 100 ms at most.
 
+## After the first real runs
+
+On 78 machines at 400,000 events/s, gathering took 3.5 ms, with a p99 of 16 to 32, and a voter sent 45 MB/s, mostly to homes. Their links also fall to about 5 MB/s for 200 ms now and then,
+and each home's was just over that. So all three choices above were reversed.
+
+**Stores push events before they are ordered.**
+
+| Option, with six stores | Hops after execution | Frames that a store sends its siblings each second |
+|---|---|---|
+| The home asks, as at first | 3 | 2,500 |
+| The voter tells each store what to push (on paper) | 2 | 1,250, and the voter sends each store every home's rows |
+| Each bundle is pushed as it comes (on paper) | 1 | 3,900 |
+| **Bundles are pushed together, every 4 ms** | 1 | 1,250 |
+
+A bundle takes about 12 ms from being admitted to being executed, which hides the 4 ms and most hiccups. Only the lanes that the voter routes to a home are pushed there, and only from admitted bundles,
+so nobody gains free bytes. On one loaded machine, with three stores a member at 10,000 events/s, gathering fell from 3.0 to 0.5 ms, in one run each.
+
+I wanted to drop the live read, and read whatever was not pushed as old events. But a new subscription misses the pushes of its first 12 ms, and a hiccup would send every lane to the voter, eight at a time.
+So the read stays for what is lacking. A store leaves out of its answer what it has already pushed, since a link that fell behind would otherwise carry everything twice.
+
+**Lanes pass a slow store.** Half of the busy lanes have no event from a given store in one block, and quiet ones seldom do. A block now goes to the feed at once, and names the lanes that are still coming. That also removed the
+queue of blocks, and four hops between goroutines. The wait stays at 100 ms: it now holds up nobody else, and ending it sooner would only ask the same slow store again, along with every disk.
+
+**A home gets only the paths that it needs, and two hashes for each run.**
+
+| For the block in the table above | At first | Paths of open lanes | And rows without hashes or times |
+|---|---|---|---|
+| Bytes to a home | 23,700 | 16,300 | 13,000 |
+| The voter's time for each home | 55 µs | 34 µs | |
+| The home's decoding | 235 µs | 68 µs | |
+
+Having each home sign its own heads would have needed no paths at all. But a consumer takes a head that is signed on demand for a backlog, and then waits up to 2 s for a copy in place of 20 ms. For the same reason the
+voter sends a newly opened lane's path at once, and not with the next block. Only nodes that changed are sent, so a reader of thousands of quiet lanes costs little.
+
+One check serves new and old rows after all: it keeps the events up to the last running hash that matches.
+
 ## Old events
 
 The first version asked the voter and all stores once for each lane. A reader at the ends of many lanes then cost 12 frames for each lane and block, with six stores,

@@ -79,7 +79,7 @@ func decodeReply(head []byte) ([]read, error) {
 	if err := wire.Decode(head, reply); err != nil {
 		return nil, err
 	}
-	rows, err := decodeRows(reply.Rows)
+	rows, err := decodeRows(reply.Rows, 0)
 	located := make([]read, len(reply.Answers))
 	for i, answer := range reply.Answers {
 		chain, isHash := proof.ToHash(answer.Before)

@@ -36,7 +36,7 @@ func BenchmarkBlock(b *testing.B) {
 		h.lanes = append(h.lanes, lane.ID{Topic: identitytest.TopicID, Number: n})
 	}
 	h.open = h.lanes
-	whole, _ := decodeRows(v.blockFor(h, previous.Lanes).Rows)
+	whole, _ := decodeRows(v.blockFor(h, previous.Lanes).Rows, 0)
 	for _, run := range v.latest.Runs {
 		for i := range run.Entries {
 			run.Entries[i].Event = nil
@@ -63,8 +63,10 @@ func BenchmarkBlock(b *testing.B) {
 		}
 	})
 	b.Run("check", func(b *testing.B) {
-		for i := range decoded.wanted {
-			whole = whole[copy(decoded.wanted[i].rows, whole):]
+		for _, w := range decoded.wanted {
+			for i := range w.rows {
+				w.rows[i].Local, whole = whole[0].Local, whole[1:]
+			}
 		}
 		var refused []feed.Growth
 		for b.Loop() {

@@ -88,7 +88,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if m.Complete {
 		return b, nil // the feed sees the jump, and no lane is owed anything
 	}
-	rows, err := decodeRows(m.Rows)
+	rows, err := decodeRows(m.Rows, changes.Time)
 	if err != nil {
 		return nil, err
 	}
@@ -102,20 +102,23 @@ func (b *block) sortGrowth(changes *wire.LaneChanges, runs []*wire.HomeRun, rows
 		b.Unread = slices.Grow(b.Unread, len(topic.Lanes))
 		for i, number := range topic.Lanes {
 			id := lane.ID{Topic: wire.TopicID(topic.Topic), Number: number}
-			before := lane.Head{End: old.End(id)}
-			g, hasRows := feed.Growth{Lane: id, From: before.End, To: before.End + topic.Grown[i]}, false
+			from, events := old.End(id), topic.Grown[i]
+			g := feed.Growth{Lane: id, From: from, To: from + events}
+			var run *wire.HomeRun
 			if len(runs) > 0 && runs[0].Topic == topic.Topic && runs[0].Lane == number {
-				copy(before.Chain[:], runs[0].Before)
-				g.Cost, hasRows, runs = runs[0].Cost, runs[0].HasRows, runs[1:]
+				run, g.Cost, runs = runs[0], runs[0].Cost, runs[1:]
 			}
-			switch events := g.To - g.From; {
-			case g.To <= g.From:
-			case !hasRows:
+			switch {
+			case events == 0:
+			case !run.GetHasRows():
 				b.Unread = append(b.Unread, g)
 			case events > uint64(len(rows)):
 				return errMalformed
 			default:
-				b.wanted, rows = append(b.wanted, wantedRun{g, before, rows[:events]}), rows[events:]
+				w := wantedRun{g, lane.Head{End: from}, rows[:events]}
+				copy(w.before.Chain[:], run.Before)
+				copy(w.rows[events-1].Chain[:], run.After)
+				b.wanted, rows = append(b.wanted, w), rows[events:]
 			}
 		}
 	}

@@ -50,6 +50,7 @@ func replyOf(reads []read) *wire.RowsReply {
 				named[row.Name] = index
 			}
 			rows.add(index, row)
+			rows.Time, rows.Chains = append(rows.Time, row.Origin.Time), append(rows.Chains, row.Chain[:]...)
 		}
 	}
 	return reply

@@ -5,9 +5,9 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
 var errMalformed = errors.New("the voter sent a malformed frame")
@@ -22,7 +22,7 @@ type rowEncoder struct {
 func newRowEncoder(rows int) *rowEncoder {
 	e := &rowEncoder{}
 	e.Bundle, e.At, e.Length = make([]uint32, 0, rows), make([]uint32, 0, rows), make([]uint32, 0, rows)
-	e.Origins, e.Chains = make([]byte, 0, rows*delivery.OriginSize), make([]byte, 0, rows*proof.Size)
+	e.Member, e.Producer = make([]uint32, 0, rows), make([]uint64, 0, rows)
 	return e
 }
 
@@ -32,14 +32,14 @@ func (e *rowEncoder) name(n payloads.Name) uint32 {
 	return uint32(len(e.Bundles) - 1)
 }
 
-// add takes the index of the row's bundle in place of its name.
+// add takes the index of the row's bundle in place of its name. It leaves out the time and the running hash.
 func (e *rowEncoder) add(index uint32, row *payloads.Row) {
 	if row.Local != nil {
 		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), row.Local)
 		e.local += len(row.Local)
 	}
 	e.Bundle, e.At, e.Length = append(e.Bundle, index), append(e.At, row.At), append(e.Length, row.Length)
-	e.Origins, e.Chains = delivery.AppendOrigin(e.Origins, row.Origin), append(e.Chains, row.Chain[:]...)
+	e.Member, e.Producer = append(e.Member, uint32(row.Origin.Member)), append(e.Producer, uint64(row.Origin.Producer))
 }
 
 func encodeName(n payloads.Name) *wire.RowBundle {
@@ -60,9 +60,10 @@ func decodeName(b *wire.RowBundle) payloads.Name {
 	return n
 }
 
-func decodeRows(m *wire.EventRows) ([]payloads.Row, error) {
-	n := len(m.GetAt())
-	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetOrigins()) != n*delivery.OriginSize || len(m.GetChains()) != n*proof.Size {
+// decodeRows takes the time of rows that have none.
+func decodeRows(m *wire.EventRows, time int64) ([]payloads.Row, error) {
+	n, old := len(m.GetAt()), len(m.GetTime())
+	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetMember()) != n || len(m.GetProducer()) != n || len(m.GetChains()) != old*proof.Size {
 		return nil, errMalformed
 	}
 	rows := make([]payloads.Row, n)
@@ -72,7 +73,10 @@ func decodeRows(m *wire.EventRows) ([]payloads.Row, error) {
 		}
 		rows[i] = payloads.Row{
 			Part:   payloads.Part{Name: decodeName(m.Bundles[m.Bundle[i]]), At: m.At[i], Length: m.Length[i]},
-			Origin: delivery.Origin(m.Origins[i*delivery.OriginSize:]), Chain: proof.Hash(m.Chains[i*proof.Size:]),
+			Origin: lane.Origin{Member: wire.MemberID(m.Member[i]), Producer: wire.SessionID(m.Producer[i]), Time: time},
+		}
+		if i < old {
+			rows[i].Origin.Time, rows[i].Chain = m.Time[i], proof.Hash(m.Chains[i*proof.Size:])
 		}
 		if i < len(m.Local) && len(m.Local[i]) > 0 {
 			rows[i].Local = m.Local[i]

@@ -156,14 +156,15 @@ func (v *Voter) blockFor(h *served, previous *state.LaneView) *wire.HomeBlock {
 		}
 		fits := len(rows.At)+len(run.Entries) <= maxBlockRows && rows.local+local <= maxBlockLocal
 		block.Runs[i] = &wire.HomeRun{
-			Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost, HasRows: fits, Before: run.Before.Chain[:],
+			Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost, HasRows: fits,
+			Before: run.Before.Chain[:], After: run.Entries[len(run.Entries)-1].Chain[:],
 		}
 		for j := 0; fits && j < len(run.Entries); j++ {
 			entry := &run.Entries[j]
 			if bundle := e.Bundles[entry.Bundle]; named[entry.Bundle] == 0 {
 				named[entry.Bundle] = 1 + rows.name(payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())})
 			}
-			rows.add(named[entry.Bundle]-1, &payloads.Row{Part: payloads.Part{At: entry.At, Length: entry.Size}, Origin: entry.Origin, Chain: entry.Chain, Local: entry.Event})
+			rows.add(named[entry.Bundle]-1, &payloads.Row{Part: payloads.Part{At: entry.At, Length: entry.Size}, Origin: entry.Origin, Local: entry.Event})
 		}
 	}
 	return block

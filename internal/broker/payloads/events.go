@@ -31,19 +31,18 @@ func Fill(l loop.Loop, stores Reader, rows []Row, done func()) {
 	})
 }
 
-// Check returns the events of the rows that follow a head, up to the first whose bytes are absent
-// or do not match its running hash. It hashes them all, so call it off the loop.
+// Check returns the events of the rows that follow a head, as far as the last whose running hash
+// is right, and so vouches for all before it. It hashes them all, so call it off the loop.
 func Check(id lane.ID, before lane.Head, rows []Row) lane.Run {
-	run := lane.Run{Lane: id, Before: before, Entries: make([]lane.Entry, 0, len(rows))}
-	head := before
+	entries, head, good := make([]lane.Entry, len(rows)), before, 0
 	for i := range rows {
 		row := &rows[i]
 		digest := row.Local.Digest()
 		leaf := lane.Leaf(&digest)
-		if head = head.Next(row.Origin, &leaf); head.Chain != row.Chain {
-			break
+		if head = head.Next(row.Origin, &leaf); head.Chain == row.Chain {
+			good = i + 1
 		}
-		run.Entries = append(run.Entries, lane.Entry{Event: row.Local, Origin: row.Origin, Digest: digest, Chain: row.Chain, Size: uint32(len(row.Local))})
+		entries[i] = lane.Entry{Event: row.Local, Origin: row.Origin, Digest: digest, Chain: head.Chain, Size: uint32(len(row.Local))}
 	}
-	return run
+	return lane.Run{Lane: id, Before: before, Entries: entries[:good]}
 }

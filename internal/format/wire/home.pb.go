@@ -349,6 +349,7 @@ type HomeRun struct {
 	Cost          uint64                 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	HasRows       bool                   `protobuf:"varint,4,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"` // the next rows are those of all its events
 	Before        []byte                 `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`                   // the running hash ahead of them
+	After         []byte                 `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`                     // and behind them, which checks them all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +415,13 @@ func (x *HomeRun) GetHasRows() bool {
 func (x *HomeRun) GetBefore() []byte {
 	if x != nil {
 		return x.Before
+	}
+	return nil
+}
+
+func (x *HomeRun) GetAfter() []byte {
+	if x != nil {
+		return x.After
 	}
 	return nil
 }
@@ -970,14 +978,17 @@ func (x *RowsAnswer) GetRows() uint32 {
 
 // EventRows says where events lie. Each list but bundles has one entry for each event.
 type EventRows struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bundles       []*RowBundle           `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
-	Bundle        []uint32               `protobuf:"varint,2,rep,packed,name=bundle,proto3" json:"bundle,omitempty"` // an index of those
-	At            []uint32               `protobuf:"varint,3,rep,packed,name=at,proto3" json:"at,omitempty"`
-	Length        []uint32               `protobuf:"varint,4,rep,packed,name=length,proto3" json:"length,omitempty"`
-	Origins       []byte                 `protobuf:"bytes,5,opt,name=origins,proto3" json:"origins,omitempty"`
-	Chains        []byte                 `protobuf:"bytes,6,opt,name=chains,proto3" json:"chains,omitempty"`
-	Local         [][]byte               `protobuf:"bytes,7,rep,name=local,proto3" json:"local,omitempty"` // the bytes that the voter has itself, as far as the last such event
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Bundles  []*RowBundle           `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	Bundle   []uint32               `protobuf:"varint,2,rep,packed,name=bundle,proto3" json:"bundle,omitempty"` // an index of those
+	At       []uint32               `protobuf:"varint,3,rep,packed,name=at,proto3" json:"at,omitempty"`
+	Length   []uint32               `protobuf:"varint,4,rep,packed,name=length,proto3" json:"length,omitempty"`
+	Member   []uint32               `protobuf:"varint,5,rep,packed,name=member,proto3" json:"member,omitempty"`
+	Producer []uint64               `protobuf:"varint,6,rep,packed,name=producer,proto3" json:"producer,omitempty"`
+	Local    [][]byte               `protobuf:"bytes,7,rep,name=local,proto3" json:"local,omitempty"` // the bytes that the voter has itself, as far as the last such event
+	// A HomeBlock leaves these out.
+	Time          []int64 `protobuf:"varint,8,rep,packed,name=time,proto3" json:"time,omitempty"`
+	Chains        []byte  `protobuf:"bytes,9,opt,name=chains,proto3" json:"chains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,16 +1051,16 @@ func (x *EventRows) GetLength() []uint32 {
 	return nil
 }
 
-func (x *EventRows) GetOrigins() []byte {
+func (x *EventRows) GetMember() []uint32 {
 	if x != nil {
-		return x.Origins
+		return x.Member
 	}
 	return nil
 }
 
-func (x *EventRows) GetChains() []byte {
+func (x *EventRows) GetProducer() []uint64 {
 	if x != nil {
-		return x.Chains
+		return x.Producer
 	}
 	return nil
 }
@@ -1057,6 +1068,20 @@ func (x *EventRows) GetChains() []byte {
 func (x *EventRows) GetLocal() [][]byte {
 	if x != nil {
 		return x.Local
+	}
+	return nil
+}
+
+func (x *EventRows) GetTime() []int64 {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *EventRows) GetChains() []byte {
+	if x != nil {
+		return x.Chains
 	}
 	return nil
 }
@@ -1190,13 +1215,14 @@ const file_home_proto_rawDesc = "" +
 	"\x06places\x18\x02 \x03(\rR\x06places\x12\x16\n" +
 	"\x06hashes\x18\x03 \x01(\fR\x06hashes\" \n" +
 	"\bLaneList\x12\x14\n" +
-	"\x05lanes\x18\x01 \x03(\x04R\x05lanes\"z\n" +
+	"\x05lanes\x18\x01 \x03(\x04R\x05lanes\"\x90\x01\n" +
 	"\aHomeRun\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x19\n" +
 	"\bhas_rows\x18\x04 \x01(\bR\ahasRows\x12\x16\n" +
-	"\x06before\x18\x05 \x01(\fR\x06before\"\xf3\x01\n" +
+	"\x06before\x18\x05 \x01(\fR\x06before\x12\x14\n" +
+	"\x05after\x18\x06 \x01(\fR\x05after\"\xf3\x01\n" +
 	"\vHomeChanges\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
@@ -1239,15 +1265,17 @@ const file_home_proto_rawDesc = "" +
 	"\n" +
 	"RowsAnswer\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\fR\x06before\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\rR\x04rows\"\xc2\x01\n" +
+	"\x04rows\x18\x02 \x01(\rR\x04rows\"\xf0\x01\n" +
 	"\tEventRows\x12-\n" +
 	"\abundles\x18\x01 \x03(\v2\x13.tallylog.RowBundleR\abundles\x12\x16\n" +
 	"\x06bundle\x18\x02 \x03(\rR\x06bundle\x12\x0e\n" +
 	"\x02at\x18\x03 \x03(\rR\x02at\x12\x16\n" +
-	"\x06length\x18\x04 \x03(\rR\x06length\x12\x18\n" +
-	"\aorigins\x18\x05 \x01(\fR\aorigins\x12\x16\n" +
-	"\x06chains\x18\x06 \x01(\fR\x06chains\x12\x14\n" +
-	"\x05local\x18\a \x03(\fR\x05local\"\xc1\x01\n" +
+	"\x06length\x18\x04 \x03(\rR\x06length\x12\x16\n" +
+	"\x06member\x18\x05 \x03(\rR\x06member\x12\x1a\n" +
+	"\bproducer\x18\x06 \x03(\x04R\bproducer\x12\x14\n" +
+	"\x05local\x18\a \x03(\fR\x05local\x12\x12\n" +
+	"\x04time\x18\b \x03(\x03R\x04time\x12\x16\n" +
+	"\x06chains\x18\t \x01(\fR\x06chains\"\xc1\x01\n" +
 	"\tRowBundle\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
