@@ -27,6 +27,10 @@ func (j *judge) epochsFollow() {
 			j.require(len(j.of[Recovered]) > 0, "lane %d moved for a recovery that was never made", m.Lane)
 			recovered = m.Height
 		}
+		// A group with no owner then has no such move. The cluster was stopped for longestFault before.
+		if made := j.of[Recovered]; recovered == 0 && len(made) > 0 && m.Time.UnixNano() > made[0].Began+int64(longestFault) {
+			recovered = m.Height
+		}
 		if m.Worker == 0 {
 			continue
 		}

@@ -295,6 +295,18 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 	}
 }
 
+func TestEpochsMustJumpAtARecoveryThatFoundNoOwner(t *testing.T) {
+	for epoch, sound := range map[uint64]bool{2: false, 1 << 40: true} {
+		later := at(9, 0, epoch, 2)
+		later.Time = later.Time.Add(2 * longestFault)
+		j := index([]Entry{{Kind: Recovered}, {Kind: History, Moves: []tallylog.LaneMove{{HistoryEntry: at(1, 0, 1, 1)}, {HistoryEntry: later}}}})
+		j.verdict = &Verdict{}
+		if j.epochsFollow(); (j.verdict.Violations == nil) != sound {
+			t.Errorf("epoch %d: %v", epoch, j.verdict.Violations)
+		}
+	}
+}
+
 func TestOperationsThatCannotBePlayedAreRefused(t *testing.T) {
 	for names, valid := range map[string]bool{
 		"recovery,revocation,upgrade,remake,retention": true, "party": false, "remake,remake": false, "remake,upgrade": false, "retention,upgrade": false,
