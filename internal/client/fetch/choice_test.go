@@ -155,6 +155,10 @@ func TestOnePauseOfABrokerMovesNobody(t *testing.T) {
 	r.flow(80*ms, 0)
 	r.brokers[2].process.Thaw()
 	r.flow(time.Second, 0)
+	if c.mustAvoid(); len(c.active) != 4 {
+		t.Fatalf("just after the pause, the sources are %v", c.sourceIDs())
+	}
+	r.idle(spareStay)
 	c.mustAvoid(0, 4, 5, 6)
 }
 
@@ -170,6 +174,8 @@ func TestTheNearestSourcesAreFoundAndKept(t *testing.T) {
 		r.brokers[id].process.Machine.Latency = latency
 	}
 	r.flow(6*time.Second, 0)
+	r.idle(spareStay - 6*time.Second)
+	r.flow(6*time.Second, 0)
 	c.mustAvoid(0, 4, 5, 6)
 	settled := c.choice.addedAt
 	if r.flow(2*time.Second, 0); c.choice.addedAt != settled {
@@ -178,7 +184,7 @@ func TestTheNearestSourcesAreFoundAndKept(t *testing.T) {
 }
 
 func TestWorkersSpreadEvenlyAsABrokerGoesAndComesBack(t *testing.T) {
-	r := newRig(t, setup{loadEach: 6 << 20})
+	r := newRig(t, setup{})
 	for id := range wire.WorkerID(70) {
 		r.consume(id+1, uint32(id%16))
 	}
@@ -191,11 +197,11 @@ func TestWorkersSpreadEvenlyAsABrokerGoesAndComesBack(t *testing.T) {
 	if counts := r.loads(); counts[0] != 0 || slices.Max(counts) > 42 {
 		t.Fatalf("without one, brokers have %v workers", counts)
 	}
-	r.idle(faultShun)
+	r.idle(10 * time.Second)
 	r.brokers[0].feed.SetServing(true)
-	r.idle(15 * time.Second)
+	r.idle(2 * time.Minute)
 	settled := r.loads()
-	if slices.Min(settled) < 25 || slices.Max(settled) > 35 {
+	if slices.Min(settled) != 30 || slices.Max(settled) != 30 {
 		t.Fatalf("with all back, brokers have %v workers", settled)
 	}
 	if r.idle(5 * time.Second); !slices.Equal(r.loads(), settled) {
@@ -267,8 +273,8 @@ func TestANewSourceSendsUncommittedEventsOnlyOnceACommitNeedsIt(t *testing.T) {
 	})
 }
 
-func TestWorkersComeBackSoonToABrokerThatWasLateForAWhile(t *testing.T) {
-	r := newRig(t, setup{loadEach: 12 << 20})
+func TestWorkersComeBackToABrokerThatWasLateForAWhile(t *testing.T) {
+	r := newRig(t, setup{})
 	for id := range wire.WorkerID(35) {
 		r.consume(id+1, 0)
 	}
@@ -279,8 +285,8 @@ func TestWorkersComeBackSoonToABrokerThatWasLateForAWhile(t *testing.T) {
 	if counts := r.loads(); counts[0] != 0 {
 		t.Fatalf("with one frozen, brokers have %v workers", counts)
 	}
-	if r.idle(8 * time.Second); r.loads()[0] < 10 {
-		t.Fatalf("8 s later, brokers have %v workers", r.loads())
+	if r.idle(2 * time.Minute); r.loads()[0] != 15 {
+		t.Fatalf("two minutes later, brokers have %v workers", r.loads())
 	}
 }
 
@@ -290,7 +296,7 @@ func TestASoundSourceThatMakesWayStaysForTheNextCommitSoThatNothingIsSentAgain(t
 	c.vouching[0] = true // so that it does not commit
 	r.flow(100*ms, 0)
 	c.try(c.sources[5], heldUp)
-	c.choice.leaving = c.sources[2]
+	c.sources[2].arrears = maxArrears
 	newest := c.cursor(0).trackOf(c.sources[5])
 	if r.flow(time.Second, 0); len(c.active) != 4 {
 		t.Fatalf("before the commit, the sources are %v", c.sourceIDs())

@@ -163,7 +163,6 @@ func (c *cursor) released(count int, cost uint64, live bool) {
 	}
 	c.readyCost += cost
 	f.cfg.History.time = max(f.cfg.History.time, c.ready[len(c.ready)-1].Origin.Time)
-	f.choice.received += cost
 	f.released.Join(measure.Cohort{Since: first, Events: count})
 	c.unhandled.Join(measure.Cohort{Since: f.loop.Now(), Events: count})
 	c.grade(cost, first, live)
@@ -180,16 +179,16 @@ func (c *cursor) mendTracks() {
 	f := c.fetcher
 	for i := len(c.tracks) - 1; i >= 0; i-- {
 		t := c.tracks[i]
+		if (t.progress == trailing || t.progress == resending) && t.Known() >= t.owedTo {
+			t.gained(f.loop.Now())
+		}
 		if t.Known() < c.end() {
 			if t.headsOnly {
 				c.restart(t)
 			}
 			continue
 		}
-		if t.progress == trailing || t.progress == resending {
-			t.caughtUp(f.loop.Now())
-		}
-		if t.source.role == attesting && !t.headsOnly && f.phase() == steady {
+		if t.source.role == attesting && !t.headsOnly && len(f.active) == f.witnesses() {
 			t.headsOnly = true
 			t.source.change(c.number)
 		}
@@ -199,9 +198,9 @@ func (c *cursor) mendTracks() {
 // restart has a source send bytes again, since the events that would back its heads are gone.
 func (c *cursor) restart(old *track) {
 	t := c.rewind(old.source)
-	t.headsOnly, t.progress, t.leftAt = false, level, time.Time{}
+	t.headsOnly, t.progress = false, level
 	if old.progress != level {
-		t.fallBehind(resending, old.leftAt)
+		t.fallBehind(resending, old.owedSince)
 	}
 }
 

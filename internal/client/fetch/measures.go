@@ -7,7 +7,7 @@ import (
 )
 
 // SparesGauge counts a client's sources beyond the f+1 that each of its fetchers needs.
-var SparesGauge = &measure.Gauge{Name: "fetch_spare_sources", Help: "Sources on trial."}
+var SparesGauge = &measure.Gauge{Name: "fetch_spare_sources", Help: "Sources beyond those needed, because some have been late."}
 
 // Credit is the window of events that sources may send ahead of their being taken.
 var Credit = measure.Resource{Kind: measure.Window, Name: "credit"}
@@ -20,7 +20,7 @@ const (
 	tooFew       reason = "it had too few"
 	heldUp       reason = "an event or voucher was held up"
 	oneLags      reason = "a source is behind or often late"
-	evenLoad     reason = "to even out the brokers' load"
+	cameBack     reason = "a broker that it had left is due another try"
 
 	disconnected reason = "the connection ended"
 	refused      reason = "the broker refused it"
@@ -58,12 +58,9 @@ func (f *Fetcher) starved() bool {
 	})
 }
 
-func (v verdict) reason() reason {
-	switch {
-	case v.fault > 0:
+func (s *source) whyDropped() reason {
+	if s.arrears > 0 {
 		return lostTrial
-	case v.leaving:
-		return evenLoad
 	}
 	return notNeeded
 }

@@ -38,9 +38,7 @@ type setup struct {
 	lanes      uint32
 	copies     wire.Copies
 	cacheBytes int64
-	// loadEach, if set, is the load that brokers report for each of their consumers.
-	loadEach uint64
-	lies     map[wire.MemberID]string
+	lies       map[wire.MemberID]string
 }
 
 // rig is real feeds on a simulated network, all given the blocks of one state machine.
@@ -104,10 +102,6 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 	}
 	network = dawdling{network, &b.dawdle}
 	network = misstating{network, b}
-	if r.loadEach > 0 {
-		// This spares a test the real bytes.
-		b.misstate = func(s *wire.FeedStatus) { s.Load = r.loadEach * uint64(r.loads()[id]) }
-	}
 	b.process = p
 	b.feed = feed.New(feed.Config{
 		Loop: p.Loop, Network: network, Trust: b.trust, Notary: r.keys.Notary(id), History: b, CacheBytes: r.cacheBytes, Log: p.Log,
@@ -380,8 +374,8 @@ func (c *consumer) sourceIDs() (ids []wire.MemberID) {
 func (c *consumer) mustAvoid(bad ...wire.MemberID) {
 	c.rig.t.Helper()
 	ids := c.sourceIDs()
-	if len(ids) != c.witnesses() || slices.ContainsFunc(bad, func(id wire.MemberID) bool { return slices.Contains(ids, id) }) {
-		c.rig.t.Fatalf("the sources are %v, want three that are not %v", ids, bad)
+	if len(ids) < c.witnesses() || len(ids) > c.wanted() || slices.ContainsFunc(bad, func(id wire.MemberID) bool { return slices.Contains(ids, id) }) {
+		c.rig.t.Fatalf("the sources are %v, want %d that are not %v", ids, c.wanted(), bad)
 	}
 }
 

@@ -14,7 +14,7 @@ type progress uint8
 const (
 	// A level track has sent all that is verified. Only such a track is timed at each release.
 	level progress = iota
-	// A trailing track was level until the others verified more. It is timed when it is level again.
+	// A trailing track was level until the others verified more.
 	trailing
 	// A resending track is behind for a reason that says nothing of its source's speed.
 	resending
@@ -33,7 +33,9 @@ type track struct {
 	window
 
 	progress progress
-	leftAt   time.Time // when it stopped being level; zero exactly while it is
+	// Unless it is level, it has owed the events below owedTo since owedSince.
+	owedTo    uint64
+	owedSince time.Time
 	// offeredAt is when the copy's first unverified head came, as of the start of the latest
 	// advance. It is zero if there was none.
 	offeredAt time.Time
@@ -42,7 +44,7 @@ type track struct {
 // fallBehind puts the track in a state other than level.
 func (t *track) fallBehind(p progress, since time.Time) {
 	if t.progress == level {
-		t.leftAt = since
+		t.owedTo, t.owedSince = t.cursor.end(), since
 	}
 	t.progress = p
 }

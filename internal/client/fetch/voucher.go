@@ -107,6 +107,11 @@ func (t *track) coversUncommitted() bool {
 	return t.cursor.fetcher.cfg.Group == "" || t.From() <= t.cursor.committed
 }
 
+// behind reports whether some of its lanes are catching up.
+func (r *voucherRequest) behind(now time.Time) bool {
+	return slices.ContainsFunc(r.needs, func(n need) bool { return n.cursor.behind(now) })
+}
+
 func (r *voucherRequest) has(s *source) bool {
 	return slices.ContainsFunc(r.got, func(v *wire.Signed) bool { return v.Broker == uint32(s.id) })
 }
@@ -144,10 +149,9 @@ func (s *source) vouched(answer *wire.FeedVoucher) error {
 	}
 	s.asked = slices.Delete(s.asked, 0, 1)
 	now := f.loop.Now()
-	if now.Sub(a.at) > f.voucherPatience() {
-		s.lapse(now)
-	}
+	s.owedVoucher(a, now)
 	s.timeVoucher(now.Sub(a.at), min(f.patience(), flowingPatience))
+	f.findTypical()
 	if len(a.request.got) < f.witnesses() {
 		a.request.got = append(a.request.got, answer.Voucher)
 	}

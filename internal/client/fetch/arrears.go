@@ -1,0 +1,171 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Sources are timed only on events that were then verified, and only against sources that told
+// the truth. Otherwise a liar could make honest sources look late.
+const (
+	// maxArrears is what a source runs up by being late for half of the time.
+	maxArrears = time.Second
+	// onePause is how long a sound broker or link stops now and then. A new event
+	// or a voucher that is overdue for longer is a fault.
+	onePause = 300 * time.Millisecond
+	// loyalty is the arrears that a fetcher overlooks in the sources that it began with.
+	loyalty = 50 * time.Millisecond
+)
+
+// standing is what a fetcher remembers of a source.
+type standing struct {
+	// arrears is the time for which it has lately been late.
+	arrears   time.Duration
+	countedTo time.Time // lateness before this is in arrears
+	endedAt   time.Time // when it was last dropped
+
+	roundTrip time.Duration // the least that a voucher has taken; zero before the first
+	queueing  time.Duration // a moving average of how much longer they take
+}
+
+// rank is lower for a better source. A fetcher prefers those that it began with, so that
+// one pause moves nobody, and a broker that was away gets its share of consumers back.
+func (s *source) rank() time.Duration {
+	if slices.Contains(s.fetcher.choice.own, s) {
+		return s.arrears
+	}
+	return s.arrears + loyalty
+}
+
+func byRank(a, b *source) int { return cmp.Compare(a.rank(), b.rank()) }
+
+// unfit reports whether the source should be used only when no other will do.
+func (s *standing) unfit() bool { return s.arrears > maxArrears }
+
+// fault ranks the source as one that is always late.
+func (s *standing) fault() { s.arrears = max(s.arrears, 2*maxArrears) }
+
+// forgive is called at each survey. Serving on time clears a record in seconds, and idling in minutes.
+func (s *source) forgive() {
+	part := s.arrears / 64
+	if s.active() {
+		part = s.arrears / 4
+	}
+	s.arrears = (s.arrears - part).Truncate(time.Millisecond)
+}
+
+// owed counts a wait for the source, if it was longer than allowed. Waits that overlap count once.
+func (s *source) owed(since, until time.Time, allowed time.Duration) {
+	if wait := until.Sub(since); wait > allowed && until.After(s.countedTo) {
+		s.arrears, s.countedTo = s.arrears+min(wait, until.Sub(s.countedTo)), until
+	}
+}
+
+// owedNews is owed for a new event or a voucher, where a standing spare would hide the wait.
+func (s *source) owedNews(since, until time.Time, allowed, patience time.Duration) {
+	s.owed(since, until, allowed)
+	// A spare does not earn its keep by being late itself.
+	if f := s.fetcher; until.Sub(since) > patience && slices.Index(f.active, s) < f.witnesses() {
+		f.choice.spareUntil = until.Add(spareStay)
+	}
+	if until.Sub(since) > patience+onePause {
+		s.fault()
+	}
+}
+
+func (s *source) owedVoucher(a ask, now time.Time) {
+	if patience := s.fetcher.voucherPatience(); a.request.behind(now) {
+		s.owed(a.at, now, max(backlogPatience, patience))
+	} else {
+		s.owedNews(a.at, now, patience, patience)
+	}
+}
+
+// owedEvents allows less than the patience for new ones, or a liar could stay just inside that for ever.
+func (s *source) owedEvents(since, until time.Time, live bool) {
+	if f := s.fetcher; live {
+		s.owedNews(since, until, f.spread(), f.patience())
+	} else {
+		s.owed(since, until, max(backlogPatience, f.patience()))
+	}
+}
+
+// timeVoucher takes how long one took.
+func (s *standing) timeVoucher(took, patience time.Duration) {
+	s.roundTrip = shorter(s.roundTrip, took)
+	s.queueing += (min(took-s.roundTrip, patience) - s.queueing) / 4
+}
+
+// timeWaits counts what the sources still owe, and reports whether they owe anything.
+func (f *Fetcher) timeWaits(now time.Time) (owing bool) {
+	for _, s := range f.active {
+		if len(s.asked) > 0 {
+			s.owedVoucher(s.asked[0], now)
+			owing = true
+		}
+	}
+	for _, c := range f.cursors {
+		for _, t := range c.tracks {
+			t.timeWait(now)
+			owing = owing || t.progress != level
+		}
+	}
+	return owing
+}
+
+func (t *track) timeWait(now time.Time) {
+	if t.progress != level {
+		t.source.owedEvents(t.owedSince, now, t.progress != resending && !t.cursor.behind(now))
+	}
+}
+
+// gained follows up a track that was behind, and has sent what it owed.
+func (t *track) gained(now time.Time) {
+	t.timeWait(now)
+	if t.progress = level; t.Known() < t.cursor.end() {
+		t.fallBehind(trailing, now)
+	}
+}
+
+func (t *track) noteOffer() {
+	t.offeredAt = time.Time{}
+	if claim := t.Pending(); claim != nil {
+		t.offeredAt = claim.Arrived
+	}
+}
+
+// firstArrival is when the events just verified first came, or the end of any wait that is excused.
+func (c *cursor) firstArrival() (first time.Time) {
+	for _, t := range c.tracks {
+		if t.Agrees() && (first.IsZero() || t.offeredAt.Before(first)) {
+			first = t.offeredAt
+		}
+	}
+	if first.Before(c.excusedUntil) {
+		return c.excusedUntil
+	}
+	return first
+}
+
+// grade times the sources on the events just verified, which had that cost.
+func (c *cursor) grade(cost uint64, first time.Time, sentLive bool) {
+	now := c.fetcher.loop.Now()
+	live := sentLive && !c.behind(now) // so the last of a backlog is still old
+	c.noteBacklog(sentLive, now)
+	if !live {
+		c.excuse(cost, first, now)
+		first = c.excusedUntil
+	}
+	for _, t := range c.tracks {
+		if t.progress != level {
+			continue
+		}
+		if !t.offeredAt.IsZero() {
+			t.source.owedEvents(first, t.offeredAt, live)
+		}
+		if t.Known() < c.end() {
+			t.fallBehind(trailing, first)
+		}
+	}
+}
