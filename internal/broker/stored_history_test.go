@@ -211,6 +211,39 @@ func TestAVoterWithAnEmptyDiskFindsItsBundlesFiled(t *testing.T) {
 	}
 }
 
+func TestAStoresHistoryIsRefilledWithoutCrossingAVoter(t *testing.T) {
+	const events, size = 40, 500_000
+	l := startStored(t)
+	l.appendMany(events, size)
+	l.RunFor(time.Second)
+	read := func() (bytes int) {
+		for _, n := range l.Nodes {
+			for member := range wire.MemberID(len(l.Nodes)) {
+				bytes += n.Usage.ReadFrom(member)
+			}
+		}
+		return bytes
+	}
+	before := read()
+	l.swapStoreDisk(3, l.fullestStore(3), simhost.Snapshot{})
+	if l.awaitWhole(); read()-before > events*size/10 {
+		t.Errorf("voters read %d bytes", read()-before)
+	}
+	l.expectStored(0, 1)
+}
+
+func TestAMemberWithoutStoresRefillsFromMembersWithThem(t *testing.T) {
+	l := startLoadedWith(t, 4, func(c *wire.Cluster) {
+		c.Settings = keepAll()
+		identitytest.Stores(2, 2, 2, 0)(c)
+	})
+	l.appendMany(40, 70_000)
+	l.Nodes[3].Kill()
+	l.Nodes[3].Machine.Disk.Wipe()
+	l.Restart(3)
+	l.expectStored()
+}
+
 func TestAVoterThatJumpsRefillsItsStores(t *testing.T) {
 	l := startStored(t)
 	l.appendMany(10, 7_000)
@@ -262,11 +295,20 @@ func TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained(t *testing.T) {
 		t.Errorf("the event's proof was %v, and is %v", before, after)
 	}
 	l.expectExtracted(int64(len(want)))
-	for id := range l.Nodes {
-		for _, s := range l.status(id).Stores {
-			if s.StoredBytes > 20<<20 {
-				t.Errorf("with 8 MiB kept, %s has %d MiB", s.Address, s.StoredBytes>>20)
+	// A store's size swings by 10 MiB as segments are made ready and freed, so a leak shows in its least.
+	sizes := map[string][]int64{}
+	for range 12 {
+		l.appendMany(17, 100_000)
+		l.RunFor(time.Second)
+		for id := range l.Nodes {
+			for _, s := range l.status(id).Stores {
+				sizes[s.Address] = append(sizes[s.Address], s.StoredBytes>>20)
 			}
+		}
+	}
+	for address, seen := range sizes {
+		if slices.Min(seen) > 16 {
+			t.Errorf("with 8 MiB kept, %s had %v MiB", address, seen)
 		}
 	}
 }

@@ -5,6 +5,7 @@ package payloads
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -38,6 +39,15 @@ type Name struct {
 
 // Whole returns the part that is all of the bundle, which a store checks as it reads.
 func (n Name) Whole() Part { return Part{Name: n, Length: n.Size} }
+
+// Wholes returns the Whole of each.
+func Wholes(names []Name) []Part {
+	parts := make([]Part, len(names))
+	for i, n := range names {
+		parts[i] = n.Whole()
+	}
+	return parts
+}
 
 // Part is a range of a bundle's bytes.
 type Part struct {
@@ -85,6 +95,8 @@ type Stores interface {
 	Pull(l loop.Loop, at ID, from wire.MemberID, ref batch.Ref, done func(*batch.Bundle))
 	// Mend is Keep for repair. It picks the store, and may use the room kept for that.
 	Mend(l loop.Loop, bs []*batch.Bundle, done func(error))
+	// Refill is Mend for filed bundles that a store first pulls from a member, who has a time to supply them.
+	Refill(l loop.Loop, from wire.MemberID, names []Name, wait time.Duration, done func(got []bool, err error))
 	// Skip tells a store not to write a bundle whose manifest it passed for a relay of member m.
 	Skip(at ID, m wire.MemberID, ref batch.Ref)
 	// Loose lists the loose bundles of every store, or the first of very many.

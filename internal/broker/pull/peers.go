@@ -67,7 +67,7 @@ func (p *Peers) Follow(pulls bool) {
 
 func (p *Peers) dial(to transport.Target) *server {
 	s := &server{Target: to, expected: map[batch.Ref]int{}}
-	s.link = transport.Keep(p.cfg.Loop, p.cfg.Network, Channel, func() transport.Target { return to }, func(transport.Conn) transport.Handler {
+	s.link = transport.Keep(p.cfg.Loop, p.cfg.Network, p.cfg.channel(), func() transport.Target { return to }, func(transport.Conn) transport.Handler {
 		return transport.Handler{Closed: s.closed, Receive: transport.Decoding(func(m *wire.Pull, body []byte) (func(), error) {
 			return s.receive(p.cfg.Trust.Cluster(), m, body)
 		})}

@@ -13,15 +13,20 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// Channel carries wire.Pull both ways.
-var Channel = transport.Channel{
-	Name:     "tallylog/pull/2",
-	Callers:  identity.Broker,
-	Server:   identity.Broker,
-	Conns:    4 * identity.MaxStores,
-	AtStores: true,
-	Up:       transport.Limits{Head: 128, Queue: 1 << 20},
-	Down:     transport.Limits{Head: 128, Body: batch.MaxBundleBytes, Queue: 2 * maxSupplyQueue},
+// Channel and HistoryChannel carry wire.Pull both ways. Repair has its own, with an allowance of
+// its own, so that new events never wait for it.
+var Channel, HistoryChannel = channel("tallylog/pull/2"), channel("tallylog/pull-history/1")
+
+func channel(name string) transport.Channel {
+	return transport.Channel{
+		Name:     name,
+		Callers:  identity.Broker,
+		Server:   identity.Broker,
+		Conns:    4 * identity.MaxStores,
+		AtStores: true,
+		Up:       transport.Limits{Head: 128, Queue: 1 << 20},
+		Down:     transport.Limits{Head: 128, Body: batch.MaxBundleBytes, Queue: 2 * maxSupplyQueue},
+	}
 }
 
 // Config is the process that pulls or supplies.
@@ -30,6 +35,14 @@ type Config struct {
 	Network transport.Network
 	Trust   *identity.Trust
 	Self    wire.MemberID
+	History bool // is what it is for
+}
+
+func (c *Config) channel() transport.Channel {
+	if c.History {
+		return HistoryChannel
+	}
+	return Channel
 }
 
 var errBadPull = errors.New("a pull names no hash")

@@ -18,9 +18,11 @@ const (
 	// MaxAsked is how many may be unanswered.
 	MaxAsked       = 256
 	maxSupplyReads = 4
-	supplyRate     = 100 << 20 // bytes a second, which the stores split evenly
-	askCost        = 8 << 10   // bytes that each pull counts for at each store that it may be sought at
-	maxSupplyQueue = 32 << 20
+	// The stores split these bytes a second evenly.
+	supplyRate, historyRate = 100 << 20, 32 << 20
+	askCost                 = 8 << 10   // bytes that each pull counts for at each store that it may be sought at
+	chapterCost             = 512 << 10 // for turning to another chapter
+	maxSupplyQueue          = 32 << 20
 	// minPause keeps small debts from costing the loop a timer each.
 	minPause = time.Millisecond
 )
@@ -38,6 +40,7 @@ type supplier struct {
 	allowance *rate.Limiter
 	asks      []asked
 	reading   int
+	chapter   uint64 // of the last pull
 }
 
 type asked struct {
@@ -52,7 +55,7 @@ func Supply(cfg Config, source Source) {
 	for i := range suppliers {
 		suppliers[i] = &supplier{cfg: cfg, source: source, valve: fair.NewValve(cfg.Loop), allowance: rate.NewLimiter(supplyRate, maxSupplyQueue/2)}
 	}
-	cfg.Network.Serve(cfg.Loop, Channel, func(c transport.Conn) transport.Handler { return suppliers[c.Peer().Member].open(c) })
+	cfg.Network.Serve(cfg.Loop, cfg.channel(), func(c transport.Conn) transport.Handler { return suppliers[c.Peer().Member].open(c) })
 }
 
 func (s *supplier) open(c transport.Conn) transport.Handler {
@@ -80,7 +83,11 @@ func (s *supplier) forget(c transport.Conn) {
 func (s *supplier) servers() int { return max(len(s.cfg.Trust.Cluster().Stores(s.cfg.Self)), 1) }
 
 func (s *supplier) charge(bytes int) {
-	if part := supplyRate / rate.Limit(s.servers()); part != s.allowance.Limit() {
+	whole := rate.Limit(supplyRate)
+	if s.cfg.History {
+		whole = historyRate
+	}
+	if part := whole / rate.Limit(s.servers()); part != s.allowance.Limit() {
 		s.allowance.SetLimitAt(s.cfg.Loop.Now(), part)
 	}
 	wait := fair.Spend(s.allowance, s.cfg.Loop.Now(), bytes)
@@ -112,6 +119,10 @@ func (s *supplier) serve() {
 		if s.asks = s.asks[1:]; s.queued() > maxSupplyQueue {
 			transport.Send(a.conn, a.pull)
 			continue
+		}
+		if a.pull.Chapter != s.chapter {
+			s.chapter = a.pull.Chapter
+			s.charge(chapterCost)
 		}
 		s.reading++
 		s.source(a.ref, a.pull, func(bundle []byte) {

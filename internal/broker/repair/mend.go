@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
@@ -89,13 +90,16 @@ func (m *mending) step() {
 		m.wanted, bytes = m.wanted[count:], bytes+size
 	}
 	goOn, left := m.paced(bytes, m.step), len(downloads)
+	var refused error
 	for _, d := range downloads {
-		m.download(d, func(ok bool) {
-			if !ok {
-				m.failed = errNotSupplied
+		m.download(d, func(err error) {
+			if errors.Is(err, errNotSupplied) {
+				m.failed = err
+			} else {
+				refused = cmp.Or(refused, err)
 			}
 			if left--; left == 0 {
-				m.put(downloads, goOn)
+				m.put(downloads, refused, goOn)
 			}
 		})
 	}
@@ -109,43 +113,45 @@ func onePiece(names []payloads.Name) (count int, size int64) {
 	return count, size
 }
 
-func wholes(names []payloads.Name) []payloads.Part {
-	parts := make([]payloads.Part, len(names))
-	for i, n := range names {
-		parts[i] = n.Whole()
-	}
-	return parts
-}
-
-// download asks a store that is being drained before it asks other members.
-func (m *mending) download(d *bundlesDownload, done func(ok bool)) {
+// download asks a store that is being drained before it asks other members. It leaves in d what is yet to be kept.
+func (m *mending) download(d *bundlesDownload, done func(error)) {
 	l := m.cfg.Loop
+	fromPeers := func() {
+		if identity.NamesStores(d.cluster.Config) {
+			m.refill(d.wanted, m.peers, done)
+			return
+		}
+		fetch(l, d, m.peers, func(ok bool) {
+			if ok {
+				done(nil)
+			} else {
+				done(errNotSupplied)
+			}
+		})
+	}
 	if !m.anyStore(wire.StoreCondition_UNLISTED) {
-		fetch(l, d, m.peers, done)
+		fromPeers()
 		return
 	}
-	m.cfg.Stores.Read(l, wholes(d.wanted), func(found [][]byte) {
+	m.cfg.Stores.Read(l, payloads.Wholes(d.wanted), func(found [][]byte) {
 		var v verdict
 		l.Go(func() { v = d.keep(found) }, func() {
 			if v == complete {
-				done(true)
+				done(nil)
 			} else {
-				fetch(l, d, m.peers, done)
+				fromPeers()
 			}
 		})
 	})
 }
 
-func (m *mending) put(downloads []*bundlesDownload, goOn func()) {
+// put ends a step. refused is why a store did not keep what it pulled.
+func (m *mending) put(downloads []*bundlesDownload, refused error, goOn func()) {
 	var got []*batch.Bundle
 	for _, d := range downloads {
 		got = append(got, d.got...)
 	}
-	if len(got) == 0 {
-		goOn()
-		return
-	}
-	m.cfg.Stores.Mend(m.cfg.Loop, got, func(err error) {
+	kept := func(err error) {
 		switch m.steps++; {
 		case err != nil:
 			m.failed, m.refused = err, err
@@ -155,7 +161,12 @@ func (m *mending) put(downloads []*bundlesDownload, goOn func()) {
 		default:
 			goOn()
 		}
-	})
+	}
+	if len(got) == 0 || refused != nil {
+		kept(refused)
+	} else {
+		m.cfg.Stores.Mend(m.cfg.Loop, got, kept)
+	}
 }
 
 func (m *mending) finish() {

@@ -31,6 +31,7 @@ type peer struct {
 	link    *transport.Link
 	delay   time.Duration // smoothed
 	waiting []*call
+	refills int // that stores are pulling from it
 }
 
 type call struct {
@@ -101,7 +102,7 @@ func (p *peer) finish(a answer) {
 // observe believes a long delay at once, and a short one slowly.
 func (p *peer) observe(delay time.Duration) { p.delay = max(delay, p.delay+(delay-p.delay)/4) }
 
-func (p *peer) cost() time.Duration { return p.delay * time.Duration(1+len(p.waiting)) }
+func (p *peer) cost() time.Duration { return p.delay * time.Duration(1+len(p.waiting)+p.refills) }
 
 // verdict is what a download makes of an answer.
 type verdict int

@@ -79,7 +79,8 @@ func (s *server) next() {
 			s.next()
 		})
 	}
-	if m.Kind == wire.RepairAsk_BUNDLES {
+	// A member that lists stores supplies bundles from those alone.
+	if m.Kind == wire.RepairAsk_BUNDLES && len(s.cfg.Trust.Cluster().Stores(s.cfg.Notary.Broker)) == 0 {
 		s.readBundles(m, r, send)
 	} else {
 		l.Go(func() { s.read(m, r) }, send)
@@ -91,7 +92,7 @@ func (s *server) readBundles(m *wire.RepairAsk, r *reply, done func()) {
 	// Whatever the error, they cannot be had here.
 	s.cfg.Loop.Go(func() { names, _ = s.cfg.Store.NamesIn(m.Height, m.Bundles) }, func() {
 		count, _ := onePiece(names)
-		s.cfg.Stores.Read(s.cfg.Loop, wholes(names[:count]), func(found [][]byte) {
+		s.cfg.Stores.Read(s.cfg.Loop, payloads.Wholes(names[:count]), func(found [][]byte) {
 			for _, bundle := range found {
 				r.head.Sizes = append(r.head.Sizes, uint32(r.add(bundle, nil)))
 			}

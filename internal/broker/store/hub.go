@@ -28,6 +28,8 @@ type HubConfig struct {
 	Own Disk
 	// Name says where stores have a bundle that may be filed. It blocks.
 	Name func(batch.Ref) (payloads.Name, error)
+	// NamesIn does the same for some bundles of the chapter at a height.
+	NamesIn func(height uint64, indexes []uint32) ([]payloads.Name, error)
 	// Floor returns the height at and below which history may be deleted.
 	Floor func() uint64
 	// Doubt says that what the stores have filed may no longer count. It is called before Conditions show why.
@@ -46,6 +48,8 @@ type Hub struct {
 	cfg      HubConfig
 	writer   *writer     // of Own
 	peers    *pull.Peers // from which Own pulls
+	history  *pull.Peers // and refills
+	refills  int
 	remotes  []*remote
 	up       []*remote // those that are accepted
 	lastID   payloads.ID
@@ -71,9 +75,7 @@ func NewHub(cfg HubConfig) *Hub {
 	h := &Hub{cfg: cfg, lastID: payloads.ID(cfg.Loop.Rand().Uint32() >> 1), problems: map[string]string{}}
 	h.writer = newWriter(cfg.Loop, cfg.Own, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
 	h.writer.finished = h.kept
-	pulls := pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}
-	pull.Supply(pulls, h.supply)
-	h.peers = pull.NewPeers(pulls)
+	h.peers, h.history = joinPulls(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}, h.supply)
 	h.announce()
 	cfg.Network.Serve(cfg.Loop, controlChannel, pass.Siblings(cfg.Trust, cfg.Self, h.open))
 	loop.Every(cfg.Loop, tickEvery, h.tick)
@@ -260,19 +262,24 @@ func (h *Hub) Mend(l loop.Loop, bs []*batch.Bundle, done func(error)) {
 			h.onOwn(func() error { return h.cfg.Own.Mend(bs) }, finish)
 			return
 		}
-		var best *remote
-		for _, r := range h.up {
-			if r.listed && (best == nil || r.health.DiskRoom > best.health.DiskRoom ||
-				r.health.DiskRoom == best.health.DiskRoom && r.health.DiskFree > best.health.DiskFree) {
-				best = r
-			}
-		}
-		if best == nil {
+		if best := h.roomiest(); best == nil {
 			finish(payloads.ErrGone)
 		} else {
 			best.mend(bs, finish)
 		}
 	})
+}
+
+// roomiest returns nil if no listed store is connected.
+func (h *Hub) roomiest() *remote {
+	var best *remote
+	for _, r := range h.up {
+		if r.listed && (best == nil || r.health.DiskRoom > best.health.DiskRoom ||
+			r.health.DiskRoom == best.health.DiskRoom && r.health.DiskFree > best.health.DiskFree) {
+			best = r
+		}
+	}
+	return best
 }
 
 // File implements payloads.Stores. An unlisted store files its bundles too, so that it can be
@@ -321,6 +328,7 @@ func (h *Hub) tick() {
 func (h *Hub) announce() {
 	listed, recount := h.listed(), false
 	h.peers.Follow(len(listed) == 0)
+	h.history.Follow(len(listed) == 0 && identity.NamesStores(h.cfg.Trust.Cluster().Config))
 	named := slices.DeleteFunc(slices.Clone(h.up), func(r *remote) bool { return !slices.Contains(listed, r.hello.Address) })
 	aside := setAside(named)
 	for _, r := range h.up {

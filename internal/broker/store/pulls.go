@@ -43,6 +43,15 @@ func (q *questions[T]) fail() {
 	}
 }
 
+// joinPulls has a process supply other members, and returns its ends for pulling new bundles and history.
+func joinPulls(cfg pull.Config, source pull.Source) (live, history *pull.Peers) {
+	old := cfg
+	old.History = true
+	pull.Supply(cfg, source)
+	pull.Supply(old, source)
+	return pull.NewPeers(cfg), pull.NewPeers(old)
+}
+
 // Pull implements payloads.Stores.
 func (h *Hub) Pull(l loop.Loop, at payloads.ID, from wire.MemberID, ref batch.Ref, done func(*batch.Bundle)) {
 	finish := func(b *batch.Bundle) { h.deliver(l, func() { done(b) }) }
@@ -69,12 +78,17 @@ func (v *voter) pull(e *wire.Errand) {
 	})
 }
 
-// name says where stores have a bundle that may be filed. It blocks.
-func (h *Hub) name(ref batch.Ref) payloads.Name {
-	if filed, err := h.cfg.Name(ref); err == nil {
-		return filed
+// name says where stores have a bundle that may be filed. It blocks. A peer's word is only a
+// hint, since a store takes a filed bundle that does not match its name for damage.
+func (h *Hub) name(ref batch.Ref, m *wire.Pull) payloads.Name {
+	if m.GetChapter() == 0 {
+		if filed, err := h.cfg.Name(ref); err == nil {
+			return filed
+		}
+	} else if names, _ := h.cfg.NamesIn(m.Chapter, []uint32{m.Index}); len(names) == 1 && names[0].Ref == ref {
+		return names[0]
 	}
-	return payloads.Name{Ref: ref} // no chapter can be read, but a store may still have it loose
+	return payloads.Name{Ref: ref} // a store may still have it loose
 }
 
 // filing is how stores find a bundle, or the bundle itself if the voter's folder has it.
@@ -83,10 +97,10 @@ type filing struct {
 	bundle []byte
 }
 
-func (h *Hub) locate(ref batch.Ref, done func(filing)) {
+func (h *Hub) locate(ref batch.Ref, m *wire.Pull, done func(filing)) {
 	var f filing
 	h.onOwn(func() (err error) {
-		f.name = new(h.name(ref))
+		f.name = new(h.name(ref, m))
 		f.bundle, err = h.cfg.Own.ReadBundle(*f.name)
 		return err
 	}, func(error) { done(f) })
@@ -94,8 +108,8 @@ func (h *Hub) locate(ref batch.Ref, done func(filing)) {
 
 // supply is the voter's source. One that lists stores gives only what its own folder has, for
 // members that have yet to learn of them.
-func (h *Hub) supply(ref batch.Ref, _ *wire.Pull, done func([]byte)) {
-	h.locate(ref, func(f filing) {
+func (h *Hub) supply(ref batch.Ref, m *wire.Pull, done func([]byte)) {
+	h.locate(ref, m, func(f filing) {
 		if f.bundle != nil || len(h.listed()) > 0 {
 			done(f.bundle)
 		} else {
@@ -106,7 +120,7 @@ func (h *Hub) supply(ref batch.Ref, _ *wire.Pull, done func([]byte)) {
 
 func (r *remote) locate(e *wire.Errand) {
 	ref, _ := pull.RefOf(e.Pull) // nothing has the zero ref
-	r.hub.locate(ref, func(f filing) {
+	r.hub.locate(ref, e.Pull, func(f filing) {
 		transport.Send(r.conn, &wire.ToStore{Located: e.Number, Filing: listParts([]payloads.Part{f.name.Whole()}, true)}, f.bundle)
 	})
 }
@@ -116,18 +130,28 @@ func (s *Store) supply(ref batch.Ref, m *wire.Pull, done func([]byte)) {
 	read := func(n payloads.Name, done func([]byte)) {
 		s.readBulk(s.cfg.Loop, []payloads.Part{n.Whole()}, func(found [][]byte) { done(found[0]) })
 	}
-	located := func(f filing) {
-		if f.name == nil || f.bundle != nil || f.name.Chapter == (payloads.Chapter{}) {
-			done(f.bundle)
-		} else {
-			read(*f.name, done)
+	locate := func() {
+		if s.voter == nil {
+			s.cfg.Loop.Post(func() { done(nil) })
+			return
 		}
+		transport.Send(s.voter.conn, &wire.ToVoter{Locate: &wire.Errand{Pull: m, Number: s.voter.filings.put(func(f filing) {
+			if f.name == nil || f.bundle != nil {
+				done(f.bundle)
+			} else {
+				read(*f.name, done)
+			}
+		})}})
+	}
+	if m.Chapter != 0 {
+		locate()
+		return
 	}
 	read(payloads.Name{Ref: ref}, func(bundle []byte) {
-		if v := s.voter; bundle != nil || v == nil {
-			done(bundle)
+		if bundle == nil {
+			locate()
 		} else {
-			transport.Send(v.conn, &wire.ToVoter{Locate: &wire.Errand{Number: v.filings.put(located), Pull: m}})
+			done(bundle)
 		}
 	})
 }

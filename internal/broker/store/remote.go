@@ -286,13 +286,6 @@ func (r *remote) mend(bs []*batch.Bundle, done func(error)) {
 	}
 	message := &wire.StoreCall{Kind: &wire.StoreCall_Mend{Mend: listParts(parts, false)}}
 	r.bulk.call(call{message: message, body: body, cost: transport.BodySize(body), done: func(a *wire.StoreAnswer, _ []byte) {
-		switch {
-		case a == nil:
-			done(payloads.ErrGone)
-		case a.Full:
-			done(datadir.ErrFull)
-		default:
-			done(nil)
-		}
+		done(mendError(a))
 	}})
 }

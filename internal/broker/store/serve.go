@@ -83,6 +83,8 @@ func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), err
 	case *wire.StoreCall_Mend:
 		bundles, err := parseBundles(kind.Mend, body)
 		return s.onDisk(r, func(*wire.StoreAnswer) ([]byte, error) { return nil, s.cfg.Disk.Mend(bundles) }), err
+	case *wire.StoreCall_Refill:
+		return s.refill(kind.Refill, r)
 	case *wire.StoreCall_Loose:
 		return s.onDisk(r, func(*wire.StoreAnswer) ([]byte, error) {
 			refs := s.cfg.Disk.Loose()

@@ -72,6 +72,7 @@ type Store struct {
 	writer   *writer
 	siblings *siblings
 	peers    *pull.Peers
+	history  *pull.Peers
 	link     *transport.Link
 	voter    *voter // nil while the link is down
 	floor    uint64
@@ -90,9 +91,8 @@ func Start(cfg Config) *Store {
 	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self})
 	s.writer = newWriter(cfg.Loop, cfg.Disk, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
 	s.siblings = &siblings{cfg: &s.cfg, changed: s.review, pushed: s.takePushed}
-	pulls := pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}
-	pull.Supply(pulls, s.supply)
-	s.peers, s.pulled = pull.NewPeers(pulls), newRecent[*batch.Bundle](cfg.Loop, maxRecentBytes)
+	s.peers, s.history = joinPulls(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}, s.supply)
+	s.pulled = newRecent[*batch.Bundle](cfg.Loop, maxRecentBytes)
 	s.serveCalls()
 	s.link = transport.KeepBroker(cfg.Loop, cfg.Network, controlChannel, cfg.Trust, cfg.Self, pass.Siblings(cfg.Trust, cfg.Self, s.join))
 	s.warned = cfg.Loop.Now()

@@ -117,6 +117,7 @@ func (v *voter) takeState(state *wire.VoterState) {
 	s.delayed.Store(state.Delayed)
 	s.siblings.follow(state.Siblings)
 	s.peers.Follow(state.Listed)
+	s.history.Follow(state.Listed)
 	s.review()
 	transport.Send(v.conn, &wire.ToVoter{Health: s.health()})
 }

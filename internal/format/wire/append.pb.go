@@ -536,10 +536,13 @@ func (x *StreamStatus) GetCarryOn() bool {
 // Pull names a bundle. A broker sends it to ask, and gets it back with the bundle
 // as the body, or with no body if the peer cannot supply it.
 type Pull struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        uint64                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream uint64                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Hash   []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// For history: the height of the chapter that names the bundle, and its place in the table.
+	Chapter       uint64 `protobuf:"varint,4,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	Index         uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +598,20 @@ func (x *Pull) GetHash() []byte {
 	return nil
 }
 
+func (x *Pull) GetChapter() uint64 {
+	if x != nil {
+		return x.Chapter
+	}
+	return 0
+}
+
+func (x *Pull) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_append_proto protoreflect.FileDescriptor
 
 const file_append_proto_rawDesc = "" +
@@ -641,11 +658,13 @@ const file_append_proto_rawDesc = "" +
 	" \x01(\bR\x04late\x12\x14\n" +
 	"\x05store\x18\v \x01(\tR\x05store\x12\x19\n" +
 	"\bcarry_on\x18\x14 \x01(\bR\acarryOnB\t\n" +
-	"\a_resend\"J\n" +
+	"\a_resend\"z\n" +
 	"\x04Pull\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hashB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
+	"\achapter\x18\x04 \x01(\x04R\achapter\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\rR\x05indexB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_append_proto_rawDescOnce sync.Once

@@ -641,6 +641,7 @@ type StoreCall struct {
 	//	*StoreCall_Filed
 	//	*StoreCall_Loose
 	//	*StoreCall_Expect
+	//	*StoreCall_Refill
 	Kind          isStoreCall_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -753,6 +754,15 @@ func (x *StoreCall) GetExpect() *LaneList {
 	return nil
 }
 
+func (x *StoreCall) GetRefill() *Refill {
+	if x != nil {
+		if x, ok := x.Kind.(*StoreCall_Refill); ok {
+			return x.Refill
+		}
+	}
+	return nil
+}
+
 type isStoreCall_Kind interface {
 	isStoreCall_Kind()
 }
@@ -785,6 +795,10 @@ type StoreCall_Expect struct {
 	Expect *LaneList `protobuf:"bytes,8,opt,name=expect,proto3,oneof"` // from now on, push the new events of these lanes and no others
 }
 
+type StoreCall_Refill struct {
+	Refill *Refill `protobuf:"bytes,12,opt,name=refill,proto3,oneof"`
+}
+
 func (*StoreCall_Read) isStoreCall_Kind() {}
 
 func (*StoreCall_Manifest) isStoreCall_Kind() {}
@@ -798,6 +812,69 @@ func (*StoreCall_Filed) isStoreCall_Kind() {}
 func (*StoreCall_Loose) isStoreCall_Kind() {}
 
 func (*StoreCall_Expect) isStoreCall_Kind() {}
+
+func (*StoreCall_Refill) isStoreCall_Kind() {}
+
+// Refill has a store pull filed bundles from a member, and keep them. The answer's held says which came.
+type Refill struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Bundles       *PartList              `protobuf:"bytes,2,opt,name=bundles,proto3" json:"bundles,omitempty"`
+	Wait          int64                  `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"` // how long the member has
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refill) Reset() {
+	*x = Refill{}
+	mi := &file_inner_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refill) ProtoMessage() {}
+
+func (x *Refill) ProtoReflect() protoreflect.Message {
+	mi := &file_inner_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refill.ProtoReflect.Descriptor instead.
+func (*Refill) Descriptor() ([]byte, []int) {
+	return file_inner_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Refill) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Refill) GetBundles() *PartList {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
+func (x *Refill) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
 
 // PartList is ranges of bundles.
 type PartList struct {
@@ -816,7 +893,7 @@ type PartList struct {
 
 func (x *PartList) Reset() {
 	*x = PartList{}
-	mi := &file_inner_proto_msgTypes[9]
+	mi := &file_inner_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +905,7 @@ func (x *PartList) String() string {
 func (*PartList) ProtoMessage() {}
 
 func (x *PartList) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[9]
+	mi := &file_inner_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +918,7 @@ func (x *PartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartList.ProtoReflect.Descriptor instead.
 func (*PartList) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{9}
+	return file_inner_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartList) GetRefs() []byte {
@@ -894,7 +971,7 @@ type StoreAnswer struct {
 
 func (x *StoreAnswer) Reset() {
 	*x = StoreAnswer{}
-	mi := &file_inner_proto_msgTypes[10]
+	mi := &file_inner_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +983,7 @@ func (x *StoreAnswer) String() string {
 func (*StoreAnswer) ProtoMessage() {}
 
 func (x *StoreAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[10]
+	mi := &file_inner_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +996,7 @@ func (x *StoreAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAnswer.ProtoReflect.Descriptor instead.
 func (*StoreAnswer) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{10}
+	return file_inner_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreAnswer) GetNumber() uint64 {
@@ -975,7 +1052,7 @@ type PassedRelay struct {
 
 func (x *PassedRelay) Reset() {
 	*x = PassedRelay{}
-	mi := &file_inner_proto_msgTypes[11]
+	mi := &file_inner_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1064,7 @@ func (x *PassedRelay) String() string {
 func (*PassedRelay) ProtoMessage() {}
 
 func (x *PassedRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_inner_proto_msgTypes[11]
+	mi := &file_inner_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1077,7 @@ func (x *PassedRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedRelay.ProtoReflect.Descriptor instead.
 func (*PassedRelay) Descriptor() ([]byte, []int) {
-	return file_inner_proto_rawDescGZIP(), []int{11}
+	return file_inner_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PassedRelay) GetRelay() *CertifiedPeer {
@@ -1072,7 +1149,7 @@ const file_inner_proto_rawDesc = "" +
 	"\fSiblingStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06listed\x18\x03 \x01(\bR\x06listed\"\xd5\x02\n" +
+	"\x06listed\x18\x03 \x01(\bR\x06listed\"\x81\x03\n" +
 	"\tStoreCall\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +
 	"\x04read\x18\x02 \x01(\v2\x12.tallylog.PartListH\x00R\x04read\x120\n" +
@@ -1081,8 +1158,13 @@ const file_inner_proto_rawDesc = "" +
 	"\x05offer\x18\x05 \x01(\v2\x15.tallylog.ChapterNameH\x00R\x05offer\x12-\n" +
 	"\x05filed\x18\x06 \x01(\v2\x15.tallylog.ChapterNameH\x00R\x05filed\x12\x16\n" +
 	"\x05loose\x18\a \x01(\bH\x00R\x05loose\x12,\n" +
-	"\x06expect\x18\b \x01(\v2\x12.tallylog.LaneListH\x00R\x06expectB\x06\n" +
-	"\x04kind\"r\n" +
+	"\x06expect\x18\b \x01(\v2\x12.tallylog.LaneListH\x00R\x06expect\x12*\n" +
+	"\x06refill\x18\f \x01(\v2\x10.tallylog.RefillH\x00R\x06refillB\x06\n" +
+	"\x04kind\"b\n" +
+	"\x06Refill\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12,\n" +
+	"\abundles\x18\x02 \x01(\v2\x12.tallylog.PartListR\abundles\x12\x12\n" +
+	"\x04wait\x18\x03 \x01(\x03R\x04wait\"r\n" +
 	"\bPartList\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x18\n" +
 	"\afilings\x18\x02 \x01(\fR\afilings\x12\x10\n" +
@@ -1112,7 +1194,7 @@ func file_inner_proto_rawDescGZIP() []byte {
 	return file_inner_proto_rawDescData
 }
 
-var file_inner_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_inner_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_inner_proto_goTypes = []any{
 	(*ToVoter)(nil),       // 0: tallylog.ToVoter
 	(*Errand)(nil),        // 1: tallylog.Errand
@@ -1123,36 +1205,39 @@ var file_inner_proto_goTypes = []any{
 	(*VoterState)(nil),    // 6: tallylog.VoterState
 	(*SiblingStore)(nil),  // 7: tallylog.SiblingStore
 	(*StoreCall)(nil),     // 8: tallylog.StoreCall
-	(*PartList)(nil),      // 9: tallylog.PartList
-	(*StoreAnswer)(nil),   // 10: tallylog.StoreAnswer
-	(*PassedRelay)(nil),   // 11: tallylog.PassedRelay
-	(*Pull)(nil),          // 12: tallylog.Pull
-	(*LaneList)(nil),      // 13: tallylog.LaneList
-	(*CertifiedPeer)(nil), // 14: tallylog.CertifiedPeer
+	(*Refill)(nil),        // 9: tallylog.Refill
+	(*PartList)(nil),      // 10: tallylog.PartList
+	(*StoreAnswer)(nil),   // 11: tallylog.StoreAnswer
+	(*PassedRelay)(nil),   // 12: tallylog.PassedRelay
+	(*Pull)(nil),          // 13: tallylog.Pull
+	(*LaneList)(nil),      // 14: tallylog.LaneList
+	(*CertifiedPeer)(nil), // 15: tallylog.CertifiedPeer
 }
 var file_inner_proto_depIdxs = []int32{
 	2,  // 0: tallylog.ToVoter.hello:type_name -> tallylog.StoreHello
 	3,  // 1: tallylog.ToVoter.health:type_name -> tallylog.StoreHealth
 	1,  // 2: tallylog.ToVoter.locate:type_name -> tallylog.Errand
-	12, // 3: tallylog.Errand.pull:type_name -> tallylog.Pull
+	13, // 3: tallylog.Errand.pull:type_name -> tallylog.Pull
 	4,  // 4: tallylog.StoreHealth.damaged:type_name -> tallylog.ChapterName
 	6,  // 5: tallylog.ToStore.state:type_name -> tallylog.VoterState
 	1,  // 6: tallylog.ToStore.pull:type_name -> tallylog.Errand
-	9,  // 7: tallylog.ToStore.filing:type_name -> tallylog.PartList
+	10, // 7: tallylog.ToStore.filing:type_name -> tallylog.PartList
 	7,  // 8: tallylog.VoterState.siblings:type_name -> tallylog.SiblingStore
-	9,  // 9: tallylog.StoreCall.read:type_name -> tallylog.PartList
-	9,  // 10: tallylog.StoreCall.manifest:type_name -> tallylog.PartList
-	9,  // 11: tallylog.StoreCall.mend:type_name -> tallylog.PartList
+	10, // 9: tallylog.StoreCall.read:type_name -> tallylog.PartList
+	10, // 10: tallylog.StoreCall.manifest:type_name -> tallylog.PartList
+	10, // 11: tallylog.StoreCall.mend:type_name -> tallylog.PartList
 	4,  // 12: tallylog.StoreCall.offer:type_name -> tallylog.ChapterName
 	4,  // 13: tallylog.StoreCall.filed:type_name -> tallylog.ChapterName
-	13, // 14: tallylog.StoreCall.expect:type_name -> tallylog.LaneList
-	9,  // 15: tallylog.StoreAnswer.pushed:type_name -> tallylog.PartList
-	14, // 16: tallylog.PassedRelay.relay:type_name -> tallylog.CertifiedPeer
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 14: tallylog.StoreCall.expect:type_name -> tallylog.LaneList
+	9,  // 15: tallylog.StoreCall.refill:type_name -> tallylog.Refill
+	10, // 16: tallylog.Refill.bundles:type_name -> tallylog.PartList
+	10, // 17: tallylog.StoreAnswer.pushed:type_name -> tallylog.PartList
+	15, // 18: tallylog.PassedRelay.relay:type_name -> tallylog.CertifiedPeer
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_inner_proto_init() }
@@ -1171,6 +1256,7 @@ func file_inner_proto_init() {
 		(*StoreCall_Filed)(nil),
 		(*StoreCall_Loose)(nil),
 		(*StoreCall_Expect)(nil),
+		(*StoreCall_Refill)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1178,7 +1264,7 @@ func file_inner_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_inner_proto_rawDesc), len(file_inner_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -120,7 +120,7 @@ func forgeResults(l *liar, told func()) {
 
 // answerPulls changes each bundle that another broker pulls.
 func (l *liar) answerPulls(told func(), change func(bundle []byte) []byte) {
-	l.tap(pull.Channel, func(c link) tap {
+	open := func(c link) tap {
 		if !c.served {
 			return tap{}
 		}
@@ -131,7 +131,9 @@ func (l *liar) answerPulls(told func(), change func(bundle []byte) []byte) {
 			}
 			c.Send(f.Head, f.Body)
 		}}
-	})
+	}
+	l.tap(pull.Channel, open)
+	l.tap(pull.HistoryChannel, open)
 }
 
 // denyBundles says that it does not have the bundles that it reported.

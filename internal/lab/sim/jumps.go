@@ -177,6 +177,8 @@ func (n failingNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Tar
 	switch ch.Name {
 	case pull.Channel.Name:
 		wrapped = n.failing(open, &n.broker.jumps.pullsFailUntil)
+	case pull.HistoryChannel.Name:
+		wrapped = func(c transport.Conn) transport.Handler { return open(&refillingConn{c, n.broker}) }
 	case repair.Channel.Name:
 		wrapped = func(c transport.Conn) transport.Handler { return open(&askingConn{c, n.broker}) }
 	}
@@ -196,6 +198,17 @@ func (n failingNetwork) failing(open transport.Opener, until *time.Duration) tra
 		}
 		return handler
 	}
+}
+
+// refillingConn gives a pull of history the fate of an ask for bundles.
+type refillingConn askingConn
+
+func (c *refillingConn) Send(head []byte, body ...[]byte) {
+	if c.broker.asked(wire.Encode(&wire.RepairAsk{Kind: wire.RepairAsk_BUNDLES})) {
+		c.Close()
+		return
+	}
+	c.Conn.Send(head, body...)
 }
 
 type askingConn struct {
