@@ -10,7 +10,7 @@ fault was written twice, and a sound member's stores never lose their disks. The
 once the last says that it is whole. That is the only way in which more than f members can lose what they once reported.
 
 **The operator believes the product.** A drained store is thrown away at the first status that allows it, and a copy of the remaining disks is read at that instant.
-Waiting a little longer would have been more like a person, and would have hidden three of the bugs below.
+Waiting a little longer would have been more like a person, and would have hidden four of the bugs below.
 
 **Check the cause, again.** To make stale reports order a bundle that nobody holds takes three wipes and a lying leader in the right order. So one bundle is
 stranded at one member after the calm, and the checks ask only whether its store kept it and whether a rejoin followed its loss. The four bugs planted there
@@ -29,9 +29,10 @@ Three lies of their own took its place: false manifests to its own voter, manife
 | A bundle that was ordered and not yet in a chapter counted as safe at an unlisted store | The voter said that it lacked nothing, and the store was thrown away with its member's only copy |
 | The same, while that store's slow disk was still writing it | The same. It came in 1 of 700 seeds after the first was mended |
 | Stores answered for a later chapter first. Intake then forgot the earlier one's bundles, while it still counted as only awaited | The same, by a third way |
+| A bundle at an unlisted store was reported and not yet ordered, so it counted for nothing | The same, if the next block ordered it. It now counts for 2 s, and then the report is taken back, so that no relay can hold up a drain |
 | One of two copies within a member rotted. The chapter stayed whole, so nothing was mended, and reads took the first answer | A member that had an event could fail to serve it for good |
 
-None lost an acknowledged event, since other members had copies. But each of the three in draining made an honest member one of the f without saying so.
+None lost an acknowledged event, since other members had copies. But each of the four in draining made an honest member one of the f without saying so.
 
 ## Where the simulator was wrong
 
@@ -39,7 +40,7 @@ Two planted bugs passed 400 seeds at first. A voter that took any broker for its
 check at the end of a run saw it. A home that checked no event was never called a liar. Both are now checked on the wire.
 
 The first seeds with stores were clean so soon that I doubted them. In 1,600, only 80 had drained a store and 129 had cut one off. Seeds that strike stores three times as often
-then found the last three bugs above within 900.
+then found the last four bugs above, three within 900 seeds.
 
 The simulated operator had replaced a broker's key and kept its certificate, which no real broker accepts. Nothing had minded until stores knew their voter by that key.
 

@@ -1,14 +1,20 @@
 package intake
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // This file takes up the unordered bundles of a store that comes, and forgets those that no store has.
+
+// drainGrace is far longer than a bundle takes to be ordered.
+const drainGrace = 2 * time.Second
 
 // adopt takes up a bundle that a store synced earlier, once replay has opened its stream.
 func (ss *streams) adopt(at payloads.ID, ref batch.Ref) {
@@ -54,6 +60,36 @@ func (ss *streams) lose(at payloads.ID) {
 		ss.hold()
 		ss.cfg.VoidReports()
 	}
+}
+
+// drain counts the unlisted stores that have a bundle which the next block may order on this voter's report. After
+// drainGrace it takes such reports back, since a relay could otherwise keep a store from being drained.
+func (ss *streams) drain() (busy uint64) {
+	now := ss.cfg.Loop.Now()
+	for _, st := range ss.writer.stores.connected[1:] {
+		if st.state != wire.StoreCondition_UNLISTED {
+			st.unlisted = time.Time{}
+			continue
+		}
+		if st.unlisted = cmp.Or(st.unlisted, now); !ss.anyAt(st.id) {
+			continue
+		}
+		if busy++; now.Sub(st.unlisted) >= drainGrace {
+			ss.lose(st.id)
+		}
+	}
+	return busy
+}
+
+func (ss *streams) anyAt(at payloads.ID) bool {
+	for _, s := range ss.open {
+		for _, copies := range s.slots {
+			if slices.ContainsFunc(copies, func(h *held) bool { return h.at == at }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // forget drops some copies under a number, so that the relay or a peer brings the bundle again.

@@ -24,9 +24,10 @@ type store struct {
 	id        payloads.ID
 	address   string
 	state     wire.StoreCondition_State
-	refused   bool    // a bundle, since it began to rest
-	unwritten []int   // bytes, by member
-	load      float64 // of the streams placed on it
+	refused   bool      // a bundle, since it began to rest
+	unlisted  time.Time // since when; zero while it is listed
+	unwritten []int     // bytes, by member
+	load      float64   // of the streams placed on it
 }
 
 // stores follows which of the member's stores are connected, and which take new bundles.

@@ -246,6 +246,22 @@ func pulled(c *brokertest.Cluster, id wire.MemberID) int {
 	return traffic(c, id, pull.Channel.Name, false).Frames
 }
 
+func TestAnUnorderedBundleHoldsUpTheDrainingOfItsStoreOnlyBriefly(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	r.send([]wire.MemberID{0}, r.bundle(0, r.batch(1)))
+	next := control.Unchanged(r.Keys.Cluster)
+	identity.SetStores(next.Members[0])
+	r.Carry(next, 0, 1, 2, 3, 4)
+	drained := func() bool {
+		s := r.Nodes[0].Broker.Status()
+		return s.Stores[0].State == wire.StoreCondition_UNLISTED && s.MissingBlocks == 0
+	}
+	if r.RunUntil(time.Second, drained) {
+		t.Error("it is drained, with a bundle that its voter has reported")
+	}
+	r.Await("it is drained", 3*time.Second, drained)
+}
+
 func TestAStoreIsNotDrainedWhileItHasTheOnlyCopyOfAnUnfiledBundle(t *testing.T) {
 	for _, syncTime := range []time.Duration{0, 400 * time.Millisecond} { // with the second, it is still being written
 		r := newRogue(t, start(t, identitytest.Stores(1)))
