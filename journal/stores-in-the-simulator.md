@@ -31,6 +31,7 @@ Three lies of their own took its place: false manifests to its own voter, manife
 | Stores answered for a later chapter first. Intake then forgot the earlier one's bundles, while it still counted as only awaited | The same, by a third way |
 | A bundle at an unlisted store was reported and not yet ordered, so it counted for nothing | The same, if the next block ordered it. It now counts for 2 s, and then the report is taken back, so that no relay can hold up a drain |
 | One of two copies within a member rotted. The chapter stayed whole, so nothing was mended, and reads took the first answer | A member that had an event could fail to serve it for good |
+| A damaged copy of the label had to be rewritten at the start | A store with a full disk could not start, though the other copy was sound. Nor could a broker |
 
 None lost an acknowledged event, since other members had copies. But each of the four in draining made an honest member one of the f without saying so.
 

@@ -60,7 +60,7 @@ func OpenStore(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store
 		return nil, err
 	}
 	if !exact {
-		if err := disk.WriteFile(s.reserve, labelName, label.file()); err != nil {
+		if err := label.write(s.reserve); err != nil {
 			return nil, err
 		}
 	}

@@ -325,3 +325,15 @@ func TestAnExtractWaitsForAStoreThatIsAway(t *testing.T) {
 	}
 	expectHeld(t, voter, times)
 }
+
+func TestAFullStoreStartsWithOneCopyOfItsLabelDamaged(t *testing.T) {
+	d := simhost.NewDisk(0)
+	openStore(t, d)
+	d.FlipBit("label", 3)
+	free, total, err := d.Mount().Space()
+	must(t, err)
+	d.SetCapacity(total - free)
+	if s := openStore(t, d); !s.IsLow() {
+		t.Error("it has room for new bundles")
+	}
+}
