@@ -32,11 +32,9 @@ For the same reason, streams stay put while more stores are slow than are not. W
 
 A relay dials the new store before it leaves the old. Otherwise one that cannot reach its place would lose a second in every two.
 
-## How long to wait for a relay
-
-A pull sends a bundle through two voters, so the prototype waited 250 ms for the relay in place of 10. Taken alone, that lets a hostile relay hold back any honest voter's execution by 250 ms
-at every block, and two of them can cover four voters. A budget of pulled bytes would not help, since a liar can exceed it for free. So waiting is what is budgeted: each member may keep
-a voter waiting past 25 ms for a tenth of the time. A relay that is always late soon costs 25 ms. One that saves its credit can still cause a pause of 250 ms every few seconds.
+A move first closed the old connection with bundles still on it, and sent nothing until the new one was through to the voter. Now both are read until the old one is drained.
+The voter decides whether the relay may carry on, since only it knows whether the old store is well. We suspected moves of the tail on real machines, and made them rarer too.
+That guess was wrong: there were none after the start. The cause is in [pulling between stores](pulling-between-stores.md), which also has the wait for a late relay.
 
 ## Leaving a silent store
 

@@ -92,7 +92,7 @@ func TestAMembersStoresTogetherSupplyNoMoreThanAVoterWould(t *testing.T) {
 	ask, flooder := wire.Encode(pull.For(b.Ref)), r.Nodes[6].Stores[0]
 	for _, to := range pull.Channel.ServersOf(r.Keys.Cluster, 0) {
 		flooder.Network.Dial(flooder.Loop, pull.Channel, to, func(c transport.Conn) transport.Handler {
-			loop.Every(flooder.Loop, 10*time.Millisecond, func() { c.Send(ask) })
+			loop.Every(flooder.Loop, 5*time.Millisecond, func() { c.Send(ask) })
 			return transport.Handler{Receive: func(transport.Frame) (func(), error) { return nil, nil }}
 		}, func(err error) { t.Error(err) })
 	}

@@ -13,9 +13,11 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// Channel and HistoryChannel carry wire.Pull both ways. Repair has its own, with an allowance of
-// its own, so that new events never wait for it.
-var Channel, HistoryChannel = channel("tallylog/pull/2"), channel("tallylog/pull-history/1")
+// Channel carries wire.Pull both ways.
+var Channel = channel("tallylog/pull/2")
+
+// HistoryChannel is the same for repair. It has an allowance of its own, so that new events never wait for it.
+var HistoryChannel = channel("tallylog/pull-history/1")
 
 func channel(name string) transport.Channel {
 	return transport.Channel{
@@ -35,7 +37,7 @@ type Config struct {
 	Network transport.Network
 	Trust   *identity.Trust
 	Self    wire.MemberID
-	History bool // is what it is for
+	History bool // picks HistoryChannel
 }
 
 func (c *Config) channel() transport.Channel {
