@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -15,16 +16,18 @@ import (
 )
 
 const (
-	askEvery = 50 * time.Millisecond
 	// window is how many answers are compared: few enough that drift does not matter.
-	window = 100
-	// A question and its answer both hold the asker's time and then the reference's.
-	packetSize = 16
+	window = 32
+	// A question and its answer both hold the asker's time, and then the reference's time and run.
+	packetSize = 24
+	// absence is the shortest silence that Follow reports.
+	absence = 500 * time.Millisecond
 )
 
 // Clock counts from the start of the load. It is safe for concurrent use.
 type Clock struct {
 	origin time.Time
+	run    int64 // the origin as given, which is the same on all machines
 	offset atomic.Int64
 
 	mu       sync.Mutex
@@ -44,7 +47,7 @@ type Accuracy struct {
 // New returns a clock that reads zero at origin, and ignores later steps of the machine's clock.
 func New(origin time.Time) *Clock {
 	now := time.Now()
-	return &Clock{origin: now.Add(origin.Sub(now))}
+	return &Clock{origin: now.Add(origin.Sub(now)), run: origin.UnixNano()}
 }
 
 // Now is negative before the load starts.
@@ -94,14 +97,16 @@ func (c *Clock) Echo(conn net.PacketConn) {
 		}
 		if n == packetSize {
 			binary.LittleEndian.PutUint64(packet[8:], uint64(c.Now()))
+			binary.LittleEndian.PutUint64(packet[16:], uint64(c.run))
 			_, _ = conn.WriteTo(packet, from) // a lost answer is only a missed sample
 		}
 	}
 }
 
-// Follow keeps the clock in step with the reference at the far end of conn, until ctx ends.
-func (c *Clock) Follow(ctx context.Context, conn net.Conn) {
-	packet := make([]byte, packetSize)
+// Follow keeps the clock in step with the reference at the far end of conn, until ctx ends or
+// that proves to keep another run's time. It calls back at the first answer after a silence.
+func (c *Clock) Follow(ctx context.Context, conn net.Conn, askEvery time.Duration, back func()) error {
+	packet, heard := make([]byte, packetSize), time.Now()
 	for ctx.Err() == nil {
 		next := time.Now().Add(askEvery)
 		binary.LittleEndian.PutUint64(packet, uint64(time.Since(c.origin)))
@@ -112,11 +117,19 @@ func (c *Clock) Follow(ctx context.Context, conn net.Conn) {
 			if n, err := conn.Read(packet); err != nil || n != packetSize {
 				break
 			}
+			if run := int64(binary.LittleEndian.Uint64(packet[16:])); run != c.run {
+				return fmt.Errorf("%v keeps the time of another run, whose load starts %v from this one's", conn.RemoteAddr(), time.Duration(run-c.run))
+			}
+			if time.Since(heard) > askEvery+absence {
+				back()
+			}
+			heard = time.Now()
 			asked, theirs := binary.LittleEndian.Uint64(packet), binary.LittleEndian.Uint64(packet[8:])
 			c.learn(time.Duration(asked), time.Duration(theirs), time.Since(c.origin))
 		}
 		time.Sleep(time.Until(next))
 	}
+	return nil
 }
 
 func (c *Clock) learn(asked, theirs, answered time.Duration) {

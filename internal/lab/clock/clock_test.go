@@ -3,6 +3,7 @@ package clock
 import (
 	"context"
 	"net"
+	"strings"
 	"testing"
 	"time"
 )
@@ -23,8 +24,9 @@ func TestTheAnswerWithTheLeastRoundTripWinsUntilItIsOld(t *testing.T) {
 	}
 }
 
-func TestAFollowerTakesTheReferencesTime(t *testing.T) {
-	reference, follower := New(time.Now()), New(time.Now().Add(time.Hour))
+// follow has a clock follow a reference, and returns a context that ends with the reason if it stops.
+func follow(t *testing.T, follower, reference *Clock) context.Context {
+	t.Helper()
 	server, err := net.ListenPacket("udp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -33,12 +35,26 @@ func TestAFollowerTakesTheReferencesTime(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _, _ = server.Close(), conn.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+	t.Cleanup(func() { cancel(); _, _ = server.Close(), conn.Close() })
+	ctx, stop := context.WithCancelCause(ctx)
 	go reference.Echo(server)
-	go follower.Follow(ctx, conn)
-	if !follower.Until(ctx, 0) {
+	go func() { stop(follower.Follow(ctx, conn, 50*time.Millisecond, func() {})) }()
+	return ctx
+}
+
+func TestAFollowerTakesTheReferencesTime(t *testing.T) {
+	reference, follower := New(time.Now()), New(time.Now().Add(time.Hour))
+	follower.run = reference.run // so its machine's clock is an hour slow
+	if !follower.Until(follow(t, follower, reference), 0) {
 		t.Fatalf("the follower still reads %v", follower.Now())
+	}
+}
+
+func TestAFollowerRefusesTheTimeOfAnotherRun(t *testing.T) {
+	follower := New(time.Now().Add(time.Hour))
+	ctx := follow(t, follower, New(time.Now()))
+	if follower.Until(ctx, 0) || !strings.Contains(context.Cause(ctx).Error(), "another run") {
+		t.Fatalf("the follower reads %v, and ended with %v", follower.Now(), context.Cause(ctx))
 	}
 }

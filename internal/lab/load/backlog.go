@@ -15,6 +15,11 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
+// maxReaders bounds the processes that ask after a backlog, since each answer lists every lane and worker.
+const maxReaders = 16
+
+func (p *process) readsBacklog() bool { return p.Workers.Of > 0 && p.Workers.Index < maxReaders }
+
 func uncommitted(l tallylog.GroupLane) bool { return l.Committed < l.End }
 
 // AwaitDrained reports whether every group has committed all that was acknowledged by a time.
@@ -80,8 +85,9 @@ func (p *process) readUncommitted(ctx context.Context, client *tallylog.Client, 
 		return err
 	}
 	span := tallylog.Span{Topic: devnet.Topic, From: map[int]uint64{}, UntilEnd: true}
+	part := Part{p.Workers.Index, min(p.Workers.Of, maxReaders)}
 	for _, l := range info.Lanes {
-		if p.Workers.has(l.Lane) && uncommitted(l) {
+		if part.has(l.Lane) && uncommitted(l) {
 			span.Lanes, span.From[l.Lane] = append(span.Lanes, l.Lane), l.Committed
 		}
 	}

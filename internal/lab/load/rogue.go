@@ -47,7 +47,7 @@ func (p *process) playRogue(ctx context.Context, name string, g *scenario.Group,
 		if spec.Stay.Duration > 0 {
 			until = min(end, p.Clock.Now()+spec.Stay.Duration)
 		}
-		r := &rogue{p.newWorker(scenario.Worker{Stay: check.Stay{Worker: fmt.Sprint(name, ".", life)}, Group: g}), spec}
+		r := &rogue{p.newWorker(scenario.Worker{Stay: check.Stay{Worker: fmt.Sprint(name, ".", life), Hostile: true}, Group: g}), spec}
 		if err := r.stay(ctx, until); err != nil {
 			return err
 		}

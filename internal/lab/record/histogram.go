@@ -45,6 +45,13 @@ func (h *Histogram) Merge(other Histogram) {
 	h.Lost += other.Lost
 }
 
+// Remove takes out durations that the histogram has counted.
+func (h *Histogram) Remove(part Histogram) {
+	for i, n := range part.Buckets {
+		h.Buckets[i] -= n
+	}
+}
+
 // Count is the number of durations, the lost apart.
 func (h Histogram) Count() (n uint64) {
 	for _, in := range h.Buckets {

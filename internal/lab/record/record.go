@@ -49,6 +49,8 @@ type Sent struct {
 type Deliveries struct {
 	// BySecond goes by due time. ByMember, of the producer, and ByLane leave out the warm-up.
 	BySecond, ByMember, ByLane []Histogram
+	// Inherited is the part of BySecond that an earlier owner may have delayed, or that a rogue handled.
+	Inherited map[LaneSecond]Histogram
 	// HandledBySecond goes by time of arrival.
 	HandledBySecond []uint64
 	// Stall is the longest that a lane had an event due and no handler call, within one tenure.
@@ -56,6 +58,9 @@ type Deliveries struct {
 	// RogueGrants counts, for each lane, the times that a rogue was granted it.
 	RogueGrants []uint64
 }
+
+// LaneSecond names the events of one lane that were due in one second.
+type LaneSecond struct{ Lane, Second int }
 
 // Replay is one read of old events.
 type Replay struct {
@@ -99,6 +104,8 @@ type Note struct {
 	Struck *int    `json:"struck,omitempty"` // the index of a fault
 	Undone *int    `json:"undone,omitempty"`
 	Died   string  `json:"died,omitempty"` // why, if no fault did it
+	// Back says that the process has started again, or hears the timekeeper again after a silence.
+	Back bool `json:"back,omitempty"`
 }
 
 // Usage is a server process's totals so far.

@@ -38,6 +38,9 @@ type Group struct {
 	// CaughtUp is how long a late group took to come within a second of the load.
 	CaughtUp Millis  `json:"caught_up_ms,omitempty"`
 	Rogues   *Rogues `json:"rogues,omitempty"`
+	// Steady leaves out the outages with their recoveries, and the events that waited for a rogue.
+	Steady  Millis   `json:"steady_p99_ms"`
+	Outages []Outage `json:"outages,omitempty"`
 
 	P99ByMember  []Millis `json:"p99_by_member_ms"`
 	P99BySecond  []Millis `json:"p99_by_second_ms"`
@@ -156,6 +159,7 @@ func (b *builder) group(spec scenario.Group) Group {
 	g.Rate = round(float64(handled-min(handled, g.Redelivered)) / b.measured().Seconds())
 	b.addLanes(&g, d.ByLane, verdict)
 	b.addMoves(&g, verdict.Moves)
+	b.addOutages(&g, b.honestSeconds(spec.Name, d))
 	b.addLag(&g, spec.Late.Duration)
 	return g
 }

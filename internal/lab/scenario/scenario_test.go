@@ -70,6 +70,30 @@ func TestClearingHasItsStatedChurnAndUnevenMembers(t *testing.T) {
 	}
 }
 
+func TestADeployReplacesEveryWorkerOnItsOwnMachine(t *testing.T) {
+	s := clearing(t, `groups.0.deploy={at="60s", for="30s"}`)
+	workers, staying := s.Workers(), 0
+	for _, w := range workers {
+		if w.Ending == check.Staying {
+			staying++
+		}
+		if w.From < time.Minute && (w.Ending == check.Staying || w.To > 90*time.Second) {
+			t.Errorf("%s outlives the deploy", w.Worker)
+		}
+	}
+	if staying != 300 {
+		t.Errorf("%d workers stay", staying)
+	}
+	seats := Seats(workers, 302)
+	for i, w := range workers {
+		for j, other := range workers {
+			if i != j && seats[i] == seats[j] && other.From <= w.From && (other.Ending == check.Staying || w.From < other.To) {
+				t.Fatalf("%s shares a machine with %s", w.Worker, other.Worker)
+			}
+		}
+	}
+}
+
 func TestAFloodingMemberCarriesNoneOfTheMeasuredLoad(t *testing.T) {
 	s := clearing(t, `floods=[{member=0, with=["requests"]}]`)
 	if s.MemberOf(0) != 1 || slices.ContainsFunc(s.Workers(), func(w Worker) bool { return w.Member == 0 }) {
