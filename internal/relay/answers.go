@@ -47,7 +47,7 @@ func (r *Relay) answer(s sent, b *provenBundle, index int) {
 	}
 	*g = gathered{append(g.leaves, leaf), g.bytes + len(leaf), g.payload + len(s.batch.Bytes), b, index}
 	p.unansweredBytes -= len(s.batch.Bytes)
-	if p.unansweredBytes == 0 || g.bytes > maxGatheredBytes || g.payload > min(maxGatheredPayload, r.producerGrant/2) {
+	if p.unansweredBytes == 0 || g.bytes > maxGatheredBytes || g.payload > min(maxGatheredPayload, p.member.grant/2) {
 		r.tell(p)
 	}
 }
@@ -67,9 +67,9 @@ func (r *Relay) tellDue() {
 // tell sends a producer its pace and grant, and any results that have gathered.
 func (r *Relay) tell(p *producerConn) {
 	p.pace = r.paceOf(p)
-	m := &wire.ToProducer{Pace: int64(p.pace)}
+	m := &wire.ToProducer{Pace: int64(p.pace), Grant: int64(p.member.grant)}
 	if p.member.own {
-		m.Grant, m.Wait = int64(r.producerGrant), int64(r.nextWord())
+		m.Wait = int64(r.nextWord())
 	}
 	if g := p.gathered; len(g.leaves) > 0 {
 		m.Earlier, m.Result = g.leaves[:len(g.leaves)-1], g.bundle.prove(g.index)

@@ -7,25 +7,22 @@ import (
 )
 
 const (
-	// Producers may together have grantsAhead times the relay's own grant under way,
-	// so that the next bundles are waiting when results free some of it.
-	grantsAhead = 2
 	// A relay that is held back tells its member's producers so, while results have come within stalledAfter.
 	stalledAfter = time.Second
 	// Each hears it every wordEvery, or less often if they would cost over a frame each wordCost.
 	wordEvery, wordCost = 100 * time.Millisecond, time.Millisecond
 )
 
-// grantProducers splits the stream's grant max-min fairly among the host's producers. Guests
-// take no grant, with which a hostile relay could slow them unseen.
-func (r *Relay) grantProducers() {
-	producers := r.host().producers
-	demands := make([]float64, len(producers))
-	for i, p := range producers {
-		demands[i] = float64(p.unansweredBytes + p.gathered.payload)
+// grantProducers splits a member's window max-min fairly among its producers, with a little more so
+// that the next bundles are waiting when results free some of it. That is less than the relay will
+// read, so a backlog stays in the producers' buffers, and not in their sockets.
+func (m *member) grantProducers() {
+	demands := make([]float64, len(m.producers))
+	for i, p := range m.producers {
+		demands[i] = float64(p.unansweredBytes)
 	}
 	// Each is offered all that the others leave, so a grant that rose at once would overshoot.
-	r.producerGrant = min(int(fair.Level(float64(grantsAhead*r.stream.grant), demands)), 2*r.producerGrant+bundleBytes)
+	m.grant = min(int(fair.Level(float64(m.window+min(m.window, maxWaiting/2)), demands)), 2*m.grant+bundleBytes)
 }
 
 // nextWord returns how soon the host's producers will be told again to wait, or zero if they should not.

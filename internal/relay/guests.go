@@ -32,12 +32,13 @@ type member struct {
 	newcomers      int
 	outstanding    int // bytes in the stream
 	window         int
+	grant          int // of each producer
 	paused         bool
 }
 
 func newMember(l loop.Loop, own bool, batches rate.Limit) *member {
 	return &member{
-		own: own, valve: fair.NewValve(l), window: minGuestWindow,
+		own: own, valve: fair.NewValve(l), window: minGuestWindow, grant: bundleBytes,
 		batches: rate.NewLimiter(batches, 1+int(batches/2)),
 		bytes:   rate.NewLimiter(windowsPerSecond*minGuestWindow, maxWaiting),
 	}
@@ -73,9 +74,12 @@ func (m *member) charge(batches, bytes int) {
 	}
 }
 
-// guestWindow is the window of each member's guests, which is the least while bundles are late.
-func (s *stream) guestWindow() int {
-	if s.late {
+// windowOf returns a member's window. That of guests is the least while bundles are late.
+func (s *stream) windowOf(m *member) int {
+	switch {
+	case m.own:
+		return s.grant
+	case s.late:
 		return minGuestWindow
 	}
 	return min(s.grant, windowBytes/2)

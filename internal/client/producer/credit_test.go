@@ -43,12 +43,7 @@ func TestABacklogWaitsAtItsProducersAndMovesNone(t *testing.T) {
 		s.fill(40)
 	}
 	c.RunFor(time.Second)
-	sent := 0
-	for _, s := range senders {
-		s.Abandon()
-		sent += quorum.Count(s.tickets, func(t producer.Ticket) bool { return errors.Is(s.outcome(t), client.ErrUnknown) })
-	}
-	if sent < 8 || sent > 64 {
+	if sent := underWay(senders...); sent < 8 || sent > 64 {
 		t.Errorf("%d batches were under way", sent)
 	}
 	for _, s := range senders {
@@ -58,18 +53,49 @@ func TestABacklogWaitsAtItsProducersAndMovesNone(t *testing.T) {
 	}
 }
 
-func TestAnotherMembersRelayCannotSlowAProducerByItsGrant(t *testing.T) {
+// underWay abandons the producers, and counts the batches that they had sealed.
+func underWay(senders ...*sender) (sent int) {
+	for _, s := range senders {
+		s.Abandon()
+		sent += quorum.Count(s.tickets, func(t producer.Ticket) bool { return errors.Is(s.outcome(t), client.ErrUnknown) })
+	}
+	return sent
+}
+
+func TestAGuestKeepsToItsGrant(t *testing.T) {
 	c := start(t)
 	c.Nodes[1].Kill()
-	s := open(t, c, 1, "", func(m *wire.ToProducer) { m.Grant = 1 })
+	s := open(t, c, 1, "")
 	load(c, time.Second, s)
 	s.expectAllOnceInOrder()
 	slowDisks(c, 40*time.Millisecond)
-	s.fill(4)
-	c.RunFor(50 * time.Millisecond)
-	if s.Abandon(); !errors.Is(s.outcome(s.tickets[len(s.tickets)-1]), client.ErrUnknown) {
-		t.Error("the last batch was not sent")
+	s.fill(100)
+	c.RunFor(time.Second)
+	if sent := underWay(s); sent < 2 || sent > 20 {
+		t.Errorf("%d batches were under way", sent)
 	}
+}
+
+func TestAGuestLeavesARelayThatSlowsItByItsGrant(t *testing.T) {
+	c := start(t)
+	c.Relay(2)
+	c.Nodes[1].Kill()
+	var s *sender
+	s = open(t, c, 1, "", func(m *wire.ToProducer) {
+		if s != nil && s.relay.Member == 2 {
+			m.Grant = 1
+		}
+	})
+	slowDisks(c, 5*time.Millisecond)
+	if load(c, 200*time.Millisecond, s); s.relay.Member != 2 {
+		t.Fatalf("it began at %v", s.relay)
+	}
+	for range 65 {
+		s.fill(5)
+		c.RunFor(100 * time.Millisecond)
+	}
+	last := s.send(nil)
+	c.Await("it has a quick result", 200*time.Millisecond, func() bool { return final(last) })
 }
 
 func TestAGuestSoonLeavesARelayThatAnswersEverMoreSlowly(t *testing.T) {

@@ -31,7 +31,8 @@ type sender struct {
 	machine *simhost.Machine
 	lane    uint32
 	tickets []producer.Ticket
-	dials   int // of relays
+	dials   int              // of relays
+	relay   transport.Target // the last of them
 	// longest is the longest time between two outcomes, and last the time of the latest.
 	longest, last time.Duration
 }
@@ -39,7 +40,7 @@ type sender struct {
 // tappedNetwork counts dials of relays, and lets edits change what they send.
 type tappedNetwork struct {
 	transport.Network
-	dials *int
+	s     *sender
 	edits []func(*wire.ToProducer)
 }
 
@@ -48,7 +49,7 @@ func (n tappedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targ
 		n.Network.Dial(l, ch, to, open, failed)
 		return
 	}
-	*n.dials++
+	n.s.dials, n.s.relay = n.s.dials+1, to
 	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler {
 		h := open(c)
 		if receive := h.Receive; receive != nil {
@@ -68,7 +69,7 @@ func open(t *testing.T, c *brokertest.Cluster, member wire.MemberID, name string
 	s := &sender{t: t, cluster: c, lane: uint32(member)}
 	core, process := c.Client(member, identity.Producer)
 	s.core, s.machine = core, process.Machine
-	s.core.Network = tappedNetwork{s.core.Network, &s.dials, edits}
+	s.core.Network = tappedNetwork{s.core.Network, s, edits}
 	resolved := func(*producer.Batch) { s.longest, s.last = max(s.longest, c.Elapsed()-s.last), c.Elapsed() }
 	producer.Open(producer.Config{Client: s.core, Name: name, Resolved: resolved}, 5*time.Second, func(p *producer.Producer, err error) {
 		if err != nil {

@@ -76,3 +76,26 @@ func TestTwiceWhatBrokersCanTakeCostsThemNoneOfTheirRate(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// A quick cluster grants a relay more than the relay will queue. Its producers' grants must bind even so,
+// or their whole backlog waits in sockets, where it looks like a slow relay and is sent again after a move.
+func TestABacklogStaysOutOfTheSocketsOfABusyRelay(t *testing.T) {
+	c := start(t)
+	c.Relay(1)
+	senders := make([]*sender, 8)
+	for i := range senders {
+		senders[i] = open(t, c, 1, "")
+	}
+	for _, node := range c.Nodes {
+		node.Machine.Link = &simhost.Link{BytesPerSecond: 30 << 20}
+	}
+	for range 20 {
+		for _, s := range senders {
+			s.fill(5)
+		}
+		c.RunFor(50 * time.Millisecond)
+	}
+	if sent := underWay(senders...); sent < 16 || sent > 100 {
+		t.Errorf("%d batches were under way", sent)
+	}
+}

@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -15,7 +16,7 @@ const (
 	reviewEvery, askEvery = time.Second, 5 * time.Second
 	// A producer whose results take over slowAfter looks for a quicker relay of its own
 	// member. It does so by lot, so that a relay sheds some producers and not all.
-	slowAfter = 250 * time.Millisecond
+	slowAfter = 150 * time.Millisecond
 	shedOneIn = 3
 )
 
@@ -26,6 +27,8 @@ type route struct {
 	watch   *watch
 	current *wire.StreamInfo
 	conn    transport.Conn
+	// The relay has been sent the first so many batches in flight, of so many bytes, and grants so many.
+	sent, bytes, grant int
 	// attempt counts connections, so that an old one's callbacks do nothing.
 	attempt int
 	redial  time.Duration
@@ -47,7 +50,7 @@ func newRoute(p *Producer, relays *relays) *route {
 func (r *route) dial(to *wire.StreamInfo) {
 	r.hangUp()
 	r.current, r.better = to, nil
-	r.p.grant = 0
+	r.sent, r.bytes, r.grant = 0, 0, fullBytes
 	r.watch.restart()
 	if to == nil {
 		r.leave()
@@ -67,9 +70,8 @@ func (r *route) dial(to *wire.StreamInfo) {
 			return transport.Handler{}
 		}
 		r.conn = c
-		for _, b := range r.p.inFlight {
-			r.send(b)
-		}
+		r.send()
+		r.p.flow()
 		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
 			return r.receive(m, trouble)
 		}), Closed: trouble}
@@ -84,8 +86,9 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 	return func() {
 		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
 		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
-		if r.current != nil && !r.guest() {
-			r.p.grant = int(min(m.Grant, maxBuffered))
+		// Relays of the second release grant guests nothing, which means no limit.
+		r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))
+		if !r.guest() {
 			r.watch.allow(max(r.p.pace, min(time.Duration(m.Wait), maxPatience)), len(results) == 0)
 		}
 		for _, result := range results {
@@ -94,6 +97,8 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 				return
 			}
 		}
+		r.send()
+		r.p.flow()
 	}, nil
 }
 
@@ -121,15 +126,23 @@ func (r *route) leave() {
 	r.redial = loop.Backoff(r.redial, minRedial, maxRedial)
 }
 
-func (r *route) send(b *Batch) {
-	if r.conn != nil {
-		r.conn.Send(nil, b.sealed.Bytes)
+// send gives the relay the batches in flight that it lacks, as far as its grant allows.
+func (r *route) send() {
+	for ; r.conn != nil && r.sent < len(r.p.inFlight) && r.bytes < r.grant; r.sent++ {
+		b := r.p.inFlight[r.sent].sealed.Bytes
+		r.conn.Send(nil, b)
+		r.bytes += len(b)
 	}
 	r.watch.arm()
 }
 
+// hasCredit reports whether a new batch could go at once, or be the first on a connection that is being made.
+func (r *route) hasCredit() bool { return r.sent == len(r.p.inFlight) && r.bytes < r.grant }
+
 func (r *route) answered(b *Batch) {
-	r.redial = 0
+	if r.redial = 0; r.sent > 0 { // a relay may have the result of a batch that it was not sent
+		r.sent, r.bytes = r.sent-1, r.bytes-len(b.sealed.Bytes)
+	}
 	r.watch.answered(b)
 	if r.better != nil && len(r.p.inFlight) == 0 {
 		r.move()
@@ -143,7 +156,7 @@ func (r *route) move() {
 }
 
 func (r *route) guest() bool {
-	return wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
+	return r.current == nil || wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
 }
 
 // moving reports whether new batches must wait for a move to a better relay.
@@ -155,7 +168,7 @@ func (r *route) review() {
 		return
 	}
 	home := r.relays.rank(r.current) == ownStandalone
-	if home && r.watch.typical < slowAfter {
+	if home && r.watch.lag.Mean < slowAfter {
 		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
 		return
 	}

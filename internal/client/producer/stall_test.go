@@ -56,7 +56,7 @@ func openCrowd(t *testing.T, c *brokertest.Cluster, counter *callCounter) (sende
 		var process *simhost.Process
 		s.core, process = c.Client(wire.MemberID(i%7), identity.Producer)
 		process.Machine.Latency = 7500 * time.Microsecond
-		s.core.Network = tappedNetwork{countingNetwork{s.core.Network, counter}, &s.dials, nil}
+		s.core.Network = tappedNetwork{countingNetwork{s.core.Network, counter}, s, nil}
 		producer.Open(producer.Config{Client: s.core}, 20*time.Second, func(p *producer.Producer, err error) {
 			if err != nil {
 				t.Fatal(err)

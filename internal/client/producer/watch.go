@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
@@ -20,10 +21,11 @@ type watch struct {
 	p       *Producer
 	route   *route
 	alarm   *loop.Alarm
-	typical time.Duration // from sending a batch to its result
-	worst   time.Duration // of those times, of late
-	heard   time.Time     // when the relay last answered, or was dialled
-	allowed time.Duration // the silence that the relay has asked for
+	typical measure.Average[time.Duration] // from sending a batch to its result
+	lag     measure.Average[time.Duration] // the same, with the time that a guest waits for credit
+	worst   time.Duration                  // of those times, of late
+	heard   time.Time                      // when the relay last answered, or was dialled
+	allowed time.Duration                  // the silence that the relay has asked for
 
 	asked  time.Time
 	cancel func() // nil unless the brokers owe an answer
@@ -56,12 +58,16 @@ func (w *watch) answered(b *Batch) {
 	w.heard = w.p.loop.Now()
 	took := w.heard.Sub(b.sentAt)
 	// One stall must not make the relay look slow after it.
-	w.typical += (min(took, 2*w.typical+minPatience) - w.typical) / 8
+	w.typical.Add(min(took, 2*w.typical.Mean+minPatience), 8)
 	w.worst = max(w.worst-w.worst/64, min(took, maxGrace))
+	if w.route.guest() { // or a hostile relay could slow it unseen, by granting little
+		took += max(b.sentAt.Sub(b.added.Since)-w.p.pace, 0)
+	}
+	w.lag.Add(min(took, 2*w.lag.Mean+minPatience), 8)
 }
 
 func (w *watch) patience() time.Duration {
-	return min(max(2*w.typical, w.allowed, minPatience), maxPatience)
+	return min(max(2*w.typical.Mean, w.allowed, minPatience), maxPatience)
 }
 
 // allow takes word from the member's own relay, the only one that may ask for time. It speaks
@@ -80,11 +86,11 @@ func (w *watch) overdue() time.Duration {
 	if len(w.p.inFlight) == 0 {
 		return 0
 	}
-	return w.p.loop.Now().Sub(w.p.inFlight[0].sentAt) - 2*w.typical
+	return w.p.loop.Now().Sub(w.p.inFlight[0].sentAt) - 2*w.typical.Mean
 }
 
 // slow reports whether results take far longer than the brokers' own delay explains.
-func (w *watch) slow() bool { return w.expected > 0 && w.typical > 4*w.expected+minGrace }
+func (w *watch) slow() bool { return w.expected > 0 && w.lag.Mean > 4*w.expected+minGrace }
 
 // stalled reports whether the brokers are waiting for a block, or are out of reach.
 func (w *watch) stalled() bool { return w.cancel != nil && w.p.loop.Now().Sub(w.asked) > minPatience }
@@ -113,7 +119,7 @@ func (w *watch) check() {
 		w.alarm.Within(w.due.Sub(now))
 	default:
 		// If no relay can answer, as when disks are full, each is given longer than the last.
-		w.typical = w.patience()
+		w.typical.Mean = w.patience()
 		w.route.noteLeaving(silent)
 		w.route.leave()
 	}

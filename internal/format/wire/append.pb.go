@@ -29,9 +29,9 @@ type ToProducer struct {
 	Pace   int64                  `protobuf:"varint,2,opt,name=pace,proto3" json:"pace,omitempty"`    // the least time between small batches
 	// The BatchResults before it, oldest first. Each is proved by the next one's link to it.
 	Earlier [][]byte `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
-	// Only a relay of the producer's own member is believed about these.
-	Grant         int64 `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"` // the bytes that may be sent and have no result, or 0 for any
-	Wait          int64 `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`   // it waits for the brokers' credit, and will speak again this soon
+	Grant   int64    `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"` // the bytes that may be sent and have no result, or 0 for any
+	// Only a relay of the producer's own member is believed about this.
+	Wait          int64 `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"` // it waits for the brokers' credit, and will speak again this soon
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
