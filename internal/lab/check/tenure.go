@@ -11,6 +11,9 @@ import (
 // next owner resumes from one of those ends.
 const recentCalls = 128
 
+// repeatedSpan is how much longer, by time of sending, an earlier owner may have gone on past its last commit.
+const repeatedSpan = 3 * time.Second
+
 // Owner names one worker's hold on a lane. A reader has no Group and no Epoch.
 type Owner struct {
 	Group  string
@@ -94,7 +97,7 @@ func (t *Tenure) add(e Event) {
 	}
 	t.Sum += fingerprint(t.Lane, e.Offset, e.Content)
 	t.To++
-	inherited := (t.Group != "" || t.BacklogOf != "") && e.Sent < t.FirstCall && t.To-t.From <= t.block
+	inherited := (t.Group != "" || t.BacklogOf != "") && e.Sent < min(t.FirstCall, t.FirstSent+repeatedSpan) && t.To-t.From <= t.block
 	if inherited || t.To%t.block == 0 {
 		t.Marks = append(t.Marks, Mark{t.To, t.Sum})
 	}
