@@ -80,3 +80,10 @@ An owner that catches up just before each stall age keeps its lanes. I weighed c
 catch up just before half the stall age, and honest handlers with 3 s calls would be moved, which is no different from halving the
 setting. So the docs state the delay that it can cause, and a test shows both sides: 0.5 s inside the stall age it keeps its lanes,
 and 1.2 s past it they are taken.
+
+## The lag that operators see
+
+Lag went by steady time, so that no clock could move it. But steady time skips outages, and a wait of 108 s showed as 62. It now goes by block time, the calendar of the events' own dates, and is never
+less than the age. Stalls and the `late` problem still go by the age, or every lane would be stalled when a quorum returns. The price is that lag reads high while 2f+1 clocks are ahead.
+
+A group made on events of nine minutes showed 9.5 s. Execution cannot read an event's date, but retention remembers every lane's end at up to 48 checkpoints, so a new group takes its first marks from those.

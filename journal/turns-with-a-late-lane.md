@@ -45,6 +45,27 @@ In the simulator, f members time their joins in the same way. With turns taken o
 - **Sending a loose lane to whoever was in turn.** The audit found it, on an overloaded machine: honest workers died with lanes 14 s old, counts were 5, 4, 3 and 4 for a moment,
   and one lane moved twice. A member that is not held back may now keep its lane, since that restarts no clock, and two loose lanes exchange their places where that
   keeps both in turn. A lone lane that has passed through two members can still cost one more move.
+  That move cannot go: the worker with the fewest is out of turn, so either the counts stay uneven or another lane follows. The audit now allows one move for each such lane.
+
+## When the hostile members are most of the group
+
+A reader found that turns never began if two hostile members worked beside one honest one. Most members had stopped, which is how an outage is recognised, so their lanes
+were excused for ever. Now stopping shows an outage only if more than f members have stopped, or no other has workers. Otherwise a lane that commits under a sixteenth of its own
+events is neglected. The figures are from `minority_test.go`: the hostile members start with 60 or 64 lanes of 64, and each is the last moment of 90 s at which they kept many late.
+
+| Beside one honest member | Before | Compared with the best member's pace | Compared with the lane's own events |
+|---|---|---|---|
+| That keeps up | the end | 20.3 s | 20.3 s |
+| That has no lane | the end | 20.8 s | 20.8 s |
+| Whose lanes get no events | the end | 55.3 s | 20.3 s |
+
+About half of the 20 s is the fading of what they had committed before they stopped. A lane that got no more events was excused too, since nothing is under a sixteenth of nothing. One with no progress now counts as neglected.
+
+When the honest member was behind as well, the two that had lost all their lanes counted as on time, and so as most members. That makes the honest one the exception, so a member that is held back and has no lane no longer counts.
+They then kept at most the six lanes that their penalty let them try.
+
+I first meant to call the group healthy whenever at most f members are late. I dropped that without running it: two overloaded members would lose every lane to a third, be on time for having none, and take them all back.
+Outages and backlogs that two, three or four members share move nothing in the tests. A member that drips through a backlog with no new events still keeps it while most are behind.
 
 ## Rejected on paper
 

@@ -86,3 +86,22 @@ charged the lanes that it may move. Its departure moves about as many, so it nee
 With these changes `rogue-workers.toml` was back to 95% of lanes on time after 28.0 s at 1,000 events a second, and after 21.4 s at 2,000, in one run each.
 The slow case is close to the limit for a plain reason. A dripping worker handles two events a second, and at that rate each lane gets 1.95. So it
 is a worker at full stretch whose lanes wander between the lab's 1 s and the stall age. I added no rule for it, since `stall_age` is what says how late is too late.
+
+## Beside six workers
+
+A flooding member held 81% of the lanes beside six single workers, and needed only 26 sessions for it, since groups of up to 32 were always even. The ceiling yielded so early because it could not
+then correct itself. Now it can, so it starts by giving a worker up to one lane in 8, not in 32. It does so only beside more than f other members: easing takes most members to be overloaded, which one small member beside a large one is not.
+
+| On the modelled crowd | One in 32 | One in 8 | And skipping steps that change nothing |
+|---|---|---|---|
+| Lanes of 128 held by 26 or 200 sessions beside six workers | 104 | 32 | 32 |
+| Seconds of 120 with over 5% late, for 98 workers and six times 5 | under 25 | 38 | 23 |
+| The same for 125, 1, 1 and 1 | under 25 | 31 | 31 |
+| The worst lag there | under 7 s | 9.6 s | 9.6 s |
+
+So an honest fleet that is both lopsided and short of capacity pays with a few more seconds at its start, and an eased ceiling takes up to 15 minutes to come back, not 5.
+
+## Within 15 s
+
+Eleven of the twelve modelled attacks are contained in 6 to 12 s, and the test now holds them to 15. In the other, the second member serves its own lanes and stalls those that it is given from the first, which takes 26.4 s.
+Such a lane has twice the stall age, so that one which nobody can advance moves ever less. I kept that: by my arithmetic, without it the second wave would still end after about 21 s, and a member can start an attack of its own whenever it likes.

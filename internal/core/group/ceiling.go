@@ -12,17 +12,33 @@ const (
 	// A small member may be honest too, so the ceiling yields before it would give a worker
 	// more than one lane in fewestWorkers. Each step of easing halves that bound.
 	fewestWorkers = 32
+	// Beside more than f other members it is one in fewestOfMany, since their overload eases the ceiling.
+	fewestOfMany = 8
 	// A step of easing is taken back after easingAges stall ages.
 	easingAges = 60
 )
 
+// spread returns over how many workers the lanes are spread at least, whatever the ceiling.
+func (g *group) spread(env Env) int {
+	members := map[uint32]bool{}
+	for _, w := range g.Workers {
+		if !w.Leaving {
+			members[w.Peer.Member] = true
+		}
+	}
+	if env.thirdRules() && len(members) > env.Cluster.Witnesses() {
+		return fewestOfMany << g.Easing
+	}
+	return fewestWorkers << g.Easing
+}
+
 // ceiling returns the most lanes that one member may have, given each member's number of workers.
-func ceiling(lanes int, workers []int, easing uint32) int {
+func ceiling(lanes int, workers []int, spread int) int {
 	all := 0
 	for _, n := range workers {
 		all += n
 	}
-	perWorker := divideUp(lanes, max(1, min(all, fewestWorkers<<easing)))
+	perWorker := divideUp(lanes, max(1, min(all, spread)))
 	enough := sort.Search(lanes, func(ceiling int) bool {
 		room := 0
 		for _, n := range workers {
@@ -42,8 +58,12 @@ func present(workers []int) int { return quorum.Count(workers, func(n int) bool 
 func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 	stallAge := g.config(env).StallAge
 	switch since := env.Elapsed - g.EasedAt; {
-	case since >= stallAge && fewestWorkers<<g.Easing < len(g.Workers) && g.strained(env, c, advanced):
+	case since >= stallAge && g.spread(env) < len(g.Workers) && g.strained(env, c, advanced):
+		before := ceiling(len(g.Lanes), c.workers, g.spread(env))
 		g.Easing++
+		for env.thirdRules() && g.spread(env) < len(g.Workers) && ceiling(len(g.Lanes), c.workers, g.spread(env)) == before {
+			g.Easing++ // a step that changes nothing would only prolong the overload
+		}
 	case since >= easingAges*stallAge && g.Easing > 0:
 		g.Easing--
 	default:
@@ -55,7 +75,7 @@ func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 // strained reports whether a member at the ceiling keeps up while most members cannot. One that
 // commits nothing does not count, since fewer lanes would not help it.
 func (g *group) strained(env Env, c census, advanced []bool) bool {
-	most := ceiling(len(g.Lanes), c.workers, g.Easing)
+	most := ceiling(len(g.Lanes), c.workers, g.spread(env))
 	overloaded, heldBack, room := 0, 0, false
 	for member, lanes := range c.lanes {
 		switch {

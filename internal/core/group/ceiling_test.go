@@ -23,9 +23,9 @@ func TestSharingKeepsTheCeilingAndIsOtherwiseThePlainPlan(t *testing.T) {
 		free := slices.Repeat([]int{unlimited}, 7)
 		plain := problem{lanes: slices.Clone(p.lanes), members: p.members, allowances: slices.Clone(free)}
 		plain.solve()
-		p.share(free, 2, 0)
+		p.share(free, 2, fewestWorkers)
 
-		ceiling, held, c := ceiling(len(p.lanes), sizes, 0), p.held(7), counts(p.lanes, len(p.members))
+		ceiling, held, c := ceiling(len(p.lanes), sizes, fewestWorkers), p.held(7), counts(p.lanes, len(p.members))
 		if slices.Max(plain.held(7)) <= ceiling && !slices.Equal(p.lanes, plain.lanes) {
 			t.Fatal("the ceiling does not bind, and yet changed the plan")
 		}
@@ -40,7 +40,7 @@ func TestSharingKeepsTheCeilingAndIsOtherwiseThePlainPlan(t *testing.T) {
 			}
 		}
 		settled := slices.Clone(p.lanes)
-		if p.share(free, 2, 0); !slices.Equal(p.lanes, settled) {
+		if p.share(free, 2, fewestWorkers); !slices.Equal(p.lanes, settled) {
 			t.Fatal("a second run moved lanes again")
 		}
 
@@ -48,7 +48,7 @@ func TestSharingKeepsTheCeilingAndIsOtherwiseThePlainPlan(t *testing.T) {
 		for i := range rapid.IntRange(0, len(p.lanes)).Draw(t, "orphans") {
 			p.lanes[i].worker = nobody
 		}
-		p.share(limits, 2, 0)
+		p.share(limits, 2, fewestWorkers)
 		if slices.ContainsFunc(p.lanes, func(l planLane) bool { return l.worker == nobody }) || len(sizes) == 7 && slices.Min(sizes) >= 30 && slices.Max(p.held(7)) > divideUp(len(p.lanes), 3) {
 			t.Fatalf("under limits %v, members hold %v of %d lanes", limits, p.held(7), len(p.lanes))
 		}

@@ -1,6 +1,9 @@
 package group
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // census counts, for each member, its lanes and those of them that are late.
 type census struct {
@@ -8,11 +11,12 @@ type census struct {
 	lanes, late    []int
 	behind         []int    // lanes past the stall age that get more events than are committed
 	load, progress []uint64 // of all its lanes
+	benched        []bool   // it is held back and has no lane, so it is on time by no merit
 }
 
 func (g *group) takeCensus(env Env, stallAge int64) census {
 	n := len(g.Standings)
-	c := census{make([]int, n), make([]int, n), make([]int, n), make([]int, n), make([]uint64, n), make([]uint64, n)}
+	c := census{make([]int, n), make([]int, n), make([]int, n), make([]int, n), make([]uint64, n), make([]uint64, n), make([]bool, n)}
 	for _, w := range g.Workers {
 		if !w.Leaving {
 			c.workers[w.Peer.Member]++
@@ -31,6 +35,9 @@ func (g *group) takeCensus(env Env, stallAge int64) census {
 			}
 		}
 	}
+	for member, lanes := range c.lanes {
+		c.benched[member] = env.thirdRules() && lanes == 0 && g.heldBack(env, uint32(member))
+	}
 	return c
 }
 
@@ -43,7 +50,7 @@ func (c census) healthy() bool {
 		laneMargin += margin
 		if margin < 0 {
 			memberMargin--
-		} else if workers > 0 {
+		} else if workers > 0 && !c.benched[member] {
 			memberMargin++
 		}
 	}
@@ -83,4 +90,38 @@ func (c census) margin(holds []bool) (margin int) {
 		}
 	}
 	return margin
+}
+
+// yardstick is what a lane is compared with while most are behind.
+type yardstick struct {
+	pace    uint64
+	working bool // since the last review
+}
+
+// yardstick goes by most members, unless those that have stopped may all be hostile. Then their
+// stopping shows no outage, and a lane is compared with its own events alone.
+func (c census) yardstick(env Env, advanced []bool) yardstick {
+	y := yardstick{c.pace(upperMedian), c.margin(advanced) >= 0}
+	if !env.thirdRules() {
+		return y
+	}
+	faulty := env.Cluster.Faulty()
+	if y.pace == 0 && c.fewLate(faulty, func(member int) bool { return c.progress[member] <= c.load[member]/slowPace }) {
+		y.pace = math.MaxUint64
+	}
+	y.working = y.working || c.fewLate(faulty, func(member int) bool { return !advanced[member] })
+	return y
+}
+
+// fewLate reports whether at most f members have a late lane and have stopped, while another has workers.
+func (c census) fewLate(faulty int, stopped func(member int) bool) bool {
+	count, another := 0, false
+	for member, workers := range c.workers {
+		if c.late[member] > 0 && stopped(member) {
+			count++
+		} else if workers > 0 {
+			another = true
+		}
+	}
+	return count <= faulty && another
 }

@@ -70,7 +70,11 @@ func (gs *Groups) create(env Env, config *wire.Group) *group {
 		if number < len(config.Start) {
 			start = min(max(start, config.Start[number]), env.Lanes.End(id))
 		}
-		g.Lanes = append(g.Lanes, &wire.GroupLaneState{Committed: start, ReviewedCommitted: start, ReviewedEnd: start})
+		l := &wire.GroupLaneState{Committed: start, ReviewedCommitted: start, ReviewedEnd: start}
+		if env.thirdRules() && start < env.Lanes.End(id) {
+			dateBacklog(env, l, id)
+		}
+		g.Lanes = append(g.Lanes, l)
 	}
 	return g
 }

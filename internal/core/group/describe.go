@@ -19,14 +19,10 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	}
 	info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity}
 	for number, l := range g.Lanes {
-		lane := &wire.GroupLaneInfo{
+		info.Lanes = append(info.Lanes, &wire.GroupLaneInfo{
 			Owner: l.Owner, Epoch: l.Epoch, Committed: l.Committed, End: env.Lanes.End(g.laneID(number)),
-			Moving: l.Moving, Trouble: l.Trouble,
-		}
-		if len(l.Marks) > 0 {
-			lane.Lag = env.Steady - l.Marks[0].Time
-		}
-		info.Lanes = append(info.Lanes, lane)
+			Moving: l.Moving, Trouble: l.Trouble, Lag: lag(env, l),
+		})
 	}
 	for _, w := range g.Workers {
 		info.Workers = append(info.Workers, &wire.GroupWorkerInfo{Id: w.Id, Member: w.Peer.Member, Name: w.Name, Leaving: w.Leaving})

@@ -26,13 +26,16 @@ func (gs *Groups) Figures(env Env, expired func(lane.ID) uint64) []Figures {
 	all := make([]Figures, len(gs.groups))
 	for i, g := range gs.groups {
 		f := Figures{Name: g.Name, Workers: len(g.Workers)}
-		stallAge := time.Duration(env.Cluster.Group(g.Name).GetStallAge())
+		stallAge := g.config(env).GetStallAge()
 		for number, l := range g.Lanes {
 			id := g.laneID(number)
 			f.Lag += env.Lanes.End(id) - l.Committed
 			f.Holding = f.Holding || l.Committed < expired(id)
-			if len(l.Marks) > 0 {
-				f.count(time.Duration(env.Steady-l.Marks[0].Time), stallAge, l.Owner != 0)
+			f.Oldest = max(f.Oldest, time.Duration(lag(env, l)))
+			if len(l.Marks) > 0 && age(env, l) >= stallAge {
+				if f.Late++; l.Owner != 0 {
+					f.Stuck++
+				}
 			}
 			if l.Owner == 0 {
 				f.Unowned++
@@ -44,13 +47,4 @@ func (gs *Groups) Figures(env Env, expired func(lane.ID) uint64) []Figures {
 		all[i] = f
 	}
 	return all
-}
-
-func (f *Figures) count(age, stallAge time.Duration, owned bool) {
-	if f.Oldest = max(f.Oldest, age); age < stallAge {
-		return
-	}
-	if f.Late++; owned {
-		f.Stuck++
-	}
 }

@@ -19,7 +19,7 @@ func (g *group) takeStalledLanesUnderFirstRules(env Env, advanced []bool) {
 			continue
 		}
 		if !g.Healthy {
-			excuse(env, l, pace, working)
+			excuse(env, l, yardstick{pace, working})
 		}
 		limit := stallAge << l.Stalls
 		if g.Standings[l.Member].Strikes == 0 && c.late[l.Member] <= g.few() {

@@ -49,6 +49,7 @@ func newFixture(tb testing.TB, lanes int, edits ...func(*wire.Cluster)) *fixture
 	}
 	start := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 	f.env = Env{Cluster: f.keys.Cluster, Height: 1, Time: start.UnixNano(), Settled: start.UnixNano(), Steady: start.UnixNano(), Lanes: f.ends}
+	f.env.Checkpoints = func(wire.TopicID) []*wire.RetentionMark { return nil }
 	f.block()
 	return f
 }

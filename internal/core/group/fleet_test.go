@@ -158,7 +158,7 @@ func TestAnEasedCeilingComesBack(t *testing.T) {
 	c.setHabit(honest)
 	c.run(10 * time.Second)
 	clear(c.rates)
-	if c.run(5 * time.Minute); c.held(0) != before {
-		t.Errorf("the large member had %d lanes, and has %d five minutes after the overload", before, c.held(0))
+	if c.run(3 * 5 * time.Minute); c.held(0) != before {
+		t.Errorf("the large member had %d lanes, and has %d once its three steps should have been taken back", before, c.held(0))
 	}
 }

@@ -28,11 +28,15 @@ type Env struct {
 	// These are the clocks of control.Decided. Time may step, so it only dates records.
 	Time, Settled, Elapsed, Steady int64
 	Lanes                          Lanes
+	// Checkpoints lists those that a topic's retention remembers, oldest first.
+	Checkpoints func(wire.TopicID) []*wire.RetentionMark
 	// Room is that of the block.
 	Room wire.Room
 	// IDFloor is that of the latest recovery. New worker ids, epochs and versions are above it.
 	IDFloor uint64
 }
+
+func (env Env) thirdRules() bool { return env.Cluster.Rules() >= identity.ThirdRules }
 
 // Lanes gives each lane's oldest kept offset and its end.
 type Lanes interface {
@@ -144,7 +148,7 @@ func (gs *Groups) EndBlock(env Env) Changes {
 	gs.configure(env)
 	for _, g := range gs.groups {
 		if env.Elapsed-g.ReviewedAt >= reviewPeriod {
-			if g.unsettled && env.takesTurns() { // or an owner could escape each review by letting go just before it
+			if g.unsettled && env.thirdRules() { // or an owner could escape each review by letting go just before it
 				g.settle(env)
 			}
 			g.review(env)

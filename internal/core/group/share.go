@@ -7,11 +7,11 @@ import (
 
 // share solves the problem so that no member is above its ceiling, and none gains a lane past
 // its limit while there is other room. Where neither binds, the plan is that of solve alone.
-func (p *problem) share(limits []int, faulty int, easing uint32) {
+func (p *problem) share(limits []int, faulty, spread int) {
 	if len(p.members) == 0 {
 		return
 	}
-	ceilings, caps := p.caps(limits, faulty, easing)
+	ceilings, caps := p.caps(limits, faulty, spread)
 	start := slices.Clone(p.lanes)
 	confined := make([]bool, len(caps))
 	for {
@@ -33,7 +33,7 @@ func (p *problem) share(limits []int, faulty int, easing uint32) {
 // caps sets aside the f members with the lowest limits, since all of those may be hostile. Of
 // any more, one is honest, so the rest count toward the ceiling and take what the others cannot.
 // One that is set aside keeps the ceiling that it had, so that a penalty neither takes lanes nor wins them.
-func (p *problem) caps(limits []int, faulty int, easing uint32) (ceilings, caps []int) {
+func (p *problem) caps(limits []int, faulty, spread int) (ceilings, caps []int) {
 	workers, held := make([]int, len(limits)), p.held(len(limits))
 	for _, member := range p.members {
 		workers[member]++
@@ -49,8 +49,8 @@ func (p *problem) caps(limits []int, faulty int, easing uint32) (ceilings, caps 
 	for aside := 0; aside < faulty && len(counted) > 1 && limits[counted[0]] != unlimited; aside++ {
 		sizes[counted[0]], counted = 0, counted[1:]
 	}
-	ceilings = slices.Repeat([]int{ceiling(len(p.lanes), workers, easing)}, len(limits))
-	raised := ceiling(len(p.lanes), sizes, easing)
+	ceilings = slices.Repeat([]int{ceiling(len(p.lanes), workers, spread)}, len(limits))
+	raised := ceiling(len(p.lanes), sizes, spread)
 	for _, member := range counted {
 		ceilings[member] = raised
 	}

@@ -68,7 +68,7 @@ func relay(c *crowd, since time.Duration) {
 	}
 }
 
-func TestLanesAreOnTimeWithin30sOfAnAttackAndStaySo(t *testing.T) {
+func TestLanesAreOnTimeSoonAfterAnAttackAndStaySo(t *testing.T) {
 	for name, attack := range map[string]attack{
 		"a few idle workers":           occupy(2, idle),
 		"a fair share idle":            occupy(12, idle),
@@ -98,8 +98,12 @@ func TestLanesAreOnTimeWithin30sOfAnAttackAndStaySo(t *testing.T) {
 				}
 			}
 			t.Logf("%.0f%% on time at worst, and under 95%% until %v", 100*worst, lastBad)
-			if lastBad > 30*time.Second {
-				t.Error("that is more than 30 s")
+			limit := 15 * time.Second
+			if name == "one lane kept, one not" { // the second member stalls only what is taken from the first
+				limit *= 2
+			}
+			if lastBad > limit {
+				t.Errorf("that is more than %v", limit)
 			}
 			if i := slices.IndexFunc(c.describe().Penalties, func(p *wire.GroupPenaltyInfo) bool { return p.Member < 5 }); i >= 0 {
 				t.Errorf("an honest member has %v", c.describe().Penalties[i])

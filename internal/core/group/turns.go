@@ -3,7 +3,6 @@ package group
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -11,14 +10,12 @@ import (
 // can choose who gets it. So members take turns with an overdue lane, until it is on time again:
 // none has a second turn while another waits for its first, and none can take it back by joining.
 
-func (env Env) takesTurns() bool { return env.Cluster.Rules() >= identity.ThirdRules }
-
 // reviewTurns begins a lane's turns when an owner with no patience would lose it, and ends them.
 func (g *group) reviewTurns(env Env, l *wire.GroupLaneState, stallAge int64, excused bool) {
 	switch {
 	case len(l.Turns) > 0 && onTime(env, l, stallAge):
 		l.Turns, g.unsettled = nil, true // the assignor may have been overruled
-	case len(l.Turns) == 0 && env.takesTurns() && !excused && age(env, l) >= stallAge+reviewPeriod:
+	case len(l.Turns) == 0 && env.thirdRules() && !excused && age(env, l) >= stallAge+reviewPeriod:
 		l.Turns = []uint32{l.Member}
 	}
 }

@@ -74,7 +74,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		panic("state: Execute was given other bundles than its block orders")
 	}
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
-	env.Room, env.IDFloor = d.Block.Room(cluster), d.Recoveries.IDFloor()
+	env.Room, env.IDFloor, env.Checkpoints = d.Block.Room(cluster), d.Recoveries.IDFloor(), m.retention.checkpointsOf
 	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
 	out := &Outcome{
 		Height: d.Height, Time: d.Time, Steady: d.Steady, Steps: d.Steps,

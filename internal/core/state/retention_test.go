@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -183,5 +184,19 @@ func TestAgesStartAgainWhenTheFirstRulesEnd(t *testing.T) {
 	}
 	if start := idle(l, 20*time.Second).Lanes.Start(laneID(0)); start != 1 {
 		t.Error("the event stayed")
+	}
+}
+
+func TestAGroupMadeOnOldEventsShowsHowLongTheyHaveWaited(t *testing.T) {
+	l := newLog(noGroups, retain(24*time.Hour, 1<<30, 1<<20))
+	l.Append(event(0, "old"))
+	idle(l, 9*time.Minute)
+	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Groups = identitytest.New(7, 1).Cluster.Config.Groups })...)
+	var f *state.Figures
+	for f == nil || len(f.Groups) == 0 {
+		f = idle(l, time.Second).Figures
+	}
+	if g := f.Groups[0]; g.Oldest < 8*time.Minute || g.Oldest > 9*time.Minute+10*time.Second || g.Late > 0 {
+		t.Errorf("after nine minutes, and with a checkpoint each minute: %+v", g)
 	}
 }

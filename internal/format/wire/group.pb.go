@@ -2088,7 +2088,8 @@ type GroupLaneMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	End           uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
 	Elapsed       int64                  `protobuf:"varint,2,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
-	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"` // steady time, before the third rules
+	Date          int64                  `protobuf:"varint,4,opt,name=date,proto3" json:"date,omitempty"` // block time, from the third rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2140,6 +2141,13 @@ func (x *GroupLaneMark) GetElapsed() int64 {
 func (x *GroupLaneMark) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *GroupLaneMark) GetDate() int64 {
+	if x != nil {
+		return x.Date
 	}
 	return 0
 }
@@ -2688,11 +2696,12 @@ const file_group_proto_rawDesc = "" +
 	"\fbaseline_age\x18\x11 \x01(\x03R\vbaselineAge\x12\x16\n" +
 	"\x06stalls\x18\x12 \x01(\rR\x06stalls\x126\n" +
 	"\tsuspicion\x18\x13 \x01(\v2\x18.tallylog.GroupSuspicionR\tsuspicion\x12\x14\n" +
-	"\x05turns\x18\x14 \x03(\rR\x05turns\"O\n" +
+	"\x05turns\x18\x14 \x03(\rR\x05turns\"c\n" +
 	"\rGroupLaneMark\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\">\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04date\x18\x04 \x01(\x03R\x04date\">\n" +
 	"\x0eGroupSuspicion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"\x8a\x02\n" +
