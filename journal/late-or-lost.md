@@ -43,3 +43,12 @@ On several machines, a reader keeps a named producer open, and the servers' host
 only if the old owner was told that its lane was taken, and workers are unplugged at the end. The lab now also reads the group's history
 of moves. In another starved run that history named 196 epochs whose owners had reported them taken, 39 whose owners had reported
 nothing, and none of the 115 that were handed over in order. A seizure counts as a lost lane, and never overrules what an owner was told.
+
+## Two checks that were still loose
+
+With outside faults, only lanes that a rogue had held counted as late, so no harm to the others could fail such a run. The lab is not told of those faults, but they leave traces: a pause in all
+acknowledgements, an honest broker that goes or comes, a worker that expires. Other lanes are now excused only during one, and for as long again plus 5 s. A hostile member's broker leaves no such trace, or it could excuse itself.
+
+The death of any hostile worker excused every move of the next 15 s, so beside workers that keep dying no move needed a cause. A death now excuses only a handoff that it fell in, and none once
+its member is sure to be held back, since its joins then draw no lanes.
+I planted a bug that swaps two honest workers' lanes now and then, and ran `rogue-workers.toml` once with each check. The old one passed it, and the new one found 7 moves with no cause.

@@ -51,6 +51,8 @@ type Rules struct {
 	// MoveWindow is how long after a worker begins to join a lane may move to it.
 	// Zero asks for no cause, for runs whose faults may rightly expire workers.
 	MoveWindow time.Duration
+	// Faulty is how many members may be hostile.
+	Faulty int
 }
 
 // Verdict is the judgement of a run.
@@ -86,7 +88,7 @@ type Move struct {
 // Judge checks the histories of all clients of one run. There must be at least one.
 func Judge(rules Rules, histories ...*History) *Verdict {
 	j := &judge{rules: rules, all: merge(histories), verdict: &Verdict{Groups: map[string]*GroupVerdict{}}}
-	j.broken = map[Promise][]Violation{}
+	j.broken, j.spent = map[Promise][]Violation{}, map[*Tenure]bool{}
 	for _, v := range j.all.Broken {
 		j.violate(v.Promise, "%s", v.Detail)
 	}
@@ -117,7 +119,8 @@ type judge struct {
 	all     *History
 	stays   map[string]*Stay
 	byLane  [][]*Tenure
-	strays  uint64 // delivered events that were not acknowledged, and not yet explained
+	strays  uint64           // delivered events that were not acknowledged, and not yet explained
+	spent   map[*Tenure]bool // overdue lanes that have explained a move
 	broken  map[Promise][]Violation
 	verdict *Verdict
 }

@@ -56,7 +56,7 @@ func (s *story) third()  { s.give("c", 3, 80, uint64(len(s.log)), 20) }
 func (s *story) all()    { s.first(); s.second(); s.third() }
 
 func (s *story) judge() *Verdict {
-	return Judge(Rules{Drained: []string{group}, MoveWindow: 5 * time.Second}, s.History)
+	return Judge(Rules{Drained: []string{group}, MoveWindow: 5 * time.Second, Faulty: 2}, s.History)
 }
 
 func forEachBlockSize(t *testing.T, test func(*testing.T, *story)) {
@@ -159,6 +159,7 @@ func TestAHostileWorkerExplainsOnlyTheMovesThatItTouches(t *testing.T) {
 	}{
 		"it is the old owner":                {Stay{Worker: "b"}, 0},
 		"it died as the lane was on its way": {Stay{Worker: "r", To: 58 * time.Second, Ending: Killed}, 0},
+		"it died a few seconds before":       {Stay{Worker: "r", To: 56 * time.Second, Ending: Killed}, 1},
 		"it died long before":                {Stay{Worker: "r", To: 30 * time.Second, Ending: Killed}, 1},
 		"it stands by":                       {Stay{Worker: "r"}, 1},
 	} {

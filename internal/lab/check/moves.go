@@ -5,21 +5,63 @@ import (
 	"time"
 )
 
+const (
+	// These are the group's rules, at their defaults.
+	shortStay, flapsPerMinute = 20 * time.Second, 6
+	stallAge                  = 5 * time.Second
+	// noticeKill is how long the cluster may take to end the session of a worker that was killed.
+	noticeKill = 2 * time.Second
+)
+
 // judgeNeed requires a cause for a move.
 func (j *judge) judgeNeed(m Move) {
 	old, next := m.Old, m.New
 	// On a quiet lane the move may have come at any time between the two calls.
 	recent := func(t time.Duration) bool { return t <= next.FirstCall && old.LastCall-t <= j.rules.MoveWindow }
 	newcomer := func(s *Stay) bool { return s != nil && (recent(s.From) || slices.ContainsFunc(s.Sessions, recent)) }
-	// A handoff is never called off, so a lane that was asked for a worker moves though that one has gone.
-	diverted := slices.ContainsFunc(j.all.Stays, func(s *Stay) bool {
-		return s.Hostile && s.Ending != Staying && recent(s.To)
-	})
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
-	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !diverted && !j.regaining(old, next) && !j.capped(old, next) {
+	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !j.diverted(old, next) &&
+		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) {
 		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
 	}
+}
+
+// diverted reports whether a hostile worker died while the lane may have been on its way to it,
+// since a handoff is never called off. A member that is held back draws no lanes by joining.
+func (j *judge) diverted(old, next *Tenure) bool {
+	return slices.ContainsFunc(j.all.Stays, func(s *Stay) bool {
+		return s.Hostile && s.Ending != Staying && s.To <= next.FirstCall && old.LastCall-s.To <= noticeKill && !j.flapping(s.Member, s.From)
+	})
+}
+
+// flapping reports whether a member is sure to be held back at a time: in the last minute,
+// its stays have ended early in twice as many separate seconds as that takes.
+func (j *judge) flapping(member int, at time.Duration) bool {
+	seconds := map[time.Duration]bool{}
+	for _, s := range j.all.Stays {
+		if s.Member == member && s.Ending != Staying && s.To-s.From < shortStay && s.To <= at && at-s.To < time.Minute {
+			seconds[s.To.Truncate(time.Second)] = true
+		}
+	}
+	return len(seconds) > 2*flapsPerMinute
+}
+
+// displaced reports whether a move evens the counts after its giver had to take an overdue lane,
+// because the taker's member had had its turn. Each such lane explains one move.
+func (j *judge) displaced(old, next *Tenure) bool {
+	from, to := j.stays[old.Worker], j.stays[next.Worker]
+	if from == nil || to == nil || from.Member == to.Member || !j.twoApart(old, next) {
+		return false
+	}
+	i := slices.IndexFunc(j.all.Tenures, func(t *Tenure) bool {
+		overdue := t.Epoch > 2 && t.FirstCall-t.FirstSent >= stallAge
+		return overdue && !j.spent[t] && t.Group == old.Group && t.Worker == old.Worker && (old.LastCall-t.FirstCall).Abs() <= j.rules.MoveWindow
+	})
+	if i >= 0 {
+		j.spent[j.all.Tenures[i]] = true
+	}
+	return i >= 0
 }
 
 // regaining reports whether a move gives a member back its share. One that is hostile, flaps, is oversized
@@ -34,15 +76,19 @@ func (j *judge) regaining(old, next *Tenure) bool {
 		loser := j.stays[t.Worker]
 		return t.Taken && t.Group == next.Group && t.LastCall < next.FirstCall && loser != nil && loser.Member == stay.Member
 	})
+	return heldBack && j.twoApart(old, next)
+}
+
+// twoApart reports whether the giver may have had two lanes more than the taker.
+func (j *judge) twoApart(old, next *Tenure) bool {
 	since := old.LastCall - j.rules.MoveWindow
 	most, _ := j.lanesHeld(old.Owner, since, next.FirstCall)
 	_, fewest := j.lanesHeld(next.Owner, since, next.FirstCall)
-	return heldBack && most >= fewest+2
+	return most >= fewest+2
 }
 
 // misbehaved reports whether a member has had a hostile worker, or short stays close enough together to be held back.
 func (j *judge) misbehaved(member int, before time.Duration) bool {
-	const shortStay, flapsPerMinute = 20 * time.Second, 6
 	var flaps []time.Duration
 	for _, s := range j.all.Stays {
 		if s.Member != member || s.From > before {
@@ -92,7 +138,7 @@ func (j *judge) capped(old, next *Tenure) bool {
 // oversized reports whether a member had over twice the others' average of workers around a
 // move, in a fleet too large to be always even.
 func (j *judge) oversized(member int, old, next *Tenure) bool {
-	const alwaysEven, ratio = 32, 2
+	const ratio = 2
 	own, rest, others := 0, 0, map[int]bool{}
 	for _, s := range j.all.Stays {
 		switch {
@@ -102,6 +148,10 @@ func (j *judge) oversized(member int, old, next *Tenure) bool {
 		default:
 			rest, others[s.Member] = rest+1, true
 		}
+	}
+	alwaysEven := 32
+	if len(others) > j.rules.Faulty {
+		alwaysEven = 8
 	}
 	return own+rest > alwaysEven && own*len(others) > ratio*rest
 }

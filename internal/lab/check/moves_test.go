@@ -59,3 +59,44 @@ func TestAnOversizedMemberWithNoMoreLanesThanTheTakersExplainsNoMove(t *testing.
 		t.Error(v.Violations)
 	}
 }
+
+func TestAHostileMemberThatKeepsFlappingExplainsNoMoveBetweenOthers(t *testing.T) {
+	for since, violations := range map[time.Duration]int{55 * time.Second: 0, 30 * time.Second: 1} {
+		s := newStory(16)
+		for from := since; from < 70*time.Second; from += time.Second {
+			s.Stays = append(s.Stays, &Stay{Worker: fmt.Sprint("rogue-", from), Member: 6, From: from, To: from + time.Second, Ending: Killed, Hostile: true})
+		}
+		s.first()
+		s.give("b", 2, 45, 80, 59)
+		s.give("c", 3, 80, 100, 60)
+		if v := s.judge(); len(v.Violations) != violations {
+			t.Errorf("flapping since %v: %v", since, v.Violations)
+		}
+	}
+}
+
+func TestAnOverdueLaneExplainsOneMoveFromItsNewOwner(t *testing.T) {
+	for name, c := range map[string]struct {
+		waited            time.Duration
+		moves, violations int
+	}{
+		"one move":             {8 * time.Second, 1, 0},
+		"two moves":            {8 * time.Second, 2, 1},
+		"a lane that is fresh": {time.Second, 1, 1},
+	} {
+		s := newStory(16)
+		deliver := func(worker string, lane uint32, epoch, offset uint64, at, sent time.Duration) {
+			s.producer.Acknowledged(lane, offset, s.log[offset])
+			s.Tenure(Owner{Group: group, Lane: lane, Epoch: epoch, Worker: worker}).Deliver(at, []Event{{Offset: offset, Content: s.log[offset], Sent: sent}})
+		}
+		s.all()
+		deliver("b", 1, 3, 0, 58*time.Second, 58*time.Second-c.waited)
+		for lane := range uint32(c.moves) {
+			deliver("b", 2+lane, 1, 0, 59*time.Second, 59*time.Second)
+			deliver("c", 2+lane, 2, 1, time.Minute, time.Minute)
+		}
+		if v := s.judge(); len(v.Violations) != c.violations {
+			t.Errorf("%s: %v", name, v.Violations)
+		}
+	}
+}

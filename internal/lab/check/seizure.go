@@ -12,6 +12,11 @@ type Seizure struct {
 	Expired bool
 }
 
+// Ends reports whether it is that tenure's end.
+func (s Seizure) Ends(t *Tenure) bool {
+	return s.Group == t.Group && s.Lane == t.Lane && s.Epoch == t.Epoch
+}
+
 // Seized notes a seizure.
 func (h *History) Seized(s Seizure) { h.Seizures = append(h.Seizures, s) }
 
@@ -22,7 +27,7 @@ func (j *judge) seizedUnheard(m Move) bool {
 	if old.Taken || old.HandedOver || m.Orphaned() {
 		return false
 	}
-	i := slices.IndexFunc(j.all.Seizures, func(s Seizure) bool { return s.Group == old.Group && s.Lane == old.Lane && s.Epoch == old.Epoch })
+	i := slices.IndexFunc(j.all.Seizures, func(s Seizure) bool { return s.Ends(old) })
 	if i >= 0 {
 		j.verdict.Unheard = append(j.verdict.Unheard, j.all.Seizures[i])
 	}

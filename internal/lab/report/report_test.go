@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,24 +95,49 @@ func TestOutsideFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 	}
 }
 
-func TestLanesThatAreLateOver30sAfterRoguesStartFailTheRun(t *testing.T) {
+func TestLanesThatAreLateOver15sAfterRoguesStartFailTheRun(t *testing.T) {
 	for name, c := range map[string]struct {
-		setting string
-		harmed  int
-		passes  bool
+		setting   string
+		harmed    int
+		outageEnd time.Duration // of one of 3 s
+		passes    bool
 	}{
-		"a lane that no rogue held":         {"seed=1", 0, false},
-		"the same under overload":           {"overload=true", 0, false},
-		"the same with outside faults":      {"outside_faults=true", 0, true},
-		"a rogue's own with outside faults": {"outside_faults=true", 26, false},
+		"a lane that no rogue held":          {"seed=1", 0, 0, false},
+		"the same under overload":            {"overload=true", 0, 0, false},
+		"the same with outside faults":       {"outside_faults=true", 0, 0, false},
+		"the same just after an outage":      {"outside_faults=true", 0, 9 * time.Second, true},
+		"the same long after one":            {"outside_faults=true", 0, 5 * time.Second, false},
+		"after one that nobody asked for":    {"seed=1", 0, 9 * time.Second, false},
+		"a rogue's own just after an outage": {"outside_faults=true", 26, 9 * time.Second, false},
 	} {
 		r := judgedAfter(t, 100, func(l *record.Load) {
 			l.Groups["g"].RogueGrants = []uint64{1}
-			l.Lags = []record.Lag{{At: 31 * time.Second, Group: "g", LateLanes: 26, HarmedLanes: c.harmed}}
+			l.Lags = []record.Lag{{At: 16 * time.Second, Group: "g", LateLanes: 26, HarmedLanes: c.harmed}}
+			l.Sent.DueBySecond = append(l.Sent.DueBySecond, make([]uint64, 39)...)
+			for at := time.Duration(0); at < 40*time.Second; at += ms {
+				l.Sent.AckedByMilli = append(l.Sent.AckedByMilli, at >= c.outageEnd || at < c.outageEnd-3*time.Second)
+			}
 		}, c.setting, "duration=40s", `groups.0.rogues=[{member=1, workers=1, habit="idle"}]`)
 		contained := !strings.Contains(strings.Join(r.Problems, " "), "not contained")
-		if contained != c.passes || r.Rogues.AllOnTime != Millis(31*time.Second) {
+		if contained != c.passes || r.Rogues.AllOnTime != Millis(16*time.Second) {
 			t.Errorf("%s: rogues %v, problems %q", name, r.Rogues, r.Problems)
+		}
+	}
+}
+
+func TestOnlyAnHonestBrokerThatComesOrGoesExcusesLateLanes(t *testing.T) {
+	for broker, passes := range map[int]bool{0: true, 1: false} {
+		r := judgedAfter(t, 100, func(l *record.Load) {
+			l.Groups["g"].RogueGrants = []uint64{1}
+			l.Lags = []record.Lag{{At: 16 * time.Second, Group: "g", LateLanes: 26}}
+			l.Sent.AckedByMilli = slices.Repeat([]bool{true}, 40_000)
+			for _, at := range []time.Duration{13 * time.Second, 14 * time.Second} {
+				l.States = append(l.States, record.State{At: at, Brokers: slices.Repeat([]record.Broker{{Voting: true}}, 7)})
+			}
+			l.States[1].Brokers[broker].Voting = false
+		}, "outside_faults=true", "duration=40s", `groups.0.rogues=[{member=1, workers=1, habit="idle"}]`)
+		if contained := r.Rogues.Contained == 0; contained != passes {
+			t.Errorf("broker %d went: %v", broker, r.Rogues)
 		}
 	}
 }

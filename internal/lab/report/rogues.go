@@ -13,7 +13,7 @@ import (
 // take no longer than containWithin.
 const (
 	containedShare = 0.95
-	containWithin  = 30 * time.Second
+	containWithin  = 15 * time.Second
 )
 
 // Rogues is what hostile workers did to a group.
@@ -31,19 +31,19 @@ type Rogues struct {
 func (r *Rogues) String() string {
 	text := fmt.Sprintf("granted %d lanes; %.0f%% on time at worst, and %.0f%% or more after %v", r.Grants, 100*r.WorstOnTime, 100*containedShare, r.Contained)
 	if r.AllOnTime != r.Contained {
-		text += fmt.Sprintf(", or after %v with the late lanes that no rogue held", r.AllOnTime)
+		text += fmt.Sprintf(", or after %v with the lanes that outside faults made late", r.AllOnTime)
 	}
 	return fmt.Sprintf("%s; other lanes p99 %v", text, r.HonestP99)
 }
 
 // judgeLag takes one look at the lanes, so long after the first rogue's start.
-func (b *builder) judgeLag(r *Rogues, lag record.Lag, after Millis) {
+func (b *builder) judgeLag(r *Rogues, lag record.Lag, after Millis, disturbed bool) {
 	onTime := func(late int) float64 { return 1 - float64(late)/float64(b.scenario.Cluster.Lanes) }
 	judged := onTime(lag.LateLanes)
 	if judged < containedShare {
 		r.AllOnTime = max(r.AllOnTime, after)
 	}
-	if b.scenario.OutsideFaults {
+	if disturbed {
 		judged = onTime(lag.HarmedLanes) // the others may be late with no rogue's help
 	}
 	r.WorstOnTime = min(r.WorstOnTime, round(judged))
@@ -70,12 +70,13 @@ func (b *builder) rogues(spec scenario.Group, d record.Deliveries) *Rogues {
 	for _, rogues := range spec.Rogues {
 		began = min(began, rogues.At.Duration)
 	}
+	disturbances := b.disturbances(spec.Name)
 	for _, l := range b.run.Loads {
 		for _, lag := range l.Lags {
 			if lag.Group != spec.Name || lag.At < began || lag.At > b.scenario.Length.Duration {
 				continue
 			}
-			b.judgeLag(r, lag, Millis(lag.At-began))
+			b.judgeLag(r, lag, Millis(lag.At-began), disturbances.excuse(lag.At))
 		}
 	}
 	switch {
