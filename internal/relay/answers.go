@@ -54,7 +54,7 @@ func (r *Relay) answer(s sent, b *provenBundle, index int) {
 
 // tellDue sends the results that have gathered to the producers whose turn has come.
 func (r *Relay) tellDue() {
-	due := r.loop.Now().Add(-r.paces.answers)
+	due := r.loop.Now().Add(-r.paces.Answers)
 	for _, m := range r.members {
 		for _, p := range m.producers {
 			if len(p.gathered.leaves) > 0 && !p.told.After(due) {

@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 const (
@@ -13,16 +13,14 @@ const (
 	wordEvery, wordCost = 100 * time.Millisecond, time.Millisecond
 )
 
-// grantProducers splits a member's window max-min fairly among its producers, with a little more so
-// that the next bundles are waiting when results free some of it. That is less than the relay will
-// read, so a backlog stays in the producers' buffers, and not in their sockets.
+// grantProducers offers a member's producers less than the relay will read, so that a backlog
+// stays in their buffers, and not in their sockets.
 func (m *member) grantProducers() {
 	demands := make([]float64, len(m.producers))
 	for i, p := range m.producers {
 		demands[i] = float64(p.unansweredBytes)
 	}
-	// Each is offered all that the others leave, so a grant that rose at once would overshoot.
-	m.grant = min(int(fair.Level(float64(m.window+min(m.window, maxWaiting/2)), demands)), 2*m.grant+bundleBytes)
+	m.grant = credit.ProducerGrant(m.window, maxWaiting/2, m.grant, demands)
 }
 
 // nextWord returns how soon the host's producers will be told again to wait, or zero if they should not.

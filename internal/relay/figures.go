@@ -26,7 +26,7 @@ func (r *Relay) publishFigures() {
 		}
 	}
 	if s := r.stream; s != nil {
-		f.Outstanding, f.Trip = s.bytes, s.trip
+		f.Outstanding, f.Trip = s.bytes, s.trip.Mean
 	}
 	r.figures.Store(&f)
 }

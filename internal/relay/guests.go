@@ -9,16 +9,14 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 // Guests are other members' producers. Brokers charge all that a relay sends to its
 // own member, so guests get only what that member can spare.
 const (
-	// SpareParts divides the cluster's budget of signatures into what each member may spend
-	// beyond its share.
-	SpareParts = 4
 	// A member's window is the bytes that it may have here without a result.
-	minGuestWindow = 256 << 10
+	minGuestWindow = credit.MinGrant
 	// windowsPerSecond makes the window a rate too. One batch can be many times the least window.
 	windowsPerSecond = 10
 )
@@ -38,7 +36,7 @@ type member struct {
 
 func newMember(l loop.Loop, own bool, batches rate.Limit) *member {
 	return &member{
-		own: own, valve: fair.NewValve(l), window: minGuestWindow, grant: bundleBytes,
+		own: own, valve: fair.NewValve(l), window: minGuestWindow, grant: credit.MinGrant,
 		batches: rate.NewLimiter(batches, 1+int(batches/2)),
 		bytes:   rate.NewLimiter(windowsPerSecond*minGuestWindow, maxWaiting),
 	}
@@ -64,7 +62,7 @@ func (r *Relay) dropGuests() {
 // has so many streams. Then f members at all of its relays take half of what it can spare,
 // which leaves room for a bundle's own signature beside each batch.
 func guestBatches(c *identity.Cluster, streams uint32) rate.Limit {
-	return rate.Limit(c.Config.GetSettings().GetBatchesPerSecond()) / rate.Limit(2*SpareParts*c.Faulty()*int(streams))
+	return rate.Limit(c.Config.GetSettings().GetBatchesPerSecond()) / rate.Limit(2*credit.SpareParts*c.Faulty()*int(streams))
 }
 
 func (m *member) charge(batches, bytes int) {

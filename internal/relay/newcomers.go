@@ -13,7 +13,7 @@ const (
 
 // paceOf returns the time that a producer should leave between batches.
 func (r *Relay) paceOf(p *producerConn) time.Duration {
-	pace := r.paces.batches
+	pace := r.paces.Batches
 	switch {
 	case p.heard.IsZero(): // all that are connected may be about to start
 		pace = max(pace, time.Duration(len(p.member.producers))*pacePerNewcomer)

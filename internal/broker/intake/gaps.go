@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 // pullGaps asks peers for unordered bundles that they report and that a relay has
@@ -80,7 +81,7 @@ func (in *Intake) pullRoom(s *stream) uint64 {
 	if in.payer(s).valve.InDebt() || in.relays.pastWindow(s) {
 		return 0
 	}
-	return uint64(min(easyWindow/cmp.Or(s.largest, batch.MaxBytes), maxGapPulls))
+	return uint64(min(credit.EasyWindow/cmp.Or(s.largest, batch.MaxBytes), maxGapPulls))
 }
 
 // pulled takes a verified bundle from a peer. An unordered one costs its stream's member what
@@ -99,7 +100,7 @@ func (in *Intake) pulled(at payloads.ID, b *batch.Bundle) {
 	share.spend(b)
 	s.largest = max(s.largest, b.Size())
 	if in.arrived(at, b) {
-		in.relays.window.add(s.Member, b, in.cfg.Loop.Now())
+		in.relays.window.Add(s.Member, b, in.cfg.Loop.Now())
 	} else {
 		share.waste(b.Size())
 	}

@@ -18,7 +18,7 @@ var (
 // showControls publishes what the intake's controllers ask for, and what it is short of.
 func (in *Intake) showControls() {
 	m, now := in.cfg.Loop.Measures(), in.cfg.Loop.Now()
-	m.Show(windowGauge, in.relays.window.level)
+	m.Show(windowGauge, in.relays.window.Share())
 	m.Show(delayedGauge, measure.Flag(in.Delayed()))
 	m.Show(pullsGauge, float64(len(in.puller.pulls)))
 	var pastWindow, pastShare bool

@@ -26,18 +26,18 @@ const (
 
 // placement is the store that a stream should use.
 type placement struct {
-	at     payloads.ID // Own until it has one
-	rate   float64     // bytes a second
-	since  time.Time   // when it was placed, or was last there
-	useful time.Time   // since when moving it would have evened out the stores
-	stray  bool        // it has stayed elsewhere, and gets only the least grant
+	at     payloads.ID              // Own until it has one
+	rate   measure.Average[float64] // bytes a second
+	since  time.Time                // when it was placed, or was last there
+	useful time.Time                // since when moving it would have evened out the stores
+	stray  bool                     // it has stayed elsewhere, and gets only the least grant
 }
 
 func (s *stream) load() float64 {
 	if s.Embedded {
-		return s.placed.rate + idleEmbeddedLoad
+		return s.placed.rate.Mean + idleEmbeddedLoad
 	}
-	return s.placed.rate + idleLoad
+	return s.placed.rate.Mean + idleLoad
 }
 
 // passed calls f for each open stream that a store passes, with its latest connection.
@@ -111,7 +111,7 @@ func (rs *relays) send(r *relayConn, s *stream, to *store, why string) {
 // tendPlaces follows the streams' rates and the stores' states.
 func (rs *relays) tendPlaces() {
 	rs.passed(func(r *relayConn, s *stream) {
-		s.placed.rate += (rs.window.rate(s.ID) - s.placed.rate) / loadTicks
+		s.placed.rate.Add(rs.window.Rate(s.ID), loadTicks)
 		rs.place(r, s)
 	})
 	rs.evenOut(rs.cfg.Loop.Now())

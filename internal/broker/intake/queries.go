@@ -45,7 +45,7 @@ func (in *Intake) answerQueries() {
 }
 
 func (in *Intake) news(number uint64) *wire.RelayNews {
-	news := &wire.RelayNews{Number: number, Delay: int64(in.relays.window.delays.usual())}
+	news := &wire.RelayNews{Number: number, Delay: int64(in.relays.window.UsualDelay())}
 	for s := range in.streams.view.All() {
 		news.Streams = append(news.Streams, s.Info())
 	}

@@ -125,7 +125,7 @@ func (o *Order) takePing(p *peer, ping *wire.OrderPing) {
 	}
 	p.voting = ping.GetVoting()
 	p.wasIdle = p.wasIdle || !p.voting
-	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime()), Lateness: int64(o.lateness.mean)}
+	pong := &wire.OrderPong{Nonce: ping.GetNonce(), SyncTime: int64(o.log.syncTime()), Lateness: int64(o.lateness.Mean)}
 	o.send(p.id, &wire.OrderFrame{Content: &wire.OrderFrame_Pong{Pong: pong}})
 	o.noteHeight(p, ping.GetHeight())
 }

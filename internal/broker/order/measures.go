@@ -16,7 +16,7 @@ var (
 func (o *Order) showControls(timeout time.Duration) {
 	m := o.cfg.Loop.Measures()
 	m.Show(blockPaceGauge, o.pace.propose.Seconds())
-	m.Show(latenessGauge, o.lateness.mean.Seconds())
+	m.Show(latenessGauge, o.lateness.Mean.Seconds())
 	m.Show(timeoutGauge, timeout.Seconds())
 }
 

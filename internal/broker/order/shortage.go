@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
@@ -16,11 +17,11 @@ const (
 // lateness tells from the loop's ticks whether its machine is short of processors.
 // Queues cannot: a full link makes them too, and fewer blocks do not relieve that.
 type lateness struct {
-	mean time.Duration // past timerSlack
+	measure.Average[time.Duration] // past timerSlack
 }
 
 func (l *lateness) add(late time.Duration) {
-	l.mean += (min(max(late-timerSlack, 0), maxSample) - l.mean) / samplesAveraged
+	l.Add(min(max(late-timerSlack, 0), maxSample), samplesAveraged)
 }
 
 // medianLateness is moved neither by liars nor by a few starved machines.
@@ -28,7 +29,7 @@ func (o *Order) medianLateness() time.Duration {
 	all := make([]time.Duration, len(o.peers))
 	for i, p := range o.peers {
 		if p.id == o.self {
-			all[i] = o.lateness.mean
+			all[i] = o.lateness.Mean
 		} else if p.link != nil {
 			all[i] = min(max(p.link.lateness, 0), maxSample)
 		}

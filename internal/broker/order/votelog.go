@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
@@ -46,7 +47,7 @@ type voteLog struct {
 
 	busy         bool
 	began, ended time.Time // of the latest sync
-	typical      time.Duration
+	typical      measure.Average[time.Duration]
 }
 
 // flush waits for the decision at a height to be synced.
@@ -122,9 +123,9 @@ func (l *voteLog) write(records []datadir.VoteRecord, count int, waiting []func(
 			l.noteDurable(records[:count])
 			l.write(records[count:], len(records)-count, waiting)
 		default:
-			l.typical = l.faded()
+			l.typical.Mean = l.faded()
 			l.ended = l.loop.Now()
-			l.typical += (l.ended.Sub(l.began) - l.typical) / 8
+			l.typical.Add(l.ended.Sub(l.began), 8)
 			l.noteDurable(records)
 			l.release(waiting)
 		}
@@ -182,7 +183,7 @@ func (l *voteLog) faded() time.Duration {
 		idleUntil = l.began
 	}
 	// While a sync's callbacks run, it has ended and the log is still busy.
-	return l.typical >> (max(idleUntil.Sub(l.ended), 0) / fadeEvery)
+	return l.typical.Mean >> (max(idleUntil.Sub(l.ended), 0) / fadeEvery)
 }
 
 // entry is a record read back, with its block put in again and no signature checked.

@@ -16,7 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
-	"github.com/tallyway/tallylog/internal/relay"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 const (
@@ -234,7 +234,7 @@ func (p *Passer) budget() int {
 // chargeChecks holds a member to the most that a voter ever gives one. The voter's own hold
 // would come only after thousands of tiny bundles, and again for each new connection.
 func (p *Passer) chargeChecks(m *member, checks int) {
-	if most := rate.Limit(p.budget()) * (1 + 1.0/relay.SpareParts); m.checks.Limit() != most {
+	if most := rate.Limit(p.budget()) * (1 + 1.0/credit.SpareParts); m.checks.Limit() != most {
 		m.checks.SetLimitAt(p.cfg.Loop.Now(), most)
 		m.checks.SetBurstAt(p.cfg.Loop.Now(), p.budget())
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	reviewEvery, askEvery = time.Second, 5 * time.Second
 	// A producer whose results take over slowAfter looks for a quicker relay of its own
 	// member. It does so by lot, so that a relay sheds some producers and not all.
-	slowAfter = 150 * time.Millisecond
+	slowAfter = credit.MaxQueueing
 	shedOneIn = 3
 )
 

@@ -1,4 +1,4 @@
-package intake
+package credit
 
 import "time"
 
@@ -17,12 +17,12 @@ const probeTrips = 3
 func (p *probe) tick(delay time.Duration, late bool) (slower bool) {
 	switch {
 	case p.halving():
-		p.left -= tickEvery
+		p.left -= TickEvery
 		return !p.halving() && delay > p.before*3/4
 	case !late:
 		p.lasted = 0
 	case p.lasted < forgetAfter:
-		p.lasted += tickEvery
+		p.lasted += TickEvery
 	default:
 		*p = probe{before: delay, left: probeTrips * delay}
 	}

@@ -1,4 +1,4 @@
-package intake
+package credit
 
 import (
 	"slices"
@@ -54,7 +54,7 @@ func (m model) run(length time.Duration) (rates []float64, longest time.Duration
 	}
 	const size, step, measured = 128 << 10, 5 * ms, 2 * time.Second
 	n := len(m.offered)
-	w, start, payload := newWindow(7, 2), time.Unix(0, 0), make([]byte, size)
+	w, start, payload := NewWindow(7, 2), time.Unix(0, 0), make([]byte, size)
 	sent, outstanding, rates := make([]uint64, n), make([]int64, n), make([]float64, n)
 	var coming, executing []bundle
 	var linkFree, free time.Duration
@@ -66,7 +66,7 @@ func (m model) run(length time.Duration) (rates []float64, longest time.Duration
 		}
 		for i := range n {
 			id := wire.StreamID((i + int(now/step)) % n)
-			for float64(sent[id]*size) < m.offered[id]*mib*now.Seconds() && outstanding[id] < w.grant(wire.MemberID(id%7), id) {
+			for float64(sent[id]*size) < m.offered[id]*mib*now.Seconds() && outstanding[id] < w.Grant(wire.MemberID(id%7), id) {
 				if linkFree = max(linkFree, now); m.link > 0 {
 					linkFree += takes(m.link)
 				}
@@ -77,7 +77,7 @@ func (m model) run(length time.Duration) (rates []float64, longest time.Duration
 		}
 		add := func(b bundle, at time.Duration) {
 			ref := batch.Ref{Stream: b.stream, Number: b.number}
-			w.add(wire.MemberID(b.stream%7), &batch.Bundle{Ref: ref, Bytes: payload, Batches: make([]batch.Batch, 1)}, start.Add(at))
+			w.Add(wire.MemberID(b.stream%7), &batch.Bundle{Ref: ref, Bytes: payload, Batches: make([]batch.Batch, 1)}, start.Add(at))
 		}
 		for ; len(coming) > 0 && coming[0].arrives <= now; coming = coming[1:] {
 			if executing = append(executing, coming[0]); int(coming[0].stream) < n-m.hasty {
@@ -89,14 +89,14 @@ func (m model) run(length time.Duration) (rates []float64, longest time.Duration
 			if int(b.stream) >= n-m.hasty {
 				add(b, now-ms)
 			}
-			w.executed(b.stream, b.number+1, start.Add(now))
+			w.Executed(b.stream, b.number+1, start.Add(now))
 			if outstanding[b.stream] -= size; now > length-measured {
 				rates[b.stream] += float64(size) / mib / measured.Seconds()
 				longest = max(longest, now-b.sent)
 			}
 		}
-		if now%tickEvery == 0 {
-			w.tick(start.Add(now))
+		if now%TickEvery == 0 {
+			w.Tick(start.Add(now))
 		}
 	}
 	return rates, longest

@@ -1,4 +1,4 @@
-package intake
+package credit
 
 import (
 	"cmp"
@@ -6,23 +6,24 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 // A least delay is forgotten after one or two spans of forgetAfter without a backlog.
 const forgetAfter = 10 * time.Second
 
-// delays follows the time from a bundle's arrival to its execution, which is the one measure of a
-// slow cluster. A hostile relay chooses its own bundles' times, so each member's are kept apart,
+// delays follows the time from a bundle's arrival to its execution.
+// A hostile relay chooses its own bundles' times, so each member's are kept apart,
 // and the (f+1)-th highest counts. Even an idle relay sends a bundle now and then.
 type delays struct {
 	faulty  int
 	members []memberDelays
-	typical time.Duration // of all bundles
-	calm    time.Duration // spent without a backlog in this span
+	typical measure.Average[time.Duration] // of all bundles
+	calm    time.Duration                  // spent without a backlog in this span
 }
 
 type memberDelays struct {
-	typical time.Duration
+	typical measure.Average[time.Duration]
 	sum     time.Duration // since the last tick
 	count   int
 	latest  time.Duration // the mean of the last tick that had any
@@ -44,11 +45,11 @@ func newDelays(members, faulty int) *delays {
 }
 
 func (d *delays) add(member wire.MemberID, took time.Duration) {
-	d.typical += (took - d.typical) / 32
+	d.typical.Add(took, 32)
 	m := &d.members[member]
 	m.sum, m.count = m.sum+took, m.count+1
 	// One stall must not slow the member's pace for long after it.
-	m.typical += (min(took, patience(m.typical, easyQueueing)) - m.typical) / 8
+	m.typical.Add(min(took, patience(m.typical.Mean, easyQueueing)), 8)
 }
 
 // age counts time towards forgetting the least delays. None passes during a backlog,
@@ -67,7 +68,7 @@ func (d *delays) forget() {
 func (d *delays) tick() {
 	for i := range d.members {
 		m := &d.members[i]
-		if m.since += tickEvery; m.count > 0 {
+		if m.since += TickEvery; m.count > 0 {
 			m.latest, m.sum, m.count, m.since = m.sum/time.Duration(m.count), 0, 0, 0
 			m.least, m.earlier = min(cmp.Or(m.least, m.latest), m.latest), cmp.Or(m.earlier, m.latest)
 		}
@@ -83,12 +84,7 @@ func (d *delays) least() time.Duration {
 	return d.ranked(func(m memberDelays) time.Duration { return min(m.least, m.earlier) })
 }
 
-// usual is the delay now, as far as no f members can have made it up.
-func (d *delays) usual() time.Duration {
-	return d.ranked(func(m memberDelays) time.Duration { return m.latest })
-}
-
-// current is like usual, but leaves out members that are idle.
+// current is the delay now, leaving out members that are idle.
 func (d *delays) current() time.Duration { return d.ranked(memberDelays.current) }
 
 func (d *delays) ranked(of func(memberDelays) time.Duration) time.Duration {

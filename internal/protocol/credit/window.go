@@ -1,7 +1,8 @@
-package intake
+package credit
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -9,9 +10,12 @@ import (
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
+	// TickEvery is how often a Window must be ticked.
+	TickEvery = 50 * time.Millisecond
 	// aloneAfter is how long others must have sent no batch before a member cannot be a flood.
 	aloneAfter = 5 * time.Second
 	// smoothing is the number of ticks that averages span.
@@ -23,18 +27,18 @@ const (
 // traffic follows the bytes that have been brought and are not yet executed.
 type traffic struct {
 	bytes   int
-	average float64
-	landed  int     // bytes executed since the last tick
-	rate    float64 // bytes a second
+	average measure.Average[float64]
+	landed  int                      // bytes executed since the last tick
+	rate    measure.Average[float64] // bytes a second
 }
 
 func (t *traffic) tick() {
-	t.average += (float64(t.bytes) - t.average) / smoothing
-	t.rate += (float64(t.landed)/tickEvery.Seconds() - t.rate) / smoothing
+	t.average.Add(float64(t.bytes), smoothing)
+	t.rate.Add(float64(t.landed)/TickEvery.Seconds(), smoothing)
 	t.landed = 0
 }
 
-func (t *traffic) demand() float64 { return max(t.average, float64(t.bytes)) }
+func (t *traffic) demand() float64 { return max(t.average.Mean, float64(t.bytes)) }
 
 // flight is the bundles of one stream that are not yet executed.
 type flight struct {
@@ -57,8 +61,8 @@ type load struct {
 	part    float64   // of its share, for one stream
 }
 
-// window keeps account of the bytes in flight, for the rules in credit.go.
-type window struct {
+// Window is one broker's account of the bytes that have arrived and are not yet executed.
+type Window struct {
 	faulty  int
 	flights map[wire.StreamID]*flight
 	loads   []load  // by member
@@ -68,14 +72,16 @@ type window struct {
 	probe   probe
 }
 
-func newWindow(members, faulty int) *window {
-	return &window{
+// NewWindow starts at the narrowest.
+func NewWindow(members, faulty int) *Window {
+	return &Window{
 		faulty: faulty, flights: map[wire.StreamID]*flight{}, loads: slices.Repeat([]load{{part: minWindow}}, members),
 		level: minWindow, delays: newDelays(members, faulty),
 	}
 }
 
-func (w *window) add(member wire.MemberID, b *batch.Bundle, now time.Time) {
+// Add puts a bundle in flight.
+func (w *Window) Add(member wire.MemberID, b *batch.Bundle, now time.Time) {
 	f := w.flights[b.Stream]
 	if f == nil {
 		f = &flight{member: member}
@@ -92,8 +98,8 @@ func (w *window) add(member wire.MemberID, b *batch.Bundle, now time.Time) {
 	}
 }
 
-// executed takes a stream's bundles below next out of flight, and learns from their times.
-func (w *window) executed(id wire.StreamID, next uint64, now time.Time) {
+// Executed takes a stream's bundles below next out of flight, and learns from their times.
+func (w *Window) Executed(id wire.StreamID, next uint64, now time.Time) {
 	for _, b := range w.remove(id, next) {
 		f := w.flights[id]
 		w.delays.add(f.member, now.Sub(b.arrived))
@@ -102,8 +108,20 @@ func (w *window) executed(id wire.StreamID, next uint64, now time.Time) {
 	}
 }
 
-// remove takes a stream's bundles below next out of flight.
-func (w *window) remove(id wire.StreamID, next uint64) (removed []flying) {
+// Skip takes a stream's bundles below next out of flight, when a checkpoint has covered them.
+func (w *Window) Skip(id wire.StreamID, next uint64) { w.remove(id, next) }
+
+// Retain forgets the streams that are no longer open.
+func (w *Window) Retain(open func(wire.StreamID) bool) {
+	for id := range w.flights {
+		if !open(id) {
+			w.remove(id, math.MaxUint64)
+			delete(w.flights, id)
+		}
+	}
+}
+
+func (w *Window) remove(id wire.StreamID, next uint64) (removed []flying) {
 	f := w.flights[id]
 	if f == nil || len(f.bundles) == 0 {
 		return nil
@@ -122,29 +140,29 @@ func (w *window) remove(id wire.StreamID, next uint64) (removed []flying) {
 	return removed
 }
 
-// grant returns the bytes that a stream's relay may have sent and not yet executed.
-func (w *window) grant(member wire.MemberID, id wire.StreamID) int64 {
-	return grant(w.loads[member].part, w.rate(id), w.least)
+// Grant returns the bytes that a stream's relay may have sent and not yet executed.
+func (w *Window) Grant(member wire.MemberID, id wire.StreamID) int64 {
+	return grant(w.loads[member].part, w.Rate(id), w.least)
 }
 
-// rate returns the bytes of a stream that are executed in a second.
-func (w *window) rate(id wire.StreamID) float64 {
+// Rate returns the bytes of a stream that are executed in a second.
+func (w *Window) Rate(id wire.StreamID) float64 {
 	if f := w.flights[id]; f != nil {
-		return f.rate
+		return f.rate.Mean
 	}
 	return 0
 }
 
-// bytes returns how much of a stream is in flight.
-func (w *window) bytes(id wire.StreamID) int {
+// Bytes returns how much of a stream is in flight.
+func (w *Window) Bytes(id wire.StreamID) int {
 	if f := w.flights[id]; f != nil {
 		return f.bytes
 	}
 	return 0
 }
 
-// exceeded reports whether a stream has more than an even part of a share that is used up.
-func (w *window) exceeded(id wire.StreamID) bool {
+// Exceeded reports whether a stream has more than an even part of a share that is used up.
+func (w *Window) Exceeded(id wire.StreamID) bool {
 	f := w.flights[id]
 	if f == nil {
 		return false
@@ -153,20 +171,37 @@ func (w *window) exceeded(id wire.StreamID) bool {
 	return float64(l.bytes) > w.level && float64(f.bytes*l.streams) > w.level
 }
 
-// late reports whether a delay shows a queue.
-func (w *window) late(delay time.Duration) bool { return delay > patience(w.least, easyQueueing) }
+// Share returns the most that one member may have in flight.
+func (w *Window) Share() float64 { return w.level }
 
-// delayed reports whether batches are coming, and taking long.
-func (w *window) delayed(now time.Time) bool {
-	return w.late(w.delays.typical) && w.senders(now, time.Second) > 0
+// Least returns the delay that no queue has a part in.
+func (w *Window) Least() time.Duration { return w.least }
+
+// Delay returns the typical delay of a member's bundles.
+func (w *Window) Delay(member wire.MemberID) time.Duration {
+	return w.delays.members[member].typical.Mean
+}
+
+// UsualDelay returns the delay now, as far as no f members can have made it up.
+func (w *Window) UsualDelay() time.Duration {
+	return w.delays.ranked(func(m memberDelays) time.Duration { return m.latest })
+}
+
+// Late reports whether a delay shows a queue.
+func (w *Window) Late(delay time.Duration) bool { return delay > patience(w.least, easyQueueing) }
+
+// Delayed reports whether batches are coming, and taking long.
+func (w *Window) Delayed(now time.Time) bool {
+	return w.Late(w.delays.typical.Mean) && w.senders(now, time.Second) > 0
 }
 
 // senders counts the members that have brought a batch within a time.
-func (w *window) senders(now time.Time, within time.Duration) int {
+func (w *Window) senders(now time.Time, within time.Duration) int {
 	return quorum.Count(w.loads, func(l load) bool { return now.Sub(l.active) < within })
 }
 
-func (w *window) tick(now time.Time) {
+// Tick sizes the window anew, and splits it.
+func (w *Window) Tick(now time.Time) {
 	p := pressure{least: w.least, faulty: w.faulty}
 	if w.senders(now, aloneAfter) == 1 {
 		p.faulty = 0
@@ -176,7 +211,7 @@ func (w *window) tick(now time.Time) {
 		l := &w.loads[i]
 		inFlight += l.bytes
 		l.tick()
-		p.rate, p.demands = p.rate+l.rate, append(p.demands, l.demand())
+		p.rate, p.demands = p.rate+l.rate.Mean, append(p.demands, l.demand())
 	}
 	if w.level = p.share(); w.probe.halving() {
 		w.level = fair.Level(max(minWindow, p.size()/2), p.demands)
@@ -184,20 +219,20 @@ func (w *window) tick(now time.Time) {
 	w.split()
 	switch {
 	case inFlight <= minWindow/2:
-		w.delays.age(tickEvery)
+		w.delays.age(TickEvery)
 	case p.size() <= minWindow:
 		// No window can shorten this delay, so the cluster itself has become slower.
-		w.delays.age(hastening * tickEvery)
+		w.delays.age(hastening * TickEvery)
 	}
 	w.delays.tick()
-	if delay := w.delays.current(); w.probe.tick(delay, w.late(delay) && inFlight > minWindow) {
+	if delay := w.delays.current(); w.probe.tick(delay, w.Late(delay) && inFlight > minWindow) {
 		w.delays.forget()
 	}
 	w.least = w.delays.least()
 }
 
 // split shares out each member's part of the window among its streams.
-func (w *window) split() {
+func (w *Window) split() {
 	demands := make([][]float64, len(w.loads))
 	for f := range maps.Values(w.flights) {
 		f.tick()

@@ -1,4 +1,4 @@
-package intake
+package credit
 
 import (
 	"testing"
@@ -15,7 +15,7 @@ func TestPacesEvenOutAmongCrowdedMembersAndSpareTheRest(t *testing.T) {
 		"thousands":         {[]float64{1428, 1071, 833, 595, 476, 357, 238}, []time.Duration{140, 125, 125, 125, 125, 125, 90}},
 	} {
 		var rate float64
-		for member, pace := range paces(40_000, c.busy) {
+		for member, pace := range BudgetPaces(40_000, c.busy) {
 			if rate += c.busy[member] / pace.Seconds(); pace > c.most[member]*time.Millisecond {
 				t.Errorf("%s: member %d has a pace of %v", name, member, pace)
 			}

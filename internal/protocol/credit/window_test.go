@@ -1,4 +1,4 @@
-package intake
+package credit
 
 import (
 	"slices"
@@ -12,29 +12,29 @@ import (
 // overWindow has each member send so many MiB a second to a cluster that takes first one
 // time to execute them and then another. It returns those that end up past the window.
 func overWindow(rates []int, first, then time.Duration) (over []int, delayed bool) {
-	w, start := newWindow(len(rates), 2), time.Unix(0, 0)
+	w, start := NewWindow(len(rates), 2), time.Unix(0, 0)
 	payload, now := make([]byte, 32<<20), start
 	const ticks = 200
 	for tick := range uint64(ticks) {
-		now = now.Add(tickEvery)
-		trip := uint64(first / tickEvery)
+		now = now.Add(TickEvery)
+		trip := uint64(first / TickEvery)
 		if tick >= ticks/2 {
-			trip = uint64(then / tickEvery)
+			trip = uint64(then / TickEvery)
 		}
 		for member, rate := range rates {
 			ref := batch.Ref{Stream: wire.StreamID(member), Number: tick}
-			b := &batch.Bundle{Ref: ref, Bytes: payload[:rate<<20/int(time.Second/tickEvery)], Batches: make([]batch.Batch, 1)}
-			w.add(wire.MemberID(member), b, now)
-			w.executed(ref.Stream, max(tick+1, trip)-trip, now)
+			b := &batch.Bundle{Ref: ref, Bytes: payload[:rate<<20/int(time.Second/TickEvery)], Batches: make([]batch.Batch, 1)}
+			w.Add(wire.MemberID(member), b, now)
+			w.Executed(ref.Stream, max(tick+1, trip)-trip, now)
 		}
-		w.tick(now)
+		w.Tick(now)
 	}
 	for member := range rates {
-		if w.exceeded(wire.StreamID(member)) {
+		if w.Exceeded(wire.StreamID(member)) {
 			over = append(over, member)
 		}
 	}
-	return over, w.delayed(now)
+	return over, w.Delayed(now)
 }
 
 func TestTheWindowHoldsFloodsAndNoOtherMember(t *testing.T) {

@@ -1,4 +1,4 @@
-package intake
+package credit
 
 import (
 	"slices"
@@ -9,17 +9,21 @@ import (
 
 const (
 	// Bundles count as delayed once they take easyQueueing longer than twice their least time.
-	// Members that send far more than the rest are held from there on, and all from maxQueueing.
-	easyQueueing, maxQueueing = 30 * time.Millisecond, 150 * time.Millisecond
+	// Members that send far more than the rest are held from there on.
+	easyQueueing = 30 * time.Millisecond
+	// MaxQueueing is the queueing from which all are held.
+	MaxQueueing = 150 * time.Millisecond
 	// minWindow keeps a slow cluster going, and is what it starts from after a stall.
 	minWindow = 4 << 20
-	// No member is taken for a flood while all together have less than easyWindow.
-	easyWindow = 8 << 20
+	// EasyWindow is what all together may have in flight before any member is taken for a flood.
+	EasyWindow = 8 << 20
 	// floodFactor times what all but the f busiest members have in flight is no flood either.
 	// It leaves room for one member of seven to send half of all traffic.
 	floodFactor = 2.75
-	// startGrant is what a stream may send beyond what its own rate has earned.
-	startGrant = 1 << 20
+	// StartGrant is what a stream may send beyond what its own rate has earned.
+	StartGrant = 1 << 20
+	// MinGrant is what a relay may always have outstanding, so that liars and one broken link cannot stop a stream.
+	MinGrant = 256 << 10
 )
 
 // pressure is what a receiver knows of its own progress.
@@ -42,8 +46,8 @@ func (p pressure) size() float64 {
 	for _, demand := range slices.Sorted(slices.Values(p.demands))[:len(p.demands)-p.faulty] {
 		modest += demand
 	}
-	easy := max(easyWindow, floodFactor*modest, p.rate*patience(p.least, easyQueueing).Seconds())
-	return min(easy, max(minWindow, p.rate*patience(p.least, maxQueueing).Seconds()))
+	easy := max(EasyWindow, floodFactor*modest, p.rate*patience(p.least, easyQueueing).Seconds())
+	return min(easy, max(minWindow, p.rate*patience(p.least, MaxQueueing).Seconds()))
 }
 
 // share returns the most that one member may have, when the window is split max-min fairly.
@@ -52,5 +56,12 @@ func (p pressure) share() float64 { return fair.Level(p.size(), p.demands) }
 // grant returns what one of a member's streams may have sent and not yet executed. The receiver
 // cannot see what queues on a full link, so the stream's own rate bounds its part too.
 func grant(part, rate float64, least time.Duration) int64 {
-	return int64(min(part, startGrant+rate*patience(least, maxQueueing).Seconds()))
+	return int64(min(part, StartGrant+rate*patience(least, MaxQueueing).Seconds()))
+}
+
+// ProducerGrant splits a relay's window for one member max-min fairly among its producers, given the bytes
+// that each has there. They get up to ahead more, so that the next bundles are waiting when results free some.
+func ProducerGrant(window, ahead, last int, demands []float64) int {
+	// Each is offered all that the others leave, so a grant that rose at once would overshoot.
+	return min(int(fair.Level(float64(window+min(window, ahead)), demands)), 2*last+MinGrant)
 }

@@ -1,0 +1,34 @@
+package credit
+
+import "time"
+
+const (
+	// minGap is the least between bundles, each of which costs every broker a frame, a check and a write.
+	minGap = 3 * time.Millisecond
+	// maxPace bounds all but what the budget of signatures calls for.
+	maxPace = 125 * time.Millisecond
+	// maxHold bounds the time for which results gather.
+	maxHold = 40 * time.Millisecond
+)
+
+// Conditions are what a relay's pace follows. The first four are what most brokers say.
+type Conditions struct {
+	Least, Delay time.Duration // from a bundle's arrival to its execution: with no queue, and now
+	Blocks       time.Duration // the time that the leader leaves between blocks
+	Budget       time.Duration // the least between batches that the budget of signatures allows
+	Waited       time.Duration // by the oldest bundle that has no result
+}
+
+// Paces are the times between one producer's small batches, between the relay's
+// small bundles, and between one producer's messages of results.
+type Paces struct{ Batches, Bundles, Answers time.Duration }
+
+// Paces spaces batches by half of what they would wait anyway, since a cluster that queues needs fewer
+// and fuller messages. A message of results costs its producer f+1 checks, so two or three batches share one.
+func (c Conditions) Paces() Paces {
+	// Brokers learn a delay only when it is over. Until then the relay's own wait shows it, of which half may be distance.
+	queueing := max(c.Delay, c.Waited/2) - c.Least
+	useful := min(max(c.Blocks, queueing)/2, maxPace)
+	batches, bundles := max(useful, c.Budget), max(useful/2, minGap)
+	return Paces{batches, bundles, min(2*batches+bundles, maxHold)}
+}
