@@ -158,7 +158,7 @@ func (c *calls) call(ctx context.Context, fence Fence, call worker.Call) error {
 	client := c.worker.client
 	events := newRecords(client.core.Trust.Cluster(), call.Lane, call.Offset, call.Events)
 	// The process may have been paused since the loop looked at the lease.
-	if ctx.Err() != nil || !client.loop.Now().Before(call.LeaseEnd) {
+	if ctx.Err() != nil || !call.Lease.Holds(client.loop) {
 		return errLeaseLapsed
 	}
 	return c.worker.handler(ctx, Batch{fence, events})

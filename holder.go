@@ -179,7 +179,7 @@ func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
 
 // Leased reports whether work on the lane's events may start now. Check it before each
 // piece of work. When a lapsed lease is renewed, OnEvents is called.
-func (l *HeldLane) Leased() bool { return !l.Lost() && l.client.loop.Now().Before(l.core.LeaseEnd()) }
+func (l *HeldLane) Leased() bool { return !l.Lost() && l.core.Lease().Holds(l.client.loop) }
 
 // Lost reports whether the epoch has ended.
 func (l *HeldLane) Lost() bool { return l.lost.Load() }

@@ -3,7 +3,6 @@ package worker
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/core/group"
@@ -59,9 +58,8 @@ func (l *Lane) take() (first uint64, events []fetch.Event) {
 // Leased reports whether work on the lane's events may start now.
 func (l *Lane) Leased() bool { return !l.lost && l.session.pulse.leased() }
 
-// LeaseEnd is when Leased turns false, by the loop's Now, unless the lease is renewed.
-// Any goroutine may call it.
-func (l *Lane) LeaseEnd() time.Time { return l.session.pulse.leasedUntil() }
+// Lease returns the session's present one. Any goroutine may call it.
+func (l *Lane) Lease() Lease { return *l.session.pulse.lease.Load() }
 
 // Wanted reports whether the user should finish the work in hand and call Release.
 func (l *Lane) Wanted() bool { return l.wanted != wire.Cause_CAUSE_NONE }

@@ -28,7 +28,6 @@ type pulse struct {
 	links   *links
 	worker  wire.WorkerID
 	began   time.Time
-	lease   time.Duration
 	tenth   time.Duration // of the session timeout
 	timer   loop.Timer
 	slowFor int // heartbeats
@@ -38,8 +37,9 @@ type pulse struct {
 
 	brokers []brokerWord
 	version uint64 // of the assignment in force
-	// leaseEnd counts from began. It is atomic for users that work off the loop.
-	leaseEnd atomic.Int64
+	sleep   sleep
+	// lease is atomic for users that work off the loop. It is never nil.
+	lease atomic.Pointer[Lease]
 }
 
 // brokerWord is what one broker last said.
@@ -53,10 +53,11 @@ type brokerWord struct {
 
 func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigned func(*wire.Assignment), resumed func()) *pulse {
 	p := &pulse{
-		links: ls, worker: worker, began: ls.client.Loop.Now(), lease: timeout / 10 * leaseTenths, tenth: timeout / 10,
+		links: ls, worker: worker, began: ls.client.Loop.Now(), tenth: timeout / 10,
 		assigned: assigned, resumed: resumed, brokers: make([]brokerWord, len(ls.links)),
 	}
 	ls.pulse = p
+	p.lease.Store(&Lease{})
 	p.beat(p.began)
 	return p
 }
@@ -64,17 +65,17 @@ func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigne
 func (p *pulse) stop() {
 	p.timer.Stop()
 	p.links.pulse = nil
-	p.leaseEnd.Store(0)
+	p.lease.Store(&Lease{})
 }
 
 func (p *pulse) now() time.Time { return p.links.client.Loop.Now() }
 
-func (p *pulse) leasedUntil() time.Time { return p.began.Add(time.Duration(p.leaseEnd.Load())) }
-
-func (p *pulse) leased() bool { return p.now().Before(p.leasedUntil()) }
+func (p *pulse) leased() bool { return p.lease.Load().Holds(p.links.client.Loop) }
 
 func (p *pulse) heartbeat() *wire.Heartbeat {
-	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(p.now().Sub(p.began)), Slow: p.slowFor > 0}
+	now := p.now()
+	p.sleep.note(now, p.links.client.Loop.Wall(), p.tenth/4)
+	return &wire.Heartbeat{Worker: uint64(p.worker), Stamp: int64(now.Sub(p.began)), Slow: p.slowFor > 0}
 }
 
 // beat sends the heartbeat that was due then, and sees how soon it is answered.
@@ -151,8 +152,8 @@ func (p *pulse) renew() {
 	}
 	slices.SortFunc(promises, time.Time.Compare)
 	lapsed := !p.leased()
-	end := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()].Add(p.lease)
-	p.leaseEnd.Store(int64(max(end.Sub(p.began), 0)))
+	sent := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()]
+	p.lease.Store(new(p.sleep.lease(sent, leaseTenths*p.tenth)))
 	if lapsed && p.leased() {
 		p.resumed()
 	}
