@@ -169,6 +169,24 @@ func testSlowness(t *testing.T, slow, delayed bool) {
 	}
 }
 
+func TestASilentWorkerThatIsGivenALaneLosesItsExtraTime(t *testing.T) {
+	b, killed, credential := working(t)
+	frozen := b.call(credential, b.join(credential))
+	frozen.slow, b.delayed = true, true
+	b.decide(time.Second)
+	frozen.Freeze()
+	b.decide(timeout)
+	killed.Kill()
+	silence := &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: &wire.Silence{Time: b.log.Steady(), Workers: []uint64{1}}}}
+	for id := range wire.MemberID(3) {
+		b.log.Do(b.keys.Credential(id, identity.Broker), &wire.Request{Op: &wire.Request_Group{Group: silence}})
+	}
+	b.decide(timeout - blockPeriod)
+	b.wantAccused("while it could still answer")
+	b.decide(3 * blockPeriod)
+	b.wantAccused("a session after it got the other's lanes", 2)
+}
+
 func TestAWorkerThatDialsAgainIsNotCalledSilent(t *testing.T) {
 	b, old, credential := working(t)
 	old.Kill()

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -43,7 +44,9 @@ type watch struct {
 	heardAt      time.Time
 	slow         bool          // as it said then
 	delayedFor   time.Duration // the broker's total then
-	hungUpAt     time.Time     // zero unless that caller's connection has closed
+	grants       []*wire.Grant
+	grantedAt    time.Time // of the first lane that it was given since it was last heard, if any
+	hungUpAt     time.Time // zero unless that caller's connection has closed
 	statedAt     time.Time
 	accusedUntil int64 // in steady time
 }
@@ -51,7 +54,7 @@ type watch struct {
 func (s *silence) tick(now time.Time, steady int64, delayed bool) {
 	if now.Sub(s.now) > outage {
 		for _, w := range s.watches {
-			w.heardAt, w.hungUpAt, w.delayedFor = now, time.Time{}, s.delayedFor
+			w.heardAt, w.hungUpAt, w.grantedAt, w.delayedFor = now, time.Time{}, time.Time{}, s.delayedFor
 		}
 	} else if delayed {
 		s.delayedFor += now.Sub(s.now)
@@ -69,7 +72,20 @@ func (s *silence) follow(workers group.Workers) {
 		if s.watches[w.ID] == nil {
 			s.watches[w.ID] = &watch{heardAt: s.now, delayedFor: s.delayedFor}
 		}
+		s.watches[w.ID].noteGrants(w.Assignment.Grants, s.now)
 	}
+}
+
+// noteGrants takes the worker's grants, which come by rising lane.
+func (w *watch) noteGrants(grants []*wire.Grant, now time.Time) {
+	isNew := func(g *wire.Grant) bool {
+		_, held := slices.BinarySearchFunc(w.grants, g, func(a, b *wire.Grant) int { return cmp.Compare(a.Lane, b.Lane) })
+		return !held
+	}
+	if w.grantedAt.IsZero() && slices.ContainsFunc(grants, isNew) {
+		w.grantedAt = now
+	}
+	w.grants = grants
 }
 
 // heard notes a live session's heartbeat, and reports whether it may be answered. An
@@ -77,7 +93,7 @@ func (s *silence) follow(workers group.Workers) {
 // still end the session.
 func (s *silence) heard(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
-	w.caller, w.heardAt, w.hungUpAt = c, now, time.Time{}
+	w.caller, w.heardAt, w.hungUpAt, w.grantedAt = c, now, time.Time{}, time.Time{}
 	w.slow, w.delayedFor = c.unanswered.Slow, s.delayedFor
 	return s.steady >= w.accusedUntil
 }
@@ -90,10 +106,15 @@ func (s *silence) hungUp(c *caller, now time.Time) {
 
 // allowed is how long a worker may go unheard. Leases rely on its being at least the timeout.
 func (s *silence) allowed(w *watch, timeout time.Duration) time.Duration {
-	if w.slow {
-		return slowTimeouts * timeout
+	allowed := slowTimeouts * timeout
+	if !w.slow {
+		allowed = min(timeout+s.delayedFor-w.delayedFor, allowed)
 	}
-	return min(timeout+s.delayedFor-w.delayedFor, slowTimeouts*timeout)
+	if !w.grantedAt.IsZero() {
+		// A lane that has just lost one owner must not wait as long again for the next.
+		allowed = min(allowed, max(w.grantedAt.Sub(w.heardAt), 0)+timeout)
+	}
+	return allowed
 }
 
 // accuse returns the workers to call silent now, by rising id.
