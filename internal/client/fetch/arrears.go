@@ -152,7 +152,7 @@ func (c *cursor) firstArrival() (first time.Time) {
 func (c *cursor) grade(cost uint64, first time.Time, sentLive bool) {
 	now := c.fetcher.loop.Now()
 	live := sentLive && !c.behind(now) // so the last of a backlog is still old
-	c.noteBacklog(sentLive, now)
+	c.noteBacklog(cost, sentLive, now)
 	if !live {
 		c.excuse(cost, first, now)
 		first = c.excusedUntil

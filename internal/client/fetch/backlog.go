@@ -18,12 +18,14 @@ const (
 	liveSpan = 2 * time.Second
 	// lastStretch is how long the other sources have to reach a lane's end, once the first has.
 	lastStretch = 5 * time.Second
+	// handoffCost bounds what a lane gathers while it changes hands. That is read like a backlog, but is none.
+	handoffCost = delivery.FrameCost / 2
 )
 
 // live reports whether the source is sending the lane's newest events, not a backlog.
 func (t *track) live() bool {
 	claim := t.Pending()
-	return claim != nil && !claim.OnDemand && t.Span() <= liveSpan
+	return claim != nil && t.Span() <= liveSpan && (!claim.OnDemand || t.LastAtBlock() && t.Ahead() < handoffCost)
 }
 
 // live takes any one source's word, so that liars cannot buy themselves time.
@@ -37,10 +39,14 @@ func (c *cursor) awaitsOldEvents() bool {
 func (c *cursor) behind(now time.Time) bool { return now.Before(c.behindUntil) }
 
 // noteBacklog is called after each release.
-func (c *cursor) noteBacklog(sentLive bool, now time.Time) {
+func (c *cursor) noteBacklog(cost uint64, sentLive bool, now time.Time) {
+	handedOver := !c.flowing && cost < handoffCost
+	c.flowing = true
 	switch {
 	case slices.ContainsFunc(c.tracks, (*track).EndsAtBlock):
 		c.behindUntil = time.Time{}
+	case !sentLive && handedOver:
+		c.fetcher.choice.backlogAt = now
 	case !sentLive:
 		c.behindUntil, c.fetcher.choice.backlogAt = now.Add(lastStretch), now
 	}

@@ -25,6 +25,7 @@ type cursor struct {
 	reasked  uint         // tracks that askIfTrimmed has restarted
 	stopped  bool
 
+	flowing     bool      // it has verified something
 	behindUntil time.Time // zero once it has caught up
 
 	ready     []Event

@@ -26,6 +26,9 @@ func (c *Copy) Pending() *Claim {
 	return nil
 }
 
+// LastAtBlock reports whether the broker's last head is that of a block, and not below the verified end.
+func (c *Copy) LastAtBlock() bool { return len(c.claims) > 0 && !c.claims[len(c.claims)-1].OnDemand }
+
 // Agrees reports whether the copy has reached the verified end, by the verified events.
 func (c *Copy) Agrees() bool {
 	return c.known >= c.lane.verified.End && c.base == c.lane.verified.Chain
@@ -33,7 +36,7 @@ func (c *Copy) Agrees() bool {
 
 // EndsAtBlock reports whether the broker's last head is the verified one, and is that of a block.
 func (c *Copy) EndsAtBlock() bool {
-	return c.claimed.End == c.lane.verified.End && len(c.claims) > 0 && !c.claims[len(c.claims)-1].OnDemand
+	return c.claimed.End == c.lane.verified.End && c.LastAtBlock()
 }
 
 // Span is the block time that the copy's unverified events cover.
