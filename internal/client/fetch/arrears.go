@@ -64,9 +64,13 @@ func (s *source) owed(since, until time.Time, allowed time.Duration) {
 
 // owedNews is owed for a new event or a voucher, where a standing spare would hide the wait.
 func (s *source) owedNews(since, until time.Time, allowed, patience time.Duration) {
+	f := s.fetcher
+	if since.Before(f.choice.wokeAt) {
+		since = f.choice.wokeAt
+	}
 	s.owed(since, until, allowed)
 	// A spare does not earn its keep by being late itself.
-	if f := s.fetcher; until.Sub(since) > patience && slices.Index(f.active, s) < f.witnesses() {
+	if until.Sub(since) > patience && slices.Index(f.active, s) < f.witnesses() {
 		f.choice.spareUntil = until.Add(spareStay)
 	}
 	if until.Sub(since) > patience+onePause {

@@ -142,7 +142,7 @@ func TestIdleLanesAndStalledClustersCauseNoChurn(t *testing.T) {
 	c.delay = 0
 	r.flow(100*ms, 0)
 	c.mustHaveWaitedAtMost(10 * ms)
-	if !c.choice.addedAt.IsZero() {
+	if c.added() > 0 {
 		t.Fatal("a spare was tried")
 	}
 }
@@ -177,8 +177,8 @@ func TestTheNearestSourcesAreFoundAndKept(t *testing.T) {
 	r.idle(spareStay - 6*time.Second)
 	r.flow(6*time.Second, 0)
 	c.mustAvoid(0, 4, 5, 6)
-	settled := c.choice.addedAt
-	if r.flow(2*time.Second, 0); c.choice.addedAt != settled {
+	settled := c.added()
+	if r.flow(2*time.Second, 0); c.added() != settled {
 		t.Fatal("still trying spares")
 	}
 }
@@ -323,7 +323,7 @@ func TestSourcesThatSendABacklogOutOfStepBringNoSpare(t *testing.T) {
 		slow.process.Thaw()
 		r.world.RunFor(2 * ms)
 	}
-	if c.mustCatchUp(time.Second); !c.choice.addedAt.IsZero() {
+	if c.mustCatchUp(time.Second); c.added() > 0 {
 		t.Fatal("a spare was tried")
 	}
 }

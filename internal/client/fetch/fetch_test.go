@@ -69,7 +69,7 @@ func TestASlowHandlerStopsOnlyItsOwnLane(t *testing.T) {
 		c.paused[0] = false
 		c.take(0)
 		c.mustCatchUp(time.Second)
-		if !c.choice.addedAt.IsZero() {
+		if c.added() > 0 {
 			t.Fatal("a spare was tried, though no source was at fault")
 		}
 	})

@@ -41,8 +41,8 @@ func TestAConsumerThatIsShortOfProcessorsGetsFewerFramesUntilItIsNot(t *testing.
 	short := takes()
 	r.idle(8 * time.Second)
 	flow(time.Second)
-	if later := takes(); short > 40/3 || later < 39 || !c.choice.addedAt.IsZero() {
-		t.Fatalf("40 blocks came in %d frames, and later in %d; a spare was last tried at %v", short, later, c.choice.addedAt)
+	if later := takes(); short > 40/3 || later < 39 || c.added() > 0 {
+		t.Fatalf("40 blocks came in %d frames, and later in %d; %d spares were tried", short, later, c.added())
 	}
 }
 
@@ -58,7 +58,7 @@ func TestAConsumerThatIsFarTooBusyAddsNoSpareForACopyThatIsASecondLate(t *testin
 	r.brokers[2].process.Freeze()
 	r.flow(900*ms, 0)
 	r.brokers[2].process.Thaw()
-	if c.mustCatchUp(100 * ms); !c.choice.addedAt.IsZero() {
+	if c.mustCatchUp(100 * ms); c.added() > 0 {
 		t.Fatal("a spare was tried")
 	}
 }
@@ -76,8 +76,8 @@ func TestOnlyAMajorityOfDelayedBrokersMakesAConsumerWaitLonger(t *testing.T) {
 			r.flow(150*ms, 0)
 			b.process.Thaw()
 		}
-		if c.mustCatchUp(100 * ms); c.choice.addedAt.IsZero() == wantSpare {
-			t.Errorf("with %d delayed, a spare was last tried at %v", delayed, c.choice.addedAt)
+		if c.mustCatchUp(100 * ms); (c.added() > 0) != wantSpare {
+			t.Errorf("with %d delayed, %d spares were tried", delayed, c.added())
 		}
 	}
 }

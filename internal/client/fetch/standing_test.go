@@ -7,14 +7,9 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// Liars that state no load draw the consumer back each time that their shun ends.
+// The consumer returns to the sources that it began with, once it has forgiven them.
 func TestLiarsThatWithholdNowAndThenGetEverFewerChances(t *testing.T) {
 	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
-	for id, b := range r.brokers {
-		if r.lies[wire.MemberID(id)] == "" {
-			b.misstate = func(s *wire.FeedStatus) { s.Load = 100 << 20 }
-		}
-	}
 	c, stalls := r.consume(1, 0), 0
 	for range 40 {
 		for i := range 30 {
@@ -36,16 +31,14 @@ func TestAWorkerWhoseEveryConnectionQueuesAddsFewSpares(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0)
 	r.flow(200*ms, 0)
-	spares, last := 0, c.choice.addedAt
 	for range 100 {
 		for _, b := range r.brokers {
 			b.process.Machine.Latency = time.Duration(r.world.Rand().IntN(150)) * ms
 		}
 		r.append(1, 100, 0)
-		if r.world.RunFor(200 * ms); c.choice.addedAt != last {
-			spares, last = spares+1, c.choice.addedAt
-		}
+		r.world.RunFor(200 * ms)
 	}
+	spares := c.added()
 	if t.Logf("it added %d spares, and has %d sources", spares, len(c.active)); spares > 10 || len(c.active) > c.witnesses()+1 {
 		t.Fail()
 	}

@@ -29,7 +29,7 @@ func TestThrottledSourcesBringNoSpareThoughOneIsFarAhead(t *testing.T) {
 	}
 	r.idle(8 * time.Second)
 	for _, c := range r.consumers {
-		if c.mustCatchUp(0); !c.choice.addedAt.IsZero() {
+		if c.mustCatchUp(0); c.added() > 0 {
 			t.Errorf("worker %d tried a spare", c.cfg.Worker)
 		}
 	}

@@ -33,6 +33,9 @@ func (a *Alarm) Within(wait time.Duration) {
 // IsSet reports whether it has yet to ring.
 func (a *Alarm) IsSet() bool { return a.timer != nil }
 
+// Due is when it was last set to ring.
+func (a *Alarm) Due() time.Time { return a.at }
+
 // Stop unsets the alarm. It may be set again.
 func (a *Alarm) Stop() {
 	if a.IsSet() {

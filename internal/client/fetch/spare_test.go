@@ -1,0 +1,77 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/measure"
+)
+
+// added counts the sources that the consumer has taken since it started.
+func (c *consumer) added() (sources uint64) {
+	for change, n := range c.loop.Measures().Snapshot().Changes {
+		if change.Action == measure.AddedSource {
+			sources += n
+		}
+	}
+	return sources
+}
+
+// pause stops a broker for as long as a busy link may stop.
+func (r *rig) pause(id wire.MemberID) {
+	r.brokers[id].process.Freeze()
+	r.flow(200*ms, 0)
+	r.brokers[id].process.Thaw()
+	r.flow(100*ms, 0)
+}
+
+func TestOneSpareHidesSourcesThatPauseInTurnAndGoesWhenTheyNoLongerDo(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	r.flow(100*ms, 0)
+	r.pause(1)
+	c.mustHaveWaitedAtMost(minPatience + 10*ms)
+	added := c.added()
+	c.vouchDelay = 0
+	for i := range 3 * 4 {
+		r.pause(c.active[i%4].id)
+		r.idle(spareStay / 4)
+	}
+	if c.mustHaveWaitedAtMost(5 * ms); c.vouchDelay > 5*ms || c.added() != added {
+		t.Fatalf("a commit waited %v, and %d more sources were added", c.vouchDelay, c.added()-added)
+	}
+	r.idle(2 * spareStay)
+	c.mustAvoid(0, 4, 5, 6)
+}
+
+func TestBesideTwoLiarsAWorkerSettlesOnGoodSourcesAndASpare(t *testing.T) {
+	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+	c := r.consume(1, 0)
+	r.flow(2*time.Second, 0)
+	c.delay = 0
+	added := c.added()
+	for i := range 20 {
+		r.pause(c.active[i%4].id)
+		r.idle(spareStay / 6)
+	}
+	c.mustHaveWaitedAtMost(5 * ms)
+	if c.mustAvoid(1, 2); len(c.active) != 4 || c.added() != added {
+		t.Fatalf("the sources are %v, after %d more changes", c.sourceIDs(), c.added()-added)
+	}
+}
+
+func TestAConsumerThatWasItselfStoppedAddsNoSpare(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0)
+	r.flow(100*ms, 0)
+	r.brokers[2].process.Machine.Latency = 3 * ms
+	r.append(1, 100, 0)
+	r.world.RunFor(2 * ms) // for all copies but one
+	r.clients[0].Freeze()
+	r.flow(100*ms, 0)
+	r.clients[0].Thaw()
+	if r.flow(time.Second, 0); c.added() > 0 {
+		t.Fatalf("the sources are %v", c.sourceIDs())
+	}
+}
