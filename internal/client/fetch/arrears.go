@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 // Sources are timed only on events that were then verified, and only against sources that told
@@ -25,8 +27,8 @@ type standing struct {
 	countedTo time.Time // lateness before this is in arrears
 	endedAt   time.Time // when it was last dropped
 
-	roundTrip time.Duration // the least that a voucher has taken; zero before the first
-	queueing  time.Duration // a moving average of how much longer they take
+	roundTrip time.Duration                  // the least that a voucher has taken; zero before the first
+	queueing  measure.Average[time.Duration] // how much longer they take
 }
 
 // rank is lower for a better source. A fetcher prefers those that it began with, so that
@@ -98,7 +100,7 @@ func (s *source) owedEvents(since, until time.Time, live bool) {
 // timeVoucher takes how long one took.
 func (s *standing) timeVoucher(took, patience time.Duration) {
 	s.roundTrip = shorter(s.roundTrip, took)
-	s.queueing += (min(took-s.roundTrip, patience) - s.queueing) / 4
+	s.queueing.Add(min(took-s.roundTrip, patience), 4)
 }
 
 // timeWaits counts what the sources still owe, and reports whether they owe anything.

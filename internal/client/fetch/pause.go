@@ -32,8 +32,8 @@ func pauseFor(lateness time.Duration) time.Duration {
 // noteLateness takes how late one of the fetcher's timers ran.
 func (f *Fetcher) noteLateness(late time.Duration) {
 	// One long stop of the process must not pass for a shortage.
-	f.lateness += (min(late, delivery.MaxTick/2) - f.lateness) / 4
-	if pause := pauseFor(f.lateness); pause != f.pause {
+	f.lateness.Add(min(late, delivery.MaxTick/2), 4)
+	if pause := pauseFor(f.lateness.Mean); pause != f.pause {
 		f.pause = pause
 		for _, s := range f.active {
 			s.send(&wire.FeedUp{Pause: new(int64(pause))})

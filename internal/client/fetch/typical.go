@@ -19,7 +19,7 @@ func (f *Fetcher) findTypical() {
 	}))
 	c.roundTrip = f.typicalRoundTrip()
 	if len(f.active) > 0 {
-		c.queueing = slices.Min(each(f.active, func(s *source) time.Duration { return s.queueing }))
+		c.queueing = slices.Min(each(f.active, func(s *source) time.Duration { return s.queueing.Mean }))
 	}
 	c.share = quorum.Median(each(f.sources, func(s *source) uint64 { return cmp.Or(s.status.GetShare(), math.MaxUint64) }))
 	c.delayed = 2*quorum.Count(f.sources, func(s *source) bool { return s.status.GetDelayed() }) > len(f.sources)

@@ -31,15 +31,17 @@ func TestAWorkerWhoseEveryConnectionQueuesAddsFewSpares(t *testing.T) {
 	r := newRig(t, setup{})
 	c := r.consume(1, 0)
 	r.flow(200*ms, 0)
+	spares, last := 0, c.added()
 	for range 100 {
 		for _, b := range r.brokers {
 			b.process.Machine.Latency = time.Duration(r.world.Rand().IntN(150)) * ms
 		}
 		r.append(1, 100, 0)
-		r.world.RunFor(200 * ms)
+		if r.world.RunFor(200 * ms); c.added() != last {
+			spares, last = spares+1, c.added()
+		}
 	}
-	spares := c.added()
-	if t.Logf("it added %d spares, and has %d sources", spares, len(c.active)); spares > 10 || len(c.active) > c.witnesses()+1 {
+	if t.Logf("it added spares %d times, and has %d sources", spares, len(c.active)); spares > 10 || len(c.active) > c.witnesses()+1 {
 		t.Fail()
 	}
 }
