@@ -45,7 +45,7 @@ In the simulator, f members time their joins in the same way. With turns taken o
 - **Sending a loose lane to whoever was in turn.** The audit found it, on an overloaded machine: honest workers died with lanes 14 s old, counts were 5, 4, 3 and 4 for a moment,
   and one lane moved twice. A member that is not held back may now keep its lane, since that restarts no clock, and two loose lanes exchange their places where that
   keeps both in turn. A lone lane that has passed through two members can still cost one more move.
-  That move cannot go: the worker with the fewest is out of turn, so either the counts stay uneven or another lane follows. The audit now allows one move for each such lane.
+  That move cannot go: the worker with the fewest is out of turn, so either the counts stay uneven or another lane follows. The audit and the lab now allow one move for each such lane.
 
 ## When the hostile members are most of the group
 

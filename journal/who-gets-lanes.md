@@ -105,3 +105,6 @@ So an honest fleet that is both lopsided and short of capacity pays with a few m
 
 Eleven of the twelve modelled attacks are contained in 6 to 12 s, and the test now holds them to 15. In the other, the second member serves its own lanes and stalls those that it is given from the first, which takes 26.4 s.
 Such a lane has twice the stall age, so that one which nobody can advance moves ever less. I kept that: by my arithmetic, without it the second wave would still end after about 21 s, and a member can start an attack of its own whenever it likes.
+
+On real processes, `rogue-workers.toml` was contained after 11.6 s at its own 5,000 events a second. It took 17.6 s at 1,000 under the rules before these, and I think for the reason given above: a dripping worker
+nearly keeps up, so its lanes reach the stall age late. Two runs on a machine with eight times more work than cores failed, with about 51 s. In the one that I read, the backlog was gone as soon as usual, and all lanes slowed later. Each is one run.

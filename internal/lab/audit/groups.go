@@ -3,12 +3,16 @@ package audit
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog"
 )
 
 // recoveryJump is more epochs than a lane can pass in blocks that a recovery gives up.
 const recoveryJump = 1 << 19
+
+// lateAfter is half the default stall age.
+const lateAfter = 2500 * time.Millisecond
 
 // tenure is one epoch of one lane.
 type tenure struct {
@@ -171,7 +175,10 @@ func (j *judge) fewestMoves() {
 	var before, previous Entry
 	var stalled bool                // a lane was seen to be asked back for stalling, since before
 	var newest, newestBefore uint64 // worker ids rise by one with each join
+	lateSince, passed := lateEpochs{}, map[int]bool{}
 	for _, d := range j.of[Described] {
+		passing := lateSince.follow(d.Group)
+		maps.Copy(passed, passing)
 		for _, w := range d.Group.Workers {
 			newest = max(newest, w.ID)
 		}
@@ -180,19 +187,41 @@ func (j *judge) fewestMoves() {
 		previous = d
 		stalled = stalled || slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool { return l.Moving == tallylog.CauseStall })
 		counts := restingCounts(d.Group)
-		if len(counts) == 0 || !steady {
+		if len(counts) == 0 || !steady || len(passing) > 0 {
 			continue
 		}
 		spread := slices.Collect(maps.Values(counts))
 		j.require(slices.Max(spread)-slices.Min(spread) <= 1, "at rest, workers had %v lanes", counts)
 		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
-			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), stalled)
+			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed), stalled)
 		}
 		before, newestBefore, stalled = d, newest, false
+		clear(passed)
 	}
 }
 
-func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins int, stalled bool) {
+// lateEpochs has, for each late lane, the epoch in which it became so.
+type lateEpochs map[int]uint64
+
+// follow takes a group's next description, and returns the lanes that two owners have left late. Members take
+// turns with such a lane, so it may pass over the worker with the fewest, and then another lane must move too.
+func (since lateEpochs) follow(g *tallylog.GroupInfo) map[int]bool {
+	passing := map[int]bool{}
+	for _, l := range g.Lanes {
+		first, was := since[l.Lane]
+		if was && l.Epoch >= first+2 {
+			passing[l.Lane] = true
+		}
+		if l.Lag < lateAfter {
+			delete(since, l.Lane)
+		} else if !was {
+			since[l.Lane] = l.Epoch
+		}
+	}
+	return passing
+}
+
+func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins, passed int, stalled bool) {
 	departures := len(before.Workers) + joins - len(after.Workers)
 	if joins+departures > 1 {
 		return
@@ -215,7 +244,7 @@ func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins int, stalled 
 		// What a member loses, or misses while it is held back, comes back to it once.
 		most = 2 * (needed + taken)
 	}
-	j.require(needed <= moved && moved <= most, "%d lanes moved from version %d to %d, where %d had to, and %d had stalled",
+	j.require(needed <= moved && moved <= most+passed, "%d lanes moved from version %d to %d, where %d had to, and %d had stalled",
 		moved, before.Version, after.Version, needed, taken)
 }
 
