@@ -15,6 +15,18 @@ Splitting a broker into a voter and stores gave a member several disks and proce
 A voter whose own stores forge manifests must stop when it sees that it has diverged. That exit is the only one that the audit excuses. In seed 22 both liars drew that lie,
 and then an honest disk was rolled back. The cluster stopped, as it must with three faults, so now only one liar may tell it.
 
+## What it found
+
+Over 35 seeds ran to their end on a crowded machine, with every operation and with full disks. Nothing was lost, doubled, reordered or wrongly committed. The seeds that failed were the audit's own faults:
+
+- A liar garbled the frames between its own voter and stores, and so diverged and stopped. That lie now spares them.
+- Both liars stopped themselves, as above.
+- A recovery came while every worker was dead. No lane moved for it, so the check did not expect the jump of epochs. It now also goes by the time of the outage.
+
+One stall is not explained. In two runs with a recovery, seeds 8 and 23, a last read from only three honest members took 28 and 49 s, where 1 s is usual. It gave the right events,
+no source was dropped, and no repair was logged for most of that time. Both folders were removed, since the seeds passed. I guessed at damage that is found one bundle at a time, but reads
+over freshly damaged stores took 3 s at most. Neither seed did it again on a later build, nor did about 60 reads just after a restart of all. The audit now prints how long each of those reads takes.
+
 ## A frozen store of a member that is needed
 
 With all seven members at work, the lab's killed, frozen and wiped stores cost a producer 0.16 s at most. That says little, since five others make the quorum.
