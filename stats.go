@@ -29,7 +29,7 @@ type Stats struct {
 
 	// Pace is the time between batches that a relay last asked for.
 	Pace time.Duration
-	// SpareSources is how many brokers are now read on trial, beyond those that are needed.
+	// SpareSources is how many brokers are now read beyond those that are needed, because some have been late.
 	SpareSources int
 
 	// Busy is how long the client's one loop has been working. It is the limit once

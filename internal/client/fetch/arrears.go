@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 // Sources are timed only on events that were then verified, and only against sources that told
@@ -27,8 +25,7 @@ type standing struct {
 	countedTo time.Time // lateness before this is in arrears
 	endedAt   time.Time // when it was last dropped
 
-	roundTrip time.Duration                  // the least that a voucher has taken; zero before the first
-	queueing  measure.Average[time.Duration] // how much longer they take
+	roundTrip time.Duration // the least that a voucher has taken; zero before the first
 }
 
 // rank is lower for a better source. A fetcher prefers those that it began with, so that
@@ -97,10 +94,13 @@ func (s *source) owedEvents(since, until time.Time, live bool) {
 	}
 }
 
-// timeVoucher takes how long one took.
-func (s *standing) timeVoucher(took, patience time.Duration) {
+// timeVoucher takes how long one took. If even the first for a request has queued,
+// the consumer itself is slow, or every broker is.
+func (s *source) timeVoucher(took time.Duration, first bool) {
+	if f := s.fetcher; first && s.roundTrip > 0 {
+		f.choice.queueing.Add(min(max(took-s.roundTrip, 0), f.patience(), flowingPatience), 4)
+	}
 	s.roundTrip = shorter(s.roundTrip, took)
-	s.queueing.Add(min(took-s.roundTrip, patience), 4)
 }
 
 // timeWaits counts what the sources still owe, and reports whether they owe anything.

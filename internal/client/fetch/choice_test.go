@@ -169,14 +169,15 @@ func TestTheNearestSourcesAreFoundAndKept(t *testing.T) {
 	}
 	c := r.consume(1, 0)
 	r.flow(time.Second, 0)
-	// Everything moves away, so that the first choice is no longer the best.
-	for id, latency := range []time.Duration{32 * ms, 0, 0, 0, 20 * ms, 32 * ms, 20 * ms} {
+	c.mustAvoid(1, 2, 3, 4)
+	// Two of them move away. If all did, none would be to blame.
+	for id, latency := range []time.Duration{32 * ms, 0, 0, 20 * ms, 20 * ms, 32 * ms, 0} {
 		r.brokers[id].process.Machine.Latency = latency
 	}
 	r.flow(6*time.Second, 0)
 	r.idle(spareStay - 6*time.Second)
 	r.flow(6*time.Second, 0)
-	c.mustAvoid(0, 4, 5, 6)
+	c.mustAvoid(0, 3, 4, 5)
 	settled := c.added()
 	if r.flow(2*time.Second, 0); c.added() != settled {
 		t.Fatal("still trying spares")
@@ -199,7 +200,7 @@ func TestWorkersSpreadEvenlyAsABrokerGoesAndComesBack(t *testing.T) {
 	}
 	r.idle(10 * time.Second)
 	r.brokers[0].feed.SetServing(true)
-	r.idle(2 * time.Minute)
+	r.idle(150 * time.Second)
 	settled := r.loads()
 	if slices.Min(settled) != 30 || slices.Max(settled) != 30 {
 		t.Fatalf("with all back, brokers have %v workers", settled)
@@ -285,8 +286,8 @@ func TestWorkersComeBackToABrokerThatWasLateForAWhile(t *testing.T) {
 	if counts := r.loads(); counts[0] != 0 {
 		t.Fatalf("with one frozen, brokers have %v workers", counts)
 	}
-	if r.idle(2 * time.Minute); r.loads()[0] != 15 {
-		t.Fatalf("two minutes later, brokers have %v workers", r.loads())
+	if r.idle(150 * time.Second); r.loads()[0] != 15 {
+		t.Fatalf("150 s later, brokers have %v workers", r.loads())
 	}
 }
 

@@ -32,16 +32,15 @@ func TestOneSpareHidesSourcesThatPauseInTurnAndGoesWhenTheyNoLongerDo(t *testing
 	r.flow(100*ms, 0)
 	r.pause(1)
 	c.mustHaveWaitedAtMost(minPatience + 10*ms)
-	added := c.added()
 	c.vouchDelay = 0
 	for i := range 3 * 4 {
 		r.pause(c.active[i%4].id)
 		r.idle(spareStay / 4)
 	}
-	if c.mustHaveWaitedAtMost(5 * ms); c.vouchDelay > 5*ms || c.added() != added {
-		t.Fatalf("a commit waited %v, and %d more sources were added", c.vouchDelay, c.added()-added)
+	if c.mustHaveWaitedAtMost(5 * ms); c.vouchDelay > 5*ms || c.added() != 1 {
+		t.Fatalf("a commit waited %v, and %d sources were added", c.vouchDelay, c.added())
 	}
-	r.idle(2 * spareStay)
+	r.idle(spareStay)
 	c.mustAvoid(0, 4, 5, 6)
 }
 

@@ -18,9 +18,6 @@ func (f *Fetcher) findTypical() {
 		return min(max(time.Duration(s.status.GetTick()), 0), delivery.MaxTick)
 	}))
 	c.roundTrip = f.typicalRoundTrip()
-	if len(f.active) > 0 {
-		c.queueing = slices.Min(each(f.active, func(s *source) time.Duration { return s.queueing.Mean }))
-	}
 	c.share = quorum.Median(each(f.sources, func(s *source) uint64 { return cmp.Or(s.status.GetShare(), math.MaxUint64) }))
 	c.delayed = 2*quorum.Count(f.sources, func(s *source) bool { return s.status.GetDelayed() }) > len(f.sources)
 }

@@ -95,6 +95,7 @@ func (f *Fetcher) pursue(r *voucherRequest) {
 		for _, n := range r.needs {
 			if !r.has(s) && s.cannotVouch(n) {
 				n.cursor.rewind(s)
+				f.choice.addedAt = f.loop.Now() // it gets its chance before another is added
 			}
 		}
 	}
@@ -150,8 +151,7 @@ func (s *source) vouched(answer *wire.FeedVoucher) error {
 	s.asked = slices.Delete(s.asked, 0, 1)
 	now := f.loop.Now()
 	s.owedVoucher(a, now)
-	s.timeVoucher(now.Sub(a.at), min(f.patience(), flowingPatience))
-	f.findTypical()
+	s.timeVoucher(now.Sub(a.at), len(a.request.got) == 0)
 	if len(a.request.got) < f.witnesses() {
 		a.request.got = append(a.request.got, answer.Voucher)
 	}
