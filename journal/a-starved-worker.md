@@ -29,19 +29,4 @@ A worker that freezes on a busy machine is therefore replaced after as much as 1
 On 8 processors the clearing scenario still misses its goal. `3737678` had a p99 of 3.1 s, 4.1 s and never, and its report counted 1, 4 and 47 lanes lost, none for silence.
 They went for stalling or at a handoff's deadline. `a6ce092` had lost 450 to 642, though beside a second cluster. The servers take 5.8 of the 8 processors, and all 510 clients get the rest.
 
-## The rules for choosing sources
-
-These are counts from the simulated host. The two doublings were switched off in the same run.
-
-| Rule | With | Without | Outcome |
-|---|---|---|---|
-| Doubling patience after a needless trial: spares in 10 s, with the third source 15, 25 and 35 ms away | 14, 11, 3 | 17, 11, 3 | Deleted |
-| Not moving to a broker with a quarter more load than the median | No test or figure depends on it | | Deleted |
-| Doubling a shun: stalls that two liars cause in 40 tries | 7 | 17 | Kept |
-| Patience follows the best source's queueing: spares in 20 s of random delays up to 150 ms | 4 | 70 | New |
-| Patience includes half a round trip: sources in use, with the third 35 ms away | 3.3 | 6.9 | New |
-
-The last was a fault that I was not looking for. The 3 spares in the first row are few only because that worker kept all seven sources for good.
-A reader asks for no voucher, so it measures no round trip, and I expect that it still does this.
-
-Queueing is taken from the best source, and one source is honest, so liars cannot raise it. I considered the best source's lag instead, but liars can raise that by sending early.
+The same work changed [the rules for choosing sources](choosing-sources.md#trimming-the-first-rules).

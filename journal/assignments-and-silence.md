@@ -35,12 +35,20 @@ outage begins, the 400 ms allowed after a hang-up runs out before the last block
 judged only when a block arrives, and a gap of over a second between blocks gives every worker a fresh start. The
 price is up to one idle block period on each takeover.
 
+On a busy cluster a worker may go unheard for four timeouts, and a lane that passed to three dead or frozen workers in a row had no owner for 16.5 s. The full cure is to
+grant lanes only to workers that were heard just now. But execution knows nothing of heartbeats, so that needs a second kind of ordered statement, which would be commonest
+under overload. Instead a broker allows a worker one timeout from a grant. Each further frozen owner then costs 3 s at most, not 12. Less would also end the sessions of
+workers that are only starved, and each of those ends grants more lanes.
+
 ## The lease
 
 2f+1 answers and 2f+1 statements share only one honest broker, so that one must not do both: a broker answers no
 heartbeat while its own statement still counts. Two more conditions came from asking how a woken worker could renew a
 lease that it should not have. An answer counts only once the worker has adopted that broker's latest assignment,
 and a restarting broker answers nothing while it replays old blocks.
+
+The monotonic clock stands still while a machine is suspended, so a lease outlasted a sleep of any length. Linux has a clock that counts it, but other systems differ, and it misses
+a paused virtual machine. So a lease ends by the calendar too. A step of the calendar costs at most a pause until the next heartbeat is answered.
 
 ## Releases do not queue
 

@@ -1,13 +1,15 @@
-# A spare on trial, in place of blame
+# A spare on trial in place of blame, and one that stays while sources are late
 
 ## The problem
 
 With exactly f+1 sources, every one of them can stall a lane. The consumer must get rid of a bad one within about
 100 ms, yet 130 workers must not all leave a broker that paused once, and nobody may move when the whole cluster stalls.
 
+Today's rule is under [a standing spare](#a-standing-spare). The sections before it give the steps that led there, and their shuns, lapses and balancing are gone.
+
 ## Options
 
-Only the last was built. The others failed on paper.
+At first only the last was built, and the others failed on paper. Rejecting the third outright was a mistake.
 
 1. **Time each source out.** An idle lane and a stalled cluster look like three dead sources.
 2. **Drop whoever lags the others.** A liar signs for an event that does not exist, and the honest sources lag. With two
@@ -20,10 +22,10 @@ Dialling a spare when it is needed would put a TLS handshake into the delay, so 
 brokers. That also solved a case that I first missed: two silent liars and one honest source that is cut off look
 exactly like an idle lane. Only the other brokers' heights give it away.
 
-## Figures
+## The first figures
 
 Simulated time, LAN delays, seven brokers, a 1 ms tick, and one or two of a worker's three sources turning bad together.
-The longest that any event or commit waited, in the tests of `internal/fetch`:
+The longest that any event or commit waited, in the tests of `internal/client/fetch`:
 
 | Fault | Wait |
 |---|---|
@@ -56,6 +58,120 @@ one's record. Two alternating runs of each, too noisy to compare latency:
 | Against the best source | 18 and 196 | 534 and 1,410 |
 
 The second column stays: on such a machine brokers really do pause for longer than the wait.
+
+## A spare starts at the first unverified event
+
+A lane that was not moving stalled for up to 205 ms, and an orderly handoff paused for 105 ms. Reading the path of a held-up lane gave this sum,
+for a 22 ms tick. I did not trace a real stall.
+
+| Step | Before | Now, with blocks 14 ms apart |
+|---|---|---|
+| Patience | 64 ms, and up to four times that after needless trials | 41 ms, and up to twice that |
+| Until the next review | Up to half the patience | None: the timer is set for the deadline |
+| The spare's first turn | Up to a tick | None, and none after a handoff |
+| Resending uncommitted events first, as paid traffic | Up to 600 ms of the lane | None |
+
+The last was the worst kind of waste. A source vouches only for what it sent, so every spare began at the committed offset, though most are dropped
+200 ms later without having vouched for anything.
+
+There were two ways to end it.
+
+1. **Two subscriptions at the new source,** one live and one for the uncommitted range. No stall at all, but one source then has two tracks in a lane, and
+   counting it twice would release events on too few brokers' word. Not built.
+2. **Go back only when a commit needs it:** when fewer than f+1 sources can vouch, or a voucher is overdue. Chosen. After a broker dies, the
+   resending is spread over the workers' commit times.
+
+My first version dropped the loser of a trial at once. Its successor then had to go back at the next commit, with only f+1 sources left, so even a move to
+balance load stalled the lane. A loser that still keeps up now stays for that commit, or 2 s at most, and nothing is sent again. The figures below are from before that.
+
+In the runs of [turns by height](turns-by-height.md), for 300 workers and 15 s:
+
+| | Before | After |
+|---|---|---|
+| Spares tried | 1,054, 484, 434 | 1,685, 2,194, 2,313 |
+| Events resent for each | 75, 85, 79 | 34, 50, 48 |
+| Sources dropped as late | 258, 86, 40 | 257, 419, 489 |
+| Longest stall in place, ms | 256, 302, 244 | 276, 309, 317 |
+
+So on a machine short of processors the shorter patience tries more spares and gains nothing: there every broker pauses together. With 14 workers at
+4,000/s and two liars that forge, withhold, deny or drip, the longest stall was 43 and 60 ms, and handoffs' p99 53 and 81 ms (one run each).
+
+On virtual machines, where brokers pause one at a time, less patience did win. With 5 ms and a tick and a half, in place of 20, p99 at 400,000/s was 101 against
+110 to 123 ms and 100 against 107, and the longest stall 80 to 104 against 102 to 203 ms. It now is that, but 20 ms at least. On one contended machine it made no
+difference that I could tell: p99 233, 218 and 210 ms against 1,096, 210 and 197.
+
+### Coming back
+
+On virtual machines brokers sent between 81 and 324 MB/s. The third row above suggests why: any broker is late now and then, each time its workers
+shunned it for 10 s or twice the time before, and balancing never moves to a shunned broker. Losing a trial now costs 2 s, doubling only for a source that
+fails again soon. And a worker does not leave a source that is merely slow for a broker a quarter above the median load. Neither was measured by itself.
+
+## Trimming the first rules
+
+This was part of the work on [a starved worker](a-starved-worker.md). These are counts from the simulated host. The two doublings were switched off in the same run.
+
+| Rule | With | Without | Outcome |
+|---|---|---|---|
+| Doubling patience after a needless trial: spares in 10 s, with the third source 15, 25 and 35 ms away | 14, 11, 3 | 17, 11, 3 | Deleted |
+| Not moving to a broker with a quarter more load than the median | No test or figure depends on it | | Deleted |
+| Doubling a shun: stalls that two liars cause in 40 tries | 7 | 17 | Kept |
+| Patience follows the best source's queueing: spares in 20 s of random delays up to 150 ms | 4 | 70 | New |
+| Patience includes half a round trip: sources in use, with the third 35 ms away | 3.3 | 6.9 | New |
+
+The last was a fault that I was not looking for. The 3 spares in the first row are few only because that worker kept all seven sources for good.
+A reader asks for no voucher, so it measures no round trip, and I expect that it still does this.
+
+Queueing is taken from the best source, and one source is honest, so liars cannot raise it. I considered the best source's lag instead, but liars can raise that by sending early.
+
+## A standing spare
+
+With stores and no fault, 300 workers on virtual machines added 3,500 to 27,000 spares in 20 s, and the worst tails went with the most. On those machines any busy
+link nearly stops for 200 ms every 10 s, so each member is 100 ms late about a tenth of the time, at random. Blame is useless there, since the next source is no
+better. A spare is slow to start, and thousands that start at once make the worst stalls. These are runs of 20 s, in ms:
+
+| Machines and events/s | Rule | p50 | p99 | Worst lane | Longest stall | Handoff p99 | Spares added |
+|---|---|---|---|---|---|---|---|
+| 78 and 400,000 | Trials, habits and balancing | 33 | 104 | 445 | 387 | 157 | 8,400 |
+| | Three sources, patience 100 ms, no habits or balancing | 33 | 127 | 138 | 135 | 93 | 2,100 |
+| | The same with a standing fourth | 33 | 92 | 123 | 104 | 56 | 300 |
+| 43 and 200,000 | Trials, habits and balancing | 28 | 52 | 117 | 124 | 136 | 1,560 |
+| | Three sources, patience 60 ms | 29 | 79 | 100 | 83 | 145 | 880 |
+| | A standing fourth | 28 | 49 | 76 | 93 | 67 | 0 |
+
+The fourth source won almost every column. But it costs a third more bytes and checks, which a calm cluster or one crowded machine should not pay. So it stays only
+for 30 s after one of the other three was late. One figure for each source, the time for which it has lately been late, replaced the mean lag, the count of
+lapses and the doubling shun. Two liars that withhold for half a second in every three now hold a lane up in 2 of 40 tries, against 7 with the shun.
+
+The simulated tests corrected my first version six times:
+
+| I had thought | What happened | Now |
+|---|---|---|
+| Any late source is reason to keep four | A distant fourth was always late, and so kept itself for good | Only the oldest three count |
+| Only lateness beyond the patience need count | A liar that drips 18 ms late stayed just inside it | All that turns and distance do not explain counts towards the rank |
+| A source is late until it has caught up | The slowest of four may never catch up, though it is only a few milliseconds behind | It is timed on what it owed when it fell behind |
+| With no balancing, the load stays even enough | A restarted broker had none of 70 workers, and the others 33 to 38 | A calm worker returns to the sources that it began with. Each broker has exactly 30 again within 150 s, where balancing gave it 27 in a few seconds |
+| Those first sources can be forgiven a pause of 300 ms | A silent liar among them outranked a good spare | They are forgiven 50 ms |
+| Queueing can stay a figure of each source | Every newcomer began from the lowest, so churn itself kept the patience short: random delays brought spares in 18 periods of 100 | One average, of each request's first voucher, gives 5 to 7 |
+
+A group that takes digests keeps no standing spare. A source that sends only heads must start again whenever the others outrun it, so all four would end up sending bytes.
+
+I had hoped to delete the allowances for delayed brokers, a starved worker, queueing and rationing, and the pause between frames. Rationing has tests that need it. The others I
+switched off on real processes: the clearing scenario at 20,000 events/s for 12 s, on 8 cores of a machine with a load average of 80 to 130. Two runs each:
+
+| | Spares added | p99, ms | Lanes lost |
+|---|---|---|---|
+| All kept | 174 and 264 | 799 and 614 | 0 and 0 |
+| No allowance for delayed brokers, a starved worker or queueing | 4,261 and 1,971 | 891 and 3,400 | 0 and 0 |
+| No pause between frames | 1,060 and 1,641 | 2,089 and 5,407 | 0 and 34 |
+
+So they all stay, and the code is hardly shorter than it was. I did not try the three allowances one at a time.
+
+## Handoffs
+
+A new owner's first events come under heads that are signed on demand, because a home has no path for a lane that was not open there. They passed for a backlog, with its
+patience of 500 ms to 2 s. On the simulated host, one home that stopped for 200 ms just then held a lane up for 213 ms, where a source that stops otherwise costs 27.
+A short run of such events now counts as new once a source follows it with a block's head, and the worst pause is 38 ms. My first try had no bound on the run, and
+brought spares to rationed workers whenever one source had sent a whole backlog. A lane with no next event still waits 500 ms.
 
 ## Credit
 

@@ -42,7 +42,7 @@ Rarer statuses made workers balance on loads from before they had subscribed, wh
 ## Figures
 
 One quiet 32-core machine, the clearing scenario at 100,000/s for 15 s, three alternating runs. Both sides are `12e6cbf`, one with the earlier
-delivery code. That is before credit moved, and includes [key tables](checking-every-signature.md) and [cheaper spares](cheap-spares.md).
+delivery code. That is before credit moved, and includes [key tables](checking-every-signature.md) and [cheaper spares](choosing-sources.md#a-spare-starts-at-the-first-unverified-event).
 
 | | Before | After |
 |---|---|---|
