@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -98,18 +97,5 @@ func (c *consumer) sendFrame() {
 	f.pace.catchUp.bytes += min(fr.catchUpCost, fr.bytes)
 	if fr.paid {
 		c.account.chargeFrame(int(fr.cost - fr.liveCost - fr.catchUpCost))
-	}
-}
-
-// prove puts the frame's heads under a signature: the block's own, if it can.
-func (f *Feed) prove(topic wire.TopicID, fr *frame) {
-	for _, part := range fr.down.Parts {
-		if !fr.behind {
-			fr.down.Root, part.Path = f.block.Root, f.block.Lanes.Path(lane.ID{Topic: topic, Number: part.Lane})
-		}
-		if part.Path == nil {
-			delivery.SignHeads(f.cfg.Notary, topic, &fr.down)
-			return
-		}
 	}
 }

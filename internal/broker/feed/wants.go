@@ -3,18 +3,13 @@ package feed
 import (
 	"slices"
 
-	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// wants keeps a home's voter told of the lanes whose new events are to be gathered here, and of those
-// whose paths it needs.
+// wants keeps a home's voter told of the lanes whose new events are to be gathered here.
 type wants struct {
 	told  map[wire.WorkerID][]uint32
 	stale []*consumer
-
-	watched map[lane.ID]bool
-	changed []lane.ID // perhaps
 }
 
 // reviewWant is for a change of the consumer's lanes or grants. All that come together are told once.
@@ -58,28 +53,4 @@ func (f *Feed) tellWant(id wire.WorkerID) {
 		delete(f.wants.told, id)
 	}
 	f.cfg.Want(id, topic, lanes)
-}
-
-// reviewWatch is for a change of a lane's subscribers. All that come together are told once.
-func (f *Feed) reviewWatch(id lane.ID) {
-	if f.cfg.Watch == nil {
-		return
-	}
-	if f.wants.changed = append(f.wants.changed, id); len(f.wants.changed) == 1 {
-		f.cfg.Loop.Post(f.tellWatch)
-	}
-}
-
-func (f *Feed) tellWatch() {
-	var opened, closed []lane.ID
-	slices.SortFunc(f.wants.changed, lane.ID.Compare)
-	for _, id := range f.wants.changed {
-		if open := len(f.subscribers[id]) > 0; open && !f.wants.watched[id] {
-			opened, f.wants.watched[id] = append(opened, id), true
-		} else if !open && f.wants.watched[id] {
-			closed, f.wants.watched[id] = append(closed, id), false
-		}
-	}
-	f.wants.changed = nil
-	f.cfg.Watch(opened, closed)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -31,12 +32,11 @@ func BenchmarkBlock(b *testing.B) {
 		}
 		return log.Signed(0, log.Execute(log.Bundles(bundles...)))
 	}
-	previous, v, h := execute(), &Voter{latest: execute()}, &served{}
+	previous, v, h := execute(), &Voter{latest: execute()}, &served{ends: map[lane.ID]uint64{}}
 	for n := uint32(0); n < lanes; n += 14 {
 		h.lanes = append(h.lanes, lane.ID{Topic: identitytest.TopicID, Number: n})
 	}
-	h.open = h.lanes
-	whole, _ := decodeRows(v.blockFor(h, previous.Lanes).Rows, 0)
+	whole, _ := decodeRows(v.blockFor(h).Rows, 0)
 	for _, run := range v.latest.Runs {
 		for i := range run.Entries {
 			run.Entries[i].Event = nil
@@ -52,14 +52,16 @@ func BenchmarkBlock(b *testing.B) {
 	})
 	b.Run("rows", func(b *testing.B) {
 		for b.Loop() {
-			f.Head = wire.Marshal(v.blockFor(h, previous.Lanes))
+			clear(h.ends)
+			f.Head = wire.Marshal(v.blockFor(h))
 		}
 		b.ReportMetric(float64(len(f.Head)), "bytes")
 	})
 	var decoded *block
+	bounds, _ := state.Bounds{}.With(previous.Lanes.ChangesSince(&state.LaneView{}))
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
-			decoded, _ = (&blockDecoder{lanes: laneView{LaneView: previous.Lanes}}).decode(f)
+			decoded, _ = (&blockDecoder{lanes: bounds, chains: map[lane.ID]proof.Hash{}}).decode(f)
 		}
 	})
 	b.Run("check", func(b *testing.B) {

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
@@ -9,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -28,39 +28,9 @@ type wantedRun struct {
 
 // blockDecoder follows one connection's blocks, off the loop.
 type blockDecoder struct {
-	lanes   laneView
+	lanes   state.Bounds
 	workers group.Workers
-}
-
-// laneView has the paths only of the lanes that the voter knows to be open here. It is immutable.
-type laneView struct {
-	*state.LaneView
-	open map[lane.ID]bool
-}
-
-func (v laneView) Path(id lane.ID) *wire.Path {
-	if !v.open[id] {
-		return nil
-	}
-	return v.LaneView.Path(id)
-}
-
-func (v laneView) with(m *wire.HomeBlock, changes *wire.LaneChanges) (_ laneView, err error) {
-	if m.Watch != nil {
-		v.open = maps.Clone(v.open)
-		for _, id := range lane.Listed(m.Watch.Opened) {
-			v.open[id] = true
-		}
-		for _, id := range lane.Listed(m.Watch.Closed) {
-			delete(v.open, id)
-		}
-	}
-	v.LaneView, err = v.With(changes, m.Paths)
-	return v, err
-}
-
-func newBlockDecoder() *blockDecoder {
-	return &blockDecoder{lanes: laneView{&state.LaneView{}, map[lane.ID]bool{}}}
+	chains  map[lane.ID]proof.Hash // after each lane's last rows
 }
 
 func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
@@ -69,18 +39,20 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 		return nil, errMalformed
 	}
 	if m.Complete {
-		*d = *newBlockDecoder()
+		*d = blockDecoder{chains: map[lane.ID]proof.Hash{}}
+	} else if d.chains == nil {
+		return nil, errMalformed
 	}
 	before := d.lanes
 	var err error
-	if d.lanes, err = before.with(m, changes.Lanes); err != nil {
+	if d.lanes, err = before.With(changes.Topics); err != nil {
 		return nil, err
 	}
 	if d.workers, err = d.workers.With(changes.Workers); err != nil {
 		return nil, err
 	}
 	b := &block{gathered: m.Gathered, Block: feed.Block{
-		Height: changes.Height, Time: changes.Time, Root: changes.Root, Recoveries: changes.Recoveries, Lanes: d.lanes, Workers: d.workers,
+		Height: changes.Height, Time: changes.Time, Recoveries: changes.Recoveries, Lanes: d.lanes, Workers: d.workers,
 	}}
 	for _, id := range m.Elsewhere {
 		b.Elsewhere = append(b.Elsewhere, wire.WorkerID(id))
@@ -92,13 +64,13 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b, b.sortGrowth(changes.Lanes, m.Runs, rows, before.LaneView)
+	return b, d.sortGrowth(b, changes.Topics, m.Runs, rows, before)
 }
 
 // sortGrowth parts the lanes that grew into those that have rows and the rest.
-func (b *block) sortGrowth(changes *wire.LaneChanges, runs []*wire.HomeRun, rows []payloads.Row, old *state.LaneView) error {
+func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, runs []*wire.HomeRun, rows []payloads.Row, old state.Bounds) error {
 	b.wanted = make([]wantedRun, 0, len(runs))
-	for _, topic := range changes.GetTopics() {
+	for _, topic := range changes {
 		b.Unread = slices.Grow(b.Unread, len(topic.Lanes))
 		for i, number := range topic.Lanes {
 			id := lane.ID{Topic: wire.TopicID(topic.Topic), Number: number}
@@ -115,9 +87,10 @@ func (b *block) sortGrowth(changes *wire.LaneChanges, runs []*wire.HomeRun, rows
 			case events > uint64(len(rows)):
 				return errMalformed
 			default:
-				w := wantedRun{g, lane.Head{End: from}, rows[:events]}
+				w := wantedRun{g, lane.Head{End: from, Chain: d.chains[id]}, rows[:events]}
 				copy(w.before.Chain[:], run.Before)
 				copy(w.rows[events-1].Chain[:], run.After)
+				d.chains[id] = w.rows[events-1].Chain
 				b.wanted, rows = append(b.wanted, w), rows[events:]
 			}
 		}

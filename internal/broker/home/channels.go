@@ -12,9 +12,6 @@ const (
 	maxBlockLocal = 4 << 20
 )
 
-// maxWatched bounds each list of one wire.HomeWatch, so that it fits a frame.
-const maxWatched = 2048
-
 // maxAsks bounds the lanes of one call for old rows.
 const maxAsks = 8
 

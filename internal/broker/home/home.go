@@ -1,7 +1,7 @@
-// Package home lets a member's stores feed its consumers. The voter sends each home the signed
-// root of every block, the paths of the lanes that are open there, and the rows of those whose owners
-// are there. All stores have pushed it the bytes meanwhile. It asks them for any that it lacks,
-// checks them against the rows, and gives them to its feed. For old events, it first asks for the rows.
+// Package home lets a member's stores feed its consumers. With every block, the voter sends each home
+// the lanes' new ends, and the rows of those whose owners are there. All stores have pushed it the bytes
+// meanwhile. It asks them for any that it lacks, checks them against the rows, and gives them to its feed.
+// For old events, it first asks for the rows.
 //
 // A home signs with the broker's key, so nothing unchecked may reach its feed.
 package home
@@ -50,7 +50,7 @@ func Start(cfg Config) *Home {
 	h.recent = &asker{loop: cfg.Loop, stores: cfg.Bulk, changed: h.settle}
 	h.feed = feed.New(feed.Config{
 		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Recent: h.recent,
-		Want: h.want, Watch: h.watch, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Log: cfg.Log,
+		Want: h.want, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Log: cfg.Log,
 	})
 	return h
 }
@@ -103,15 +103,13 @@ func (h *Home) openBlocks(transport.Conn) transport.Handler {
 		h.feed.Supply(ended, runs, bytes)
 	}
 	h.gatherer = g
-	decoder := newBlockDecoder()
+	var decoder blockDecoder
 	return transport.Handler{
 		Receive: func(f transport.Frame) (func(), error) {
 			arrived := h.cfg.Loop.Now()
 			b, err := decoder.decode(f)
 			if err != nil {
 				return nil, err
-			} else if len(f.Body) == 0 {
-				return func() { h.feed.Reprove(b.Lanes) }, nil
 			}
 			return g.take(b, arrived), nil
 		},
@@ -134,19 +132,7 @@ func (h *Home) delayed() bool {
 }
 
 func (h *Home) want(worker wire.WorkerID, topic wire.TopicID, lanes []uint32) {
-	h.tell(&wire.HomeWant{Worker: uint64(worker), Topic: uint32(topic), Lanes: lanes})
-}
-
-func (h *Home) watch(opened, closed []lane.ID) {
-	for len(opened)+len(closed) > 0 {
-		o, c := min(len(opened), maxWatched), min(len(closed), maxWatched)
-		h.tell(&wire.HomeWant{Watch: &wire.HomeWatch{Opened: lane.List(opened[:o]), Closed: lane.List(closed[:c])}})
-		opened, closed = opened[o:], closed[c:]
-	}
-}
-
-func (h *Home) tell(want *wire.HomeWant) {
 	if h.links != nil && h.links[0].Conn() != nil {
-		transport.Send(h.links[0].Conn(), want)
+		transport.Send(h.links[0].Conn(), &wire.HomeWant{Worker: uint64(worker), Topic: uint32(topic), Lanes: lanes})
 	}
 }

@@ -24,8 +24,8 @@ func TestAnOwnersNewEventsComeWithTheirBlock(t *testing.T) {
 	}
 	r.RunFor(wait)
 	p.wantAll(0, 1)
-	if at.bulk != 3 || at.live != 30 || r.homes[1].live > 0 || p.signed > 0 {
-		t.Errorf("the home read %d old events and %d new ones, and signed %d frames; the other read %d", at.bulk, at.live, p.signed, r.homes[1].live)
+	if at.bulk != 3 || at.live != 30 || r.homes[1].live > 0 || p.old > 0 {
+		t.Errorf("the home read %d old events and %d new ones, and sent %d frames as old; the other read %d", at.bulk, at.live, p.old, r.homes[1].live)
 	}
 }
 
@@ -88,7 +88,7 @@ func TestNothingIsGatheredButForAnOwner(t *testing.T) {
 	}
 }
 
-func TestALaneGoesOutUnderItsBlocksRootWheneverItIsOpened(t *testing.T) {
+func TestALaneGoesOutAsTheLatestWheneverItIsOpened(t *testing.T) {
 	r := newRig(t)
 	for n := range uint32(2 * identitytest.Lanes) {
 		n %= identitytest.Lanes
@@ -96,12 +96,28 @@ func TestALaneGoesOutUnderItsBlocksRootWheneverItIsOpened(t *testing.T) {
 		p := r.dial(r.reader(), r.homes[0], n)
 		r.append(100, 1, n)
 		r.RunFor(wait)
-		if p.wantAll(n); p.signed > 0 {
-			t.Errorf("%d frames of lane %d were signed on demand", p.signed, n)
+		if p.wantAll(n); p.old > 0 {
+			t.Errorf("%d frames of lane %d passed for a backlog", p.old, n)
 		}
 		p.conn.Close()
 		r.RunFor(wait)
 	}
+}
+
+func TestOneSignatureServesAllOfAHomesConsumersForABlock(t *testing.T) {
+	r := newRig(t)
+	r.pushed = func(payloads.Part) bool { return true }
+	peers := []*peer{r.dial(r.join(), r.homes[0], 0, 1), r.dial(r.reader(), r.homes[0], 1), r.dial(r.reader(), r.homes[0], 0)}
+	for range 3 {
+		r.append(100, 0, 1)
+		r.RunFor(wait)
+		for _, p := range peers[1:] {
+			if p.root == nil || !slices.Equal(p.root.Body, peers[0].root.Body) {
+				t.Fatal("the consumers were sent different roots")
+			}
+		}
+	}
+	peers[0].wantAll(0, 1)
 }
 
 func TestAReadersLanesShareTheirCalls(t *testing.T) {

@@ -217,8 +217,9 @@ type peer struct {
 	closed  bool
 	delayed bool // as the last status said
 	next    map[uint32]int
-	missing int // notices
-	signed  int // frames that were signed on demand
+	missing int          // notices
+	old     int          // frames that did not claim the latest heads
+	root    *wire.Signed // of the last events
 }
 
 func (r *rig) dial(w worker, at *store, lanes ...uint32) *peer {
@@ -244,10 +245,11 @@ func (p *peer) receive(down *wire.FeedDown, body []byte) (func(), error) {
 	if down.Status != nil {
 		p.delayed = down.Status.Delayed
 	}
-	if down.OnDemand {
-		p.signed++
+	if len(down.Parts) > 0 && !down.Latest {
+		p.old++
 	}
 	for _, part := range down.Parts {
+		p.root = down.Root
 		root, err := delivery.OpenRoot(r.keys.Cluster, down.Root, down.OnDemand)
 		if err != nil {
 			r.t.Fatal(err)

@@ -15,7 +15,8 @@ var errMalformed = errors.New("the voter sent a malformed frame")
 // rowEncoder writes rows as columns.
 type rowEncoder struct {
 	wire.EventRows
-	local int // bytes
+	local   int              // bytes
+	chapter payloads.Chapter // of the last bundle
 }
 
 // newRowEncoder has room for so many rows.
@@ -28,7 +29,11 @@ func newRowEncoder(rows int) *rowEncoder {
 
 // name adds a bundle, and returns its index.
 func (e *rowEncoder) name(n payloads.Name) uint32 {
-	e.Bundles = append(e.Bundles, encodeName(n))
+	b := encodeName(n)
+	if n.Chapter == e.chapter {
+		b.Chapter = nil
+	}
+	e.Bundles, e.chapter = append(e.Bundles, b), n.Chapter
 	return uint32(len(e.Bundles) - 1)
 }
 
@@ -65,6 +70,11 @@ func decodeRows(m *wire.EventRows, time int64) ([]payloads.Row, error) {
 	n, old := len(m.GetAt()), len(m.GetTime())
 	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetMember()) != n || len(m.GetProducer()) != n || len(m.GetChains()) != old*proof.Size {
 		return nil, errMalformed
+	}
+	for i, b := range m.GetBundles() {
+		if i > 0 && b.Height > 0 && len(b.Chapter) == 0 {
+			b.Chapter = m.Bundles[i-1].Chapter
+		}
 	}
 	rows := make([]payloads.Row, n)
 	for i := range rows {

@@ -44,7 +44,8 @@ type served struct {
 	conn  transport.Conn
 	sent  uint64 // the height of the last block, or 0
 	wants map[wire.WorkerID]*wire.HomeWant
-	open  []lane.ID // in order
+	// ends is where the last rows of each lane ended since a complete block. The home has the running hash there.
+	ends map[lane.ID]uint64
 
 	// These follow from all homes' wants and the grants, unless stale.
 	stale     bool
@@ -88,7 +89,7 @@ func (v *Voter) publish(e *state.Executed) {
 				changes = encodeChanges(e, previous.Lanes, previous.Workers)
 			}
 			h.stale = h.stale || !e.Workers.Same(previous.Workers)
-			v.send(h, v.blockFor(h, previous.Lanes), changes)
+			v.send(h, v.blockFor(h), changes)
 		}
 	}
 }
@@ -96,33 +97,10 @@ func (v *Voter) publish(e *state.Executed) {
 func (v *Voter) sendComplete(h *served) {
 	if v.serving && v.latest != nil {
 		v.route(h)
-		block := v.answerWatch(&wire.HomeWatch{Opened: lane.List(h.open)})
-		block.Complete, block.Elsewhere = true, h.elsewhere
+		clear(h.ends)
+		block := &wire.HomeBlock{Complete: true, Elsewhere: h.elsewhere}
 		v.send(h, block, encodeChanges(v.latest, &state.LaneView{}, group.Workers{}))
 	}
-}
-
-// watch sends the paths of newly opened lanes at once, so that their first events go out under the block's root.
-func (v *Voter) watch(h *served, m *wire.HomeWatch) {
-	for _, id := range lane.Listed(m.Opened) {
-		if i, open := slices.BinarySearchFunc(h.open, id, lane.ID.Compare); !open {
-			h.open = slices.Insert(h.open, i, id)
-		}
-	}
-	for _, id := range lane.Listed(m.Closed) {
-		if i, open := slices.BinarySearchFunc(h.open, id, lane.ID.Compare); open {
-			h.open = slices.Delete(h.open, i, i+1)
-		}
-	}
-	if h.sent == 0 || h.sent != v.latest.Height || h.conn.Queued() > deepQueue {
-		h.sent = 0 // the next block is complete
-		return
-	}
-	transport.Send(h.conn, v.answerWatch(m))
-}
-
-func (v *Voter) answerWatch(m *wire.HomeWatch) *wire.HomeBlock {
-	return &wire.HomeBlock{Watch: m, Paths: v.latest.Lanes.PathsSince(&state.LaneView{}, lane.Listed(m.Opened))}
 }
 
 func (v *Voter) send(h *served, block *wire.HomeBlock, changes []byte) {
@@ -135,31 +113,35 @@ func (v *Voter) send(h *served, block *wire.HomeBlock, changes []byte) {
 
 func encodeChanges(e *state.Executed, lanes *state.LaneView, workers group.Workers) []byte {
 	return wire.Marshal(&wire.HomeChanges{
-		Height: e.Height, Time: e.Time, Root: e.Signed, Recoveries: e.Recoveries,
-		Lanes: e.Lanes.ChangesSince(lanes), Workers: e.Workers.ChangesSince(workers),
+		Height: e.Height, Time: e.Time, Recoveries: e.Recoveries,
+		Topics: e.Lanes.ChangesSince(lanes), Workers: e.Workers.ChangesSince(workers),
 	})
 }
 
-// blockFor has the latest block's paths for a home, and its rows of the lanes whose owners are there.
-func (v *Voter) blockFor(h *served, previous *state.LaneView) *wire.HomeBlock {
+// blockFor has the latest block's rows of the lanes whose owners are at a home.
+func (v *Voter) blockFor(h *served) *wire.HomeBlock {
 	if h.stale {
 		v.route(h)
 	}
 	e := v.latest
 	runs, events := runsOf(e.Runs, h.lanes)
 	rows, named := newRowEncoder(min(events, maxBlockRows)), make([]uint32, len(e.Bundles)) // each one's index, plus 1
-	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Paths: e.Lanes.PathsSince(previous, h.open), Runs: make([]*wire.HomeRun, len(runs))}
+	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Runs: make([]*wire.HomeRun, len(runs))}
 	for i, run := range runs {
 		local := 0
 		for j := range run.Entries {
 			local += len(run.Entries[j].Event)
 		}
 		fits := len(rows.At)+len(run.Entries) <= maxBlockRows && rows.local+local <= maxBlockLocal
-		block.Runs[i] = &wire.HomeRun{
-			Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost, HasRows: fits,
-			Before: run.Before.Chain[:], After: run.Entries[len(run.Entries)-1].Chain[:],
+		m := &wire.HomeRun{Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost}
+		if block.Runs[i] = m; !fits {
+			continue
 		}
-		for j := 0; fits && j < len(run.Entries); j++ {
+		if end, known := h.ends[run.Lane]; !known || end != run.Before.End {
+			m.Before = run.Before.Chain[:]
+		}
+		m.HasRows, m.After, h.ends[run.Lane] = true, run.Entries[len(run.Entries)-1].Chain[:], run.After().End
+		for j := range run.Entries {
 			entry := &run.Entries[j]
 			if bundle := e.Bundles[entry.Bundle]; named[entry.Bundle] == 0 {
 				named[entry.Bundle] = 1 + rows.name(payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())})
@@ -211,14 +193,11 @@ func appendOwned(lanes []lane.ID, want *wire.HomeWant, grants []*wire.Grant) []l
 }
 
 func (v *Voter) accept(conn transport.Conn) transport.Handler {
-	h := &served{conn: conn, wants: make(map[wire.WorkerID]*wire.HomeWant)}
+	h := &served{conn: conn, ends: make(map[lane.ID]uint64), wants: make(map[wire.WorkerID]*wire.HomeWant)}
 	v.homes = append(v.homes, h)
 	v.sendComplete(h)
 	return transport.Handler{
 		Receive: transport.Decoding(func(want *wire.HomeWant, _ []byte) (func(), error) {
-			if want.Watch != nil {
-				return func() { v.watch(h, want.Watch) }, nil
-			}
 			return func() { v.want(h, want) }, nil
 		}),
 		Closed: func(error) {

@@ -25,7 +25,7 @@ const (
 // live reports whether the source is sending the lane's newest events, not a backlog.
 func (t *track) live() bool {
 	claim := t.Pending()
-	return claim != nil && t.Span() <= liveSpan && (!claim.OnDemand || t.LastAtBlock() && t.Ahead() < handoffCost)
+	return claim != nil && t.Span() <= liveSpan && (claim.Latest || t.LastAtBlock() && t.Ahead() < handoffCost)
 }
 
 // live takes any one source's word, so that liars cannot buy themselves time.

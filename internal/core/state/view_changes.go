@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -11,9 +10,8 @@ import (
 
 var errChanges = errors.New("the changes do not fit the lanes")
 
-// ChangesSince returns what With needs to follow the lanes' ends and starts from an older view. The zero view has no lanes.
-func (v *LaneView) ChangesSince(old *LaneView) *wire.LaneChanges {
-	changes := &wire.LaneChanges{Above: v.above}
+// ChangesSince returns what Bounds.With needs to follow the lanes from an older view. The zero view has no lanes.
+func (v *LaneView) ChangesSince(old *LaneView) (changes []*wire.TopicChanges) {
 	for i := range v.topics {
 		t, was := &v.topics[i], old.topic(i)
 		c := &wire.TopicChanges{Topic: uint32(topicID(i))}
@@ -22,52 +20,49 @@ func (v *LaneView) ChangesSince(old *LaneView) *wire.LaneChanges {
 			c.Starts = t.starts
 		}
 		if len(c.Lanes)+len(c.Starts) > 0 {
-			changes.Topics = append(changes.Topics, c)
+			changes = append(changes, c)
 		}
 	}
 	return changes
 }
 
-// PathsSince returns what With needs to follow the paths of some sorted lanes from an older view.
-func (v *LaneView) PathsSince(old *LaneView, lanes []lane.ID) (paths []*wire.TopicNodes) {
-	numbers := make([]uint32, 0, len(lanes))
-	for i := range v.topics {
-		for numbers = numbers[:0]; len(lanes) > 0 && lanes[0].Topic <= topicID(i); lanes = lanes[1:] {
-			numbers = append(numbers, lanes[0].Number)
-		}
-		if places, hashes := v.topics[i].tree.PathsSince(old.topic(i).tree, numbers); len(places) > 0 {
-			paths = append(paths, &wire.TopicNodes{Topic: uint32(topicID(i)), Places: places, Hashes: hashes})
-		}
-	}
-	return paths
+// Bounds is where every lane starts and ends, topic 1 first. It is immutable.
+type Bounds []topicBounds
+
+type topicBounds struct{ starts, ends []uint64 }
+
+// Start returns a lane's oldest kept offset.
+func (b Bounds) Start(id lane.ID) uint64 {
+	start, _ := b.of(id)
+	return start
 }
 
-// With returns the view after some changes, which may be nil. Its heads have no running hashes,
-// and only the paths hold that have been followed.
-func (v *LaneView) With(changes *wire.LaneChanges, paths []*wire.TopicNodes) (*LaneView, error) {
-	topics := slices.Clone(v.topics)
-	for _, c := range changes.GetTopics() {
+// End returns the offset that a lane's next event will get.
+func (b Bounds) End(id lane.ID) uint64 {
+	_, end := b.of(id)
+	return end
+}
+
+func (b Bounds) of(id lane.ID) (start, end uint64) {
+	if i := uint32(id.Topic) - 1; i < uint32(len(b)) && id.Number < uint32(len(b[i].ends)) {
+		return b[i].starts[id.Number], b[i].ends[id.Number]
+	}
+	return 0, 0
+}
+
+// With returns the bounds after some changes.
+func (b Bounds) With(changes []*wire.TopicChanges) (Bounds, error) {
+	b = slices.Clone(b)
+	for _, c := range changes {
 		i := int(c.Topic) - 1
-		if i == len(topics) {
-			topics = append(topics, newTopicView(topicID(i), make([]lane.Head, len(c.Lanes)), make([]uint64, len(c.Lanes))))
+		if i == len(b) {
+			b = append(b, topicBounds{make([]uint64, len(c.Lanes)), make([]uint64, len(c.Lanes))})
 		}
-		if i < 0 || i >= len(topics) || !topics[i].apply(c) {
+		if i < 0 || i >= len(b) || !b[i].apply(c) {
 			return nil, errChanges
 		}
 	}
-	for _, p := range paths {
-		i := int(p.Topic) - 1
-		fits := i >= 0 && i < len(topics)
-		if fits {
-			topics[i].tree, fits = topics[i].tree.WithPaths(p.Places, p.Hashes)
-		}
-		if !fits {
-			return nil, errChanges
-		}
-	}
-	next := newLaneView(topics)
-	next.above = cmp.Or(changes.GetAbove(), v.above)
-	return &next, nil
+	return b, nil
 }
 
 // topic has no lanes if the view lacks it.
@@ -93,22 +88,22 @@ func (t *topicView) grownSince(old *topicView) (lanes []uint32, grown []uint64) 
 	return lanes, grown
 }
 
-// apply reports whether the changes fit. It writes to nothing that another view shares.
-func (t *topicView) apply(c *wire.TopicChanges) bool {
+// apply reports whether the changes fit. It writes to nothing that other bounds share.
+func (t *topicBounds) apply(c *wire.TopicChanges) bool {
 	if len(c.Grown) != len(c.Lanes) {
 		return false
 	}
 	if len(c.Starts) > 0 {
 		t.starts = c.Starts
 	}
-	t.heads = slices.Clone(t.heads)
+	t.ends = slices.Clone(t.ends)
 	for i, number := range c.Lanes {
-		if int64(number) >= int64(len(t.heads)) {
+		if int64(number) >= int64(len(t.ends)) {
 			return false
 		}
-		t.heads[number].End += c.Grown[i]
+		t.ends[number] += c.Grown[i]
 	}
-	return len(t.starts) == len(t.heads)
+	return len(t.starts) == len(t.ends)
 }
 
 // shared reports whether two immutable lists are one.

@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -21,11 +20,10 @@ import (
 type follower struct {
 	every        uint64
 	last         state.Outcome
-	lanes        *state.LaneView
+	lanes        state.Bounds
 	workers      group.Workers
 	topics, most int // the most workers
 	trimmed      bool
-	open         []lane.ID // whose paths it follows
 }
 
 func (f *follower) follow(t *testing.T, o *state.Outcome) {
@@ -33,17 +31,10 @@ func (f *follower) follow(t *testing.T, o *state.Outcome) {
 		return
 	}
 	var changes wire.HomeChanges
-	sent := wire.Marshal(&wire.HomeChanges{Lanes: o.Lanes.ChangesSince(f.last.Lanes), Workers: o.Workers.ChangesSince(f.last.Workers)})
+	sent := wire.Marshal(&wire.HomeChanges{Topics: o.Lanes.ChangesSince(f.last.Lanes), Workers: o.Workers.ChangesSince(f.last.Workers)})
 	err := wire.Decode(sent, &changes)
 	if err == nil {
-		f.lanes, err = f.lanes.With(changes.Lanes, o.Lanes.PathsSince(f.last.Lanes, f.open))
-	}
-	// One lane is opened or closed at each block, of a topic that may not exist yet.
-	next := lane.ID{Topic: wire.TopicID(o.Height%2 + 1), Number: uint32(o.Height/3) % identitytest.Lanes}
-	if i, open := slices.BinarySearchFunc(f.open, next, lane.ID.Compare); open {
-		f.open = slices.Delete(f.open, i, i+1)
-	} else if f.open = slices.Insert(f.open, i, next); err == nil {
-		f.lanes, err = f.lanes.With(nil, o.Lanes.PathsSince(&state.LaneView{}, []lane.ID{next}))
+		f.lanes, err = f.lanes.With(changes.Topics)
 	}
 	if err == nil {
 		f.workers, err = f.workers.With(changes.Workers)
@@ -55,8 +46,7 @@ func (f *follower) follow(t *testing.T, o *state.Outcome) {
 	for i, topic := range o.Cluster.Config.Topics {
 		for number := range topic.Lanes {
 			id := lane.ID{Topic: wire.TopicID(i + 1), Number: number}
-			if f.lanes.End(id) != o.Lanes.End(id) || f.lanes.Start(id) != o.Lanes.Start(id) ||
-				slices.Contains(f.open, id) && !proto.Equal(f.lanes.Path(id), o.Lanes.Path(id)) {
+			if f.lanes.End(id) != o.Lanes.End(id) || f.lanes.Start(id) != o.Lanes.Start(id) {
 				t.Fatalf("lane %v differs at height %d", id, o.Height)
 			}
 			f.trimmed = f.trimmed || f.lanes.Start(id) > 0
@@ -81,7 +71,7 @@ func (f *follower) follow(t *testing.T, o *state.Outcome) {
 func TestViewsAreRebuiltFromTheirChanges(t *testing.T) {
 	for _, every := range []uint64{1, 7} {
 		l := newLog(retain(time.Hour, 100_000, 10_000))
-		f := &follower{every: every, last: state.Outcome{Lanes: &state.LaneView{}}, lanes: &state.LaneView{}}
+		f := &follower{every: every, last: state.Outcome{Lanes: &state.LaneView{}}}
 		l.Executed = func(_ *control.Decided, o *state.Outcome) { f.follow(t, o) }
 		l.Execute(nil, l.Change(addTopic)...)
 		for i := range uint32(200) {

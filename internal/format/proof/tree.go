@@ -69,50 +69,6 @@ func (t Tree) Path(index int) *wire.Path {
 	return &wire.Path{Turns: uint64(index), Siblings: siblings}
 }
 
-// PathsSince returns the root and the nodes on the paths of some sorted leaves, as far as they
-// differ from an older tree's. The zero Tree has none.
-func (t Tree) PathsSince(old Tree, leaves []uint32) (places []uint32, hashes []byte) {
-	differs := func(i uint32) bool { return len(old.nodes) != len(t.nodes) || old.nodes[i] != t.nodes[i] }
-	if !differs(1) {
-		return nil, nil
-	}
-	places = append(make([]uint32, 0, 1+8*len(leaves)), 1)
-	var descend func(i, first, width uint32, leaves []uint32)
-	descend = func(i, first, width uint32, leaves []uint32) {
-		if width /= 2; width == 0 || len(leaves) == 0 {
-			return
-		}
-		half, _ := slices.BinarySearch(leaves, first+width)
-		for side, below := range [2][]uint32{leaves[:half], leaves[half:]} {
-			if child := 2*i + uint32(side); differs(child) {
-				if len(below) < len(leaves) {
-					places = append(places, child)
-				}
-				descend(child, first+uint32(side)*width, width, below)
-			}
-		}
-	}
-	descend(1, 0, uint32(len(t.nodes)/2), leaves)
-	hashes = make([]byte, 0, len(places)*Size)
-	for _, i := range places {
-		hashes = append(hashes, t.nodes[i][:]...)
-	}
-	return places, hashes
-}
-
-// WithPaths returns a copy with the nodes from PathsSince, or false if they do not fit. Only its
-// root and the paths of those leaves hold.
-func (t Tree) WithPaths(places []uint32, hashes []byte) (Tree, bool) {
-	if len(hashes) != len(places)*Size || len(places) > 0 && int64(slices.Max(places)) >= int64(len(t.nodes)) {
-		return Tree{}, false
-	}
-	nodes := slices.Clone(t.nodes)
-	for n, i := range places {
-		nodes[i] = Hash(hashes[n*Size:])
-	}
-	return Tree{nodes}, true
-}
-
 // Join continues a path within a tree by the path of that tree's root in another.
 func Join(lower, upper *wire.Path) *wire.Path {
 	return &wire.Path{

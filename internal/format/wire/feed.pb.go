@@ -386,10 +386,11 @@ type FeedDown struct {
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"` // the latest that the source executed
 	Status        *FeedStatus            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Root          *Signed                `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`                          // above the head of every part
-	OnDemand      bool                   `protobuf:"varint,4,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"` // the root is of these heads alone, not of a block
+	OnDemand      bool                   `protobuf:"varint,4,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"` // the root is of heads alone, not of a block
 	Parts         []*FeedPart            `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	Notices       []*FeedNotice          `protobuf:"bytes,6,rep,name=notices,proto3" json:"notices,omitempty"` // they follow the parts
 	Voucher       *FeedVoucher           `protobuf:"bytes,7,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	Latest        bool                   `protobuf:"varint,8,opt,name=latest,proto3" json:"latest,omitempty"` // with on_demand: the heads are those of the latest block all the same
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +472,13 @@ func (x *FeedDown) GetVoucher() *FeedVoucher {
 		return x.Voucher
 	}
 	return nil
+}
+
+func (x *FeedDown) GetLatest() bool {
+	if x != nil {
+		return x.Latest
+	}
+	return false
 }
 
 // FeedStatus comes a few times a second from a source that is serving.
@@ -884,7 +892,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04hash\x18\x05 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\fR\x04seal\"\x9e\x02\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\"\xb6\x02\n" +
 	"\bFeedDown\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\x06status\x18\x02 \x01(\v2\x14.tallylog.FeedStatusR\x06status\x12$\n" +
@@ -892,7 +900,8 @@ const file_feed_proto_rawDesc = "" +
 	"\ton_demand\x18\x04 \x01(\bR\bonDemand\x12(\n" +
 	"\x05parts\x18\x05 \x03(\v2\x12.tallylog.FeedPartR\x05parts\x12.\n" +
 	"\anotices\x18\x06 \x03(\v2\x14.tallylog.FeedNoticeR\anotices\x12/\n" +
-	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\"\xff\x01\n" +
+	"\avoucher\x18\a \x01(\v2\x15.tallylog.FeedVoucherR\avoucher\x12\x16\n" +
+	"\x06latest\x18\b \x01(\bR\x06latest\"\xff\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x04R\x04load\x12\x12\n" +

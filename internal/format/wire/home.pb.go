@@ -27,7 +27,6 @@ type HomeWant struct {
 	Worker        uint64                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Topic         uint32                 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
 	Lanes         []uint32               `protobuf:"varint,3,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
-	Watch         *HomeWatch             `protobuf:"bytes,4,opt,name=watch,proto3" json:"watch,omitempty"` // in place of the rest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,68 +82,7 @@ func (x *HomeWant) GetLanes() []uint32 {
 	return nil
 }
 
-func (x *HomeWant) GetWatch() *HomeWatch {
-	if x != nil {
-		return x.Watch
-	}
-	return nil
-}
-
-// HomeWatch is a change of the lanes that anybody has open at a home, and whose paths it so needs.
-type HomeWatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Opened        *LaneList              `protobuf:"bytes,1,opt,name=opened,proto3" json:"opened,omitempty"` // in order
-	Closed        *LaneList              `protobuf:"bytes,2,opt,name=closed,proto3" json:"closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HomeWatch) Reset() {
-	*x = HomeWatch{}
-	mi := &file_home_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HomeWatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HomeWatch) ProtoMessage() {}
-
-func (x *HomeWatch) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HomeWatch.ProtoReflect.Descriptor instead.
-func (*HomeWatch) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *HomeWatch) GetOpened() *LaneList {
-	if x != nil {
-		return x.Opened
-	}
-	return nil
-}
-
-func (x *HomeWatch) GetClosed() *LaneList {
-	if x != nil {
-		return x.Closed
-	}
-	return nil
-}
-
 // HomeBlock is one home's part of an executed block. The frame's body is a HomeChanges.
-// With no body, it answers a HomeWatch, and has only that and the paths for the last block.
 type HomeBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Complete      bool                   `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"` // the changes are from nothing, and not from the block before
@@ -152,15 +90,13 @@ type HomeBlock struct {
 	Rows          *EventRows             `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	Elsewhere     []uint64               `protobuf:"varint,4,rep,packed,name=elsewhere,proto3" json:"elsewhere,omitempty"` // workers that it wants, and that a later home has, in order
 	Gathered      *LaneList              `protobuf:"bytes,5,opt,name=gathered,proto3" json:"gathered,omitempty"`           // the lanes that get rows, if those have changed
-	Watch         *HomeWatch             `protobuf:"bytes,6,opt,name=watch,proto3" json:"watch,omitempty"`
-	Paths         []*TopicNodes          `protobuf:"bytes,7,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HomeBlock) Reset() {
 	*x = HomeBlock{}
-	mi := &file_home_proto_msgTypes[2]
+	mi := &file_home_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +108,7 @@ func (x *HomeBlock) String() string {
 func (*HomeBlock) ProtoMessage() {}
 
 func (x *HomeBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[2]
+	mi := &file_home_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +121,7 @@ func (x *HomeBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeBlock.ProtoReflect.Descriptor instead.
 func (*HomeBlock) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{2}
+	return file_home_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *HomeBlock) GetComplete() bool {
@@ -223,81 +159,6 @@ func (x *HomeBlock) GetGathered() *LaneList {
 	return nil
 }
 
-func (x *HomeBlock) GetWatch() *HomeWatch {
-	if x != nil {
-		return x.Watch
-	}
-	return nil
-}
-
-func (x *HomeBlock) GetPaths() []*TopicNodes {
-	if x != nil {
-		return x.Paths
-	}
-	return nil
-}
-
-// TopicNodes is some nodes of the tree over a topic's heads.
-type TopicNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	Places        []uint32               `protobuf:"varint,2,rep,packed,name=places,proto3" json:"places,omitempty"` // the root is at 1, and the children of i at 2i and 2i+1
-	Hashes        []byte                 `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TopicNodes) Reset() {
-	*x = TopicNodes{}
-	mi := &file_home_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TopicNodes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TopicNodes) ProtoMessage() {}
-
-func (x *TopicNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TopicNodes.ProtoReflect.Descriptor instead.
-func (*TopicNodes) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *TopicNodes) GetTopic() uint32 {
-	if x != nil {
-		return x.Topic
-	}
-	return 0
-}
-
-func (x *TopicNodes) GetPlaces() []uint32 {
-	if x != nil {
-		return x.Places
-	}
-	return nil
-}
-
-func (x *TopicNodes) GetHashes() []byte {
-	if x != nil {
-		return x.Hashes
-	}
-	return nil
-}
-
 type LaneList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []uint64               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"` // each has its topic in the upper half
@@ -307,7 +168,7 @@ type LaneList struct {
 
 func (x *LaneList) Reset() {
 	*x = LaneList{}
-	mi := &file_home_proto_msgTypes[4]
+	mi := &file_home_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +180,7 @@ func (x *LaneList) String() string {
 func (*LaneList) ProtoMessage() {}
 
 func (x *LaneList) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[4]
+	mi := &file_home_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +193,7 @@ func (x *LaneList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneList.ProtoReflect.Descriptor instead.
 func (*LaneList) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{4}
+	return file_home_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LaneList) GetLanes() []uint64 {
@@ -348,7 +209,7 @@ type HomeRun struct {
 	Lane          uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
 	Cost          uint64                 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	HasRows       bool                   `protobuf:"varint,4,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"` // the next rows are those of all its events
-	Before        []byte                 `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`                   // the running hash ahead of them
+	Before        []byte                 `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`                   // the running hash ahead of them, unless that is the last after of this lane
 	After         []byte                 `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`                     // and behind them, which checks them all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -356,7 +217,7 @@ type HomeRun struct {
 
 func (x *HomeRun) Reset() {
 	*x = HomeRun{}
-	mi := &file_home_proto_msgTypes[5]
+	mi := &file_home_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +229,7 @@ func (x *HomeRun) String() string {
 func (*HomeRun) ProtoMessage() {}
 
 func (x *HomeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[5]
+	mi := &file_home_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +242,7 @@ func (x *HomeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeRun.ProtoReflect.Descriptor instead.
 func (*HomeRun) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{5}
+	return file_home_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HomeRun) GetTopic() uint32 {
@@ -431,8 +292,7 @@ type HomeChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Root          *Signed                `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	Lanes         *LaneChanges           `protobuf:"bytes,4,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Topics        []*TopicChanges        `protobuf:"bytes,4,rep,name=topics,proto3" json:"topics,omitempty"` // in order
 	Workers       *WorkerChanges         `protobuf:"bytes,5,opt,name=workers,proto3" json:"workers,omitempty"`
 	Recoveries    []*Recovery            `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -441,7 +301,7 @@ type HomeChanges struct {
 
 func (x *HomeChanges) Reset() {
 	*x = HomeChanges{}
-	mi := &file_home_proto_msgTypes[6]
+	mi := &file_home_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +313,7 @@ func (x *HomeChanges) String() string {
 func (*HomeChanges) ProtoMessage() {}
 
 func (x *HomeChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[6]
+	mi := &file_home_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +326,7 @@ func (x *HomeChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeChanges.ProtoReflect.Descriptor instead.
 func (*HomeChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{6}
+	return file_home_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HomeChanges) GetHeight() uint64 {
@@ -483,16 +343,9 @@ func (x *HomeChanges) GetTime() int64 {
 	return 0
 }
 
-func (x *HomeChanges) GetRoot() *Signed {
+func (x *HomeChanges) GetTopics() []*TopicChanges {
 	if x != nil {
-		return x.Root
-	}
-	return nil
-}
-
-func (x *HomeChanges) GetLanes() *LaneChanges {
-	if x != nil {
-		return x.Lanes
+		return x.Topics
 	}
 	return nil
 }
@@ -511,58 +364,6 @@ func (x *HomeChanges) GetRecoveries() []*Recovery {
 	return nil
 }
 
-type LaneChanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topics        []*TopicChanges        `protobuf:"bytes,1,rep,name=topics,proto3" json:"topics,omitempty"` // in order
-	Above         *Path                  `protobuf:"bytes,2,opt,name=above,proto3" json:"above,omitempty"`   // from the root of all lanes to the block's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LaneChanges) Reset() {
-	*x = LaneChanges{}
-	mi := &file_home_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LaneChanges) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LaneChanges) ProtoMessage() {}
-
-func (x *LaneChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LaneChanges.ProtoReflect.Descriptor instead.
-func (*LaneChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *LaneChanges) GetTopics() []*TopicChanges {
-	if x != nil {
-		return x.Topics
-	}
-	return nil
-}
-
-func (x *LaneChanges) GetAbove() *Path {
-	if x != nil {
-		return x.Above
-	}
-	return nil
-}
-
 type TopicChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
@@ -575,7 +376,7 @@ type TopicChanges struct {
 
 func (x *TopicChanges) Reset() {
 	*x = TopicChanges{}
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +388,7 @@ func (x *TopicChanges) String() string {
 func (*TopicChanges) ProtoMessage() {}
 
 func (x *TopicChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[8]
+	mi := &file_home_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +401,7 @@ func (x *TopicChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicChanges.ProtoReflect.Descriptor instead.
 func (*TopicChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{8}
+	return file_home_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TopicChanges) GetTopic() uint32 {
@@ -641,7 +442,7 @@ type WorkerChanges struct {
 
 func (x *WorkerChanges) Reset() {
 	*x = WorkerChanges{}
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +454,7 @@ func (x *WorkerChanges) String() string {
 func (*WorkerChanges) ProtoMessage() {}
 
 func (x *WorkerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[9]
+	mi := &file_home_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +467,7 @@ func (x *WorkerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerChanges.ProtoReflect.Descriptor instead.
 func (*WorkerChanges) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{9}
+	return file_home_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerChanges) GetChanged() []*LiveWorker {
@@ -695,7 +496,7 @@ type LiveWorker struct {
 
 func (x *LiveWorker) Reset() {
 	*x = LiveWorker{}
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +508,7 @@ func (x *LiveWorker) String() string {
 func (*LiveWorker) ProtoMessage() {}
 
 func (x *LiveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[10]
+	mi := &file_home_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +521,7 @@ func (x *LiveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveWorker.ProtoReflect.Descriptor instead.
 func (*LiveWorker) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{10}
+	return file_home_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LiveWorker) GetGroup() string {
@@ -761,7 +562,7 @@ type RowsCall struct {
 
 func (x *RowsCall) Reset() {
 	*x = RowsCall{}
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +574,7 @@ func (x *RowsCall) String() string {
 func (*RowsCall) ProtoMessage() {}
 
 func (x *RowsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[11]
+	mi := &file_home_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +587,7 @@ func (x *RowsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsCall.ProtoReflect.Descriptor instead.
 func (*RowsCall) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{11}
+	return file_home_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RowsCall) GetAsks() []*RowsAsk {
@@ -809,7 +610,7 @@ type RowsAsk struct {
 
 func (x *RowsAsk) Reset() {
 	*x = RowsAsk{}
-	mi := &file_home_proto_msgTypes[12]
+	mi := &file_home_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +622,7 @@ func (x *RowsAsk) String() string {
 func (*RowsAsk) ProtoMessage() {}
 
 func (x *RowsAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[12]
+	mi := &file_home_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +635,7 @@ func (x *RowsAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAsk.ProtoReflect.Descriptor instead.
 func (*RowsAsk) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{12}
+	return file_home_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RowsAsk) GetTopic() uint32 {
@@ -882,7 +683,7 @@ type RowsReply struct {
 
 func (x *RowsReply) Reset() {
 	*x = RowsReply{}
-	mi := &file_home_proto_msgTypes[13]
+	mi := &file_home_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +695,7 @@ func (x *RowsReply) String() string {
 func (*RowsReply) ProtoMessage() {}
 
 func (x *RowsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[13]
+	mi := &file_home_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +708,7 @@ func (x *RowsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsReply.ProtoReflect.Descriptor instead.
 func (*RowsReply) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{13}
+	return file_home_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RowsReply) GetAnswers() []*RowsAnswer {
@@ -934,7 +735,7 @@ type RowsAnswer struct {
 
 func (x *RowsAnswer) Reset() {
 	*x = RowsAnswer{}
-	mi := &file_home_proto_msgTypes[14]
+	mi := &file_home_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +747,7 @@ func (x *RowsAnswer) String() string {
 func (*RowsAnswer) ProtoMessage() {}
 
 func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[14]
+	mi := &file_home_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +760,7 @@ func (x *RowsAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsAnswer.ProtoReflect.Descriptor instead.
 func (*RowsAnswer) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{14}
+	return file_home_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RowsAnswer) GetBefore() []byte {
@@ -995,7 +796,7 @@ type EventRows struct {
 
 func (x *EventRows) Reset() {
 	*x = EventRows{}
-	mi := &file_home_proto_msgTypes[15]
+	mi := &file_home_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +808,7 @@ func (x *EventRows) String() string {
 func (*EventRows) ProtoMessage() {}
 
 func (x *EventRows) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[15]
+	mi := &file_home_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +821,7 @@ func (x *EventRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventRows.ProtoReflect.Descriptor instead.
 func (*EventRows) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{15}
+	return file_home_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EventRows) GetBundles() []*RowBundle {
@@ -1096,14 +897,14 @@ type RowBundle struct {
 	Index         uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	After         uint64 `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
 	Height        uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
-	Chapter       []byte `protobuf:"bytes,8,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	Chapter       []byte `protobuf:"bytes,8,opt,name=chapter,proto3" json:"chapter,omitempty"` // left out if the bundle before this one is of the same chapter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowBundle) Reset() {
 	*x = RowBundle{}
-	mi := &file_home_proto_msgTypes[16]
+	mi := &file_home_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +916,7 @@ func (x *RowBundle) String() string {
 func (*RowBundle) ProtoMessage() {}
 
 func (x *RowBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_home_proto_msgTypes[16]
+	mi := &file_home_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +929,7 @@ func (x *RowBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBundle.ProtoReflect.Descriptor instead.
 func (*RowBundle) Descriptor() ([]byte, []int) {
-	return file_home_proto_rawDescGZIP(), []int{16}
+	return file_home_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RowBundle) GetStream() uint64 {
@@ -1192,28 +993,17 @@ var File_home_proto protoreflect.FileDescriptor
 const file_home_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"home.proto\x12\btallylog\x1a\vgroup.proto\x1a\fsigned.proto\"y\n" +
+	"home.proto\x12\btallylog\x1a\vgroup.proto\"N\n" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
-	"\x05lanes\x18\x03 \x03(\rR\x05lanes\x12)\n" +
-	"\x05watch\x18\x04 \x01(\v2\x13.tallylog.HomeWatchR\x05watch\"c\n" +
-	"\tHomeWatch\x12*\n" +
-	"\x06opened\x18\x01 \x01(\v2\x12.tallylog.LaneListR\x06opened\x12*\n" +
-	"\x06closed\x18\x02 \x01(\v2\x12.tallylog.LaneListR\x06closed\"\x9c\x02\n" +
+	"\x05lanes\x18\x03 \x03(\rR\x05lanes\"\xc5\x01\n" +
 	"\tHomeBlock\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x04runs\x18\x02 \x03(\v2\x11.tallylog.HomeRunR\x04runs\x12'\n" +
 	"\x04rows\x18\x03 \x01(\v2\x13.tallylog.EventRowsR\x04rows\x12\x1c\n" +
 	"\telsewhere\x18\x04 \x03(\x04R\telsewhere\x12.\n" +
-	"\bgathered\x18\x05 \x01(\v2\x12.tallylog.LaneListR\bgathered\x12)\n" +
-	"\x05watch\x18\x06 \x01(\v2\x13.tallylog.HomeWatchR\x05watch\x12*\n" +
-	"\x05paths\x18\a \x03(\v2\x14.tallylog.TopicNodesR\x05paths\"R\n" +
-	"\n" +
-	"TopicNodes\x12\x14\n" +
-	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\rR\x06places\x12\x16\n" +
-	"\x06hashes\x18\x03 \x01(\fR\x06hashes\" \n" +
+	"\bgathered\x18\x05 \x01(\v2\x12.tallylog.LaneListR\bgathered\" \n" +
 	"\bLaneList\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\x04R\x05lanes\"\x90\x01\n" +
 	"\aHomeRun\x12\x14\n" +
@@ -1222,19 +1012,15 @@ const file_home_proto_rawDesc = "" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x19\n" +
 	"\bhas_rows\x18\x04 \x01(\bR\ahasRows\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\fR\x05after\"\xf3\x01\n" +
+	"\x05after\x18\x06 \x01(\fR\x05after\"\xd0\x01\n" +
 	"\vHomeChanges\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
-	"\x04root\x18\x03 \x01(\v2\x10.tallylog.SignedR\x04root\x12+\n" +
-	"\x05lanes\x18\x04 \x01(\v2\x15.tallylog.LaneChangesR\x05lanes\x121\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12.\n" +
+	"\x06topics\x18\x04 \x03(\v2\x16.tallylog.TopicChangesR\x06topics\x121\n" +
 	"\aworkers\x18\x05 \x01(\v2\x17.tallylog.WorkerChangesR\aworkers\x122\n" +
 	"\n" +
 	"recoveries\x18\x06 \x03(\v2\x12.tallylog.RecoveryR\n" +
-	"recoveries\"c\n" +
-	"\vLaneChanges\x12.\n" +
-	"\x06topics\x18\x01 \x03(\v2\x16.tallylog.TopicChangesR\x06topics\x12$\n" +
-	"\x05above\x18\x02 \x01(\v2\x0e.tallylog.PathR\x05above\"h\n" +
+	"recoveries\"h\n" +
 	"\fTopicChanges\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05lanes\x18\x02 \x03(\rR\x05lanes\x12\x14\n" +
@@ -1298,56 +1084,43 @@ func file_home_proto_rawDescGZIP() []byte {
 	return file_home_proto_rawDescData
 }
 
-var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_home_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_home_proto_goTypes = []any{
 	(*HomeWant)(nil),      // 0: tallylog.HomeWant
-	(*HomeWatch)(nil),     // 1: tallylog.HomeWatch
-	(*HomeBlock)(nil),     // 2: tallylog.HomeBlock
-	(*TopicNodes)(nil),    // 3: tallylog.TopicNodes
-	(*LaneList)(nil),      // 4: tallylog.LaneList
-	(*HomeRun)(nil),       // 5: tallylog.HomeRun
-	(*HomeChanges)(nil),   // 6: tallylog.HomeChanges
-	(*LaneChanges)(nil),   // 7: tallylog.LaneChanges
-	(*TopicChanges)(nil),  // 8: tallylog.TopicChanges
-	(*WorkerChanges)(nil), // 9: tallylog.WorkerChanges
-	(*LiveWorker)(nil),    // 10: tallylog.LiveWorker
-	(*RowsCall)(nil),      // 11: tallylog.RowsCall
-	(*RowsAsk)(nil),       // 12: tallylog.RowsAsk
-	(*RowsReply)(nil),     // 13: tallylog.RowsReply
-	(*RowsAnswer)(nil),    // 14: tallylog.RowsAnswer
-	(*EventRows)(nil),     // 15: tallylog.EventRows
-	(*RowBundle)(nil),     // 16: tallylog.RowBundle
-	(*Signed)(nil),        // 17: tallylog.Signed
-	(*Recovery)(nil),      // 18: tallylog.Recovery
-	(*Path)(nil),          // 19: tallylog.Path
-	(*Assignment)(nil),    // 20: tallylog.Assignment
+	(*HomeBlock)(nil),     // 1: tallylog.HomeBlock
+	(*LaneList)(nil),      // 2: tallylog.LaneList
+	(*HomeRun)(nil),       // 3: tallylog.HomeRun
+	(*HomeChanges)(nil),   // 4: tallylog.HomeChanges
+	(*TopicChanges)(nil),  // 5: tallylog.TopicChanges
+	(*WorkerChanges)(nil), // 6: tallylog.WorkerChanges
+	(*LiveWorker)(nil),    // 7: tallylog.LiveWorker
+	(*RowsCall)(nil),      // 8: tallylog.RowsCall
+	(*RowsAsk)(nil),       // 9: tallylog.RowsAsk
+	(*RowsReply)(nil),     // 10: tallylog.RowsReply
+	(*RowsAnswer)(nil),    // 11: tallylog.RowsAnswer
+	(*EventRows)(nil),     // 12: tallylog.EventRows
+	(*RowBundle)(nil),     // 13: tallylog.RowBundle
+	(*Recovery)(nil),      // 14: tallylog.Recovery
+	(*Assignment)(nil),    // 15: tallylog.Assignment
 }
 var file_home_proto_depIdxs = []int32{
-	1,  // 0: tallylog.HomeWant.watch:type_name -> tallylog.HomeWatch
-	4,  // 1: tallylog.HomeWatch.opened:type_name -> tallylog.LaneList
-	4,  // 2: tallylog.HomeWatch.closed:type_name -> tallylog.LaneList
-	5,  // 3: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
-	15, // 4: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
-	4,  // 5: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
-	1,  // 6: tallylog.HomeBlock.watch:type_name -> tallylog.HomeWatch
-	3,  // 7: tallylog.HomeBlock.paths:type_name -> tallylog.TopicNodes
-	17, // 8: tallylog.HomeChanges.root:type_name -> tallylog.Signed
-	7,  // 9: tallylog.HomeChanges.lanes:type_name -> tallylog.LaneChanges
-	9,  // 10: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
-	18, // 11: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
-	8,  // 12: tallylog.LaneChanges.topics:type_name -> tallylog.TopicChanges
-	19, // 13: tallylog.LaneChanges.above:type_name -> tallylog.Path
-	10, // 14: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
-	20, // 15: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
-	12, // 16: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
-	14, // 17: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
-	15, // 18: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
-	16, // 19: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 0: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
+	12, // 1: tallylog.HomeBlock.rows:type_name -> tallylog.EventRows
+	2,  // 2: tallylog.HomeBlock.gathered:type_name -> tallylog.LaneList
+	5,  // 3: tallylog.HomeChanges.topics:type_name -> tallylog.TopicChanges
+	6,  // 4: tallylog.HomeChanges.workers:type_name -> tallylog.WorkerChanges
+	14, // 5: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
+	7,  // 6: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
+	15, // 7: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
+	9,  // 8: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
+	11, // 9: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
+	12, // 10: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
+	13, // 11: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_home_proto_init() }
@@ -1356,14 +1129,13 @@ func file_home_proto_init() {
 		return
 	}
 	file_group_proto_init()
-	file_signed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_proto_rawDesc), len(file_home_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

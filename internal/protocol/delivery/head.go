@@ -9,7 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// DomainHeads is for a wire.Root whose tree holds only the heads of one delivery.
+// DomainHeads is for a wire.Root whose tree holds only lanes' heads.
 const DomainHeads identity.Domain = "tallylog/heads/1"
 
 // maxRootSize stops a source from padding a statement that consumers keep.
@@ -18,8 +18,7 @@ const maxRootSize = 64
 // ErrUnproven means that a head is not under the root that came with it.
 var ErrUnproven = errors.New("a lane's head is not under its signed root")
 
-// SignHeads proves a delivery's heads under one new signature, for when they are
-// not all those of the latest block.
+// SignHeads proves a delivery's heads under one new signature.
 func SignHeads(notary *identity.Notary, topic wire.TopicID, down *wire.FeedDown) {
 	leaves := make([]proof.Hash, len(down.Parts))
 	for i, p := range down.Parts {
@@ -29,8 +28,13 @@ func SignHeads(notary *identity.Notary, topic wire.TopicID, down *wire.FeedDown)
 	for i, p := range down.Parts {
 		p.Path = tree.Path(i)
 	}
+	down.Root, down.OnDemand = SignTree(notary, tree), true
+}
+
+// SignTree signs a tree over the leaves of heads.
+func SignTree(notary *identity.Notary, tree proof.Tree) *wire.Signed {
 	root := tree.Root()
-	down.Root, down.OnDemand = notary.Sign(DomainHeads, &wire.Root{Tree: root[:]}), true
+	return notary.Sign(DomainHeads, &wire.Root{Tree: root[:]})
 }
 
 // Root is the hash of a tree that a broker signed.

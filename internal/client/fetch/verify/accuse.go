@@ -66,7 +66,7 @@ func (c *Copy) claim(offset uint64) *wire.HeadClaim {
 		return nil
 	}
 	m := c.claims[i]
-	claim := &wire.HeadClaim{Chain: m.head.Chain[:], Path: m.path, Root: m.root, OnDemand: m.OnDemand}
+	claim := &wire.HeadClaim{Chain: m.head.Chain[:], Path: m.path, Root: m.root, OnDemand: m.onDemand}
 	if m.head.End == offset {
 		return claim
 	}

@@ -44,8 +44,9 @@ type entry struct {
 type Claim struct {
 	// Arrived is only kept for the caller.
 	Arrived time.Time
-	// OnDemand is false for the lane's head as of a block.
-	OnDemand bool
+	// Latest is set for the lane's head as of the source's latest block.
+	Latest   bool
+	onDemand bool
 
 	head lane.Head
 	root *wire.Signed
@@ -68,7 +69,7 @@ func (c *Copy) Receive(p *Part, now time.Time) error {
 	if p.broker != c.broker || p.id != c.lane.id || p.before != c.claimed.Chain || p.head.End <= c.claimed.End {
 		return errMalformed
 	}
-	m := Claim{Arrived: now, OnDemand: p.onDemand, head: p.head, root: p.root, path: p.Path, seal: p.Seal}
+	m := Claim{Arrived: now, Latest: p.latest, onDemand: p.onDemand, head: p.head, root: p.root, path: p.Path, seal: p.Seal}
 	switch {
 	case p.Count() == 0:
 		c.ahead += p.Cost

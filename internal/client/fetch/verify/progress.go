@@ -27,7 +27,7 @@ func (c *Copy) Pending() *Claim {
 }
 
 // LastAtBlock reports whether the broker's last head is that of a block, and not below the verified end.
-func (c *Copy) LastAtBlock() bool { return len(c.claims) > 0 && !c.claims[len(c.claims)-1].OnDemand }
+func (c *Copy) LastAtBlock() bool { return len(c.claims) > 0 && c.claims[len(c.claims)-1].Latest }
 
 // Agrees reports whether the copy has reached the verified end, by the verified events.
 func (c *Copy) Agrees() bool {
