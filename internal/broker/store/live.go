@@ -35,7 +35,7 @@ func (lv Live) Peek(p *payloads.Part) []byte {
 	if i, found := slices.BinarySearchFunc(events, p.At, func(e pushedEvent, at uint32) int { return cmp.Compare(e.at, at) }); found {
 		return events[i].bytes
 	}
-	return partOf(lv.s.recent.get(p.Ref), p)
+	return slices.Clone(partOf(lv.s.recent.get(p.Ref), p)) // so that a home's cache holds on to no whole bundle
 }
 
 // Await implements payloads.Live. It gives up after 100 ms.

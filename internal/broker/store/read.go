@@ -33,19 +33,26 @@ type reading struct {
 	// A live read also looks among what was pushed, and tells of each answer that brings only some parts.
 	peek     func(*payloads.Part) []byte
 	progress func()
+	// gave, if set, is told who gave each part: a store, or nil for the process's own disk.
+	gave func(*payloads.Part, *caller)
 }
 
 func newReading(parts []payloads.Part, found [][]byte, done func([][]byte)) *reading {
 	r := &reading{found: found, asked: 1, done: done}
 	r.lacking, r.index = make([]payloads.Part, 0, len(parts)), make([]int, 0, len(parts))
 	for i := range parts {
-		// A damaged row may ask for more than any bundle has.
-		if found[i] == nil && parts[i].Length <= uint32(batch.MaxBundleBytes) {
-			r.lacking, r.index = append(r.lacking, parts[i]), append(r.index, i)
-		}
+		r.want(parts, i)
 	}
-	r.left = len(r.lacking)
 	return r
+}
+
+// want adds one of the parts, unless it has been found.
+func (r *reading) want(parts []payloads.Part, i int) {
+	// A damaged row may ask for more than any bundle has.
+	if r.found[i] == nil && parts[i].Length <= uint32(batch.MaxBundleBytes) {
+		r.lacking, r.index = append(r.lacking, parts[i]), append(r.index, i)
+		r.left++
+	}
 }
 
 func (r *reading) over() bool { return r.done == nil }
@@ -58,13 +65,15 @@ func (r *reading) end() {
 }
 
 // take takes an answer about the lacking parts from the first on.
-func (r *reading) take(first int, answer [][]byte) {
+func (r *reading) take(from *caller, first int, answer [][]byte) {
 	if r.over() {
 		return
 	}
 	left := r.left
 	for i, b := range answer {
-		r.put(first+i, b)
+		if r.put(first+i, b); b != nil && r.gave != nil {
+			r.gave(&r.lacking[first+i], from)
+		}
 	}
 	for i := 0; r.peek != nil && i < len(r.lacking); i++ {
 		if r.found[r.index[i]] == nil {
@@ -98,7 +107,7 @@ func (r *reading) askDisk(l loop.Loop, disk Disk, fatal func(error)) {
 			fatal(fmt.Errorf("reading bundles: %w", err))
 			return
 		}
-		r.take(0, found)
+		r.take(nil, 0, found)
 	})
 }
 
@@ -111,18 +120,18 @@ func (r *reading) ask(stores []*caller, filings bool) {
 			message: &wire.StoreCall{Kind: &wire.StoreCall_Read{Read: listParts(r.lacking[first:first+count], filings)}},
 			cost:    bytes + count*partCost,
 			moot:    r.over,
-			done: func(m *wire.StoreAnswer, body []byte) {
-				answer, _ := cut(body, m.GetLengths()) // nothing is found in a malformed one
-				r.take(from, answer[:min(len(answer), count)])
-			},
 		}
 		for _, c := range stores {
+			one.done = func(m *wire.StoreAnswer, body []byte) {
+				answer, _ := cut(body, m.GetLengths()) // nothing is found in a malformed one
+				r.take(c, from, answer[:min(len(answer), count)])
+			}
 			r.asked++
 			c.call(one)
 		}
 		first += count
 	}
-	r.take(0, nil)
+	r.take(nil, 0, nil)
 }
 
 // oneCall returns how many of the first parts one call may read, and the most bytes that they can have.
@@ -138,13 +147,4 @@ func oneCall(parts []payloads.Part) (count, bytes int) {
 		bytes += size
 	}
 	return count, bytes
-}
-
-func (s *Store) readBulk(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
-	own := s.cfg.Loop
-	own.Post(func() {
-		r := newReading(parts, s.readMemory(parts), func(found [][]byte) { deliver(own, l, func() { done(found) }) })
-		r.askDisk(own, s.cfg.Disk, s.cfg.Fatal)
-		r.ask(s.siblings.bulk, true)
-	})
 }

@@ -66,7 +66,7 @@ func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), err
 		return func() {
 			reading := newReading(parts, s.readMemory(parts), r.parts)
 			reading.askDisk(s.cfg.Loop, s.cfg.Disk, s.cfg.Fatal)
-			reading.take(0, nil)
+			reading.take(nil, 0, nil)
 		}, err
 	case *wire.StoreCall_Manifest:
 		parts, err := parseParts(kind.Manifest)

@@ -69,6 +69,7 @@ type Store struct {
 	pushed   *recent[pushedEvent]
 	pulled   *recent[*batch.Bundle] // one in each list, for the voter to say whether to keep it
 	pusher   *pusher
+	keepers  map[wire.StreamID]*caller // the store that last gave an old event of each stream; nil for this one
 	writer   *writer
 	siblings *siblings
 	peers    *pull.Peers
@@ -85,7 +86,7 @@ type Store struct {
 
 // Start answers relays, siblings and the voter, and keeps a connection to the voter.
 func Start(cfg Config) *Store {
-	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64()}
+	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64(), keepers: map[wire.StreamID]*caller{}}
 	s.recent, s.pushed = newRecent[byte](cfg.Loop, maxRecentBytes), newRecent[pushedEvent](cfg.Loop, maxPushedBytes)
 	s.pusher = &pusher{loop: cfg.Loop, routes: map[lane.ID][]*expectant{}}
 	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self})

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+const (
+	// maxKeepers bounds the streams whose stores are remembered.
+	maxKeepers = 4096
+	// A read of fewParts or less goes to all stores at once, since a pull or a handoff may be waiting for it.
+	fewParts = 64
+)
+
+// readBulk asks first the store that last had each part's stream, and then all stores for the rest.
+// Naming an event to every store would add half its size again.
+func (s *Store) readBulk(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
+	own := s.cfg.Loop
+	own.Post(func() {
+		found := s.readMemory(parts)
+		s.askKeepers(parts, found, func() {
+			r := newReading(parts, found, func(found [][]byte) { deliver(own, l, func() { done(found) }) })
+			r.gave = s.noteKeeper
+			r.askDisk(own, s.cfg.Disk, s.cfg.Fatal)
+			r.ask(s.siblings.bulk, true)
+		})
+	})
+}
+
+func (s *Store) askKeepers(parts []payloads.Part, found [][]byte, done func()) {
+	if len(parts) <= fewParts {
+		done()
+		return
+	}
+	left := 1
+	answered := func([][]byte) {
+		if left--; left == 0 {
+			done()
+		}
+	}
+	for _, keeper := range append([]*caller{nil}, s.siblings.bulk...) {
+		r := &reading{found: found, asked: 1, done: answered}
+		for i := range parts {
+			if last, known := s.keepers[parts[i].Stream]; known && last == keeper {
+				r.want(parts, i)
+			}
+		}
+		if left++; keeper == nil {
+			r.askDisk(s.cfg.Loop, s.cfg.Disk, s.cfg.Fatal)
+			r.take(nil, 0, nil)
+		} else {
+			r.ask([]*caller{keeper}, true)
+		}
+	}
+	answered(nil)
+}
+
+func (s *Store) noteKeeper(p *payloads.Part, keeper *caller) {
+	if len(s.keepers) >= maxKeepers {
+		clear(s.keepers)
+	}
+	s.keepers[p.Stream] = keeper
+}
