@@ -24,6 +24,8 @@ type layout struct {
 	name       string
 	roundTrips [][]time.Duration
 	sites      []int
+	// withholds has the last member's relay reach only the first f+1 members. Its events are not timed.
+	withholds bool
 }
 
 func layouts() []layout {
@@ -40,11 +42,12 @@ func layouts() []layout {
 		seven[i][i] = 0
 	}
 	return []layout{
-		{"one site", nil, make([]int, 7)},
-		{"seven sites", seven, []int{0, 1, 2, 3, 4, 5, 6}},
-		{"four sites, central leader", four, []int{1, 0, 2, 3, 1, 0, 2}},
-		{"four sites, outer leader", four, []int{0, 1, 2, 3, 0, 1, 2}},
-		{"four sites, farthest leader", four, []int{3, 1, 2, 0, 0, 1, 2}},
+		{"one site", nil, make([]int, 7), false},
+		{"seven sites", seven, []int{0, 1, 2, 3, 4, 5, 6}, false},
+		{"four sites, central leader", four, []int{1, 0, 2, 3, 1, 0, 2}, false},
+		{"four sites, outer leader", four, []int{0, 1, 2, 3, 0, 1, 2}, false},
+		{"four sites, farthest leader", four, []int{3, 1, 2, 0, 0, 1, 2}, false},
+		{"four sites, withholding relay", four, []int{1, 0, 2, 3, 1, 0, 2}, true},
 	}
 }
 
@@ -93,7 +96,13 @@ func (l layout) start(b *testing.B, waits *[]time.Duration) (c *brokertest.Clust
 	})
 	for member, n := range c.Nodes {
 		id := wire.MemberID(member)
-		clients := []*simhost.Process{c.Relay(id), produce(b, c, id), consume(b, c, id, waits)}
+		withholds := l.withholds && member == len(c.Nodes)-1
+		clients := []*simhost.Process{c.Relay(id), produce(b, c, id, !withholds), consume(b, c, id, waits)}
+		if withholds {
+			for _, other := range c.Nodes[c.Keys.Cluster.Witnesses():] {
+				c.Cut(clients[0].Machine, other.Stores[0].Machine)
+			}
+		}
 		place(member, clients...)
 		all = append(append(all, n.Process, n.Stores[0]), clients...)
 	}
@@ -120,15 +129,18 @@ func costsOf(n *brokertest.Node) map[string]float64 {
 	return costs
 }
 
-// produce sends, every 7 ms, an event that holds the time.
-func produce(b *testing.B, c *brokertest.Cluster, member wire.MemberID) *simhost.Process {
+// produce sends, every 7 ms, an event that holds the time, or is empty.
+func produce(b *testing.B, c *brokertest.Cluster, member wire.MemberID, timed bool) *simhost.Process {
 	core, process := c.Client(member, identity.Producer)
 	producer.Open(producer.Config{Client: core}, 5*time.Second, func(p *producer.Producer, err error) {
 		if err != nil {
 			b.Fatal(err)
 		}
 		loop.Every(core.Loop, 7*time.Millisecond, func() {
-			event := lane.Fields{Lane: lane.ID{Topic: identitytest.TopicID}, Value: binary.BigEndian.AppendUint64(nil, uint64(c.Elapsed()))}
+			event := lane.Fields{Lane: lane.ID{Topic: identitytest.TopicID}}
+			if timed {
+				event.Value = binary.BigEndian.AppendUint64(nil, uint64(c.Elapsed()))
+			}
 			if _, _, err := p.Add(nil, []lane.Fields{event}); err != nil {
 				b.Fatal(err)
 			}
@@ -148,8 +160,9 @@ func consume(b *testing.B, c *brokertest.Cluster, member wire.MemberID, waits *[
 		}
 		for _, batch := range batches {
 			for _, event := range batch.Events {
-				_, sent := event.Event.KeyValue()
-				*waits = append(*waits, c.Elapsed()-time.Duration(binary.BigEndian.Uint64(sent)))
+				if _, sent := event.Event.KeyValue(); len(sent) > 0 {
+					*waits = append(*waits, c.Elapsed()-time.Duration(binary.BigEndian.Uint64(sent)))
+				}
 			}
 		}
 		reader.Next(take)
