@@ -72,7 +72,7 @@ func (o *Order) takeAgreement(p *peer, m opened) {
 func (o *Order) isEarly(m *agree.Message) bool {
 	height := m.Claim().Height
 	if height == o.height() && height != o.proposal.height && m.Vote != nil && m.Block != nil {
-		return !o.reached(o.pace.vote) || !o.state.MayWrite(controlBlock(m.Block), o.reporter.holdings)
+		return !o.reached(o.pace.vote)
 	}
 	return height > o.height()
 }
@@ -184,7 +184,7 @@ func (o *Order) lead() bool {
 			o.signReport()
 		}
 		block := o.pool.Build(o.state, o.core.Stage().Term)
-		if block == nil || !o.state.MayWrite(block, o.reporter.holdings) {
+		if block == nil {
 			return false
 		}
 		o.noteProposal(block.Height)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
-	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -18,23 +17,7 @@ type claim struct {
 
 // bundlesIn returns the bundles that a next block with these reports orders: for each
 // open stream, the next consecutive numbers that 2f+1 brokers hold with one hash.
-//
-// In this prototype, f+1 do under the third rules. The WRITEs then stand for the other reports.
 func (s *State) bundlesIn(reports []*Report) []batch.Ref {
-	if s.cluster.Rules() >= identity.ThirdRules {
-		return s.heldBy(s.cluster.Witnesses(), reports)
-	}
-	return s.heldBy(s.cluster.Quorum(), reports)
-}
-
-// MayWrite reports whether a broker holds each of a block's bundles that fewer than 2f+1 have reported.
-func (s *State) MayWrite(b *Block, holdings []*wire.Holding) bool {
-	own := s.heldBy(1, []*Report{{Body: &wire.Report{Holdings: holdings}}})
-	known := slices.Concat(own, s.heldBy(s.cluster.Quorum(), b.Reports))
-	return !slices.ContainsFunc(s.bundlesIn(b.Reports), func(ref batch.Ref) bool { return !slices.Contains(known, ref) })
-}
-
-func (s *State) heldBy(need int, reports []*Report) []batch.Ref {
 	var refs []batch.Ref
 	var claims []claim
 	reports = slices.SortedStableFunc(slices.Values(reports), func(a, b *Report) int { return cmp.Compare(a.Broker(), b.Broker()) })
@@ -53,7 +36,7 @@ func (s *State) heldBy(need int, reports []*Report) []batch.Ref {
 			}
 		}
 		for number := stream.Next; number < stream.Next+Window; number++ {
-			hash, ok := agreedHash(claims, number, need)
+			hash, ok := agreedHash(claims, number, s.cluster.Quorum())
 			if !ok {
 				break
 			}
