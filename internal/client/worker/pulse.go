@@ -38,6 +38,8 @@ type pulse struct {
 	brokers []brokerWord
 	version uint64 // of the assignment in force
 	sleep   sleep
+	// lapsed stays set until resumed is called, since a calendar that steps back revives a lease unseen.
+	lapsed bool
 	// lease is atomic for users that work off the loop. It is never nil.
 	lease atomic.Pointer[Lease]
 }
@@ -70,7 +72,11 @@ func (p *pulse) stop() {
 
 func (p *pulse) now() time.Time { return p.links.client.Loop.Now() }
 
-func (p *pulse) leased() bool { return p.lease.Load().Holds(p.links.client.Loop) }
+func (p *pulse) leased() bool {
+	holds := p.lease.Load().Holds(p.links.client.Loop)
+	p.lapsed = p.lapsed || !holds
+	return holds
+}
 
 func (p *pulse) heartbeat() *wire.Heartbeat {
 	now := p.now()
@@ -151,10 +157,11 @@ func (p *pulse) renew() {
 		promises[i] = word.promised
 	}
 	slices.SortFunc(promises, time.Time.Compare)
-	lapsed := !p.leased()
+	p.lapsed = p.lapsed || !p.lease.Load().Holds(p.links.client.Loop)
 	sent := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()]
 	p.lease.Store(new(p.sleep.lease(sent, leaseTenths*p.tenth)))
-	if lapsed && p.leased() {
+	if p.leased() && p.lapsed {
+		p.lapsed = false
 		p.resumed()
 	}
 }
