@@ -47,6 +47,9 @@ func newStores(cfg *Config) *stores {
 // split reports whether the member lists stores, so that its voter takes no payloads itself.
 func (cfg *Config) split() bool { return len(cfg.Trust.Cluster().Stores(cfg.Self)) > 0 }
 
+// any reports whether a store other than the voter's own is listed or connected.
+func (st *stores) any() bool { return st.cfg.split() || len(st.connected) > 1 }
+
 func (st *stores) add(id payloads.ID) {
 	if st.get(id) == nil {
 		st.connected = append(st.connected, &store{id: id, unwritten: make([]int, st.cfg.Trust.Cluster().Size())})

@@ -60,7 +60,7 @@ func (u *unfiled) draining(w *whereabouts) bool {
 }
 
 // lacks reports whether an ordered bundle is at no store that stays, and on its way to none.
-func (u *unfiled) lacks(ref batch.Ref) bool { return u.lacking(u.byRef[ref]) }
+func (u *unfiled) lacks(ref batch.Ref) bool { return u.writer.stores.any() && u.lacking(u.byRef[ref]) }
 
 func (u *unfiled) lacking(w *whereabouts) bool {
 	return w != nil && !u.kept(w) && u.writer.pending(w.ref) == nil
@@ -78,6 +78,9 @@ func (u *unfiled) filed(height uint64) {
 
 // refill pulls what the blocks up to a height lack, if there is room, and returns how many lack any.
 func (u *unfiled) refill(height uint64) (blocks uint64) {
+	if !u.writer.stores.any() {
+		return 0
+	}
 	var last uint64
 	pulls, room := 0, u.writer.stores.haveRoom()
 	for _, w := range u.bundles {

@@ -99,7 +99,7 @@ func (s *server) slowDisk(lasts time.Duration) { swell(s.run, &s.SyncTime, lasts
 func (s *server) fillDisk(lasts time.Duration) {
 	free, total, err := s.Disk.Mount().Space()
 	if err == nil && s.alive() {
-		s.Disk.SetCapacity(total - free + s.run.rand.Int64N(1<<s.run.rand.IntN(22)))
+		s.Disk.SetCapacity(max(total-free, page) + s.run.rand.Int64N(1<<s.run.rand.IntN(22)))
 		s.full = true
 		s.run.undoAfter(lasts, func() {
 			if s.full = s.staysFull; !s.full {
