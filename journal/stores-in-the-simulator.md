@@ -10,7 +10,7 @@ fault was written twice, and a sound member's stores never lose their disks. The
 once the last says that it is whole. That is the only way in which more than f members can lose what they once reported.
 
 **The operator believes the product.** A drained store is thrown away at the first status that allows it, and a copy of the remaining disks is read at that instant.
-Waiting a little longer would have been more like a person, and would have hidden four of the bugs below.
+Waiting a little longer would have been more like a person, and would have hidden five of the bugs below.
 
 **Check the cause, again.** To make stale reports order a bundle that nobody holds takes three wipes and a lying leader in the right order. So one bundle is
 stranded at one member after the calm, and the checks ask only whether its store kept it and whether a rejoin followed its loss. The four bugs planted there
@@ -30,10 +30,12 @@ Three lies of their own took its place: false manifests to its own voter, manife
 | The same, while that store's slow disk was still writing it | The same. It came in 1 of 700 seeds after the first was mended |
 | Stores answered for a later chapter first. Intake then forgot the earlier one's bundles, while it still counted as only awaited | The same, by a third way |
 | A bundle at an unlisted store was reported and not yet ordered, so it counted for nothing | The same, if the next block ordered it. It now counts for 2 s, and then the report is taken back, so that no relay can hold up a drain |
+| A voter that listed no stores replayed its blocks before its old stores had connected, and kept no account of their bundles | The same |
 | One of two copies within a member rotted. The chapter stayed whole, so nothing was mended, and reads took the first answer | A member that had an event could fail to serve it for good |
 | A damaged copy of the label had to be rewritten at the start | A store with a full disk could not start, though the other copy was sound. Nor could a broker |
+| A lease began to end by the calendar too, and a calendar that stepped forward and back revived it with no renewal | A lane that was refused meanwhile was never taken up again. It came in 3 of the first 2,127 seeds after that change |
 
-None lost an acknowledged event, since other members had copies. But each of the four in draining made an honest member one of the f without saying so.
+None lost an acknowledged event, since other members had copies. But each of the five in draining made an honest member one of the f without saying so.
 
 ## Where the simulator was wrong
 
@@ -41,11 +43,11 @@ Two planted bugs passed 400 seeds at first. A voter that took any broker for its
 check at the end of a run saw it. A home that checked no event was never called a liar. Both are now checked on the wire.
 
 The first seeds with stores were clean so soon that I doubted them. In 1,600, only 80 had drained a store and 129 had cut one off. Seeds that strike stores three times as often
-then found the last four bugs above, three within 900 seeds.
+then found most of the bugs above, three within 900 seeds.
 
 The simulated operator had replaced a broker's key and kept its certificate, which no real broker accepts. Nothing had minded until stores knew their voter by that key.
 
-Four failures were the checks' own. A gap grows without a new checkpoint when a store is full, or answers late for a chapter. An unreported copy backs no
+Some failures were the simulator's own. It shrank an idle store's disk below one page. A gap grows without a new checkpoint when a store is full, or answers late for a chapter, or when execution is late. An unreported copy backs no
 acknowledgement, so a drained store may take one with it. After a recovery, liars and one honest broker can lead the rest to any term below the plan's. And two emptied brokers
 whose cluster file had neither survivor's address could never find them: the manual now says to hand out the newest file.
 

@@ -29,3 +29,15 @@ func TestALeaseEndsWhileTheMachineIsSuspended(t *testing.T) {
 	c.Await("fresh answers renew the lease", time.Second, lane.Leased)
 	c.wantEachEventOnce()
 }
+
+func TestWorkGoesOnAfterTheCalendarStepsForwardAndBack(t *testing.T) {
+	c := start(t, 4, 10*time.Millisecond)
+	m := c.settle(1)[0]
+	for range 20 {
+		m.process.Machine.Skew = time.Hour
+		c.RunFor(15 * time.Millisecond)
+		m.process.Machine.Skew = 0
+		c.RunFor(200 * time.Millisecond)
+	}
+	c.wantEachEventOnce()
+}

@@ -32,6 +32,7 @@ const (
 	sightEvery  = 500 * time.Millisecond
 	// storesSettle is how long a voter may take to count what a change of its stores has cost.
 	storesSettle = time.Second
+	farBehind    = 16 // blocks
 )
 
 // custody is what a broker has ever written of history.
@@ -138,8 +139,8 @@ func (b *brokerNode) gapWatcher() func(*wire.BrokerStatus) {
 	var steadyFrom time.Duration
 	return func(s *wire.BrokerStatus) {
 		away := slices.ContainsFunc(s.Stores, func(c *wire.StoreCondition) bool { return c.Id == 0 || c.State == wire.StoreCondition_UNLISTED })
-		// A new chapter's gaps show only once the stores have answered for it.
-		troubled := len(s.Stores) > 0 && (s.Checkpoint != last.GetCheckpoint() || slices.ContainsFunc(b.servers(), (*server).hindered))
+		// A new chapter's gaps show only once the stores have answered for it, and a block's once it is executed.
+		troubled := len(s.Stores) > 0 && (s.Checkpoint != last.GetCheckpoint() || s.Executed+farBehind < s.Height || slices.ContainsFunc(b.servers(), (*server).hindered))
 		if away || troubled || connections(s) != connections(last) {
 			steadyFrom = b.run.Elapsed() + storesSettle
 		}
