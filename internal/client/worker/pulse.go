@@ -38,8 +38,6 @@ type pulse struct {
 	brokers []brokerWord
 	version uint64 // of the assignment in force
 	sleep   sleep
-	// lapsed stays set until resumed is called, since a calendar that steps back revives a lease unseen.
-	lapsed bool
 	// lease is atomic for users that work off the loop. It is never nil.
 	lease atomic.Pointer[Lease]
 }
@@ -72,11 +70,7 @@ func (p *pulse) stop() {
 
 func (p *pulse) now() time.Time { return p.links.client.Loop.Now() }
 
-func (p *pulse) leased() bool {
-	holds := p.lease.Load().Holds(p.links.client.Loop)
-	p.lapsed = p.lapsed || !holds
-	return holds
-}
+func (p *pulse) leased() bool { return p.lease.Load().Holds(p.links.client.Loop) }
 
 func (p *pulse) heartbeat() *wire.Heartbeat {
 	now := p.now()
@@ -157,11 +151,10 @@ func (p *pulse) renew() {
 		promises[i] = word.promised
 	}
 	slices.SortFunc(promises, time.Time.Compare)
-	p.lapsed = p.lapsed || !p.lease.Load().Holds(p.links.client.Loop)
+	lapsed := p.sleep.refused.Swap(false) || !p.leased()
 	sent := promises[len(promises)-p.links.client.Trust.Cluster().Quorum()]
 	p.lease.Store(new(p.sleep.lease(sent, leaseTenths*p.tenth)))
-	if p.leased() && p.lapsed {
-		p.lapsed = false
+	if lapsed && p.leased() {
 		p.resumed()
 	}
 }
