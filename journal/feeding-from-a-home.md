@@ -81,6 +81,40 @@ connection, and wait for no reader's disk.
 There is no message for a mismatch. A read is tried twice anyway, since a chapter may be filed between locating and fetching. The second try says that it
 is one, and the voter then has the row and the bundle checked. So checks are bounded as reads are.
 
+## Thousands of lanes
+
+I ran whole members on the simulated host, with six stores each, 400,000 events/s and 3,000 workers on 4,096 lanes, and counted each channel's bytes. Each figure is from one run.
+I expected commits, heartbeats or the list of workers to be the cost. They are small: a voter took 2,300 commits, with 9,200 signature checks, and 4,600 heartbeats a second, and the list is touched only when it changes.
+The cost was paths. A home's 300 or so open lanes lie scattered in a tree of which half the leaves change in each block, so it needed about a thousand nodes a block.
+
+| Option | A voter sends its homes, at 4,096 lanes | At 512 |
+|---|---|---|
+| Paths of the open lanes | 52 MB/s, or 8.9 on each link | 13 MB/s |
+| The changed leaves in their place (on paper) | Over 60 | |
+| The home signs every frame (on paper) | 13, and 14,000 signatures a second on the feed's loop | |
+| **The home signs one tree of its own heads for each block** | 13, or 2.3 on each link | 6 |
+
+The last row also leaves out a run's first hash, which the home has from the run before. I had turned that option down because a consumer took a head signed on demand for a backlog. But a source could always sign
+any root, so the domain proved nothing, and a flag now says the same. That removed the messages about open lanes, and the home's partial tree.
+
+With 5,000 producers and 125,000 batches a second, nothing grew faster than the batches. A store checked 18,500 signatures a second and a relay 8,800, and execution took about 0.45 of a busy core.
+The simulated p99 was 42 ms with the workers and 62 with the producers, but there only links and round trips took time.
+
+## A group far behind
+
+A group started 2 million events behind, at 400,000 events/s, on four members of six stores with links of 200 MB/s each way. My first try had two stores a member and caught up in 2 s, which told me nothing: the waste grows with the stores.
+I had suspected the eight lanes of a call, and the shares of old events. Neither bound. The stores' links did, for two reasons.
+
+- New events were pushed to the home, dropped after 2 s, and fetched again when their owner got that far. They now stay until it has them, within `cache_bytes`. Not pushing them would have saved the same bytes, but an owner earns from what is gathered for it.
+- A lane's events are all in different bundles, so naming one takes over 100 bytes, and it was named to five siblings. A stream seldom moves, so a large read now asks the store that last had it, and all stores only for the rest.
+
+| | Events gained a second | Acknowledgements' p99 meanwhile |
+|---|---|---|
+| Before | 25,000, over 7 s | 80 to 520 ms |
+| After | 330,000 | 45 to 55 ms |
+
+The simulated disks read at once. On real processes a store spent about 3 µs on reading an old event, and a voter under 1 µs on its row.
+
 ## No free bytes at a second home
 
 Gathering only at the worker's latest home was not enough. The older home still took the worker for an owner, and read its new events as old ones free of charge.

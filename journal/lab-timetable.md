@@ -42,3 +42,14 @@ Against that log in memory, at 400,000 events/s from 210 producers, the lab's ow
 5.0 µs of CPU an event and about 23,000 allocations for 1.6 million events (`BenchmarkTheLoadAlone`,
 4 cores of a busy machine, three runs). A producer sends at most once a millisecond, and that wait
 counts as latency.
+
+## A thousand hosts
+
+Three things that were harmless on 80 hosts grew with the plan. Every process asked the time 20 times a second, of a host that also produced. Every workers' host asked for all lanes twice a second at the end.
+And one missing record voided the run. Now the questions are spaced by the size of the plan, the timekeeper can have a host to itself, 16 processes read the backlog, and a missing record is a problem beside the figures.
+
+Outages from outside must be found in the records. The watcher's view of a quorum comes late by its own redialling, which would flatter the time to the first acknowledgement. So each broker notes when it starts, or hears the timekeeper
+after a silence. That covers power, freezes and partitions alike, but not a partition that leaves the timekeeper with the minority.
+
+A latency histogram for each lane and second would let the judge leave out hostile workers' lanes exactly, but would take some 50 KB for five lanes. A worker keeps those only for the events that it inherited. Events that queue behind
+them still count, so the figure errs on the high side.

@@ -101,6 +101,21 @@ func TestTheCacheIsBoundedInBytesAndAge(t *testing.T) {
 	}
 }
 
+func TestEventsStayInMemoryUntilAConsumerThatIsBehindHasThem(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.reader(1)
+	p.subscribe(1, 0)
+	for range 5 {
+		r.append(1000, 0)
+		r.RunFor(cacheAge)
+	}
+	p.subscribe(plenty, 0)
+	r.RunFor(time.Second)
+	if end := p.lastPart().End; end != 5 || r.reads != 0 || len(r.feed.cache.blocks) > 0 {
+		t.Fatalf("%d events came, after %d reads of the disk, and %d blocks are still held", end, r.reads, len(r.feed.cache.blocks))
+	}
+}
+
 func TestNothingIsAddedToADeepQueue(t *testing.T) {
 	r := newRig(t, Config{CacheBytes: 1})
 	p := r.reader(1)

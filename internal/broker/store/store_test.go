@@ -25,6 +25,30 @@ import (
 
 var firstChapter = payloads.Chapter{Height: 10, Hash: proof.Hash{1}}
 
+func TestALargeReadGoesToTheStoreThatLastHadItsStream(t *testing.T) {
+	r := newRig(t, 3)
+	home, keeper, other := r.stores[0], r.stores[1], r.stores[2]
+	usual, stray := r.bundle(0, 100), r.bundle(1, 200)
+	if err := errors.Join(r.keep(r.id(keeper), usual), r.keep(r.id(other), stray)); err != nil {
+		t.Fatal(err)
+	}
+	part, event := eventOf(usual)
+	parts, want := slices.Repeat([]payloads.Part{part}, 1000), slices.Repeat([][]byte{event}, 1000)
+	askedOfOther := func() int {
+		before := other.Usage.ReadFrom(self)
+		if got := r.read(home.Bulk(), home.Loop, parts...); !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Fatal("the events were read wrongly")
+		}
+		r.RunFor(10 * time.Millisecond)
+		return other.Usage.ReadFrom(self) - before
+	}
+	if first, second := askedOfOther(), askedOfOther(); first < len(parts) || second >= len(parts) {
+		t.Errorf("a store with none of the events was sent %d bytes, and then %d", first, second)
+	}
+	parts[500], want[500] = eventOf(stray)
+	askedOfOther()
+}
+
 func TestABundlesWholeLife(t *testing.T) {
 	for _, stores := range []int{0, 2} {
 		t.Run(fmt.Sprint(stores, " stores"), func(t *testing.T) {

@@ -83,7 +83,8 @@ func (w *witness) checkTerm(voter wire.MemberID, term uint64) {
 	// A broker that has lost its disk goes by old keys again, and may join the thief for one change of leader.
 	forgets := slices.ContainsFunc(w.run.plan.characters, func(c character) bool { return c != sound && c != doomed && c != lying })
 	// One honest broker that has taken a plan, and f liars, lead the rest to any term up to the plan's.
-	recovered := slices.ContainsFunc(w.plannedTerms, func(first uint64) bool { return term < first+farTerms })
+	misled := slices.Contains(w.run.plan.characters, lying)
+	recovered := slices.ContainsFunc(w.plannedTerms, func(first uint64) bool { return (misled || first <= term) && term < first+farTerms })
 	if term >= farTerms && !recovered && !forgets {
 		w.run.violate(TermsInTurn, "broker %d votes in term %d, after term %d", voter, term, w.term)
 	}
