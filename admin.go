@@ -93,7 +93,7 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := control.CheckOneMember(current, checked); err != nil {
+	if err := cmp.Or(control.CheckOneMember(current, checked), checkReadingKeys(current, checked)); err != nil {
 		return nil, err
 	}
 	if len(config.Differences(current.Config, checked.Config)) == 0 {

@@ -90,11 +90,30 @@ func SetStores(member string, addresses ...string) Change {
 // certificate from the old CA stops working. The member keeps its stores, unless the card lists others.
 func ReplaceMember(card Card) Change {
 	return changeMember(card.Name, func(m *wire.Member) {
-		m.Ca, m.BrokerKey, m.Address = card.CA, card.BrokerKey, card.Address
+		m.Ca, m.BrokerKey, m.Address, m.ReadingKey = card.CA, card.BrokerKey, card.Address, card.ReadingKey
 		if len(card.Stores) > 0 {
 			identity.SetStores(m, card.Stores...)
 		}
 	})
+}
+
+// SetReadingKeys gives the members of some cards the reading keys on them. Later events of
+// private topics are closed to their old ones. It takes version 3 of the rules.
+func SetReadingKeys(cards ...Card) Change {
+	return Change{func(c *wire.Cluster) error {
+		if rules := identity.RulesOf(c); rules < identity.ThirdRules {
+			return fmt.Errorf("reading keys take version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, rules)
+		}
+		for _, card := range cards {
+			if len(card.ReadingKey) == 0 {
+				return fmt.Errorf("the card of %s has no reading key: that member must run tallylog setup reading-key", card.Name)
+			}
+			if err := changeMember(card.Name, func(m *wire.Member) { m.ReadingKey = card.ReadingKey }).apply(c); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
 }
 
 func changeMember(name string, edit func(*wire.Member)) Change {

@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
@@ -58,7 +58,8 @@ type ProvenLie struct {
 
 // Prove returns a small file that shows anyone with the cluster file who signed one
 // event, its lane, offset and time, and who has committed or rejected it. It holds
-// that event's key and value, and no other's.
+// that event's key and value, and no other's. If the client cannot open the event, the
+// file shows only the rest.
 func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, offset uint64) ([]byte, error) {
 	// The groups must be the present ones, or a commit could be left out.
 	if _, err := c.describe(ctx); err != nil {
@@ -83,6 +84,9 @@ func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, of
 	if p.Event, err = c.ask(ctx, &wire.Query{Height: now.Height, Attest: true, Question: &wire.Query_Event{Event: asked}}); err != nil {
 		return nil, err
 	}
+	if err := c.disclose(p); err != nil {
+		return nil, err
+	}
 	for _, group := range c.core.Trust.Cluster().Config.Groups {
 		if group.Topic == topic.Id {
 			if err := c.proveRecords(ctx, p, group.Name); err != nil {
@@ -91,6 +95,22 @@ func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, of
 		}
 	}
 	return dispute.EncodeEvent(p), nil
+}
+
+// disclose adds the key of an encrypted event.
+func (c *Client) disclose(p *wire.EventProof) error {
+	cluster := c.core.Trust.Cluster()
+	e, err := dispute.EventOf(p)
+	if err != nil || !private.Encrypted(e.Event) {
+		return err
+	}
+	_, key, err := c.reader.Open(cluster, e.Event, e.Origin)
+	if err == nil {
+		p.EventKey = key[:]
+	} else if !errors.Is(err, ErrUnreadable) {
+		return refused(err)
+	}
+	return nil
 }
 
 // proveRecords adds the group's commit of the event, the request that made it, and the
@@ -248,11 +268,15 @@ func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.
 }
 
 func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
-	origin := lane.Origin{Member: wire.MemberID(e.Facts.Member), Time: e.Facts.Time}
 	p := &ProvenEvent{
 		Topic:  cmp.Or(cluster.Topic(e.Lane.Topic).GetName(), e.Facts.TopicName, fmt.Sprint(e.Lane.Topic)),
-		Record: newRecords(cluster, e.Lane.Number, e.Offset, []fetch.Event{{Event: e.Event, Origin: origin}})[0],
+		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
 		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session,
+	}
+	if e.Plain != nil {
+		p.fill(e.Plain, nil)
+	} else {
+		p.Err = fmt.Errorf("%w: the proof does not have its key", ErrUnreadable)
 	}
 	for _, r := range e.Records {
 		switch r.Kind {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/private"
 )
 
 // Every failed send or request matches exactly one of these two, by errors.Is.
@@ -37,6 +38,11 @@ var (
 	ErrConflict = client.ErrConflict
 	// ErrOutdated means that the cluster follows later rules than this package has.
 	ErrOutdated = identity.ErrOutdated
+	// ErrNoReadingKey means that a reader of a private topic has no reading key in the
+	// configuration, or that this client's key file lacks its member's.
+	ErrNoReadingKey = private.ErrNoReadingKey
+	// ErrUnreadable is what every [Record.Err] matches.
+	ErrUnreadable = private.ErrUnreadable
 	// ErrClosed means that Close was called.
 	ErrClosed = client.ErrClosed
 )

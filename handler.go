@@ -32,6 +32,8 @@ type Batch struct {
 // Returning nil commits the batch. After an error or a panic nothing is committed, and the
 // batch comes again after a pause. The context ends when the lane is lost, with a [Loss]
 // as its [context.Cause].
+//
+// An event with a [Record.Err] is listed as rejected when its batch is committed.
 type Handler func(ctx context.Context, batch Batch) error
 
 // Reject returns the error by which a handler passes over one event of its batch for
@@ -156,12 +158,25 @@ func (c *calls) mustFollow(lane uint32) <-chan struct{} {
 
 func (c *calls) call(ctx context.Context, fence Fence, call worker.Call) error {
 	client := c.worker.client
-	events := newRecords(client.core.Trust.Cluster(), call.Lane, call.Offset, call.Events)
+	events, err := client.records(call.Lane, call.Offset, call.Events)
+	if err != nil {
+		client.log.WarnContext(ctx, "a lane waits", "error", err)
+		return err
+	}
+	var unreadable worker.Unreadable
+	for i := range events {
+		if e := &events[i]; e.Err != nil {
+			unreadable = append(unreadable, worker.Rejection{Offset: e.Offset, Reason: e.Err.Error()})
+		}
+	}
 	// The process may have been paused since the loop looked at the lease.
 	if ctx.Err() != nil || !call.Lease.Holds(client.loop) {
 		return errLeaseLapsed
 	}
-	return c.worker.handler(ctx, Batch{fence, events})
+	if err := c.worker.handler(ctx, Batch{fence, events}); err != nil || unreadable == nil {
+		return err
+	}
+	return unreadable
 }
 
 // stop cancels the calls in hand, and waits for them until ctx ends.

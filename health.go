@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -31,6 +32,7 @@ const (
 	ProblemLeader      ProblemKind = "leader"
 	ProblemRetention   ProblemKind = "retention"
 	ProblemRules       ProblemKind = "rules"
+	ProblemReadingKey  ProblemKind = "reading_key"
 	ProblemLate        ProblemKind = "late"
 	ProblemLied        ProblemKind = "lied"
 	ProblemDown        ProblemKind = "down"
@@ -129,6 +131,11 @@ func (s *Status) clusterProblems(cluster *identity.Cluster) []Problem {
 	}
 	if advice := s.recoveryAdvice(); advice != "" {
 		add(ProblemRecovery, "%s", advice)
+	}
+	for _, t := range cluster.Config.GetTopics() {
+		if id := wire.TopicID(t.Id); private.Keyless(cluster, id) != nil {
+			add(ProblemReadingKey, "writes wait, since %v", private.CheckReaders(cluster, id))
+		}
 	}
 	for _, g := range s.Late {
 		// With no workers, as between two runs of a job, a group is late by design.

@@ -1,6 +1,8 @@
 package tallylog
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,18 +29,37 @@ type Record struct {
 	// Timestamp is what the producer said. Appended is the time of the block that
 	// ordered the event, which no f brokers can set.
 	Timestamp, Appended time.Time
+	// Err is set if the event is encrypted and cannot be opened. It then has no Key, Value or Headers.
+	Err error
 }
 
-func newRecords(c *identity.Cluster, laneNumber uint32, first uint64, events []fetch.Event) []Record {
+// records opens a lane's events. It fails only with ErrNoReadingKey, and then has those before the first that needs the key.
+func (c *Client) records(laneNumber uint32, first uint64, events []fetch.Event) ([]Record, error) {
+	cluster := c.core.Trust.Cluster()
 	records := make([]Record, len(events))
 	for i, e := range events {
-		key, value := e.Event.KeyValue()
-		records[i] = Record{
-			Lane: int(laneNumber), Offset: first + uint64(i),
-			Key: key, Value: value, Headers: slices.Collect(e.Event.Headers()),
-			Member: c.Member(e.Origin.Member).GetName(), Session: uint64(e.Origin.Producer),
-			Timestamp: time.Unix(0, e.Event.Timestamp()), Appended: time.Unix(0, e.Origin.Time),
+		r := &records[i]
+		*r = newRecord(cluster, laneNumber, first+uint64(i), e.Event, e.Origin)
+		plain, _, err := c.reader.Open(cluster, e.Event, e.Origin)
+		if errors.Is(err, ErrNoReadingKey) {
+			return records[:i], fmt.Errorf("lane %d, offset %d: %w", r.Lane, r.Offset, err)
 		}
+		r.fill(plain, err)
 	}
-	return records
+	return records, nil
+}
+
+// newRecord has all that brokers can see of an event.
+func newRecord(c *identity.Cluster, laneNumber uint32, offset uint64, e lane.Event, origin lane.Origin) Record {
+	return Record{
+		Lane: int(laneNumber), Offset: offset, Member: c.Member(origin.Member).GetName(), Session: uint64(origin.Producer),
+		Timestamp: time.Unix(0, e.Timestamp()), Appended: time.Unix(0, origin.Time),
+	}
+}
+
+func (r *Record) fill(plain lane.Event, err error) {
+	if r.Err = err; err == nil {
+		r.Key, r.Value = plain.KeyValue()
+		r.Headers = slices.Collect(plain.Headers())
+	}
 }

@@ -109,7 +109,7 @@ func TestDisconnectMovesLanesToAnotherWorker(t *testing.T) {
 func TestWritesNeedAQuorumOfBrokers(t *testing.T) {
 	t.Parallel()
 	ctx := deadline(t)
-	cluster := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: "orders", Lanes: 1, Writers: []string{"bank-3"}}}})
+	cluster := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: "orders", Lanes: 1, Writers: []string{"bank-3"}, Readers: []string{"*"}}}})
 	if err := send(ctx, cluster.Client(0), "orders"); !errors.Is(err, tallylog.ErrDenied) {
 		t.Errorf("a member that is no writer got %v", err)
 	}

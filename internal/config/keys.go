@@ -20,11 +20,16 @@ func CreateKey(path string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	der, err := x509.MarshalPKCS8PrivateKey(key)
+	text, err := encodeKey(key)
 	if err != nil {
 		return nil, err
 	}
-	return key, Create(path, pem.EncodeToMemory(&pem.Block{Type: pemKey, Bytes: der}), Secret)
+	return key, Create(path, text, Secret)
+}
+
+func encodeKey(key any) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: pemKey, Bytes: der}), err
 }
 
 // ReadKey is the one place where a secret becomes a crypto.Signer. It refuses a

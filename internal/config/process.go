@@ -2,9 +2,11 @@ package config
 
 import (
 	"cmp"
+	"crypto/ecdh"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/private"
 )
 
 const (
@@ -23,6 +25,9 @@ type ProfileFile struct {
 type Profile struct {
 	Identity
 	Approvers []Identity
+	// ReadingKeys are those in the key file at KeyPath, where later ones will appear.
+	ReadingKeys []*ecdh.PrivateKey
+	KeyPath     string
 }
 
 // LoadProfile reads a profile and all that it names.
@@ -35,7 +40,10 @@ func LoadProfile(path string) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	profile := &Profile{Identity: id}
+	profile := &Profile{Identity: id, KeyPath: Beside(path, file.Key)}
+	if profile.ReadingKeys, err = ReadReadingKeys(profile.KeyPath); err != nil {
+		return nil, err
+	}
 	for _, approver := range file.Approvers {
 		other, err := approver.identity(path, id.Known, identity.Admin)
 		if err != nil {
@@ -44,6 +52,11 @@ func LoadProfile(path string) (*Profile, error) {
 		profile.Approvers = append(profile.Approvers, other)
 	}
 	return profile, nil
+}
+
+// Reader opens private topics' events with the profile's keys.
+func (p *Profile) Reader() *private.Reader {
+	return private.NewReader(p.Credential.Member, p.ReadingKeys, func() ([]*ecdh.PrivateKey, error) { return ReadReadingKeys(p.KeyPath) })
 }
 
 // BrokerFile is a broker's own settings. Those that all share are in the cluster file.

@@ -21,6 +21,8 @@ type Card struct {
 	BrokerKey Base64   `toml:"broker_key" json:"broker_key"`
 	CA        Base64   `toml:"ca" json:"ca"`
 	Stores    []string `toml:"stores,omitempty" json:"stores,omitempty"`
+	// ReadingKey is what private topics' events are encrypted to.
+	ReadingKey Base64 `toml:"reading_key,omitempty" json:"reading_key,omitempty"`
 }
 
 // Terms are all that members agree on, but for their cards. It is the readable
@@ -71,14 +73,14 @@ var copiesNames = []string{wire.Copies_COPIES_FULL: "full", wire.Copies_COPIES_D
 
 // Wire returns the member as a configuration first lists it.
 func (c Card) Wire() *wire.Member {
-	m := &wire.Member{Name: c.Name, Address: c.Address, BrokerKey: c.BrokerKey, Ca: c.CA}
+	m := &wire.Member{Name: c.Name, Address: c.Address, BrokerKey: c.BrokerKey, Ca: c.CA, ReadingKey: c.ReadingKey}
 	identity.SetStores(m, c.Stores...)
 	return m
 }
 
 // CardOf undoes Card.Wire.
 func CardOf(m *wire.Member) Card {
-	return Card{m.Name, m.Address, m.BrokerKey, m.Ca, identity.StoresOf(m)}
+	return Card{m.Name, m.Address, m.BrokerKey, m.Ca, identity.StoresOf(m), m.ReadingKey}
 }
 
 // Wire returns version 1 of a configuration. It resolves names and checks nothing else.

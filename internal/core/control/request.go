@@ -76,7 +76,8 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 
 // needsThirdRules reports whether a request has a field that a build without those rules takes as unknown.
 func needsThirdRules(request *wire.Request) bool {
-	return identity.NamesStores(request.GetPropose().GetNext()) || request.GetDescribeCluster().GetProposal() != nil
+	next := request.GetPropose().GetNext()
+	return identity.NamesStores(next) || identity.NamesReadingKeys(next) || request.GetDescribeCluster().GetProposal() != nil
 }
 
 // authentic reports whether a request that was opened under some version of the

@@ -50,10 +50,10 @@ func NamesStores(config *wire.Cluster) bool {
 
 // Read returns a configuration as a build with only these rules reads it.
 func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
-	if r < ThirdRules && NamesStores(config) {
+	if r < ThirdRules && (NamesStores(config) || NamesReadingKeys(config)) {
 		config = proto.CloneOf(config)
 		for _, m := range config.Members {
-			m.Stores = nil
+			m.Stores, m.ReadingKey = nil, nil
 		}
 	}
 	return config

@@ -26,6 +26,8 @@ const (
 	EventOverhead = 28
 	// MaxEventSize bounds the key, value and headers of one event together.
 	MaxEventSize = 1 << 20
+	// ContentsOverhead is how much of EventOverhead is in the contents, which start at the key's length.
+	ContentsOverhead = 8
 
 	headerOverhead = 8
 	missing        = math.MaxUint32
@@ -73,6 +75,11 @@ func (f *Fields) Append(b []byte) []byte {
 	b = le.AppendUint32(b, uint32(f.Lane.Topic))
 	b = le.AppendUint32(b, f.Lane.Number)
 	b = le.AppendUint64(b, uint64(f.Timestamp))
+	return f.AppendContents(b)
+}
+
+// AppendContents encodes only the key, value and headers.
+func (f *Fields) AppendContents(b []byte) []byte {
 	b = appendLength(appendLength(b, f.Key), f.Value)
 	b = append(append(b, f.Key...), f.Value...)
 	for _, h := range f.Headers {
@@ -101,7 +108,7 @@ func CutEvent(b []byte) (e Event, rest []byte, err error) {
 	if size < EventOverhead || size > min(int64(len(b)), EventOverhead+MaxEventSize) {
 		return nil, nil, ErrMalformed
 	}
-	_, _, headers, ok := cutPair(b[EventOverhead-headerOverhead : size])
+	_, _, headers, ok := cutPair(b[EventOverhead-ContentsOverhead : size])
 	for ok && len(headers) > 0 {
 		_, _, headers, ok = cutPair(headers)
 	}
@@ -131,6 +138,19 @@ func cutField(b []byte, length uint32) (field, rest []byte, ok bool) {
 	return b[:length:length], b[length:], true
 }
 
+// WithContents returns an event of the same lane and timestamp. Its contents, of up to size
+// bytes, are what fill appends, and may be untrusted.
+func (e Event) WithContents(size int, fill func([]byte) ([]byte, error)) (Event, error) {
+	const head = EventOverhead - ContentsOverhead
+	b, err := fill(append(make([]byte, 0, head+size), e[:head]...))
+	if err != nil {
+		return nil, err
+	}
+	le.PutUint32(b, uint32(len(b)))
+	e, _, err = CutEvent(b)
+	return e, err
+}
+
 // Lane returns the lane that the event is for.
 func (e Event) Lane() ID { return ID{wire.TopicID(le.Uint32(e[4:])), le.Uint32(e[8:])} }
 
@@ -139,14 +159,14 @@ func (e Event) Timestamp() int64 { return int64(le.Uint64(e[12:])) }
 
 // KeyValue returns the key and value without copying them. A missing one is nil.
 func (e Event) KeyValue() (key, value []byte) {
-	key, value, _, _ = cutPair(e[EventOverhead-headerOverhead:])
+	key, value, _, _ = cutPair(e[EventOverhead-ContentsOverhead:])
 	return key, value
 }
 
 // Headers yields the headers in order.
 func (e Event) Headers() iter.Seq[Header] {
 	return func(yield func(Header) bool) {
-		_, _, rest, _ := cutPair(e[EventOverhead-headerOverhead:])
+		_, _, rest, _ := cutPair(e[EventOverhead-ContentsOverhead:])
 		for len(rest) > 0 {
 			var name, value []byte
 			name, value, rest, _ = cutPair(rest)

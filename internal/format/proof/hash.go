@@ -39,6 +39,7 @@ const (
 	KindExtract
 	KindExtractBatch
 	KindExtractRecord
+	KindEventKey
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

@@ -26,7 +26,8 @@ type EventProof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Event         *Attested              `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
 	Records       []*Attested            `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	Requests      [][]byte               `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"` // the SignedRequests that those name
+	Requests      [][]byte               `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`                 // the SignedRequests that those name
+	EventKey      []byte                 `protobuf:"bytes,4,opt,name=event_key,json=eventKey,proto3" json:"event_key,omitempty"` // opens the event, if it is encrypted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +79,13 @@ func (x *EventProof) GetRecords() []*Attested {
 func (x *EventProof) GetRequests() [][]byte {
 	if x != nil {
 		return x.Requests
+	}
+	return nil
+}
+
+func (x *EventProof) GetEventKey() []byte {
+	if x != nil {
+		return x.EventKey
 	}
 	return nil
 }
@@ -147,12 +155,13 @@ var File_dispute_proto protoreflect.FileDescriptor
 
 const file_dispute_proto_rawDesc = "" +
 	"\n" +
-	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\fsigned.proto\"\x80\x01\n" +
+	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\fsigned.proto\"\x9d\x01\n" +
 	"\n" +
 	"EventProof\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x05event\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.tallylog.AttestedR\arecords\x12\x1a\n" +
-	"\brequests\x18\x03 \x03(\fR\brequests\"\x96\x01\n" +
+	"\brequests\x18\x03 \x03(\fR\brequests\x12\x1b\n" +
+	"\tevent_key\x18\x04 \x01(\fR\beventKey\"\x96\x01\n" +
 	"\bAttested\x12%\n" +
 	"\x05query\x18\x01 \x01(\v2\x0f.tallylog.QueryR\x05query\x12-\n" +
 	"\x06answer\x18\x02 \x01(\v2\x15.tallylog.QueryAnswerR\x06answer\x124\n" +

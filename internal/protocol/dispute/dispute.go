@@ -15,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
@@ -68,11 +69,25 @@ type Event struct {
 	Lane   lane.ID
 	Offset uint64
 	Event  lane.Event
-	Facts  *wire.EventFacts
+	Origin lane.Origin
+	// Plain is Event, decrypted if need be. It is nil if the proof lacks the key for that.
+	Plain lane.Event
+	Facts *wire.EventFacts
 	// Records are the commits and rejections that cover the event.
 	Records []*wire.GroupRecord
 	// WorkerKeys has the key that signed each record, where the proof holds its request.
 	WorkerKeys map[*wire.GroupRecord]identity.PublicKey
+}
+
+// EventOf returns the event that a proof is about, and checks only its form.
+func EventOf(p *wire.EventProof) (*Event, error) {
+	asked, facts := p.Event.Query.GetEvent(), p.Event.Answer.GetEvent()
+	event, _, err := lane.CutEvent(facts.GetEvent())
+	if asked == nil || err != nil {
+		return nil, errors.New("it is not about an event")
+	}
+	origin := lane.Origin{Member: wire.MemberID(facts.Member), Producer: wire.SessionID(facts.Session), Time: facts.Time}
+	return &Event{Lane: event.Lane(), Offset: asked.Offset, Event: event, Origin: origin, Facts: facts}, nil
 }
 
 // VerifyEvent checks an untrusted proof.
@@ -80,14 +95,15 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 	if err := evidence.VerifyAttested(c, p.GetEvent()); err != nil {
 		return nil, err
 	}
-	asked, facts := p.Event.Query.GetEvent(), p.Event.Answer.GetEvent()
-	event, _, err := lane.CutEvent(facts.GetEvent())
-	if asked == nil || err != nil {
-		return nil, errors.New("it is not about an event")
+	e, err := EventOf(p)
+	if err != nil {
+		return nil, err
 	}
-	e := &Event{Lane: event.Lane(), Offset: asked.Offset, Event: event, Facts: facts}
-	if !producerSigned(c, event, facts) {
+	if !producerSigned(c, e.Event, e.Facts) {
 		return nil, errors.New("the producer's signature does not cover the event")
+	}
+	if err := e.disclose(c, p.EventKey); err != nil {
+		return nil, err
 	}
 	for _, page := range p.Records {
 		if err := evidence.VerifyAttested(c, page); err != nil {
@@ -108,6 +124,21 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 		return nil, err
 	}
 	return e, nil
+}
+
+func (e *Event) disclose(c *identity.Cluster, key []byte) error {
+	switch len(key) {
+	case 0:
+		if !private.Encrypted(e.Event) {
+			e.Plain = e.Event
+		}
+		return nil
+	case len(private.EventKey{}):
+		if e.Plain, _ = private.Disclose(c, e.Event, e.Origin, private.EventKey(key)); e.Plain != nil {
+			return nil
+		}
+	}
+	return errors.New("its key does not open the event")
 }
 
 // verifyRequests finds each request's records, and requires that it says what they do.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 func (a *app) clusterUpgrade() *cobra.Command {
@@ -26,7 +27,8 @@ lacks the rules stops, and is one of the f faults until it is upgraded.`,
 		Args:    arguments(0),
 		RunE: a.timed(func(ctx context.Context, c *tallylog.Client, _ []string) error {
 			// Status alone would take a cluster that is down for one with nothing newer.
-			if _, err := c.DescribeCluster(ctx); err != nil {
+			cluster, err := c.DescribeCluster(ctx)
+			if err != nil {
 				return unwritten(err)
 			}
 			status, err := c.Status(ctx)
@@ -41,6 +43,9 @@ lacks the rules stops, and is one of the f faults until it is upgraded.`,
 			p, err := c.Admin().Upgrade(ctx, reason, status.RulesOffered(), without...)
 			if err != nil {
 				return err
+			}
+			if status.Rules < int(identity.ThirdRules) {
+				noteRestricted(cluster)
 			}
 			return a.printProposal(p)
 		}),

@@ -152,6 +152,10 @@ func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, 
 			}
 			continue
 		}
+		if record.Err != nil {
+			note("lane %d, offset %d, from %s: %v", record.Lane, record.Offset, record.Member, record.Err)
+			continue
+		}
 		if r.keySep != "" && record.Key != nil {
 			text.Write(r.shown(record.Key))
 			text.WriteString(r.keySep)

@@ -231,6 +231,9 @@ func (a *app) awaitDev(ctx context.Context, dir devnet.Dir) error {
 	if err == nil {
 		err = upgradeDev(ctx, c)
 	}
+	if err == nil {
+		err = giveDevReadingKeys(ctx, c, dir)
+	}
 	if err != nil {
 		return err
 	}

@@ -127,8 +127,12 @@ func printProven(t *table, e *tallylog.ProvenEvent) {
 	t.row("Place", fmt.Sprintf("topic %s, lane %d, offset %d", e.Topic, e.Lane, e.Offset))
 	t.row("Appended", fmt.Sprintf("%s, in block %d", e.Appended.UTC().Format(time.RFC3339Nano), e.Height))
 	t.row("Signed by", fmt.Sprintf("member %s, with key %s", e.Member, hex.EncodeToString(e.ProducerKey)))
-	t.row("Key", fmt.Sprintf("%q", e.Key))
-	t.row("Value", fmt.Sprintf("%q", e.Value))
+	if e.Err != nil {
+		t.row("Contents", e.Err.Error())
+	} else {
+		t.row("Key", fmt.Sprintf("%q", e.Key))
+		t.row("Value", fmt.Sprintf("%q", e.Value))
+	}
 	for _, h := range e.Headers {
 		t.row("Header", fmt.Sprintf("%q: %q", h.Name, h.Value))
 	}

@@ -24,6 +24,8 @@ type recordLine struct {
 	Appended  time.Time `json:"appended"`
 	// Pinned says that the event has a key, and that its producer chose another lane than the key's.
 	Pinned bool `json:"pinned,omitempty"`
+	// Error says why the event cannot be opened. The line then has no key or value.
+	Error string `json:"error,omitempty"`
 }
 
 type headerLine struct {
@@ -35,6 +37,10 @@ type headerLine struct {
 
 func newRecordLine(r *tallylog.Record, epoch *uint64) *recordLine {
 	line := &recordLine{Lane: r.Lane, Offset: r.Offset, Epoch: epoch, Member: r.Member, Timestamp: r.Timestamp.UTC(), Appended: r.Appended.UTC()}
+	if r.Err != nil {
+		line.Error = r.Err.Error()
+		return line
+	}
 	line.Key, line.KeyBase64 = textOrBinary(r.Key)
 	line.Value, line.ValueBase64 = textOrBinary(r.Value)
 	for _, h := range r.Headers {

@@ -15,7 +15,7 @@ func (a *app) member() *cobra.Command {
 		members.list(a, printMembers), members.describe(a, "NAME", "bank-0", printMember),
 		a.memberBan("ban", "Propose to shut out a member's clients and relays", true),
 		a.memberBan("unban", "Propose to let a banned member back", false),
-		a.memberMove(), a.memberStores(), a.memberReplace())
+		a.memberMove(), a.memberStores(), a.memberReplace(), a.memberReadingKeys())
 }
 
 func printMembers(t *table, all ...tallylog.MemberInfo) {
@@ -29,6 +29,9 @@ func printMember(t *table, m tallylog.MemberInfo) {
 	printMembers(t, m)
 	t.section("broker_key", m.BrokerKey)
 	t.row("ca", m.CA)
+	if len(m.ReadingKey) > 0 {
+		t.row("reading_key", m.ReadingKey)
+	}
 	for _, address := range m.Stores {
 		t.row("store", address)
 	}

@@ -14,7 +14,9 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/tool/salvage"
 )
@@ -28,13 +30,18 @@ func (a *app) recoverExport() *cobra.Command {
 If a member has stores, give their folders too.
 
 It prints only what the signatures in the folders, or f+1 folders together, prove. It lists
-what it had to leave out, and then exits with 1. It changes nothing and needs no keys.`,
+what it had to leave out, and then exits with 1. It changes nothing. It needs no keys, but
+for a private topic: that takes the --profile of one of its readers.`,
 		Example: "  tallylog recover export payments bank-a/data bank-b/data bank-c/data --cluster cluster.toml > payments.jsonl",
 		Args: func(cmd *cobra.Command, args []string) error {
 			return arguments(max(len(args), 2))(cmd, args)
 		},
 		RunE: a.run(func(ctx context.Context, args []string) error {
 			known, err := config.LoadCluster(clusterFile)
+			if err != nil {
+				return badInput(err)
+			}
+			reader, err := a.offlineReader()
 			if err != nil {
 				return badInput(err)
 			}
@@ -55,23 +62,41 @@ what it had to leave out, and then exits with 1. It changes nothing and needs no
 			if err != nil {
 				return err
 			}
-			return exportTopic(ctx, history, args[0])
+			return exportTopic(ctx, history, reader, args[0])
 		}),
 	}
 	requiredFlag(cmd, &clusterFile, "cluster", "the cluster `FILE`")
 	return cmd
 }
 
-func exportTopic(ctx context.Context, history *salvage.History, name string) error {
-	topic, out, events := history.Cluster.TopicNamed(name), newSink(ctx), 0
+// offlineReader opens events with the profile's keys, or with none if no profile is named.
+func (a *app) offlineReader() (*private.Reader, error) {
+	if a.profilePath() == "" {
+		return private.NewReader(identity.MaxMembers, nil, nil), nil
+	}
+	profile, err := config.LoadProfile(a.profilePath())
+	if err != nil {
+		return nil, err
+	}
+	return profile.Reader(), nil
+}
+
+func exportTopic(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
+	topic, out, events, unopened := history.Cluster.TopicNamed(name), newSink(ctx), 0, 0
 	emit := func(run lane.Run) error {
 		var text bytes.Buffer
 		encoder := newEncoder(&text)
 		for i, e := range run.Entries {
-			key, value := e.Event.KeyValue()
 			record := &tallylog.Record{
-				Lane: int(run.Lane.Number), Offset: run.Head(i).End, Key: key, Value: value, Headers: slices.Collect(e.Event.Headers()),
+				Lane: int(run.Lane.Number), Offset: run.Head(i).End,
 				Member: history.Cluster.Member(e.Origin.Member).GetName(), Timestamp: time.Unix(0, e.Event.Timestamp()), Appended: time.Unix(0, e.Origin.Time),
+			}
+			var plain lane.Event
+			if plain, _, record.Err = reader.Open(history.Cluster, e.Event, e.Origin); record.Err != nil {
+				unopened++
+			} else {
+				record.Key, record.Value = plain.KeyValue()
+				record.Headers = slices.Collect(plain.Headers())
 			}
 			if err := encoder.Encode(newTopicLine(record, nil, int(topic.GetLanes()))); err != nil {
 				return err
@@ -95,5 +120,8 @@ func exportTopic(ctx context.Context, history *salvage.History, name string) err
 		return badInputf("topic %q not found as of block %d, the last that the folders prove", name, history.Height)
 	}
 	note("Exported %s, as of block %d. Other brokers' folders may hold later blocks.", english.Plural(events, "event", ""), history.Height)
-	return failIfAny(len(history.Doubts))
+	if unopened > 0 {
+		note("%d of them could not be opened. A private topic takes the --profile of one of its readers.", unopened)
+	}
+	return failIfAny(len(history.Doubts) + unopened)
 }

@@ -178,6 +178,9 @@ func (d Dir) layCluster(spec Spec, folders []*member.Folder) error {
 	if err != nil {
 		return err
 	}
+	for m, listed := range cluster.Config.Members {
+		file.Members[m].ReadingKey = listed.ReadingKey // which earlier rules and their programs lack
+	}
 	paths := []string{d.Cluster()}
 	for _, f := range folders {
 		signature, err := f.Sign(cluster)

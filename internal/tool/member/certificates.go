@@ -37,7 +37,7 @@ func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration
 		return identity.Peer{}, err
 	}
 	files, settingsFile := f.Identity(name), name+".toml"
-	yetToCome := []string{SignatureFile, ClusterFile}
+	yetToCome := []string{SignatureFile, ClusterFile, readingKeyFile}
 	for _, file := range []string{files.Key, files.Certificate, settingsFile} {
 		if _, err := os.Lstat(f.Path(file)); !errors.Is(err, fs.ErrNotExist) || slices.Contains(yetToCome, file) {
 			return identity.Peer{}, fmt.Errorf("%s is taken: choose another name, or renew the certificate", f.Path(file))
@@ -45,6 +45,9 @@ func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration
 	}
 	signer, err := config.CreateKey(f.Path(files.Key))
 	if err != nil {
+		return identity.Peer{}, err
+	}
+	if err := f.shareReadingKeys(name, roles); err != nil {
 		return identity.Peer{}, err
 	}
 	key, err := identity.KeyOf(signer)

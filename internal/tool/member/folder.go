@@ -25,6 +25,8 @@ const (
 
 	brokerName = "broker"
 	caKeyFile  = "ca.key"
+	// readingKeyFile has every reading key that the member has had.
+	readingKeyFile = "reading.key"
 )
 
 // Folder is a member's folder, with its CA loaded.
@@ -35,7 +37,7 @@ type Folder struct {
 	authority identity.Authority
 }
 
-// Create makes a member's CA, its broker's key, certificate and settings, and its card.
+// Create makes a member's CA, its broker's key, certificate and settings, its reading key, and its card.
 func Create(dir, name, address string, stores ...string) (*Folder, error) {
 	f := &Folder{Dir: dir, Card: config.Card{Name: name, Address: address, Stores: stores}}
 	if err := cmp.Or(identity.CheckName("member", name), identity.CheckAddress(address), identity.CheckStores(f.Card.Wire())); err != nil {
@@ -57,6 +59,9 @@ func Create(dir, name, address string, stores ...string) (*Folder, error) {
 		return nil, err
 	}
 	f.Card.CA, f.Card.BrokerKey = f.authority.Certificate, broker.Key[:]
+	if err := f.drawReadingKey(); err != nil {
+		return nil, err
+	}
 	return f, config.Create(f.Path(CardFile), config.Encode(f.Card), config.Public)
 }
 
@@ -80,7 +85,11 @@ func (f *Folder) Path(name string) string { return filepath.Join(f.Dir, name) }
 // Sign consents to a cluster, which must list the member's card unchanged.
 func (f *Folder) Sign(c *identity.Cluster) (config.Signature, error) {
 	id, ok := c.MemberNamed(f.Card.Name)
-	if !ok || !bytes.Equal(config.Encode(config.CardOf(c.Member(id))), config.Encode(f.Card)) {
+	card := f.Card
+	if c.Rules() < identity.ThirdRules {
+		card.ReadingKey = nil
+	}
+	if !ok || !bytes.Equal(config.Encode(config.CardOf(c.Member(id))), config.Encode(card)) {
 		return config.Signature{}, fmt.Errorf("the cluster file does not list %s as %s describes it", f.Card.Name, f.Path(CardFile))
 	}
 	signature, err := c.Sign(f.authority.Signer, config.DomainFounding, nil)

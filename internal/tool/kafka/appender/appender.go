@@ -41,7 +41,7 @@ var (
 	// errClaimLost means that the slot went to another owner first.
 	errClaimLost = errors.New("the producer name has another owner")
 	// Kafka's answer has only the first offset, and only one send's offsets are sure to follow it.
-	errTooLarge = fmt.Errorf("a batch may have %d records and just under %d MiB, decompressed and with %d bytes more for each record: %w",
+	errTooLarge = fmt.Errorf("a batch may have %d records and just under %d MiB, decompressed and with %d bytes more for each record, and what a private topic adds to each: %w",
 		batch.MaxEvents, batch.MaxBytes>>20, lane.EventOverhead, kerr.MessageTooLarge)
 )
 
@@ -81,7 +81,7 @@ func (a *Appender) NewProducer() int64 {
 // opens, or the start of a half-stored batch is looked for.
 func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error) {
 	switch {
-	case fit(b.Events) < len(b.Events):
+	case a.fit(b.Events) < len(b.Events):
 		return Receipt{}, errTooLarge
 	case b.ProducerID < 0:
 		return a.AppendInParts(ctx, b.Events)
@@ -111,7 +111,10 @@ func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (
 		s.session = &session{producer: p}
 	}
 	for len(events) > 0 && err == nil {
-		n := fit(events)
+		n := a.fit(events)
+		if n == 0 {
+			return Receipt{}, errTooLarge
+		}
 		r, err = s.session.send(ctx, events[:n], nil)
 		events = events[n:]
 	}

@@ -69,6 +69,7 @@ type search struct {
 type sighted struct {
 	offset uint64
 	digest digest
+	closed bool // it could not be opened
 }
 
 func (s *search) wait(ctx context.Context) error {
@@ -101,7 +102,7 @@ func (s *search) interrupted() bool {
 }
 
 func (s *search) finish(err error) {
-	if errors.Is(err, tallylog.ErrDenied) || errors.Is(err, tallylog.ErrTrimmed) {
+	if errors.Is(err, tallylog.ErrDenied) || errors.Is(err, tallylog.ErrNoReadingKey) || errors.Is(err, tallylog.ErrTrimmed) {
 		s.giveUp()
 		return
 	}
@@ -133,7 +134,7 @@ func (s *search) begin(ctx context.Context, kept tallylog.LaneRange) {
 
 func (s *search) see(r *tallylog.Record) {
 	if s.from <= r.Offset && r.Offset < s.to && slices.Contains(s.sessions[:], r.Session) {
-		s.round = append(s.round, sighted{r.Offset, digestOfOne(r.Key, r.Value)})
+		s.round = append(s.round, sighted{r.Offset, digestOfOne(r.Key, r.Value), r.Err != nil})
 	}
 }
 
@@ -142,6 +143,8 @@ func (s *search) step(kept tallylog.LaneRange) {
 	const fewest = 16
 	s.later, s.round = append(s.round, s.later...), nil
 	switch {
+	case slices.ContainsFunc(s.later, func(e sighted) bool { return e.closed }):
+		s.giveUp()
 	case len(s.later) >= s.behind:
 		s.finish(s.judge(s.later[len(s.later)-s.behind:][:s.count]))
 	case s.from <= kept.Start || s.searched >= maxSearched:

@@ -163,10 +163,11 @@ func (s *session) lastFailed() bool {
 }
 
 // fit returns how many of the first events make one send.
-func fit(events []tallylog.Event) int {
-	size := 0
+func (a *Appender) fit(events []tallylog.Event) int {
+	size, overhead := 0, a.clients.Any().Overhead(events[0].Topic)
 	for n := range events {
-		if size += lane.EventOverhead + events[n].Size(); size > batch.MaxEventBytes || n == batch.MaxEvents {
+		one := events[n].Size() + overhead
+		if size += lane.EventOverhead + one; size > batch.MaxEventBytes || one > tallylog.MaxEventSize || n == batch.MaxEvents {
 			return n
 		}
 	}

@@ -34,6 +34,9 @@ func Dial(dial func() (*tallylog.Client, error)) (*Pool, error) {
 // Next returns each client in turn.
 func (p *Pool) Next() *tallylog.Client { return p.clients[p.turn.Add(1)%uint32(len(p.clients))] }
 
+// Any returns a client for a question that makes no work.
+func (p *Pool) Any() *tallylog.Client { return p.clients[0] }
+
 // Close closes every client.
 func (p *Pool) Close() {
 	for _, client := range p.clients {

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/private"
 )
 
 const (
@@ -157,6 +158,8 @@ func (r *reader) record(e *tallylog.Event) (millis int64, err error) {
 // complete gives an event its timestamp, unless it is past the limits.
 func complete(e *tallylog.Event, millis int64) error {
 	switch {
+	case private.Marked(e.Key):
+		return fmt.Errorf("its key starts with the bytes that mark an encrypted event: %w", kerr.InvalidRecord)
 	case e.Size() > tallylog.MaxEventSize:
 		return fmt.Errorf("it has %d bytes, and the most is %d: %w", e.Size(), tallylog.MaxEventSize, kerr.MessageTooLarge)
 	case millis < -maxMillis || millis > maxMillis:

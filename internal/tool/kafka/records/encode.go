@@ -17,6 +17,8 @@ const (
 	reserved = "tallylog-"
 	// MemberHeader names the member whose producer signed the event.
 	MemberHeader = reserved + "member"
+	// ErrorHeader says why an event cannot be opened. Its record has no key or value.
+	ErrorHeader = reserved + "error"
 	// EpochHeader is followed by a group's name, and has the lane's epoch in that group, in decimal.
 	EpochHeader = reserved + "epoch."
 )
@@ -59,6 +61,9 @@ func appendRecord(b []byte, e *tallylog.Record, index int32, millis int64, stamp
 		if !strings.HasPrefix(h.Name, reserved) {
 			headers = append(headers, h)
 		}
+	}
+	if e.Err != nil {
+		headers = append(headers, tallylog.Header{Name: ErrorHeader, Value: []byte(e.Err.Error())})
 	}
 	headers = append(headers, stamps...)
 	count := int32(len(headers) + 1)

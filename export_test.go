@@ -1,0 +1,22 @@
+package tallylog
+
+import (
+	"context"
+
+	"github.com/tallyway/tallylog/internal/format/lane"
+)
+
+// SendAltered is Send for a hostile writer, which changes an event once it is encrypted.
+func (p *Producer) SendAltered(ctx context.Context, e Event, alter func(*lane.Fields)) (Pending, error) {
+	plain, err := p.place(ctx, &e)
+	if err != nil {
+		return Pending{}, err
+	}
+	protected, err := p.protect(ctx, []lane.Fields{plain})
+	if err != nil {
+		return Pending{}, err
+	}
+	alter(&protected[0])
+	ticket, _, err := p.core.Add(nil, protected)
+	return Pending{p.client, ticket}, err
+}

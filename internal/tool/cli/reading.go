@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/member"
+)
+
+func (a *app) setupReadingKey() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reading-key --dir FOLDER",
+		Short: "Make a member a new key for reading private topics",
+		Long: `Make a new reading key, and put its public half on the member's card.
+
+It is added to reading.key, and to the key file of each reader and worker in the folder
+whose certificate the cluster does not list as revoked. Give those files to their holders,
+or add reading.key to the end of the key files that they have. Then propose the card with
+member reading-keys. Older keys stay, since they open older events.`,
+		Example: "  tallylog setup reading-key --dir bank-a",
+		Args:    arguments(0),
+	}
+	return a.inFolder(cmd, func(f *member.Folder, _ []string) error {
+		revoked, err := askRevocations(cmd.Context(), f, min(a.timeout, revocationsTimeout))
+		if err != nil {
+			note("cannot tell which certificates are revoked, so all get the key: %v", err)
+			revoked = noneRevoked
+		}
+		updated, err := f.NewReadingKey(revoked)
+		if err != nil {
+			return err
+		}
+		for _, path := range updated {
+			note("updated %s", path)
+		}
+		return a.report("card", f.Path(member.CardFile))
+	})
+}
+
+func noneRevoked(identity.Peer) bool { return false }
+
+func (a *app) memberReadingKeys() *cobra.Command {
+	return a.proposing(&cobra.Command{
+		Use: "reading-keys CARD...", Short: "Propose the reading keys on some members' cards",
+		Long: `Propose the reading keys on some members' cards, which each has made with setup reading-key.
+
+Writes to a private topic wait until each of its readers has one. Once a member's key is
+replaced, later events are closed to the old one. Approvers must compare each key with a card
+that they got from that member itself.`,
+		Example: "  tallylog member reading-keys cards/*.toml",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(_ context.Context, _ *tallylog.Client, args []string) (tallylog.Change, error) {
+		cards := make([]tallylog.Card, len(args))
+		for i, path := range args {
+			if err := config.Read(path, &cards[i]); err != nil {
+				return tallylog.Change{}, badInput(err)
+			}
+		}
+		return tallylog.SetReadingKeys(cards...), nil
+	})
+}
+
+// noteRestricted says what an upgrade to the third rules does to the topics that they make private.
+func noteRestricted(cluster *tallylog.ClusterInfo) {
+	for _, t := range cluster.Topics {
+		if len(t.Readers) < len(cluster.Members) {
+			note("topic %s becomes private, and writes to it will wait for its readers' keys: have their cards ready for tallylog member reading-keys", t.Name)
+		}
+	}
+}
+
+// giveDevReadingKeys is for a development cluster that an older release made.
+func giveDevReadingKeys(ctx context.Context, c *tallylog.Client, dir devnet.Dir) error {
+	cluster, err := c.DescribeCluster(ctx)
+	if err != nil {
+		return err
+	}
+	var cards []tallylog.Card
+	for _, m := range slices.DeleteFunc(cluster.Members, func(m tallylog.MemberInfo) bool { return len(m.ReadingKey) > 0 }) {
+		f, err := member.Open(dir.Member(m.ID))
+		if err == nil {
+			_, err = f.NewReadingKey(noneRevoked)
+		}
+		if err != nil {
+			return fmt.Errorf("a reading key for %s: %w", m.Name, err)
+		}
+		cards = append(cards, f.Card)
+	}
+	if cards != nil {
+		_, err = c.Admin().Propose(ctx, "by tallylog dev", tallylog.SetReadingKeys(cards...))
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+package tallylog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// keysPoll is how often a send that waits for reading keys looks at the configuration.
+const keysPoll = 100 * time.Millisecond
+
+// Overhead returns how many bytes encryption adds to each event of a topic, under the
+// configuration that the client has. It is 0 unless the topic is private.
+func (c *Client) Overhead(topic string) int {
+	cluster := c.core.Trust.Cluster()
+	return overhead(cluster, wire.TopicID(cluster.TopicNamed(topic).GetId()))
+}
+
+func overhead(c *identity.Cluster, topic wire.TopicID) int {
+	if !c.Private(topic) {
+		return 0
+	}
+	return private.Overhead(len(c.Readers(topic)))
+}
+
+// protect encrypts those events that are for private topics. While a reader has no key, as just
+// after an upgrade, it waits as a request does for a quorum.
+func (p *Producer) protect(ctx context.Context, events []lane.Fields) ([]lane.Fields, error) {
+	protected, err := p.encrypt(events)
+	if !errors.Is(err, ErrNoReadingKey) {
+		return protected, err
+	}
+	p.client.log.WarnContext(ctx, "a send waits", "error", err)
+	for end := time.Now().Add(timeLeft(ctx)); errors.Is(err, ErrNoReadingKey) && time.Now().Before(end) && p.client.usable(ctx) == nil; {
+		time.Sleep(keysPoll)
+		protected, err = p.encrypt(events)
+	}
+	return protected, err
+}
+
+func (p *Producer) encrypt(events []lane.Fields) (_ []lane.Fields, err error) {
+	cluster := p.client.core.Trust.Cluster()
+	if !slices.ContainsFunc(events, func(e lane.Fields) bool { return cluster.Private(e.Lane.Topic) }) {
+		return events, nil
+	}
+	protected := slices.Clone(events)
+	for i, e := range events {
+		if !cluster.Private(e.Lane.Topic) {
+			continue
+		}
+		if protected[i], err = p.writer.Encrypt(cluster, e); err != nil {
+			return nil, err
+		}
+		if protected[i].Size() > MaxEventSize {
+			return nil, fmt.Errorf("%w: an event has %d bytes, and encryption leaves room for %d", ErrLimit, e.Size(), MaxEventSize-overhead(cluster, e.Lane.Topic))
+		}
+	}
+	return protected, nil
+}
+
+// checkReadingKeys refuses a change that would stop a private topic's writes.
+func checkReadingKeys(current, next *identity.Cluster) error {
+	for id, m := range next.Config.Members {
+		if key := m.ReadingKey; len(key) > 0 && !slices.Equal(key, current.Member(wire.MemberID(id)).ReadingKey) {
+			if err := private.CheckKey(key); err != nil {
+				return fmt.Errorf("the reading key of %s: %w", m.Name, err)
+			}
+		}
+	}
+	for _, t := range next.Config.Topics {
+		id := wire.TopicID(t.Id)
+		before := private.Keyless(current, id)
+		for _, name := range private.Keyless(next, id) {
+			if !slices.Contains(before, name) {
+				return fmt.Errorf("%w: %s needs one to read the private topic %s: see tallylog member reading-keys --help", ErrNoReadingKey, name, t.Name)
+			}
+		}
+	}
+	return nil
+}
