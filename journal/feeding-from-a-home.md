@@ -112,6 +112,10 @@ I had suspected the eight lanes of a call, and the shares of old events. Neither
 |---|---|---|
 | Before | 25,000, over 7 s | 80 to 520 ms |
 | After | 330,000 | 45 to 55 ms |
+| After, with 24 reads at once in place of 8 | 300,000 | 45 to 150 ms |
+| After, with seven members | 380,000 | 45 to 55 ms |
+
+With seven members the group was under a second behind after 4.5 s, and the last lanes, at the busiest homes, took about 6. Workers still changed sources about four times each meanwhile, which costs bytes and is not mended.
 
 The simulated disks read at once. On real processes a store spent about 3 µs on reading an old event, and a voter under 1 µs on its row.
 
