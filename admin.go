@@ -28,8 +28,8 @@ func (c *Client) Admin() Admin { return Admin{c} }
 // Difference is one setting that a proposal changes.
 type Difference = config.Difference
 
-// Proposal is the next version of the configuration, as one member wants it. When one
-// is applied, all others are void, so an approval never counts for other changes.
+// Proposal is the next version of the configuration, as one member wants it. When another
+// is applied that changes the same subject, it is void, so an approval never counts for other Changes.
 type Proposal struct {
 	// ID is a hash that covers the whole proposed configuration.
 	ID       string `json:"id"`
@@ -275,6 +275,7 @@ func describeProposal(c *identity.Cluster, info *wire.ProposalInfo) *Proposal {
 func (p *Proposal) count(c *identity.Cluster, info *wire.ProposalInfo) {
 	p.Proposer, p.Without = c.Member(wire.MemberID(info.GetProposer())).GetName(), config.MemberNames(c.Config, info.GetWithout())
 	p.Approvers, p.Applied = config.MemberNames(c.Config, info.GetApprovers()), info.GetApplied()
+	p.Version = max(p.Version, info.GetRebasedTo())
 }
 
 func decodeHex(what, text string, size int) ([]byte, error) {

@@ -47,3 +47,19 @@ ones. So the list names every proposal, which is small, and has contents only fo
 
 That changes results, so it waits for version 3 of the rules, and the upgrade is itself a proposal. Under older rules an approval therefore waits 5 s for the list, and then goes by the id alone.
 The new field is `bytes` and not a message, since a message with a bad inside would fail to parse on a new broker and pass as unknown on an old one.
+
+## A proposal that outlives another
+
+A proposal is a whole configuration, so carrying one used to void all others. Between banks a vote takes days, and any new topic restarted every vote.
+
+Proposals could have become lists of edits. But an edit such as "set the readers" applies to whatever is there by then, so it needs a precondition anyway, and clients, proofs and
+history all read whole configurations. So the proposal stays as it was signed, and brokers merge it three ways whenever another is carried. The unit is the subject of the table
+that approvers read. Merging single settings would let more survive, but readers and writers of one topic, or age and size of retention, are judged together. A test takes 13 edits
+in all 169 ordered pairs, and demands that a survivor makes exactly the table that was first shown.
+
+Three things were not obvious:
+
+- Two new topics, the commonest pair, both claim the next id. Approvers see names only, so the later one is renumbered, with its groups.
+- A change of keys is proved to clients by the signed proposal, whose version is now too low: a client that knew the real version of that number would skip the proof. Voiding such
+  proposals was the simple way out, but they are the slowest to vote on. The proof therefore holds the merged configuration, the brokers' confirmations cover it, and its keys and addresses must be those that the admins signed.
+- A snapshot reopens every request under the current CAs. Approvals under a replaced CA must go in the same step, or no broker could restart.

@@ -30,7 +30,14 @@ func (s *State) Confirmation(notary *identity.Notary) *wire.Signed {
 	return notary.Sign(DomainConfirmation, s.locked.approve())
 }
 
-func (p *proposal) approve() *wire.Approve { return &wire.Approve{Proposal: p.ID[:]} }
+// approve is what brokers confirm. No admin has signed a rebased configuration, so it covers that too.
+func (p *proposal) approve() *wire.Approve {
+	id := p.ID
+	if p.rebased != nil {
+		id = proof.Sum(proof.KindCluster, id[:], wire.Encode(p.rebased))
+	}
+	return &wire.Approve{Proposal: id[:]}
+}
 
 // checkConfirmation checks the one in a broker's report, if there is one.
 func checkConfirmation(c *identity.Cluster, broker uint32, confirmation *wire.Signed) error {

@@ -47,7 +47,11 @@ func follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster,
 	if len(confirmations) < c.Witnesses() {
 		return nil, fmt.Errorf("confirmed by %d brokers, not %d", len(confirmations), c.Witnesses())
 	}
-	return succeed(c, p.Body.GetPropose().GetNext())
+	next, err := succeed(c, p.next())
+	if err == nil && !slices.EqualFunc(p.next().GetMembers(), p.Body.GetPropose().GetNext().GetMembers(), sameContact) {
+		return nil, errors.New("its keys and addresses are not those that were approved")
+	}
+	return next, err
 }
 
 // openProposal undoes proposal.signed, and checks every signature.
@@ -59,10 +63,10 @@ func openProposal(c *identity.Cluster, signed *wire.MembersChange) (*proposal, e
 	if err != nil {
 		return nil, err
 	}
-	if request.Body.GetPropose().GetNext().GetVersion() != signed.GetVersion() {
+	p := &proposal{Request: request, rebased: signed.GetRebased()}
+	if p.next().GetVersion() != signed.GetVersion() {
 		return nil, errors.New("the proposal is for another version")
 	}
-	p := &proposal{Request: request}
 	for _, approval := range signed.GetApprovals() {
 		r, err := c.OpenRequest(approval)
 		if err != nil {

@@ -2,9 +2,12 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -36,7 +39,11 @@ type governance struct {
 type proposal struct {
 	*identity.Request
 	approvals []*identity.Request // one each of other members
+	rebased   *wire.Cluster       // nil until it has outlived another
 }
+
+// next returns the configuration that the proposal now stands for.
+func (p *proposal) next() *wire.Cluster { return cmp.Or(p.rebased, p.Body.GetPropose().GetNext()) }
 
 // govern executes an admin's request.
 func (s *State) govern(r *identity.Request) *wire.Result {
@@ -133,6 +140,9 @@ func (s *State) proposal(id []byte) (*proposal, *wire.Refusal) {
 
 func (s *State) approve(r *identity.Request, id []byte) (*proposal, *wire.Refusal) {
 	p, refusal := s.proposal(id)
+	if p != nil && s.locked != nil {
+		return nil, wire.Refuse(wire.Refusal_CONFLICT, "another proposal is about to take force: approve this one again in a moment")
+	}
 	if p != nil && p.Peer.Member != r.Peer.Member {
 		p.dropApproval(r.Peer.Member)
 		p.approvals = append(p.approvals, r)
@@ -160,10 +170,10 @@ func (p *proposal) dropApproval(member wire.MemberID) (dropped bool) {
 	return len(p.approvals) < before
 }
 
-// carry puts a proposal in force, or locks it if it changes keys or addresses. All others
-// were for the same version, so they are void.
+// carry puts a proposal in force, or locks it if it changes keys or addresses. Before the
+// third rules, that voids all others.
 func (s *State) carry(p *proposal) {
-	s.proposals = nil
+	s.proposals = slices.DeleteFunc(s.proposals, func(other *proposal) bool { return other == p || s.cluster.Rules() < identity.ThirdRules })
 	if next := s.after(p); len(changedMembers(s.cluster, next)) == 0 {
 		s.enact(p, next)
 	} else {
@@ -173,7 +183,7 @@ func (s *State) carry(p *proposal) {
 
 // after returns the cluster that a proposal for the next version makes.
 func (s *State) after(p *proposal) *identity.Cluster {
-	next, err := succeed(s.cluster, s.proposed(p.Body.GetPropose()))
+	next, err := succeed(s.cluster, s.cluster.Rules().Read(p.next()))
 	if err != nil {
 		panic("control: a proposal that was valid for this version no longer is: " + err.Error())
 	}
@@ -233,7 +243,7 @@ func (s *State) revoke(member wire.MemberID, serials [][]byte) *wire.Refusal {
 
 func (p *proposal) info() *wire.ProposalInfo {
 	info := &wire.ProposalInfo{Id: p.ID[:], Proposer: uint32(p.Peer.Member), Approvers: []uint32{uint32(p.Peer.Member)}}
-	info.Without = p.Body.GetPropose().GetWithout()
+	info.Without, info.RebasedTo = p.Body.GetPropose().GetWithout(), p.rebased.GetVersion()
 	for _, r := range p.approvals {
 		info.Approvers = append(info.Approvers, uint32(r.Peer.Member))
 	}
@@ -242,7 +252,7 @@ func (p *proposal) info() *wire.ProposalInfo {
 }
 
 func (p *proposal) signed() *wire.MembersChange {
-	signed := &wire.MembersChange{Version: p.Body.GetPropose().GetNext().GetVersion(), Proposal: p.Signed}
+	signed := &wire.MembersChange{Version: p.next().GetVersion(), Proposal: p.Signed, Rebased: p.rebased}
 	for _, r := range p.approvals {
 		signed.Approvals = append(signed.Approvals, r.Signed)
 	}
@@ -256,9 +266,9 @@ func (s *State) listProposals(wanted []byte) []*wire.ProposalInfo {
 	var infos []*wire.ProposalInfo
 	room := pageBytes
 	for _, p := range s.proposals {
-		info, size := p.info(), len(p.Signed.GetBody())
+		info, size := p.info(), len(p.Signed.GetBody())+proto.Size(p.rebased)
 		if size <= room || bytes.Equal(p.ID[:], wanted) || s.cluster.Rules() < identity.ThirdRules {
-			info.Next, info.Note = p.Body.GetPropose().GetNext(), p.Body.GetPropose().GetNote()
+			info.Next, info.Note = p.next(), p.Body.GetPropose().GetNote()
 			room -= size
 		}
 		infos = append(infos, info)

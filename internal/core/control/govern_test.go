@@ -67,9 +67,9 @@ func TestAChangeTakesAdminsOfFiveOfSevenMembers(t *testing.T) {
 	}
 }
 
-func TestAChangeVoidsOtherProposalsOfItsVersion(t *testing.T) {
+func TestAChangeVoidsOtherProposalsOfItsSubject(t *testing.T) {
 	c := newChain()
-	rival, stale := c.Propose(admin(c, 6), ban(0)), c.Propose(admin(c, 6), ban(1))
+	rival, stale := c.Propose(admin(c, 6), both(ban(0), addTopic)), c.Propose(admin(c, 6), ban(1))
 	do(c, rival)
 	c.Decide(nil, c.Change(addTopic)...)
 	wantRefusal(t, do(c, c.Approve(admin(c, 5), rival)), wire.Refusal_NOT_FOUND)

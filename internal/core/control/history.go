@@ -22,7 +22,9 @@ func (s *State) enact(p *proposal, next *identity.Cluster) {
 			Before: partsNotIn(before, after), After: partsNotIn(after, before),
 		})
 	}
+	s.rebaseProposals(next)
 	s.cluster = next
+	s.lapse() // a snapshot must hold no request that the new keys cannot check
 }
 
 // partsNotIn returns c with only those members, topics and groups that other lacks or has

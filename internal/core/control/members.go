@@ -16,13 +16,17 @@ import (
 // changedMembers lists those whose keys, address or stores differ between two configurations.
 func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
 	for id := range wire.MemberID(c.Size()) {
-		a, b := c.Member(id), next.Member(id)
-		if !bytes.Equal(a.GetCa(), b.GetCa()) || !bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) || a.GetAddress() != b.GetAddress() ||
-			!slices.Equal(c.Stores(id), next.Stores(id)) {
+		if !sameContact(c.Member(id), next.Member(id)) {
 			changed = append(changed, id)
 		}
 	}
 	return changed
+}
+
+// sameContact compares all that it takes to reach a member and to know it.
+func sameContact(a, b *wire.Member) bool {
+	return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) &&
+		a.GetAddress() == b.GetAddress() && slices.EqualFunc(a.GetStores(), b.GetStores(), bytes.Equal)
 }
 
 // CheckOneMember refuses a next configuration that changes the keys or addresses of several

@@ -66,7 +66,7 @@ func Upgraded(c *identity.Cluster, rules identity.Rules) *wire.Cluster {
 func (s *State) readyUpgrade(reports []*Report) *proposal {
 	for _, p := range s.proposals {
 		op := p.Body.GetPropose()
-		if rules, raises := s.raises(op); raises && s.approved(p) && s.allHave(rules, reports, op.GetWithout()) {
+		if rules, raises := s.raises(op); raises && s.locked == nil && s.approved(p) && s.allHave(rules, reports, op.GetWithout()) {
 			return p
 		}
 	}

@@ -93,8 +93,8 @@ func TestAnUpgradeThatWaitsHoldsUpNoOtherChange(t *testing.T) {
 	if d := c.Decide(nil, c.Change(func(c *wire.Cluster) { c.Settings.MaxStreams = 3 })...); d.Cluster.Config.Settings.MaxStreams != 3 {
 		t.Fatalf("the change got %v", d.Results)
 	}
-	if switches(t, c, claims(c, 0, 1, 2, 3, 4, 5, 6)) {
-		t.Error("an overtaken upgrade took force")
+	if !switches(t, c, claims(c, 0, 1, 2, 3, 4, 5, 6)) || c.State.Cluster().Config.Settings.MaxStreams != 3 {
+		t.Error("the upgrade was lost, or undid the change that overtook it")
 	}
 }
 

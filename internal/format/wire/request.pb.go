@@ -1036,6 +1036,8 @@ type MembersChange struct {
 	Proposal      *SignedRequest         `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	Approvals     []*SignedRequest       `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
 	Confirmations []*Signed              `protobuf:"bytes,4,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	// What the proposal makes of the configuration, if it has outlived others. The confirmations cover it.
+	Rebased       *Cluster `protobuf:"bytes,5,opt,name=rebased,proto3" json:"rebased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1096,13 @@ func (x *MembersChange) GetApprovals() []*SignedRequest {
 func (x *MembersChange) GetConfirmations() []*Signed {
 	if x != nil {
 		return x.Confirmations
+	}
+	return nil
+}
+
+func (x *MembersChange) GetRebased() *Cluster {
+	if x != nil {
+		return x.Rebased
 	}
 	return nil
 }
@@ -1773,7 +1782,8 @@ type ProposalInfo struct {
 	Applied       bool                   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`            // for good; a change of keys or addresses takes force a block or two later
 	Next          *Cluster               `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                   // only in ClusterInfo, as is the note, and there only if it fits
 	Note          string                 `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
-	Without       []uint32               `protobuf:"varint,7,rep,packed,name=without,proto3" json:"without,omitempty"` // as in Propose
+	Without       []uint32               `protobuf:"varint,7,rep,packed,name=without,proto3" json:"without,omitempty"`               // as in Propose
+	RebasedTo     uint64                 `protobuf:"varint,8,opt,name=rebased_to,json=rebasedTo,proto3" json:"rebased_to,omitempty"` // the version that it makes, if it has outlived others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,6 +1865,13 @@ func (x *ProposalInfo) GetWithout() []uint32 {
 		return x.Without
 	}
 	return nil
+}
+
+func (x *ProposalInfo) GetRebasedTo() uint64 {
+	if x != nil {
+		return x.RebasedTo
+	}
+	return 0
 }
 
 type ProducerList struct {
@@ -2208,12 +2225,13 @@ const file_request_proto_rawDesc = "" +
 	"\bWithdraw\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
-	"\aserials\x18\x01 \x03(\fR\aserials\"\xcd\x01\n" +
+	"\aserials\x18\x01 \x03(\fR\aserials\"\xfa\x01\n" +
 	"\rMembersChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\bproposal\x18\x02 \x01(\v2\x17.tallylog.SignedRequestR\bproposal\x125\n" +
 	"\tapprovals\x18\x03 \x03(\v2\x17.tallylog.SignedRequestR\tapprovals\x126\n" +
-	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\"\xa9\x01\n" +
+	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\x12+\n" +
+	"\arebased\x18\x05 \x01(\v2\x11.tallylog.ClusterR\arebased\"\xa9\x01\n" +
 	"\x0fDescribeCluster\x12\x1c\n" +
 	"\tproposals\x18\x01 \x01(\bR\tproposals\x12'\n" +
 	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\x12!\n" +
@@ -2274,7 +2292,7 @@ const file_request_proto_rawDesc = "" +
 	"\bproposal\x18\x03 \x01(\v2\x16.tallylog.ProposalInfoR\bproposal\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12)\n" +
 	"\x06before\x18\x05 \x01(\v2\x11.tallylog.ClusterR\x06before\x12'\n" +
-	"\x05after\x18\x06 \x01(\v2\x11.tallylog.ClusterR\x05after\"\xc7\x01\n" +
+	"\x05after\x18\x06 \x01(\v2\x11.tallylog.ClusterR\x05after\"\xe6\x01\n" +
 	"\fProposalInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\rR\bproposer\x12\x1c\n" +
@@ -2282,7 +2300,9 @@ const file_request_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\bR\aapplied\x12%\n" +
 	"\x04next\x18\x05 \x01(\v2\x11.tallylog.ClusterR\x04next\x12\x12\n" +
 	"\x04note\x18\x06 \x01(\tR\x04note\x12\x18\n" +
-	"\awithout\x18\a \x03(\rR\awithout\"X\n" +
+	"\awithout\x18\a \x03(\rR\awithout\x12\x1d\n" +
+	"\n" +
+	"rebased_to\x18\b \x01(\x04R\trebasedTo\"X\n" +
 	"\fProducerList\x124\n" +
 	"\tproducers\x18\x01 \x03(\v2\x16.tallylog.ProducerInfoR\tproducers\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\xae\x01\n" +
@@ -2380,33 +2400,34 @@ var file_request_proto_depIdxs = []int32{
 	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
 	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
 	31, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
-	19, // 18: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	20, // 19: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	21, // 20: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	32, // 21: tallylog.Result.group:type_name -> tallylog.GroupResult
-	22, // 22: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	27, // 23: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	24, // 24: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
-	25, // 25: tallylog.Result.producers:type_name -> tallylog.ProducerList
-	0,  // 26: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	30, // 27: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	20, // 28: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	24, // 29: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
-	15, // 30: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
-	23, // 31: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
-	24, // 32: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
-	30, // 33: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
-	30, // 34: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
-	30, // 35: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	26, // 36: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	33, // 37: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	1,  // 38: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	19, // 39: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	30, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
+	19, // 19: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	20, // 20: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	21, // 21: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	32, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
+	22, // 23: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	27, // 24: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	24, // 25: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
+	25, // 26: tallylog.Result.producers:type_name -> tallylog.ProducerList
+	0,  // 27: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
+	30, // 28: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	20, // 29: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	24, // 30: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
+	15, // 31: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
+	23, // 32: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
+	24, // 33: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
+	30, // 34: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	30, // 35: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	30, // 36: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	26, // 37: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	33, // 38: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	1,  // 39: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	19, // 40: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
