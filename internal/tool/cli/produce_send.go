@@ -170,10 +170,12 @@ func (p *production) parse(line []byte, e *tallylog.Event) error {
 		if err := parseEventLine(bytes.TrimSpace(line), e); err != nil {
 			return err
 		}
-	} else if key, value, found := bytes.Cut(line, []byte(p.keySep)); found && p.keySep != "" {
+	} else if p.keySep == "" {
+		e.Value = line
+	} else if key, value, found := bytes.Cut(line, []byte(p.keySep)); found {
 		e.Key, e.Value = key, value
 	} else {
-		e.Value = line
+		return fmt.Errorf("it has no %q, so it has no key", p.keySep)
 	}
 	if e.Lane != nil {
 		if err := checkLane(p.topic, *e.Lane); err != nil {
