@@ -25,8 +25,10 @@ const (
 // Java frames snappy's blocks, after this and two version numbers.
 var xerialMagic = []byte("\x82SNAPPY\x00")
 
+// The room given for the result bounds its memory. A limit on that would cap the window too,
+// and at its highest levels Java declares 128 MiB for any batch.
 var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-	return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxBytes), zstd.WithDecoderConcurrency(0))
+	return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
 })
 
 // decompress gives up once the result is known to pass limit.
@@ -42,7 +44,7 @@ func decompress(codec int16, packed []byte, limit int) (plain []byte, err error)
 	case codecLZ4:
 		plain, err = readPast(lz4.NewReader(bytes.NewReader(packed)), limit)
 	case codecZstd:
-		plain, err = unzstd(packed)
+		plain, err = unzstd(packed, limit)
 	default:
 		return nil, fmt.Errorf("there is no compression %d: %w", codec, kerr.UnsupportedCompressionType)
 	}
@@ -68,12 +70,18 @@ func gunzip(packed []byte, limit int) ([]byte, error) {
 	return readPast(r, limit)
 }
 
-func unzstd(packed []byte) ([]byte, error) {
+func unzstd(packed []byte, limit int) ([]byte, error) {
 	decoder, err := zstdDecoder()
 	if err != nil {
 		return nil, err
 	}
-	return decoder.DecodeAll(packed, nil)
+	const ratio = 8
+	for room := ratio * (len(packed) + 1); ; room *= ratio {
+		plain, err := decoder.DecodeAll(packed, make([]byte, 0, min(room, limit)))
+		if room >= limit || !errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+			return plain, err
+		}
+	}
 }
 
 func unsnappy(packed []byte, limit int) (plain []byte, err error) {

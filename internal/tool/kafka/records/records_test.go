@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy/xerial"
+	"github.com/klauspost/compress/zstd"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -67,6 +68,31 @@ func TestDecompressionIsCapped(t *testing.T) {
 		if _, err := (&Decoder{Budget: 1 << 30}).Decode(seal(p.codec, 1, p.bytes), "t", 0); !errors.Is(err, kerr.MessageTooLarge) {
 			t.Errorf("%s past one batch's limit: %v", name, err)
 		}
+	}
+}
+
+// Java streams, so its frames give no size, and its window goes by the level alone.
+func TestZstdWithTheWindowOfItsHighestLevelIsRead(t *testing.T) {
+	const window128MiB, lastRawBlock = 17 << 3, 1
+	plain := body(tallylog.Record{Value: []byte("x")})
+	frame := append([]byte{0x28, 0xb5, 0x2f, 0xfd, 0, window128MiB, byte(len(plain)<<3 | lastRawBlock), 0, 0}, plain...)
+	if b, err := (&Decoder{Budget: 1 << 20}).Decode(seal(codecZstd, 1, frame), "t", 0); err != nil || string(b.Events[0].Value) != "x" {
+		t.Errorf("got %+v, %v", b, err)
+	}
+}
+
+func TestZstdOfUnknownSizeIsCapped(t *testing.T) {
+	var packed bytes.Buffer
+	w, _ := zstd.NewWriter(&packed)
+	plain := bytes.Repeat([]byte("pay 10 to alice;"), 1<<16)
+	if _, err := w.Write(plain); err != nil || w.Close() != nil {
+		t.Fatal(err)
+	}
+	if got, err := decompress(codecZstd, packed.Bytes(), len(plain)); err != nil || !bytes.Equal(got, plain) {
+		t.Errorf("at the limit: %d bytes, %v", len(got), err)
+	}
+	if _, err := decompress(codecZstd, packed.Bytes(), len(plain)-1); !errors.Is(err, kerr.MessageTooLarge) {
+		t.Errorf("past it: %v", err)
 	}
 }
 
