@@ -86,8 +86,8 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 			return nil, err
 		}
 	}
-	if identity.NamesStores(next) && current.Rules() < identity.ThirdRules {
-		return nil, fmt.Errorf("stores take version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, current.Rules())
+	if current.Rules() < identity.ThirdRules && (identity.NamesStores(next) || identity.AllowsSkips(next)) {
+		return nil, fmt.Errorf("skips and stores take version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, current.Rules())
 	}
 	checked, err := current.Next(next)
 	if err != nil {

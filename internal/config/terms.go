@@ -67,6 +67,8 @@ type Group struct {
 	SessionTimeout  Duration `toml:"session_timeout" json:"session_timeout"`
 	HandoffDeadline Duration `toml:"handoff_deadline" json:"handoff_deadline"`
 	StallAge        Duration `toml:"stall_age" json:"stall_age"`
+	// AllowSkips lets Kafka consumers seek past uncommitted events, which are then listed as rejected.
+	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
 }
 
 var copiesNames = []string{wire.Copies_COPIES_FULL: "full", wire.Copies_COPIES_DIGEST: "digest"}
@@ -135,7 +137,7 @@ func TopicOf(c *wire.Cluster, t *wire.Topic) Topic {
 func GroupOf(c *wire.Cluster, g *wire.Group) Group {
 	return Group{
 		g.Name, c.Topics[g.Topic-1].Name, MemberNames(c, g.Members), copiesNames[g.Copies],
-		duration(g.SessionTimeout), duration(g.HandoffDeadline), duration(g.StallAge),
+		duration(g.SessionTimeout), duration(g.HandoffDeadline), duration(g.StallAge), g.AllowSkips,
 	}
 }
 
@@ -181,6 +183,7 @@ func (g Group) Wire(c *wire.Cluster, start []uint64) (*wire.Group, error) {
 		SessionTimeout:  g.SessionTimeout.Nanoseconds(),
 		HandoffDeadline: g.HandoffDeadline.Nanoseconds(),
 		StallAge:        g.StallAge.Nanoseconds(),
+		AllowSkips:      g.AllowSkips,
 	}, nil
 }
 

@@ -76,8 +76,7 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 
 // needsThirdRules reports whether a request has a field that a build without those rules takes as unknown.
 func needsThirdRules(request *wire.Request) bool {
-	next := request.GetPropose().GetNext()
-	return identity.NamesStores(next) || identity.NamesReadingKeys(next) || request.GetDescribeCluster().GetProposal() != nil
+	return identity.UsesThirdRules(request.GetPropose().GetNext()) || request.GetDescribeCluster().GetProposal() != nil
 }
 
 // authentic reports whether a request that was opened under some version of the

@@ -55,3 +55,20 @@ func TestTheFirstRulesDropStores(t *testing.T) {
 		t.Errorf("an upgrade that a build without stores accepts was refused: %v", got.GetRefusal())
 	}
 }
+
+func TestEarlierRulesTakeLeaveToSkipAsAnUnknownField(t *testing.T) {
+	allow := func(next *wire.Cluster) { next.Groups[0].AllowSkips = true }
+	second := chainUnder(identity.SecondRules)
+	if got := do(second, second.Propose(admin(second, 0), allow)).GetRefusal(); !strings.Contains(got.String(), "needs an upgrade") {
+		t.Errorf("the second rules gave %v", got)
+	}
+	for rules, want := range map[identity.Rules]bool{identity.FirstRules: false, identity.ThirdRules: true} {
+		c := chainUnder(rules)
+		for _, r := range c.Change(allow) {
+			do(c, r)
+		}
+		if next := c.State.Cluster(); next.Version() != 2 || identity.AllowsSkips(next.Config) != want {
+			t.Errorf("under rules %d, version %d has the groups %v", rules, next.Version(), next.Config.Groups)
+		}
+	}
+}

@@ -48,12 +48,25 @@ func NamesStores(config *wire.Cluster) bool {
 	return slices.ContainsFunc(config.GetMembers(), func(m *wire.Member) bool { return len(m.GetStores()) > 0 })
 }
 
+// AllowsSkips reports whether any group of a configuration does.
+func AllowsSkips(config *wire.Cluster) bool {
+	return slices.ContainsFunc(config.GetGroups(), (*wire.Group).GetAllowSkips)
+}
+
+// UsesThirdRules reports whether a configuration has a field that earlier builds do not know.
+func UsesThirdRules(config *wire.Cluster) bool {
+	return NamesStores(config) || NamesReadingKeys(config) || AllowsSkips(config)
+}
+
 // Read returns a configuration as a build with only these rules reads it.
 func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
-	if r < ThirdRules && (NamesStores(config) || NamesReadingKeys(config)) {
+	if r < ThirdRules && UsesThirdRules(config) {
 		config = proto.CloneOf(config)
 		for _, m := range config.Members {
 			m.Stores, m.ReadingKey = nil, nil
+		}
+		for _, g := range config.Groups {
+			g.AllowSkips = false
 		}
 	}
 	return config

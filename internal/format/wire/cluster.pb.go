@@ -362,7 +362,8 @@ type Group struct {
 	SessionTimeout  int64                  `protobuf:"varint,5,opt,name=session_timeout,json=sessionTimeout,proto3" json:"session_timeout,omitempty"`
 	HandoffDeadline int64                  `protobuf:"varint,6,opt,name=handoff_deadline,json=handoffDeadline,proto3" json:"handoff_deadline,omitempty"`
 	StallAge        int64                  `protobuf:"varint,7,opt,name=stall_age,json=stallAge,proto3" json:"stall_age,omitempty"`
-	Start           []uint64               `protobuf:"varint,8,rep,packed,name=start,proto3" json:"start,omitempty"` // first offset of each lane; empty for the oldest kept
+	Start           []uint64               `protobuf:"varint,8,rep,packed,name=start,proto3" json:"start,omitempty"`                      // first offset of each lane; empty for the oldest kept
+	AllowSkips      bool                   `protobuf:"varint,9,opt,name=allow_skips,json=allowSkips,proto3" json:"allow_skips,omitempty"` // gateways let Kafka consumers seek past uncommitted events
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -451,6 +452,13 @@ func (x *Group) GetStart() []uint64 {
 		return x.Start
 	}
 	return nil
+}
+
+func (x *Group) GetAllowSkips() bool {
+	if x != nil {
+		return x.AllowSkips
+	}
+	return false
 }
 
 type Settings struct {
@@ -685,7 +693,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\awriters\x18\x04 \x03(\rR\awriters\x12\x18\n" +
 	"\areaders\x18\x05 \x03(\rR\areaders\x12#\n" +
 	"\rretention_age\x18\x06 \x01(\x03R\fretentionAge\x12'\n" +
-	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\"\xfc\x01\n" +
+	"\x0fretention_bytes\x18\a \x01(\x04R\x0eretentionBytes\"\x9d\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x18\n" +
@@ -694,7 +702,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fsession_timeout\x18\x05 \x01(\x03R\x0esessionTimeout\x12)\n" +
 	"\x10handoff_deadline\x18\x06 \x01(\x03R\x0fhandoffDeadline\x12\x1b\n" +
 	"\tstall_age\x18\a \x01(\x03R\bstallAge\x12\x14\n" +
-	"\x05start\x18\b \x03(\x04R\x05start\"\xc9\x02\n" +
+	"\x05start\x18\b \x03(\x04R\x05start\x12\x1f\n" +
+	"\vallow_skips\x18\t \x01(\bR\n" +
+	"allowSkips\"\xc9\x02\n" +
 	"\bSettings\x12#\n" +
 	"\rretention_age\x18\x01 \x01(\x03R\fretentionAge\x12'\n" +
 	"\x0fretention_bytes\x18\x02 \x01(\x04R\x0eretentionBytes\x12)\n" +

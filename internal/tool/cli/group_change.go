@@ -15,6 +15,7 @@ func groupFlags(cmd *cobra.Command, g *tallylog.GroupConfig) {
 	f.DurationVar(&g.SessionTimeout.Duration, "session-timeout", 0, "how long a silent worker keeps its lanes")
 	f.DurationVar(&g.HandoffDeadline.Duration, "handoff-deadline", 0, "how long an owner may take to give up a lane")
 	f.DurationVar(&g.StallAge.Duration, "stall-age", 0, "how old an uncommitted event may get before its lane moves")
+	f.BoolVar(&g.AllowSkips, "allow-skips", false, "let Kafka consumers seek past uncommitted events, which are then listed as rejected")
 }
 
 // groupStart is where a new group begins.
@@ -93,6 +94,7 @@ func (a *app) groupUpdate() *cobra.Command {
 			given(cmd, "session-timeout", &g.SessionTimeout, flags.SessionTimeout)
 			given(cmd, "handoff-deadline", &g.HandoffDeadline, flags.HandoffDeadline)
 			given(cmd, "stall-age", &g.StallAge, flags.StallAge)
+			given(cmd, "allow-skips", &g.AllowSkips, flags.AllowSkips)
 		})
 	}))
 }

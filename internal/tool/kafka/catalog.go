@@ -13,6 +13,10 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
+// configMaxAge is how stale the configuration may be for an append or a fetch. Clients learn
+// of topics from Metadata, which asks the cluster every time.
+const configMaxAge = time.Second
+
 // topic is what never changes of a topic, and its lanes' ranges.
 type topic struct {
 	name   string
@@ -71,10 +75,8 @@ func (c *catalog) known(name string) *topic {
 
 // lane returns the topic of a lane, if there is such a lane.
 func (c *catalog) lane(ctx context.Context, name string, number int32) (*topic, error) {
-	// Clients learn of topics from Metadata, which asks the cluster every time.
-	const maxAge = time.Second
 	if c.known(name) == nil {
-		if _, err := c.info.since(ctx, time.Now().Add(-maxAge)); err != nil {
+		if _, err := c.info.since(ctx, time.Now().Add(-configMaxAge)); err != nil {
 			return nil, err
 		}
 	}
@@ -100,4 +102,10 @@ func (c *catalog) topicIn(info *tallylog.ClusterInfo, group string) (*topic, err
 		return nil, fmt.Errorf("group %.64q %w: groups are made with 'tallylog group create'", group, tallylog.ErrNotFound)
 	}
 	return c.known(info.Groups[i].Topic), nil
+}
+
+// allowsSkips answers from what is known, and asks the cluster for next time.
+func (c *catalog) allowsSkips(group string) bool {
+	info, _ := c.info.latest(time.Now().Add(-configMaxAge))
+	return info != nil && slices.ContainsFunc(info.Groups, func(g tallylog.GroupConfig) bool { return g.Name == group && g.AllowSkips })
 }

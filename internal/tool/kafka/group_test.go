@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,6 +207,35 @@ func TestJoinThatCannotWorkIsRefused(t *testing.T) {
 	if workers := r.group().Workers; len(workers) > 0 {
 		t.Errorf("the group has %v", workers)
 	}
+}
+
+func TestLookingForAnUnknownGroupGetsTheReason(t *testing.T) {
+	t.Parallel()
+	w := newRig(t, tallytest.Config{}).dial("c")
+	answer := ask[*kmsg.FindCoordinatorResponse](w, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "none"})
+	if wantCode(t, answer.ErrorCode, kerr.InvalidGroupID); !strings.Contains(*answer.ErrorMessage, "tallylog group create") {
+		t.Errorf("the message is %q", *answer.ErrorMessage)
+	}
+}
+
+func TestKIP848ConsumerThatCommitsALostLaneIsToldThatItIsStale(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, tallylog.Event{})
+	c := &classic{wire: r.dial("c"), group: group, id: "id"}
+	beat := &kmsg.ConsumerGroupHeartbeatRequest{Version: 1, Group: group, MemberID: c.id, SubscribedTopicNames: []string{topic}}
+	told := func(lanes int) func() bool {
+		return func() bool {
+			answer := ask[*kmsg.ConsumerGroupHeartbeatResponse](c.wire, beat)
+			beat.MemberEpoch = answer.MemberEpoch
+			return answer.Assignment != nil && len(answer.Assignment.Topics) == lanes
+		}
+	}
+	eventually(t, "it has the lane", told(1))
+	c.one(0)
+	must(r.cluster.TakeLane(t.Context(), group, 0))(t)
+	eventually(t, "it has lost the lane", told(0))
+	wantCode(t, c.commit(1), kerr.StaleMemberEpoch)
 }
 
 func TestSilentConsumerIsExpired(t *testing.T) {

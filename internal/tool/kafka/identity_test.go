@@ -79,9 +79,34 @@ func TestOwnerKeepsItsEpochOnANewConnection(t *testing.T) {
 	wantCode(t, owner.commit(2), nil)
 }
 
+func (r *rig) allowSkips() {
+	admin := must(tallylog.Dial(r.Context(), r.cluster.AdminProfile()))(r)
+	must(admin.Admin().Propose(r.Context(), "", tallylog.UpdateGroup(group, func(g *tallylog.GroupConfig) { g.AllowSkips = true })))(r)
+	must(0, admin.Close())(r)
+}
+
+func TestSkippingNeedsTheGroupsLeave(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 100)...)
+	c := r.join("c", group)
+	_, code := c.fetch(100, 1, patience) // as kcat -G -o end does
+	wantCode(t, code, kerr.TopicAuthorizationFailed)
+	wantCode(t, c.commit(100), kerr.PolicyViolation)
+	r.wantCommitted(0)
+
+	r.allowSkips()
+	eventually(t, "the gateway knows of the leave", func() bool {
+		_, code := c.fetch(100, 1, 0)
+		return code == 0
+	})
+	wantCode(t, c.commit(100), nil)
+}
+
 func TestEventsThatASeekPassesAreListedAsRejected(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.allowSkips()
 	r.fill(0, make([]tallylog.Event, 600)...)
 	c := r.join("c", group)
 	wantEpoch(t, c.one(1), "1")
@@ -108,6 +133,7 @@ func TestEventsThatASeekPassesAreListedAsRejected(t *testing.T) {
 func TestSeekTooFarToListIsAnError(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.allowSkips()
 	r.fill(0, make([]tallylog.Event, 20_000)...)
 	c := r.join("c", group)
 	_, code := c.fetch(19_999, 1, patience)
@@ -186,6 +212,7 @@ func TestEagerRebalanceRejectsNothingThatWasServed(t *testing.T) {
 func TestPositionKeptFromAClosedConnectionIsNoSeek(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.allowSkips()
 	r.fill(0, make([]tallylog.Event, 2)...)
 	first := r.dial("c")
 	wantEpoch(t, first.one(0))

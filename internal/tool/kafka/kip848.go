@@ -49,7 +49,9 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 	case len(q.MemberID) > maxMemberID:
 		return nil, fmt.Errorf("a member id has at most %d bytes: %w", maxMemberID, kerr.InvalidRequest)
 	case q.MemberEpoch == 0:
-		return c.join(ctx, consumer.Spec{Group: q.Group, ID: q.MemberID, Timeout: sessionTimeout}, q.SubscribedTopicNames)
+		// Java turns this error into a CommitFailedException, and keeps its other lanes.
+		spec := consumer.Spec{Group: q.Group, ID: q.MemberID, Timeout: sessionTimeout, Lost: kerr.StaleMemberEpoch}
+		return c.join(ctx, spec, q.SubscribedTopicNames)
 	}
 	member, err := c.consumers.Find(q.Group, q.MemberID)
 	if err == nil && len(q.SubscribedTopicNames) > 0 {

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,6 +34,9 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 	for _, asked := range q.Topics {
 		switch t := c.findTopic(info, asked); {
 		case t == nil:
+			if asked.Topic != nil {
+				c.warn("a client asked for an unknown topic: topics are made with 'tallylog topic create'", "client", c.caller.ClientID, "topic", *asked.Topic)
+			}
 			r.Topics = append(r.Topics, unknownTopic(asked))
 		case !listed[t]:
 			listed[t] = true
@@ -72,9 +76,13 @@ func (t *topic) metadata() kmsg.MetadataResponseTopic {
 	return m
 }
 
-func (c call) findCoordinator(_ context.Context, q *kmsg.FindCoordinatorRequest, r *kmsg.FindCoordinatorResponse) error {
+func (c call) findCoordinator(ctx context.Context, q *kmsg.FindCoordinatorRequest, r *kmsg.FindCoordinatorResponse) error {
 	if q.CoordinatorType != 0 {
 		return errTransactions
+	}
+	// Of a classic consumer's requests, only this one's answer has room for a reason.
+	if _, err := c.catalog.topicOf(ctx, q.CoordinatorKey); errors.Is(err, tallylog.ErrNotFound) {
+		return err
 	}
 	r.NodeID, r.Host, r.Port = nodeID, c.self.host, c.self.port
 	return nil

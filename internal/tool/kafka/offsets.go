@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -17,6 +19,9 @@ const (
 	latest   = -1
 	earliest = -2
 )
+
+// maxSearchWidth bounds how far a search by time reads past its answer.
+const maxSearchWidth = 4096
 
 type topicTime struct {
 	topic  *topic
@@ -76,8 +81,8 @@ func (c call) findOffsets(ctx context.Context, at topicTime, oldest time.Time, a
 	return nil
 }
 
-// findRecords gives the offset and timestamp of each lane's first record that was appended
-// at or after a time. A lane with none keeps -1 for both, which clients take for null.
+// findRecords gives the offset and timestamp of each lane's first record that was both appended
+// and stamped at or after a time. A lane with none keeps -1 for both, which clients take for null.
 func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswers) error {
 	client := c.catalog.client
 	// Asked for first, so that what is appended meanwhile, and perhaps before the time, is left out.
@@ -90,26 +95,31 @@ func (c call) findRecords(ctx context.Context, at topicTime, answers offsetAnswe
 	if err != nil && (offsets == nil || !errors.Is(err, tallylog.ErrTrimmed)) {
 		return err
 	}
-	span := tallylog.Span{Topic: at.topic.name, From: map[int]uint64{}, To: map[int]uint64{}}
-	for _, a := range answers {
-		if lane := int(a.Partition); offsets[lane] < ranges[lane].End {
-			span.Lanes, span.From[lane], span.To[lane] = append(span.Lanes, lane), offsets[lane], offsets[lane]+1
+	found := map[int]stamped{}
+	// It is nearly always the first record, but a producer may have stamped any number earlier.
+	for width := uint64(1); ; width = min(16*width, maxSearchWidth) {
+		span := tallylog.Span{Topic: at.topic.name, From: map[int]uint64{}, To: map[int]uint64{}}
+		for _, a := range answers {
+			lane := int(a.Partition)
+			if record, ok := found[lane]; ok {
+				a.Offset, a.Timestamp = record.offset, record.millis
+			} else if offsets[lane] < ranges[lane].End {
+				span.From[lane], span.To[lane] = offsets[lane], min(offsets[lane]+width, ranges[lane].End)
+			}
+		}
+		if span.Lanes = slices.Collect(maps.Keys(span.From)); span.Lanes == nil {
+			return nil
+		}
+		for record, err := range client.Read(ctx, span) {
+			if err != nil {
+				return err
+			}
+			offsets[record.Lane] = record.Offset + 1
+			if _, ok := found[record.Lane]; !ok && record.Timestamp.UnixMilli() >= at.millis {
+				found[record.Lane] = stamped{int64(record.Offset), record.Timestamp.UnixMilli()}
+			}
 		}
 	}
-	if span.Lanes == nil {
-		return nil
-	}
-	timestamps := map[int]int64{}
-	for record, err := range client.Read(ctx, span) {
-		if err != nil {
-			return err
-		}
-		timestamps[record.Lane] = record.Timestamp.UnixMilli()
-	}
-	for _, a := range answers {
-		if millis, ok := timestamps[int(a.Partition)]; ok {
-			a.Offset, a.Timestamp = int64(offsets[a.Partition]), millis
-		}
-	}
-	return nil
 }
+
+type stamped struct{ offset, millis int64 }

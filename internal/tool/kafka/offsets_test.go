@@ -39,15 +39,15 @@ func TestToolsListTopicsGroupsAndLag(t *testing.T) {
 	}
 }
 
-func TestOffsetsAreFoundByTimeOfAppending(t *testing.T) {
+func TestOffsetsAreFoundByTime(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	r.fill(0, make([]tallylog.Event, 3)...)
 	time.Sleep(2 * time.Millisecond)
-	r.fill(0, make([]tallylog.Event, 2)...)
+	r.fill(0, slices.Repeat([]tallylog.Event{{Timestamp: time.Now().Add(time.Hour)}}, 2)...)
 	admin, stored := kadm.NewClient(r.franz()), r.stored()
 	second := stored[3].Appended.UnixMilli()
-	first := slices.IndexFunc(stored, func(e tallylog.Record) bool { return e.Appended.UnixMilli() >= second })
+	first := slices.IndexFunc(stored, func(e tallylog.Record) bool { return min(e.Appended.UnixMilli(), e.Timestamp.UnixMilli()) >= second })
 	for millis, want := range map[int64]int64{-2: 0, -1: 5, 0: 0, second: int64(first), 1 << 62: 5} {
 		if got := must(admin.ListOffsetsAfterMilli(t.Context(), millis, topic))(t)[topic][0]; got.Offset != want || got.Err != nil {
 			t.Errorf("at %d: got %+v, want offset %d", millis, got, want)
@@ -74,6 +74,22 @@ func TestOffsetForATimeComesWithItsRecordsTimeOrIsNull(t *testing.T) {
 	for lane, millis := range []int64{time.Now().Add(time.Hour).UnixMilli(), 5} {
 		if got := w.listOffset(int32(lane), millis); got.Offset != -1 || got.Timestamp != -1 {
 			t.Errorf("past the end of lane %d: %+v", lane, got)
+		}
+	}
+}
+
+func TestOffsetForATimeIsNeverOfARecordStampedEarlier(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	events := make([]tallylog.Event, 40)
+	for i := range events {
+		events[i].Timestamp = time.UnixMilli(1000 * int64(i+1))
+	}
+	r.fill(0, events...)
+	w := r.dial("c")
+	for millis, want := range map[int64][2]int64{1000: {0, 1000}, 2500: {2, 3000}, 40_000: {39, 40_000}, 40_001: {-1, -1}} {
+		if got := w.listOffset(0, millis); got.Offset != want[0] || got.Timestamp != want[1] {
+			t.Errorf("at %d: got offset %d of time %d, want %d", millis, got.Offset, got.Timestamp, want)
 		}
 	}
 }

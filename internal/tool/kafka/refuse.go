@@ -35,7 +35,7 @@ func (t translation) of(err error) *kerr.Error {
 		return t.denied
 	case errors.Is(err, tallylog.ErrNotFound):
 		return t.notFound
-	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost), errors.Is(err, consumer.ErrTooFar):
+	case errors.Is(err, tallylog.ErrTrimmed), errors.Is(err, tallylog.ErrHistoryLost), errors.Is(err, consumer.ErrSkip):
 		return unreadable
 	}
 	return t.trouble
@@ -47,7 +47,7 @@ func (c call) code(t translation, err error) int16 {
 		return 0
 	}
 	kafka := t.of(err)
-	if kafka != kerr.RebalanceInProgress && kafka != kerr.UnknownMemberID && c.link.Err() == nil {
+	if kafka != kerr.RebalanceInProgress && kafka != kerr.StaleMemberEpoch && kafka != kerr.UnknownMemberID && c.link.Err() == nil {
 		c.warn("refused a request", "client", c.caller.ClientID, "from", c.origin, "as", kafka.Message, "error", err)
 	}
 	return kafka.Code
