@@ -116,8 +116,8 @@ func (d *Dir) Space() (free, total int64, err error) {
 	if err := unix.Statfs(d.path, &stat); err != nil {
 		return 0, 0, &os.PathError{Op: "statfs", Path: d.path, Err: err}
 	}
-	block := uint64(stat.Bsize)
-	return int64(stat.Bavail * block), int64(stat.Blocks * block), nil
+	free, total = spaceOf(&stat)
+	return free, total, nil
 }
 
 func (d *Dir) join(name string) string { return filepath.Join(d.path, name) }

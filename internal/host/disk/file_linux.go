@@ -37,3 +37,8 @@ func (f *file) Evict(offset, length int64) {
 func (f *file) Sync() error {
 	return f.failed("sync", uninterrupted(func() error { return unix.Fdatasync(f.fd) }))
 }
+
+// spaceOf counts in Frsize. Bsize is only the best size for a transfer, which on virtiofs is 256 times as much.
+func spaceOf(stat *unix.Statfs_t) (free, total int64) {
+	return int64(stat.Bavail) * stat.Frsize, int64(stat.Blocks) * stat.Frsize
+}
