@@ -67,3 +67,19 @@ and could not decide the block again without broker 2. My first guess, that brok
 
 A broker of the last release hangs up on such a dial, which costs a handshake a second while the link is down anyway. As a side effect, a broker whose outgoing dials are all dropped
 now votes. It still cannot pull bundles, so it falls behind if it misses one, and `status` then says so.
+
+## Signs of life after all
+
+The kernel's probes end at a proxy. Behind one that kept connections open and passed nothing, only agreement noticed, and other callers hung while `status` was clean. The probes had a
+second fault: Linux lets `TCP_USER_TIMEOUT` override their count, so an idle connection died of one lost probe.
+
+| Option | Verdict, on paper |
+|---|---|
+| A heartbeat in each channel's own messages | A dozen copies of one rule, and old builds would refuse some |
+| Ping and pong | A server that holds a caller back does not read the ping, and a ping waits behind large frames on a slow link |
+| An empty frame | It reaches handlers, and means something to the feed |
+| Shorter idle time before the kernel's probes | It mends only the lost probe, and 5,000 idle workers would probe each voter every second |
+| **Count any bytes, and send a sign only where there are none** | Chosen. An end that is not reading counts as hearing, so it goes on sending signs |
+
+Over 300 simulated seconds a connection that is busy both ways carries no sign, and an idle one at most 24, in place of the kernel's 20 packets. No handler can charge for a sign, so
+more than two a second close the connection. A second ALPN name makes the offer, since old servers take the first name and ignore the rest. With such a peer the old probes stay, fault and all.

@@ -27,7 +27,7 @@ const (
 	silentLooks = 6
 )
 
-// ErrSilent is why a link left a server for another.
+// ErrSilent is why a caller left a server that it had stopped hearing.
 var ErrSilent = errors.New("the server has gone silent")
 
 // Link is a connection that is dialled again whenever it is down. Use it only on its loop.

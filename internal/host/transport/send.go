@@ -12,6 +12,7 @@ const recordSize = 16 << 10
 type outbox struct {
 	frames []frameShape
 	parts  [][]byte
+	sign   bool
 }
 
 type frameShape struct{ head, body, parts int }
@@ -42,16 +43,31 @@ func (c *tlsConn) enqueue(head []byte, body [][]byte) error {
 		return ErrQueueFull
 	}
 	c.count(shape.head + shape.body)
+	box := c.openOutbox()
+	box.frames = append(box.frames, shape)
+	box.parts = append(append(box.parts, head), body...)
+	return nil
+}
+
+// sendSign sends a sign of life, unless frames are on their way.
+func (c *tlsConn) sendSign() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() == nil && !c.writing {
+		c.openOutbox().sign = true
+	}
+}
+
+// openOutbox returns the outbox that will be written next. The caller holds mu until it has filled it.
+func (c *tlsConn) openOutbox() *outbox {
 	if c.outbox == nil {
 		c.outbox = outboxes.Get().(*outbox)
 	}
-	c.outbox.frames = append(c.outbox.frames, shape)
-	c.outbox.parts = append(append(c.outbox.parts, head), body...)
 	if !c.writing {
 		c.writing = true
 		go c.write()
 	}
-	return nil
+	return c.outbox
 }
 
 func (c *tlsConn) count(queued int) {
@@ -66,7 +82,7 @@ func (c *tlsConn) write() {
 			c.abort(err)
 		}
 		clear(box.parts)
-		box.frames, box.parts = box.frames[:0], box.parts[:0]
+		*box = outbox{frames: box.frames[:0], parts: box.parts[:0]}
 		outboxes.Put(box)
 	}
 }
@@ -89,6 +105,9 @@ func (c *tlsConn) writeOut(box *outbox) error {
 	defer records.Put(w)
 	defer w.Reset(nil)
 	c.socket.gather()
+	if box.sign {
+		_, _ = w.Write(appendSizes(w.AvailableBuffer(), signSize, signSize))
+	}
 	parts := box.parts
 	for _, f := range box.frames {
 		// A bufio.Writer keeps its first error for Flush.

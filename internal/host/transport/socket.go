@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -27,6 +28,9 @@ type socket struct {
 	buffer    *[socketBuffer]byte
 	unread    []byte // of buffer
 
+	spoke, heard atomic.Bool // bytes have passed since the last review
+	listening    atomic.Bool // a read is waiting for the peer
+
 	mu       sync.Mutex // TLS also writes from its reader, for alerts and key updates
 	gathered *bufio.Writer
 }
@@ -35,7 +39,7 @@ func (s *socket) close() { _ = s.Close() } // nobody can act on a failure
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.buffer == nil && !s.streaming {
-		n, err := s.Conn.Read(p)
+		n, err := s.read(p)
 		s.streaming = n == len(p)
 		return n, err
 	}
@@ -43,7 +47,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.buffer == nil {
 		s.buffer = readBuffers.Get().(*[socketBuffer]byte)
 		var n int
-		n, err = s.Conn.Read(s.buffer[:])
+		n, err = s.read(s.buffer[:])
 		s.unread, s.streaming = s.buffer[:n], n == socketBuffer
 	}
 	n := copy(p, s.unread)
@@ -52,6 +56,13 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.buffer, s.unread = nil, nil
 	}
 	return n, err
+}
+
+func (s *socket) read(p []byte) (int, error) {
+	s.listening.Store(true)
+	defer s.listening.Store(false)
+	defer s.heard.Store(true)
+	return s.Conn.Read(p)
 }
 
 // gather buffers writes until flush.
@@ -91,6 +102,7 @@ func (w patientWriter) Write(p []byte) (written int, err error) {
 		}
 		n, err := w.socket.Conn.Write(p[written:])
 		written += n
+		w.socket.spoke.Store(true)
 		if n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return written, err
 		}
@@ -124,15 +136,24 @@ func detectDeadPeer(conn net.Conn, probeAfter time.Duration) error {
 	return errors.Join(err, refused, tcp.SetKeepAliveConfig(probes))
 }
 
+// stopProbing is for a connection that has signs of life. Those are sent again if they are lost,
+// whereas Linux, told to give up after DeadAfter, does so at the first rare probe that goes unanswered.
+func stopProbing(conn net.Conn) error {
+	if tcp, ok := conn.(tcpConn); ok {
+		return tcp.SetKeepAliveConfig(net.KeepAliveConfig{Idle: -1, Interval: -1, Count: -1})
+	}
+	return nil
+}
+
 // keptDescriptors, or a quarter of all if that is fewer, are not for callers.
 const keptDescriptors = 1024
 
-// crowdsOutFiles reports whether the socket has one of the highest descriptors, which are
+// CrowdsOutFiles reports whether an accepted socket has one of the highest descriptors, which are
 // kept for files and dials: a broker that cannot open a file stops. The system hands out
 // the lowest that is free, so nothing needs counting.
-func (s *socket) crowdsOutFiles() (crowds bool) {
+func CrowdsOutFiles(conn net.Conn) (crowds bool) {
 	var limit syscall.Rlimit
-	tcp, ok := s.Conn.(*net.TCPConn)
+	tcp, ok := conn.(*net.TCPConn)
 	if !ok || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return false
 	}

@@ -169,7 +169,7 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		"needs one of worker":     {s.keys.Cluster, s.keys.Credential(1, identity.Reader), channel},
 		"needs one of admin":      {s.keys.Cluster, s.worker(), toRelay},
 		"expired":                 {s.keys.Cluster, s.reissue(s.worker(), time.Unix(1, 0)), channel},
-		"not served":              {s.keys.Cluster, s.worker(), newer},
+		"of another release":      {s.keys.Cluster, s.worker(), newer},
 		"may have 1 connections":  {s.keys.Cluster, s.worker(), channel},
 		"CA of any member":        {withForeigner, foreigner, channel},
 		"bank-0":                  {foreign.Cluster, foreigner, channel},
