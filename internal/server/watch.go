@@ -3,15 +3,10 @@ package server
 import (
 	"fmt"
 	"log/slog"
-	"net/http"
-	"sync"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/server/monitor"
 )
-
-const scrapeTimeout = 10 * time.Second
 
 // watch serves a monitor until stop is called. It starts before the server that it will
 // watch, so that a long recovery is seen to be alive.
@@ -30,14 +25,5 @@ func watch(at config.Metrics, id config.Identity, log *slog.Logger) (m *monitor.
 		return m, func() {}, nil
 	}
 	log.Info("serving metrics", "address", at.Address)
-	web := &http.Server{
-		Handler: m, ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout, IdleTimeout: 5 * time.Minute,
-		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-	}
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = web.Serve(listener) })
-	return m, func() {
-		_ = web.Close()
-		serving.Wait()
-	}, nil
+	return m, m.Serve(listener, log), nil
 }

@@ -1,7 +1,7 @@
 // Package monitor answers Prometheus and supervisors for one broker, store or relay. At each
 // request it reads snapshots that the server keeps anyway, so it costs an event nothing.
 //
-// The caller serves a Monitor over HTTP, and hands it the server once that has started.
+// The caller has a Monitor serve, and hands it the server once that has started.
 package monitor
 
 import (
@@ -24,7 +24,7 @@ const maxScrapes = 4
 
 // Monitor handles /metrics, /alive, /ready and /debug/pprof/. It is safe from any goroutine.
 type Monitor struct {
-	http.Handler
+	handler  http.Handler
 	id       config.Identity
 	broker   atomic.Pointer[broker.Broker]
 	store    atomic.Pointer[broker.Store]
@@ -35,7 +35,7 @@ type Monitor struct {
 // New returns a monitor of a server that is still starting.
 func New(id config.Identity) *Monitor {
 	mux := http.NewServeMux()
-	m := &Monitor{Handler: mux, id: id}
+	m := &Monitor{handler: mux, id: id}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector(m.collect), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))

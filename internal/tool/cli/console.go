@@ -11,11 +11,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/host/web"
 	"github.com/tallyway/tallylog/internal/tool/console"
 )
 
 // visitorTimeout bounds how long a slow or idle visitor may hold a connection.
 const visitorTimeout = 30 * time.Second
+
+const maxVisitors = 256
 
 func (a *app) console() *cobra.Command {
 	var address string
@@ -59,7 +62,7 @@ func listenLocally(address string) (net.Listener, error) {
 }
 
 func serveConsole(ctx context.Context, c *console.Console, listener net.Listener, hosts []string, anyUser bool) error {
-	server := &http.Server{Handler: c.Handler(hosts...), ReadTimeout: visitorTimeout, WriteTimeout: visitorTimeout, MaxHeaderBytes: 32 << 10}
+	server := web.NewServer(c.Handler(hosts...), visitorTimeout, maxVisitors)
 	if !anyUser && listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		console.AdmitOwnUser(server)
 	}

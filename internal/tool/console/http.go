@@ -1,21 +1,18 @@
 package console
 
 import (
-	"context"
 	"embed"
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
-	"github.com/tallyway/tallylog/internal/host/account"
+	"github.com/tallyway/tallylog/internal/host/web"
 )
 
 //go:embed page
@@ -59,22 +56,10 @@ func (c *Console) Handler(hosts ...string) http.Handler {
 	})
 }
 
-type connKey struct{}
-
 // AdmitOwnUser has a server on loopback turn away the machine's other users, who
 // cannot read the profile's key either.
 func AdmitOwnUser(server *http.Server) {
-	page := server.Handler
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connKey{}, sync.OnceValue(func() error { return account.Check(ctx, conn) }))
-	}
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := r.Context().Value(connKey{}).(func() error)(); err != nil {
-			http.Error(w, "The console answers only its own user, unless it is started with --any-user: "+err.Error(), http.StatusForbidden)
-			return
-		}
-		page.ServeHTTP(w, r)
-	})
+	web.AdmitOwnUser(server, func(*http.Request) bool { return true }, "The console answers only its own user, unless it is started with --any-user")
 }
 
 // knownHost stops DNS rebinding, in which another site points a name of its own at
