@@ -463,3 +463,25 @@ func TestAHotLaneThatIsBehindLosesNoGroundWhileItsMemberFloods(t *testing.T) {
 		t.Fatalf("it is now %d events behind", lag)
 	}
 }
+
+func TestALimitedCertificateIsFedOnlyWhatItNames(t *testing.T) {
+	r := newRig(t, Config{})
+	r.append(10, 0)
+	topic := identity.Limits("topic:" + r.keys.Cluster.Topic(identitytest.TopicID).Name)
+	for _, test := range []struct {
+		limits  identity.Limits
+		group   string
+		allowed bool
+	}{
+		{topic, "", true},
+		{"group:* " + topic, identitytest.Group, true},
+		{"topic:other", "", false},
+		{"group:* topic:other", identitytest.Group, false},
+		{topic, identitytest.Group, false},
+	} {
+		p := r.dial(r.keys.Limited(0, identity.Reader|identity.Worker, test.limits), &wire.FeedHello{Topic: 1, Group: test.group})
+		if p.subscribe(plenty, 0); (p.bytes > 0) != test.allowed || (p.status.Refusal == nil) != test.allowed {
+			t.Errorf("%+v got %d bytes, and the refusal %v", test, p.bytes, p.status.Refusal)
+		}
+	}
+}

@@ -31,6 +31,9 @@ func (s *Server) deny(peer identity.Peer, topic wire.TopicID, roles identity.Rol
 	case !s.cfg.Trust.Cluster().MayRead(peer.Member, topic):
 		return refuse(wire.Refusal_DENIED, "the member may not read the topic")
 	}
+	if denial := s.cfg.Trust.Cluster().TopicDenial(peer, topic); denial != nil {
+		return &wire.QueryAnswer{Refusal: denial}
+	}
 	return nil
 }
 

@@ -182,6 +182,10 @@ func TestQueriesNeedARoleAndTheTopicsAccessList(t *testing.T) {
 		if !errors.Is(outsider, client.ErrDenied) || !errors.Is(producer, client.ErrDenied) {
 			t.Errorf("%v: got %v and %v", q, outsider, producer)
 		}
+		limited, _ := r.servers[0].answer(r.keys.Limited(0, identity.Reader, "topic:other").Peer, q, &fetch{})
+		if limited.GetRefusal().GetCode() != wire.Refusal_DENIED {
+			t.Errorf("%v: a reader of another topic got %v", q, limited)
+		}
 	}
 	if _, err := r.ask(0, identity.Worker, event); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("a worker asking for any event got %v", err)

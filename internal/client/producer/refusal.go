@@ -24,7 +24,7 @@ func (p *Producer) cause(b *batch.Batch, code wire.Refusal_Code) string {
 	if err := cluster.Admits(holder, p.loop.Wall().UnixNano()); err != nil && code == wire.Refusal_DENIED {
 		return err.Error()
 	}
-	if own := batch.CheckLanes(cluster, holder.Member, b); own != nil && own.Code == code {
+	if own := batch.CheckLanes(cluster, &holder, b); own != nil && own.Code == code {
 		return own.Reason
 	}
 	switch code {

@@ -155,7 +155,8 @@ func (s *State) pending(r *identity.Request, now clock) error {
 // unwelcome says why a request's certificate keeps it out of a block of that time, if it
 // does. To order it and then refuse it would let a stolen key use up its member's share.
 func (s *State) unwelcome(r *identity.Request, now int64) error {
-	if s.firstRules() {
+	// To a build without limits, no block that holds a limited certificate is valid.
+	if s.firstRules() && r.Peer.Limits == "" {
 		return nil
 	}
 	if err := s.cluster.Admits(r.Peer, now); err != nil {

@@ -13,6 +13,9 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	if !env.Cluster.MayRead(peer.Member, wire.TopicID(g.Topic)) || !peer.Roles.Has(identity.Worker|identity.Reader|identity.Admin) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "only a worker, reader or admin who may read its topic may see group %q", g.Name)
 	}
+	if denial := env.Cluster.TopicDenial(peer, wire.TopicID(g.Topic)); denial != nil {
+		return nil, denial
+	}
 	// Earlier requests of the block may have begun a change, and a version names a whole one.
 	if g.unsettled && !env.firstRules() {
 		g.settle(env)

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -66,6 +67,9 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 		return nil, wire.Refuse(wire.Refusal_INVALID, "a worker's name may have at most %d bytes", MaxNameBytes)
 	case gs.perMember[peer.Member] >= int(settings.MaxWorkers):
 		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, settings.MaxWorkers)
+	}
+	if denial := cmp.Or(env.Cluster.TopicDenial(peer, wire.TopicID(g.Topic)), peer.Denial(identity.KindGroup, g.Name)); denial != nil {
+		return nil, denial
 	}
 	if refusal := g.chargeJoin(env, peer.Member); refusal != nil {
 		return nil, refusal

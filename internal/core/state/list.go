@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -12,8 +13,8 @@ import (
 const listPage = 1000
 
 // list returns a page of one member's open sessions, and of its names that have none.
-// Only that member sees their cursors.
-func (p *producers) list(env group.Env, asker wire.MemberID, op *wire.ListProducers) (*wire.ProducerList, *wire.Refusal) {
+// Only those who could open them see their cursors.
+func (p *producers) list(env group.Env, asker identity.Peer, op *wire.ListProducers) (*wire.ProducerList, *wire.Refusal) {
 	member, after := wire.MemberID(op.GetMember()), wire.SessionID(op.GetAfter())
 	if env.Cluster.Member(member) == nil {
 		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no member %d", member)
@@ -34,8 +35,8 @@ func (p *producers) list(env group.Env, asker wire.MemberID, op *wire.ListProduc
 	}
 	slices.SortFunc(found, func(a, b *wire.ProducerInfo) int { return cmp.Compare(a.Session, b.Session) })
 	list := &wire.ProducerList{Producers: found[:min(len(found), listPage)], More: len(found) > listPage}
-	if asker != member {
-		for _, info := range list.Producers {
+	for _, info := range list.Producers {
+		if asker.Member != member || !asker.Limits.Allow(identity.KindProducer, info.Name) {
 			info.Cursor = nil
 		}
 	}

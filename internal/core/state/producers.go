@@ -86,6 +86,9 @@ func (p *producers) openSession(id wire.SessionID) *session {
 
 // open starts a session, and fences the last one of the same name.
 func (p *producers) open(env group.Env, holder identity.Peer, op *wire.OpenProducer) (*wire.OpenedProducer, *wire.Refusal) {
+	if denial := holder.Denial(identity.KindProducer, op.GetName()); denial != nil {
+		return nil, denial
+	}
 	key, use := nameKey{holder.Member, op.GetName()}, &p.members[holder.Member]
 	last, known := p.names[key]
 	if key.name != "" && !known {
@@ -126,7 +129,7 @@ func (p *producers) held(id uint64, peer identity.Peer) (*session, *wire.Refusal
 	if s.holder.Member != peer.Member || s.holder.Key != peer.Key {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "producer session %d was opened with another key", id)
 	}
-	return s, nil
+	return s, peer.Denial(identity.KindProducer, s.name)
 }
 
 // renew puts an open session under a newer certificate for the same key.

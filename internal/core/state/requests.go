@@ -49,22 +49,25 @@ func (m *Machine) executeRequest(env group.Env, r *identity.Request) *wire.Resul
 	case *wire.Request_CloseProducer:
 		return &wire.Result{Refusal: m.producers.close(env, r.Peer, op.CloseProducer)}
 	case *wire.Request_ListProducers:
-		list, refusal := m.producers.list(env, r.Peer.Member, op.ListProducers)
+		list, refusal := m.producers.list(env, r.Peer, op.ListProducers)
 		return &wire.Result{Value: &wire.Result_Producers{Producers: list}, Refusal: refusal}
 	case *wire.Request_DescribeTopic:
-		info, refusal := m.describeTopic(env, r.Peer.Member, op.DescribeTopic)
+		info, refusal := m.describeTopic(env, r.Peer, op.DescribeTopic)
 		return &wire.Result{Value: &wire.Result_Topic{Topic: info}, Refusal: refusal}
 	}
 	return &wire.Result{Refusal: wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")}
 }
 
-func (m *Machine) describeTopic(env group.Env, member wire.MemberID, op *wire.DescribeTopic) (*wire.TopicInfo, *wire.Refusal) {
-	c, id := env.Cluster, wire.TopicID(op.GetTopic())
+func (m *Machine) describeTopic(env group.Env, peer identity.Peer, op *wire.DescribeTopic) (*wire.TopicInfo, *wire.Refusal) {
+	c, member, id := env.Cluster, peer.Member, wire.TopicID(op.GetTopic())
 	if c.Topic(id) == nil {
 		return nil, wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id)
 	}
 	if !c.MayRead(member, id) && !c.MayWrite(member, id) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "member %s may neither read nor write topic %s", c.Member(member).GetName(), c.Topic(id).GetName())
+	}
+	if denial := c.TopicDenial(peer, id); denial != nil {
+		return nil, denial
 	}
 	topic := &m.lanes.topics[id-1]
 	return &wire.TopicInfo{

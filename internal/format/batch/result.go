@@ -22,8 +22,8 @@ func Follows(result *wire.BatchResult, earlier []byte) bool {
 	return string(result.GetPrevious()) == string(hash[:])
 }
 
-// CheckLanes says why a member may not append a batch's events, if it may not.
-func CheckLanes(c *identity.Cluster, member wire.MemberID, b *Batch) *wire.Refusal {
+// CheckLanes says why a producer may not append a batch's events, if it may not.
+func CheckLanes(c *identity.Cluster, producer *identity.Peer, b *Batch) *wire.Refusal {
 	var topic *wire.Topic
 	for i := range b.Events {
 		id := b.Events[i].Lane
@@ -31,8 +31,11 @@ func CheckLanes(c *identity.Cluster, member wire.MemberID, b *Batch) *wire.Refus
 			if topic = c.Topic(id.Topic); topic == nil {
 				return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no topic %d", id.Topic)
 			}
-			if !c.MayWrite(member, id.Topic) {
-				return wire.Refuse(wire.Refusal_DENIED, "member %s may not write to topic %s", c.Member(member).GetName(), topic.Name)
+			if !c.MayWrite(producer.Member, id.Topic) {
+				return wire.Refuse(wire.Refusal_DENIED, "member %s may not write to topic %s", c.Member(producer.Member).GetName(), topic.Name)
+			}
+			if denial := producer.Denial(identity.KindTopic, topic.Name); denial != nil {
+				return denial
 			}
 		}
 		if id.Number >= topic.Lanes {

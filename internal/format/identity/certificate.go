@@ -18,7 +18,7 @@ import (
 const MaxCertificate = 1024
 
 // Authority is a member's CA. Its certificates are X.509 with Ed25519 keys: the
-// common name is the holder's name, and each organisational unit is a role.
+// common name is the holder's name, and each organisational unit is a role or a limit.
 type Authority struct {
 	Certificate []byte // DER
 	Signer      crypto.Signer
@@ -39,13 +39,14 @@ func NewAuthority(name string, signer crypto.Signer) (Authority, error) {
 	return Authority{der, signer}, err
 }
 
-// Issue certifies p's name, roles, key and dates, and returns the DER. If p has a serial
+// Issue certifies p's name, roles, limits, key and dates, and returns the DER. If p has a serial
 // number, the new certificate is a renewal of that one, and is revoked along with it.
 func (a Authority) Issue(p Peer) ([]byte, error) {
 	if err := CheckName("certificate", p.Name); err != nil {
 		return nil, err
 	}
-	if _, err := ParseRoles(p.Roles.Names()); err != nil {
+	units := append(p.Roles.Names(), p.Limits.Units()...)
+	if _, _, err := ParseUnits(units); err != nil {
 		return nil, err
 	}
 	ca, err := x509.ParseCertificate(a.Certificate)
@@ -57,14 +58,18 @@ func (a Authority) Issue(p Peer) ([]byte, error) {
 	if p.Serial != (Serial{}) {
 		copy(serial[lineageStart:], p.Serial[lineageStart:])
 	}
-	return x509.CreateCertificate(nil, &x509.Certificate{
+	der, err := x509.CreateCertificate(nil, &x509.Certificate{
 		SerialNumber: new(big.Int).SetBytes(serial[:len(Serial{})]),
-		Subject:      pkix.Name{CommonName: p.Name, OrganizationalUnit: p.Roles.Names()},
+		Subject:      pkix.Name{CommonName: p.Name, OrganizationalUnit: units},
 		NotBefore:    time.Unix(0, p.NotBefore),
 		NotAfter:     time.Unix(0, p.NotAfter),
 		KeyUsage:     x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}, ca, ed25519.PublicKey(p.Key[:]), a.Signer)
+	if len(der) > MaxCertificate {
+		return nil, fmt.Errorf("the certificate would have %d bytes, and may have %d: name fewer limits, or end some with '*'", len(der), MaxCertificate)
+	}
+	return der, err
 }
 
 type certificateKey struct {
@@ -107,7 +112,7 @@ func certifiedBy(rules Rules, ca PublicKey, der []byte) (Peer, error) {
 		return Peer{}, err
 	}
 	peer := Peer{Key: c.key, Name: c.name, Issuer: ca, NotBefore: wire.Time(c.notBefore), NotAfter: wire.Time(c.notAfter)}
-	if peer.Roles, err = ParseRoles(c.units); err != nil {
+	if peer.Roles, peer.Limits, err = ParseUnits(c.units); err != nil {
 		return Peer{}, err
 	}
 	if len(c.serial) > len(peer.Serial) {

@@ -40,14 +40,14 @@ func NewCredential(c *Cluster, m wire.MemberID, certificate []byte, signer crypt
 // Current returns the latest renewal. It is safe from any goroutine.
 func (cr *Credential) Current() *Credential { return cr.latest.Load() }
 
-// Renew makes Current return another certificate for the same key, name and roles.
+// Renew makes Current return another certificate for the same key, name, roles and limits.
 func (cr *Credential) Renew(c *Cluster, certificate []byte) error {
 	next, err := NewCredential(c, cr.Member, certificate, cr.Signer)
 	if err != nil {
 		return err
 	}
-	if next.Peer.Name != cr.Peer.Name || next.Peer.Roles != cr.Peer.Roles {
-		return errors.New("a renewed certificate must keep its name and roles")
+	if next.Peer.Name != cr.Peer.Name || next.Peer.Roles != cr.Peer.Roles || next.Peer.Limits != cr.Peer.Limits {
+		return errors.New("a renewed certificate must keep its name, roles and limits")
 	}
 	next.latest = cr.latest
 	cr.latest.Store(next)

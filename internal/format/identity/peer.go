@@ -76,6 +76,7 @@ func (s Serial) String() string { return hex.EncodeToString(s[:]) }
 type Peer struct {
 	Member wire.MemberID
 	Roles  Roles
+	Limits Limits
 	Key    PublicKey
 	Name   string
 	Serial Serial
@@ -87,7 +88,7 @@ type Peer struct {
 // Wire is the form that snapshots keep.
 func (p Peer) Wire() *wire.CertifiedPeer {
 	return &wire.CertifiedPeer{
-		Member: uint32(p.Member), Roles: uint32(p.Roles), Key: p.Key[:], Name: p.Name,
+		Member: uint32(p.Member), Roles: uint32(p.Roles), Limits: string(p.Limits), Key: p.Key[:], Name: p.Name,
 		Serial: p.Serial[:], Issuer: p.Issuer[:], NotBefore: p.NotBefore, NotAfter: p.NotAfter,
 	}
 }
@@ -95,7 +96,7 @@ func (p Peer) Wire() *wire.CertifiedPeer {
 // PeerFromWire undoes Wire. It checks nothing, so it is for trusted snapshots only.
 func PeerFromWire(w *wire.CertifiedPeer) Peer {
 	p := Peer{
-		Member: wire.MemberID(w.GetMember()), Roles: Roles(w.GetRoles()), Name: w.GetName(),
+		Member: wire.MemberID(w.GetMember()), Roles: Roles(w.GetRoles()), Limits: Limits(w.GetLimits()), Name: w.GetName(),
 		NotBefore: w.GetNotBefore(), NotAfter: w.GetNotAfter(),
 	}
 	copy(p.Key[:], w.GetKey())
@@ -115,6 +116,8 @@ func (c *Cluster) Admits(p Peer, now int64) error {
 		return fmt.Errorf("certificate %s of member %s is revoked", p.Name, m.Name)
 	case m.Banned && !p.Roles.Has(Broker):
 		return fmt.Errorf("the clients and relays of member %s are banned", m.Name)
+	case p.Limits != "" && c.Rules() < ThirdRules:
+		return fmt.Errorf("certificate %s is limited, which takes version %d of the rules: the cluster needs an upgrade", p.Name, ThirdRules)
 	}
 	return p.ValidAt(now)
 }

@@ -572,6 +572,7 @@ type CertifiedPeer struct {
 	Issuer        []byte                 `protobuf:"bytes,6,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	NotBefore     int64                  `protobuf:"varint,7,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	NotAfter      int64                  `protobuf:"varint,8,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	Limits        string                 `protobuf:"bytes,9,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +663,13 @@ func (x *CertifiedPeer) GetNotAfter() int64 {
 	return 0
 }
 
+func (x *CertifiedPeer) GetLimits() string {
+	if x != nil {
+		return x.Limits
+	}
+	return ""
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -715,7 +723,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x14max_joins_per_minute\x18\x06 \x01(\rR\x11maxJoinsPerMinute\x12#\n" +
 	"\rmax_producers\x18\a \x01(\rR\fmaxProducers\x12\x1f\n" +
 	"\vmax_streams\x18\b \x01(\rR\n" +
-	"maxStreams\"\xcf\x01\n" +
+	"maxStreams\"\xe7\x01\n" +
 	"\rCertifiedPeer\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05roles\x18\x02 \x01(\rR\x05roles\x12\x10\n" +
@@ -725,7 +733,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06issuer\x18\x06 \x01(\fR\x06issuer\x12\x1d\n" +
 	"\n" +
 	"not_before\x18\a \x01(\x03R\tnotBefore\x12\x1b\n" +
-	"\tnot_after\x18\b \x01(\x03R\bnotAfter*,\n" +
+	"\tnot_after\x18\b \x01(\x03R\bnotAfter\x12\x16\n" +
+	"\x06limits\x18\t \x01(\tR\x06limits*,\n" +
 	"\x06Copies\x12\x0f\n" +
 	"\vCOPIES_FULL\x10\x00\x12\x11\n" +
 	"\rCOPIES_DIGEST\x10\x01B3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"

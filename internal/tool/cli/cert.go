@@ -3,6 +3,9 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +23,7 @@ func (a *app) cert() *cobra.Command {
 type certificateView struct {
 	Name     string    `json:"name"`
 	Roles    []string  `json:"roles"`
+	Limits   []string  `json:"limits,omitempty"`
 	Serial   string    `json:"serial"`
 	Expires  time.Time `json:"expires"`
 	Expiring bool      `json:"expiring"`
@@ -31,7 +35,7 @@ func (a *app) printCertificates(revoked func(identity.Peer) bool, peers ...ident
 	views := make([]certificateView, len(peers))
 	for i, p := range peers {
 		expires := time.Unix(0, p.NotAfter).UTC()
-		views[i] = certificateView{p.Name, p.Roles.Names(), p.Serial.String(), expires, time.Until(expires) < config.ExpiryWarning, nil}
+		views[i] = certificateView{p.Name, p.Roles.Names(), p.Limits.Units(), p.Serial.String(), expires, time.Until(expires) < config.ExpiryWarning, nil}
 		if revoked != nil {
 			views[i].Revoked = new(revoked(p))
 		}
@@ -39,7 +43,7 @@ func (a *app) printCertificates(revoked func(identity.Peer) bool, peers ...ident
 	return a.print(map[string]any{"certificates": views}, func(t *table) {
 		t.row("NAME", "ROLES", "SERIAL", "EXPIRES")
 		for _, v := range views {
-			t.row(v.Name, v.Roles, v.Serial, v.Expires, cmp.Or(when(v.Revoked != nil && *v.Revoked, "revoked"), when(v.Expiring, "renew it now")))
+			t.row(v.Name, slices.Concat(v.Roles, v.Limits), v.Serial, v.Expires, cmp.Or(when(v.Revoked != nil && *v.Revoked, "revoked"), when(v.Expiring, "renew it now")))
 		}
 	})
 }
@@ -48,9 +52,33 @@ func validityFlag(cmd *cobra.Command, validity *time.Duration) {
 	cmd.Flags().DurationVar(validity, "valid-for", member.DefaultValidity, "how long the certificate lasts")
 }
 
+// rightsFlags adds the flags that say what a certificate's holder may do, and returns their reader.
+func rightsFlags(cmd *cobra.Command) func(name string) (identity.Peer, error) {
+	roles := cmd.Flags().StringSlice("roles", nil, "relay, or any of "+identity.Clients.String())
+	limits := map[identity.Kind]*[]string{
+		identity.KindTopic:    cmd.Flags().StringSlice("topics", nil, "limit it to these `TOPIC,...`, and to the groups and producer names given; a last * stands for any ending"),
+		identity.KindGroup:    cmd.Flags().StringSlice("groups", nil, "the `GROUP,...` in which a limited certificate may work"),
+		identity.KindProducer: cmd.Flags().StringSlice("producers", nil, "the producer `NAME,...` that a limited certificate may open"),
+	}
+	return func(name string) (holder identity.Peer, err error) {
+		units := *roles
+		for kind, names := range limits {
+			// An unset shell variable must not lift all limits.
+			if flag := strings.TrimSuffix(string(kind), ":") + "s"; len(*names) == 0 && cmd.Flags().Changed(flag) {
+				return holder, fmt.Errorf("--%s names nothing", flag)
+			}
+			for _, name := range *names {
+				units = append(units, string(kind)+name)
+			}
+		}
+		holder.Name = name
+		holder.Roles, holder.Limits, err = identity.ParseUnits(units)
+		return holder, err
+	}
+}
+
 func (a *app) certIssue() *cobra.Command {
 	var advertise string
-	var roleNames []string
 	var validity time.Duration
 	cmd := &cobra.Command{
 		Use:   "issue NAME --dir FOLDER --roles ROLE,...",
@@ -58,22 +86,23 @@ func (a *app) certIssue() *cobra.Command {
 		Long: `Write NAME.key, NAME.crt and NAME.toml in the member's folder. Their holder needs
 those three files and cluster.toml, and must not be given ca.key.`,
 		Example: `  tallylog cert issue outbox --dir bank-a --roles producer
+  tallylog cert issue settler --dir bank-a --roles worker --topics payments --groups settlement
   tallylog cert issue relay-1 --dir bank-a --roles relay --advertise r1.a.example:7400`,
 		Args: arguments(1),
 	}
 	validityFlag(cmd, &validity)
-	cmd.Flags().StringSliceVar(&roleNames, "roles", nil, "relay, or any of "+identity.Clients.String())
+	rights := rightsFlags(cmd)
 	cmd.Flags().StringVar(&advertise, "advertise", "", "the `HOST:PORT` at which producers reach a relay")
 	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
-		roles, err := identity.ParseRoles(roleNames)
+		holder, err := rights(args[0])
 		if err != nil {
 			return err
 		}
-		settings, err := holderSettings(f.Identity(args[0]), roles, advertise)
+		settings, err := holderSettings(f.Identity(args[0]), holder.Roles, advertise)
 		if err != nil {
 			return err
 		}
-		peer, err := f.Issue(args[0], roles, validity, settings)
+		peer, err := f.Issue(holder, validity, settings)
 		if err != nil {
 			return err
 		}
@@ -119,7 +148,7 @@ func (a *app) certRenew() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "renew CERTIFICATE --dir FOLDER",
 		Short: "Replace a certificate file by a later one for the same key",
-		Long: `Replace a certificate file by a later one for the same key, name and roles.
+		Long: `Replace a certificate file by a later one for the same key, name, roles and limits.
 
 A running broker, relay or client takes it up within seconds of its arrival at the
 path that its settings name. It needs no restart and no vote.`,

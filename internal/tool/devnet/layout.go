@@ -161,7 +161,7 @@ func (d Dir) layMember(m int, broker Server, spec Spec) (*member.Folder, error) 
 		return nil, err
 	}
 	file.Listen, file.CacheBytes, file.Metrics = broker.Listen, spec.CacheBytes, spec.metrics()
-	_, err = f.Issue(clientName, identity.Clients, member.DefaultValidity, f.Identity(clientName))
+	_, err = f.Issue(identity.Peer{Name: clientName, Roles: identity.Clients}, member.DefaultValidity, f.Identity(clientName))
 	return f, cmp.Or(err, config.Replace(d.Broker(m), config.Encode(file), config.Public))
 }
 
@@ -200,7 +200,7 @@ func (d Dir) layCluster(spec Spec, folders []*member.Folder) error {
 
 func (d Dir) layRelay(i int, f *member.Folder, relay Server, spec Spec) error {
 	file := config.RelayFile{IdentityFile: f.Identity(relayName(i)), Advertise: relay.Address, Listen: relay.Listen, Metrics: spec.metrics()}
-	if _, err := f.Issue(relayName(i), identity.Relay, member.DefaultValidity, file); err != nil {
+	if _, err := f.Issue(identity.Peer{Name: relayName(i), Roles: identity.Relay}, member.DefaultValidity, file); err != nil {
 		return err
 	}
 	file.IdentityFile = fromAbove(f, relayName(i))

@@ -32,7 +32,9 @@ func holderFiles(member, name string) config.IdentityFile {
 }
 
 // Issue writes NAME.key, NAME.crt, and the holder's settings as NAME.toml.
-func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration, settings config.HolderFile) (identity.Peer, error) {
+// Of the holder it takes the name, roles and limits.
+func (f *Folder) Issue(holder identity.Peer, validity time.Duration, settings config.HolderFile) (identity.Peer, error) {
+	name := holder.Name
 	if err := cmp.Or(identity.CheckName("certificate", name), checkValidity(validity)); err != nil {
 		return identity.Peer{}, err
 	}
@@ -47,21 +49,20 @@ func (f *Folder) Issue(name string, roles identity.Roles, validity time.Duration
 	if err != nil {
 		return identity.Peer{}, err
 	}
-	if err := f.shareReadingKeys(name, roles); err != nil {
+	if holder.Key, err = identity.KeyOf(signer); err != nil {
 		return identity.Peer{}, err
 	}
-	key, err := identity.KeyOf(signer)
+	peer, err := f.certify(f.Path(files.Certificate), holder, validity)
 	if err != nil {
-		return identity.Peer{}, err
+		return identity.Peer{}, errors.Join(err, os.Remove(f.Path(files.Key)))
 	}
-	peer, err := f.certify(f.Path(files.Certificate), identity.Peer{Name: name, Roles: roles, Key: key}, validity)
-	if err != nil {
+	if err := f.shareReadingKeys(name, holder.Roles); err != nil {
 		return identity.Peer{}, err
 	}
 	return peer, config.Create(f.Path(settingsFile), config.Encode(settings), config.Public)
 }
 
-// Renew replaces a certificate of this CA by one for the same key, name and roles.
+// Renew replaces a certificate of this CA by one for the same key, name, roles and limits.
 // It needs no secret of the holder's.
 func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, error) {
 	peer, err := f.read(path)

@@ -53,7 +53,7 @@ func Create(dir, name, address string, stores ...string) (*Folder, error) {
 	if f.authority, err = identity.NewAuthority(name, key); err != nil {
 		return nil, err
 	}
-	broker, err := f.Issue(brokerName, identity.Broker|identity.Relay, DefaultValidity,
+	broker, err := f.Issue(identity.Peer{Name: brokerName, Roles: identity.Broker | identity.Relay}, DefaultValidity,
 		config.BrokerFile{IdentityFile: f.Identity(brokerName), Data: DataFolder})
 	if err != nil {
 		return nil, err

@@ -102,6 +102,14 @@ func (k *Keys) Credential(m wire.MemberID, roles identity.Roles) *identity.Crede
 	return k.issue(m, name, roles, k.Key(name))
 }
 
+// Limited is like Credential, for a certificate with these roles and limits.
+func (k *Keys) Limited(m wire.MemberID, roles identity.Roles, limits identity.Limits) *identity.Credential {
+	cr := k.Credential(m, roles)
+	peer := cr.Peer
+	peer.Limits = limits
+	return must(identity.NewCredential(k.Cluster, m, must(k.Authority(m).Issue(peer)), cr.Signer))
+}
+
 func (k *Keys) issue(m wire.MemberID, name string, roles identity.Roles, key crypto.Signer) *identity.Credential {
 	der := must(k.Authority(m).Issue(identity.Peer{Name: name, Roles: roles, Key: must(identity.KeyOf(key)), NotAfter: notAfter}))
 	return must(identity.NewCredential(k.Cluster, m, der, key))
