@@ -86,6 +86,9 @@ func (b *builder) addOutages(g *Group, seconds []record.Histogram) {
 
 // firstCalm returns the first second, from a given one, at which latency is usual. It is past the last if there is none.
 func firstCalm(p99s []time.Duration, from int) int {
+	if len(p99s) == 0 {
+		return 0
+	}
 	usual := slices.Sorted(slices.Values(p99s))[len(p99s)/2]
 	for second := from; second < len(p99s); second++ {
 		if worst := slices.Max(p99s[second:min(second+calmSeconds, len(p99s))]); worst != record.Never && worst/usualFactor <= usual {
