@@ -1,5 +1,7 @@
 # One height at a time, not pipelined
 
+[A later entry](two-heights-in-flight.md) lets two heights overlap across sites, in a narrower way than was tried here.
+
 ## The problem
 
 With one height at a time, something that becomes due just after a proposal waits for that whole height before its own starts.

@@ -191,7 +191,7 @@ func (a *answer) add(decision *wire.Agreement) bool {
 func (a *answer) read(votes *datadir.Votes, from uint64) {
 	for e, err := range scan(votes, from) {
 		next := from + uint64(len(a.decisions))
-		if err != nil || e.height > next {
+		if err != nil || e.height > next && !e.record.Ahead {
 			return
 		}
 		if e.height == next && e.isDecision() && len(e.record.Block) > 0 && a.add(e.record) {

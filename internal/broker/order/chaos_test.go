@@ -16,27 +16,31 @@ var seeds = flag.Uint64("seeds", 20, "how many runs TestRandomFaults makes")
 // one liar or one broker that keeps losing its disk. Once they end, all must vote and decide.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	lies := []string{"equivocate", "censor", "replay-requests", "lead-slowly", "starve", "complain"}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 4+3*int(seed%4/3), seed)
-			faulty := c.brokers[c.Rand().IntN(len(c.brokers))]
-			if c.lying = seed%2 == 0; c.lying {
-				c.gang, faulty.lies = []wire.MemberID{faulty.id}, []string{lies[c.Rand().IntN(len(lies))]}
-			}
-			c.Latency = simhost.Delay{Max: 2 * time.Millisecond, Rare: 0.01, Spike: 100 * time.Millisecond}
-			c.start(c.brokers...)
-			c.load(15 * time.Millisecond)
-			for range 40 {
-				c.RunFor(time.Duration(c.Rand().IntN(300_000)) * time.Microsecond)
-				c.randomFault(faulty)
-			}
-			c.mend()
-			c.awaitVoting(10*time.Second, c.brokers...)
-			c.awaitProgress(10*time.Second, c.brokers...)
+			playRandomFaults(t, seed, 0)
 		})
 	}
+}
+
+func playRandomFaults(t *testing.T, seed uint64, distance time.Duration) {
+	lies := []string{"equivocate", "censor", "replay-requests", "lead-slowly", "starve", "complain"}
+	c := newCluster(t, 4+3*int(seed%4/3), seed)
+	faulty := c.brokers[c.Rand().IntN(len(c.brokers))]
+	if c.lying = seed%2 == 0; c.lying {
+		c.gang, faulty.lies = []wire.MemberID{faulty.id}, []string{lies[c.Rand().IntN(len(lies))]}
+	}
+	c.Latency = simhost.Delay{Min: distance, Max: distance + 2*time.Millisecond, Rare: 0.01, Spike: 100 * time.Millisecond}
+	c.start(c.brokers...)
+	c.load(15 * time.Millisecond)
+	for range 40 {
+		c.RunFor(time.Duration(c.Rand().IntN(300_000)) * time.Microsecond)
+		c.randomFault(faulty)
+	}
+	c.mend()
+	c.awaitVoting(10*time.Second, c.brokers...)
+	c.awaitProgress(10*time.Second, c.brokers...)
 }
 
 func (c *cluster) randomFault(faulty *broker) {

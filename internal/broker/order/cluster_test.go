@@ -57,9 +57,9 @@ type broker struct {
 	failure    error
 }
 
-func newCluster(t testing.TB, n int, seed uint64) *cluster {
+func newCluster(t testing.TB, n int, seed uint64, edits ...func(*wire.Cluster)) *cluster {
 	c := &cluster{
-		World: simhost.New(seed), t: t, keys: identitytest.New(n, 1).Cheap(),
+		World: simhost.New(seed), t: t, keys: identitytest.New(n, 1, edits...).Cheap(),
 		sent: map[identity.RequestID]time.Duration{}, exposed: map[wire.MemberID]bool{},
 	}
 	if os.Getenv("TALLYLOG_TEST_LOG") != "" {

@@ -42,9 +42,9 @@ func agreeBlock(b *control.Block) *agree.Block {
 
 func controlBlock(b *agree.Block) *control.Block { return b.Content.(*control.Block) }
 
-func (o *Order) valid(b *agree.Block) bool {
+func (o *Order) validIn(state *control.State, b *agree.Block) bool {
 	o.noteProposal(b.Height)
-	err := o.state.Check(controlBlock(b))
+	err := state.Check(controlBlock(b))
 	if err != nil {
 		o.cfg.Log.Debug("refused a proposal", "height", b.Height, "term", b.Term, "error", err)
 	}
@@ -71,7 +71,7 @@ func (o *Order) takeAgreement(p *peer, m opened) {
 // isEarly reports whether a message is for a later height, or proposes a block too soon after the last.
 func (o *Order) isEarly(m *agree.Message) bool {
 	height := m.Claim().Height
-	if height == o.height() && height != o.proposal.height && m.Vote != nil && m.Block != nil {
+	if height == o.height() && !o.sawProposal(height) && m.Vote != nil && m.Block != nil {
 		return !o.reached(o.pace.vote)
 	}
 	return height > o.height()
@@ -80,9 +80,9 @@ func (o *Order) isEarly(m *agree.Message) bool {
 // stepEarly steps one held message whose time has come, if there is one.
 func (o *Order) stepEarly() bool {
 	for _, p := range o.peers {
-		if len(p.early) > 0 && !o.isEarly(p.early[0].message) {
-			m := p.early[0]
-			p.early = slices.Delete(p.early, 0, 1)
+		if i := slices.IndexFunc(p.early, func(m opened) bool { return !o.isEarly(m.message) }); i >= 0 {
+			m := p.early[i]
+			p.early = slices.Delete(p.early, i, i+1)
 			o.step(m)
 			return true
 		}
@@ -108,7 +108,7 @@ func (o *Order) settle() {
 	o.drain()
 	o.dropAbandoned()
 	for more := true; more; {
-		more = o.stepEarly() || o.lead()
+		more = o.stepEarly() || o.lead() || o.overlap()
 	}
 	o.publish()
 	o.log.flush()
@@ -168,9 +168,13 @@ func (o *Order) stepOwn(m *agree.Message) {
 	if m.Vote == nil || !o.core.Stage().Needs(m.Vote.Claim) {
 		return
 	}
-	if _, err := agree.OpenVote(o.state.Cluster(), m.Vote.Signed); err == nil {
-		o.core.Step(m)
-		o.drain()
+	if _, err := agree.OpenVote(o.state.Cluster(), m.Vote.Signed); err != nil {
+		return
+	}
+	if own := (opened{message: m, cluster: o.state.Cluster()}); m.Vote.Height > o.height() {
+		o.takeAgreement(o.peers[o.self], own)
+	} else {
+		o.step(own)
 	}
 }
 
@@ -179,19 +183,25 @@ func (o *Order) lead() bool {
 	switch {
 	case o.core.Leader() == o.self && !o.core.Complained() && (o.resigned || !o.voting && o.othersSuffice()):
 		o.core.Complain()
+		o.drain()
+		return true
 	case o.core.MayPropose() && o.reached(o.pace.propose):
-		if o.reporter.stale {
-			o.signReport()
-		}
-		block := o.pool.Build(o.state, o.core.Stage().Term)
-		if block == nil {
-			return false
-		}
-		o.noteProposal(block.Height)
-		o.core.Propose(agreeBlock(block))
-	default:
+		return o.propose(o.state, func(b *control.Block) { o.core.Propose(agreeBlock(b)) })
+	}
+	return false
+}
+
+// propose offers a block to follow a state, and reports whether one was called for.
+func (o *Order) propose(state *control.State, offer func(*control.Block)) bool {
+	if o.reporter.stale {
+		o.signReport()
+	}
+	block := o.pool.Build(state, o.core.Stage().Term)
+	if block == nil {
 		return false
 	}
+	o.noteProposal(block.Height)
+	offer(block)
 	o.drain()
 	return true
 }
@@ -201,6 +211,7 @@ func (o *Order) apply(block *control.Block) {
 	if o.outdated() != nil {
 		return
 	}
+	o.ahead.follow(block, o.state.Term())
 	decided := o.state.Apply(block)
 	if err := o.outdated(); err != nil {
 		o.cfg.Fatal(fmt.Errorf("block %d: %w", block.Height, err))
@@ -229,7 +240,7 @@ func (o *Order) outdated() error { return o.cfg.Trust.NewestRules.Cover(o.state.
 func (o *Order) enterHeight() {
 	o.cfg.Trust.Set(o.state.Cluster())
 	o.setStopwatch()
-	if o.proposal.height != o.state.Height() {
+	if !o.sawProposal(o.state.Height()) {
 		o.restartPace()
 	}
 	o.pool.Prune(o.state)

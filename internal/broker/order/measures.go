@@ -26,9 +26,11 @@ type firstProposal struct {
 	at     time.Time
 }
 
+func (o *Order) sawProposal(height uint64) bool { return o.proposals[height%2].height == height }
+
 func (o *Order) noteProposal(height uint64) {
-	if o.proposal.height != height {
-		o.proposal = firstProposal{height, o.cfg.Loop.Now()}
+	if !o.sawProposal(height) {
+		o.proposals[height%2] = firstProposal{height, o.cfg.Loop.Now()}
 		o.restartPace()
 		o.planReport()
 	}
@@ -37,8 +39,8 @@ func (o *Order) noteProposal(height uint64) {
 // ProposedAt returns when a block was first proposed at the height just decided, or zero
 // if this broker did not see that. Call it only from the callback Decided.
 func (o *Order) ProposedAt() time.Time {
-	if o.proposal.height != o.state.Height() {
+	if !o.sawProposal(o.state.Height()) {
 		return time.Time{}
 	}
-	return o.proposal.at
+	return o.proposals[o.state.Height()%2].at
 }

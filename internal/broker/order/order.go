@@ -67,7 +67,8 @@ type Order struct {
 	stirred time.Duration // when the round last changed, or its messages were sent again
 
 	time       timekeeper
-	proposal   firstProposal
+	proposals  [2]firstProposal // by the parity of their heights
+	ahead      lookahead
 	reporter   reporter
 	watch      watch
 	pace       pace
@@ -101,9 +102,10 @@ func New(cfg Config) (*Order, error) {
 	o.clock = awakeClock{loop: cfg.Loop, ticked: cfg.Loop.Now(), planned: tickPeriod}
 	o.log = &voteLog{loop: cfg.Loop, votes: cfg.Votes, logger: cfg.Log, fatal: cfg.Fatal, synced: o.settle}
 	o.core = agree.New(agree.Config{
-		Notary:  cfg.Notary,
-		Cluster: func() *identity.Cluster { return o.state.Cluster() },
-		Valid:   o.valid,
+		Notary:     cfg.Notary,
+		Cluster:    func() *identity.Cluster { return o.state.Cluster() },
+		Valid:      func(b *agree.Block) bool { return o.validIn(o.state, b) },
+		ValidAfter: o.validAfter,
 	}, o.state.Height(), o.state.Term())
 	for id := range wire.MemberID(cluster.Size()) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
@@ -148,7 +150,7 @@ func (o *Order) Install(state *control.State) {
 		if state.Height() <= o.state.Height() {
 			return
 		}
-		o.state = state
+		o.state, o.ahead = state, lookahead{}
 		o.showChanges(state.MembersChanges())
 		o.core.Jump(state.Height(), state.Term())
 		o.catchUp.forget()

@@ -46,6 +46,7 @@ type peer struct {
 	wasIdle    bool        // it has said in this run that it does not vote
 	answered   bool        // it has said hello in this run
 	newest     *agree.Vote // its own, perhaps unchecked
+	ahead      *agree.Vote // the newest that it cast ahead, which may be older
 	seams      []seam      // that this broker has yet to come to
 	early      []opened    // for later heights
 
@@ -109,6 +110,9 @@ func (o *Order) opened(c transport.Conn) transport.Handler {
 	hello := &wire.OrderHello{}
 	if p.newest != nil {
 		hello.YourNewestVote = p.newest.Signed
+	}
+	if p.ahead != nil {
+		hello.YourNewestVoteAhead = p.ahead.Signed
 	}
 	o.sendSeams(p.id, o.seams...)
 	o.send(p.id, o.pingFrame())

@@ -86,10 +86,12 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 	case *wire.OrderFrame_Due:
 		return l.checkDue(c.Due, v.cluster, a)
 	case *wire.OrderFrame_Hello:
-		a.work += signatureWork
-		own, err := agree.OpenVote(v.cluster, c.Hello.GetYourNewestVote())
-		if err != nil || own.Voter() != o.self {
-			own = nil
+		var own []*agree.Vote
+		for _, signed := range []*wire.Signed{c.Hello.GetYourNewestVote(), c.Hello.GetYourNewestVoteAhead()} {
+			a.work += signatureWork
+			if vote, err := agree.OpenVote(v.cluster, signed); err == nil && vote.Voter() == o.self {
+				own = append(own, vote)
+			}
 		}
 		a.step = func() { o.takeHello(p, own) }
 	case *wire.OrderFrame_Ping:
@@ -138,7 +140,7 @@ func (l *link) checkAgreement(w *wire.Agreement, v *view, a *arrival) error {
 	}
 	a.step = func() {
 		if w.Vote != nil && wire.MemberID(w.Vote.Broker) == p.id {
-			o.noteVotes([]*agree.Vote{{Claim: claim, Signed: w.Vote}})
+			p.noteVote(&agree.Vote{Claim: claim, Signed: w.Vote}, w.Ahead)
 			if claim.NamesBlock() {
 				p.voted = max(p.voted, claim.Height)
 			}
@@ -150,7 +152,9 @@ func (l *link) checkAgreement(w *wire.Agreement, v *view, a *arrival) error {
 		if m.message != nil {
 			o.takeAgreement(p, m)
 		}
-		o.noteHeight(p, claim.Height)
+		if !w.Ahead {
+			o.noteHeight(p, claim.Height)
+		}
 	}
 	return nil
 }

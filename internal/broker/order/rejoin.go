@@ -122,14 +122,16 @@ func (o *Order) startVoting(why string) {
 }
 
 // takeHello takes a peer's answer to the question that every start asks.
-func (o *Order) takeHello(p *peer, own *agree.Vote) {
+func (o *Order) takeHello(p *peer, own []*agree.Vote) {
 	if !p.answered {
 		p.answered = true
 		o.catchUp.moved = o.clock.now() // it cannot have had the request to rejoin yet
 		o.rejoin.next = 0
 	}
-	if !o.voting && own != nil && o.rejoin.past.lacks(own.Claim) {
-		o.distrustLog(fmt.Sprintf("broker %d holds a vote of height %d that it lacks", p.id, own.Height))
+	for _, v := range own {
+		if !o.voting && o.rejoin.past.lacks(v.Claim) {
+			o.distrustLog(fmt.Sprintf("broker %d holds a vote of height %d that it lacks", p.id, v.Height))
+		}
 	}
 }
 
@@ -162,8 +164,16 @@ func (o *Order) storeMark() {
 // noteVotes remembers each broker's newest vote, to show it after its next start.
 func (o *Order) noteVotes(votes []*agree.Vote) {
 	for _, v := range votes {
-		if p := o.peers[v.Voter()]; p.newest == nil || v.Compare(p.newest.Claim) > 0 {
-			p.newest = v
-		}
+		o.peers[v.Voter()].noteVote(v, false)
+	}
+}
+
+func (p *peer) noteVote(v *agree.Vote, ahead bool) {
+	newest := &p.newest
+	if ahead {
+		newest = &p.ahead
+	}
+	if *newest == nil || v.Compare((*newest).Claim) > 0 {
+		*newest = v
 	}
 }

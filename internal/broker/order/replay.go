@@ -3,6 +3,7 @@ package order
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/agree"
@@ -17,34 +18,61 @@ const replayWidth = 64
 type past struct {
 	// reached is the first height not known to be decided. Blocks below it may be
 	// missing, if a checkpoint was installed and then lost in a crash.
-	reached uint64
-	records []*wire.Agreement // own votes at that height, and their grounds
-	newest  agree.Claim       // of those votes
-	shown   []*wire.Signed    // the votes of the last certificate
+	reached  uint64
+	records  []*wire.Agreement // own votes at that height, and their grounds
+	newest   agree.Claim       // of those votes
+	ahead    *entry            // a WRITE at the height above
+	restored bool              // the core has been given that
+	shown    []*wire.Signed    // the votes of the last certificate
 }
 
 // lacks reports whether the broker once cast a vote that its log does not account for.
 func (p *past) lacks(vote agree.Claim) bool {
-	return vote.Height >= p.reached && vote.Compare(p.newest) > 0
+	return vote.Height >= p.reached && vote.Compare(p.newest) > 0 && (p.ahead == nil || vote != p.ahead.claim)
 }
 
 func (p *past) add(e entry) {
 	height := max(e.height, e.claim.Height)
-	if e.isDecision() {
-		height++
-	}
-	if height > p.reached {
-		*p = past{reached: height, shown: p.shown}
+	switch {
+	case e.isDecision():
+		p.reach(height + 1)
+	case e.record.Ahead:
+		p.reach(height - 1)
+	default:
+		p.reach(height)
 	}
 	if len(e.record.Certificate) > 0 && e.claim.Kind != agree.Complaint {
 		p.shown = e.record.Certificate
 	}
-	if height == p.reached && !e.isDecision() {
+	switch {
+	case height > p.reached:
+		p.ahead = &e
+	case height == p.reached && !e.isDecision():
 		p.records = append(p.records, e.record)
 		if e.record.Vote != nil {
 			p.newest = e.claim
 		}
 	}
+}
+
+// reach forgets the votes below a height.
+func (p *past) reach(height uint64) {
+	if ahead := p.ahead; height > p.reached {
+		if *p = (past{reached: height, shown: p.shown}); ahead != nil {
+			p.add(*ahead)
+		}
+	}
+}
+
+// recordsFor returns what the core must take back on entering a height, once.
+func (p *past) recordsFor(height uint64) (records []*wire.Agreement) {
+	if height == p.reached {
+		records = slices.Clip(p.records)
+	}
+	if p.ahead != nil && (height == p.reached || height == p.reached+1) && !p.restored {
+		records, p.restored = append(records, p.ahead.record), true
+	}
+	return records
 }
 
 // readLog returns the decided blocks that follow on from a height, and the rest of
@@ -131,11 +159,10 @@ func (o *Order) resume(before *past) {
 
 // restoreVotes gives the core its votes back when it reaches their height.
 func (o *Order) restoreVotes() {
-	before := o.rejoin.past
-	if before == nil || before.reached != o.height() {
+	if o.rejoin.past == nil {
 		return
 	}
-	for _, record := range before.records {
+	for _, record := range o.rejoin.past.recordsFor(o.height()) {
 		m, err := o.open(o.state.Cluster(), record)
 		if err != nil && len(record.GetVote().GetSignature()) == 0 {
 			continue // complaints under keys since replaced, or a vote that the signer failed

@@ -28,7 +28,7 @@ const (
 // voteLog gathers records into one sync for all that is waiting.
 //
 // Each record is a wire.Agreement. One that is about the same block as the last
-// record with a block leaves it out, so a block is written once a height.
+// of its height with a block leaves it out, so a block is written once a height.
 type voteLog struct {
 	loop   loop.Loop
 	votes  *datadir.Votes
@@ -40,7 +40,7 @@ type voteLog struct {
 	bytes     int
 	waiting   []func()
 	hurried   bool
-	lastBlock proof.Hash
+	lastBlock [2]proof.Hash // by the parity of heights, of which two may be undecided
 
 	decided, durable uint64 // heights of the latest decisions added and synced
 	flushes          []flush
@@ -59,15 +59,15 @@ type flush struct {
 // add queues a record. A skip names no height, so it is filed under the current one.
 func (l *voteLog) add(m *agree.Message, current uint64) {
 	w := m.Wire()
-	if m.Block != nil {
-		if m.Block.Hash == l.lastBlock {
-			w.Block = nil
-		}
-		l.lastBlock = m.Block.Hash
-	}
 	height := m.Claim().Height
 	if height == 0 {
 		height = current
+	}
+	if last := &l.lastBlock[height%2]; m.Block != nil {
+		if m.Block.Hash == *last {
+			w.Block = nil
+		}
+		*last = m.Block.Hash
 	}
 	data := wire.Encode(w)
 	record := datadir.VoteRecord{Height: height, Data: data, Decides: entry{claim: m.Claim(), record: w}.isDecision()}
@@ -198,7 +198,7 @@ func (e entry) isDecision() bool { return e.record.Vote == nil && e.claim.Kind =
 // scan reads the log from a height. It blocks.
 func scan(votes *datadir.Votes, from uint64) iter.Seq2[entry, error] {
 	return func(yield func(entry, error) bool) {
-		var last entry // with a block
+		var lasts [2]entry // with a block
 		for r, err := range votes.Scan(from) {
 			e := entry{height: r.Height, record: new(wire.Agreement)}
 			if err == nil {
@@ -207,8 +207,8 @@ func scan(votes *datadir.Votes, from uint64) iter.Seq2[entry, error] {
 			if err == nil {
 				e.claim, err = agree.Peek(e.record)
 			}
-			if len(e.record.Block) > 0 {
-				last = e
+			if last := &lasts[e.height%2]; len(e.record.Block) > 0 {
+				*last = e
 			} else if last.record != nil && last.claim.Block == e.claim.Block {
 				e.record.Block = last.record.Block
 			}

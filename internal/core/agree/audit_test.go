@@ -17,20 +17,29 @@ type audit struct {
 	// chosen is, for a height, the first ACCEPT that the liars could make a decision of.
 	chosen map[uint64]Claim
 	writes map[uint64][]Claim
+	ahead  map[ballot]bool
+}
+
+type ballot struct {
+	voter wire.MemberID
+	Claim
 }
 
 func newAudit(t testing.TB, witnesses int) *audit {
-	return &audit{t, witnesses, map[wire.MemberID][]Claim{}, map[Claim]int{}, map[uint64]Claim{}, map[uint64][]Claim{}}
+	return &audit{t, witnesses, map[wire.MemberID][]Claim{}, map[Claim]int{}, map[uint64]Claim{}, map[uint64][]Claim{}, map[ballot]bool{}}
 }
 
-func (a *audit) check(v *Vote) {
+func (a *audit) check(v *Vote, ahead bool) {
 	sent := a.sent[v.Voter()]
 	if v.Kind == Complaint || slices.Contains(sent, v.Claim) {
 		return
 	}
-	if len(sent) > 0 && v.Compare(sent[len(sent)-1]) <= 0 {
-		a.t.Fatalf("broker %d sent %+v after %+v", v.Voter(), v.Claim, sent[len(sent)-1])
+	for _, c := range sent {
+		if overtook := a.ahead[ballot{v.Voter(), c}] && c.Height == v.Height+1; v.Compare(c) <= 0 && !overtook {
+			a.t.Fatalf("broker %d sent %+v after %+v", v.Voter(), v.Claim, c)
+		}
 	}
+	a.ahead[ballot{v.Voter(), v.Claim}] = ahead
 	a.sent[v.Voter()] = append(sent, v.Claim)
 	switch v.Kind {
 	case Change:

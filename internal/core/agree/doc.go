@@ -6,6 +6,9 @@
 // complaints ends a leader's term. The next leader learns from a quorum of
 // CHANGEs which block, if any, it must propose again.
 //
+// A broker may WRITE one height ahead, on the block that Parent returns. It ACCEPTs
+// only at the height that it is deciding.
+//
 // After each call on a Core, the caller takes its Output and must:
 //
 //   - Append Records to the vote log in order, and sync them and all earlier ones

@@ -36,6 +36,8 @@ type Message struct {
 	// LeaderSignature is the leader's over the same WRITE. It is checked only if
 	// it would show that the leader proposed two blocks.
 	LeaderSignature []byte
+	// Ahead marks a WRITE that was cast before its voter had decided the height below. It is not signed.
+	Ahead bool
 }
 
 // Claim is that of the message's vote or, if it has none, of its certificate.
@@ -54,7 +56,7 @@ func (m *Message) certifies(kind wire.Vote_Kind, height uint64) bool {
 
 // Wire returns the message as it is sent and stored.
 func (m *Message) Wire() *wire.Agreement {
-	w := &wire.Agreement{Changes: signatures(m.Changes), LeaderSignature: m.LeaderSignature}
+	w := &wire.Agreement{Changes: signatures(m.Changes), LeaderSignature: m.LeaderSignature, Ahead: m.Ahead}
 	if m.Vote != nil {
 		w.Vote = m.Vote.Signed
 	}
@@ -91,7 +93,7 @@ func Open(cluster *identity.Cluster, w *wire.Agreement, openBlock func([]byte) (
 	if max(len(w.Certificate), len(w.Changes)) > cluster.Size() {
 		return nil, errors.New("more votes than brokers")
 	}
-	m := &Message{LeaderSignature: w.LeaderSignature}
+	m := &Message{LeaderSignature: w.LeaderSignature, Ahead: w.Ahead}
 	var err error
 	if w.Vote != nil || len(w.Certificate) == 0 {
 		if m.Vote, err = OpenVote(cluster, w.Vote); err != nil {

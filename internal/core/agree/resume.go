@@ -3,6 +3,7 @@ package agree
 import (
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -16,8 +17,8 @@ import (
 // The brokers that have forgotten nothing may lock another block until they leave the old terms.
 // So a core that has forgotten is given them as whole, and votes only once each has sent a CHANGE.
 func (c *Core) Resume(floor uint64, lock *Message, whole []wire.MemberID) {
-	if floor > c.floor || floor == c.floor && len(c.whole) > 0 { // a replayed plan must not stop it again
-		c.whole = whole
+	if floor > c.floor || floor == c.floor && len(c.awaited) > 0 { // a replayed plan must not stop it again
+		c.whole, c.awaited = whole, whole
 	}
 	c.floor, c.resumed = max(c.floor, floor), c.height
 	c.forgetAccepts(floor)
@@ -29,7 +30,7 @@ func (c *Core) Resume(floor uint64, lock *Message, whole []wire.MemberID) {
 }
 
 func (c *Core) inherit(lock *Message) {
-	if lock.certifies(Write, c.height) && (c.lock == nil || c.lock.Certificate.Term < lock.Certificate.Term) {
+	if c.locks(lock) && (c.lock == nil || c.lock.Certificate.Term < lock.Certificate.Term) {
 		c.lock = lock
 	}
 }
@@ -37,26 +38,34 @@ func (c *Core) inherit(lock *Message) {
 // Awaited lists the whole brokers that have not shown, at this height, that they have left the old terms.
 // A CHANGE of a term that the core has yet to enter may hold a lock that its own could not name.
 func (c *Core) Awaited() []wire.MemberID {
-	return slices.DeleteFunc(slices.Clone(c.whole), func(id wire.MemberID) bool {
+	return slices.DeleteFunc(slices.Clone(c.awaited), func(id wire.MemberID) bool {
 		return c.changes.reaches(id, c.floor) && c.changes[id].Vote.Term <= c.term
 	})
 }
 
 // inheritLocks ends the wait for the whole brokers, with the latest of their locks.
 func (c *Core) inheritLocks() {
-	if len(c.whole) == 0 || len(c.Awaited()) > 0 {
+	if len(c.awaited) == 0 || len(c.Awaited()) > 0 {
 		return
 	}
-	for _, id := range c.whole {
+	for _, id := range c.awaited {
 		c.inherit(c.changes[id])
 	}
-	c.whole = nil
+	c.awaited = nil
+}
+
+// awaitAgain repeats the wait above a block of the old terms, since WRITEs that were
+// cast ahead may have let this broker accept the next one too.
+func (c *Core) awaitAgain() {
+	if c.height == c.resumed+1 && c.base < c.floor && c.cfg.Cluster().Rules() >= identity.ThirdRules {
+		c.awaited = c.whole
+	}
 }
 
 // Rejoined ends that wait for a broker that can have forgotten no vote at this height or above.
 func (c *Core) Rejoined() {
-	if len(c.whole) > 0 {
-		c.whole = nil
+	if c.whole = nil; len(c.awaited) > 0 {
+		c.awaited = nil
 		c.advance()
 	}
 }

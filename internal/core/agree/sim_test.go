@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -28,7 +29,7 @@ type sim struct {
 
 func TestSimulation(t *testing.T) {
 	clusters := []*identitytest.Keys{identitytest.New(4, 1).Cheap(), identitytest.New(4, 1).Cheap(), identitytest.New(7, 1).Cheap()}
-	var heights, again int
+	var heights, again, ahead int
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newSim(t, clusters[seed%3], seed)
@@ -40,13 +41,16 @@ func TestSimulation(t *testing.T) {
 				if d.Certificate.Term > d.Block.Term {
 					again++
 				}
+				if strings.Contains(d.Block.Content.(string), "/") {
+					ahead++
+				}
 			}
 			s.heal()
 		})
 	}
-	t.Logf("%d heights decided under faults, %d of them from a lock", heights, again)
-	if heights >= 100 && again == 0 {
-		t.Error("no run carried a locked block into a later round")
+	t.Logf("%d heights decided under faults, %d of them from a lock, and %d proposed ahead", heights, again, ahead)
+	if heights >= 100 && min(again, ahead) == 0 {
+		t.Error("no run carried a locked block into a later round, or none overlapped heights")
 	}
 }
 
@@ -84,7 +88,11 @@ func (s *sim) act() {
 	case roll < 660:
 		s.sync(n)
 	case roll < 760:
-		s.propose(n, fmt.Sprint("b", s.rand.IntN(1000)))
+		label := fmt.Sprint("b", s.rand.IntN(1000))
+		if stage := n.core.Stage(); n.core.MayProposeAhead() {
+			n.core.ProposeAhead(newBlock(stage.Height+1, stage.Term, childOf(n.core.Parent(), label)))
+		}
+		s.propose(n, label)
 	case roll < 920:
 		s.lie(pick(s.rand, s.honest))
 	case roll < 945:
@@ -122,6 +130,10 @@ func (s *sim) deliverOne() {
 // lie has all the liars tell one node what best suits them at its stage.
 func (s *sim) lie(victim *node) {
 	stage := victim.core.Stage()
+	if p := victim.core.proposal; p != nil && slices.Contains(s.liars, victim.core.Leader()) {
+		b := newBlock(stage.Height+1, stage.Term, childOf(p.Block, pick(s.rand, []string{"x", "y", invalidLabel})))
+		s.deliver(victim, &Message{Vote: s.sign(victim.core.Leader(), about(Write, stage.Term, b)), Block: b})
+	}
 	kinds := []wire.Vote_Kind{Complaint, Change, Change, Write, Write, Write, Accept, Accept}
 	claim := Claim{Kind: pick(s.rand, kinds), Height: stage.Height, Term: stage.Term}
 	switch {

@@ -3,6 +3,7 @@ package agree
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -55,6 +56,21 @@ func (w *world) add(id wire.MemberID) {
 
 const invalidLabel = "invalid"
 
+// childOf returns a label that is valid only after the parent.
+func childOf(parent *Block, label string) string { return fmt.Sprintf("%s/%.8s", label, parent.Hash) }
+
+func validAfter(parent, b *Block) bool {
+	label, _, bound := strings.Cut(b.Content.(string), "/")
+	return label != invalidLabel && (!bound || b.Content == childOf(parent, label))
+}
+
+func (w *world) valid(b *Block) bool {
+	if b.Height == 1 {
+		return validAfter(&Block{}, b)
+	}
+	return validAfter(w.decided[b.Height-2].Block, b)
+}
+
 func newBlock(height, term uint64, label string) *Block {
 	b, _ := openBlock(fmt.Appendf(nil, "%d %d %s", height, term, label))
 	return b
@@ -75,13 +91,15 @@ func (w *world) restart(n *node) {
 	var records []*Message
 	for _, r := range n.disk {
 		if records = append(records, r); r.Vote == nil && r.Block != nil {
-			last, records = r.Block, nil
+			last = r.Block
+			records = slices.DeleteFunc(records, func(m *Message) bool { return m.Claim().Height <= last.Height })
 		}
 	}
 	n.core = New(Config{
-		Notary:  w.keys.Notary(n.id),
-		Cluster: func() *identity.Cluster { return w.keys.Cluster },
-		Valid:   func(b *Block) bool { return b.Content != invalidLabel },
+		Notary:     w.keys.Notary(n.id),
+		Cluster:    func() *identity.Cluster { return w.keys.Cluster },
+		Valid:      w.valid,
+		ValidAfter: validAfter,
 	}, last.Height, last.Term)
 	for _, r := range records {
 		n.core.Restore(r)
@@ -106,7 +124,7 @@ func (w *world) collect(n *node) {
 	}
 	switch d := out.Decision; {
 	case d == nil:
-	case d.Block.Content == invalidLabel:
+	case !w.valid(d.Block):
 		w.t.Fatalf("broker %d decided an invalid block", n.id)
 	case d.Block.Height > uint64(len(w.decided)):
 		w.decided = append(w.decided, d)
@@ -124,7 +142,7 @@ func (w *world) sync(n *node) {
 	n.disk, n.unsynced = append(n.disk, n.unsynced...), nil
 	for _, s := range n.waiting {
 		if s.Message.Vote != nil && !slices.Contains(w.liars, n.id) {
-			w.audit.check(s.Message.Vote)
+			w.audit.check(s.Message.Vote, s.Message.Ahead)
 		}
 		for _, to := range w.nodes {
 			if s.To == Everyone || s.To == to.id {
@@ -138,6 +156,7 @@ func (w *world) sync(n *node) {
 // deliver takes a message through its wire form, as a broker would.
 func (w *world) deliver(to *node, m *Message) {
 	if opened, err := Open(w.keys.Cluster, m.Wire(), openBlock); err == nil && to.core.Stage().Needs(opened.Claim()) {
+		to.core.StepAhead(opened)
 		to.core.Step(opened)
 		w.collect(to)
 	}

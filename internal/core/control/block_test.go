@@ -49,6 +49,19 @@ func TestABundleIsOrderedOnlyByFiveDistinctBrokersAndOneHash(t *testing.T) {
 	}
 }
 
+func TestOnlyABlockOfItsParentsTermIsAheadAndOnlyUnderTheThirdRules(t *testing.T) {
+	for rules, allowed := range map[identity.Rules]bool{identity.SecondRules: false, identity.ThirdRules: true} {
+		c := newChain(func(c *wire.Cluster) { c.Rules = uint32(rules) })
+		first := control.NewBlock(c.State.Cluster(), c.State.Height()+1, c.State.Term()+1, c.Reports(), nil)
+		if c.State.Check(first) != nil || c.State.Check(first.MarkedAhead()) == nil {
+			t.Errorf("rules %d: a term's first block must pass, and only unmarked", rules)
+		}
+		if err := c.State.Check(c.Block(c.Reports()).MarkedAhead()); (err == nil) != allowed {
+			t.Errorf("rules %d: got %v", rules, err)
+		}
+	}
+}
+
 func TestReplayedReportsOrderNothingTwice(t *testing.T) {
 	c := newChain()
 	old := c.Reports(refs(0, 1)...)

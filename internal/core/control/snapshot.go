@@ -69,6 +69,15 @@ func Restore(genesis *identity.Cluster, snapshot *wire.ControlSnapshot) (*State,
 	return s, nil
 }
 
+// Clone returns a state that judges and applies blocks as this one does.
+func (s *State) Clone() *State {
+	clone, err := Restore(s.cluster, s.Snapshot())
+	if err != nil {
+		panic("control: a state's own snapshot does not fit: " + err.Error())
+	}
+	return clone
+}
+
 func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
 	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
 	s.history = slices.Clip(snapshot.GetHistory())

@@ -158,6 +158,7 @@ type Agreement struct {
 	Certificate     []*Signed              `protobuf:"bytes,3,rep,name=certificate,proto3" json:"certificate,omitempty"`
 	Changes         []*Signed              `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	LeaderSignature []byte                 `protobuf:"bytes,5,opt,name=leader_signature,json=leaderSignature,proto3" json:"leader_signature,omitempty"` // with a WRITE: the leader's, over the same body
+	Ahead           bool                   `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`                                           // the WRITE was cast before its voter had decided the height below
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -225,6 +226,13 @@ func (x *Agreement) GetLeaderSignature() []byte {
 		return x.LeaderSignature
 	}
 	return nil
+}
+
+func (x *Agreement) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
+	}
+	return false
 }
 
 // OrderFrame is what brokers send each other on the order channel.
@@ -486,10 +494,11 @@ func (x *OrderDue) GetRequests() []*SignedRequest {
 
 // OrderHello opens a connection, and lets its receiver notice that it lost votes.
 type OrderHello struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	YourNewestVote *Signed                `protobuf:"bytes,1,opt,name=your_newest_vote,json=yourNewestVote,proto3" json:"your_newest_vote,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	YourNewestVote      *Signed                `protobuf:"bytes,1,opt,name=your_newest_vote,json=yourNewestVote,proto3" json:"your_newest_vote,omitempty"`
+	YourNewestVoteAhead *Signed                `protobuf:"bytes,2,opt,name=your_newest_vote_ahead,json=yourNewestVoteAhead,proto3" json:"your_newest_vote_ahead,omitempty"` // which may be older than the other, though of a later height
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OrderHello) Reset() {
@@ -525,6 +534,13 @@ func (*OrderHello) Descriptor() ([]byte, []int) {
 func (x *OrderHello) GetYourNewestVote() *Signed {
 	if x != nil {
 		return x.YourNewestVote
+	}
+	return nil
+}
+
+func (x *OrderHello) GetYourNewestVoteAhead() *Signed {
+	if x != nil {
+		return x.YourNewestVoteAhead
 	}
 	return nil
 }
@@ -763,13 +779,14 @@ const file_agree_proto_rawDesc = "" +
 	"\x06CHANGE\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\n" +
 	"\n" +
-	"\x06ACCEPT\x10\x03\"\xd2\x01\n" +
+	"\x06ACCEPT\x10\x03\"\xe8\x01\n" +
 	"\tAgreement\x12$\n" +
 	"\x04vote\x18\x01 \x01(\v2\x10.tallylog.SignedR\x04vote\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x122\n" +
 	"\vcertificate\x18\x03 \x03(\v2\x10.tallylog.SignedR\vcertificate\x12*\n" +
 	"\achanges\x18\x04 \x03(\v2\x10.tallylog.SignedR\achanges\x12)\n" +
-	"\x10leader_signature\x18\x05 \x01(\fR\x0fleaderSignature\"\xea\x03\n" +
+	"\x10leader_signature\x18\x05 \x01(\fR\x0fleaderSignature\x12\x14\n" +
+	"\x05ahead\x18\x06 \x01(\bR\x05ahead\"\xea\x03\n" +
 	"\n" +
 	"OrderFrame\x12(\n" +
 	"\x06report\x18\x02 \x01(\v2\x10.tallylog.SignedR\x06report\x123\n" +
@@ -785,10 +802,11 @@ const file_agree_proto_rawDesc = "" +
 	"\acontent\"k\n" +
 	"\bOrderDue\x12*\n" +
 	"\areports\x18\x01 \x03(\v2\x10.tallylog.SignedR\areports\x123\n" +
-	"\brequests\x18\x02 \x03(\v2\x17.tallylog.SignedRequestR\brequests\"H\n" +
+	"\brequests\x18\x02 \x03(\v2\x17.tallylog.SignedRequestR\brequests\"\x8f\x01\n" +
 	"\n" +
 	"OrderHello\x12:\n" +
-	"\x10your_newest_vote\x18\x01 \x01(\v2\x10.tallylog.SignedR\x0eyourNewestVote\"Q\n" +
+	"\x10your_newest_vote\x18\x01 \x01(\v2\x10.tallylog.SignedR\x0eyourNewestVote\x12E\n" +
+	"\x16your_newest_vote_ahead\x18\x02 \x01(\v2\x10.tallylog.SignedR\x13yourNewestVoteAhead\"Q\n" +
 	"\tOrderPing\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
@@ -850,12 +868,13 @@ var file_agree_proto_depIdxs = []int32{
 	10, // 14: tallylog.OrderDue.reports:type_name -> tallylog.Signed
 	11, // 15: tallylog.OrderDue.requests:type_name -> tallylog.SignedRequest
 	10, // 16: tallylog.OrderHello.your_newest_vote:type_name -> tallylog.Signed
-	2,  // 17: tallylog.OrderDecisions.decisions:type_name -> tallylog.Agreement
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 17: tallylog.OrderHello.your_newest_vote_ahead:type_name -> tallylog.Signed
+	2,  // 18: tallylog.OrderDecisions.decisions:type_name -> tallylog.Agreement
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_agree_proto_init() }

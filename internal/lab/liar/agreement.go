@@ -143,11 +143,18 @@ func (l *liar) censorReports(reports []*wire.Signed, quorum int) []*wire.Signed 
 }
 
 // replayRequests, as leader, puts the first request that it ever proposed in later blocks too.
+// If a block is proposed ahead, it repeats a request of the undecided one below instead.
 func replayRequests(l *liar, told func()) {
 	var first *wire.SignedRequest
 	var height uint64
+	var latest [2][]*wire.SignedRequest // by the parity of heights
 	l.tapVotes(func(b ballot) {
 		if l.editBlock(b, func(block *wire.Block) {
+			latest[block.Height%2] = block.Requests
+			if below := latest[(block.Height-1)%2]; block.Ahead && len(below) > 0 {
+				block.Requests = append(block.Requests, below[0])
+				return
+			}
 			if first == nil && len(block.Requests) > 0 {
 				first, height = block.Requests[0], block.Height
 			} else if first != nil && block.Height > height {

@@ -45,7 +45,19 @@ func (b Backers) AddReports(keys *identity.Cluster, encodedBlock []byte) {
 //
 // One would not do, since its only holder may withhold it. Nobody has signed for a size
 // either, so each that is offered stands, and brokers try the smallest first.
-func (p *Plan) chooseCheckpoints(blocks []*agree.Message) {
+func (p *Plan) chooseCheckpoints(backed []control.Offer) {
+	slices.SortStableFunc(backed, func(a, b control.Offer) int {
+		return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(b.Height, a.Height))
+	})
+	for _, o := range backed {
+		if o.Height <= p.Statement.GetHeight() && o.Size <= control.MaxCheckpointBytes {
+			p.Statement.Checkpoints = append(p.Statement.Checkpoints, o.Wire())
+		}
+	}
+}
+
+// backedOffers returns the offered checkpoints that f+1 brokers have signed for.
+func (p *Plan) backedOffers(blocks []*agree.Message) []control.Offer {
 	backers := Backers{}
 	var offers []control.Offer
 	for id, a := range p.Accounts {
@@ -59,14 +71,7 @@ func (p *Plan) chooseCheckpoints(blocks []*agree.Message) {
 	for _, m := range blocks {
 		backers.AddReports(p.Cluster, m.Block.Bytes)
 	}
-	slices.SortStableFunc(offers, func(a, b control.Offer) int {
-		return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(b.Height, a.Height))
-	})
-	for _, o := range offers {
-		if len(backers[o.Checkpoint]) >= p.Cluster.Witnesses() && o.Height <= p.Statement.GetHeight() && o.Size <= control.MaxCheckpointBytes {
-			p.Statement.Checkpoints = append(p.Statement.Checkpoints, o.Wire())
-		}
-	}
+	return slices.DeleteFunc(offers, func(o control.Offer) bool { return len(backers[o.Checkpoint]) < p.Cluster.Witnesses() })
 }
 
 // OffersOf leaves out offers that are malformed.

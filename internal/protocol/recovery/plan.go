@@ -141,9 +141,9 @@ func (p *Plan) predatesChange(w *wire.Agreement) bool {
 	return wire.Decode(w.GetBlock(), &block) == nil && block.GetClusterVersion() < p.Cluster.Version()
 }
 
-// chooseBlocks names the highest decided block and the latest lock above it. It returns all the
-// blocks in the accounts that no earlier recovery can have given up.
-func (p *Plan) chooseBlocks() []*agree.Message {
+// chooseBlocks names the highest decided block and the latest lock above it. It returns the
+// checkpoints that are backed, in the accounts or in blocks that no earlier recovery can have given up.
+func (p *Plan) chooseBlocks() []control.Offer {
 	s := p.Statement
 	blocks := slices.Concat(p.proofs(agree.Accept, (*wire.RecoveryAccount).GetDecision), p.proofs(agree.Write, (*wire.RecoveryAccount).GetLock))
 	for _, a := range p.Accounts {
@@ -167,12 +167,15 @@ func (p *Plan) chooseBlocks() []*agree.Message {
 	blocks = slices.DeleteFunc(blocks, func(m *agree.Message) bool {
 		return agree.Supersedes(latest, m.Certificate.Term) && !renewed[m.Block.Hash]
 	})
+	backed := p.backedOffers(blocks)
 	for _, m := range blocks {
-		decided := m.Certificate.Height
-		if m.Certificate.Kind == agree.Write {
-			decided-- // as its voters had seen, though a broker that jumped there has no other proof
+		switch c := m.Certificate; {
+		case c.Kind == agree.Accept:
+			s.Height = max(s.Height, c.Height)
+		// A broker that jumped has no proof of its height but WRITEs above it. Those that were cast ahead need the checkpoint's backers too.
+		case !mayBeAhead(m) || slices.ContainsFunc(backed, func(o control.Offer) bool { return o.Height == c.Height-1 }):
+			s.Height = max(s.Height, c.Height-1)
 		}
-		s.Height = max(s.Height, decided)
 	}
 	var lock *agree.Message
 	for _, m := range blocks {
@@ -182,14 +185,20 @@ func (p *Plan) chooseBlocks() []*agree.Message {
 				s.Decision = m.Wire()
 			}
 		}
-		if m.Certificate.Height > s.Height && (lock == nil || m.Certificate.Term > lock.Certificate.Term) {
+		if m.Certificate.Height == s.Height+1 && (lock == nil || m.Certificate.Term > lock.Certificate.Term) {
 			lock = m
 		}
 	}
 	if lock != nil {
 		s.Lock = lock.Wire()
 	}
-	return blocks
+	return backed
+}
+
+// mayBeAhead reports whether a lock's voters may not have decided the block below it.
+func mayBeAhead(lock *agree.Message) bool {
+	var block wire.Block
+	return wire.Decode(lock.Block.Bytes, &block) == nil && block.GetAhead() && block.GetTerm() == lock.Certificate.Term
 }
 
 func first[T any](n int, all []T) []T { return all[:min(n, len(all))] }

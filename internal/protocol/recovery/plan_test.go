@@ -162,6 +162,22 @@ func TestALockProvesTheHeightBelowIt(t *testing.T) {
 	}
 }
 
+// A liar can gather the WRITEs that were cast ahead of a block that nobody has decided.
+func TestALockThatWasCastAheadProvesTheHeightBelowItOnlyWithACheckpoint(t *testing.T) {
+	for backers, want := range map[int]uint64{1: 10, 2: 11} {
+		s := mustPlan(t, func(all []*wire.RecoveryAccount) {
+			all[2].Lock = certified(agree.Write, 11, 2, 3)
+			all[3].Lock = certify(agree.Write, &wire.Block{Height: 12, Term: 2, Ahead: true}, 3)
+			for _, a := range all[4-backers:] {
+				a.Checkpoints = []*wire.OfferedCheckpoint{{Height: 11, Hash: make([]byte, proof.Size), Size: 1}}
+			}
+		}).Statement
+		if lock, _ := agree.Peek(s.Lock); s.Height != want || lock.Height != want+1 {
+			t.Errorf("with %d backers, got height %d and the lock %+v", backers, s.Height, lock)
+		}
+	}
+}
+
 // The disks that knew the first block after a recovery to be decided are lost too.
 func TestALockAfterARecoveryOutranksWhatThatGaveUp(t *testing.T) {
 	s := mustPlan(t, func(all []*wire.RecoveryAccount) {

@@ -46,6 +46,22 @@ func TestOnlyDamageFromTheLatestDecisionOnSetsTheMark(t *testing.T) {
 	}
 }
 
+func TestAVoteThatCameBeforeTheDecisionBelowItIsStillNeeded(t *testing.T) {
+	for damaged, marks := range []bool{false, true, true, true} {
+		d := simhost.NewDisk(1)
+		l := create(t, d)
+		var starts []int64
+		for _, records := range [][]Record{vote(1, 20), vote(2, 20), vote(1, 20), decision(1, 20), vote(2, 20)} {
+			starts = append(starts, l.files[0].end)
+			must(t, l.Append(records))
+		}
+		d.FlipBit(l.files[0].Name(), starts[damaged]+sealSize)
+		if marked := open(t, d.Mount()).MustRejoin(); marked != marks {
+			t.Errorf("frame %d: marked %v", damaged, marked)
+		}
+	}
+}
+
 func TestALogThatHasFilledItsDiskCanStillBeTrimmed(t *testing.T) {
 	d := simhost.NewDisk(1)
 	d.SetCapacity(4 << 20)

@@ -18,7 +18,7 @@ import (
 // to overwrite. Any frame or seal thus proves that all lower numbers were synced:
 // a bad frame before one is damage, and a bad frame before none is a torn tail.
 //
-// Frames may be missing up to the one with the latest decision. Blocks lost there can be
+// Frames may be missing up to the one with the latest decision, or a vote above it. Blocks lost there can be
 // had from peers, and the broker never votes at those heights again.
 const (
 	headerSize     = 25

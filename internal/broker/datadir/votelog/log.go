@@ -39,6 +39,7 @@ type Log struct {
 	appending sync.Mutex
 	next      uint64 // sequence number
 	wholeFrom uint64 // as in the last synced frame
+	topFrom   uint64 // the first frame of the highest height, if this run wrote it
 	failed    error
 
 	mu        sync.Mutex // never held during a disk call
@@ -109,6 +110,8 @@ func (l *Log) append(records []Record, body []byte) error {
 	// A broker that fetches lost blocks again writes decisions below its latest votes.
 	if slices.ContainsFunc(records, func(r Record) bool { return r.Decides && r.Height >= top }) {
 		h.wholeFrom = h.sequence
+	} else if slices.ContainsFunc(records, func(r Record) bool { return r.Decides && r.Height+1 == top }) {
+		h.wholeFrom = max(h.wholeFrom, l.topFrom) // a vote may come before the decision below it
 	}
 	need := int64(2*sealSize + len(body))
 	fresh := tail.closed || tail.end+need > tail.Size
@@ -125,6 +128,9 @@ func (l *Log) append(records []Record, body []byte) error {
 		return err
 	}
 	tail.note(l.next, records, tail.end+int64(len(frame)))
+	if slices.ContainsFunc(records, func(r Record) bool { return r.Height > top }) {
+		l.topFrom = l.next
+	}
 	l.next, l.wholeFrom = l.next+1, h.wholeFrom
 
 	l.mu.Lock()
