@@ -67,6 +67,9 @@ func ownerOf(lane uint32, epoch uint64, id wire.WorkerID) check.Owner {
 	return check.Owner{Group: identitytest.Group, Lane: lane, Epoch: epoch, Worker: fmt.Sprint("worker ", id)}
 }
 
+// longLane is a length past which the handler's own pauses could outlast the time for settling.
+const longLane = 15_000
+
 func (w *groupWorker) handle(call worker.Call, done func(error)) func(wire.Cause) {
 	r := w.run
 	owner := ownerOf(call.Lane, call.Epoch, call.Worker)
@@ -78,6 +81,8 @@ func (w *groupWorker) handle(call worker.Call, done func(error)) func(wire.Cause
 	var err error
 	takes := between(r.rand, 10*time.Microsecond, 20*time.Millisecond)
 	switch luck := r.rand.IntN(60); {
+	case r.calm && call.Offset > longLane:
+		takes /= 10
 	case r.calm:
 	case luck == 0:
 		takes = between(r.rand, 100*time.Millisecond, 4*time.Second)
