@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -25,7 +26,7 @@ type Rogues struct {
 
 // honestMembers lists the members that do not flood, and have no rogues in a group.
 func (s *Scenario) honestMembers(g *Group) (members []int) {
-	for member := range s.Cluster.Brokers {
+	for member := range cmp.Or(s.Cluster.Readers, s.Cluster.Brokers) {
 		if !s.floods(member) && !slices.ContainsFunc(g.Rogues, func(r Rogues) bool { return r.Member == member }) {
 			members = append(members, member)
 		}
