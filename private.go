@@ -13,7 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// keysPoll is how often a send that waits for reading keys looks at the configuration.
+// keysPoll is how often a send or a stream that waits for a reading key looks for it.
 const keysPoll = 100 * time.Millisecond
 
 // Overhead returns how many bytes encryption adds to each event of a topic, under the

@@ -219,7 +219,18 @@ func TestANewReadingKeyClosesLaterEventsAndAWorkerWaitsForIt(t *testing.T) {
 	}
 	runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
 	r.awaitGroup(c, func(l tallylog.GroupLane) bool { return strings.Contains(l.Trouble, "reading.key") })
+	ring, until := news()
+	reader, err := c.OpenReader(t.Context(), tallytest.Topic, ring)
+	must(t, err)
+	stream, err := reader.Open(0, 0)
+	must(t, err)
+	until(gives(stream, 0, "a"))
+	until(func() bool {
+		_, err := stream.Peek(1)
+		return errors.Is(err, tallylog.ErrNoReadingKey)
+	})
 	must(t, os.WriteFile(keyFile, renewed, 0o600))
+	until(gives(stream, 1, "b"))
 	r.awaitCommitted(c, 2)
 	if got := r.rejections(c); got != nil {
 		t.Errorf("rejected %v", got)
