@@ -1,0 +1,66 @@
+# Keeping a topic from members that may not read it
+
+A list of readers bound only honest brokers. Every member stores everything, so `grep` on any bank's disk showed the payments of a topic that it could not read.
+The aim was encryption from producer to consumer, with no change to programs and next to none in brokers.
+
+## Where the reading key lives
+
+| Option | Why not |
+|---|---|
+| Turn each client's Ed25519 key into an X25519 key | Producers would have to know every certificate, which no broker does. A signer in a token cannot do it, and a new worker could read no history |
+| Clients fetch the key from their own member's broker | It would lie beside the ciphertext, and one broker's outage would stop its member's consumers |
+| A key for each topic, wrapped in the configuration | It has the least overhead. But somebody must draw it at each change of readers, and the proposer may be no reader, or the one that is being removed |
+| A file of its own, named in the profile | Every profile and every procedure for handing out files would change |
+
+Each member has one X25519 key, and `cert issue` adds it to the key file of readers and workers as a further PEM block. Old programs and OpenSSL read the first block. Old keys stay in the file, so history stays readable.
+The price is that a revoked holder keeps the key until the member replaces it.
+
+The public half is a field of the member's card, and changes by a vote. A request with no vote, like a revocation, was tempting. But a revocation keeps the configuration's version, and only a new version is
+announced to clients, so producers would have gone on with the stolen key. A vote needed no new request and no new state.
+
+## A reader with no key
+
+An upgrade may change nothing else, and under the second rules the field must count as unknown. So keys can enter only after the switch. Leaving such a topic in the clear until then would stop nothing, but one
+slow member would keep it open while all believed it private. Encrypting for those who have keys would lose the others' events for good. So `Send` waits, says for whom, and then refuses. A topic with no reader is
+refused for the same reason: an existing test wrote to one, and would have had its events acknowledged and unreadable for ever.
+
+## What an event carries
+
+Consumers get a lane's events and not their batches, may start at any offset, and retention cuts anywhere. So an envelope in the batch, or in an earlier event of the lane, would need new queries and new rules of retention.
+An envelope in replicated state would have to outlive its session for as long as its events. I put it in every event, and cache it at both ends.
+
+| Layout | Bytes more, with 2 and 6 readers |
+|---|---|
+| HPKE's `Seal` of a 32-byte secret for each reader | 240, 576 |
+| HPKE's exporter as a mask on a 16-byte secret (kept) | 176, 384 |
+| One ephemeral key for all readers | 144, 224 |
+
+The last is sound in the literature, but `crypto/hpke` cannot send that way, and it would not have reached 10% of 1 KB either.
+
+AES-GCM does not commit to its key, so a writer could wrap two secrets and find one ciphertext for both. A hash of the secret in the envelope would stop that, but a proof could then not be checked without the secret, which opens
+the whole session. A hash of each event's own key does both jobs, and makes a tag on the wrapped secret needless. The writer's member and session are bound in, or any writer could copy a rival's event, and then
+dispute it to have a reader disclose it.
+
+A writer can still wrap garbage for one reader. Readers could catch that only by redoing the other slots, from a list of keys that all agree was in force, and an honest producer may be a version behind.
+So that reader is told, and the event names its writer. The same trick works on a topic that is open to all, since a client cannot tell from the configuration that a topic never was private.
+
+## Whose fault an unreadable event is
+
+If every failure went to the handler, a worker that had merely not been given its key would reject every payment, as the settlement example does with anything that is not JSON. If every failure waited, any writer could stop a lane.
+My first rule waited when the event named the member's present key. That let a writer stop an *open* topic's workers, which need no key, and let a worker that was two keys behind reject honest events. Now a client waits
+only if the topic is private and it lacks the present key, which no writer can bring about. Handlers that were written before `Record.Err` would commit such an event unseen, so the worker lists it as rejected.
+
+## Cost
+
+All figures are from 32 cores that other work kept at a load of 40 to 80, so only the first three rows are precise.
+
+| Measure, for 1 KB | Open | 2 readers | 6 readers |
+|---|---|---|---|
+| Bytes | 1,028 | +17% | +37% |
+| Encrypting, and again opening | 0 | 2.6 µs | 2.6 µs |
+| A consumer's first event of a session | 0 | 55 µs | 55 µs |
+| CPU of all processes at 60,000 events/s, in runs with about 120 blocks a second | 208 s | 204 s | 194 s |
+| CPU an event at saturation, seven brokers and two clients in one process, best of 7 | 61 µs | 72 µs | 80 µs |
+
+Two labs side by side at 15,000 events/s had a p99 of 107 ms when open and 105 ms with 3 readers. Runs one after another differed by far more than 2 ms either way, so that bound is unproved, though the work added is microseconds.
+Below saturation the cost does not show. At saturation it follows the bytes, so the aim of 10% is missed for events under about 1.6 KB with two readers, and 3.5 KB with six. `cluster.readers` in a scenario repeats the comparison.
