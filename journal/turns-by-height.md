@@ -1,6 +1,6 @@
 # Deliveries take turns by block height
 
-This replaces the rule of [delivery pacing](delivery-pacing.md) and the tick of [spacing by delay](spacing-by-delay.md).
+This replaces the rule of [delivery pacing](delivery-pacing.md) and the tick of [spacing by delay](flow-of-appends.md#batches-bundles-and-deliveries-are-spaced-by-the-clusters-own-delay).
 
 ## The problem
 

@@ -155,3 +155,21 @@ func TestIdleMembersDoNotMakeAQueuePassForDistance(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkSlowerTrips reports the lowest share of its rate that a cluster keeps when slow syncs lengthen
+// every trip. The window lowers the rate and the rate lowers the window, until the least delay is forgotten.
+func BenchmarkSlowerTrips(b *testing.B) {
+	offered := []float64{120, 90, 70, 50, 40, 30, 20}
+	for b.Loop() {
+		lowest := 1.0
+		for length := 8 * time.Second; length <= 14*time.Second; length += time.Second {
+			rates, _ := model{offered, 2000, 0, 20 * ms, 400 * ms, 0}.run(length)
+			var total float64
+			for _, rate := range rates {
+				total += rate
+			}
+			lowest = min(lowest, total/420)
+		}
+		b.ReportMetric(lowest, "share-of-rate")
+	}
+}
