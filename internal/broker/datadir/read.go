@@ -38,8 +38,11 @@ func (h *History) Since(time int64) func(height uint64, time int64) bool {
 // Diagnose. There is at least one row, and they may stop well short of maxBytes, but at the lane's
 // end there are none. Errors are ErrTrimmed, ErrMissing and ErrDamaged.
 func (h *History) Locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
+	newest := h.bundles.newest.Load()
 	before, rows, err := h.locate(id, from, maxBytes)
-	if IsAbsent(err) {
+	// A row that names no chapter finds a filed bundle only in the newest.
+	overtaken := len(rows) > 0 && rows[0].Local == nil && h.bundles.newest.Load() != newest
+	if IsAbsent(err) || overtaken {
 		// The chapter may have moved to disk, or been trimmed, under the first try.
 		if before, rows, again := h.locate(id, from, maxBytes); !errors.Is(again, ErrMissing) {
 			return before, rows, again
