@@ -15,6 +15,7 @@ import (
 type elsewhere struct {
 	mu       sync.Mutex
 	stores   bool            // some are listed or connected
+	draining bool            // none of them is listed
 	low      bool            // none of them has room for new bundles
 	whole    map[uint64]bool // by height, the chapters that all stores together have filed
 	awaiting map[uint64]bool // new chapters, until their first answer
@@ -38,7 +39,9 @@ func (s *Dir) NoteStores(stores []*wire.StoreCondition) {
 		return slices.ContainsFunc(stores, func(c *wire.StoreCondition) bool { return slices.Contains(states, c.State) })
 	}
 	low := in(wire.StoreCondition_FULL) && !in(wire.StoreCondition_SERVING, wire.StoreCondition_SLOW)
-	s.elsewhere.locked(func() { s.elsewhere.stores, s.elsewhere.low = len(stores) > 0, low })
+	listed := slices.ContainsFunc(stores, func(c *wire.StoreCondition) bool { return c.State != wire.StoreCondition_UNLISTED })
+	e := &s.elsewhere
+	e.locked(func() { e.stores, e.draining, e.low = len(stores) > 0, len(stores) > 0 && !listed, low })
 }
 
 // Filing is a question to the stores about one chapter.
@@ -106,12 +109,12 @@ func (s *Dir) Doubt(height uint64) {
 }
 
 // lacking returns a test of whether a chapter lacks bundles. A new one that the stores have yet
-// to answer for does so only if the caller must be sure.
+// to answer for does so only if the caller must be sure, or no store's answer would count.
 func (s *Dir) lacking(sure bool) func(key) bool {
 	e, own := &s.elsewhere, s.Bundles.places.wholeness()
 	return func(k key) (lacks bool) {
 		if !own(k) {
-			e.locked(func() { lacks = !e.whole[k.height] && (sure || !e.awaiting[k.height]) })
+			e.locked(func() { lacks = !e.whole[k.height] && (sure || e.draining || !e.awaiting[k.height]) })
 		}
 		return lacks
 	}

@@ -107,7 +107,7 @@ func (s *Dir) Tend() error {
 }
 
 // Tend is like that of a Dir.
-func (s *Store) Tend() error { return errors.Join(s.log.Tend(), s.keepReserve(0)) }
+func (s *Store) Tend() error { return errors.Join(s.writeLabel(), s.log.Tend(), s.keepReserve(0)) }
 
 func (s *Store) keepReserve(votes int64) error {
 	bundles, _ := s.log.Bytes()

@@ -30,6 +30,8 @@ type Store struct {
 	floor   atomic.Uint64 // of the last Trim
 	scrub   progress
 
+	unwritten *Label // until there is room for it
+
 	filing sync.Mutex             // held while places are written or removed
 	newest atomic.Pointer[filing] // for readers that name a bundle just as its chapter is written
 
@@ -60,12 +62,27 @@ func OpenStore(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store
 		return nil, err
 	}
 	if !exact {
-		if err := label.write(s.reserve); err != nil {
-			return nil, err
-		}
+		s.unwritten = &label
+	}
+	if err := s.writeLabel(); err != nil {
+		return nil, err
 	}
 	_, err = s.reserve.measure()
 	return s, errors.Join(err, s.log.Resync())
+}
+
+// writeLabel leaves it for the next call if the disk is full. The store then shows as full, and its siblings go on.
+func (s *Store) writeLabel() error {
+	if s.unwritten == nil {
+		return nil
+	}
+	err := disk.WriteFile(s.reserve, labelName, s.unwritten.file())
+	if err == nil {
+		s.unwritten = nil
+	} else if disk.IsFull(err) {
+		return nil
+	}
+	return err
 }
 
 // loadStore changes no file.

@@ -183,6 +183,23 @@ func TestAChapterWhoseAnswerIsOvertakenIsAGap(t *testing.T) {
 	}
 }
 
+func TestANewChapterIsAGapUntilItIsFiledWhileTheLastStoreDrains(t *testing.T) {
+	script, voter := newScript(5, 100), createVoter(t, simhost.NewDisk(0))
+	voter.NoteStores([]*wire.StoreCondition{{State: wire.StoreCondition_UNLISTED}})
+	for _, o := range script.Blocks {
+		must(t, script.Execute(voter, o))
+	}
+	for _, o := range script.Blocks {
+		must(t, voter.Bundles.Append(o.Bundles))
+	}
+	if got := voter.Usage().MissingBlocks; got != 5 {
+		t.Errorf("%d blocks are missing, though their bundles came after their chapter", got)
+	}
+	if _, err := offer(voter, 5, voter.Bundles.Store); err != nil || voter.Usage().MissingBlocks > 0 {
+		t.Errorf("%d blocks are missing once they are filed: %v", voter.Usage().MissingBlocks, err)
+	}
+}
+
 func TestARowFromBeforeItsChapterWasWrittenIsStillRead(t *testing.T) {
 	script, voter, s := newScript(5, 100), createVoter(t, simhost.NewDisk(0)), openStore(t, simhost.NewDisk(1))
 	_, err := playThrough(script, script.Blocks[:4], voter, s)
@@ -335,5 +352,21 @@ func TestAFullStoreStartsWithOneCopyOfItsLabelDamaged(t *testing.T) {
 	d.SetCapacity(total - free)
 	if s := openStore(t, d); !s.IsLow() {
 		t.Error("it has room for new bundles")
+	}
+}
+
+func TestAnEmptyStoreStartsOnAFullDiskAndTakesItsLabelOnceThereIsRoom(t *testing.T) {
+	d := simhost.NewDisk(0)
+	d.SetCapacity(1 << 20)
+	must(t, disk.WriteFile(d.Mount(), "other", make([]byte, 1<<20)))
+	s, bundles := openStore(t, d), newScript(2, 100).Blocks[1].Bundles
+	must(t, s.Tend())
+	if err := s.Append(bundles); !errors.Is(err, datadir.ErrFull) {
+		t.Errorf("an append gave %v", err)
+	}
+	d.SetCapacity(1 << 30)
+	must(t, errors.Join(s.Tend(), s.Append(bundles)))
+	if _, err := datadir.OpenStore(d.Mount(), cluster, 1); !errors.Is(err, datadir.ErrForeign) {
+		t.Errorf("another member's store got %v", err)
 	}
 }
