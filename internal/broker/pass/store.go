@@ -45,6 +45,8 @@ type Config struct {
 	Network transport.Network
 	Trust   *identity.Trust
 	Self    wire.MemberID
+	// Ahead gets each bundle that the voter has admitted in advance, once its manifest is on its way.
+	Ahead func(wire.MemberID, *batch.Bundle)
 }
 
 // Passer is a store's end. It verifies bundles, and holds each until the voter has answered
@@ -59,6 +61,7 @@ type member struct {
 	fair.Meter
 	checks     *rate.Limiter
 	dials      *rate.Limiter
+	unkept     *rate.Limiter
 	unanswered int // on open connections
 	// A relay may send a bundle several times, or one of another member's, whose answer it must not take.
 	waiting map[batch.Ref][]waiting
@@ -66,7 +69,8 @@ type member struct {
 
 type waiting struct {
 	*batch.Bundle
-	from *passage
+	from  *passage
+	ahead bool
 }
 
 // costOf is about what a parsed bundle takes in memory.
@@ -80,6 +84,7 @@ type passage struct {
 	member     *member
 	voter      transport.Conn
 	unanswered int
+	advance    advance
 
 	accepted, held, closed bool
 }
@@ -105,6 +110,7 @@ func NewPasser(cfg Config) *Passer {
 		p.members = append(p.members, &member{
 			Meter: fair.NewMeter(cfg.Loop, wasteRate, wasteBurst), dials: rate.NewLimiter(dialsPerSecond, channel.Stream.Conns),
 			checks: rate.NewLimiter(rate.Limit(p.budget()), p.budget()), waiting: map[batch.Ref][]waiting{},
+			unkept: rate.NewLimiter(unkeptRate, maxAhead),
 		})
 	}
 	cfg.Network.Serve(cfg.Loop, channel.Stream, p.open)
@@ -134,22 +140,39 @@ func (p *Passer) Peek(ref batch.Ref) []byte {
 	return nil
 }
 
-// Answered notes one answer to a manifest that a member brought, and returns its bundle, or nil.
-func (p *Passer) Answered(from wire.MemberID, ref batch.Ref) *batch.Bundle {
+// Kept notes that the voter wants a bundle that a member brought. It returns that, or nil, and whether Ahead has had it.
+func (p *Passer) Kept(from wire.MemberID, ref batch.Ref) (b *batch.Bundle, ahead bool) {
+	w, found := p.members[from].answer(ref)
+	if found {
+		w.from.advance = advanceAfter(w.Bundle)
+	}
+	return w.Bundle, w.ahead
+}
+
+// Skipped notes that the voter does not want a bundle that a member brought.
+func (p *Passer) Skipped(from wire.MemberID, ref batch.Ref) {
 	m := p.members[from]
+	if w, found := m.answer(ref); found {
+		if w.from.advance = (advance{}); w.ahead {
+			m.chargeUnkept(p.cfg.Loop.Now(), costOf(w.Bundle))
+		}
+	}
+}
+
+func (m *member) answer(ref batch.Ref) (w waiting, found bool) {
 	all := m.waiting[ref]
 	if len(all) == 0 {
-		return nil
+		return waiting{}, false
 	}
 	// The copy on a connection that is closed, or that the voter has closed for a newer one, may never be answered.
 	i := len(all) - 1
 	for i > 0 && all[i].from.closed {
 		i--
 	}
-	w := all[i]
+	w = all[i]
 	w.from.count(-costOf(w.Bundle))
 	m.set(ref, slices.Delete(all, i, i+1))
-	return w.Bundle
+	return w, true
 }
 
 func (m *member) set(ref batch.Ref, all []waiting) {
@@ -221,9 +244,12 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 	l.Post(func() { p.chargeChecks(g.member, checks) })
 	l.Measures().Observe(measure.Check, measure.Cohort{Since: arrived, Events: b.EventCount()}, l.Now())
 	return func() {
-		g.member.waiting[ref] = append(g.member.waiting[ref], waiting{b, g})
 		g.count(costOf(b))
 		g.voter.Send(f.Head, manifest)
+		ahead := g.advance.admits(b) && g.member.mayWriteAhead(l.Now())
+		if g.member.waiting[ref] = append(g.member.waiting[ref], waiting{b, g, ahead}); ahead {
+			p.cfg.Ahead(g.Peer().Member, b)
+		}
 	}, nil
 }
 
@@ -253,6 +279,7 @@ func (p *Passer) closed(g *passage) {
 		return
 	}
 	g.member.Charge(left)
+	g.member.chargeUnkept(p.cfg.Loop.Now(), left)
 	p.cfg.Loop.After(lateAnswers, func() {
 		for ref, all := range g.member.waiting {
 			g.member.set(ref, slices.DeleteFunc(all, func(w waiting) bool { return w.from == g }))

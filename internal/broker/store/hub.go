@@ -130,7 +130,7 @@ func (h *Hub) Keep(l loop.Loop, at payloads.ID, m wire.MemberID, b *batch.Bundle
 	if at == payloads.Own && b.Whole() {
 		// On the hub's own loop, a write starts without waiting for another turn.
 		deliver(l, h.cfg.Loop, func() {
-			h.writer.add(m, b, finish)
+			h.writer.add(m, write{bundle: b, done: finish})
 			h.writer.start()
 		})
 		return
@@ -181,6 +181,7 @@ func (h *Hub) Discard(refs ...batch.Ref) {
 		h.cfg.Own.Discard(refs...)
 		for _, r := range h.up {
 			for _, ref := range refs {
+				r.discards++
 				r.order(order{verb: verbDiscard, ref: ref})
 			}
 		}

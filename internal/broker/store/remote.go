@@ -55,11 +55,13 @@ type remote struct {
 	// writes are the orders to keep a bundle, from the oldest that has no outcome, whose number is firstWrite.
 	writes     []pendingWrite
 	firstWrite uint64
+	discards   uint64 // how many such orders were given
 
 	heardAt, slowUntil int // ticks of the hub
 }
 
 type pendingWrite struct {
+	ref    batch.Ref
 	done   func(error) // nil once it has been called
 	sentAt int
 }
@@ -79,7 +81,8 @@ func (r *remote) receive(m *wire.ToVoter, body []byte) (func(), error) {
 		return func() { r.locate(m.Locate) }, nil
 	}
 	loose, err := parseRefs(body)
-	if m.Hello != nil && m.Health == nil {
+	ahead, short := parseRefs(m.SyncedAhead)
+	if short != nil || m.Hello != nil && m.Health == nil {
 		return nil, errMalformed
 	}
 	return func() {
@@ -91,10 +94,15 @@ func (r *remote) receive(m *wire.ToVoter, body []byte) (func(), error) {
 			r.hello, r.loose = m.Hello, loose
 			r.callBack()
 		}
+		pending := len(r.writes) > 0
+		// An order to discard that is still on its way could take one of them.
+		if m.Discards == r.discards {
+			m.Synced = append(m.Synced, r.numbersOf(ahead)...)
+		}
 		r.finish(m.Synced, nil)
 		r.finish(m.Gone, payloads.ErrGone)
 		r.finish(m.Full, datadir.ErrFull)
-		if len(m.Synced) > 0 {
+		if pending && len(m.Synced) > 0 {
 			r.hub.kept()
 		}
 	}, err
@@ -257,13 +265,23 @@ func (r *remote) sendOrders(body []byte) {
 
 // keep sends a whole bundle on the control connection too, where it cannot overtake an order to discard it.
 func (r *remote) keep(m wire.MemberID, b *batch.Bundle, done func(error)) {
-	r.writes = append(r.writes, pendingWrite{done, r.hub.ticks})
+	r.writes = append(r.writes, pendingWrite{b.Ref, done, r.hub.ticks})
 	if !b.Whole() {
 		r.order(order{verbKeep, m, b.Ref})
 		return
 	}
 	r.orders = order{verbPut, m, b.Ref}.append(r.orders)
 	r.sendOrders(b.Bytes)
+}
+
+// numbersOf finds the orders to keep some bundles. One that has yet to be given gets its own outcome.
+func (r *remote) numbersOf(refs []batch.Ref) (numbers []uint64) {
+	for _, ref := range refs {
+		if i := slices.IndexFunc(r.writes, func(w pendingWrite) bool { return w.ref == ref }); i >= 0 {
+			numbers = append(numbers, r.firstWrite+uint64(i))
+		}
+	}
+	return numbers
 }
 
 func (r *remote) finish(numbers []uint64, err error) {

@@ -2,7 +2,7 @@
 // is the end in each store's process. Three channels lie between them, so that reads of the
 // disk never delay new events: control, live and bulk. Each admits only the member's own broker key.
 //
-// A store writes only what its voter tells it to keep, and deletes only on its voter's word.
+// A store writes only what its voter has admitted, and deletes only on its voter's word.
 package store
 
 import (
@@ -37,6 +37,7 @@ type Disk interface {
 
 	// These do not block.
 	Loose() []batch.Ref
+	Has(batch.Ref) bool
 	Discard(...batch.Ref)
 	TakeDamaged() []payloads.Chapter
 	Usage() datadir.Usage
@@ -65,7 +66,7 @@ type Store struct {
 	cfg      Config
 	process  uint64
 	passer   *pass.Passer
-	recent   *recent[byte] // the bundles that the voter has told it to keep
+	recent   *recent[byte] // the bundles that the voter has admitted
 	pushed   *recent[pushedEvent]
 	pulled   *recent[*batch.Bundle] // one in each list, for the voter to say whether to keep it
 	pusher   *pusher
@@ -89,7 +90,7 @@ func Start(cfg Config) *Store {
 	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64(), keepers: map[wire.StreamID]*caller{}}
 	s.recent, s.pushed = newRecent[byte](cfg.Loop, maxRecentBytes), newRecent[pushedEvent](cfg.Loop, maxPushedBytes)
 	s.pusher = &pusher{loop: cfg.Loop, routes: map[lane.ID][]*expectant{}}
-	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self})
+	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self, Ahead: s.writeAhead})
 	s.writer = newWriter(cfg.Loop, cfg.Disk, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
 	s.siblings = &siblings{cfg: &s.cfg, changed: s.review, pushed: s.takePushed}
 	s.peers, s.history = joinPulls(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}, s.supply)

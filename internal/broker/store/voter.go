@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -21,7 +22,9 @@ type voter struct {
 	state    *wire.VoterState // the latest, or nil until the store is accepted
 	silent   int              // ticks
 	kept     uint64           // how many orders to keep a bundle have come
+	discards uint64           // and how many to discard one
 	outcomes *wire.ToVoter
+	ahead    []batch.Ref // synced since the last outcomes went
 	gatherer gatherer
 	filings  questions[filing]
 }
@@ -29,8 +32,10 @@ type voter struct {
 func (s *Store) join(c transport.Conn) transport.Handler {
 	v := &voter{store: s, conn: c, outcomes: &wire.ToVoter{}}
 	v.gatherer = gatherer{loop: s.cfg.Loop, send: func() {
+		v.ahead = slices.DeleteFunc(v.ahead, func(ref batch.Ref) bool { return !s.cfg.Disk.Has(ref) })
+		v.outcomes.SyncedAhead, v.outcomes.Discards = encodeRefs(v.ahead), v.discards
 		transport.Send(c, v.outcomes)
-		v.outcomes = &wire.ToVoter{}
+		v.outcomes, v.ahead = &wire.ToVoter{}, v.ahead[:0]
 	}}
 	s.voter = v
 	// A write that ended after the hello would leave a loose bundle of which the voter knows nothing.
@@ -126,26 +131,42 @@ func (v *voter) obey(o order, body []byte) {
 	s := v.store
 	switch o.verb {
 	case verbKeep:
-		b := s.passer.Answered(o.member, o.ref)
+		b, ahead := s.passer.Kept(o.member, o.ref)
 		if pulled := s.pulled.get(o.ref); b == nil && pulled != nil {
 			b = pulled[0]
 		}
-		if b != nil {
-			v.keep(o, b.Bytes)
+		if b == nil {
+			v.keep(o, s.recent.get(o.ref), false) // a full disk turned it away before
+		} else if v.keep(o, b.Bytes, ahead); !ahead {
 			s.pusher.push(b)
-		} else {
-			v.keep(o, s.recent.get(o.ref)) // a full disk turned it away before
 		}
 	case verbPut:
-		v.keep(o, body)
+		v.keep(o, body, false)
 	case verbSkip:
-		s.passer.Answered(o.member, o.ref)
+		s.passer.Skipped(o.member, o.ref)
 	case verbDiscard:
+		v.discards++
 		s.cfg.Disk.Discard(o.ref)
 	}
 }
 
-func (v *voter) keep(o order, bundle []byte) {
+// writeAhead takes a bundle that the voter has admitted in advance. Should the voter then skip it,
+// it stays loose until it is filed, or a checkpoint has passed it.
+func (s *Store) writeAhead(member wire.MemberID, b *batch.Bundle) {
+	if v := s.voter; v != nil && !v.state.GetLow() {
+		s.writer.add(member, write{bundle: b, done: func(err error) {
+			if err == nil {
+				v.ahead = append(v.ahead, b.Ref)
+				v.gatherer.soon()
+			}
+		}})
+		s.writer.start()
+	}
+	s.recent.add(b.Ref, b.Bytes, len(b.Bytes))
+	s.pusher.push(b)
+}
+
+func (v *voter) keep(o order, bundle []byte, again bool) {
 	number := v.kept
 	v.kept++
 	note := func(outcomes *[]uint64) {
@@ -162,11 +183,11 @@ func (v *voter) keep(o order, bundle []byte) {
 		note(&v.outcomes.Full)
 		return
 	}
-	v.store.writer.add(o.member, &batch.Bundle{Ref: o.ref, Bytes: bundle}, func(err error) {
+	v.store.writer.add(o.member, write{&batch.Bundle{Ref: o.ref, Bytes: bundle}, again, func(err error) {
 		if err != nil {
 			note(&v.outcomes.Full)
 		} else {
 			note(&v.outcomes.Synced)
 		}
-	})
+	}})
 }

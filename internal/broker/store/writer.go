@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -33,6 +34,7 @@ type writer struct {
 
 type write struct {
 	bundle *batch.Bundle
+	again  bool        // it was queued before, and is written only if that copy is not there
 	done   func(error) // gets nil or ErrFull
 }
 
@@ -41,8 +43,8 @@ func newWriter(l loop.Loop, disk Disk, members int, log *slog.Logger, fatal func
 }
 
 // add queues a bundle. The caller calls start once it has added all that it has.
-func (w *writer) add(member wire.MemberID, b *batch.Bundle, done func(error)) {
-	w.queue.Push(member, write{b, done}, b.Size())
+func (w *writer) add(member wire.MemberID, one write) {
+	w.queue.Push(member, one, one.bundle.Size())
 }
 
 // whenIdle calls f once every write is over. It forgets an earlier f that still waits.
@@ -65,9 +67,16 @@ func (w *writer) start() {
 		return
 	}
 	group := w.queue.Take(maxGroup, maxGroupBytes)
-	bundles := make([]*batch.Bundle, len(group))
-	for i, one := range group {
-		bundles[i] = one.bundle
+	bundles := make([]*batch.Bundle, 0, len(group))
+	for _, one := range group {
+		same := func(b *batch.Bundle) bool { return b.Ref == one.bundle.Ref }
+		if !one.again || !w.disk.Has(one.bundle.Ref) && !slices.ContainsFunc(bundles, same) {
+			bundles = append(bundles, one.bundle)
+		}
+	}
+	if len(bundles) == 0 {
+		w.finish(group, nil)
+		return
 	}
 	w.setWriting(true)
 	var err error

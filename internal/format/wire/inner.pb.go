@@ -27,11 +27,14 @@ type ToVoter struct {
 	Hello  *StoreHello            `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`   // comes first, with the refs of its loose bundles as the body
 	Health *StoreHealth           `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"` // comes with the hello, and answers each state
 	// The outcomes of orders to keep a bundle, which are numbered from 0 on each connection.
-	Synced        []uint64 `protobuf:"varint,3,rep,packed,name=synced,proto3" json:"synced,omitempty"`
-	Full          []uint64 `protobuf:"varint,4,rep,packed,name=full,proto3" json:"full,omitempty"`
-	Gone          []uint64 `protobuf:"varint,5,rep,packed,name=gone,proto3" json:"gone,omitempty"`
-	Pulled        uint64   `protobuf:"varint,6,opt,name=pulled,proto3" json:"pulled,omitempty"` // the errand that this ends, with the manifest as the body if the bundle came
-	Locate        *Errand  `protobuf:"bytes,7,opt,name=locate,proto3" json:"locate,omitempty"`  // asks how to find a bundle that another member pulls
+	Synced []uint64 `protobuf:"varint,3,rep,packed,name=synced,proto3" json:"synced,omitempty"`
+	Full   []uint64 `protobuf:"varint,4,rep,packed,name=full,proto3" json:"full,omitempty"`
+	Gone   []uint64 `protobuf:"varint,5,rep,packed,name=gone,proto3" json:"gone,omitempty"`
+	Pulled uint64   `protobuf:"varint,6,opt,name=pulled,proto3" json:"pulled,omitempty"` // the errand that this ends, with the manifest as the body if the bundle came
+	Locate *Errand  `protobuf:"bytes,7,opt,name=locate,proto3" json:"locate,omitempty"`  // asks how to find a bundle that another member pulls
+	// The refs of bundles that were admitted in advance and are synced, as of so many orders to discard one.
+	SyncedAhead   []byte `protobuf:"bytes,8,opt,name=synced_ahead,json=syncedAhead,proto3" json:"synced_ahead,omitempty"`
+	Discards      uint64 `protobuf:"varint,9,opt,name=discards,proto3" json:"discards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +116,20 @@ func (x *ToVoter) GetLocate() *Errand {
 		return x.Locate
 	}
 	return nil
+}
+
+func (x *ToVoter) GetSyncedAhead() []byte {
+	if x != nil {
+		return x.SyncedAhead
+	}
+	return nil
+}
+
+func (x *ToVoter) GetDiscards() uint64 {
+	if x != nil {
+		return x.Discards
+	}
+	return 0
 }
 
 // Errand is a pull that a voter has a store make, or that a store has been sent.
@@ -1099,7 +1116,7 @@ var File_inner_proto protoreflect.FileDescriptor
 const file_inner_proto_rawDesc = "" +
 	"\n" +
 	"\vinner.proto\x12\btallylog\x1a\fappend.proto\x1a\n" +
-	"home.proto\x1a\rcluster.proto\"\xe6\x01\n" +
+	"home.proto\x1a\rcluster.proto\"\xa5\x02\n" +
 	"\aToVoter\x12*\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.tallylog.StoreHelloR\x05hello\x12-\n" +
 	"\x06health\x18\x02 \x01(\v2\x15.tallylog.StoreHealthR\x06health\x12\x16\n" +
@@ -1107,7 +1124,9 @@ const file_inner_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x03(\x04R\x04full\x12\x12\n" +
 	"\x04gone\x18\x05 \x03(\x04R\x04gone\x12\x16\n" +
 	"\x06pulled\x18\x06 \x01(\x04R\x06pulled\x12(\n" +
-	"\x06locate\x18\a \x01(\v2\x10.tallylog.ErrandR\x06locate\"\\\n" +
+	"\x06locate\x18\a \x01(\v2\x10.tallylog.ErrandR\x06locate\x12!\n" +
+	"\fsynced_ahead\x18\b \x01(\fR\vsyncedAhead\x12\x1a\n" +
+	"\bdiscards\x18\t \x01(\x04R\bdiscards\"\\\n" +
 	"\x06Errand\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\"\n" +
