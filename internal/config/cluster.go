@@ -105,8 +105,16 @@ type Known struct {
 
 // LoadCluster reads a cluster file that every member has signed.
 func LoadCluster(path string) (Known, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return Known{}, err
+	}
+	return parseCluster(path, text)
+}
+
+func parseCluster(path string, text []byte) (Known, error) {
 	var k Known
-	err := Read(path, &k.ClusterFile)
+	err := Decode(path, text, &k.ClusterFile)
 	if err != nil {
 		return k, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto"
 	"fmt"
 	"log/slog"
 	"time"
@@ -41,7 +42,7 @@ type HolderFile interface {
 type Identity struct {
 	Known
 	Credential *identity.Credential
-	// CertificatePath is where a renewed certificate will appear.
+	// CertificatePath is where a renewed certificate will appear. It is empty for one from memory.
 	CertificatePath string
 }
 
@@ -65,24 +66,38 @@ func (f CredentialFile) credential(path string, c *identity.Cluster, role identi
 	if err := cmp.Or(required("member", f.Member), required("certificate", f.Certificate), required("key", f.Key)); err != nil {
 		return nil, in(path, err)
 	}
-	member, ok := c.MemberNamed(f.Member)
-	if !ok {
-		return nil, fmt.Errorf("%s: cluster %s has no member %q", path, c.Config.Name, f.Member)
-	}
 	certificate, certificateErr := ReadCertificate(Beside(path, f.Certificate))
 	key, keyErr := ReadKey(Beside(path, f.Key))
 	if err := cmp.Or(certificateErr, keyErr); err != nil {
 		return nil, err
 	}
+	if held, ok := key.(*agentKey); ok {
+		if role.Has(identity.Broker | identity.Relay) {
+			return nil, fmt.Errorf("%s: a server signs too often to leave its key to an SSH agent", path)
+		}
+		// Otherwise every handshake would fail, which looks like an outage.
+		if err := held.check(); err != nil {
+			return nil, in(path, err)
+		}
+	}
+	credential, err := newCredential(c, f.Member, certificate, key, role)
+	return credential, in(path, err)
+}
+
+func newCredential(c *identity.Cluster, memberName string, certificate []byte, key crypto.Signer, role identity.Roles) (*identity.Credential, error) {
+	member, ok := c.MemberNamed(memberName)
+	if !ok {
+		return nil, fmt.Errorf("cluster %s has no member %q", c.Config.Name, memberName)
+	}
 	credential, err := identity.NewCredential(c, member, certificate, key)
 	if err != nil {
-		return nil, in(path, err)
+		return nil, err
 	}
 	if !credential.Peer.Roles.Has(role) {
-		return nil, fmt.Errorf("%s: certificate %s is for %s, not %s", path, credential.Peer.Name, credential.Peer.Roles, role)
+		return nil, fmt.Errorf("certificate %s is for %s, not %s", credential.Peer.Name, credential.Peer.Roles, role)
 	}
 	// A ban in the cluster file may have been lifted since, so only brokers judge that.
-	return credential, in(path, credential.Peer.ValidAt(time.Now().UnixNano()))
+	return credential, credential.Peer.ValidAt(time.Now().UnixNano())
 }
 
 // Expires returns when the current certificate does.
@@ -91,7 +106,7 @@ func (id Identity) Expires() time.Time { return time.Unix(0, id.Credential.Curre
 // KeepRenewed takes up each new certificate that is put in the old one's place, and
 // warns while the current one is near its end. It returns when ctx ends.
 func (id Identity) KeepRenewed(ctx context.Context, log *slog.Logger) {
-	log = log.With("certificate", id.CertificatePath)
+	log = log.With("certificate", cmp.Or(id.CertificatePath, id.Credential.Peer.Name))
 	var warned time.Time
 	for tick := time.Tick(renewalPoll); ; {
 		renewed, err := id.renew()
@@ -116,6 +131,9 @@ func (id Identity) KeepRenewed(ctx context.Context, log *slog.Logger) {
 }
 
 func (id Identity) renew() (bool, error) {
+	if id.CertificatePath == "" {
+		return false, nil
+	}
 	certificate, err := ReadCertificate(id.CertificatePath)
 	if err != nil || bytes.Equal(certificate, id.Credential.Current().Certificate) {
 		return false, err

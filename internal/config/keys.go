@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/x509"
@@ -12,10 +13,15 @@ import (
 const (
 	pemKey         = "PRIVATE KEY"
 	pemCertificate = "CERTIFICATE"
+	pemRequest     = "CERTIFICATE REQUEST"
 )
 
-// CreateKey makes a new secret key in a new file that only its owner can read.
-func CreateKey(path string) (crypto.Signer, error) {
+// CreateKey makes a new secret key in a new file that only its owner can read. Given sshKey, a
+// file with the public half of a key in the SSH agent, it writes a reference to that key instead.
+func CreateKey(path, sshKey string) (crypto.Signer, error) {
+	if sshKey != "" {
+		return referToAgent(path, sshKey)
+	}
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -33,9 +39,9 @@ func encodeKey(key any) ([]byte, error) {
 }
 
 // ReadKey is the one place where a secret becomes a crypto.Signer. It refuses a
-// file that others can read.
+// file that others can read. An SSH public key in the file stands for that key in the agent.
 func ReadKey(path string) (crypto.Signer, error) {
-	der, err := readPEM(path, pemKey)
+	text, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}
@@ -43,8 +49,15 @@ func ReadKey(path string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&^0o700 != 0 {
+	if bytes.Contains(text, []byte(pemKey)) && info.Mode().Perm()&^0o700 != 0 {
 		return nil, fmt.Errorf("other users have access to the secret key %s: run chmod 600 on it", path)
+	}
+	if key, err := parseAgentKey(text); key != nil || err != nil {
+		return key, in(path, err)
+	}
+	der, err := decodePEM(path, text, pemKey)
+	if err != nil {
+		return nil, err
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(der)
 	if err != nil {
@@ -65,11 +78,23 @@ func EncodeCertificate(der []byte) []byte {
 // ReadCertificate returns the DER in a certificate file.
 func ReadCertificate(path string) ([]byte, error) { return readPEM(path, pemCertificate) }
 
+// EncodeRequest turns DER into the content of a certificate request's file.
+func EncodeRequest(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: pemRequest, Bytes: der})
+}
+
+// ReadRequest undoes EncodeRequest.
+func ReadRequest(path string) ([]byte, error) { return readPEM(path, pemRequest) }
+
 func readPEM(path, kind string) ([]byte, error) {
 	text, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}
+	return decodePEM(path, text, kind)
+}
+
+func decodePEM(path string, text []byte, kind string) ([]byte, error) {
 	block, _ := pem.Decode(text)
 	if block == nil || block.Type != kind {
 		return nil, fmt.Errorf("%s holds no %s in PEM form", path, kind)

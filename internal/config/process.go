@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ecdh"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/private"
@@ -25,9 +26,9 @@ type ProfileFile struct {
 type Profile struct {
 	Identity
 	Approvers []Identity
-	// ReadingKeys are those in the key file at KeyPath, where later ones will appear.
-	ReadingKeys []*ecdh.PrivateKey
-	KeyPath     string
+
+	readingKeys atomic.Pointer[[]*ecdh.PrivateKey]
+	keyPath     string // where later reading keys will appear, unless they come from memory
 }
 
 // LoadProfile reads a profile and all that it names.
@@ -40,10 +41,12 @@ func LoadProfile(path string) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	profile := &Profile{Identity: id, KeyPath: Beside(path, file.Key)}
-	if profile.ReadingKeys, err = ReadReadingKeys(profile.KeyPath); err != nil {
+	profile := &Profile{Identity: id, keyPath: Beside(path, file.Key)}
+	keys, err := ReadReadingKeys(profile.keyPath)
+	if err != nil {
 		return nil, err
 	}
+	profile.readingKeys.Store(&keys)
 	for _, approver := range file.Approvers {
 		other, err := approver.identity(path, id.Known, identity.Admin)
 		if err != nil {
@@ -56,7 +59,20 @@ func LoadProfile(path string) (*Profile, error) {
 
 // Reader opens private topics' events with the profile's keys.
 func (p *Profile) Reader() *private.Reader {
-	return private.NewReader(p.Credential.Member, p.ReadingKeys, func() ([]*ecdh.PrivateKey, error) { return ReadReadingKeys(p.KeyPath) })
+	return private.NewReader(p.Credential.Member, p.ReadingKeys(), func() ([]*ecdh.PrivateKey, error) {
+		if p.keyPath == "" {
+			return p.ReadingKeys(), nil
+		}
+		return ReadReadingKeys(p.keyPath)
+	})
+}
+
+// ReadingKeys returns those that the profile was loaded or renewed with.
+func (p *Profile) ReadingKeys() []*ecdh.PrivateKey {
+	if keys := p.readingKeys.Load(); keys != nil {
+		return *keys
+	}
+	return nil
 }
 
 // BrokerFile is a broker's own settings. Those that all share are in the cluster file.

@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 
@@ -64,7 +65,7 @@ func (ed25519Scheme) Sign(signer crypto.Signer, message []byte) ([]byte, error) 
 	if key, ok := signer.(ed25519.PrivateKey); ok {
 		return voi.Sign(voi.PrivateKey(key), message), nil // the same signature, in half the time
 	}
-	return signer.Sign(nil, message, crypto.Hash(0))
+	return signer.Sign(rand.Reader, message, crypto.Hash(0))
 }
 
 func (s ed25519Scheme) Verify(claims ...Claim) bool {

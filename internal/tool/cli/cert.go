@@ -17,7 +17,7 @@ import (
 
 func (a *app) cert() *cobra.Command {
 	return parent("cert", "Issue, list, renew and revoke a member's own certificates",
-		a.certIssue(), a.certList(), a.certRenew(), a.certRevoke())
+		a.certIssue(), a.certRequest(), a.certSign(), a.certList(), a.certRenew(), a.certRevoke())
 }
 
 type certificateView struct {
@@ -52,15 +52,19 @@ func validityFlag(cmd *cobra.Command, validity *time.Duration) {
 	cmd.Flags().DurationVar(validity, "valid-for", member.DefaultValidity, "how long the certificate lasts")
 }
 
+func advertiseFlag(cmd *cobra.Command, address *string) {
+	cmd.Flags().StringVar(address, "advertise", "", "the `HOST:PORT` at which producers reach a relay")
+}
+
 // rightsFlags adds the flags that say what a certificate's holder may do, and returns their reader.
-func rightsFlags(cmd *cobra.Command) func(name string) (identity.Peer, error) {
+func rightsFlags(cmd *cobra.Command) func() (identity.Peer, error) {
 	roles := cmd.Flags().StringSlice("roles", nil, "relay, or any of "+identity.Clients.String())
 	limits := map[identity.Kind]*[]string{
 		identity.KindTopic:    cmd.Flags().StringSlice("topics", nil, "limit it to these `TOPIC,...`, and to the groups and producer names given; a last * stands for any ending"),
 		identity.KindGroup:    cmd.Flags().StringSlice("groups", nil, "the `GROUP,...` in which a limited certificate may work"),
 		identity.KindProducer: cmd.Flags().StringSlice("producers", nil, "the producer `NAME,...` that a limited certificate may open"),
 	}
-	return func(name string) (holder identity.Peer, err error) {
+	return func() (holder identity.Peer, err error) {
 		units := *roles
 		for kind, names := range limits {
 			// An unset shell variable must not lift all limits.
@@ -71,8 +75,10 @@ func rightsFlags(cmd *cobra.Command) func(name string) (identity.Peer, error) {
 				units = append(units, string(kind)+name)
 			}
 		}
-		holder.Name = name
 		holder.Roles, holder.Limits, err = identity.ParseUnits(units)
+		if holder.Roles.Has(identity.Broker) {
+			err = errors.New("a member has one broker certificate, which setup init makes and cert renew renews")
+		}
 		return holder, err
 	}
 }
@@ -92,12 +98,13 @@ those three files and cluster.toml, and must not be given ca.key.`,
 	}
 	validityFlag(cmd, &validity)
 	rights := rightsFlags(cmd)
-	cmd.Flags().StringVar(&advertise, "advertise", "", "the `HOST:PORT` at which producers reach a relay")
+	advertiseFlag(cmd, &advertise)
 	return a.inFolder(cmd, func(f *member.Folder, args []string) error {
-		holder, err := rights(args[0])
+		holder, err := rights()
 		if err != nil {
 			return err
 		}
+		holder.Name = args[0]
 		settings, err := holderSettings(f.Identity(args[0]), holder.Roles, advertise)
 		if err != nil {
 			return err
@@ -113,8 +120,6 @@ those three files and cluster.toml, and must not be given ca.key.`,
 
 func holderSettings(id config.IdentityFile, roles identity.Roles, advertise string) (config.HolderFile, error) {
 	switch {
-	case roles.Has(identity.Broker):
-		return nil, errors.New("a member has one broker certificate, which setup init makes and cert renew renews")
 	case roles == identity.Relay && advertise != "":
 		return config.RelayFile{IdentityFile: id, Advertise: advertise}, identity.CheckAddress(advertise)
 	case roles.Has(identity.Relay) || advertise != "":

@@ -45,7 +45,7 @@ func (a *app) inFolder(cmd *cobra.Command, do func(*member.Folder, []string) err
 }
 
 func (a *app) setupInit() *cobra.Command {
-	var dir, name, address string
+	var dir, name, address, sshKey string
 	var stores []string
 	cmd := &cobra.Command{
 		Use:     "init --dir FOLDER --name NAME --address HOST:PORT",
@@ -53,7 +53,7 @@ func (a *app) setupInit() *cobra.Command {
 		Example: "  tallylog setup init --dir bank-a --name bank-a --address a.example:7400",
 		Args:    arguments(0),
 		RunE: a.local(func([]string) error {
-			f, err := member.Create(dir, name, address, stores...)
+			f, err := member.Create(dir, name, address, sshKey, stores...)
 			if err != nil {
 				return err
 			}
@@ -63,6 +63,7 @@ func (a *app) setupInit() *cobra.Command {
 	folderFlag(cmd, &dir)
 	requiredFlag(cmd, &name, "name", "the member's `NAME`")
 	requiredFlag(cmd, &address, "address", "the `HOST:PORT` at which others reach its broker")
+	sshKeyFlag(cmd, &sshKey, "the CA's")
 	cmd.Flags().StringSliceVar(&stores, "stores", nil, "the `HOST:PORT,...` of its stores, if it starts with any")
 	return cmd
 }

@@ -146,7 +146,7 @@ func (d Dir) layMember(m int, broker Server, spec Spec) (*member.Folder, error) 
 	for _, store := range stores {
 		addresses = append(addresses, store.Address)
 	}
-	f, err := member.Create(d.Member(m), MemberName(m), broker.Address, addresses...)
+	f, err := member.Create(d.Member(m), MemberName(m), broker.Address, "", addresses...)
 	if err != nil {
 		return nil, err
 	}

@@ -35,17 +35,11 @@ func holderFiles(member, name string) config.IdentityFile {
 // Of the holder it takes the name, roles and limits.
 func (f *Folder) Issue(holder identity.Peer, validity time.Duration, settings config.HolderFile) (identity.Peer, error) {
 	name := holder.Name
-	if err := cmp.Or(identity.CheckName("certificate", name), checkValidity(validity)); err != nil {
+	if err := cmp.Or(f.checkFree(name), checkValidity(validity)); err != nil {
 		return identity.Peer{}, err
 	}
-	files, settingsFile := f.Identity(name), name+".toml"
-	yetToCome := []string{SignatureFile, ClusterFile, readingKeyFile}
-	for _, file := range []string{files.Key, files.Certificate, settingsFile} {
-		if _, err := os.Lstat(f.Path(file)); !errors.Is(err, fs.ErrNotExist) || slices.Contains(yetToCome, file) {
-			return identity.Peer{}, fmt.Errorf("%s is taken: choose another name, or renew the certificate", f.Path(file))
-		}
-	}
-	signer, err := config.CreateKey(f.Path(files.Key))
+	files := f.Identity(name)
+	signer, err := config.CreateKey(f.Path(files.Key), "")
 	if err != nil {
 		return identity.Peer{}, err
 	}
@@ -59,7 +53,21 @@ func (f *Folder) Issue(holder identity.Peer, validity time.Duration, settings co
 	if err := f.shareReadingKeys(name, holder.Roles); err != nil {
 		return identity.Peer{}, err
 	}
-	return peer, config.Create(f.Path(settingsFile), config.Encode(settings), config.Public)
+	return peer, config.Create(f.Path(name+".toml"), config.Encode(settings), config.Public)
+}
+
+// checkFree refuses a holder's name whose files would take the place of others.
+func (f *Folder) checkFree(name string) error {
+	if err := identity.CheckName("certificate", name); err != nil {
+		return err
+	}
+	files, yetToCome := f.Identity(name), []string{SignatureFile, ClusterFile, readingKeyFile}
+	for _, file := range []string{files.Key, files.Certificate, name + ".toml"} {
+		if _, err := os.Lstat(f.Path(file)); !errors.Is(err, fs.ErrNotExist) || slices.Contains(yetToCome, file) {
+			return fmt.Errorf("%s is taken: choose another name, or renew the certificate", f.Path(file))
+		}
+	}
+	return nil
 }
 
 // Renew replaces a certificate of this CA by one for the same key, name, roles and limits.

@@ -6,6 +6,7 @@ package member
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -38,7 +39,8 @@ type Folder struct {
 }
 
 // Create makes a member's CA, its broker's key, certificate and settings, its reading key, and its card.
-func Create(dir, name, address string, stores ...string) (*Folder, error) {
+// For sshKey, which is the CA's, see config.CreateKey.
+func Create(dir, name, address, sshKey string, stores ...string) (*Folder, error) {
 	f := &Folder{Dir: dir, Card: config.Card{Name: name, Address: address, Stores: stores}}
 	if err := cmp.Or(identity.CheckName("member", name), identity.CheckAddress(address), identity.CheckStores(f.Card.Wire())); err != nil {
 		return nil, err
@@ -46,12 +48,12 @@ func Create(dir, name, address string, stores ...string) (*Folder, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	key, err := config.CreateKey(f.Path(caKeyFile))
+	key, err := config.CreateKey(f.Path(caKeyFile), sshKey)
 	if err != nil {
 		return nil, err
 	}
 	if f.authority, err = identity.NewAuthority(name, key); err != nil {
-		return nil, err
+		return nil, errors.Join(err, os.Remove(f.Path(caKeyFile)))
 	}
 	broker, err := f.Issue(identity.Peer{Name: brokerName, Roles: identity.Broker | identity.Relay}, DefaultValidity,
 		config.BrokerFile{IdentityFile: f.Identity(brokerName), Data: DataFolder})

@@ -1,0 +1,65 @@
+package config
+
+import (
+	"cmp"
+	"crypto"
+	"encoding/pem"
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+)
+
+// Credentials are what a profile names, for a program that keeps them elsewhere than in files.
+type Credentials struct {
+	// ClusterFile is the text of cluster.toml.
+	ClusterFile []byte
+	// Member is the name of the member whose CA issued the certificate.
+	Member string
+	// Certificate is in PEM or DER.
+	Certificate []byte
+	// Signer has the certificate's Ed25519 key, and must be safe for concurrent use.
+	Signer crypto.Signer
+	// ReadingKeys is the text of the member's reading.key. Only reading a private topic needs it.
+	ReadingKeys []byte
+}
+
+// Profile checks the credentials, as LoadProfile does those in files.
+func (c Credentials) Profile() (*Profile, error) {
+	if len(c.ClusterFile) == 0 || c.Member == "" || len(c.Certificate) == 0 || c.Signer == nil {
+		return nil, errors.New("ClusterFile, Member, Certificate and Signer must all be set")
+	}
+	known, err := parseCluster("ClusterFile", c.ClusterFile)
+	if err != nil {
+		return nil, err
+	}
+	der := c.Certificate
+	if block, _ := pem.Decode(der); block != nil {
+		der = block.Bytes
+	}
+	credential, err := newCredential(known.Cluster, c.Member, der, c.Signer, identity.Clients)
+	keys := readingKeysIn(c.ReadingKeys)
+	if len(keys) == 0 && len(c.ReadingKeys) > 0 {
+		err = cmp.Or(err, errors.New("ReadingKeys holds no X25519 key in PEM form"))
+	}
+	profile := &Profile{Identity: Identity{Known: known, Credential: credential}}
+	profile.readingKeys.Store(&keys)
+	return profile, err
+}
+
+// Renew takes up later credentials for the same key.
+func (p *Profile) Renew(c Credentials) error {
+	next, err := c.Profile()
+	switch {
+	case err != nil:
+		return err
+	case p.CertificatePath != "":
+		return errors.New("a client with a profile renews itself from the profile's files")
+	case next.Cluster.ID != p.Cluster.ID:
+		return errors.New("they are for another cluster")
+	}
+	if err := p.Credential.Renew(next.Cluster, next.Credential.Certificate); err != nil {
+		return err
+	}
+	p.readingKeys.Store(next.readingKeys.Load())
+	return nil
+}
