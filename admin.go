@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -109,7 +110,7 @@ func (a Admin) approveForOthers(ctx context.Context, p *Proposal) error {
 		}
 		other := a.client.as(ctx, approver)
 		if err := cmp.Or(other.Admin().approve(ctx, p), other.Close()); err != nil {
-			return fmt.Errorf("%w: proposal %s was made, but an approval failed: %s", ErrUnknown, p.ID, err.Error())
+			return fmt.Errorf("%w: proposal %s was made, but an approval failed: %s", ErrUnknown, p.ID, client.Cause(err))
 		}
 	}
 	return nil

@@ -60,7 +60,12 @@ func invalid(err error) error { return fmt.Errorf("%w: %w: %w", ErrRefused, ErrI
 // unasked is for a failed read before a write: whatever became of it, nothing was written.
 func unasked(err error) error {
 	if errors.Is(err, ErrUnknown) {
-		return fmt.Errorf("%w: the cluster did not answer: %s", ErrRefused, err.Error())
+		return fmt.Errorf("%w: the cluster did not answer: %s", ErrRefused, client.Cause(err))
 	}
 	return err
 }
+
+// badFile is ErrInvalid in the words of its cause, which names the file: the profile, or one that it refers to.
+type badFile struct{ error }
+
+func (e badFile) Unwrap() []error { return []error{ErrInvalid, e.error} }

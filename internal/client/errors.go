@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -13,6 +14,11 @@ var (
 	// ErrUnknown means that it may have taken effect, or may yet.
 	ErrUnknown = errors.New("outcome unknown")
 )
+
+// Cause is an error's text without its outcome, for an error of the whole that has another.
+func Cause(err error) string {
+	return strings.TrimPrefix(strings.TrimPrefix(err.Error(), ErrUnknown.Error()+": "), ErrRefused.Error()+": ")
+}
 
 // These say more about a failure.
 var (

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -60,10 +61,22 @@ func Decode(path string, text []byte, into any) error {
 		return fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
+		line, column := malformed.Position()
+		// The library would name the first byte of such a character, as if that were one.
+		if r := runeAt(text, line, column); r >= utf8.RuneSelf {
+			return fmt.Errorf("%s:%d:%d: %#U cannot stand here: type a plain space or quote in its place", path, line, column, r)
+		}
 		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
 	return in(path, err)
+}
+
+// runeAt takes a line and a byte of it, both counted from 1.
+func runeAt(text []byte, line, column int) (r rune) {
+	if lines := bytes.SplitN(text, []byte("\n"), line+1); line <= len(lines) && column <= len(lines[line-1]) {
+		r, _ = utf8.DecodeRune(lines[line-1][column-1:])
+	}
+	return r
 }
 
 // Encode returns the TOML of one of this package's structs.

@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
 )
 
-// Duration is written as in "90s" or "168h". It is a struct, so that a bare number
+// Duration is written as in "90s" or "7d". It is a struct, so that a bare number
 // is refused and not taken for nanoseconds.
 type Duration struct{ time.Duration }
 
@@ -19,10 +20,28 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
-		return fmt.Errorf(`%.40q is not a duration such as "500ms", "90s" or "168h"`, text)
+	d.Duration, err = ParseDuration(string(text))
+	return err
+}
+
+var (
+	longTerm = regexp.MustCompile(`[0-9.]+[dwy]`)
+	hoursIn  = map[byte]float64{'d': 24, 'w': 7 * 24, 'y': 365 * 24}
+)
+
+// ParseDuration is time.ParseDuration with days, weeks and years of 365 days.
+func ParseDuration(text string) (time.Duration, error) {
+	d, err := time.ParseDuration(longTerm.ReplaceAllStringFunc(text, func(term string) string {
+		count, err := strconv.ParseFloat(term[:len(term)-1], 64)
+		if err != nil {
+			return term
+		}
+		return strconv.FormatFloat(count*hoursIn[term[len(term)-1]], 'f', -1, 64) + "h"
+	}))
+	if err != nil {
+		return 0, fmt.Errorf(`%.40q is not a duration such as "500ms", "90s", "12h", "7d" or "1y", of under 292 years`, text)
 	}
-	return nil
+	return d, nil
 }
 
 // Size is a number of bytes, written as in "512MiB" or "2TB".

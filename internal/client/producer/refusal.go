@@ -31,6 +31,9 @@ func (p *Producer) cause(b *batch.Batch, code wire.Refusal_Code) string {
 	case wire.Refusal_DENIED:
 		return fmt.Sprintf("certificate %s has been revoked or has expired, or its member may no longer write to the topic", holder.Name)
 	case wire.Refusal_FENCED:
+		if p.cfg.Name == "" {
+			return "the producer was closed"
+		}
 		return fmt.Sprintf("producer %s was opened again", p.cfg.Name)
 	case wire.Refusal_NOT_FOUND:
 		return fmt.Sprintf("the producer's session ended after %v without an append", state.SessionIdle)

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/server"
 )
@@ -63,8 +63,7 @@ func exitCode(err error) int {
 // unwritten is for an error of something that writes nothing, so that no outcome is unknown.
 func unwritten(err error) error {
 	if _, chosen := errors.AsType[exitError](err); !chosen && errors.Is(err, tallylog.ErrUnknown) {
-		cause := strings.TrimPrefix(err.Error(), tallylog.ErrUnknown.Error()+": ")
-		return fmt.Errorf("%w: the cluster did not answer (try tallylog status): %s", tallylog.ErrRefused, cause)
+		return fmt.Errorf("%w: the cluster did not answer (try tallylog status): %s", tallylog.ErrRefused, client.Cause(err))
 	}
 	return err
 }

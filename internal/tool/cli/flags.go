@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
 )
 
 func requiredFlag(cmd *cobra.Command, into *string, name, usage string) {
@@ -117,7 +118,7 @@ func (*laneOffsetsFlag) Type() string   { return "offsets" }
 type timeFlag struct{ time.Time }
 
 func (f *timeFlag) Set(text string) (err error) {
-	if ago, err := time.ParseDuration(text); err == nil {
+	if ago, err := config.ParseDuration(text); err == nil {
 		f.Time = time.Now().Add(-ago.Abs())
 		return nil
 	}
