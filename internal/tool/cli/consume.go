@@ -15,7 +15,7 @@ import (
 
 type consumeFlags struct {
 	group, keySep string
-	command       string
+	command, key  string
 	lanes         []int
 	offset        offsetFlag
 	since         timeFlag
@@ -44,6 +44,7 @@ a shell command, and commits the batch only if that exits with 0.`,
 		Example: `  tallylog consume payments --until-end
   tallylog consume payments --lanes 3,7 --offset -10 --json
   tallylog consume payments --since 15m
+  tallylog consume payments --key acct-1 --until-end --json
   tallylog consume payments --group settlement
   tallylog consume payments --group settlement --exec ./settle.sh`,
 		Args:              arguments(1),
@@ -70,11 +71,13 @@ a shell command, and commits the batch only if that exits with 0.`,
 	f.StringVar(&flags.command, "exec", "", "in a group, run `COMMAND` on each batch, and commit if it exits with 0")
 	f.BoolVar(&flags.untilEnd, "until-end", false, "exit at the lane ends that hold now")
 	f.IntSliceVar(&flags.lanes, "lanes", nil, "read only these `LANE`s")
+	f.StringVar(&flags.key, "key", "", "print only events with this `KEY`, and read only its lane")
 	startFlags(cmd, &flags.offset, &flags.since)
 	f.Uint64VarP(&flags.count, "count", "n", 0, "exit after `N` events")
 	f.StringVar(&flags.keySep, "key-sep", "", "print each event's key and `SEP` before its value")
 	cmd.MarkFlagsMutuallyExclusive("group", "offset", "since")
 	cmd.MarkFlagsMutuallyExclusive("group", "lanes")
+	cmd.MarkFlagsMutuallyExclusive("group", "key")
 	cmd.MarkFlagsMutuallyExclusive("group", "count")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("group", groups.complete(a)))
 	return cmd

@@ -95,6 +95,9 @@ func (r *consumption) span(topic string) (span tallylog.Span, total int64) {
 }
 
 func (r *consumption) read(ctx context.Context, topic string) error {
+	if r.key != "" && r.lanes == nil {
+		r.lanes = []int{tallylog.LaneOfKey([]byte(r.key), len(r.ranges))}
+	}
 	span, total := r.span(topic)
 	bar := newProgress("reading", total, true)
 	defer bar.finish()
@@ -111,6 +114,10 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 			return r.ended(ctx, watchdog.explain(err))
 		}
 		watchdog.pause()
+		bar.add(len(records))
+		if r.key != "" {
+			records = slices.DeleteFunc(slices.Clone(records), func(e tallylog.Record) bool { return string(e.Key) != r.key })
+		}
 		records = records[:min(uint64(len(records)), left)]
 		text, err := r.format(records, nil)
 		if err == nil {
@@ -122,7 +129,6 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 		if left -= uint64(len(records)); left == 0 {
 			break
 		}
-		bar.add(len(records))
 		if r.untilEnd {
 			watchdog.resume()
 		}

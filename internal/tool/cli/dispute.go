@@ -15,21 +15,6 @@ import (
 )
 
 func (a *app) prove() *cobra.Command {
-	var lane int
-	var offset uint64
-	event := &cobra.Command{
-		Use:     "event TOPIC --lane N --offset N",
-		Short:   "Prove who signed one event, its lane, offset and time, and who committed it",
-		Example: "  tallylog prove event payments --lane 7 --offset 1041 > payment.proof",
-		Args:    arguments(1),
-		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
-			return a.printProof(c.Prove(ctx, args[0], lane, offset))
-		}),
-	}
-	event.Flags().IntVar(&lane, "lane", 0, "the event's lane")
-	event.Flags().Uint64Var(&offset, "offset", 0, "the event's offset")
-	require(event, "lane", "offset")
-
 	var broker int
 	lie := &cobra.Command{
 		Use:     "lie --broker N",
@@ -42,7 +27,7 @@ func (a *app) prove() *cobra.Command {
 	}
 	lie.Flags().IntVar(&broker, "broker", 0, "the broker's id")
 	require(lie, "broker")
-	return parent("prove", "Write a small file that anyone can check with verify", event, lie)
+	return parent("prove", "Write a small file that anyone can check with verify", a.proveEvent(), lie)
 }
 
 func (a *app) printProof(proof []byte, err error) error {

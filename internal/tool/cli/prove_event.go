@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyway/tallylog"
+)
+
+// eventPlace is what the command line says of an event. With a key, the rest may be left out.
+type eventPlace struct {
+	key                string
+	lane               int
+	offset             uint64
+	hasLane, hasOffset bool
+	since              timeFlag
+}
+
+func (a *app) proveEvent() *cobra.Command {
+	var at eventPlace
+	cmd := &cobra.Command{
+		Use:   "event TOPIC (--key KEY | --lane N --offset N)",
+		Short: "Prove who signed one event, its lane, offset and time, and who committed it",
+		Example: `  tallylog prove event payments --lane 7 --offset 1041 > payment.proof
+  tallylog prove event payments --key acct-1 --since 2d > payment.proof`,
+		Args: arguments(1),
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			at.hasLane, at.hasOffset = cmd.Flags().Changed("lane"), cmd.Flags().Changed("offset")
+			if at.key == "" && (!at.hasLane || !at.hasOffset) {
+				return errors.New("give --key, or both --lane and --offset")
+			}
+			return nil
+		},
+		RunE: a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
+			if at.key != "" {
+				if err := at.find(ctx, c, args[0]); err != nil {
+					return err
+				}
+			}
+			return a.printProof(c.Prove(ctx, args[0], at.lane, at.offset))
+		}),
+	}
+	f := cmd.Flags()
+	f.StringVar(&at.key, "key", "", "the event's `KEY`; only its lane is searched")
+	f.IntVar(&at.lane, "lane", 0, "the event's lane")
+	f.Uint64Var(&at.offset, "offset", 0, "the event's offset")
+	f.Var(&at.since, "since", "search only what was appended from this "+timeUsage)
+	cmd.MarkFlagsMutuallyExclusive("offset", "since")
+	return cmd
+}
+
+// find fills in the lane and offset of the one event that has the key. It never chooses among several.
+func (at *eventPlace) find(ctx context.Context, c *tallylog.Client, name string) error {
+	_, topic, err := topics.fetch(ctx, c, name)
+	if err != nil {
+		return err
+	}
+	if !at.hasLane {
+		at.lane = tallylog.LaneOfKey([]byte(at.key), int(topic.Lanes))
+	}
+	span := tallylog.Span{Topic: name, Lanes: []int{at.lane}, Since: at.since.Time, UntilEnd: true}
+	if at.hasOffset {
+		span.From, span.To = map[int]uint64{at.lane: at.offset}, map[int]uint64{at.lane: at.offset + 1}
+	}
+	var first uint64
+	count := 0
+	for record, err := range c.Read(ctx, span) {
+		if err != nil {
+			return fmt.Errorf("searching lane %d, which --since shortens: %w", at.lane, err)
+		}
+		if string(record.Key) == at.key {
+			if count++; count == 1 {
+				first = record.Offset
+			}
+			at.offset = record.Offset
+		}
+	}
+	switch {
+	case count == 0:
+		return badInputf("found no such event with the key %q in lane %d", at.key, at.lane)
+	case count > 1:
+		return badInputf("%d events of lane %d have the key %q, from offset %d to %d: add the --offset of one, which consume --key --json shows",
+			count, at.lane, at.key, first, at.offset)
+	}
+	return nil
+}
