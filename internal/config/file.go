@@ -64,7 +64,7 @@ func Decode(path string, text []byte, into any) error {
 		line, column := malformed.Position()
 		// The library would name the first byte of such a character, as if that were one.
 		if r := runeAt(text, line, column); r >= utf8.RuneSelf {
-			return fmt.Errorf("%s:%d:%d: %#U cannot stand here: type a plain space or quote in its place", path, line, column, r)
+			return fmt.Errorf("%s:%d:%d: %#U cannot stand here: if it is a pasted no-break space or curly quote, type a plain one", path, line, column, r)
 		}
 		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
