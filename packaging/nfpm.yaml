@@ -6,7 +6,7 @@ section: net
 maintainer: Tallylog maintainers
 description: |
   Message log whose consumer groups keep working when brokers lie
-  One program is the broker, the store, the relay, the command-line client and the console.
+  One program is the broker, the store, the relay, the gateway, the command-line client and the console.
 contents:
   - { src: "${STAGE}/tallylog", dst: /usr/bin/tallylog, expand: true }
   - { src: "${STAGE}/completions/tallylog.bash", dst: /usr/share/bash-completion/completions/tallylog, expand: true }
@@ -19,6 +19,7 @@ contents:
   - { src: packaging/debian/hardening.conf, dst: /lib/systemd/system/tallylog-broker.service.d/hardening.conf }
   - { src: packaging/debian/hardening.conf, dst: /lib/systemd/system/tallylog-relay.service.d/hardening.conf }
   - { src: packaging/debian/hardening.conf, dst: /lib/systemd/system/tallylog-store.service.d/hardening.conf }
+  - { src: packaging/debian/hardening.conf, dst: /lib/systemd/system/tallylog-kafka.service.d/hardening.conf }
   - { src: packaging/debian/users.conf, dst: /usr/lib/sysusers.d/tallylog.conf }
   - { src: packaging/debian/folders.conf, dst: /usr/lib/tmpfiles.d/tallylog.conf }
 depends:

@@ -111,7 +111,7 @@ func TestRelease(t *testing.T) {
 				t.Errorf("the data folder's mode and owner are %s, want %s", got, want)
 			}
 		}
-		for _, unit := range []string{"tallylog-broker.service", "tallylog-store.service", "tallylog-relay.service"} {
+		for _, unit := range []string{"tallylog-broker.service", "tallylog-store.service", "tallylog-relay.service", "tallylog-kafka.service"} {
 			// The threshold is in tenths of systemd's exposure score, which runs from 0 to 10.
 			s.do(`systemd-analyze security --offline=yes --threshold=20 --root="$ROOT" ` + unit)
 		}

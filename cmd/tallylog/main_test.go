@@ -144,7 +144,7 @@ func start(ts *testscript.TestScript, _ bool, args []string) {
 
 // signal TERM|KILL|STOP NAME...
 func signal(ts *testscript.TestScript, _ bool, args []string) {
-	signals := map[string]os.Signal{"TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL, "STOP": syscall.SIGSTOP}
+	signals := map[string]os.Signal{"TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL, "STOP": syscall.SIGSTOP, "HUP": syscall.SIGHUP}
 	for _, name := range args[1:] {
 		p := ts.Value(processesKey{}).(processes)[name]
 		ts.Check(p.Signal(signals[args[0]]))

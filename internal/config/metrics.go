@@ -23,8 +23,8 @@ type Metrics struct {
 	Chosen bool
 }
 
-// metricsAt reads a missing host as loopback, where Go would take every interface.
-func metricsAt(setting, listen string) (Metrics, error) {
+// MetricsAt reads a missing host as loopback, where Go would take every interface.
+func MetricsAt(setting, listen string) (Metrics, error) {
 	switch setting {
 	case MetricsOff:
 		return Metrics{}, nil

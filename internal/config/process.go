@@ -120,7 +120,7 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	}
 	advertise = cmp.Or(advertise, member.Address)
 	listen := cmp.Or(file.Listen, advertise)
-	metrics, err := metricsAt(file.Metrics, listen)
+	metrics, err := MetricsAt(file.Metrics, listen)
 	return &Broker{
 		Identity: id, Data: Beside(path, file.Data), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
 		Listen: listen, Advertise: advertise, Metrics: metrics,
@@ -156,6 +156,6 @@ func LoadRelay(path string) (*Relay, error) {
 		return nil, err
 	}
 	listen := cmp.Or(file.Listen, file.Advertise)
-	metrics, err := metricsAt(file.Metrics, listen)
+	metrics, err := MetricsAt(file.Metrics, listen)
 	return &Relay{id, listen, file.Advertise, metrics}, in(path, err)
 }

@@ -26,7 +26,7 @@ func TestDurationsTakeDaysWeeksAndYears(t *testing.T) {
 func TestAPastedCharacterIsNamed(t *testing.T) {
 	for _, text := range []string{"\nname\u00a0= 'a'", "\nname =\u00a0'a'", "\n\u00a0name = 'a'", "\nname = 'a'\u00a0", "\nname = \u201ca\u201d"} {
 		err := config.Decode("f", []byte(text), new(struct{ Name string }))
-		if want := fmt.Sprintf("%U", []rune(strings.TrimLeft(text, "\nname ='"))[0]); err == nil || !strings.HasPrefix(err.Error(), "f:2: ") || !strings.Contains(err.Error(), want) {
+		if want := fmt.Sprintf("%U", []rune(strings.TrimLeft(text, "\nname ='"))[0]); err == nil || !strings.HasPrefix(err.Error(), "f:2:") || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", text, err)
 		}
 	}

@@ -1,9 +1,9 @@
 # Sets a member up as docs/install.md says, in the package unpacked at $ROOT, and runs
-# the command lines of its three units. Three more members make a cluster with it.
+# the command lines of its units. Three more members make a cluster with it.
 set -euo pipefail
 trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 broker=$ROOT/etc/tallylog/broker store=$ROOT/etc/tallylog/store relay=$ROOT/etc/tallylog/relay
-start() { exec $(sed -n "/^ExecStart=/ { s/^ExecStart=//; s#\(^\| \)/#\1$ROOT/#g; p }" "$ROOT/lib/systemd/system/$1"); }
+start() { exec $(sed -n "/^ExecStart=/ { s/^ExecStart=//; s/\${LISTEN}/127.0.0.1:$((PORT + 6))/; s#\(^\| \)/#\1$ROOT/#g; p }" "$ROOT/lib/systemd/system/$1"); }
 
 cat > terms.toml <<'END'
 name = "packaged"
@@ -39,3 +39,12 @@ echo 'pay 10' | tallylog produce payments
 test "$(tallylog consume payments --until-end)" = 'pay 10'
 test -n "$(ls "$ROOT/var/lib/tallylog/data")"
 test -n "$(ls "$ROOT/var/lib/tallylog-store/data")"
+
+kafka=$ROOT/etc/tallylog/kafka
+mkdir -p "$kafka"
+tallylog cert issue gateway --dir bank-0 --roles producer,worker,reader
+cp bank-0/{gateway.key,gateway.crt,gateway.toml,cluster.toml} "$kafka"
+openssl req -x509 -newkey ed25519 -nodes -subj /CN=gateway -keyout "$kafka/tls.key" -out "$kafka/tls.crt"
+cp "$kafka/tls.crt" "$kafka/clients-ca.crt"
+start tallylog-kafka.service &
+curl --silent --fail --retry 30 --retry-delay 1 --retry-all-errors http://127.0.0.1:$((PORT + 56))/ready

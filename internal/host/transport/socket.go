@@ -153,6 +153,9 @@ const keptDescriptors = 1024
 // the lowest that is free, so nothing needs counting.
 func CrowdsOutFiles(conn net.Conn) (crowds bool) {
 	var limit syscall.Rlimit
+	if wrapped, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		conn = wrapped.NetConn()
+	}
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return false

@@ -45,11 +45,14 @@ func (s scrape) describe(name, help string) *prometheus.Desc {
 
 func seconds(nanoseconds int64) float64 { return time.Duration(nanoseconds).Seconds() }
 
-func (m *Monitor) collect(s scrape) {
-	s.add("ready", measure.Flag(m.readiness().Ready), "1 if /ready succeeds.")
-	s.add("certificate_expiry_timestamp_seconds", float64(m.id.Expires().Unix()), "When this server's certificate expires.")
+func (s scrape) process(ready bool) {
+	s.add("ready", measure.Flag(ready), "1 if /ready succeeds.")
 	s.of("version", release.Version()).add("build_info", 1, "Always 1. Its label is the version of this server's build.")
 	s.add("newest_rules", float64(identity.NewestRules), "The latest version of the rules that this build has.")
+}
+
+func (m *Monitor) collect(s scrape) {
+	s.add("certificate_expiry_timestamp_seconds", float64(m.id.Expires().Unix()), "When this server's certificate expires.")
 	s.add("quorum", float64(m.id.Cluster.Quorum()), "Brokers that must vote for anything to be written.")
 	if set := m.measures.Load(); set != nil {
 		s.measures(set.Snapshot(), m.id.Cluster.Config.GetMembers())

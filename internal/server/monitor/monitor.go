@@ -1,4 +1,4 @@
-// Package monitor answers Prometheus and supervisors for one broker, store or relay. At each
+// Package monitor answers Prometheus and supervisors for one broker, store, relay or gateway. At each
 // request it reads snapshots that the server keeps anyway, so it costs an event nothing.
 //
 // The caller has a Monitor serve, and hands it the server once that has started.
@@ -34,18 +34,38 @@ type Monitor struct {
 
 // New returns a monitor of a server that is still starting.
 func New(id config.Identity) *Monitor {
-	mux := http.NewServeMux()
-	m := &Monitor{handler: mux, id: id}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector(m.collect), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m := &Monitor{id: id}
+	m.handler = newHandler(m.readiness, collector(m.collect))
+	return m
+}
+
+// Gateway is a server that is only a client of the cluster.
+type Gateway interface {
+	Metrics() prometheus.Collector
+	// Problem is empty if it is ready.
+	Problem() string
+}
+
+// OfGateway returns a monitor that needs nothing handed to it.
+func OfGateway(g Gateway) *Monitor {
+	return &Monitor{handler: newHandler(func() readiness {
+		problem := g.Problem()
+		return readiness{Ready: problem == "", Problem: problem}
+	}, g.Metrics())}
+}
+
+func newHandler(ready func() readiness, own prometheus.Collector) http.Handler {
+	mux, registry := http.NewServeMux(), prometheus.NewRegistry()
+	common := collector(func(s scrape) { s.process(ready().Ready) })
+	registry.MustRegister(own, common, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	mux.HandleFunc("GET /alive", func(w http.ResponseWriter, _ *http.Request) { reply(w, true, map[string]bool{"alive": true}) })
 	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
-		r := m.readiness()
+		r := ready()
 		reply(w, r.Ready, r)
 	})
 	serveProfiles(mux)
-	return m
+	return mux
 }
 
 // WatchBroker takes a broker that has started, and its embedded relay.

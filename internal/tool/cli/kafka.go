@@ -6,17 +6,22 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/server"
+	"github.com/tallyway/tallylog/internal/server/monitor"
 	"github.com/tallyway/tallylog/internal/tool/kafka"
 	"github.com/tallyway/tallylog/internal/tool/kafka/pool"
 )
 
 func (a *app) kafka() *cobra.Command {
 	var config kafka.Config
-	var address string
+	var address, metrics string
 	var files kafka.TLSFiles
 	cmd := &cobra.Command{
 		Use:   "kafka --listen ADDR",
@@ -41,13 +46,14 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 			}
 			defer func() { _ = listener.Close() }()
 			config.Clients, config.Timeout, config.Log = clients, a.timeout, a.logger()
-			return a.serveKafka(ctx, config, listener)
+			return a.serveKafka(ctx, config, listener, metrics)
 		}),
 	}
 	requiredFlag(cmd, &address, "listen", "the `HOST:PORT` to listen at")
 	flags := cmd.Flags()
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` that clients are told to dial (default: the one that they reached)")
 	flags.StringVar(&config.Name, "name", "", "a `NAME` that is the same at each start, and no other gateway's (default: from the host name and address)")
+	flags.StringVar(&metrics, "metrics", "", "the `HOST:PORT` of metrics and probes, or off (default: on loopback, 50 ports above its own)")
 	flags.BoolVar(&config.AnyLane, "any-lane", false, "accept a keyed record in another lane than its key's, which can break that key's order")
 	flags.StringVar(&files.Certificate, "tls-cert", "", "the gateway's certificate, a PEM `FILE`")
 	flags.StringVar(&files.Key, "tls-key", "", "its key, a PEM `FILE`")
@@ -56,7 +62,7 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	return cmd
 }
 
-func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.Listener) error {
+func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.Listener, metrics string) error {
 	if config.Name == "" {
 		host, err := os.Hostname()
 		if err != nil {
@@ -69,9 +75,24 @@ func (a *app) serveKafka(ctx context.Context, config kafka.Config, listener net.
 		return badInput(err)
 	}
 	address := listener.Addr().String()
+	stopMonitor, err := monitorGateway(gateway, metrics, address)
+	if err != nil {
+		return badInput(err)
+	}
+	defer stopMonitor()
+	// Operators send this after renewing a certificate, which is taken up without it.
+	signal.Ignore(syscall.SIGHUP)
 	if err := a.ready(address, fmt.Sprintf("Kafka clients can dial %s (gateway %s)", address, config.Name)); err != nil {
 		return err
 	}
 	gateway.Serve(ctx, listener)
 	return nil
+}
+
+func monitorGateway(gateway *kafka.Gateway, setting, listen string) (stop func(), err error) {
+	at, err := config.MetricsAt(setting, listen)
+	if err != nil {
+		return nil, err
+	}
+	return server.ServeMonitor(monitor.OfGateway(gateway), at, gateway.Log)
 }

@@ -49,6 +49,7 @@ var apis = map[kmsg.Key]api{
 // begin does what must be done for a request before the next is read, and returns the rest.
 func (c call) begin(ctx context.Context, request kmsg.Request, body []byte) (func(context.Context) kmsg.Response, error) {
 	key, version := kmsg.Key(request.Key()), request.GetVersion()
+	c.metrics.requests.WithLabelValues(key.Name()).Inc()
 	switch {
 	case key == kmsg.ApiVersions:
 		return func(context.Context) kmsg.Response { return apiVersions(version) }, nil

@@ -277,3 +277,39 @@ func TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsTheGatewaysTimeout(t *te
 	sending.Wait()
 	r.wantStored(want...)
 }
+
+func TestLibrdkafkaExampleSendsAndSettles(t *testing.T) {
+	r := newRig(t, tallytest.Config{Lanes: 8})
+	example := func(args ...string) *exec.Cmd {
+		return exec.CommandContext(r.Context(), "/usr/bin/python3", append([]string{"../../../examples/kafka/payments.py", r.address}, args...)...)
+	}
+	lane := tallylog.LaneOfKey([]byte("acct-1"), 8)
+	if out := must(example("send", "acct-1", "pay 10").Output())(t); string(out) != fmt.Sprintf("lane %d offset 0\n", lane) {
+		t.Errorf("send printed %q", out)
+	}
+	var out strings.Builder
+	settle := example("settle")
+	settle.Stdout, settle.Stderr = &out, t.Output()
+	must(0, settle.Start())(t)
+	eventually(t, "it is committed", func() bool { return r.group().Lanes[lane].Committed == 1 })
+	must(0, errors.Join(settle.Process.Signal(syscall.SIGTERM), settle.Wait()))(t)
+	if want := fmt.Sprintf("%d 1 0 b'acct-1' b'pay 10'\n", lane); out.String() != want {
+		t.Errorf("settle printed %q, want %q", out.String(), want)
+	}
+}
+
+func TestKcatShowsWhyAGroupIsUnknown(t *testing.T) {
+	r := newRig(t, tallytest.Config{})
+	if out, err := r.kcat("-G", "none", topic).CombinedOutput(); err == nil || !strings.Contains(string(out), "tallylog group create") {
+		t.Errorf("kcat ended with %v: %s", err, out)
+	}
+}
+
+func TestKcatFromTheEndSkipsNothingForItsGroup(t *testing.T) {
+	r := newRig(t, tallytest.Config{Lanes: 1})
+	r.fill(0, make([]tallylog.Event, 100)...)
+	if out, err := r.kcat("-o", "end", "-G", group, topic).CombinedOutput(); err == nil {
+		t.Errorf("kcat succeeded: %s", out)
+	}
+	r.wantCommitted(0)
+}

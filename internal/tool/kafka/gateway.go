@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/tool/kafka/appender"
 	"github.com/tallyway/tallylog/internal/tool/kafka/consumer"
 	"github.com/tallyway/tallylog/internal/tool/kafka/pool"
@@ -57,6 +58,7 @@ type Gateway struct {
 	catalog    *catalog
 	appender   *appender.Appender
 	consumers  *consumer.Registry
+	metrics    metrics
 
 	requestMemory, producing, decoding *semaphore.Weighted
 	warnings                           *rate.Limiter
@@ -77,6 +79,7 @@ func New(config Config) (*Gateway, error) {
 		producing:     semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),
 	}
+	g.metrics = newMetrics(g.consumers.Count)
 	if config.Advertise == "" {
 		return g, nil
 	}
@@ -115,12 +118,17 @@ func (g *Gateway) accept(ctx context.Context, listener net.Listener, connections
 		case err != nil:
 			g.warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptPause)
+		case transport.CrowdsOutFiles(socket):
+			g.warn("refused a connection: raise the limit on open files")
+			_ = socket.Close()
 		case !room.TryAcquire(1):
 			g.warn("refused a connection", "limit", maxConnections)
 			_ = socket.Close()
 		default:
 			connections.Go(func() {
 				defer room.Release(1)
+				g.metrics.connections.Inc()
+				defer g.metrics.connections.Dec()
 				g.serve(ctx, socket)
 			})
 		}

@@ -8,6 +8,9 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/config"
 )
@@ -22,11 +25,11 @@ func Listen(address string, files TLSFiles) (net.Listener, error) {
 		if err != nil {
 			return nil, err
 		}
-		listener, err := tls.Listen("tcp", address, secure)
+		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			return nil, err
 		}
-		return secureListener{listener, secure.Certificates[0].Leaf}, nil
+		return &secureListener{Listener: listener, files: files, config: secure, reloads: rate.Sometimes{Interval: reloadEvery}}, nil
 	}
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
@@ -60,23 +63,36 @@ func (f TLSFiles) load() (*tls.Config, error) {
 	}, nil
 }
 
-// secureListener's connections know the gateway's certificate.
+// reloadEvery is the least time between readings of the files, so that they can be renewed while running.
+const reloadEvery = time.Second
+
+// secureListener's connections know the gateway's certificate. One goroutine accepts them.
 type secureListener struct {
 	net.Listener
-	own *x509.Certificate
+	files   TLSFiles
+	config  *tls.Config // from the last files that were sound
+	reloads rate.Sometimes
 }
 
 type secureConn struct {
 	*tls.Conn
 	own *x509.Certificate
+	// stale is why the files were not taken up for this connection.
+	stale error
 }
 
-func (l secureListener) Accept() (net.Conn, error) {
+func (l *secureListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return secureConn{socket.(*tls.Conn), l.own}, nil
+	var stale error
+	l.reloads.Do(func() {
+		var renewed *tls.Config
+		renewed, stale = l.files.load()
+		l.config = cmp.Or(renewed, l.config)
+	})
+	return secureConn{tls.Server(socket, l.config), l.config.Certificates[0].Leaf, stale}, nil
 }
 
 // hostFor returns the host to advertise to a client that reached an IP address. It must

@@ -81,6 +81,26 @@ func TestTLSAdvertisesAHostThatTheCertificateNames(t *testing.T) {
 	}
 }
 
+func TestRenewedTLSFilesAreTakenUpOnceTheyAreWhole(t *testing.T) {
+	t.Parallel()
+	files, old := selfSigned(t)
+	newFiles, renewed := selfSigned(t)
+	r := newRig(t, tallytest.Config{}, func(r *rig) { r.tls = files })
+	shows := func(own tls.Certificate) bool {
+		conn := tls.Client(r.dial("c").Conn, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{own}})
+		defer func() { _ = conn.Close() }()
+		must(0, conn.Handshake())(t)
+		return conn.ConnectionState().PeerCertificates[0].Equal(own.Leaf)
+	}
+	must(0, os.Rename(newFiles.Certificate, files.Certificate))(t)
+	if !shows(old) {
+		t.Error("it took up a certificate without its key")
+	}
+	must(0, os.Rename(newFiles.Key, files.Key))(t)
+	eventually(t, "it shows the new certificate", func() bool { return shows(renewed) })
+	must(0, r.franz(kgo.DialTLSConfig(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{renewed}})).Ping(t.Context()))(t)
+}
+
 func TestTLSFilesSavedOnWindowsLoad(t *testing.T) {
 	files, _ := selfSigned(t)
 	for _, path := range []string{files.Certificate, files.Key} {

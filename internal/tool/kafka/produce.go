@@ -147,6 +147,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 	if err != nil {
 		return appender.Receipt{}, err
 	}
+	c.metrics.received.Add(float64(len(batch.Events)))
 	var misplaced error
 	if !c.AnyLane {
 		misplaced = checkKeys(batch.Events, t.lanes)

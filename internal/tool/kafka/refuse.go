@@ -47,6 +47,7 @@ func (c call) code(t translation, err error) int16 {
 		return 0
 	}
 	kafka := t.of(err)
+	c.metrics.refusals.WithLabelValues(kafka.Message).Inc()
 	if kafka != kerr.RebalanceInProgress && kafka != kerr.StaleMemberEpoch && kafka != kerr.UnknownMemberID && c.link.Err() == nil {
 		c.warn("refused a request", "client", c.caller.ClientID, "from", c.origin, "as", kafka.Message, "error", err)
 	}

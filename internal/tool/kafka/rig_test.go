@@ -40,6 +40,7 @@ type rig struct {
 	address string
 	config  kafka.Config
 	tls     kafka.TLSFiles
+	gateway *kafka.Gateway
 	answers *mutable // of the running gateway, if it has no TLS
 	// stop ends the gateway in good order.
 	stop func()
@@ -61,7 +62,7 @@ func newRig(t testing.TB, config tallytest.Config, options ...func(*rig)) *rig {
 func (r *rig) start() {
 	r.config.Clients = must(pool.Dial(func() (*tallylog.Client, error) { return r.cluster.Client(0), nil }))(r)
 	listener, gateway := must(kafka.Listen(r.address, r.tls))(r), must(kafka.New(r.config))(r)
-	if r.tls == (kafka.TLSFiles{}) {
+	if r.gateway = gateway; r.tls == (kafka.TLSFiles{}) {
 		r.answers = &mutable{Listener: listener}
 		listener = r.answers
 	}
