@@ -17,3 +17,19 @@ That is the default stall age too. The gateway cannot commit for a client, and n
 
 Letting a worker declare a longer period would let a hostile one do so too, and a longer default would slow every takeover. Instead a lane is taken at the second review that finds it
 past its limit. That costs half a second, and the tests of attacks pass unchanged.
+
+It was tried again under the third rules, with kcat and franz-go at their defaults, each beside three other members' Go workers on 64 busy lanes for 40 s. The oldest event reached 4.87 s, and
+there was no move for stalling, no penalty and no late group in `status`. The margin is thin, so the example commits every second.
+
+## kafka-go commits after every event
+
+Its default consumer waits for each commit, so it handled 116 events/s on an idle local cluster, and fewer with any distance. It sends one commit at a time, so there is nothing to gather.
+
+| Option | Verdict |
+|---|---|
+| Tell users to set `CommitInterval` | The default would stay too slow to keep its lanes |
+| Commit all that was served, ahead of the client | It would skip events after a crash |
+| Answer every client's commits early | Java's `commitSync` would stop meaning what it says |
+| **Answer early only to kafka-go's default client id, amid a backlog, and at most 64 events ahead** | Chosen: 3,000 events took 0.94 s |
+
+The price is that a killed gateway can repeat those events. A rebalance waits for them, and the commit of the last event served waits for the cluster.

@@ -37,6 +37,9 @@ Kafka allows it, and then commits past the gap. At first the fetch was served wi
 lane never committed again. Failing every such fetch would rule out keeping offsets in a database. So the gap's events are rejected with the commit, which lists them for all
 members. Each is an entry in the ledger, so a gap is bounded, and a longer one fails the fetch.
 
+Listing was not enough. `kcat -G settlement -o end`, typed to watch new payments, skipped 100 for every member. A flag on the gateway would be one member's leave, and the events are the group's,
+so a seek now needs the group's setting `allow_skips`.
+
 A trial with kafka-python then listed events that it had been served. It is eager, yet keeps its position in a lane that it gets back, and each rebalance had begun the record of
 what was served anew. That record now lasts as long as the epoch. The same habit would have carried it past events that it read without epochs after a restart, so a connection
 that goes on from such events has to do without the lane for one assignment.

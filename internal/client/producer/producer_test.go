@@ -199,6 +199,16 @@ func TestReopeningFencesTheOldSessionAndReturnsItsCursor(t *testing.T) {
 	}
 }
 
+func TestAProducerWithNoNameIsNotSaidToBeOpenedAgain(t *testing.T) {
+	c := start(t)
+	s, closed := open(t, c, 0, ""), false
+	s.core.Submit(s.CloseRequest(), 5*time.Second, func(*wire.Result, error) { closed = true })
+	c.Await("its session ends", 10*time.Second, func() bool { return closed })
+	if err := s.outcome(s.send(nil)); !errors.Is(err, client.ErrFenced) || err.Error() != "refused: the producer was closed" {
+		t.Errorf("the send gave %v", err)
+	}
+}
+
 func TestAbandoningLeavesTheSentUnknownAndTheUnsentRefused(t *testing.T) {
 	c := start(t)
 	s := open(t, c, 0, "")
