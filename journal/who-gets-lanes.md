@@ -101,6 +101,19 @@ then correct itself. Now it can, so it starts by giving a worker up to one lane 
 
 So an honest fleet that is both lopsided and short of capacity pays with a few more seconds at its start, and an eased ceiling takes up to 15 minutes to come back, not 5.
 
+That missed who else pays. Groups of up to 32 had been even, and a small honest group is often lopsided. On the modelled crowd, with 128 lanes for 700 s, these are the seconds with over 5% of lanes late:
+
+| Workers at each member | Each can handle | One in 32 | One in 8 | And a small group keeps its steps (chosen) |
+|---|---|---|---|---|
+| 14 and six times 1 | 1.25 even shares | 0 | 92 | 47 |
+| The same | 2 even shares | 0 | 87 | 29 |
+| 16, 8 and five times 1 | 2 even shares | 0 | 143 | 48 |
+| Either | 4 even shares | 0 | 0 | 0 |
+
+The lateness came back each time that a step was taken back. Now it comes once. No rule can spare that too, since 14 sessions of a flooder look like these 14 workers.
+Keeping groups of up to 32 even, and bounding only larger ones, would let a flooder stop at 26 sessions and hold its 81%. The price of keeping steps is that a flooder which is there during an overload
+keeps what it gains, up to that 81%, until it leaves or the group passes 32 workers.
+
 ## Within 15 s
 
 Eleven of the twelve modelled attacks are contained in 6 to 12 s, and the test now holds them to 15. In the other, the second member serves its own lanes and stalls those that it is given from the first, which takes 26.4 s.

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -64,12 +65,18 @@ func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 		for env.thirdRules() && g.spread(env) < len(g.Workers) && ceiling(len(g.Lanes), c.workers, g.spread(env)) == before {
 			g.Easing++ // a step that changes nothing would only prolong the overload
 		}
-	case since >= easingAges*stallAge && g.Easing > 0:
+	case since >= easingAges*stallAge && g.Easing > 0 && !g.keepsStep(env, c):
 		g.Easing--
 	default:
 		return
 	}
 	g.EasedAt, g.unsettled = env.Elapsed, true
+}
+
+// keepsStep reports whether a small group still uses its last step of easing. Such groups are often
+// lopsided with nobody hostile, and trying without the step would make them late every few minutes.
+func (g *group) keepsStep(env Env, c census) bool {
+	return env.thirdRules() && len(g.Workers) <= fewestWorkers && slices.Max(c.lanes) > ceiling(len(g.Lanes), c.workers, g.spread(env)/2)
 }
 
 // strained reports whether a member at the ceiling keeps up while most members cannot. One that

@@ -162,3 +162,23 @@ func TestAnEasedCeilingComesBack(t *testing.T) {
 		t.Errorf("the large member had %d lanes, and has %d once its three steps should have been taken back", before, c.held(0))
 	}
 }
+
+// Every worker can handle twice the lanes that an even spread would give it.
+func TestASmallLopsidedGroupIsLateOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c := newFleet(t, 128, 14, 1, 1, 1, 1, 1, 1)
+	c.limitWorkers(13, 0, 1, 2, 3, 4, 5, 6)
+	c.run(45 * time.Second)
+	for second := range 11 * 60 {
+		if c.run(time.Second); c.timely() < 1 {
+			t.Fatalf("lanes are late again after %d s", second)
+		}
+	}
+	c.setHabit(honest)
+	for range 30 {
+		c.add(0, honest)
+	}
+	if c.run(10 * time.Second); c.held(0) != 128/4 {
+		t.Errorf("with a flood of sessions, the large member holds %d lanes", c.held(0))
+	}
+}
