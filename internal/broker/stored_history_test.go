@@ -307,7 +307,7 @@ func TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained(t *testing.T) {
 		}
 	}
 	for address, seen := range sizes {
-		if slices.Min(seen) > 16 {
+		if slices.Min(seen) > 16 || slices.Max(seen) > 26 {
 			t.Errorf("with 8 MiB kept, %s had %v MiB", address, seen)
 		}
 	}

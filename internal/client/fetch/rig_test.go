@@ -374,7 +374,7 @@ func (c *consumer) sourceIDs() (ids []wire.MemberID) {
 func (c *consumer) mustAvoid(bad ...wire.MemberID) {
 	c.rig.t.Helper()
 	ids := c.sourceIDs()
-	if len(ids) < c.witnesses() || len(ids) > c.wanted() || slices.ContainsFunc(bad, func(id wire.MemberID) bool { return slices.Contains(ids, id) }) {
+	if len(ids) != c.wanted() || slices.ContainsFunc(bad, func(id wire.MemberID) bool { return slices.Contains(ids, id) }) {
 		c.rig.t.Fatalf("the sources are %v, want %d that are not %v", ids, c.wanted(), bad)
 	}
 }
