@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -91,10 +92,32 @@ func SetStores(member string, addresses ...string) Change {
 func ReplaceMember(card Card) Change {
 	return changeMember(card.Name, func(m *wire.Member) {
 		m.Ca, m.BrokerKey, m.Address, m.ReadingKey = card.CA, card.BrokerKey, card.Address, card.ReadingKey
+		m.FormerCa = nil
 		if len(card.Stores) > 0 {
 			identity.SetStores(m, card.Stores...)
 		}
 	})
+}
+
+// ChangeCA gives the member of the card's name the CA on it, and changes nothing else. Certificates
+// of the old CA go on working until [RetireCA]. It takes version 3 of the rules.
+func ChangeCA(card Card) Change {
+	return changeNamed("member", card.Name, (*wire.Cluster).GetMembers, func(c *wire.Cluster, i int) error {
+		m := c.Members[i]
+		if rules := identity.RulesOf(c); rules < identity.ThirdRules {
+			return fmt.Errorf("an overlap of CAs takes version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, rules)
+		}
+		if bytes.Equal(m.Ca, card.CA) {
+			return fmt.Errorf("%s has the CA on that card already: tallylog setup new-ca makes another", card.Name)
+		}
+		m.Ca, m.FormerCa = card.CA, m.Ca
+		return nil
+	})
+}
+
+// RetireCA ends the certificates of a member's former CA. Its broker's must have been renewed.
+func RetireCA(member string) Change {
+	return changeMember(member, func(m *wire.Member) { m.FormerCa = nil })
 }
 
 // SetReadingKeys gives the members of some cards the reading keys on them. Later events of

@@ -47,6 +47,8 @@ type MemberInfo struct {
 	Banned bool `json:"banned"`
 	// Revoked lists the serial numbers of certificates, in hexadecimal.
 	Revoked []string `json:"revoked"`
+	// FormerCA is set from ChangeCA until RetireCA.
+	FormerCA config.Base64 `json:"former_ca,omitempty"`
 }
 
 // RelayInfo is a relay with an open stream.
@@ -72,7 +74,7 @@ func (c *Client) DescribeCluster(ctx context.Context) (*ClusterInfo, error) {
 		Settings: terms.Settings, Topics: terms.Topics, Groups: terms.Groups, Relays: []RelayInfo{},
 	}
 	for id, m := range current.Members {
-		member := MemberInfo{id, config.CardOf(m), m.Banned, []string{}}
+		member := MemberInfo{id, config.CardOf(m), m.Banned, []string{}, m.FormerCa}
 		for _, serial := range m.Revoked {
 			member.Revoked = append(member.Revoked, hex.EncodeToString(serial))
 		}

@@ -96,6 +96,8 @@ type BrokerStatus struct {
 	// SyncTime is what a sync of its vote log typically takes.
 	SyncTime           Duration  `json:"sync_time"`
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+	// FormerCA says that its certificate is from the CA that its member is changing from.
+	FormerCA bool `json:"former_ca,omitempty"`
 	// Links has the other brokers that it has heard from in the last second.
 	Links []BrokerLink `json:"links"`
 	// Stores has those that its member lists, and then any others that are connected to it.
@@ -176,6 +178,7 @@ func newBrokerStatus(cluster *identity.Cluster, id int, a *wire.BrokerStatus) Br
 	b.DiskLow, b.DiskFullIn = a.DiskLow, nanoseconds(a.DiskFullIn)
 	b.MissingBlocks, b.Scrubbed, b.ScrubPasses = a.MissingBlocks, a.Scrubbed, a.ScrubPasses
 	b.SyncTime, b.CertificateExpires = nanoseconds(a.SyncTime), time.Unix(0, a.CertificateExpires).UTC()
+	b.FormerCA = a.FormerCa
 	b.Uptime, b.MustRejoin = nanoseconds(a.Uptime), a.MustRejoin && b.State == Recovering
 	b.Version, b.NewestRules = printable(a.Version), int(a.NewestRules)
 	b.RoundTrip, b.ClockAhead = nanoseconds(a.RoundTrip), nanoseconds(a.ClockAhead)

@@ -13,3 +13,16 @@ A client checks at load that the agent holds its key. Otherwise every handshake 
 ## Requests
 
 `cert sign` ignores the roles in a request. Honouring them would make the signer's default the requester's choice.
+
+## Changing a CA
+
+The only way to a new CA was to replace all of a member's keys, which stopped its broker and all its clients at once.
+
+The old CA could have signed the new one, with no vote. But then the old key would stay the root for ever, and every request would carry a chain. So the configuration names one former CA beside the present one.
+An end date for the overlap would save the second vote, but would stop a broker on a day when nobody is looking, and clients that follow proofs have no agreed clock.
+
+Three traps shaped the rest:
+
+- Revocations were cleared with the CA. In an overlap that would have revived every revoked certificate, so they are kept while any issuer is.
+- A certificate from a CA that is not yet voted in would stop a broker at its next start. So the folder signs with whichever CA its cluster file has in force.
+- A process could check a renewal against the configuration that it has learned, and would then run well until a restart months later found its cluster file too old. It reads that file again instead, and takes up only what it could start with.

@@ -26,6 +26,7 @@ func (b *Broker) Status() *wire.BrokerStatus {
 		Version: release.Version(), NewestRules: uint32(b.cfg.Trust.NewestRules), Rules: uint32(b.cfg.Trust.Cluster().Rules()),
 		Uptime: int64(b.cfg.Loop.Now().Sub(b.started)), AheadOfPeers: int64(b.order.ClockAhead()), Stores: stores,
 	}
+	status.FormerCa = b.cfg.Credential.Current().Peer.Issuer != b.cfg.Trust.Cluster().Issuer(b.cfg.Notary.Broker)
 	known := cmp.Or(health, &order.Health{})
 	status.SyncTime, status.Links, status.Target = int64(known.SyncTime), known.Links, max(known.Target, height)
 	status.MustRejoin = known.MustRejoin && !voting

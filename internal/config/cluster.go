@@ -101,6 +101,8 @@ type Known struct {
 	Genesis, Cluster *identity.Cluster
 	// Earlier has the versions before Cluster that the file proves, newest first.
 	Earlier []*identity.Cluster
+
+	path string
 }
 
 // LoadCluster reads a cluster file that every member has signed.
@@ -113,7 +115,7 @@ func LoadCluster(path string) (Known, error) {
 }
 
 func parseCluster(path string, text []byte) (Known, error) {
-	var k Known
+	k := Known{path: path}
 	err := Decode(path, text, &k.ClusterFile)
 	if err != nil {
 		return k, err

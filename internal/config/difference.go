@@ -45,8 +45,9 @@ func subjects(whole, c *wire.Cluster) map[string]map[string]string {
 	for _, m := range c.Members {
 		all["member "+m.Name] = fields(struct {
 			Card
-			Banned bool `json:"banned"`
-		}{CardOf(m), m.Banned})
+			Banned   bool   `json:"banned"`
+			FormerCA Base64 `json:"former_ca,omitempty"`
+		}{CardOf(m), m.Banned, m.FormerCa})
 	}
 	for _, t := range c.Topics {
 		all["topic "+t.Name] = fields(TopicOf(whole, t))

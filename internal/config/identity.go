@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -91,7 +92,7 @@ func newCredential(c *identity.Cluster, memberName string, certificate []byte, k
 	}
 	credential, err := identity.NewCredential(c, member, certificate, key)
 	if err != nil {
-		return nil, err
+		return nil, suggestExport(err)
 	}
 	if !credential.Peer.Roles.Has(role) {
 		return nil, fmt.Errorf("certificate %s is for %s, not %s", credential.Peer.Name, credential.Peer.Roles, role)
@@ -138,12 +139,27 @@ func (id Identity) renew() (bool, error) {
 	if err != nil || bytes.Equal(certificate, id.Credential.Current().Certificate) {
 		return false, err
 	}
-	peer, err := id.Cluster.Authenticate(id.Credential.Member, certificate)
+	cluster := id.Cluster
+	peer, err := cluster.Authenticate(id.Credential.Member, certificate)
+	// A new CA counts only once the cluster file has it, so that the process could also start again.
+	if errors.Is(err, identity.ErrOtherCA) {
+		if now, unread := LoadCluster(id.path); unread == nil && now.Cluster.ID == cluster.ID {
+			cluster = now.Cluster
+			peer, err = cluster.Authenticate(id.Credential.Member, certificate)
+		}
+	}
 	if err == nil {
 		err = peer.ValidAt(time.Now().UnixNano())
 	}
 	if err == nil {
-		err = id.Credential.Renew(id.Cluster, certificate)
+		err = id.Credential.Renew(cluster, certificate)
 	}
-	return err == nil, err
+	return err == nil, suggestExport(err)
+}
+
+func suggestExport(err error) error {
+	if errors.Is(err, identity.ErrOtherCA) {
+		return fmt.Errorf("%w; if its CA is new, use a cluster file from tallylog cluster export", err)
+	}
+	return err
 }

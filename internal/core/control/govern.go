@@ -191,7 +191,7 @@ func (s *State) after(p *proposal) *identity.Cluster {
 }
 
 // succeed returns the cluster that a proposed configuration makes of c. Revocations
-// are each member's own: they are no part of a proposal, and last as long as their CA.
+// are each member's own: they are no part of a proposal, and last until no certificate of their time counts.
 func succeed(c *identity.Cluster, proposed *wire.Cluster) (*identity.Cluster, error) {
 	if len(proposed.GetMembers())+len(proposed.GetTopics())+len(proposed.GetGroups()) > c.Size()+identity.MaxTopics+identity.MaxGroups {
 		return nil, fmt.Errorf("a cluster has at most %d topics and %d groups", identity.MaxTopics, identity.MaxGroups)
@@ -213,7 +213,7 @@ func succeed(c *identity.Cluster, proposed *wire.Cluster) (*identity.Cluster, er
 		return nil, err
 	}
 	return next.Revoking(func(m wire.MemberID) [][]byte {
-		if next.Issuer(m) != c.Issuer(m) {
+		if !next.SharesIssuer(c, m) {
 			return nil
 		}
 		return c.Member(m).GetRevoked()

@@ -11,7 +11,7 @@ import (
 
 // A broker with new keys is out until its operator restarts it with an exported cluster
 // file. So no more than f may be out at once. Only a report under
-// a new broker key shows that it is back, so a new CA must come with one.
+// a new broker key shows that it is back, so a new CA must come with one, unless the old CA stays good.
 
 // changedMembers lists those whose keys, address or stores differ between two configurations.
 func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
@@ -25,20 +25,27 @@ func changedMembers(c, next *identity.Cluster) (changed []wire.MemberID) {
 
 // sameContact compares all that it takes to reach a member and to know it.
 func sameContact(a, b *wire.Member) bool {
-	return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) &&
+	return bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetFormerCa(), b.GetFormerCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) &&
 		a.GetAddress() == b.GetAddress() && slices.EqualFunc(a.GetStores(), b.GetStores(), bytes.Equal)
 }
 
 // CheckOneMember refuses a next configuration that changes the keys or addresses of several
-// members, or one's CA without its broker key.
+// members, or one's CA with neither a new broker key nor an overlap.
 func CheckOneMember(c, next *identity.Cluster) error {
 	changed := changedMembers(c, next)
 	if len(changed) > 1 {
 		return fmt.Errorf("a proposal may change the keys or address of one member, and this changes those of %d", len(changed))
 	}
 	for _, id := range changed {
-		if a, b := c.Member(id), next.Member(id); !bytes.Equal(a.GetCa(), b.GetCa()) && bytes.Equal(a.GetBrokerKey(), b.GetBrokerKey()) {
-			return fmt.Errorf("a new CA for %s needs a new broker key too", a.GetName())
+		a, b := c.Member(id), next.Member(id)
+		newCA, overlaps := !bytes.Equal(a.Ca, b.Ca), len(b.FormerCa) > 0
+		switch {
+		case newCA && !overlaps && bytes.Equal(a.BrokerKey, b.BrokerKey):
+			return fmt.Errorf("a new CA for %s needs a new broker key too", a.Name)
+		case newCA && overlaps && len(a.FormerCa) > 0:
+			return fmt.Errorf("%s must retire its former CA before it changes to another", a.Name)
+		case overlaps && (newCA && !bytes.Equal(b.FormerCa, a.Ca) || !newCA && !bytes.Equal(b.FormerCa, a.FormerCa)):
+			return fmt.Errorf("the former CA of %s can only be the one that it had last", a.Name)
 		}
 	}
 	return nil

@@ -67,3 +67,27 @@ func TestChangesOfCAsInARowLeaveAQuorum(t *testing.T) {
 	}
 	wantRefusal(t, do(c, c.Propose(admin(c, 0), newCard(4))), wire.Refusal_CONFLICT)
 }
+
+func TestAFormerCAIsOnlyTheLastOneAndNobodyElses(t *testing.T) {
+	c, fresh := newChain(), identitytest.New(7, 2)
+	changeTo := func(ca wire.MemberID) edit {
+		return func(next *wire.Cluster) {
+			m := next.Members[6]
+			m.Ca, m.FormerCa = fresh.Cluster.Member(ca).Ca, m.Ca
+		}
+	}
+	stranger := func(next *wire.Cluster) { next.Members[6].FormerCa = fresh.Cluster.Member(0).Ca }
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), stranger)), wire.Refusal_INVALID)
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), both(changeTo(6), stranger))), wire.Refusal_INVALID)
+
+	c.Decide(nil, c.Change(changeTo(6))...)
+	c.Decide(nil)
+	restart(t, c)
+	if refusal := do(c, c.Ping(admin(c, 6))).Refusal; refusal != nil || c.State.Cluster().Issuer(6) != fresh.Cluster.Issuer(6) {
+		t.Fatalf("in the overlap, an old certificate got %v", refusal)
+	}
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), changeTo(5))), wire.Refusal_INVALID)
+	wantRefusal(t, do(c, c.Propose(admin(c, 0), func(next *wire.Cluster) {
+		next.Members[5].Ca, next.Members[5].FormerCa = next.Members[6].FormerCa, next.Members[5].Ca
+	})), wire.Refusal_INVALID)
+}

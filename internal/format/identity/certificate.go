@@ -17,6 +17,9 @@ import (
 // MaxCertificate bounds a certificate's DER, which travels with every request.
 const MaxCertificate = 1024
 
+// ErrOtherCA means that a certificate is sound, but for its signature.
+var ErrOtherCA = errors.New("not from the current CA")
+
 // Authority is a member's CA. Its certificates are X.509 with Ed25519 keys: the
 // common name is the holder's name, and each organisational unit is a role or a limit.
 type Authority struct {
@@ -79,22 +82,36 @@ type certificateKey struct {
 	sum    [sha256.Size]byte
 }
 
-// Authenticate checks that the member's CA signed a certificate, and nothing else.
+// Authenticate checks that the member's CA, or its former one, signed a certificate, and nothing else.
 func (c *Cluster) Authenticate(m wire.MemberID, der []byte) (Peer, error) {
 	if c.Member(m) == nil {
 		return Peer{}, fmt.Errorf("there is no member %d", m)
 	}
-	key := certificateKey{c.Rules(), m, c.members[m].ca, sha256.Sum256(der)}
-	if peer, ok := c.certificates.Get(key); ok {
-		return peer, nil
+	issuers, sum := c.members[m].issuers, sha256.Sum256(der)
+	for _, ca := range issuers {
+		if peer, ok := c.certificates.Get(certificateKey{c.Rules(), m, ca, sum}); ok {
+			return peer, nil
+		}
 	}
-	peer, err := certifiedBy(key.rules, key.ca, der)
+	peer, err := certifiedBy(c.Rules(), issuers[0], der)
+	if errors.Is(err, ErrOtherCA) && len(issuers) > 1 {
+		peer, err = certifiedBy(c.Rules(), issuers[1], der)
+	}
 	if err != nil {
 		return Peer{}, fmt.Errorf("member %s: %w", c.Member(m).Name, err)
 	}
 	peer.Member = m
-	c.certificates.Add(key, peer)
+	c.certificates.Add(certificateKey{c.Rules(), m, peer.Issuer, sum}, peer)
 	return peer, nil
+}
+
+// KeyOfCA returns the key in a CA's certificate.
+func KeyOfCA(der []byte) (PublicKey, error) {
+	c, err := readCertificate(der)
+	if err != nil {
+		return PublicKey{}, err
+	}
+	return c.key, nil
 }
 
 // Issued reads a certificate that a signed. The peer's Member stays zero.
@@ -123,7 +140,7 @@ func certifiedBy(rules Rules, ca PublicKey, der []byte) (Peer, error) {
 		return Peer{}, err
 	}
 	if !verifyOnce(ca, c.signed, c.signature) {
-		return Peer{}, fmt.Errorf("certificate %s is not from the current CA", peer.Name)
+		return Peer{}, fmt.Errorf("certificate %s is %w", peer.Name, ErrOtherCA)
 	}
 	return peer, nil
 }

@@ -110,7 +110,7 @@ func PeerFromWire(w *wire.CertifiedPeer) Peer {
 func (c *Cluster) Admits(p Peer, now int64) error {
 	m := c.Member(p.Member)
 	switch {
-	case m == nil || c.members[p.Member].ca != p.Issuer:
+	case m == nil || !slices.Contains(c.members[p.Member].issuers, p.Issuer):
 		return fmt.Errorf("certificate %s is not from the current CA of member %d", p.Name, p.Member)
 	case c.Revoked(p):
 		return fmt.Errorf("certificate %s of member %s is revoked", p.Name, m.Name)

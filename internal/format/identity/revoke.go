@@ -37,7 +37,12 @@ func (c *Cluster) Revoked(p Peer) bool {
 }
 
 // Issuer returns the key of a member's CA.
-func (c *Cluster) Issuer(m wire.MemberID) PublicKey { return c.members[m].ca }
+func (c *Cluster) Issuer(m wire.MemberID) PublicKey { return c.members[m].issuers[0] }
+
+// SharesIssuer reports whether some certificates of a member count in both configurations.
+func (c *Cluster) SharesIssuer(other *Cluster, m wire.MemberID) bool {
+	return c.members[m].sharesIssuer(other.members[m])
+}
 
 // Revocations counts revoked certificates. Revoking needs no vote and keeps the
 // version, so within one version this only grows.

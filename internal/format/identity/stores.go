@@ -55,7 +55,8 @@ func AllowsSkips(config *wire.Cluster) bool {
 
 // UsesThirdRules reports whether a configuration has a field that earlier builds do not know.
 func UsesThirdRules(config *wire.Cluster) bool {
-	return NamesStores(config) || NamesReadingKeys(config) || AllowsSkips(config)
+	return NamesStores(config) || NamesReadingKeys(config) || AllowsSkips(config) ||
+		slices.ContainsFunc(config.GetMembers(), func(m *wire.Member) bool { return len(m.GetFormerCa()) > 0 })
 }
 
 // Read returns a configuration as a build with only these rules reads it.
@@ -63,7 +64,7 @@ func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
 	if r < ThirdRules && UsesThirdRules(config) {
 		config = proto.CloneOf(config)
 		for _, m := range config.Members {
-			m.Stores, m.ReadingKey = nil, nil
+			m.Stores, m.ReadingKey, m.FormerCa = nil, nil, nil
 		}
 		for _, g := range config.Groups {
 			g.AllowSkips = false

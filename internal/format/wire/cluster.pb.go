@@ -171,6 +171,7 @@ type Member struct {
 	// Addresses. As strings, bad UTF-8 would fail to decode here and not where the field is unknown.
 	Stores        [][]byte `protobuf:"bytes,7,rep,name=stores,proto3" json:"stores,omitempty"`
 	ReadingKey    []byte   `protobuf:"bytes,8,opt,name=reading_key,json=readingKey,proto3" json:"reading_key,omitempty"` // X25519 key to which private topics' events are encrypted
+	FormerCa      []byte   `protobuf:"bytes,9,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"`       // DER certificate of the CA before ca, while what it issued still counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +258,13 @@ func (x *Member) GetStores() [][]byte {
 func (x *Member) GetReadingKey() []byte {
 	if x != nil {
 		return x.ReadingKey
+	}
+	return nil
+}
+
+func (x *Member) GetFormerCa() []byte {
+	if x != nil {
+		return x.FormerCa
 	}
 	return nil
 }
@@ -682,7 +690,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x0f.tallylog.GroupR\x06groups\x12.\n" +
 	"\bsettings\x18\x05 \x01(\v2\x12.tallylog.SettingsR\bsettings\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
-	"\x05rules\x18\a \x01(\rR\x05rules\"\xd0\x01\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\xed\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1d\n" +
@@ -693,7 +701,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x03(\fR\arevoked\x12\x16\n" +
 	"\x06stores\x18\a \x03(\fR\x06stores\x12\x1f\n" +
 	"\vreading_key\x18\b \x01(\fR\n" +
-	"readingKey\"\xc3\x01\n" +
+	"readingKey\x12\x1b\n" +
+	"\tformer_ca\x18\t \x01(\fR\bformerCa\"\xc3\x01\n" +
 	"\x05Topic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

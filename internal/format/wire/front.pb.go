@@ -439,6 +439,7 @@ type BrokerStatus struct {
 	Rules              uint32                 `protobuf:"varint,72,opt,name=rules,proto3" json:"rules,omitempty"`                                     // that it knows to be in force
 	Late               []*LateGroup           `protobuf:"bytes,80,rep,name=late,proto3" json:"late,omitempty"`
 	Stores             []*StoreCondition      `protobuf:"bytes,100,rep,name=stores,proto3" json:"stores,omitempty"`
+	FormerCa           bool                   `protobuf:"varint,101,opt,name=former_ca,json=formerCa,proto3" json:"former_ca,omitempty"` // its certificate is from its member's former CA
 	// The client that asked sets these.
 	RoundTrip     int64 `protobuf:"varint,40,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	ClockAhead    int64 `protobuf:"varint,41,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"` // of the client's
@@ -705,6 +706,13 @@ func (x *BrokerStatus) GetStores() []*StoreCondition {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *BrokerStatus) GetFormerCa() bool {
+	if x != nil {
+		return x.FormerCa
+	}
+	return false
 }
 
 func (x *BrokerStatus) GetRoundTrip() int64 {
@@ -982,7 +990,7 @@ const file_front_proto_rawDesc = "" +
 	"\x05rules\x18\x0f \x01(\rR\x05rules\x12+\n" +
 	"\x06relays\x18\x14 \x01(\v2\x13.tallylog.RelayNewsR\x06relays\")\n" +
 	"\rResultHeading\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"\x92\t\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\xaf\t\n" +
 	"\fBrokerStatus\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.tallylog.BrokerStatus.StateR\x05state\x12\x16\n" +
@@ -1022,7 +1030,8 @@ const file_front_proto_rawDesc = "" +
 	"\fnewest_rules\x18G \x01(\rR\vnewestRules\x12\x14\n" +
 	"\x05rules\x18H \x01(\rR\x05rules\x12'\n" +
 	"\x04late\x18P \x03(\v2\x13.tallylog.LateGroupR\x04late\x120\n" +
-	"\x06stores\x18d \x03(\v2\x18.tallylog.StoreConditionR\x06stores\x12\x1d\n" +
+	"\x06stores\x18d \x03(\v2\x18.tallylog.StoreConditionR\x06stores\x12\x1b\n" +
+	"\tformer_ca\x18e \x01(\bR\bformerCa\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18( \x01(\x03R\troundTrip\x12\x1f\n" +
 	"\vclock_ahead\x18) \x01(\x03R\n" +

@@ -27,15 +27,16 @@ type certificateView struct {
 	Serial   string    `json:"serial"`
 	Expires  time.Time `json:"expires"`
 	Expiring bool      `json:"expiring"`
+	FormerCA bool      `json:"former_ca,omitempty"`
 	Revoked  *bool     `json:"revoked,omitempty"` // nil unless the cluster was asked
 }
 
 // printCertificates takes a nil revoked if that is not known.
-func (a *app) printCertificates(revoked func(identity.Peer) bool, peers ...identity.Peer) error {
+func (a *app) printCertificates(f *member.Folder, revoked func(identity.Peer) bool, peers ...identity.Peer) error {
 	views := make([]certificateView, len(peers))
 	for i, p := range peers {
 		expires := time.Unix(0, p.NotAfter).UTC()
-		views[i] = certificateView{p.Name, p.Roles.Names(), p.Limits.Units(), p.Serial.String(), expires, time.Until(expires) < config.ExpiryWarning, nil}
+		views[i] = certificateView{p.Name, p.Roles.Names(), p.Limits.Units(), p.Serial.String(), expires, time.Until(expires) < config.ExpiryWarning, f.FromFormerCA(p), nil}
 		if revoked != nil {
 			views[i].Revoked = new(revoked(p))
 		}
@@ -43,7 +44,7 @@ func (a *app) printCertificates(revoked func(identity.Peer) bool, peers ...ident
 	return a.print(map[string]any{"certificates": views}, func(t *table) {
 		t.row("NAME", "ROLES", "SERIAL", "EXPIRES")
 		for _, v := range views {
-			t.row(v.Name, slices.Concat(v.Roles, v.Limits), v.Serial, v.Expires, cmp.Or(when(v.Revoked != nil && *v.Revoked, "revoked"), when(v.Expiring, "renew it now")))
+			t.row(v.Name, slices.Concat(v.Roles, v.Limits), v.Serial, v.Expires, cmp.Or(when(v.Revoked != nil && *v.Revoked, "revoked"), when(v.Expiring, "renew it now"), when(v.FormerCA, "from the former CA")))
 		}
 	})
 }
@@ -114,7 +115,7 @@ those three files and cluster.toml, and must not be given ca.key.`,
 			return err
 		}
 		note("wrote %s", f.Path(args[0]+".toml"))
-		return a.printCertificates(nil, peer)
+		return a.printCertificates(f, nil, peer)
 	})
 }
 
@@ -144,7 +145,7 @@ func (a *app) certList() *cobra.Command {
 		if err != nil {
 			note("cannot tell which are revoked: %v", err)
 		}
-		return a.printCertificates(revoked, peers...)
+		return a.printCertificates(f, revoked, peers...)
 	})
 }
 
@@ -166,6 +167,6 @@ path that its settings name. It needs no restart and no vote.`,
 		if err != nil {
 			return err
 		}
-		return a.printCertificates(nil, peer)
+		return a.printCertificates(f, nil, peer)
 	})
 }

@@ -74,6 +74,6 @@ Before you hand the certificate out, compare the key that this prints with the h
 		if peer.Roles.Has(identity.Reader | identity.Worker) {
 			note("to read private topics, its holder must add the member's reading.key to the end of its key file")
 		}
-		return a.printCertificates(nil, peer)
+		return a.printCertificates(f, nil, peer)
 	})
 }

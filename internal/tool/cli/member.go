@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/config"
 )
 
 func (a *app) member() *cobra.Command {
@@ -15,7 +13,7 @@ func (a *app) member() *cobra.Command {
 		members.list(a, printMembers), members.describe(a, "NAME", "bank-0", printMember),
 		a.memberBan("ban", "Propose to shut out a member's clients and relays", true),
 		a.memberBan("unban", "Propose to let a banned member back", false),
-		a.memberMove(), a.memberStores(), a.memberReplace(), a.memberReadingKeys())
+		a.memberMove(), a.memberStores(), a.memberReplace(), a.memberChangeCA(), a.memberRetireCA(), a.memberReadingKeys())
 }
 
 func printMembers(t *table, all ...tallylog.MemberInfo) {
@@ -29,6 +27,9 @@ func printMember(t *table, m tallylog.MemberInfo) {
 	printMembers(t, m)
 	t.section("broker_key", m.BrokerKey)
 	t.row("ca", m.CA)
+	if len(m.FormerCA) > 0 {
+		t.row("former_ca", m.FormerCA)
+	}
 	if len(m.ReadingKey) > 0 {
 		t.row("reading_key", m.ReadingKey)
 	}
@@ -82,9 +83,5 @@ A proposal changes one member. While f brokers have yet to start with their new 
 no other member's keys or address can be changed.`,
 		Example: "  tallylog member replace bank-6-card.toml",
 		Args:    arguments(1),
-	}, func(_ context.Context, _ *tallylog.Client, args []string) (tallylog.Change, error) {
-		var card tallylog.Card
-		err := config.Read(args[0], &card)
-		return tallylog.ReplaceMember(card), badInput(err)
-	})
+	}, byCard(tallylog.ReplaceMember))
 }

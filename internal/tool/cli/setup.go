@@ -18,7 +18,7 @@ import (
 
 func (a *app) setup() *cobra.Command {
 	cmd := parent("setup", "Found a cluster among members that keep their own secrets",
-		a.setupInit(), a.setupAssemble(), a.setupSign(), a.setupFinish(), a.setupStore(), a.setupReadingKey())
+		a.setupInit(), a.setupAssemble(), a.setupSign(), a.setupFinish(), a.setupStore(), a.setupReadingKey(), a.setupNewCA())
 	cmd.Example = `  tallylog setup init --dir bank-a --name bank-a --address a.example:7400
   tallylog setup assemble terms.toml cards/*.toml --out draft.toml
   tallylog setup sign draft.toml --dir bank-a

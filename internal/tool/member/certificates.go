@@ -70,7 +70,7 @@ func (f *Folder) checkFree(name string) error {
 	return nil
 }
 
-// Renew replaces a certificate of this CA by one for the same key, name, roles and limits.
+// Renew replaces a certificate of this CA, or of the former one, by one for the same key, name, roles and limits.
 // It needs no secret of the holder's.
 func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, error) {
 	peer, err := f.read(path)
@@ -100,7 +100,7 @@ func (f *Folder) read(path string) (identity.Peer, error) {
 	if err != nil {
 		return identity.Peer{}, err
 	}
-	peer, err := f.authority.Issued(der)
+	peer, err := f.issued(der)
 	if err != nil {
 		return identity.Peer{}, fmt.Errorf("%s: %w", path, err)
 	}

@@ -73,12 +73,7 @@ func Open(dir string) (*Folder, error) {
 	if err := config.Read(f.Path(CardFile), &f.Card); err != nil {
 		return nil, fmt.Errorf("%s is not a member's folder: %w", dir, err)
 	}
-	key, err := config.ReadKey(f.Path(caKeyFile))
-	if err != nil {
-		return nil, err
-	}
-	f.authority = identity.Authority{Certificate: f.Card.CA, Signer: key}
-	return f, nil
+	return f, f.loadAuthority()
 }
 
 // Path returns the place of a file in the folder.
