@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/private"
@@ -84,7 +85,7 @@ func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, of
 	if p.Event, err = c.ask(ctx, &wire.Query{Height: now.Height, Attest: true, Question: &wire.Query_Event{Event: asked}}); err != nil {
 		return nil, err
 	}
-	if err := c.disclose(p); err != nil {
+	if err := c.disclose(ctx, p); err != nil {
 		return nil, err
 	}
 	for _, group := range c.core.Trust.Cluster().Config.Groups {
@@ -98,13 +99,12 @@ func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, of
 }
 
 // disclose adds the key of an encrypted event.
-func (c *Client) disclose(p *wire.EventProof) error {
-	cluster := c.core.Trust.Cluster()
+func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 	e, err := dispute.EventOf(p)
 	if err != nil || !private.Encrypted(e.Event) {
 		return err
 	}
-	_, key, err := c.reader.Open(cluster, e.Event, e.Origin)
+	_, key, err := c.open(ctx, fetch.Event{Event: e.Event, Origin: e.Origin})
 	if err == nil {
 		p.EventKey = key[:]
 	} else if !errors.Is(err, ErrUnreadable) {

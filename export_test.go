@@ -3,6 +3,7 @@ package tallylog
 import (
 	"context"
 
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 )
 
@@ -19,4 +20,9 @@ func (p *Producer) SendAltered(ctx context.Context, e Event, alter func(*lane.Fi
 	alter(&protected[0])
 	ticket, _, err := p.core.Add(nil, protected)
 	return Pending{p.client, ticket}, err
+}
+
+// Open gives the client one event, as if a source had just delivered it.
+func (c *Client) Open(ctx context.Context, e lane.Fields, origin lane.Origin) ([]Record, error) {
+	return c.records(ctx, e.Lane.Number, 0, []fetch.Event{{Event: e.Append(nil), Origin: origin}})
 }

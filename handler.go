@@ -37,8 +37,9 @@ type Batch struct {
 type Handler func(ctx context.Context, batch Batch) error
 
 // Reject returns the error by which a handler passes over one event of its batch for
-// good. The offset and reason are listed for all who may read the topic. The batch's other
-// events count as not handled, so they come again without it.
+// good. The offset and reason are listed for all who may read the topic, and every broker sees
+// them even if the topic is private. The batch's other events count as not handled, so they
+// come again without it.
 func Reject(offset uint64, reason string) error {
 	return &worker.Rejection{Offset: offset, Reason: reason}
 }
@@ -128,7 +129,7 @@ func (c *calls) start(call worker.Call, done func(error)) (lose func(wire.Cause)
 		err := errors.New("the handler did not return")
 		defer func() {
 			if p := recover(); p != nil {
-				err = fmt.Errorf("panic: %v", p)
+				err = troubleOf(call, fmt.Errorf("panic: %v", p))
 				c.worker.client.log.ErrorContext(ctx, "a handler panicked", "lane", call.Lane, "offset", call.Offset, "panic", p, "stack", string(debug.Stack()))
 			}
 			cancel(nil)
@@ -158,9 +159,11 @@ func (c *calls) mustFollow(lane uint32) <-chan struct{} {
 
 func (c *calls) call(ctx context.Context, fence Fence, call worker.Call) error {
 	client := c.worker.client
-	events, err := client.records(call.Lane, call.Offset, call.Events)
+	events, err := client.records(ctx, call.Lane, call.Offset, call.Events)
 	if err != nil {
-		client.log.WarnContext(ctx, "a lane waits", "error", err)
+		if ctx.Err() == nil {
+			client.log.WarnContext(ctx, "a lane waits", "error", err)
+		}
 		return err
 	}
 	var unreadable worker.Unreadable
@@ -173,10 +176,28 @@ func (c *calls) call(ctx context.Context, fence Fence, call worker.Call) error {
 	if ctx.Err() != nil || !call.Lease.Holds(client.loop) {
 		return errLeaseLapsed
 	}
-	if err := c.worker.handler(ctx, Batch{fence, events}); err != nil || unreadable == nil {
+	err = c.worker.handler(ctx, Batch{fence, events})
+	if err == nil && unreadable != nil {
+		return unreadable
+	}
+	if _, rejects := errors.AsType[*worker.Rejection](err); err == nil || rejects {
 		return err
 	}
-	return unreadable
+	trouble := troubleOf(call, err)
+	if errors.Is(trouble, errWithheld) && ctx.Err() == nil {
+		client.log.WarnContext(ctx, "a handler failed", "lane", call.Lane, "offset", call.Offset, "error", err)
+	}
+	return trouble
+}
+
+var errWithheld = errors.New("the handler failed; the events are private, so only the worker's log says why")
+
+// troubleOf is what brokers are told of a handler's failure, which may well quote an event.
+func troubleOf(call worker.Call, failure error) error {
+	if anyEncrypted(call.Events) {
+		return errWithheld
+	}
+	return failure
 }
 
 // stop cancels the calls in hand, and waits for them until ctx ends.

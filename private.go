@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
@@ -63,6 +64,58 @@ func (p *Producer) encrypt(events []lane.Fields) (_ []lane.Fields, err error) {
 		}
 	}
 	return protected, nil
+}
+
+// doubts lets one goroutine at a time ask the cluster about a key that an event names.
+type doubts struct {
+	turn chan struct{}
+	// refuted has the version of the configuration under which each member last named an unknown key.
+	// Until the next one nobody asks again, so a hostile writer cannot have readers flood the cluster.
+	refuted map[wire.MemberID]uint64
+}
+
+func newDoubts() doubts { return doubts{make(chan struct{}, 1), map[wire.MemberID]uint64{}} }
+
+// open returns an event's plain form and its key. An honest event can overtake the news of the
+// reading key that it is for, so a key counts as unknown only once the cluster has been asked.
+func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.EventKey, error) {
+	plain, key, err := c.reader.Open(c.core.Trust.Cluster(), e.Event, e.Origin)
+	if !errors.Is(err, private.ErrUnknownKey) {
+		return plain, key, err
+	}
+	select {
+	case c.doubts.turn <- struct{}{}:
+		defer func() { <-c.doubts.turn }()
+	case <-ctx.Done():
+		return nil, key, ctx.Err()
+	}
+	for asked := false; ; asked = true {
+		cluster := c.core.Trust.Cluster()
+		if plain, key, err = c.reader.Open(cluster, e.Event, e.Origin); !errors.Is(err, private.ErrUnknownKey) {
+			return plain, key, err
+		}
+		if asked || c.doubts.refuted[e.Origin.Member] == cluster.Version() {
+			c.doubts.refuted[e.Origin.Member] = cluster.Version()
+			return nil, key, err
+		}
+		if err := c.awaitConfiguration(ctx); err != nil {
+			return nil, key, err
+		}
+	}
+}
+
+// awaitConfiguration gets the present one, and waits out any outage.
+func (c *Client) awaitConfiguration(ctx context.Context) error {
+	for ; c.usable(ctx) == nil; time.Sleep(keysPoll) {
+		if _, err := c.describe(ctx); err == nil || errors.Is(err, ErrDenied) {
+			return err
+		}
+	}
+	return c.usable(ctx)
+}
+
+func anyEncrypted(events []fetch.Event) bool {
+	return slices.ContainsFunc(events, func(e fetch.Event) bool { return private.Encrypted(e.Event) })
 }
 
 // checkReadingKeys refuses a change that would stop a private topic's writes.

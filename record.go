@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,15 +34,15 @@ type Record struct {
 	Err error
 }
 
-// records opens a lane's events. It fails only with ErrNoReadingKey, and then has those before the first that needs the key.
-func (c *Client) records(laneNumber uint32, first uint64, events []fetch.Event) ([]Record, error) {
+// records opens a lane's events, which can take long. With an error, it has those before the first that must be tried again.
+func (c *Client) records(ctx context.Context, laneNumber uint32, first uint64, events []fetch.Event) ([]Record, error) {
 	cluster := c.core.Trust.Cluster()
 	records := make([]Record, len(events))
 	for i, e := range events {
 		r := &records[i]
 		*r = newRecord(cluster, laneNumber, first+uint64(i), e.Event, e.Origin)
-		plain, _, err := c.reader.Open(cluster, e.Event, e.Origin)
-		if errors.Is(err, ErrNoReadingKey) {
+		plain, _, err := c.open(ctx, e)
+		if err != nil && !errors.Is(err, ErrUnreadable) {
 			return records[:i], fmt.Errorf("lane %d, offset %d: %w", r.Lane, r.Offset, err)
 		}
 		r.fill(plain, err)

@@ -20,7 +20,8 @@ const cachedSecrets = 1 << 14
 
 var (
 	errNotForMember = fmt.Errorf("%w: it was not encrypted for this member, which may not have been a reader then", ErrUnreadable)
-	errOtherKey     = fmt.Errorf("%w: it was encrypted for a key that is not this member's present one, and that this client lacks", ErrUnreadable)
+	// ErrUnknownKey is also what an honest event gives under a configuration that is older than its own.
+	ErrUnknownKey = fmt.Errorf("%w: it was encrypted for a key that is not this member's present one, and that this client lacks", ErrUnreadable)
 )
 
 // Reader opens events for one member. It is safe for concurrent use.
@@ -114,7 +115,7 @@ func (r *Reader) key(c *identity.Cluster, topic wire.TopicID, hint []byte) (*ecd
 	case lacksPresent():
 		return nil, fmt.Errorf("%w: add the member's reading.key to the end of this client's key file", ErrNoReadingKey)
 	}
-	return nil, errOtherKey
+	return nil, ErrUnknownKey
 }
 
 // startingWith returns nil if no key's public half does.
