@@ -2,9 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // addToSum adds a line to the sum. Blank ones are left out, since JSON input skips them.
@@ -20,7 +24,28 @@ func (p *production) cursor(line uint64) []byte {
 	if p.sum == nil {
 		return nil
 	}
-	return p.sum.Sum(binary.BigEndian.AppendUint64(nil, line))
+	p.masked = p.masked || p.client.Overhead(p.topic.Name) > 0
+	return p.cursorOf(line, p.masked)
+}
+
+func (p *production) cursorOf(line uint64, masked bool) []byte {
+	sum := p.sum
+	if masked {
+		sum = hmac.New(sha256.New, p.cursorKey)
+		sum.Write(p.sum.Sum(nil))
+	}
+	return sum.Sum(binary.BigEndian.AppendUint64(nil, line))
+}
+
+const domainCursor identity.Domain = "tallylog/cursor/1"
+
+// cursorKey is a secret that every run with the profile's key can work out: a signature that is never sent.
+func (a *app) cursorKey(name string) ([]byte, error) {
+	profile, err := config.LoadProfile(a.profilePath())
+	if err != nil {
+		return nil, err
+	}
+	return profile.Cluster.Sign(profile.Credential.Signer, domainCursor, []byte(name))
 }
 
 // skipAppended reads past the lines that earlier runs under the same name appended.
@@ -41,8 +66,9 @@ func (p *production) skipAppended() error {
 		}
 		p.addToSum(line)
 	}
-	if !bytes.Equal(cursor, p.cursor(p.input.number)) {
-		return badInputf("producer %q has appended other input, or to another topic: give --resume a new name", p.resume)
+	p.masked = !bytes.Equal(cursor, p.cursorOf(p.input.number, false))
+	if !bytes.Equal(cursor, p.cursorOf(p.input.number, p.masked)) {
+		return badInputf("producer %q has appended other input, or to another topic, or to a private topic with another profile's key: give --resume a new name", p.resume)
 	}
 	note("resuming after line %d", p.input.number)
 	return nil

@@ -26,10 +26,15 @@ type production struct {
 	produceFlags
 	timeout  time.Duration
 	topic    tallylog.TopicConfig
+	client   *tallylog.Client
 	producer *tallylog.Producer
 	input    *lines
 	// sum covers the lines taken so far. It is nil unless the run can be resumed.
 	sum hash.Hash
+	// Brokers see cursors, and could try guesses against the sum. So once it covers a private
+	// topic's line, it is masked with cursorKey.
+	masked    bool
+	cursorKey []byte
 	// sending is held from a send until it is queued, so that none is overlooked.
 	sending sync.Mutex
 }
@@ -41,13 +46,13 @@ type send struct {
 	err     error
 }
 
-func (p *production) open(ctx context.Context, c *tallylog.Client, topic string) (err error) {
+func (p *production) open(ctx context.Context, topic string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	if _, p.topic, err = topics.fetch(ctx, c, topic); err != nil {
+	if _, p.topic, err = topics.fetch(ctx, p.client, topic); err != nil {
 		return err
 	}
-	p.producer, err = c.OpenProducer(ctx, p.resume)
+	p.producer, err = p.client.OpenProducer(ctx, p.resume)
 	return err
 }
 
