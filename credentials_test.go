@@ -64,6 +64,8 @@ func TestAClientWorksAndRenewsWithCredentialsFromMemory(t *testing.T) {
 	credentials.Certificate, err = config.ReadCertificate(folder.Path("app.crt"))
 	credentials.ReadingKeys = read("reading.key")
 	check(errors.Join(err, client.Renew(credentials)))
+	credentials.ReadingKeys = nil // which takes none away
+	check(client.Renew(credentials))
 	_, err = producer.Send(ctx, nil, tallylog.Event{Topic: "salaries", Value: []byte("9000")})
 	check(errors.Join(err, producer.Close(ctx)))
 	var values []string

@@ -33,7 +33,7 @@ type Batch struct {
 // batch comes again after a pause. The context ends when the lane is lost, with a [Loss]
 // as its [context.Cause].
 //
-// An event with a [Record.Err] is listed as rejected when its batch is committed.
+// An event with a [Record.Err] is listed as rejected when its batch is committed. In a flood, several share one entry.
 type Handler func(ctx context.Context, batch Batch) error
 
 // Reject returns the error by which a handler passes over one event of its batch for

@@ -50,6 +50,25 @@ If every failure went to the handler, a worker that had merely not been given it
 My first rule waited when the event named the member's present key. That let a writer stop an *open* topic's workers, which need no key, and let a worker that was two keys behind reject honest events. Now a client waits
 only if the topic is private and it lacks the present key, which no writer can bring about. Handlers that were written before `Record.Err` would commit such an event unseen, so the worker lists it as rejected.
 
+## What an independent review found
+
+The construction held: no key or nonce is used twice, a copied event opens for nobody, a proof's key opens one event, and a producer with an old cluster file asks for the present configuration before it sends.
+The faults were all around it. Each had a failing test first, but for the stream's, which was found by reading.
+
+| Fault | How it showed | Remedy |
+|---|---|---|
+| `produce --resume` kept the SHA-256 of its input in the cursor | The hash of a guessed four-digit line was on the disks of members that were no readers | An HMAC, whose key is a signature that is never sent. A producer has no reading key, and a salt would lie in the cursor too. The price is that only the same key can resume |
+| A handler's error or panic became the lane's trouble | Every broker had "cannot settle secret". The docs warned of it, but existing programs were to need no change | Brokers get a fixed text, and the worker logs the error. A reason for `Reject` is written for others to read, so it stays |
+| Events and the configuration come by different connections | An honest event for a new key reached a reader that had not heard of the key, so it was rejected for good, though the key was in the file | The reader asks the cluster before it calls a key unknown. Asking for every such event would let one writer have all readers flood the cluster, so it asks once for each writing member and version |
+| A commit lists 256 rejections, twice a second | 10,000 unreadable events held a lane's commit back for 20 s | Past 16 uncommitted rejections, a batch's unreadable events share one. Committing sooner would have let the writer set the readers' rate of requests |
+| Streams opened events on the client's loop | With a new secret in each, 20,000 small events would stop a gateway's loop for a second, and its lease with it | They are opened on another goroutine |
+| `Client.Renew` replaced the reading keys | A renewal of the certificate alone left a client with none | It only adds |
+
+One gap stays: a writer can make an event that one reader opens and another does not. The known cure is to derive HPKE's randomness from the secret, so that whoever opens an event can redo every slot.
+That is worth nothing unless readers also agree on which slots must be there, or the writer just leaves one out. The history of the configuration could tell them, but reading it takes a quorum, where
+reading events takes f+1 brokers. And since an honest producer may be versions behind, any earlier list of readers would have to pass, so a reader that was ever added could still be left out.
+Closing it takes brokers that refuse a batch made under an old list, and producers that encrypt it again. Until then the one left out is told, and any other reader can prove the contents to it.
+
 ## Cost
 
 All figures are from 32 cores that other work kept at a load of 40 to 80, so only the first three rows are precise.

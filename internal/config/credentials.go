@@ -60,6 +60,13 @@ func (p *Profile) Renew(c Credentials) error {
 	if err := p.Credential.Renew(next.Cluster, next.Credential.Certificate); err != nil {
 		return err
 	}
-	p.readingKeys.Store(next.readingKeys.Load())
+	// A key that went missing would have older events rejected as unreadable.
+	keys := next.ReadingKeys()
+	for _, held := range p.ReadingKeys() {
+		if !holds(keys, held) {
+			keys = append(keys, held)
+		}
+	}
+	p.readingKeys.Store(&keys)
 	return nil
 }

@@ -28,6 +28,10 @@ func readingKeysIn(text []byte) (keys []*ecdh.PrivateKey) {
 	return keys
 }
 
+func holds(keys []*ecdh.PrivateKey, key *ecdh.PrivateKey) bool {
+	return slices.ContainsFunc(keys, func(other *ecdh.PrivateKey) bool { return other.Equal(key) })
+}
+
 // AddReadingKeys puts those that a key file lacks at its end, and makes the file if need be.
 func AddReadingKeys(path string, keys ...*ecdh.PrivateKey) error {
 	text, err := ReadText(path)
@@ -36,7 +40,7 @@ func AddReadingKeys(path string, keys ...*ecdh.PrivateKey) error {
 	}
 	held := readingKeysIn(text)
 	for _, key := range keys {
-		if slices.ContainsFunc(held, func(other *ecdh.PrivateKey) bool { return other.Equal(key) }) {
+		if holds(held, key) {
 			continue
 		}
 		block, err := encodeKey(key)
