@@ -171,7 +171,12 @@ So they all stay, and the code is hardly shorter than it was. I did not try the 
 A new owner's first events come under heads that are signed on demand, because a home has no path for a lane that was not open there. They passed for a backlog, with its
 patience of 500 ms to 2 s. On the simulated host, one home that stopped for 200 ms just then held a lane up for 213 ms, where a source that stops otherwise costs 27.
 A short run of such events now counts as new once a source follows it with a block's head, and the worst pause is 38 ms. My first try had no bound on the run, and
-brought spares to rationed workers whenever one source had sent a whole backlog. A lane with no next event still waits 500 ms.
+brought spares to rationed workers whenever one source had sent a whole backlog.
+
+That left two cases, which a run on 376 machines with two liars pointed to (its handoffs had a p99 of 594 ms, before either change). A new owner that started on liars who withhold waited 505 ms on the simulated host,
+or 1,005 ms if its first spare was the other liar, when the lane's events spanned over 2 s or came to over 256 KiB. So a lane that has verified nothing now has the short patience until there are 2f+1 sources,
+and the waits are 25 and 45 ms. The cost is at most f spares for a consumer that starts on cold disks. My first two tries brought spares to rationed workers, because a broker states a generous share until a consumer
+has had to wait for it. The rule therefore rests while most brokers say that they are delayed.
 
 ## Credit
 

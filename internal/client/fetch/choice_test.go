@@ -344,3 +344,21 @@ func TestLiarsThatBeginToWithholdABacklogAreReplaced(t *testing.T) {
 	r.flow(time.Second, 0)
 	c.mustAvoid(1, 2)
 }
+
+func TestANewOwnerThatStartsOnLiarsWaitsLittleForAQuietLaneOrALargeRun(t *testing.T) {
+	for name, before := range map[string]func(*rig){
+		"quiet": func(r *rig) { r.append(1, 100, 0); r.idle(2 * liveSpan); r.append(1, 100, 0) },
+		"large": func(r *rig) { r.append(400, 1000, 0) },
+	} {
+		for id := range wire.WorkerID(brokers) {
+			r := newRig(t, setup{seed: uint64(id), cacheBytes: 1, lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+			before(r)
+			c := r.consume(id + 1)
+			r.world.RunFor(50 * ms)
+			c.open(0, 0)
+			if r.world.RunFor(60 * ms); c.next[0] == 0 {
+				t.Errorf("%s: worker %d has had no event, with sources %v", name, id+1, c.sourceIDs())
+			}
+		}
+	}
+}
