@@ -36,7 +36,7 @@ func (g *gatherer) take(b *block, arrived time.Time) (step func()) {
 	for _, w := range b.wanted {
 		for i := range w.rows {
 			if row := &w.rows[i]; row.Local == nil {
-				row.Local = g.stores.Peek(&row.Part)
+				row.Local, row.Digest = g.stores.Peek(&row.Part)
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -161,15 +162,15 @@ type live struct {
 
 func (lv live) Expect(lanes []lane.ID) { lv.store.expected = lanes }
 
-func (lv live) Peek(p *payloads.Part) []byte {
+func (lv live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
 	if lv.pushed == nil || !lv.pushed(*p) {
-		return nil
+		return nil, nil
 	}
 	b := lv.bundles[p.Ref][p.At:][:p.Length]
 	if lv.spoil != nil {
-		return lv.spoil(*p, b)
+		b = lv.spoil(*p, b)
 	}
-	return b
+	return b, new(lane.Event(b).Digest())
 }
 
 func (lv live) Await(l loop.Loop, parts []payloads.Part, came func([][]byte, bool)) {

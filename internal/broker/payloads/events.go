@@ -2,6 +2,7 @@ package payloads
 
 import (
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
@@ -31,13 +32,20 @@ func Fill(l loop.Loop, stores Reader, rows []Row, done func()) {
 	})
 }
 
+func (r *Row) digest() proof.Hash {
+	if r.Digest != nil {
+		return *r.Digest
+	}
+	return r.Local.Digest()
+}
+
 // Check returns the events of the rows that follow a head, as far as the last whose running hash
 // is right, and so vouches for all before it. It hashes them all, so call it off the loop.
 func Check(id lane.ID, before lane.Head, rows []Row) lane.Run {
 	entries, head, good := make([]lane.Entry, len(rows)), before, 0
 	for i := range rows {
 		row := &rows[i]
-		digest := row.Local.Digest()
+		digest := row.digest()
 		leaf := lane.Leaf(&digest)
 		if head = head.Next(row.Origin, &leaf); head.Chain == row.Chain {
 			good = i + 1

@@ -60,7 +60,8 @@ type Row struct {
 	Part
 	Origin lane.Origin
 	Chain  proof.Hash
-	Local  lane.Event // the bytes, unchecked, if the voter's folder has them
+	Local  lane.Event  // the bytes, unchecked, if the voter's folder has them
+	Digest *proof.Hash // of Local, if this process has hashed it already
 }
 
 // Reader fetches bytes from a member's stores.
@@ -74,8 +75,8 @@ type Reader interface {
 type Live interface {
 	// Expect has the events of these lanes, and of no others, brought here while they are being ordered.
 	Expect([]lane.ID)
-	// Peek returns an event's bytes if they are here already.
-	Peek(*Part) []byte
+	// Peek returns an event's bytes if they are here already, and their digest if that is known.
+	Peek(*Part) ([]byte, *proof.Hash)
 	// Await asks all stores, and gives up soon on one that is slow. came runs on l with all that
 	// has come so far, whenever there is more, and a last time when the read is over.
 	Await(l loop.Loop, parts []Part, came func(found [][]byte, over bool))

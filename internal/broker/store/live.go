@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
@@ -22,20 +23,21 @@ type Live struct{ s *Store }
 
 // pushedEvent is one that a sibling sent ahead of its block.
 type pushedEvent struct {
-	at    uint32
-	bytes []byte
+	at     uint32
+	bytes  []byte
+	digest proof.Hash // taken on arrival, so that its block need not wait for that
 }
 
 // Expect implements payloads.Live.
 func (lv Live) Expect(lanes []lane.ID) { lv.s.cfg.Loop.Post(func() { lv.s.siblings.expect(lanes) }) }
 
 // Peek implements payloads.Live.
-func (lv Live) Peek(p *payloads.Part) []byte {
+func (lv Live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
 	events := lv.s.pushed.get(p.Ref)
 	if i, found := slices.BinarySearchFunc(events, p.At, func(e pushedEvent, at uint32) int { return cmp.Compare(e.at, at) }); found {
-		return events[i].bytes
+		return events[i].bytes, &events[i].digest
 	}
-	return slices.Clone(partOf(lv.s.recent.get(p.Ref), p)) // so that a home's cache holds on to no whole bundle
+	return slices.Clone(partOf(lv.s.recent.get(p.Ref), p)), nil // so that a home's cache holds on to no whole bundle
 }
 
 // Await implements payloads.Live. It gives up after 100 ms.
@@ -71,7 +73,7 @@ func (s *Store) takePushed(list *wire.PartList, body []byte) error {
 	for i, ref := range refs {
 		first, bytes := next, chapter.RefSize
 		for ; next < len(events) && int(list.Ref[next]) == i; next++ {
-			events[next], bytes = pushedEvent{list.At[next], bodies[next]}, bytes+len(bodies[next])+partCost
+			events[next], bytes = pushedEvent{list.At[next], bodies[next], lane.Event(bodies[next]).Digest()}, bytes+len(bodies[next])+partCost
 		}
 		s.pushed.add(ref, events[first:next], bytes)
 	}

@@ -25,8 +25,8 @@ func TestEventsArePushedOnlyToHomesThatExpectThem(t *testing.T) {
 		r.relay(1, r.stores[0].Process).conn.Send(nil, b.Bytes)
 		r.RunFor(tickEvery)
 		part, event := eventOf(b)
-		if got := home.Live().Peek(&part); bytes.Equal(got, event) != want || other.Live().Peek(&part) != nil {
-			t.Errorf("%s, the home has %d bytes, and the other %d", when, len(got), len(other.Live().Peek(&part)))
+		if got := home.peek(t, part); bytes.Equal(got, event) != want || other.peek(t, part) != nil {
+			t.Errorf("%s, the home has %d bytes, and the other %d", when, len(got), len(other.peek(t, part)))
 		}
 	}
 	check("before it expects the lane", false)
@@ -54,10 +54,10 @@ func TestAnEventThatIsAskedForAheadOfItsPushCrossesOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	part, event := eventOf(b)
-	if home.Live().Peek(&part) != nil {
+	if home.peek(t, part) != nil {
 		t.Fatal("the event did not wait for its frame")
 	}
-	got, pushed := r.read(home.live(), home.Loop, part)[0], home.Live().Peek(&part)
+	got, pushed := r.read(home.live(), home.Loop, part)[0], home.peek(t, part)
 	if !bytes.Equal(got, event) || pushed == nil || &got[0] != &pushed[0] {
 		t.Errorf("the read gave %d bytes that are not the %d pushed", len(got), len(pushed))
 	}
@@ -80,4 +80,12 @@ func TestALiveReadTellsOfWhatHasComeWhileAStoreIsFrozen(t *testing.T) {
 	if r.RunFor(10 * time.Millisecond); found[0] != nil || found[1] == nil || over {
 		t.Errorf("%d and %d bytes came, and the read is over: %v", len(found[0]), len(found[1]), over)
 	}
+}
+
+func (s *testStore) peek(t *testing.T, p payloads.Part) []byte {
+	event, digest := s.Live().Peek(&p)
+	if digest != nil && *digest != lane.Event(event).Digest() {
+		t.Error("an event came with another's digest")
+	}
+	return event
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
@@ -31,7 +32,7 @@ type reading struct {
 	asked   int // answers to come
 	done    func([][]byte)
 	// A live read also looks among what was pushed, and tells of each answer that brings only some parts.
-	peek     func(*payloads.Part) []byte
+	peek     func(*payloads.Part) ([]byte, *proof.Hash)
 	progress func()
 	// gave, if set, is told who gave each part: a store, or nil for the process's own disk.
 	gave func(*payloads.Part, *caller)
@@ -77,7 +78,8 @@ func (r *reading) take(from *caller, first int, answer [][]byte) {
 	}
 	for i := 0; r.peek != nil && i < len(r.lacking); i++ {
 		if r.found[r.index[i]] == nil {
-			r.put(i, r.peek(&r.lacking[i]))
+			pushed, _ := r.peek(&r.lacking[i])
+			r.put(i, pushed)
 		}
 	}
 	if r.asked--; r.asked == 0 || r.left == 0 {
