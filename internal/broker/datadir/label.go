@@ -121,15 +121,3 @@ func (l Label) checkOwner(want Label) error {
 	}
 	return nil
 }
-
-// write leaves one damaged copy for a later start if the disk is full, since the other says all.
-func (l Label) write(folder disk.FS) error {
-	err := disk.WriteFile(folder, labelName, l.file())
-	if disk.IsFull(err) {
-		data, _ := disk.ReadFile(folder, labelName)
-		if got, readable := parseLabel(data); readable && got == l {
-			return nil
-		}
-	}
-	return err
-}

@@ -60,3 +60,18 @@ func TestAFolderOfTheSecondReleaseKeepsItsMendedBundleAndItsGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyFolderOpensOnAFullDiskAndTakesItsLabelOnceThereIsRoom(t *testing.T) {
+	d := simhost.NewDisk(0)
+	d.SetCapacity(1 << 20)
+	must(t, disk.WriteFile(d.Mount(), "other", make([]byte, 1<<20)))
+	st := open(t, d.Mount())
+	if must(t, st.Tend()); !st.Votes.MustRejoin() {
+		t.Error("its vote log is trusted")
+	}
+	d.SetCapacity(1 << 30)
+	must(t, st.Tend())
+	if _, err := datadir.Open(d.Mount(), cluster, 1); !errors.Is(err, datadir.ErrForeign) {
+		t.Errorf("another broker got %v", err)
+	}
+}

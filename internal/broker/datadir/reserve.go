@@ -97,7 +97,7 @@ func (r *reserve) tend(votes, bundles int64) error {
 // Tend makes the next files ready, so that no append waits for one, and keeps the
 // reserve of space. Calls must not overlap. A broker must stop if one fails.
 func (s *Dir) Tend() error {
-	err := errors.Join(s.Votes.Tend(), s.Bundles.log.Tend())
+	err := errors.Join(s.Bundles.writeLabel(), s.Votes.Tend(), s.Bundles.log.Tend())
 	if s.IsLow() {
 		_, shedErr := s.Votes.Shed()
 		err = errors.Join(err, shedErr)

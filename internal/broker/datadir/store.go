@@ -71,7 +71,7 @@ func OpenStore(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store
 	return s, errors.Join(err, s.log.Resync())
 }
 
-// writeLabel leaves it for the next call if the disk is full. The store then shows as full, and its siblings go on.
+// writeLabel leaves it for the next call if the disk is full. An older format's cannot wait, since its build would misread what is added.
 func (s *Store) writeLabel() error {
 	if s.unwritten == nil {
 		return nil
@@ -80,7 +80,10 @@ func (s *Store) writeLabel() error {
 	if err == nil {
 		s.unwritten = nil
 	} else if disk.IsFull(err) {
-		return nil
+		data, _ := disk.ReadFile(s.reserve, labelName)
+		if got, readable := parseLabel(data); !readable || got == *s.unwritten {
+			return nil
+		}
 	}
 	return err
 }
