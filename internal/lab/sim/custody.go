@@ -133,20 +133,27 @@ func (b *brokerNode) watchCustody(p *simhost.Process) {
 	b.run.After(0, again)
 }
 
-// gapWatcher knows that only a new checkpoint can leave a gap, or a store that is away, hindered, being drained, or new.
+// gapWatcher knows that only a new checkpoint can leave a gap, or a store that is away, set aside, hindered, being drained, or new.
 func (b *brokerNode) gapWatcher() func(*wire.BrokerStatus) {
 	var last *wire.BrokerStatus
-	var steadyFrom time.Duration
+	var steadyFrom, calmFrom time.Duration
+	var shaken uint64 // the last height that was decided near trouble at a store
 	return func(s *wire.BrokerStatus) {
-		away := slices.ContainsFunc(s.Stores, func(c *wire.StoreCondition) bool { return c.Id == 0 || c.State == wire.StoreCondition_UNLISTED })
+		now, split := b.run.Elapsed(), len(s.Stores) > 0
+		troubled := slices.ContainsFunc(s.Stores, uncounted) || connections(s) != connections(last) || split && slices.ContainsFunc(b.servers(), (*server).hindered)
+		if troubled {
+			calmFrom = now + storesSettle
+		}
+		if now < calmFrom {
+			shaken = s.Height
+		}
 		// A new chapter's gaps show only once the stores have answered for it, and a block's once it is executed.
-		troubled := len(s.Stores) > 0 && (s.Checkpoint != last.GetCheckpoint() || s.Executed+farBehind < s.Height || slices.ContainsFunc(b.servers(), (*server).hindered))
-		if away || troubled || connections(s) != connections(last) {
-			steadyFrom = b.run.Elapsed() + storesSettle
+		if troubled || split && (s.Checkpoint != last.GetCheckpoint() || s.Executed < shaken && s.Executed+farBehind < s.Height) {
+			steadyFrom = now + storesSettle
 		}
 		switch {
 		case last == nil:
-		case s.Checkpoint == last.Checkpoint && b.run.Elapsed() >= steadyFrom && s.MissingBlocks > last.MissingBlocks:
+		case s.Checkpoint == last.Checkpoint && now >= steadyFrom && s.MissingBlocks > last.MissingBlocks:
 			b.run.violate(KnowsItsGaps, "%s lacked %d blocks, and now lacks %d", b.Address, last.MissingBlocks, s.MissingBlocks)
 		case s.MissingBlocks == 0 && last.MissingBlocks > 0:
 			b.checkWhole()
@@ -212,7 +219,8 @@ func (b *brokerNode) passedBy(s *datadir.Dir) func(batch.Ref) bool {
 func (b *brokerNode) passedOver(s *datadir.Dir) []batch.Ref {
 	loose, status, passed := s.Bundles.Loose(), b.broker.Status(), b.passedBy(s)
 	for _, store := range b.keptStores() {
-		if store.alive() && store.shownAs(status, wire.StoreCondition_SERVING) {
+		// After a power loss, the voter may still show the process before this one.
+		if store.alive() && store.store.Serving() && store.shownAs(status, wire.StoreCondition_SERVING) {
 			loose = append(loose, store.store.Folder.Loose()...)
 		}
 	}

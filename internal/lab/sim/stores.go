@@ -184,10 +184,15 @@ func (b *brokerNode) storesUnsettled(status *wire.BrokerStatus) error {
 	return nil
 }
 
-// connections is the same for as long as no store comes, goes or is unlisted.
+// uncounted reports whether a store is away, set aside or unlisted.
+func uncounted(c *wire.StoreCondition) bool {
+	return c.State == wire.StoreCondition_UNREACHABLE || c.State == wire.StoreCondition_UNLISTED
+}
+
+// connections is the same for as long as the same stores count.
 func connections(status *wire.BrokerStatus) (text string) {
 	for _, c := range status.GetStores() {
-		text += fmt.Sprint(c.Id, c.State == wire.StoreCondition_UNLISTED)
+		text += fmt.Sprint(c.Id, uncounted(c))
 	}
 	return text
 }
