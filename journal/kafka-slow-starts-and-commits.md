@@ -27,9 +27,10 @@ Its default consumer waits for each commit, so it handled 116 events/s on an idl
 
 | Option | Verdict |
 |---|---|
-| Tell users to set `CommitInterval` | The default would stay too slow to keep its lanes |
+| **Tell users to set `CommitInterval`** | Chosen, although the default stays too slow to keep busy lanes |
 | Commit all that was served, ahead of the client | It would skip events after a crash |
 | Answer every client's commits early | Java's `commitSync` would stop meaning what it says |
-| **Answer early only to kafka-go's default client id, amid a backlog, and at most 64 events ahead** | Chosen: 3,000 events took 0.94 s |
+| Answer early only to kafka-go's default client id, amid a backlog, and at most 64 events ahead | Built in `e809c6e`, and removed. 3,000 events took 0.94 s, against 116 a second |
 
-The price is that a killed gateway can repeat those events. A rebalance waits for them, and the commit of the last event served waits for the cluster.
+The early answer went because a killed gateway, or a lane that was taken, lost commits that the client had been told were saved. Nothing that is confirmed may be lost, whatever it gains.
+It also made a commit's meaning depend on the client's name, so giving a consumer an id would have changed its guarantees. `CommitInterval` makes the same trade in the client, where the program's author chooses it.

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -10,18 +9,13 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// kafkaGoDefaultID ends the client id of a kafka-go consumer with default settings. It awaits
-// a commit for each event, so it would handle only one for each of the cluster's round trips.
-const kafkaGoDefaultID = "(github.com/segmentio/kafka-go)"
-
-// offsetCommit answers once the group has accepted the offsets, or earlier to a default kafka-go
-// consumer that is behind. It ignores the generation, since each lane's grant says whether the client may commit it.
+// offsetCommit answers once the group has accepted the offsets. It ignores the
+// generation, since each lane's grant says whether the client may commit it.
 func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *kmsg.OffsetCommitResponse) error {
 	member, err := c.consumers.Find(q.Group, q.MemberID)
 	if err != nil {
 		return err
 	}
-	hurried := strings.HasSuffix(member.ClientID, kafkaGoDefaultID)
 	waits := map[*kmsg.OffsetCommitResponseTopicPartition]func(context.Context) error{}
 	for _, asked := range q.Topics {
 		answers := make([]kmsg.OffsetCommitResponseTopicPartition, len(asked.Partitions))
@@ -33,7 +27,7 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 				a.ErrorCode = kerr.UnknownTopicOrPartition.Code
 			} else if wait, err := member.Commit(int(p.Partition), p.Offset); err != nil {
 				a.ErrorCode = c.code(ofGroups, err)
-			} else if !hurried || !member.Promise(int(p.Partition), uint64(p.Offset)) {
+			} else {
 				waits[a] = wait
 			}
 		}

@@ -10,7 +10,6 @@ import (
 
 	kafkago "github.com/segmentio/kafka-go"
 
-	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -49,36 +48,6 @@ func TestKafkaGoDefaultWriterLosesOnlyWhatIsRefused(t *testing.T) {
 	must(0, writer.Close())(t)
 	eventually(t, "all are stored", func() bool { return len(r.stored()) >= len(want) })
 	r.wantStored(want...)
-}
-
-func TestKafkaGoDefaultReaderDoesNotWaitForTheClusterAtEachEvent(t *testing.T) {
-	t.Parallel()
-	const events, taken = 3000, 2000
-	r := newRig(t, tallytest.Config{Lanes: 1})
-	r.fill(0, make([]tallylog.Event, events)...)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	// The first reader leaves amid the backlog, and the second must repeat nothing.
-	for _, part := range [][2]int64{{0, taken}, {taken, events}} {
-		reader := kafkago.NewReader(kafkago.ReaderConfig{Brokers: []string{r.address}, GroupID: group, Topic: topic})
-		for offset := part[0]; offset < part[1]; offset++ {
-			if m := must(reader.ReadMessage(ctx))(t); m.Offset != offset {
-				t.Fatalf("got offset %d, want %d", m.Offset, offset)
-			}
-		}
-		if part[1] == events {
-			r.wantCommitted(events) // the last commit has waited
-		}
-		must(0, reader.Close())(t)
-	}
-	commits := 0
-	for commit, err := range r.client.Ledger(ctx, tallylog.HistoryFilter{Group: group}) {
-		must(commit, err)(t)
-		commits++
-	}
-	if commits > events/2 {
-		t.Errorf("the cluster ordered %d commits for %d events", commits, events)
-	}
 }
 
 // kafkaGoTransport is like the default, which tests would share.
