@@ -57,7 +57,7 @@ func channels(t *testing.T) (names []string) {
 	if err := errors.Join(layersErr, err); err != nil {
 		t.Fatal(err)
 	}
-	declaration := regexp.MustCompile(`Channel\{\s*Name: +"tallylog/(\w+)/`)
+	declaration := regexp.MustCompile(`(?:Name: +(?:fmt\.Sprintf\()?|[cC]hannel\()"tallylog/([\w-]+)/`)
 	for _, file := range append(layers, files...) {
 		for _, match := range declaration.FindAllStringSubmatch(read(t, file), -1) {
 			names = append(names, match[1])
