@@ -65,5 +65,9 @@ I had thought that this would be all. Four other places took a vote at one heigh
 
 The second copy of the control state comes from a snapshot, so that validity is not written twice. It is made once a term, and never on one site.
 
+At first the leader overlapped whenever its pings were slow. Queues slow them too, so overloaded brokers on one site made more blocks just when they could least afford them.
+Offered twice what their cores could take, they carried 11.1 MiB/s in place of 12.1, as a mean of eight seeds. Each link's best ping with its sync was not enough, since a broker's own syncs wait for a core too.
+The leader now goes by each link's quickest round trip alone, and carries 11.8. A route that grows longer without a new connection goes unnoticed, which costs only the overlap.
+
 The change is about 280 lines, for a tenth of the median and a fifth of the p99. I kept it because nothing else that is safe brings the median near the goal.
 It has not been measured on real machines here, and the simulated 125 to 135 ms leave no room for their costs.

@@ -42,6 +42,7 @@ type delays struct {
 	samples   []sample
 	answered  time.Duration // when the last answered ping was sent
 	roundTrip time.Duration // of that ping
+	quickest  time.Duration // of all the link's round trips
 	// The latest ping was sent at pinged, and one that went after every earlier one was answered at resumed.
 	pinged, resumed time.Duration
 }
@@ -58,6 +59,9 @@ func (d *delays) notePing(sent time.Duration) {
 func (d *delays) add(now, sent, sync time.Duration) {
 	d.answered = min(max(d.answered, sent), now)
 	d.roundTrip = now - d.answered
+	if len(d.samples) == 0 || d.roundTrip < d.quickest {
+		d.quickest = d.roundTrip
+	}
 	d.samples = append(d.samples, sample{now, explained(now-sent, sync)})
 	for len(d.samples) > int(time.Second/beatPeriod) || now-d.samples[0].at > time.Second {
 		d.samples = slices.Delete(d.samples, 0, 1)
@@ -93,8 +97,16 @@ func (o *Order) quorumDelay(measure func(*delays, time.Duration) time.Duration) 
 
 // rankedDelay returns a measure of the broker with that rank among the fastest, or this one's own if that is more.
 func (o *Order) rankedDelay(rank int, measure func(*delays, time.Duration) time.Duration) time.Duration {
+	return o.ranked(rank, explained(0, o.log.syncTime()), measure)
+}
+
+// distance is the round trip to a quorum, with no queue in it.
+func (o *Order) distance() time.Duration {
+	return o.ranked(o.state.Cluster().Quorum(), 0, func(d *delays, _ time.Duration) time.Duration { return d.quickest })
+}
+
+func (o *Order) ranked(rank int, own time.Duration, measure func(*delays, time.Duration) time.Duration) time.Duration {
 	now := o.clock.now()
-	own := explained(0, o.log.syncTime())
 	all := []time.Duration{own}
 	for _, p := range o.peers {
 		if p.link != nil && len(p.link.delays.samples) > 0 {
