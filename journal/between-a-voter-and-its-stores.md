@@ -41,6 +41,45 @@ the parts that it has.
 **Unlisting keeps the connection.** Dropping the store would have made the voter count its chapters again with no new code, but at the price of a rejoin, and of a
 moment in which its history could not be read.
 
+## Admitting in advance
+
+On 376 machines a hop took 1.2 ms and a sync about 1, and `sync` had a mean of 3.4 ms, because the store waited for the voter's order before it wrote. There were three ways to drop that round trip.
+
+| Option | Verdict |
+|---|---|
+| Write everything, and delete on a skip | A skip could delete a copy that the voter had reported, and a hostile relay could fill the disk as fast as it sends |
+| The voter grants stream, key, numbers and bytes in a frame of its own | A new frame and a second account of the windows, to say what its last order already shows |
+| An order to keep admits the next 16 numbers on its connection | Chosen. A voter that holds a connection stops answering, so its windows and shares end the advance with no new code |
+
+A skip still deletes nothing. The copy is filed if it was ordered, and otherwise goes with the loose bundles that each checkpoint passes. Each store lets a member waste 1 MiB a second that way, which is what the voter allows it to abandon.
+So the worst for one disk doubles, and past that allowance the store only waits for orders as before.
+
+The store's word that a bundle is synced can cross an order to discard an earlier copy. It therefore names how many such orders it has had, and the voter ignores it unless that is all. The order to keep still comes
+and is still answered, so a word that is ignored, or that overtakes its manifest, costs only the round trip. The price is one more small frame for each group of writes.
+
+## From a block to a worker
+
+| Mean on 376 machines | What it was | What was done |
+|---|---|---|
+| Gathering, 1.2 ms | A profile showed 0.6 ms of hashing for each block | Pushed events are hashed as they come. The sixth that a home has itself is still hashed with its block |
+| Delivery, 1.3 ms | About 30 frames were spread over 1.5 ms, the last third by timers, so that votes would not wait behind them | A home has no votes, and sends them at once |
+| Execution, 2.1 ms | Judging batches is 27% of its CPU, the lanes' hashes 37%, the trees 23% and retention's charges 7% | Nothing. Doing the results' trees and the charges beside the lanes' hashes gave 840 µs against 857 for 2,000 events on a busy machine, which is noise |
+
+The effect of these and of the advance on real machines was not measured when this was written.
+
+## The first seconds of load
+
+The first 8 s had a p99 of 70 to 140 ms, against 47 later. Three things warm up.
+
+- **The heap.** A store grew from 60 to 700 MB, with about a sixth more time in the kernel meanwhile. `GOGC=300` made the spikes much worse (238 ms against 68), so new pages are dear there. Of the live heap, 289 MB were frames
+  that three caches held for 2 s each. Pushed events are now kept for 400 ms, and a home's runs for 250 ms. A store's own bundles still stay for 2 s, which is about 130 MB at this load. With 1 s, a simulated store
+  came to make a segment of 16 MiB, and exceeded a test's bound on its size. That was timing and no leak, but the gain was unmeasured, so I took it back. Touching the pages at the start would have cost every small store that memory.
+- **The segments.** Stores waited twice as long for their disks until retention, which held 5 s of the load, gave them segments to use again. A sync of 128 KiB took 0.19 ms in a new segment here, and 0.11 in a used one.
+  This is left as [it was chosen](disk-layout.md). A cluster with a longer retention writes to new segments for longer.
+- **The spares,** which [workers now start with](choosing-sources.md#a-standing-spare).
+
+I had also suspected placing and the rule for slow stores. No stream moved in those seconds but one. A store was judged slow twice in 3 minutes among 42, each time after 300 ms without a sync or a word, and a needed member's failover rests on that limit. So it stays.
+
 ## The test
 
 `TestALinkMayBreakAtAnyFrame` takes a store through joining, passing, keeping, mending, reading and filing, once for each frame that any end receives, and breaks that

@@ -153,6 +153,9 @@ The simulated tests corrected my first version six times:
 | Those first sources can be forgiven a pause of 300 ms | A silent liar among them outranked a good spare | They are forgiven 50 ms |
 | Queueing can stay a figure of each source | Every newcomer began from the lowest, so churn itself kept the patience short: random delays brought spares in 18 periods of 100 | One average, of each request's first voucher, gives 5 to 7 |
 
+With stores, a worker now starts with the fourth. On 376 machines, 313 workers added 1,365 spares in the first 8 s of load, and about 100 in each 5 s after that. Starting with one gave a p99 of 68 ms against 97,
+in one run each that also differed in the budget of signatures. Without stores it still waits for a late source, since one crowded machine would pay for the copies.
+
 A group that takes digests keeps no standing spare. A source that sends only heads must start again whenever the others outrun it, so all four would end up sending bytes.
 
 I had hoped to delete the allowances for delayed brokers, a starved worker, queueing and rationing, and the pause between frames. Rationing has tests that need it. The others I

@@ -43,7 +43,7 @@ type expectant struct {
 }
 
 func (p *pusher) add(c transport.Conn) *expectant {
-	e := &expectant{conn: c, sent: newRecent[uint32](p.loop, maxPushedBytes), list: &wire.PartList{}}
+	e := &expectant{conn: c, sent: newRecent[uint32](p.loop, maxPushedBytes, pushedFor), list: &wire.PartList{}}
 	p.homes = append(p.homes, e)
 	return e
 }
@@ -126,6 +126,7 @@ func (e *expectant) flush() bool {
 // sendOnce has what was pushed of some parts go ahead of their answer, and leaves it out of that.
 // Otherwise a link that fell behind would carry everything twice.
 func (e *expectant) sendOnce(parts []payloads.Part, found [][]byte) {
+	e.sent.expire() // as the home's copies have
 	for i := range parts {
 		if _, pushed := slices.BinarySearch(e.sent.get(parts[i].Ref), parts[i].At); pushed {
 			found[i] = nil

@@ -10,15 +10,17 @@ import (
 )
 
 const (
-	// recentFor is far longer than a bundle takes to be executed and read by the homes.
-	recentFor      = 2 * time.Second
-	maxRecentBytes = 512 << 20
+	// recentFor covers the takeover of a killed worker's lanes, and pushedFor is far longer than a bundle
+	// takes to be executed. Longer would only grow the heap, whose new pages are dear just as load begins.
+	recentFor, pushedFor = 2 * time.Second, 400 * time.Millisecond
+	maxRecentBytes       = 512 << 20
 )
 
 // recent remembers a list for each of the latest bundles. It is safe from any goroutine.
 type recent[T any] struct {
 	loop  loop.Loop
 	limit int
+	life  time.Duration
 
 	mu    sync.Mutex
 	lists map[batch.Ref][]T
@@ -32,8 +34,8 @@ type arrival struct {
 	bytes int
 }
 
-func newRecent[T any](l loop.Loop, limit int) *recent[T] {
-	return &recent[T]{loop: l, limit: limit, lists: map[batch.Ref][]T{}}
+func newRecent[T any](l loop.Loop, limit int, life time.Duration) *recent[T] {
+	return &recent[T]{loop: l, limit: limit, life: life, lists: map[batch.Ref][]T{}}
 }
 
 func (r *recent[T]) get(ref batch.Ref) []T {
@@ -55,7 +57,7 @@ func (r *recent[T]) add(ref batch.Ref, list []T, bytes int) {
 func (r *recent[T]) expire() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for now := r.loop.Now(); len(r.order) > 0 && (r.bytes > r.limit || now.Sub(r.order[0].at) >= recentFor); r.order = r.order[1:] {
+	for now := r.loop.Now(); len(r.order) > 0 && (r.bytes > r.limit || now.Sub(r.order[0].at) >= r.life); r.order = r.order[1:] {
 		r.bytes -= r.order[0].bytes
 		delete(r.lists, r.order[0].ref)
 	}

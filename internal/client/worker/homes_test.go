@@ -28,8 +28,8 @@ func TestWorkersCommitThroughTheirHomes(t *testing.T) {
 	members := c.settle(3)
 	before, sent := c.gathered(), c.sent
 	c.RunFor(2 * time.Second)
-	if got, want := c.gathered()-before, (c.sent-sent)*lanes*2; got < want*9/10 || got > want*11/10 {
-		t.Errorf("homes gathered %d events, and two sources of each make %d", got, want)
+	if got, want := c.gathered()-before, (c.sent-sent)*lanes*3; got < want*9/10 || got > want*11/10 {
+		t.Errorf("homes gathered %d events, and two sources and a spare for each make %d", got, want)
 	}
 	c.wantEachEventOnce()
 	c.wantUndisturbed(members...)
