@@ -63,6 +63,10 @@ I had thought that this would be all. Four other places took a vote at one heigh
 | A recovery's plan | A liar could gather early WRITEs, and have the plan name a height that nobody can prove. I first doubted every lock, which broke two older tests | The block is marked, and only its lock is doubted |
 | A recovery's wait | A marked broker may have forgotten an ACCEPT one height above the plan's | It waits again there, if the block below is of the old terms |
 
+A fifth place showed in three of 39,127 seeds, as a cluster that never decided again. A leader's early WRITE was abandoned, and the block that took its parent's place replaced that leader's key.
+At its next start it could not verify its own vote, took its log for damaged, and waited to rejoin. With one other broker faulty, nobody could order that. The core would have dropped the record
+anyway, so a start now skips an early WRITE of a term that is over, before it checks the signature. Skipping every record with a bad signature was rejected, since one of the current term must still mark the log.
+
 The second copy of the control state comes from a snapshot, so that validity is not written twice. It is made once a term, and never on one site.
 
 At first the leader overlapped whenever its pings were slow. Queues slow them too, so overloaded brokers on one site made more blocks just when they could least afford them.

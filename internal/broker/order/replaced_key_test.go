@@ -72,3 +72,46 @@ func TestComplaintsUnderReplacedKeysCountNoLonger(t *testing.T) {
 		t.Errorf("one complaint under a current key stopped agreement at height %d", blocks)
 	}
 }
+
+// The leader proposes two blocks that nobody hears of. Another takes the first one's place, and replaces its key.
+func TestAnAbandonedVoteUnderAReplacedKeyIsNoDamage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.runFar()
+	leader := c.brokers[0]
+	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(uint64(len(c.chain))), Now: c.Now().UnixNano()}
+	approvals := chain.Change(func(next *wire.Cluster) {
+		next.Members[leader.id].BrokerKey = c.keys.Key("replacement").Public().(ed25519.PublicKey)
+	})
+	height, castAhead := uint64(math.MaxUint64), false
+	c.withhold(func(from, _ wire.MemberID, claim agree.Claim) bool {
+		castAhead = castAhead || from == leader.id && claim.Height > height
+		return claim.Height > height || from == leader.id && claim.Height == height
+	})
+	withhold := c.edit
+	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+		// Without the others' confirmations, the leader's own blocks put no key in force.
+		if withhold(from, to, frame); to == leader.id && frame.Report != nil {
+			frame.Report = nil
+			if frame.Content == nil {
+				frame.Content = &wire.OrderFrame_Due{Due: &wire.OrderDue{}}
+			}
+		}
+	}
+	for _, r := range approvals {
+		c.submit(r, c.brokers...)
+		c.await(time.Second, "an approval", func() bool { _, waits := c.sent[r.ID]; return !waits })
+	}
+	height = uint64(len(c.chain)) + 3
+	c.await(time.Second, "a WRITE ahead", func() bool { return castAhead })
+	c.await(5*time.Second, "another leader's block", func() bool { return leader.height == height })
+	if leader.order.Flush(height, leader.process.Kill); c.stateAt(height).Cluster().Version() == c.keys.Cluster.Version() {
+		t.Fatal("the block replaced no key")
+	}
+	c.RunFor(100 * time.Millisecond)
+
+	c.start(leader)
+	if c.RunFor(time.Second); leader.height != height || leader.votes.MustRejoin() {
+		t.Errorf("it replayed %d of %d blocks, and its log is distrusted: %v", leader.height, height, leader.votes.MustRejoin())
+	}
+}

@@ -163,6 +163,9 @@ func (o *Order) restoreVotes() {
 		return
 	}
 	for _, record := range o.rejoin.past.recordsFor(o.height()) {
+		if claim, _ := agree.Peek(record); record.Ahead && claim.Term < o.state.Term() {
+			continue // another block took its parent's place, and may have replaced the key that signed it
+		}
 		m, err := o.open(o.state.Cluster(), record)
 		if err != nil && len(record.GetVote().GetSignature()) == 0 {
 			continue // complaints under keys since replaced, or a vote that the signer failed
