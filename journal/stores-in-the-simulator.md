@@ -51,5 +51,8 @@ Some failures were the simulator's own. It shrank an idle store's disk below one
 acknowledgement, so a drained store may take one with it. After a recovery, liars and one honest broker can lead the rest to any term below the plan's. And two emptied brokers
 whose cluster file had neither survivor's address could never find them: the manual now says to hand out the newest file.
 
+Two of 39,127 seeds ended with history that could not be read, which looked like lost data. In both, a store died by freezing while an earlier freeze still ran, and the end of that one woke it.
+Its voter rightly counted its disk, and the check left it out as dead. Both pass if that disk is read too. Counting it would have kept a death that is none, so a dead store now stays frozen.
+
 One stall is a real limit. A voter with stores takes no guests, so when a member's own voter is dead and nobody runs a standalone relay, its producers cannot write.
 Seeds with a faulty member therefore have one.

@@ -144,8 +144,13 @@ func onAnyNode(strike func(*node, time.Duration)) func(*run, time.Duration) stri
 
 func freeze(n *node, lasts time.Duration) {
 	if n.alive() && !n.gone {
-		n.process.Freeze()
-		n.run.undoAfter(lasts, n.process.Thaw)
+		frozen := n.process
+		frozen.Freeze()
+		n.run.undoAfter(lasts, func() {
+			if !n.gone { // a death since then may be a freeze too
+				frozen.Thaw()
+			}
+		})
 	}
 }
 
