@@ -36,3 +36,23 @@ so every plan waited for it. The statement now carries that decision, which brok
 a block that an honest broker might hold. A liar that alone holds two blocks in a row can still stall a plan in which it is heard; no seed has shown that.
 
 Seed 505184 was the simulator's own fault. Its admins proposed an upgrade every second through an outage, lost the answers, and never approved the copies that filled every member's limit.
+
+## Each danger, and what prevents it
+
+| Danger | What prevents it |
+|---|---|
+| A broker lies in its account | A plan believes a block or a lock only with 2f+1 votes, a checkpoint only with f+1 signatures, and a change of keys only with its approvals |
+| The author leaves out the proof of a change of keys | Each account signs the version of the last change, and a plan that does not prove it is refused |
+| A liar adds the proof of a change that is not yet in force | Votes for a block from before the change count under the former keys. The plan names any broker whose lock it cannot check |
+| The author uses accounts from before the loss | Every account repeats the nonces of all the runs in the plan, so it was given after they began |
+| A liar shows the plan's author a block, and withholds it from brokers | The plan carries its highest block with the votes for it |
+| A liar shows WRITEs that were cast ahead of an undecided block | A lock on a block that is marked as ahead proves the height below it only if f+1 have signed for a checkpoint there |
+| A liar offers a checkpoint and withholds it | The plan names every checkpoint that f+1 have signed for, and brokers try them in turn |
+| Too few brokers can execute, and the others restart or are slow to fetch | A broker keeps the last checkpoint that f+1 reports in a block name, and all after it, while it has room. One that is held up before a recovery takes that checkpoint from any peer |
+| A marked broker votes twice | Votes go on 2²⁰ terms past the last proven one, and no lower than 2²⁰ times the plan's Unix time, where it cannot have voted |
+| A signed plan is used again after another loss | It names a nonce of each broker's present run, and a broker keeps its mark until its rejoin is ordered |
+| An earlier plan is replayed while a broker catches up for a later one | It keeps the one with the later term |
+| The cluster has moved on since the plan | A broker refuses it once it or f+1 peers are past the plan's block |
+| Liars show a later block afterwards | Brokers that took the plan ignore decisions of earlier terms, and so does every broker that is past the first new block |
+| Late votes complete a block that the plan lacks | A broker that took the plan takes that block after all once 2f peers are past it, or a later plan is, unless it has locked another or is shown the votes for one |
+| A broker missed the recovery, and holds or is given such a block | Brokers keep, and show every peer, the votes for the first block after a recovery, and the later term wins |
