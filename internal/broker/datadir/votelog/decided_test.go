@@ -123,3 +123,15 @@ func TestTheHighestVotesOutliveAJump(t *testing.T) {
 		t.Errorf("found %v", got)
 	}
 }
+
+func TestAVoteThatWasCastAheadDoesNotLetTheLockBelowItGoInAJump(t *testing.T) {
+	d := simhost.NewDisk(1)
+	l := create(t, d)
+	must(t, l.Append(vote(7, int(minSegment-l.files[0].end-2*sealSize-recordOverhead))))
+	must(t, l.Append(vote(8, 20)))
+	l.Trim(100)
+	must(t, l.Append(nil))
+	if got := heights(t, l, 0); !slices.Equal(got, span(7, 8)) {
+		t.Errorf("found %v", got)
+	}
+}

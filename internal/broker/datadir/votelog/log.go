@@ -164,9 +164,9 @@ func (l *Log) survey() (tail file, expired []file, top uint64) {
 	for _, f := range l.files {
 		tail, top = f, max(top, f.topHeight)
 	}
-	// The highest records stay, in case the checkpoint that covers them is damaged.
+	// The two highest heights may be undecided, so they stay in case the checkpoint that covers them is damaged.
 	for i, f := range l.files {
-		if i == len(expired) && f.Number != tail.Number && f.topHeight < min(l.trimBelow, top) {
+		if i == len(expired) && f.Number != tail.Number && f.topHeight < l.trimBelow && f.topHeight+1 < top {
 			expired = append(expired, f)
 		}
 	}
