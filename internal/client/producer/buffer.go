@@ -28,11 +28,21 @@ type Batch struct {
 	lanes   []uint32
 	sealed  *batch.Batch
 	added   measure.Cohort
+	filled  time.Time // zero unless it has fullBytes
 	sentAt  time.Time
 
 	done    chan struct{}
 	offsets []uint64
 	err     error
+}
+
+// creditWait is how long a sealed batch waited for anything but the pace, which holds back no full one.
+func (b *Batch) creditWait(pace time.Duration) time.Duration {
+	wait := max(b.sentAt.Sub(b.added.Since)-pace, 0)
+	if !b.filled.IsZero() {
+		wait = max(wait, b.sentAt.Sub(b.filled))
+	}
+	return wait
 }
 
 func (b *Batch) finish(offsets []uint64, err error) {
@@ -130,6 +140,9 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 	b.added.Join(measure.Cohort{Since: bf.now(), Events: len(events)})
 	b.size += size
 	bf.bytes += size
+	if b.size >= fullBytes {
+		b.filled = bf.now()
+	}
 	if fresh && !bf.awaited || b.size >= fullBytes {
 		bf.wake()
 	}

@@ -98,6 +98,29 @@ func TestAGuestLeavesARelayThatSlowsItByItsGrant(t *testing.T) {
 	c.Await("it has a quick result", 200*time.Millisecond, func() bool { return final(last) })
 }
 
+// Full batches wait for no pace, so a long one must not excuse their wait for credit.
+func TestAGuestLeavesARelayThatHidesASmallGrantBehindItsPace(t *testing.T) {
+	c := start(t)
+	c.Relay(2)
+	c.Nodes[1].Kill()
+	var s *sender
+	s = open(t, c, 1, "", func(m *wire.ToProducer) {
+		if s != nil && s.relay.Member == 2 {
+			m.Grant, m.Pace = 1, int64(time.Second)
+		}
+	})
+	slowDisks(c, 2*time.Millisecond)
+	if load(c, 200*time.Millisecond, s); s.relay.Member != 2 {
+		t.Fatalf("it began at %v", s.relay)
+	}
+	for range 18 {
+		s.fill(20)
+		c.RunFor(time.Second)
+	}
+	s.fill(20)
+	c.Await("a burst has its results", 150*time.Millisecond, func() bool { return final(s.tickets[len(s.tickets)-1]) })
+}
+
 func TestAGuestSoonLeavesARelayThatAnswersEverMoreSlowly(t *testing.T) {
 	c := start(t)
 	hostile := c.Relay(2)
