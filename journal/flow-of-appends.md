@@ -31,6 +31,8 @@ their grants, and the backlog sat in sockets. Producers left relays as slow 340 
 In three runs a batch then took 0.5 to 1.3 s, at most 20 connections were lost, and producers moved 81 to 242 times. No lane was lost in any run.
 
 Guests had no grant, since a hostile relay could have slowed them unseen. They now obey one, and count the wait for it against the relay. A producer that moves sends its batches again only as the new relay grants.
+At first the relay's pace was taken off every batch's wait, though it holds back no full batch. With a grant of one byte and the longest pace, a guest saw a lag of 14 ms while its batches waited up to 270, and it stayed.
+A full batch's wait now counts from when it filled. A relay can still cost a guest four times the brokers' delay and 50 ms, as it can by holding results back.
 
 ## The window can close on itself
 

@@ -75,3 +75,26 @@ The leader now goes by each link's quickest round trip alone, and carries 11.8. 
 
 The change is about 280 lines, for a tenth of the median and a fifth of the p99. I kept it because nothing else that is safe brings the median near the goal.
 It has not been measured on real machines here, and the simulated 125 to 135 ms leave no room for their costs.
+
+## A second reading
+
+Someone who wrote none of it went through liars, leader changes, restarts, old disks, changes of keys, checkpoints and recoveries, and found the argument sound. Two more places had taken the highest vote for the only undecided one.
+Each has a test that failed first.
+
+| Place | What went wrong | Change |
+|---|---|---|
+| Trimming after a jump | The vote log kept only its highest height, which could be a WRITE ahead alone. If the checkpoint was then damaged, the broker came back at the height below without its lock, and could vote twice there | The two highest heights stay |
+| Restoring a WRITE whose parent lost | The winning block may have replaced the broker's key. The old signature then failed, and an intact log was marked. A hostile leader could arrange that for f brokers | Such a WRITE is passed over |
+
+These doubts came to nothing:
+
+- **The second control state might drift, or share memory with the first.** A build that compared the two after every block, and tried a fresh copy at least every eighth, passed 250 seeds.
+- **A leader might multiply blocks.** A follower waits the same gap before each height's proposal, ahead or not. Timers for censorship still run on decided blocks alone.
+- **A quorum of WRITEs on a parent that lost might pass for a lock,** which is not judged again. Its term is below the height's first, so `locks` refuses it.
+- **A restarted peer files others' early WRITEs as ordinary votes,** so they can hide later votes of the height below. That peer has decided that height, and the peers that have not still show them.
+
+The simulator caught `write-ahead-forgotten` at its third seed, but `write-ahead-unjudged` only at seed 1,220, which is past the usual 600. It needs a lying leader across sites, and only five of the 600 had
+one that replayed a request. `TestWhenABrokerWritesAhead` and `TestLyingLeadersThatOverlapHeightsAreReplaced` catch it at once.
+
+Seed 846 failed for want of time after this change, and the simulated handler was then sped up past offset 15,000 (`6371e70`). That hid no slowness. The lane's owner took one event a call, and a call's mean is 2.6 ms, not
+the 10 ms that the commit says. The lane moved at a steady 2.75 ms an event, and with the quicker handler 7,000 events took under 2.7 s. Shorter lanes are judged as before.
