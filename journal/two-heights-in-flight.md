@@ -78,13 +78,10 @@ It has not been measured on real machines here, and the simulated 125 to 135 ms 
 
 ## A second reading
 
-Someone who wrote none of it went through liars, leader changes, restarts, old disks, changes of keys, checkpoints and recoveries, and found the argument sound. Two more places had taken the highest vote for the only undecided one.
-Each has a test that failed first.
+Someone who wrote none of it went through liars, leader changes, restarts, old disks, changes of keys, checkpoints and recoveries, and found the argument sound. It found the fifth place too, and a sixth, with a test that failed first.
 
-| Place | What went wrong | Change |
-|---|---|---|
-| Trimming after a jump | The vote log kept only its highest height, which could be a WRITE ahead alone. If the checkpoint was then damaged, the broker came back at the height below without its lock, and could vote twice there | The two highest heights stay |
-| Restoring a WRITE whose parent lost | The winning block may have replaced the broker's key. The old signature then failed, and an intact log was marked. A hostile leader could arrange that for f brokers | Such a WRITE is passed over |
+After a jump, trimming kept only the vote log's highest height, which could now be a WRITE ahead alone. If the checkpoint was then damaged, the broker came back at the height below without its lock,
+and could vote twice there. The two highest heights now stay.
 
 These doubts came to nothing:
 

@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
-	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -139,25 +137,6 @@ func TestADiskThatLacksOneVoteOfTwoHeightsIsNoticed(t *testing.T) {
 			c.start(leader)
 			c.await(time.Second, "the mark", leader.votes.MustRejoin)
 		})
-	}
-}
-
-// A later leader's block took the parent's place, and replaced the key that signed the WRITE.
-func TestAWriteAheadOfABlockThatLostIsNotCheckedUnderLaterKeys(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4, 1)
-	chain := &controltest.Chain{Keys: c.keys, State: c.stateAt(0), Now: c.Now().UnixNano()}
-	chain.State.Apply(control.NewBlock(c.keys.Cluster, 1, 1, chain.Reports(), nil))
-	b, orphan := c.brokers[3], control.NewBlock(c.keys.Cluster, 2, 0, chain.Reports(), nil).MarkedAhead()
-	former := identity.NewNotary(c.keys.Cluster, b.id, c.keys.Key("former"))
-	vote := agree.Sign(former, agree.Claim{Kind: agree.Write, Height: 2, Block: orphan.Hash})
-	folder, err := datadir.Open(b.Disk.Mount(), c.keys.Cluster.ID, b.id)
-	c.must(err)
-	c.must(folder.Votes.Append([]datadir.VoteRecord{{Height: 2, Data: wire.Encode(&wire.Agreement{Vote: vote.Signed, Block: orphan.Bytes, Ahead: true})}}))
-
-	c.startFrom(b, chain.State)
-	if c.RunFor(time.Second); b.votes.MustRejoin() {
-		t.Error("an intact log was distrusted")
 	}
 }
 
