@@ -14,6 +14,8 @@ func TestSchedule(t *testing.T) {
 		"one site":          {conditions{0, 2 * ms, ms, 8 * ms, false}, schedule{5 * ms, 5 * ms, 8 * ms, 0}},
 		"voters and stores": {conditions{0, 2 * ms, ms, 8 * ms, true}, schedule{ms, 5 * ms / 2, 4 * ms, 0}},
 		"a busy machine":    {conditions{easyLateness, 4 * ms, ms, 16 * ms, false}, schedule{3 * ms, 5 * ms, 8 * ms, 0}},
+		"a busy voter":      {conditions{160 * time.Microsecond, 2 * ms, ms, 16 * ms, true}, schedule{ms, 5 * ms / 2, 4 * ms, 0}},
+		"voters that share": {conditions{ms, 9 * ms, ms, 30 * ms, true}, schedule{30 * ms, 5 * ms / 2, 40 * ms, 0}},
 		"distant sites":     {conditions{0, 60 * ms, 55 * ms, 200 * ms, false}, schedule{0, 5 * ms, 8 * ms, 30 * ms}},
 		"long queues":       {conditions{0, 60 * ms, ms, 200 * ms, false}, schedule{0, 5 * ms, 8 * ms, 0}},
 		"a shared machine":  {conditions{ms, 9 * ms, ms, 30 * ms, false}, schedule{30 * ms, 5 * ms, 40 * ms, 0}},
