@@ -65,8 +65,8 @@ func (a *appender) accept(v *LaneView, b acceptedBatch, offsets []uint64) []uint
 	return offsets
 }
 
-// finish returns the block's runs and the leaves of their heads, and leaves the appender empty.
-func (a *appender) finish(spread Spread, v *LaneView, now int64) ([]lane.Run, []proof.Change) {
+// runs returns the block's runs and the leaves of their heads.
+func (a *appender) runs(spread Spread, v *LaneView, now int64) ([]lane.Run, []proof.Change) {
 	runs := a.layOut(v)
 	a.sources = slices.Grow(a.sources[:0], a.events)[:a.events]
 	for i, b := range a.accepted {
@@ -79,12 +79,16 @@ func (a *appender) finish(spread Spread, v *LaneView, now int64) ([]lane.Run, []
 	}
 	leaves := make([]proof.Change, len(runs))
 	spread(len(a.pieces), func(i int) { a.hash(runs, leaves, a.pieces[i], now) })
+	return runs, leaves
+}
+
+// end leaves the appender empty.
+func (a *appender) end(runs []lane.Run) {
 	for i := range runs {
 		a.topics[runs[i].Lane.Topic-1].slots[runs[i].Lane.Number] = 0
 	}
 	clear(a.accepted)
 	a.accepted, a.pieces, a.events, a.lanes = a.accepted[:0], a.pieces[:0], 0, 0
-	return runs, leaves
 }
 
 // hash gives one piece's runs their entries and leaves. It changes nothing else.

@@ -30,7 +30,7 @@ type Machine struct {
 	retention retention
 
 	appender appender
-	scratch  wire.BatchResult
+	offsets  []uint64 // of the batch in hand
 }
 
 // New returns the state before the first block.
@@ -66,7 +66,7 @@ func inTurn(n int, piece func(int)) {
 	}
 }
 
-// ExecuteWith is Execute, with the hashing of lanes spread out. The outcome is the same.
+// ExecuteWith is Execute, with the hashing spread out. The outcome is the same.
 func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*batch.Bundle) *Outcome {
 	cluster, elapsed := m.control.Cluster(), m.control.Elapsed()
 	d := m.control.Apply(block)
@@ -80,7 +80,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		Height: d.Height, Time: d.Time, Steady: d.Steady, Steps: d.Steps,
 		Cluster: d.Cluster, Recoveries: d.Recoveries, Bundles: bundles,
 	}
-	m.executeBundles(spread, env, out)
+	resultRoots := m.executeBundles(spread, env, out)
 	out.Answers = m.executeRequests(env, d)
 
 	env.Cluster = d.Cluster
@@ -99,18 +99,15 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		m.producers.sweep(env)
 		out.Figures = m.figures(env)
 	}
-	m.seal(d.Block, out)
+	m.seal(d.Block, resultRoots, out)
 	return out
 }
 
 // seal builds the block's tree, and gives everything in the outcome its path. The
 // lanes hang right below the root, because theirs are the paths sent most often. One
 // leaf covers the last root, so that brokers that once differ differ from then on.
-func (m *Machine) seal(block *control.Block, out *Outcome) {
-	leaves := make([]proof.Hash, 0, len(out.Results)+len(out.Answers)+1)
-	for _, results := range out.Results {
-		leaves = append(leaves, batch.ResultTree(results.Leaves).Root())
-	}
+func (m *Machine) seal(block *control.Block, resultRoots []proof.Hash, out *Outcome) {
+	leaves := slices.Grow(resultRoots, len(out.Answers)+1)
 	for _, answer := range out.Answers {
 		leaves = append(leaves, proof.Sum(proof.KindResult, answer.Leaf))
 	}

@@ -17,6 +17,8 @@ const (
 	MemberWindowBytes = 8 << 20
 	// resultOverhead is what keeping a result costs beyond its bytes.
 	resultOverhead = 48
+	// spareResults is room that spares a busy session a new list for each batch.
+	spareResults = 8
 )
 
 // remember keeps the result of a session's last batch, and drops those that its producer has.
@@ -68,6 +70,8 @@ func (p *producers) forget(s *session, count int) {
 	for _, result := range s.results[:count] {
 		p.members[s.holder.Member].windowBytes -= len(result) + resultOverhead
 	}
-	// A part of the old list would keep all of it in memory.
-	s.results = append([][]byte(nil), s.results[count:]...)
+	// A list that was once long must not keep its memory.
+	if s.results = slices.Delete(s.results, 0, count); cap(s.results) > 2*len(s.results)+spareResults {
+		s.results = append([][]byte(nil), s.results...)
+	}
 }

@@ -35,7 +35,9 @@ type Snapshot struct {
 func (m *Machine) Snapshot() *Snapshot {
 	sessions := make([]session, 0, len(m.producers.sessions))
 	for _, s := range m.producers.sessions {
-		sessions = append(sessions, *s)
+		copied := *s
+		copied.results = slices.Clone(s.results)
+		sessions = append(sessions, copied)
 	}
 	return &Snapshot{
 		rules: m.control.Cluster().Rules(), control: m.control.Snapshot(), groups: m.groups.Snapshot(), root: m.root, lanes: m.lanes,
