@@ -62,7 +62,7 @@ func (r *Relay) dropGuests() {
 // has so many streams. Then f members at all of its relays take half of what it can spare,
 // which leaves room for a bundle's own signature beside each batch.
 func guestBatches(c *identity.Cluster, streams uint32) rate.Limit {
-	return rate.Limit(c.Config.GetSettings().GetBatchesPerSecond()) / rate.Limit(2*credit.SpareParts*c.Faulty()*int(streams))
+	return rate.Limit(c.BatchBudget()) / rate.Limit(2*credit.SpareParts*c.Faulty()*int(streams))
 }
 
 func (m *member) charge(batches, bytes int) {

@@ -70,7 +70,7 @@ func newShares(cfg *Config) *shares {
 }
 
 func (ss *shares) budget() float64 {
-	return float64(ss.cfg.Trust.Cluster().Config.GetSettings().GetBatchesPerSecond())
+	return float64(ss.cfg.Trust.Cluster().BatchBudget())
 }
 
 func (ss *shares) tick() {

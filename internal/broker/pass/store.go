@@ -254,7 +254,7 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 }
 
 func (p *Passer) budget() int {
-	return int(p.cfg.Trust.Cluster().Config.GetSettings().GetBatchesPerSecond())
+	return p.cfg.Trust.Cluster().BatchBudget()
 }
 
 // chargeChecks holds a member to the most that a voter ever gives one. The voter's own hold

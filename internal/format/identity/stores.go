@@ -27,6 +27,22 @@ func (c *Cluster) AllListStores() bool {
 	return !slices.ContainsFunc(c.Config.GetMembers(), func(m *wire.Member) bool { return len(m.GetStores()) == 0 })
 }
 
+// maxScaledBatches is about what one core of a voter executes with time to spare. Stores do not raise that.
+const maxScaledBatches = 120_000
+
+// BatchBudget returns the batches a second that producers may send in all. The setting is what one machine
+// checks, and stores share the checks. So it counts for each store of the member that has fewest.
+func (c *Cluster) BatchBudget() int {
+	each, stores := int(c.Config.GetSettings().GetBatchesPerSecond()), MaxStores
+	if c.Rules() < ThirdRules {
+		return each
+	}
+	for _, m := range c.Config.GetMembers() {
+		stores = min(stores, len(m.GetStores()))
+	}
+	return max(each, min(each*stores, maxScaledBatches))
+}
+
 // StoresOf returns the addresses of the stores that a member lists.
 func StoresOf(m *wire.Member) (addresses []string) {
 	for _, address := range m.GetStores() {

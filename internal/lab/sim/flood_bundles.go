@@ -88,7 +88,7 @@ func (f *flooder) tinyBatches() (batches []*batch.Batch) {
 
 // signatures returns the most that a broker lets one member's bundles cost in a second, and at once.
 func (f *flooder) signatures() (perSecond float64, burst int) {
-	budget := int(f.Trust.Cluster().Config.GetSettings().GetBatchesPerSecond())
+	budget := f.Trust.Cluster().BatchBudget()
 	return 1.25 * float64(budget), budget
 }
 
