@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,7 +134,12 @@ func TestSpreadingChangesNoOutcome(t *testing.T) {
 		for i := range events {
 			events[i] = statetest.Event(uint32(i*i%509), "x")
 		}
-		bundles := l.Bundles([]*batch.Batch{l.OpenProducer(0, "").Next(events...)})
+		var batches []*batch.Batch
+		p := l.OpenProducer(0, "")
+		for some := range slices.Chunk(events, 25) {
+			batches = append(batches, p.Next(some...))
+		}
+		bundles := l.Bundles(batches)
 		return l.Machine.ExecuteWith(spread, l.Decide([]batch.Ref{bundles[0].Ref}).Block, bundles)
 	}
 	a, b := outcome(loop.Spread(nil)), outcome(spreadOf(t))
