@@ -64,7 +64,8 @@ type plan struct {
 }
 
 func drawPlan(r *rand.Rand) plan {
-	latency := between(r, 200*time.Microsecond, 20*time.Millisecond)
+	// About a quarter get the longest, at which heights overlap.
+	latency := min(between(r, 200*time.Microsecond, 80*time.Millisecond), 20*time.Millisecond)
 	p := plan{
 		rules:      identity.NewestRules,
 		characters: drawCharacters(r, pick(r, []int{4, 4, 4, 7})),
