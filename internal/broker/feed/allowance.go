@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -20,6 +21,14 @@ const (
 type allowance struct {
 	earned uint64 // and not yet spent
 	from   uint64 // all events from this offset on are covered
+
+	opened time.Time
+	grown  uint64 // the cost of all that was appended since then
+}
+
+// growthIn returns how much the lane has grown in such a time, on average.
+func (a *allowance) growthIn(d time.Duration, now time.Time) uint64 {
+	return uint64(float64(a.grown) * d.Seconds() / max(now.Sub(a.opened), d).Seconds())
 }
 
 // behind reports whether the subscription's next event is older than those that its allowance covers.
@@ -28,6 +37,7 @@ func (s *subscription) behind() bool { return s.next < s.allowance.from }
 // earn takes what was appended.
 func (s *subscription) earn(g Growth) {
 	a, cost := &s.allowance, g.Cost
+	a.grown += cost
 	if a.earned > maxEarned {
 		a.earned, a.from = maxEarned, g.From
 	}

@@ -78,3 +78,30 @@ func TestAConsumerIsToldItsShareOfWhatItsMemberMayBeSent(t *testing.T) {
 		t.Fatalf("got %v", readers[0].status)
 	}
 }
+
+func TestABusyLaneGainsOnSlowReadsAsQuietOnesDo(t *testing.T) {
+	r := newRig(t, Config{CacheBytes: 1})
+	r.fullReads, r.readTime = true, 100*ms
+	p := r.worker()
+	// Lane 0 grows by 4 MB a second, which is more than reads of readBytes can bring, and lane 1 by 0.8.
+	flow := func(d time.Duration) {
+		for range d / (25 * ms) {
+			r.append(10_000, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1)
+			r.RunFor(25 * ms)
+		}
+	}
+	flow(2 * time.Second)
+	p.subscribe(plenty, 0, 1)
+	flow(2 * time.Second)
+	ends := map[uint32]uint64{}
+	for _, down := range p.deliveries {
+		for _, part := range down.Parts {
+			ends[part.Lane] = part.End
+		}
+	}
+	for n := range uint32(2) {
+		if all := uint64(len(r.truth[n])); ends[n] < all*3/4 {
+			t.Errorf("lane %d is at %d of %d", n, ends[n], all)
+		}
+	}
+}

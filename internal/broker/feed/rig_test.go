@@ -36,6 +36,7 @@ type rig struct {
 	reads int
 	// fullReads makes ReadLane return as much as it is asked for.
 	fullReads bool
+	readTime  time.Duration // if set, what each read takes
 }
 
 func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
@@ -59,7 +60,13 @@ func newRig(t testing.TB, cfg Config, edits ...func(*wire.Cluster)) *rig {
 func (r *rig) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
 	var run lane.Run
 	var err error
-	l.Go(func() { run, err = r.readLane(id, from, maxBytes) }, func() { done(run, err) })
+	l.Go(func() { run, err = r.readLane(id, from, maxBytes) }, func() {
+		if r.readTime == 0 {
+			done(run, err)
+		} else {
+			l.After(r.readTime, func() { done(run, err) })
+		}
+	})
 }
 
 // readLane returns one event at a time, by default.
