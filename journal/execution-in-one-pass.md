@@ -69,6 +69,20 @@ Used request ids were the other worry: 20,000 at a time, in a map, and a snapsho
 In the second row, 93% of the taking was the groups' deep copy of 4,096 lagging lanes, not the sessions that I had planned for. Most of that was the lanes'
 lag marks, which never change, so the copy now shares them. Back to back on two cores of a busier machine, taking it fell from 10.7 to 2.2 ms, and from 0.49 to 0.21 ms in the first row.
 
+## Many small batches
+
+With 5,000 producers, a block on real machines had 1,250 batches of three events, and took 8.5 ms from ready to signed in place of 3. In a profile of such a block, judging the batches was 44%, and a third of that was
+encoding results by reflection. Lanes were 26%, retention's charges 13% and the results' trees 13%.
+
+Only the judging must go batch by batch. The other three now run side by side, an appended result is encoded directly, and a session reuses its list of results. No root changes.
+
+| `BenchmarkExecute` at 512 lanes, three alternating runs on a busy machine | Before, ms | After, ms |
+|---|---|---|
+| 200 batches of ten events | 1.8, 1.3, 0.9 | 1.1, 1.1, 0.7 |
+| 1,250 batches of three | 4.0, 4.2, 3.1 | 2.4, 2.1, 1.7 |
+
+One buffer for all of a bundle's results would save another allocation, but a quiet session's last result would keep all of it alive.
+
 ## A refusal must be true
 
 The first sketch dropped a session when it ended, and refused batches of unknown sessions. But the retry of an appended batch would then be told "refused", and its

@@ -119,6 +119,32 @@ With seven members the group was under a second behind after 4.5 s, and the last
 
 The simulated disks read at once. On real processes a store spent about 3 µs on reading an old event, and a voter under 1 µs on its row.
 
+### On real machines
+
+There, a group 2.3 million events behind took 15 s. I suspected the disks, and then the 5,400 spare sources. But stores waited on their disks less than before the group began, and the lanes told another story:
+
+| Lanes, by their traffic | Events in each | p99 in s |
+|---|---|---|
+| The busiest 4 | 85,000 | 12.9 |
+| The next 12 | 51,000 | 11.1 |
+| The next 32 | 30,000 | 8.9 |
+| The quietest 256 | 9,700 | 6.1 |
+
+Lanes take turns to be read, one read of 256 KiB at a time. So all advanced by the same bytes, while the busiest grew by 4 MB a second. The last 5 s went on under 50 lanes.
+
+I tried the two rules about sources on one machine, with reads slowed until they bound, 145,000 events behind, in one run each.
+
+| Option | Result |
+|---|---|
+| A source of old events counts as late after 2 s, not 500 ms | 8.2 s against 8.4, and a dawdling liar could hide. Dropped |
+| No standing spare during a backlog | 8.5 s against 7.5, with no fewer events read. Dropped |
+| Reads of 1 MiB for all (on paper) | The shares stay even, and more reading at once had already delayed acknowledgements |
+| **An owner's read is for what its lane grows in 250 ms, up to 1 MiB, if that is more** | In the feed's test, with reads of 100 ms, a lane of 4 MB/s gains, where it fell further behind |
+
+That should remove the tail, but 5 s stays out of reach on those stores. While most lanes were behind, the group took 520,000 to 640,000 events a second, and it needs 860,000.
+Stores were then 65 to 85% busy, more than half of it in the kernel, against 35 to 50% with no consumer. Reading and checking an old event is about 5 µs of that, and I take most of the rest to be the network,
+with about four copies of each event going to workers. So it takes more stores, or `copies = digest`.
+
 ## No free bytes at a second home
 
 Gathering only at the worker's latest home was not enough. The older home still took the worker for an owner, and read its new events as old ones free of charge.

@@ -304,6 +304,20 @@ With the first three mended, separate machines gave 166 / 686, and a p99 of abou
 took 6 s: five machines of four cores held all the producers, and their timers ran up to 640 ms late. With a pace longer than a trip,
 no result has a successor on its way, so none share a proof.
 
+### With stores, the budget counts for each
+
+The budget of 40,000 batches a second was what one machine checks. With six stores a member it still paced 210 producers by 5.25 ms, and 80,000 took 1.1 ms off the mean on real machines.
+
+| Option | With six stores | Verdict |
+|---|---|---|
+| A higher default | | It would overload brokers without stores |
+| The setting times the fewest stores | 240,000 | At 125,000, a voter's executing loop was already 54 to 78% busy, and stores take none of that work |
+| **The same, but never raised past 120,000** | 120,000 | Chosen. A higher setting stands as it is |
+
+At 125,000, 5,000 producers had 86 / 241 ms at 400,000 events/s, on machines where 210 had 42 / 68. Their pace of 40 ms is 24 of the mean, and execution was 8.5, which is
+[now cheaper](execution-in-one-pass.md#many-small-batches). The three producers' machines that I looked at were 87 to 97% busy, and sending alone had a p99 of up to 128 ms.
+So that run's tail is largely theirs. Even so, a pace of 40 ms leaves only 60 of a goal of 100, and halving it would double what every voter executes on one loop.
+
 ## A cluster that is short of processors must leave some idle
 
 ### The problem
@@ -503,6 +517,20 @@ A prototype with stores cut its median from 36 to between 24 and 28 ms with 4 ms
 | 4 ms | 206, 231 | 1.19, 1.32 | 15.2, 12.8 |
 
 That is a quarter more processor time for 2 ms. The leader sets the gap for everyone, so it is halved only when every member lists stores.
+
+### Late timers on a voter with cores to spare
+
+With 3,000 workers on 4,096 lanes, voters on machines of their own made 51 blocks a second, and events waited 34 ms to be ordered. The shortage rule had set a gap of 25 ms, with a third of the processors idle.
+It did not cure what it measured: timers stayed 91 µs late at the median, and 162 at worst. In twelve other runs the median was 17 or less, and single voters reached 170.
+
+| Option (on paper) | Verdict |
+|---|---|
+| Count lateness only while the processors are full | A shared machine at its best has idle time too, so the gap would swing |
+| No rule where all members list stores | Such a cluster on one machine needs it as much as any |
+| Cheaper commits | In a profile, their signatures were 26% of a voter, off its loops. Executing one has no hot spot |
+| **A threshold of 250 µs in place of 40, where all members list stores** | Chosen. It has not yet run on those machines |
+
+Homes sent a frame to each worker at every second block, so a shorter gap also shortens that wait, and costs the workers' machines more frames.
 
 ### Idle
 
