@@ -119,9 +119,9 @@ type tcpConn interface {
 	SetKeepAliveConfig(net.KeepAliveConfig) error
 }
 
-// tune has the kernel send without pauses, and give up on a machine that is out of reach for
+// detectDeadPeer has the kernel give up on a machine that is out of reach for
 // DeadAfter. Left alone it retries ever more slowly, and is slow to see a partition end.
-func tune(conn net.Conn, probeAfter time.Duration) error {
+func detectDeadPeer(conn net.Conn, probeAfter time.Duration) error {
 	tcp, ok := conn.(tcpConn)
 	if !ok {
 		return nil
@@ -131,10 +131,7 @@ func tune(conn net.Conn, probeAfter time.Duration) error {
 		return err
 	}
 	var refused error
-	err = raw.Control(func(fd uintptr) {
-		avoidBBR(int(fd))
-		refused = limitRetransmission(int(fd))
-	})
+	err = raw.Control(func(fd uintptr) { refused = limitRetransmission(int(fd)) })
 	probes := net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: time.Second, Count: int(DeadAfter/time.Second) - 1}
 	return errors.Join(err, refused, tcp.SetKeepAliveConfig(probes))
 }

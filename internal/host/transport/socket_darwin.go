@@ -5,6 +5,3 @@ import "golang.org/x/sys/unix"
 func limitRetransmission(fd int) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(DeadAfter.Seconds()))
 }
-
-// avoidBBR has nothing to do, since macOS does not have it.
-func avoidBBR(int) {}
