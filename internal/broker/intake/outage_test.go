@@ -60,6 +60,7 @@ func (c *timed) slowest(while time.Duration) time.Duration {
 }
 
 func TestOutagesOfAStoreALinkOrTheLeaderAreShort(t *testing.T) {
+	t.Parallel()
 	store := func(c *timed) *simhost.Process { return c.Nodes[1].Stores[0] }
 	powerLoss := func(c *timed) { store(c).Machine.PowerLoss() }
 	freeze := func(c *timed) { store(c).Freeze() }
@@ -81,6 +82,7 @@ func TestOutagesOfAStoreALinkOrTheLeaderAreShort(t *testing.T) {
 		"the leader's voter loses power": {0, func(c *timed) { c.Nodes[0].Machine.PowerLoss() }, 450 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := startTimed(t, fault.dead)
 			usual := c.slowest(500 * time.Millisecond)
 			fault.start(c)

@@ -104,6 +104,7 @@ func TestStreamsMoveToEvenOutBytesAndThenStay(t *testing.T) {
 }
 
 func TestStreamsLeaveAStoreThatFailsAndComeBackAfter(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fail, mend func(*loaded, *simhost.Process)
 	}{
@@ -122,6 +123,7 @@ func TestStreamsLeaveAStoreThatFailsAndComeBackAfter(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
 			c.fail(l, l.Nodes[1].Stores[0])
 			l.RunFor(2 * time.Second)

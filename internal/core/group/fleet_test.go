@@ -39,6 +39,7 @@ func (c *crowd) worstLag() (worst time.Duration) {
 
 // Every worker can handle twice the lanes that an even spread would give it, but not what the ceiling does.
 func TestSmallMembersAreNotLeftBehindBesideALargeOneWithRoom(t *testing.T) {
+	skipIfShort(t)
 	for _, sizes := range [][]int{{98, 5, 5, 5, 5, 5, 5}, {125, 1, 1, 1}, {127, 1}, {59, 59, 2, 2, 2, 2, 2}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
 			t.Parallel()
@@ -62,6 +63,7 @@ func TestSmallMembersAreNotLeftBehindBesideALargeOneWithRoom(t *testing.T) {
 }
 
 func TestMembersThatFloodSessionsGainNothingByBeingHeldBack(t *testing.T) {
+	skipIfShort(t)
 	for _, sizes := range [][]int{{0, 0, 0, 0, 0, 200, 30}, {30, 0, 0, 0, 0, 200, 200}, {6, 6, 6, 6, 6, 200, 200}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
 			t.Parallel()
@@ -180,5 +182,12 @@ func TestASmallLopsidedGroupIsLateOnlyOnce(t *testing.T) {
 	}
 	if c.run(10 * time.Second); c.held(0) != 128/4 {
 		t.Errorf("with a flood of sessions, the large member holds %d lanes", c.held(0))
+	}
+}
+
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes minutes under the race detector")
 	}
 }

@@ -8,9 +8,7 @@ import (
 // Nobody floods the lane: it gets what every other lane gets. Its owner commits three fifths
 // of that, and keeps up in another lane that is a little busier than usual.
 func TestALaneThatIsNotFloodedIsTakenFromAnOwnerThatFallsEverFurtherBehind(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs on one thread, and takes minutes under the race detector")
-	}
+	skipIfShort(t)
 	t.Parallel()
 	c := newCrowd(newFixture(t, 512), 255, 6)
 	owner := c.add(6, honest)

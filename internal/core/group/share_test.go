@@ -12,9 +12,7 @@ import (
 // Six members run 300 workers, and replace them one by one, as in a deploy. The seventh opens 600 sessions
 // under one certificate, keeps them, and commits on time.
 func TestOneMemberCannotTakeEveryLaneByOpeningManySessions(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs on one thread, and takes minutes under the race detector")
-	}
+	skipIfShort(t)
 	t.Parallel()
 	c := newCrowd(newFixture(t, 512), 300, 6)
 	old := slices.Clone(c.actors)

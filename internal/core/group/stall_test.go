@@ -69,6 +69,7 @@ func relay(c *crowd, since time.Duration) {
 }
 
 func TestLanesAreOnTimeSoonAfterAnAttackAndStaySo(t *testing.T) {
+	skipIfShort(t)
 	for name, attack := range map[string]attack{
 		"a few idle workers":           occupy(2, idle),
 		"a fair share idle":            occupy(12, idle),
