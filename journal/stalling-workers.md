@@ -74,6 +74,27 @@ outage it counted as neglected for the seconds that the others' pace took to fal
 were taken from honest workers 11 times. A neglected lane's clock now stands still in each review in which most members committed
 nothing. The table's last row is unchanged. A higher floor for the pace was rejected on paper: it would have to suit every stall age.
 
+## While a part of everyone's lanes is behind
+
+Every voter and store lost power for 4 s, at 400,000 events/s with 340 workers, and healthy workers then lost 103 of 512 lanes. I expected silence, or deadlines missed in the backlog.
+But the records show that all 103 were handed over in good order, as stalled, most of them in one review 9 s after the cluster came back.
+
+The brokers had served the backlog unevenly. The group handled 410,000 to 650,000 events/s, most lanes were soon on time, and the rest got less than came. So the group counted as healthy,
+and each of the seven members looked like an owner at half pace: they lost 10 to 23 lanes each. Moving a lane between two such members cures nothing, and holds both back for a minute.
+
+| Option | Outcome |
+|---|---|
+| Go on excusing for some stall ages after most lanes were late | Rejected on paper. Going by the time of the moves, the group was last unhealthy about 3 s after it came back. So any brief lateness would give a hostile owner as long |
+| Excuse while the group commits more than comes | Rejected on paper. Producers were sending their own backlog, so the lag stayed near 1.5 million events for 6 s |
+| Excuse while most members have more than a few late lanes | Rejected on paper. Two hostile members need only two slow ones, and can make those by passing on late lanes |
+| **Excuse while 2f+1 members each have more than a few lanes that went past the stall age in their own hands** | Done, under the third rules. It needs no new state or constant, and f+1 of those members are honest |
+
+In the model, with every third lane at half pace for 30 s, 215 lanes were taken and all seven members were held back. Now none are. It also closed a hole that I had not looked for:
+beside five such members, two idle ones kept over 5% of lanes late for the whole minute, and now do for 10.8 s. The twelve attacks above take as long as before.
+The price is that an owner at half pace keeps its lanes for as long as f+1 honest members are slow too.
+
+The real run was not repeated for this entry. Lanes that got next to nothing in it would still move, and the uneven delivery itself is unchanged.
+
 ## Catching up just in time
 
 An owner that catches up just before each stall age keeps its lanes. I weighed counting how often a lane is late. The owner would then

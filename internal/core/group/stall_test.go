@@ -215,6 +215,45 @@ func atMost(n uint64) habit {
 	return func(_ uint32, committed, end uint64) (uint64, bool) { return min(end, committed+n), true }
 }
 
+// everyThirdSlow keeps up with two lanes of three, and handles half of what comes in the third.
+func everyThirdSlow(lane uint32, committed, end uint64) (uint64, bool) {
+	if lane%3 == 0 {
+		return atMost(usualRate)(lane, committed, end)
+	}
+	return end, true
+}
+
+func TestSlowLanesAtOtherMembersAreLittleCover(t *testing.T) {
+	for name, test := range map[string]struct {
+		slow  []wire.MemberID
+		habit habit
+	}{
+		"half pace, beside f slow members": {[]wire.MemberID{0, 1}, atMost(usualRate)},
+		"idle, beside all":                 {[]wire.MemberID{0, 1, 2, 3, 4}, idle},
+		"dripping, beside all":             {[]wire.MemberID{0, 1, 2, 3, 4}, drips},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newFleet(t, 256, 6, 6, 6, 6, 6, 6, 6)
+			for _, a := range c.of(test.slow...) {
+				a.habit = everyThirdSlow
+			}
+			for _, a := range c.of(5, 6) {
+				a.habit = test.habit
+			}
+			var lastBad time.Duration
+			for since := time.Duration(0); since < time.Minute; since += blockPeriod {
+				if c.step(); c.lateAt(5, 6) > 256/20 {
+					lastBad = since
+				}
+			}
+			if t.Logf("they kept over 5%% of lanes late until %v", lastBad); lastBad > 30*time.Second {
+				t.Error("that is more than 30 s")
+			}
+		})
+	}
+}
+
 // outage stops every worker for a while.
 func outage(c *crowd) {
 	c.setHabit(stuck())
@@ -269,6 +308,12 @@ func TestHonestTroubleIsNotPunished(t *testing.T) {
 		},
 		"a 30 s handler": func(c *crowd) {
 			c.setHabit(stuck(3))
+			c.run(30 * time.Second)
+		},
+		"a backlog of which a third of the lanes are served last": func(c *crowd) {
+			c.setHabit(stuck())
+			c.run(3 * time.Second)
+			c.setHabit(everyThirdSlow)
 			c.run(30 * time.Second)
 		},
 		"a database outage": outage,
