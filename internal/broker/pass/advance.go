@@ -17,8 +17,8 @@ const (
 )
 
 // advance is what a voter admits on a connection by keeping a bundle from it: the next few of the
-// same stream and key. The store writes those at once. A skip takes the advance back, and a voter
-// that holds the connection renews it no more, so its windows and shares still bind.
+// same stream and key. The store writes those at once, one for each number. A skip takes the advance back,
+// and a voter that holds the connection renews it no more, so its windows and shares still bind.
 type advance struct {
 	stream   wire.StreamID
 	key      identity.PublicKey

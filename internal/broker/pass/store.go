@@ -248,6 +248,7 @@ func (p *Passer) receive(g *passage, f transport.Frame) (func(), error) {
 		g.voter.Send(f.Head, manifest)
 		ahead := g.advance.admits(b) && g.member.mayWriteAhead(l.Now())
 		if g.member.waiting[ref] = append(g.member.waiting[ref], waiting{b, g, ahead}); ahead {
+			g.advance.from = b.Number + 1
 			p.cfg.Ahead(g.Peer().Member, b)
 		}
 	}, nil

@@ -97,3 +97,13 @@ func TestABundleWrittenAheadIsSyncedWithoutARoundTripUnlessADiscardIsOnItsWay(t 
 		}
 	}
 }
+
+func TestOneAdvanceHasEachNumberWrittenOnce(t *testing.T) {
+	h := newHesitant(t)
+	for size := range 100 {
+		h.written(h.bundle(1, 100+size))
+	}
+	if loose := h.stores[0].disk.Loose(); len(loose) != 2 {
+		t.Fatalf("keeping one bundle had %d written under the next number", len(loose)-1)
+	}
+}
