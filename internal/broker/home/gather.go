@@ -28,6 +28,7 @@ type gatherer struct {
 	supply    func(ended []feed.Growth, runs []lane.Run, bytes int64)
 	published bool
 	cost      uint64 // of the runs that are being waited for
+	counted   int64  // of the bytes that were pushed
 	excess    int    // of slow blocks over quick ones, since delayed was called
 }
 
@@ -56,6 +57,7 @@ func (g *gatherer) take(b *block, arrived time.Time) (step func()) {
 			b.Coming, g.cost = append(b.Coming, w.Growth), g.cost+w.Cost
 			return false
 		})
+		b.Bytes = g.buffers(b.Bytes)
 		g.publish(b.Block)
 		if g.time(whole, arrived); len(late) > 0 {
 			g.await(late, arrived)
@@ -101,9 +103,20 @@ func (g *gatherer) finish(ended []wantedRun, arrived time.Time) {
 		for i, w := range ended {
 			growth[i], g.cost = w.Growth, g.cost-w.Cost
 		}
-		g.supply(growth, runs, bytes)
+		g.supply(growth, runs, g.buffers(bytes))
 		g.time(ended, arrived)
 	})
+}
+
+// buffers returns the memory to count for runs of some cost. That is all that was pushed since the last
+// runs, if it is more, because their frames may be full of events that were never appended.
+func (g *gatherer) buffers(cost int64) int64 {
+	if cost == 0 {
+		return 0
+	}
+	before := g.counted
+	g.counted = g.stores.Pushed()
+	return max(cost, g.counted-before)
 }
 
 // partWhole parts runs into those that have all their bytes, and the rest.

@@ -86,7 +86,7 @@ func (h *Home) settle() {
 }
 
 func (h *Home) openBlocks(transport.Conn) transport.Handler {
-	g := &gatherer{loop: h.cfg.Loop, stores: h.cfg.Live}
+	g := &gatherer{loop: h.cfg.Loop, stores: h.cfg.Live, counted: h.cfg.Live.Pushed()}
 	g.publish = func(b feed.Block) {
 		if h.gatherer != g {
 			return

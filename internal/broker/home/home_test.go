@@ -49,6 +49,24 @@ func TestEventsThatCameAheadOfTheirBlockAreNotAskedFor(t *testing.T) {
 	}
 }
 
+func TestAHomesCacheCountsTheFramesThatItsEventsCameIn(t *testing.T) {
+	for _, beside := range []int64{0, 64 << 20} {
+		r := newRig(t)
+		at := r.homes[0]
+		r.pushed = func(payloads.Part) bool { return true }
+		r.dial(r.join(), at, 0)
+		for range 16 {
+			at.frames += 100 + beside // of batches that are never appended
+			r.append(100, 0)
+			r.RunFor(4 * ms)
+		}
+		r.dial(r.reader(), at, 0).wantAll(0)
+		if kept := at.bulk == 0; kept != (beside == 0) {
+			t.Errorf("with %d bytes beside each event, %d were read again", beside, at.bulk)
+		}
+	}
+}
+
 func TestASlowStoreDelaysOnlyTheLanesThatNeedIt(t *testing.T) {
 	r := newRig(t)
 	p := r.dial(r.join(), r.homes[0], 0, 1, 2)

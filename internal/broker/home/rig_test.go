@@ -61,6 +61,7 @@ type store struct {
 	*simhost.Process
 	live, bulk int
 	expected   []lane.ID
+	frames     int64 // bytes that siblings have pushed
 }
 
 func newRig(t testing.TB) *rig {
@@ -161,6 +162,8 @@ type live struct {
 }
 
 func (lv live) Expect(lanes []lane.ID) { lv.store.expected = lanes }
+
+func (lv live) Pushed() int64 { return lv.store.frames }
 
 func (lv live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
 	if lv.pushed == nil || !lv.pushed(*p) {

@@ -40,6 +40,9 @@ func (lv Live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
 	return slices.Clone(partOf(lv.s.recent.get(p.Ref), p)), nil // so that a home's cache holds on to no whole bundle
 }
 
+// Pushed implements payloads.Live.
+func (lv Live) Pushed() int64 { return lv.s.pushedBytes.Load() }
+
 // Await implements payloads.Live. It gives up after 100 ms.
 func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byte, over bool)) {
 	s, own := lv.s, lv.s.cfg.Loop
@@ -68,6 +71,7 @@ func (s *Store) takePushed(list *wire.PartList, body []byte) error {
 	if err != nil || short != nil || len(list.At) != len(bodies) || len(list.Ref) != len(bodies) {
 		return errMalformed
 	}
+	s.pushedBytes.Add(int64(len(body)))
 	events := make([]pushedEvent, len(bodies))
 	next := 0
 	for i, ref := range refs {

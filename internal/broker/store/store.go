@@ -82,6 +82,7 @@ type Store struct {
 	warned   time.Time
 
 	serving, delayed atomic.Bool
+	pushedBytes      atomic.Int64
 	problem          atomic.Pointer[string]
 }
 
