@@ -57,6 +57,17 @@ So the worst for one disk doubles, and past that allowance the store only waits 
 The store's word that a bundle is synced can cross an order to discard an earlier copy. It therefore names how many such orders it has had, and the voter ignores it unless that is all. The order to keep still comes
 and is still answered, so a word that is ignored, or that overtakes its manifest, costs only the round trip. The price is one more small frame for each group of writes.
 
+A second reading of the advance, the pushes and the pulls found no false report, early deletion or false signature, and three costs that nobody paid. Each was shown by a failing test first.
+
+| What a hostile member could do | Measured | Remedy |
+|---|---|---|
+| Send many bundles under one number of an advance. They stay loose until the stream passes that number, which its relay can put off for hours, and a store lists all of them in its hello | 100 written for one that was kept | An advance writes each number once |
+| Use advances to put one bundle at every store, and pull it. Every store read and sent it, for one charge | 277 MiB between six stores, against 55 for one copy | A pull pays for every copy that comes |
+| Put one good event among batches that are never appended, and not read its lane. The home's cache counted the event, and held the whole frame | 1 GiB of frames counted as under 10 KiB | The cache counts all that was pushed, as a voter's counts whole bundles |
+
+Copying each event out of its frame would also have ended the last, at the price of an allocation for every event. Deleting a skipped copy would end the second at its cause, but a store's word that it is synced can cross the skip.
+So a consumer's small read of such a bundle is still answered by every store.
+
 ## From a block to a worker
 
 | Mean on 376 machines | What it was | What was done |

@@ -28,8 +28,9 @@ const (
 )
 
 // Source finds the bundle that a pull names. It calls done once, on the loop and
-// never before it returns, with nil if it has none.
-type Source func(ref batch.Ref, m *wire.Pull, done func([]byte))
+// never before it returns, with nil if it has none. It tells surplus of any other copies that it read,
+// since a relay can have a bundle written at every store.
+type Source func(ref batch.Ref, m *wire.Pull, surplus func(bytes int), done func([]byte))
 
 // supplier answers one member's pulls.
 type supplier struct {
@@ -125,7 +126,7 @@ func (s *supplier) serve() {
 			s.charge(chapterCost)
 		}
 		s.reading++
-		s.source(a.ref, a.pull, func(bundle []byte) {
+		s.source(a.ref, a.pull, s.charge, func(bundle []byte) {
 			s.reading--
 			transport.Send(a.conn, a.pull, bundle)
 			s.charge(len(bundle))

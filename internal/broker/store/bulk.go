@@ -15,12 +15,17 @@ const (
 // readBulk asks first the store that last had each part's stream, and then all stores for the rest.
 // Naming an event to every store would add half its size again.
 func (s *Store) readBulk(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
+	s.readCounting(l, parts, nil, done)
+}
+
+// readCounting is readBulk, and tells surplus, on the store's loop, of each copy beyond the first.
+func (s *Store) readCounting(l loop.Loop, parts []payloads.Part, surplus func(bytes int), done func([][]byte)) {
 	own := s.cfg.Loop
 	own.Post(func() {
 		found := s.readMemory(parts)
 		s.askKeepers(parts, found, func() {
 			r := newReading(parts, found, func(found [][]byte) { deliver(own, l, func() { done(found) }) })
-			r.gave = s.noteKeeper
+			r.gave, r.surplus = s.noteKeeper, surplus
 			r.askDisk(own, s.cfg.Disk, s.cfg.Fatal)
 			r.ask(s.siblings.bulk, true)
 		})

@@ -108,7 +108,7 @@ func (h *Hub) locate(ref batch.Ref, m *wire.Pull, done func(filing)) {
 
 // supply is the voter's source. One that lists stores gives only what its own folder has, for
 // members that have yet to learn of them.
-func (h *Hub) supply(ref batch.Ref, m *wire.Pull, done func([]byte)) {
+func (h *Hub) supply(ref batch.Ref, m *wire.Pull, _ func(int), done func([]byte)) {
 	h.locate(ref, m, func(f filing) {
 		if f.bundle != nil || len(h.listed()) > 0 {
 			done(f.bundle)
@@ -126,9 +126,9 @@ func (r *remote) locate(e *wire.Errand) {
 }
 
 // supply is a store's source. It asks the voter only about a bundle that is no longer new.
-func (s *Store) supply(ref batch.Ref, m *wire.Pull, done func([]byte)) {
+func (s *Store) supply(ref batch.Ref, m *wire.Pull, surplus func(int), done func([]byte)) {
 	read := func(n payloads.Name, done func([]byte)) {
-		s.readBulk(s.cfg.Loop, []payloads.Part{n.Whole()}, func(found [][]byte) { done(found[0]) })
+		s.readCounting(s.cfg.Loop, []payloads.Part{n.Whole()}, surplus, func(found [][]byte) { done(found[0]) })
 	}
 	locate := func() {
 		if s.voter == nil {

@@ -36,6 +36,8 @@ type reading struct {
 	progress func()
 	// gave, if set, is told who gave each part: a store, or nil for the process's own disk.
 	gave func(*payloads.Part, *caller)
+	// surplus, if set, is told the bytes of each part that comes again, even once the read is over.
+	surplus func(bytes int)
 }
 
 func newReading(parts []payloads.Part, found [][]byte, done func([][]byte)) *reading {
@@ -67,6 +69,11 @@ func (r *reading) end() {
 
 // take takes an answer about the lacking parts from the first on.
 func (r *reading) take(from *caller, first int, answer [][]byte) {
+	for i := 0; r.surplus != nil && i < len(answer); i++ {
+		if r.over() || r.found[r.index[first+i]] != nil {
+			r.surplus(len(answer[i]))
+		}
+	}
 	if r.over() {
 		return
 	}
