@@ -24,6 +24,19 @@ The rule for a shortage of processors is nearly a switch, and I expected a gentl
 108 / 228, 91 / 212 and 91 / 200 on the busy host. So it stays. The machine uses 24 to 28 cores at any of these paces, with a flat profile, and no pace halves its p99.
 At 200,000/s it held in one run on its disk (200 / 1,208) and one in memory (113 / 218), and fell 2.5 s behind in two (538 / 2,580 and 809 / 2,867).
 
+### Half of a long gap cost more than it gained
+
+On a 32-core machine that ran nothing else, at 100,000/s for 15 s, half the gap was dearer than `9d8c7ae` and no quicker. Batches waited 6 ms less, but the extra ones took
+processors, so the leader spaced blocks further and gave the time back. Batches now lead blocks by at most 4 ms, which changes nothing while blocks are 8 ms apart or less.
+
+| Runs in turn | p50 / p99 | The busiest broker's µs an event | A relay's cores |
+|---|---|---|---|
+| `9d8c7ae` | 92 / 287, 83 / 154, 76 / 140 | 15.9, 16.2, 16.5 | 0.25 |
+| Half the gap | 83 / 147, 82 / 150 | 17.5, 17.6 | 0.30 |
+| The gap less 4 ms (kept) | 90 / 159, 85 / 154, 76 / 133 | 16.3, 16.3, 16.4 | 0.25 |
+
+An earlier three pairs gave 114 / 289, 75 / 138 and 77 / 137 for `9d8c7ae`, and 83 / 157, 2,191 / 6,308 and 86 / 164 for half the gap. That build also overlapped heights on one site when syncs queued.
+
 ## A grant that never bound
 
 Offered 450,000/s, a batch took 2 to 8 s while its bundle took 0.2 s. A relay offered its producers twice its own grant, but read only 2 MiB past that grant. So it never saw enough demand to lower
