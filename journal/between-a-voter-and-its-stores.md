@@ -119,5 +119,4 @@ otherwise, because its history is then copied again.
 
 **A status could show a store as drained too soon.** It read the stores' states and the count of unfiled bundles at two moments. Intake now publishes them together. The simulator has one thread, and cannot show this.
 
-One gap is left. A bundle that an unlisted store holds, and that is not yet ordered, does not keep it from counting as drained, or a hostile relay could delay a drain for hours. If the store stops in
-the moment before such a bundle is ordered, the voter pulls it, as it would after a crash.
+That left a gap, for a bundle that an unlisted store holds and that is not yet ordered. [The simulator showed it](stores-in-the-simulator.md), and such a bundle now counts too.

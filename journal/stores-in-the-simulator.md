@@ -56,3 +56,15 @@ Its voter rightly counted its disk, and the check left it out as dead. Both pass
 
 One stall is a real limit. A voter with stores takes no guests, so when a member's own voter is dead and nobody runs a standalone relay, its producers cannot write.
 Seeds with a faulty member therefore have one.
+
+## What 50,000 more seeds found
+
+| Fault | Cure |
+|---|---|
+| A voter that had been frozen was 130 blocks behind. It took back its reports of a draining store's bundles, and said that it lacked nothing, though the others had long since ordered them | The store counts until the rejoin is ordered, and what is ordered meanwhile is read from it and copied |
+| A write failed at a full store just before a checkpoint, and the count of missing blocks was a tick old. A lost bundle also stopped counting as soon as its new write began | The count is made again before each checkpoint, and a bundle stays in it until it is synced |
+| While a member's last store drained, a new chapter passed for whole before its bundles were filed. They were on the voter's disk, so nothing was lost | With no store listed, such a chapter is a gap |
+| An empty folder on a full disk stopped its process | The label waits for room, unless it replaces an older format's |
+
+Three more kinds of failure were the checks' own. They did not know that a store can be set aside, that a thief can mislead a recovery as a liar can, or that a voter shows a store
+for a second after it has lost power. I could not make a seed need the allowance for gaps that late execution shows, in about 1,200 with jumps and stores, so it now holds only for blocks that were decided near trouble at a store.

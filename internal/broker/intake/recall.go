@@ -42,8 +42,8 @@ func (ss *streams) adoptLoose() {
 	}
 }
 
-// lose forgets what a store had, and ends the reports that named any of it.
-func (ss *streams) lose(at payloads.ID) {
+// lose forgets what a store had, and ends the reports that named any of it. If there were some, voided follows.
+func (ss *streams) lose(at payloads.ID, voided func()) {
 	there := func(h *held) bool { return h.at == at }
 	for id, loose := range ss.loose {
 		ss.loose[id] = slices.DeleteFunc(loose, there)
@@ -58,12 +58,13 @@ func (ss *streams) lose(at payloads.ID) {
 	}
 	if reported {
 		ss.hold()
-		ss.cfg.VoidReports()
+		ss.cfg.VoidReports(func() { ss.cfg.Loop.Post(voided) })
 	}
 }
 
 // drain counts the unlisted stores that have a bundle which the next block may order on this voter's report. After
 // drainGrace it takes such reports back, since a relay could otherwise keep a store from being drained.
+// They count until that is ordered: a voter that is behind cannot tell whether they have been used already.
 func (ss *streams) drain() (busy uint64) {
 	now := ss.cfg.Loop.Now()
 	for _, st := range ss.writer.stores.connected[1:] {
@@ -71,25 +72,40 @@ func (ss *streams) drain() (busy uint64) {
 			st.unlisted = time.Time{}
 			continue
 		}
-		if st.unlisted = cmp.Or(st.unlisted, now); !ss.anyAt(st.id) {
-			continue
+		st.unlisted = cmp.Or(st.unlisted, now)
+		there := ss.heldAt(st.id)
+		if len(there)+len(st.recalled) > 0 {
+			busy++
 		}
-		if busy++; now.Sub(st.unlisted) >= drainGrace {
-			ss.lose(st.id)
+		if len(there) > 0 && len(st.recalled) == 0 && now.Sub(st.unlisted) >= drainGrace {
+			st.recalled = slices.DeleteFunc(there, func(h *held) bool { return !h.synced })
+			ss.lose(st.id, func() { st.recalled = nil })
 		}
 	}
 	return busy
 }
 
-func (ss *streams) anyAt(at payloads.ID) bool {
-	for _, s := range ss.open {
-		for _, copies := range s.slots {
-			if slices.ContainsFunc(copies, func(h *held) bool { return h.at == at }) {
-				return true
+func (ss *streams) heldAt(at payloads.ID) (there []*held) {
+	for _, id := range ss.ids {
+		for _, copies := range ss.open[id].slots {
+			for _, h := range copies {
+				if h.at == at {
+					there = append(there, h)
+				}
 			}
 		}
 	}
-	return false
+	return there
+}
+
+// recalled returns a draining store's copy of a bundle whose report is being taken back, or nil.
+func (ss *streams) recalled(ref batch.Ref) *held {
+	for _, st := range ss.writer.stores.connected {
+		if i := slices.IndexFunc(st.recalled, func(h *held) bool { return h.ref == ref }); i >= 0 {
+			return st.recalled[i]
+		}
+	}
+	return nil
 }
 
 // forget drops some copies under a number, so that the relay or a peer brings the bundle again.

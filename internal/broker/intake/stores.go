@@ -26,6 +26,7 @@ type store struct {
 	state     wire.StoreCondition_State
 	refused   bool      // a bundle, since it began to rest
 	unlisted  time.Time // since when; zero while it is listed
+	recalled  []*held   // unordered bundles that it has, while their reports are being taken back
 	unwritten []int     // bytes, by member
 	load      float64   // of the streams placed on it
 }

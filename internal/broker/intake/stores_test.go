@@ -262,6 +262,26 @@ func TestAnUnorderedBundleHoldsUpTheDrainingOfItsStoreOnlyBriefly(t *testing.T) 
 	r.Await("it is drained", 3*time.Second, drained)
 }
 
+func TestAVoterThatIsBehindDrainsNoStoreOfABundleThatTheOthersHaveOrdered(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	b, node := r.bundle(0, r.batch(1)), r.Nodes[0]
+	r.send([]wire.MemberID{0}, b)
+	next := control.Unchanged(r.Keys.Cluster)
+	identity.SetStores(next.Members[0])
+	r.Carry(next, 0, 1, 2, 3, 4)
+	r.RunFor(200 * time.Millisecond)
+	r.Partition(node.Machine, node.Stores[0].Machine)
+	r.send([]wire.MemberID{1, 2, 3, 4, 5}, b)
+	drained := func() bool { return node.Broker.Status().MissingBlocks == 0 }
+	if r.RunUntil(5*time.Second, drained) {
+		t.Fatal("it is drained, though its voter cannot know what was ordered on its report")
+	}
+	r.Heal()
+	if r.Await("it is drained", 10*time.Second, drained); pulled(r.Cluster, 0) == 0 {
+		t.Error("the voter lacks nothing, though it has copied nothing")
+	}
+}
+
 func TestAStoreIsNotDrainedWhileItHasTheOnlyCopyOfAnUnfiledBundle(t *testing.T) {
 	for _, syncTime := range []time.Duration{0, 400 * time.Millisecond} { // with the second, it is still being written
 		r := newRogue(t, start(t, identitytest.Stores(1)))
@@ -279,6 +299,22 @@ func TestAStoreIsNotDrainedWhileItHasTheOnlyCopyOfAnUnfiledBundle(t *testing.T) 
 			t.Errorf("with syncs of %v, the voter lacks nothing, though it has copied nothing", syncTime)
 		}
 	}
+}
+
+func TestALostBundleIsMissingUntilItsNewCopyIsSynced(t *testing.T) {
+	r := newRogue(t, start(t, identitytest.Stores(1)))
+	r.send(everyone, r.bundle(0, r.batch(1)))
+	r.expectExecuted(0, 1)
+	store := r.Nodes[0].Stores[0].Machine
+	store.Disk.Wipe()
+	r.RestartStore(0, 0)
+	store.SyncTime = 300 * time.Millisecond
+	r.Await("it is pulled", 10*time.Second, func() bool { return pulled(r.Cluster, 0) > 0 })
+	whole := func() bool { return r.Nodes[0].Broker.Status().MissingBlocks == 0 }
+	if r.RunUntil(250*time.Millisecond, whole) {
+		t.Error("it lacks nothing while its only copy is being written")
+	}
+	r.Await("it is whole", 5*time.Second, whole)
 }
 
 func TestAnOrderedBundleThatAStoreLosesIsPulledAgain(t *testing.T) {

@@ -24,6 +24,7 @@ type whereabouts struct {
 	height uint64
 	at     payloads.ID
 	synced bool
+	missed bool // it has been counted as missing, and stays so until it is kept
 }
 
 func newUnfiled(p *puller, w *writer) *unfiled {
@@ -85,7 +86,8 @@ func (u *unfiled) refill(height uint64) (blocks uint64) {
 	pulls, room := 0, u.writer.stores.haveRoom()
 	for _, w := range u.bundles {
 		// Execution fetches for the later blocks what no store has.
-		if !u.draining(w) && (w.height > height || !u.lacking(w)) {
+		w.missed = w.height <= height && (u.lacking(w) || w.missed && !u.kept(w))
+		if !u.draining(w) && !w.missed {
 			continue
 		}
 		if w.height != last {
