@@ -101,7 +101,11 @@ func TestLongBatchInABusyLaneGetsTrueOffsets(t *testing.T) {
 	r := newRig(t, tallytest.Config{Lanes: 1})
 	stop := r.keepBusy()
 	w, answers := r.dial("p"), map[string]int64{}
-	for n, size := range []int{10_000, 10_000, batch.MaxEvents} {
+	sizes := []int{10_000, 10_000}
+	if !testing.Short() { // the race detector makes the longest batch too slow for a busy machine
+		sizes = append(sizes, batch.MaxEvents)
+	}
+	for n, size := range sizes {
 		values := make([]string, size)
 		for i := range values {
 			values[i] = fmt.Sprint(n, "/", i)
