@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
@@ -110,20 +111,30 @@ func (in *Intake) pulled(at payloads.ID, b *batch.Bundle) {
 // one of them must be honest. Liars alone could fill every pull with bundles of their own.
 func (ss *streams) reported(id wire.StreamID, number uint64) (batch.Ref, []wire.MemberID) {
 	ref := batch.Ref{Stream: id, Number: number}
-	var most []wire.MemberID
-	holders := map[proof.Hash][]wire.MemberID{}
+	type claim struct {
+		peer wire.MemberID
+		hash proof.Hash
+	}
+	claims, most := make([]claim, 0, 8), 0
 	for peer, report := range ss.reports {
 		all := report.GetHoldings()
 		i, found := slices.BinarySearchFunc(all, uint64(id), func(h *wire.Holding, id uint64) int { return cmp.Compare(h.Stream, id) })
 		if found && number >= all[i].First && number-all[i].First < uint64(len(all[i].Hashes)/proof.Size) {
 			hash := proof.Hash(all[i].Hashes[(number-all[i].First)*proof.Size:])
-			if holders[hash] = append(holders[hash], wire.MemberID(peer)); len(holders[hash]) > len(most) {
-				ref.Hash, most = hash, holders[hash]
+			claims = append(claims, claim{wire.MemberID(peer), hash})
+			if alike := quorum.Count(claims, func(c claim) bool { return c.hash == hash }); alike > most {
+				ref.Hash, most = hash, alike
 			}
 		}
 	}
-	if len(most) < ss.cfg.Trust.Cluster().Witnesses() {
+	if most < ss.cfg.Trust.Cluster().Witnesses() {
 		return ref, nil
 	}
-	return ref, most
+	holders := make([]wire.MemberID, 0, most)
+	for _, c := range claims {
+		if c.hash == ref.Hash {
+			holders = append(holders, c.peer)
+		}
+	}
+	return ref, holders
 }

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -50,15 +51,22 @@ func (l *lateness) count(r *relayConn, bundles int) {
 	}
 }
 
-// spread returns the members of the late relays, and the stores that they are at.
-func (l *lateness) spread() (map[wire.MemberID]bool, map[*store]bool) {
-	members, stores := map[wire.MemberID]bool{}, map[*store]bool{}
+// spread returns the members of the late relays, and the stores that they are at, in no order.
+func (l *lateness) spread() (members []wire.MemberID, stores []*store) {
+	add := func(r *relayConn) {
+		if !slices.Contains(members, r.member) {
+			members = append(members, r.member)
+		}
+		if !slices.Contains(stores, r.store) {
+			stores = append(stores, r.store)
+		}
+	}
 	for r := range l.ordered {
-		members[r.member], stores[r.store] = true, true
+		add(r)
 	}
 	for _, o := range l.gaps {
 		if o.relay.mayBring(o.ref) {
-			members[o.relay.member], stores[o.relay.store] = true, true
+			add(o.relay)
 		}
 	}
 	return members, stores

@@ -80,6 +80,14 @@ func (rs *relays) place(r *relayConn, s *stream) {
 	if len(fit) == 0 || i >= 0 && now.Sub(p.since) < strayAfter {
 		return
 	}
+	if r.store.id == p.at && rs.stores.shuns(r.store) {
+		if !r.store.sheds(now) {
+			return
+		}
+		if now.Sub(r.heard) < moveEvery { // an idle stream's leaving is no relief
+			r.store.shed = now
+		}
+	}
 	if p.stray = p.stray || i >= 0; i >= 0 && len(fit) > 1 {
 		fit = slices.Delete(fit, i, i+1)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
@@ -217,5 +218,30 @@ func TestStreamsStayPutWhileMostStoresAreSlow(t *testing.T) {
 	stores := l.Nodes[1].Broker.Status().Stores
 	if counts := l.counts(1); slices.Contains(counts, 0) || stores[0].State != wire.StoreCondition_SLOW || stores[1].State != wire.StoreCondition_SLOW {
 		t.Errorf("the stores have %v streams, and are %v", counts, stores)
+	}
+}
+
+func TestAStoreThatFallsBehindForAMomentKeepsSomeStreams(t *testing.T) {
+	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+	l.RunFor(time.Second)
+	disk := l.Nodes[1].Stores[0].Machine
+	disk.SyncTime = 500 * time.Millisecond
+	l.RunFor(100 * time.Millisecond)
+	disk.SyncTime = 0
+	l.RunFor(time.Second)
+	if counts, state := l.counts(1), l.Nodes[1].Broker.Status().Stores[0].State; !slices.Equal(counts, []int{1, 3}) || state != wire.StoreCondition_SLOW {
+		t.Errorf("the stores have %v streams, and the first is %v", counts, state)
+	}
+}
+
+func TestAFrozenStoreLosesAllItsStreamsAtOnce(t *testing.T) {
+	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+	l.RunFor(time.Second)
+	l.Nodes[1].Stores[0].Freeze()
+	l.RunFor(550 * time.Millisecond)
+	change := measure.Change{Action: measure.MovedStream, Reason: "its store is slow, full or gone"}
+	// It had half of the four relays' streams, and half of the voters' idle ones.
+	if moves := l.Nodes[1].Loop.Measures().Snapshot().Changes[change]; moves != 4 {
+		t.Errorf("%d streams have been moved", moves)
 	}
 }

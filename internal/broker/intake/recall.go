@@ -31,7 +31,7 @@ func (ss *streams) adoptLoose() {
 		for _, h := range ss.loose[id] {
 			// The rest are left for repair, as in jump.
 			if s != nil && h.ref.Number >= s.Next {
-				h.member, adopted = s.Member, true
+				h.member, s.stale, adopted = s.Member, true, true
 				s.slots[h.ref.Number] = append(s.slots[h.ref.Number], h)
 			}
 		}
@@ -113,7 +113,7 @@ func (ss *streams) forget(s *stream, number uint64, which func(*held) bool) {
 	copies := slices.DeleteFunc(s.slots[number], func(h *held) bool {
 		if which(h) {
 			ss.unordered[s.Member] -= h.size()
-			s.forgot = true
+			s.forgot, s.stale, s.unbroken = true, true, 0
 		}
 		return which(h)
 	})
@@ -132,7 +132,10 @@ func (ss *streams) rewrite() {
 		s := ss.open[id]
 		for n := s.Next; s.slots[n] != nil; n++ {
 			h := s.slots[n][0]
-			switch ss.writer.giveUp(h); {
+			if h.at != s.placed.at { // or its relay would only send it to the same store again
+				ss.writer.giveUp(h)
+			}
+			switch {
 			case h.synced || ss.writer.pending(h.ref) != nil:
 			case h.bundle.Whole():
 				ss.writer.add(h)

@@ -14,6 +14,9 @@ import (
 // relapse. A bad disk looks as good as any while it has nothing to write.
 const minRest, maxRest = 2 * time.Second, time.Minute
 
+// shedEvery is how long a write takes to be overdue, and so to show whether a store's last loss of a stream was enough.
+const shedEvery = 300 * time.Millisecond
+
 type rest struct {
 	until time.Time
 	span  time.Duration
@@ -24,6 +27,9 @@ type store struct {
 	id        payloads.ID
 	address   string
 	state     wire.StoreCondition_State
+	silent    bool      // as its condition says
+	stalled   bool      // likewise
+	shed      time.Time // when a stream last left it for its slowness
 	refused   bool      // a bundle, since it began to rest
 	unlisted  time.Time // since when; zero while it is listed
 	recalled  []*held   // unordered bundles that it has, while their reports are being taken back
@@ -82,7 +88,7 @@ func (st *stores) refresh() {
 	}
 	for _, c := range st.cfg.Stores.Conditions() {
 		if s := st.get(payloads.ID(c.Id)); s != nil && s.id != payloads.Own {
-			s.address, s.state = c.Address, c.State
+			s.address, s.state, s.silent, s.stalled = c.Address, c.State, c.Silent, c.Stalled
 			if s.state == wire.StoreCondition_SLOW {
 				st.rest(s)
 			}
@@ -139,6 +145,12 @@ func (st *stores) shuns(s *store) bool {
 	return s != nil && s.state == wire.StoreCondition_SLOW && !slices.Contains(st.fit(), s)
 }
 
+// sheds reports whether one more stream should leave a shunned store now. One that still answers may only have too
+// much to write, and all its streams would do the same to its siblings. So they go singly, until its writes are in time.
+func (s *store) sheds(now time.Time) bool {
+	return s.silent || s.stalled && now.Sub(s.shed) >= shedEvery
+}
+
 // rested returns those of some stores that should be given more, which is all if all are resting.
 func (st *stores) rested(some []*store) []*store {
 	if rested := slices.DeleteFunc(slices.Clone(some), st.resting); len(rested) > 0 {
@@ -149,12 +161,12 @@ func (st *stores) rested(some []*store) []*store {
 
 // next returns the store whose turn it is to take a bundle that no relay brought to it, or nil.
 // It picks a busy one only if all are.
-func (st *stores) next(busy map[*store]bool) *store {
+func (st *stores) next(busy []*store) *store {
 	if !st.cfg.split() {
 		return st.connected[0]
 	}
 	best := st.rested(st.fit())
-	if idle := slices.DeleteFunc(slices.Clone(best), func(s *store) bool { return busy[s] }); len(idle) > 0 {
+	if idle := slices.DeleteFunc(slices.Clone(best), func(s *store) bool { return slices.Contains(busy, s) }); len(idle) > 0 {
 		best = idle
 	}
 	if len(best) == 0 {

@@ -84,7 +84,12 @@ func (u *unfiled) refill(height uint64) (blocks uint64) {
 	}
 	var last uint64
 	pulls, room := 0, u.writer.stores.haveRoom()
+	allStay := !slices.ContainsFunc(u.writer.stores.connected[1:], func(s *store) bool { return !s.takes() })
 	for _, w := range u.bundles {
+		if allStay && w.synced { // as nearly all are
+			w.missed = false
+			continue
+		}
 		// Execution fetches for the later blocks what no store has.
 		w.missed = w.height <= height && (u.lacking(w) || w.missed && !u.kept(w))
 		if !u.draining(w) && !w.missed {

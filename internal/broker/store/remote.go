@@ -189,13 +189,18 @@ func (r *remote) drop(why error) {
 	r.bulk.close()
 }
 
+// lags returns the ticks since the store's last word, and since its oldest unfinished write was ordered.
+func (r *remote) lags() (silent, stalled int) {
+	if len(r.writes) > 0 {
+		stalled = r.hub.ticks - r.writes[0].sentAt
+	}
+	return r.hub.ticks - r.heardAt, stalled
+}
+
 func (r *remote) tick() {
 	h := r.hub
 	r.bulk.tick()
-	silent, stalled := h.ticks-r.heardAt, 0
-	if len(r.writes) > 0 {
-		stalled = h.ticks - r.writes[0].sentAt
-	}
+	silent, stalled := r.lags()
 	if r.id != payloads.Own && max(silent, stalled) > slowAfter {
 		r.slowUntil = h.ticks + slowFor
 	}
@@ -228,7 +233,8 @@ func (r *remote) condition() *wire.StoreCondition {
 	case r.health.Low:
 		c.State = wire.StoreCondition_FULL
 	case r.slowUntil > r.hub.ticks && r.outdone():
-		c.State = wire.StoreCondition_SLOW
+		silent, stalled := r.lags()
+		c.State, c.Silent, c.Stalled = wire.StoreCondition_SLOW, silent > slowAfter, stalled > slowAfter
 	}
 	return c
 }

@@ -731,16 +731,19 @@ func (x *BrokerStatus) GetClockAhead() int64 {
 
 // StoreCondition is a voter's view of one of its stores.
 type StoreCondition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	State         StoreCondition_State   `protobuf:"varint,2,opt,name=state,proto3,enum=tallylog.StoreCondition_State" json:"state,omitempty"`
-	Id            uint32                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"` // of its connection
-	DiskFree      int64                  `protobuf:"varint,4,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
-	DiskTotal     int64                  `protobuf:"varint,5,opt,name=disk_total,json=diskTotal,proto3" json:"disk_total,omitempty"`
-	DiskRoom      int64                  `protobuf:"varint,6,opt,name=disk_room,json=diskRoom,proto3" json:"disk_room,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Problem       string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"` // why it is unreachable, if the voter knows
-	Version       string                 `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Address     string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	State       StoreCondition_State   `protobuf:"varint,2,opt,name=state,proto3,enum=tallylog.StoreCondition_State" json:"state,omitempty"`
+	Id          uint32                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"` // of its connection
+	DiskFree    int64                  `protobuf:"varint,4,opt,name=disk_free,json=diskFree,proto3" json:"disk_free,omitempty"`
+	DiskTotal   int64                  `protobuf:"varint,5,opt,name=disk_total,json=diskTotal,proto3" json:"disk_total,omitempty"`
+	DiskRoom    int64                  `protobuf:"varint,6,opt,name=disk_room,json=diskRoom,proto3" json:"disk_room,omitempty"`
+	StoredBytes int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Problem     string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"` // why it is unreachable, if the voter knows
+	Version     string                 `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	// A store stays slow for a while after the cause has passed. These say which cause holds now.
+	Silent        bool `protobuf:"varint,10,opt,name=silent,proto3" json:"silent,omitempty"`
+	Stalled       bool `protobuf:"varint,11,opt,name=stalled,proto3" json:"stalled,omitempty"` // a write is overdue
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +839,20 @@ func (x *StoreCondition) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *StoreCondition) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
+func (x *StoreCondition) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // LateGroup has lanes whose oldest uncommitted event is past its stall age.
@@ -1041,7 +1058,7 @@ const file_front_proto_rawDesc = "" +
 	"\n" +
 	"RECOVERING\x10\x01\x12\n" +
 	"\n" +
-	"\x06VOTING\x10\x02\"\xe9\x02\n" +
+	"\x06VOTING\x10\x02\"\x9b\x03\n" +
 	"\x0eStoreCondition\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.tallylog.StoreCondition.StateR\x05state\x12\x0e\n" +
@@ -1052,7 +1069,10 @@ const file_front_proto_rawDesc = "" +
 	"\tdisk_room\x18\x06 \x01(\x03R\bdiskRoom\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\"G\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x12\x16\n" +
+	"\x06silent\x18\n" +
+	" \x01(\bR\x06silent\x12\x18\n" +
+	"\astalled\x18\v \x01(\bR\astalled\"G\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\v\n" +
 	"\aSERVING\x10\x01\x12\b\n" +
