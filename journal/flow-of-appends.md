@@ -49,7 +49,7 @@ A full batch's wait now counts from when it filled. A relay can still cost a gue
 
 ## The window can close on itself
 
-This is not fixed. In one overloaded run the rate fell from 300,000/s to 66,000 with idle processors, and the same run in memory did not. I blamed the disk's bandwidth, but on another
+This is shortened, and not removed. In one overloaded run the rate fell from 300,000/s to 66,000 with idle processors, and the same run in memory did not. I blamed the disk's bandwidth, but on another
 machine a plain probe wrote 33 GB at a steady 1.3 to 2.0 GB/s. In the slow run, syncs had made a trip 228 ms, and a member's window was 2 MB.
 
 Adding 28 ms to every sync at 100,000/s shows the cause. A trip is then longer than the window allows for, however little is in flight. The window lowers the rate, and the rate lowers the window.
@@ -62,7 +62,34 @@ Adding 28 ms to every sync at 100,000/s shows the cause. A trip is then longer t
 | The peak of a 2 s average | 62, falling to 40, with no recovery in 17 s | Passed a bound of 140 | 94% |
 
 The first peak takes one large block for a high rate, which makes the next block larger. The second stays too wide for the least delay to be forgotten quickly, and too narrow for the load.
-Forgetting the least delay sooner while the rate is far below its peak is untried.
+
+### Looking for a window with no such feedback
+
+A window in proportion to the present rate closes on itself once a trip is longer than its time. One that never shrinks cannot tell a slower trip from a lower capacity, so
+it must allow a long queue. Only sending less tells the two apart, which is what the probe does. I found no design that let the probe go and kept the queue short.
+
+| Option | In the model, seconds under 70% of the rate once trips take 250, 300 and 400 ms | What it costs |
+|---|---|---|
+| Before | 11, 11, 8 | |
+| The higher of the present rate and a 3 s average | 10, 11, 12 | It only closes more slowly |
+| Forget the least delay sooner while the delay is a quarter over its allowance | 1, 2, 2 | A flood's delay passes for distance, and the flood is not held |
+| Both of those | 1, 2, 2 | The same, and `TwiceTheCores` keeps 84 to 104%, not 101 to 113% |
+| Probe after 1 s of such a delay | 2, 2, 3 | The probe holds modest members beside a flood |
+| Allow 500 ms of queue, and have no probe | 0, 0, 0 | Overload waits 575 ms, not 210, and its shares are less even. `TwiceTheLinks` keeps 86 to 89%, against 73 to 96% |
+| Probe after 1 s while the delay is over its allowance and the rate a quarter under its 5 s average (kept) | 3, 3, 3 | One more average. The dip at 400 ms is as deep, and the simulated overloads are unchanged |
+
+On a 32-core machine that ran nothing else, 50,000/s rose to 400,000/s for 10 s. The first run was slow to rise on a busy host, and none collapsed, so they show only that the choice does no harm. It was not tried with slowed syncs on real processes.
+
+| Option | Mean thousands a second, from 1 s into the burst to its end | A bundle's mean trip in ms | Lanes lost |
+|---|---|---|---|
+| Before | 165, 232 | 180, 156 | 0 |
+| The sooner probe (kept) | 221, 219 | 163, 165 | 0 |
+| 500 ms, and no probe | 211, 235 | 382, 326 | 0 |
+
+The longer queue doubles the trip and carries no more. In all six runs the last 6 to 8 s of the backlog drained at only 100,000 to 135,000/s, with 230,000 to 260,000 just before.
+I suspect that the one or two members with a backlog left are then held as floods, and have not tested that.
+
+### The first seconds
 
 Overload also dips in its first ten seconds, to between a third and a half of the later 220,000 to 280,000/s. The clients' loops are then up to 70% busy, and I suspect the fresh memory that their buffers take.
 

@@ -146,6 +146,19 @@ func TestAClusterThatBecomesSlowerIsNotHeldBackForGood(t *testing.T) {
 	}
 }
 
+func TestAWindowThatClosesOnItselfIsOpenAgainInSeconds(t *testing.T) {
+	offered := []float64{120, 90, 70, 50, 40, 30, 20}
+	for _, then := range []time.Duration{250 * ms, 300 * ms, 400 * ms} {
+		rates, _ := model{offered, 2000, 0, 20 * ms, then, 0}.run(11 * time.Second)
+		for member := range offered {
+			if rates[member] < 0.9*offered[member] {
+				t.Errorf("4 s after trips became %v, members get %.0f of %.0f MiB a second", then, rates, offered)
+				break
+			}
+		}
+	}
+}
+
 // An idle relay's delay is from its last empty bundle, so halving the window cannot shorten it.
 func TestIdleMembersDoNotMakeAQueuePassForDistance(t *testing.T) {
 	const idle = 0.125 / 5 // a bundle in 5 s

@@ -14,12 +14,14 @@ type probe struct {
 const probeTrips = 3
 
 // tick reports whether a delay has just been shown not to be a queue.
-func (p *probe) tick(delay time.Duration, late bool) (slower bool) {
+func (p *probe) tick(delay time.Duration, late, closing bool) (slower bool) {
 	switch {
 	case p.halving():
 		p.left -= TickEvery
 		return !p.halving() && delay > p.before*3/4
-	case !late:
+	case closing && p.lasted < forgetAfter:
+		p.lasted += hastening * TickEvery
+	case !late && !closing:
 		p.lasted = 0
 	case p.lasted < forgetAfter:
 		p.lasted += TickEvery

@@ -20,8 +20,11 @@ const (
 	aloneAfter = 5 * time.Second
 	// smoothing is the number of ticks that averages span.
 	smoothing = 4
-	// hastening is how much sooner the least delay is forgotten while the narrowest window is full.
+	// hastening is how much sooner the least delay is forgotten while the narrowest window is full,
+	// and how much sooner a delay is probed while the window closes.
 	hastening = 10
+	// usualTicks is the span of the rate that a fall is measured from.
+	usualTicks = 100
 )
 
 // traffic follows the bytes that have been brought and are not yet executed.
@@ -69,6 +72,7 @@ type Window struct {
 	level   float64 // the most that one member may have
 	delays  *delays
 	least   time.Duration
+	usual   measure.Average[float64] // bytes executed in a second
 	probe   probe
 }
 
@@ -225,7 +229,11 @@ func (w *Window) Tick(now time.Time) {
 		w.delays.age(hastening * TickEvery)
 	}
 	w.delays.tick()
-	if delay := w.delays.current(); w.probe.tick(delay, w.Late(delay) && inFlight > minWindow) {
+	w.usual.Add(p.rate, usualTicks)
+	delay := w.delays.current()
+	// The rate sizes the window, so a delay that is no queue would close it further with every trip.
+	closing := delay > patience(w.least, MaxQueueing) && p.rate < w.usual.Mean*3/4
+	if w.probe.tick(delay, w.Late(delay) && inFlight > minWindow, closing) {
 		w.delays.forget()
 	}
 	w.least = w.delays.least()
