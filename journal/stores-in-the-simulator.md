@@ -54,6 +54,9 @@ whose cluster file had neither survivor's address could never find them: the man
 Two of 39,127 seeds ended with history that could not be read, which looked like lost data. In both, a store died by freezing while an earlier freeze still ran, and the end of that one woke it.
 Its voter rightly counted its disk, and the check left it out as dead. Both pass if that disk is read too. Counting it would have kept a death that is none, so a dead store now stays frozen.
 
+One of the next 23,476 seeds stopped with two of four brokers waiting to rejoin. One was wiped, and the other was meant to have lost only a needless vote. But two strikes had picked the same vote,
+and the second found its signature in a certificate, in the frame of the log's newest 14 decisions. Marking that log was right. A strike now hits only the place where the vote was when it was picked.
+
 One stall is a real limit. A voter with stores takes no guests, so when a member's own voter is dead and nobody runs a standalone relay, its producers cannot write.
 Seeds with a faulty member therefore have one.
 

@@ -15,8 +15,11 @@ func rotOldVotes(r *run, lasts time.Duration) string {
 	for _, b := range r.soundBrokers() {
 		// Whatever else is in the vote's frame was synced by now, and so is at or below top.
 		vote, top, _ := b.syncedVotes()
+		// A later certificate may repeat the signature, in a frame that is still needed.
+		own := b.find("votes-", vote)
 		strikes = append(strikes, func() {
-			if _, _, decided := b.syncedVotes(); vote != nil && b.alive() && min(decided, b.broker.Status().Checkpoint) > top {
+			_, _, decided := b.syncedVotes()
+			if vote != nil && b.alive() && min(decided, b.broker.Status().Checkpoint) > top && b.find("votes-", vote) == own {
 				b.flipIn("votes-", vote, 0)
 			}
 		})

@@ -141,14 +141,27 @@ func (s *server) files(prefix string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
 }
 
-// flipIn damages the first place where the files of a kind hold some bytes, at so many bytes in.
-func (s *server) flipIn(prefix string, content []byte, in int) {
+// place is a byte of a file. The zero place is none.
+type place struct {
+	file string
+	at   int
+}
+
+// find returns the first place where the files of a kind hold some bytes.
+func (s *server) find(prefix string, content []byte) place {
 	for _, name := range s.files(prefix) {
 		data, err := disk.ReadFile(s.Disk.Mount(), name)
 		if at := bytes.Index(data, content); err == nil && at >= 0 {
-			s.Disk.FlipBit(name, int64(at+in))
-			s.run.log.Info("flipped a bit", "where", s.Address, "file", name)
-			return
+			return place{name, at}
 		}
+	}
+	return place{}
+}
+
+// flipIn damages the place that find returns, at so many bytes in.
+func (s *server) flipIn(prefix string, content []byte, in int) {
+	if p := s.find(prefix, content); p != (place{}) {
+		s.Disk.FlipBit(p.file, int64(p.at+in))
+		s.run.log.Info("flipped a bit", "where", s.Address, "file", p.file)
 	}
 }
