@@ -35,6 +35,8 @@ processors, so the leader spaced blocks further and gave the time back. Batches 
 | Half the gap | 83 / 147, 82 / 150 | 17.5, 17.6 | 0.30 |
 | The gap less 4 ms (kept) | 90 / 159, 85 / 154, 76 / 133 | 16.3, 16.3, 16.4 | 0.25 |
 
+The simulated `Outage`, whose cores are short, may pay for it: four seeds recover in 4.6, 6.0, 3.8 and 3.8 s, against 3.3, 4.4, 3.3 and 4.6, where the goal is 5.
+
 An earlier three pairs gave 114 / 289, 75 / 138 and 77 / 137 for `9d8c7ae`, and 83 / 157, 2,191 / 6,308 and 86 / 164 for half the gap. That build also overlapped heights on one site when syncs queued.
 
 ## A grant that never bound
