@@ -72,6 +72,8 @@ The second copy of the control state comes from a snapshot, so that validity is 
 At first the leader overlapped whenever its pings were slow. Queues slow them too, so overloaded brokers on one site made more blocks just when they could least afford them.
 Offered twice what their cores could take, they carried 11.1 MiB/s in place of 12.1, as a mean of eight seeds. Each link's best ping with its sync was not enough, since a broker's own syncs wait for a core too.
 The leader now goes by each link's quickest round trip alone, and carries 11.8. A route that grows longer without a new connection goes unnoticed, which costs only the overlap.
+This gave up a gain that nobody had aimed at. Where links are full and cores are not, overlapping on queues kept 86 to 103% of the peak in three seeds of `TwiceTheLinks`. Without it they keep 73 to 85%, as before
+two heights, and one seed loses 9 lanes. Overlapping on queues while timers are on time might get both, and is untried.
 
 The change is about 280 lines, for a tenth of the median and a fifth of the p99. I kept it because nothing else that is safe brings the median near the goal.
 It has not been measured on real machines here, and the simulated 125 to 135 ms leave no room for their costs.
