@@ -1,13 +1,17 @@
-# A spare on trial in place of blame, and one that stays while sources are late
+# Choosing sources
 
-## The problem
+A consumer blames no source for a delay. It adds a spare, and keeps it while sources are late. One that is itself short of processors waits longer, and asks for fewer frames.
+
+## A spare on trial in place of blame, and one that stays while sources are late
+
+### The problem
 
 With exactly f+1 sources, every one of them can stall a lane. The consumer must get rid of a bad one within about
 100 ms, yet 130 workers must not all leave a broker that paused once, and nobody may move when the whole cluster stalls.
 
 Today's rule is under [a standing spare](#a-standing-spare). The sections before it give the steps that led there, and their shuns, lapses and balancing are gone.
 
-## Options
+### Options
 
 At first only the last was built, and the others failed on paper. Rejecting the third outright was a mistake.
 
@@ -22,7 +26,7 @@ Dialling a spare when it is needed would put a TLS handshake into the delay, so 
 brokers. That also solved a case that I first missed: two silent liars and one honest source that is cut off look
 exactly like an idle lane. Only the other brokers' heights give it away.
 
-## The first figures
+### The first figures
 
 Simulated time, LAN delays, seven brokers, a 1 ms tick, and one or two of a worker's three sources turning bad together.
 The longest that any event or commit waited, in the tests of `internal/client/fetch`:
@@ -44,7 +48,7 @@ Replacements are drawn by lot, not by load: loads are up to a second old, and ev
 worker whose commit result was lost subscribed at a new source below the lane's start, after retention had moved on, and
 could never get a voucher again. A start that f+1 sources bear out now counts as committed.
 
-## When every source looks late
+### When every source looks late
 
 I had judged lag against a fixed margin, which the simulator's quiet network never tested. Counting spares on real
 processes (the clearing scenario at 10,000 events/s for 12 s, on 32 shared cores with a load average near 90) showed
@@ -59,7 +63,7 @@ one's record. Two alternating runs of each, too noisy to compare latency:
 
 The second column stays: on such a machine brokers really do pause for longer than the wait.
 
-## A spare starts at the first unverified event
+### A spare starts at the first unverified event
 
 A lane that was not moving stalled for up to 205 ms, and an orderly handoff paused for 105 ms. Reading the path of a held-up lane gave this sum,
 for a 22 ms tick. I did not trace a real stall.
@@ -84,7 +88,7 @@ There were two ways to end it.
 My first version dropped the loser of a trial at once. Its successor then had to go back at the next commit, with only f+1 sources left, so even a move to
 balance load stalled the lane. A loser that still keeps up now stays for that commit, or 2 s at most, and nothing is sent again. The figures below are from before that.
 
-In the runs of [turns by height](turns-by-height.md), for 300 workers and 15 s:
+In the runs of [turns by height](delivery.md#deliveries-take-turns-by-block-height), for 300 workers and 15 s:
 
 | | Before | After |
 |---|---|---|
@@ -100,15 +104,15 @@ On virtual machines, where brokers pause one at a time, less patience did win. W
 110 to 123 ms and 100 against 107, and the longest stall 80 to 104 against 102 to 203 ms. It now is that, but 20 ms at least. On one contended machine it made no
 difference that I could tell: p99 233, 218 and 210 ms against 1,096, 210 and 197.
 
-### Coming back
+#### Coming back
 
 On virtual machines brokers sent between 81 and 324 MB/s. The third row above suggests why: any broker is late now and then, each time its workers
 shunned it for 10 s or twice the time before, and balancing never moves to a shunned broker. Losing a trial now costs 2 s, doubling only for a source that
 fails again soon. And a worker does not leave a source that is merely slow for a broker a quarter above the median load. Neither was measured by itself.
 
-## Trimming the first rules
+### Trimming the first rules
 
-This was part of the work on [a starved worker](a-starved-worker.md). These are counts from the simulated host. The two doublings were switched off in the same run.
+This was part of the work on [a starved worker](#a-worker-that-is-short-of-processors-asks-for-less-and-blames-nobody). These are counts from the simulated host. The two doublings were switched off in the same run.
 
 | Rule | With | Without | Outcome |
 |---|---|---|---|
@@ -123,7 +127,7 @@ A reader asks for no voucher, so it measures no round trip, and I expect that it
 
 Queueing is taken from the best source, and one source is honest, so liars cannot raise it. I considered the best source's lag instead, but liars can raise that by sending early.
 
-## A standing spare
+### A standing spare
 
 With stores and no fault, 300 workers on virtual machines added 3,500 to 27,000 spares in 20 s, and the worst tails went with the most. On those machines any busy
 link nearly stops for 200 ms every 10 s, so each member is 100 ms late about a tenth of the time, at random. Blame is useless there, since the next source is no
@@ -169,7 +173,7 @@ switched off on real processes: the clearing scenario at 20,000 events/s for 12 
 
 So they all stay, and the code is hardly shorter than it was. I did not try the three allowances one at a time.
 
-## Handoffs
+### Handoffs
 
 A new owner's first events come under heads that are signed on demand, because a home has no path for a lane that was not open there. They passed for a backlog, with its
 patience of 500 ms to 2 s. On the simulated host, one home that stopped for 200 ms just then held a lane up for 213 ms, where a source that stops otherwise costs 27.
@@ -181,10 +185,43 @@ or 1,005 ms if its first spare was the other liar, when the lane's events spanne
 and the waits are 25 and 45 ms. The cost is at most f spares for a consumer that starts on cold disks. My first two tries brought spares to rationed workers, because a broker states a generous share until a consumer
 has had to wait for it. The rule therefore rests while most brokers say that they are delayed.
 
-## Credit
+### Credit
 
 One window for a whole connection can deadlock: three sources fill it with different lanes, and nothing matches. A window
 for each lane with "always at least one event" lets 4,096 lanes hold 4 GiB. So lanes get even shares of a budget, a source
 says what its next event needs, and the consumer lends room for 32 large events at a time. At first 32 stuck lanes
 could keep all the loans, and so stop large events on every other lane. Writing off a loan that is overdue would bring back the
 4 GiB. So a second 32 go only to lanes whose last take found nothing: their consumer is waiting, and the loan comes straight back.
+
+## A worker that is short of processors asks for less, and blames nobody
+
+### The problem
+
+With the clearing scenario at 20,000 events/s on too few processors, healthy workers lost lanes. I expected the rules for stalled lanes to be the cause.
+In one run on a shared machine 1,010 went for silence, and 198 for stalling. Workers also added about 1,800 spares in 12 s.
+
+A profile of the clients' process put a third of its time in opening frames, mostly their signatures. Credit bounds bytes, and a frame held about three events.
+So frames queued at the worker for seconds, with its heartbeats among them, and every copy that was read late looked like a slow source.
+
+### Fewer frames
+
+| Option | Result |
+|---|---|
+| Credit in frames | Not built. A window small enough to matter costs an acknowledgement for every few frames, and slows a distant consumer that is not in trouble |
+| Rarer turns whenever frames are thin | Not built. It lengthens every wait on a machine with time to spare |
+| The consumer asks for a pause, by how late its timers run | Chosen. It sends nothing more while all is well |
+
+With the pause switched off in `7445cb9`, on 14 processors with a second group catching up, that group caught up in one run of three, and 0, 171 and 209 lanes were lost.
+With it the group caught up in all three, and 46, 52 and 53 were lost. The multiple of 16 is a first guess, and was not tuned.
+
+### Silence
+
+I first made silence count more slowly while the broker was delayed. In those runs 0, 0 and 29 lanes were lost, against 15, 170 and 197 before.
+But the starved machine is often only the worker's, so I replaced that rule by a flag in the heartbeat. That was a mistake: the flag alone gave
+the 46 to 53 above, mostly for silence. Blocks had also become more frequent by then, so the comparison is not clean. Both rules now apply, up to four timeouts together.
+A worker that freezes on a busy machine is therefore replaced after as much as 12 s, where it was 3 s. A killed one is replaced as soon as before.
+
+On 8 processors the clearing scenario still misses its goal. `3737678` had a p99 of 3.1 s, 4.1 s and never, and its report counted 1, 4 and 47 lanes lost, none for silence.
+They went for stalling or at a handoff's deadline. `a6ce092` had lost 450 to 642, though beside a second cluster. The servers take 5.8 of the 8 processors, and all 510 clients get the rest.
+
+The same work changed [the rules for choosing sources](#trimming-the-first-rules).

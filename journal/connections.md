@@ -1,12 +1,16 @@
-# Connections: buffers under TLS, dead peers, and bounds by member
+# Connections
 
-## The problem
+Connections are bounded by member and channel, and each end listens for signs of life. The kernel's probes alone were the first choice, and failed twice.
+
+## Connections: buffers under TLS, dead peers, and bounds by member
+
+### The problem
 
 A broker takes in 410 MB/s, sends thousands of deliveries a second that are each made of many small slices, and holds
 thousands of connections, most of them idle. Go's TLS makes one system call for each 16 KB record, and one record for
 each `Write`.
 
-## Buffers
+### Buffers
 
 `Send` only queues slices. A writer goroutine exists while there is something to write. It packs small slices into full
 records, and gathers up to 256 KB of records into one system call. Reading borrows a 256 KB buffer only after a read
@@ -27,7 +31,7 @@ I expected far more. For bundles the gain is inside the noise, since the copy ea
 deliveries it is about a tenth. They stay because packets cost more between VMs than on loopback, but that was not
 measured here.
 
-## Dead peers
+### Dead peers
 
 Left alone, TCP retries ever more slowly, so after a long partition a connection can stay dead for as long again. Pings
 on every connection were rejected on paper for their cost. The kernel is told instead to give up after 3 s, and to probe
@@ -36,7 +40,7 @@ idle connections each second. Agreement and heartbeats have faster checks of the
 The price: Linux applies that limit to a peer whose window stays shut, so a connection that is held back for 3 s with
 full buffers is closed. Rather than fight it, this became the stated rule, and the simulated network follows it.
 
-## Bounds
+### Bounds
 
 A bound for each connection bounds nothing when a member may open 8,192. So frames being read, steps waiting for a loop
 and unwritten bytes are counted by member and channel. One weighted semaphore covers the first two: each frame costs its
@@ -45,14 +49,14 @@ size plus 1/256 of the budget.
 Before a handshake ends there is no member to charge, so those limits go by address. When too many are under way the
 oldest of the busiest host is dropped. Refusing the newest would let callers that never finish keep everyone out.
 
-## Refusals
+### Refusals
 
 In TLS 1.3 a client's handshake ends before the server has judged its certificate, and an alert carries no words. So the
 server's first frame is a verdict. It costs half a round trip, and "certificate outbox of member bank-1 is revoked" reaches
 the user. At first a revoked client still waited out its whole deadline before saying so. It now fails once 2f+1 brokers
 refuse it. f+1 would not do: two liars and one broker that has not yet seen a new CA could stop an honest worker.
 
-## Who dials whom
+### Who dials whom
 
 Only the later of two brokers dialled, which needs no rule for two connections that cross. Seed 522356 at `9957175` showed the price, once in about 77,000 seeds. Of four brokers one
 was dead, and the rest decided to move broker 2, acted on it, and lost power before the block was synced. Broker 2 came back at its new address. Broker 3 dialled the old one for ever,
@@ -68,7 +72,7 @@ and could not decide the block again without broker 2. My first guess, that brok
 A broker of the last release hangs up on such a dial, which costs a handshake a second while the link is down anyway. As a side effect, a broker whose outgoing dials are all dropped
 now votes. It still cannot pull bundles, so it falls behind if it misses one, and `status` then says so.
 
-## Signs of life after all
+### Signs of life after all
 
 The kernel's probes end at a proxy. Behind one that kept connections open and passed nothing, only agreement noticed, and other callers hung while `status` was clean. The probes had a
 second fault: Linux lets `TCP_USER_TIMEOUT` override their count, so an idle connection died of one lost probe.
@@ -83,3 +87,55 @@ second fault: Linux lets `TCP_USER_TIMEOUT` override their count, so an idle con
 
 Over 300 simulated seconds a connection that is busy both ways carries no sign, and an idle one at most 24, in place of the kernel's 20 packets. No handler can charge for a sign, so
 more than two a second close the connection. A second ALPN name makes the offer, since old servers take the first name and ignore the rest. With such a peer the old probes stay, fault and all.
+
+## Why healthy workers lost 31 lanes
+
+### The problem
+
+In the full-size run of `scenarios/everything.toml`, healthy workers lost 31 lanes and hostile ones were "contained only after
+48 s". The first account blamed overload for both. It was written without opening the records, and was wrong for both.
+
+### What the records showed
+
+| Time | What happened |
+|---|---|
+| 5 s | The hostile workers join. The dripping ones' first lanes are with honest workers again at 13.3 s |
+| 27 to 30 s | 2 to 7 of 512 lanes are a second late. At other times until then, up to all of them are |
+| 39.6 s | All brokers lose power. They are back at 42 s |
+| 42 to 46.5 s | No worker has a lease: one liar answers no heartbeat, and two honest brokers on slow links are still catching up |
+| 46 s | 253 workers go on. Some others get nothing, or only what a lagging broker has executed |
+| 51.7 and 55.1 s | 16 workers are asked for all their lanes as stalled, and hand them over in good order |
+
+So no worker expired, and the stall rule was right: those lanes had stood for 12 s, and their next owners advanced them at once.
+The 48 s was the last moment at which 5% of lanes were late for any reason, which was the power loss.
+
+### Wrong guesses
+
+- **A lagging broker withholds leases** from workers that it has called silent, by a clock that has stopped. But a restarted broker
+  accuses nobody for its first seconds, and these workers were stuck from the start.
+- **Slow sources.** I gave the simulated host slow links, and ran two liars, two lagging brokers and a power loss in twelve
+  combinations. All workers stopped together or none did, and no lane was lost.
+
+### The cause
+
+The last of them went on at 55.1 s, about 15 s after the power loss, and 15 s is Go's default for TCP keep-alive. The transport sets
+1 s probes, but only on a `*net.TCPConn`, and the lab wraps its workers' sockets so that it can kill them. So would any user with a
+proxy. A worker sends nothing to a source while it has nothing to commit, so it never learnt that the connection was dead.
+
+With a simulated machine that has no probes, a power loss cost a healthy worker both its lanes, as stalled. That is now a test.
+The full-size run was not repeated for this entry, so the cause is inferred from the times and that test.
+
+| Option | Outcome |
+|---|---|
+| Probe any connection that has the TCP methods | Done, and the lab's wrapper has them. It does nothing for a real proxy |
+| Close a source that is silent for 3 s | Rejected on paper: a large frame on a slow link would never arrive |
+| **Send an empty frame to a source that is silent for 1.5 s** | Done. A restarted machine answers with a reset, and a slow one loses nothing |
+
+### What the first account got right
+
+Stalls really were judged only while most lanes were on time. That did not matter in this run, but it was a hole: see
+[stalling workers](who-gets-lanes.md#while-everyone-is-behind). The lab now counts, under overload or outside faults, only the late
+lanes that a hostile worker has held since they were last on time.
+
+A review found that weaker than the check that it replaced: it cannot see harm to lanes that no hostile worker held. Nothing in the records
+tells that from a cut link, so the excuse stays for outside faults. It no longer covers overload alone, and the report gives the old figure too.

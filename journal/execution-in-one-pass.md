@@ -11,7 +11,7 @@ Appending to each lane's list as events come would grow 512 slices a block. So t
 allocation for the block, fills it, and then hashes lane by lane. Sessions are looked up once a batch, and topics and lanes are slice indexes. A test checks
 that allocations do not grow with events.
 
-`go test ./internal/state -bench . -cpu 4`, one run on an AMD EPYC while it was otherwise nearly idle. Each block also has ten requests.
+`go test ./internal/core/state -bench . -cpu 4`, one run on an AMD EPYC while it was otherwise nearly idle. Each block also has ten requests.
 
 | Lanes | Batches × events | A block | An event |
 |---|---|---|---|

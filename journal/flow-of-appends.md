@@ -192,7 +192,7 @@ The pace above was too slow where processors are free, and too quick where they 
 
 ### Tuning again at 400,000 events/s
 
-After [turns by height](turns-by-height.md), on separate machines, one run of 14 to 18 s each. Only rows of one group compare. p50 / p99 in ms:
+After [turns by height](delivery.md#deliveries-take-turns-by-block-height), on separate machines, one run of 14 to 18 s each. Only rows of one group compare. p50 / p99 in ms:
 
 | Group | Change | Result | Kept |
 |---|---|---|---|
@@ -608,7 +608,7 @@ Offered more than it could carry, a cluster delivered far less than its peak. Th
 One measure, the time from a bundle's arrival to its execution, sizes the window. The earlier rule against floods stays, with its 30 ms, and a ceiling of 150 ms now holds
 for everyone. A single rule with 150 ms would have let floods delay honest members five times as much, so I did not try it.
 
-Each rule was switched off in turn. The first five rows are from a model of a cluster in `intake/credit_test.go`, and the rest from the simulated host.
+Each rule was switched off in turn. The first five rows are from a model of a cluster in `protocol/credit/model_test.go`, and the rest from the simulated host.
 
 | Rule | With it | Without it |
 |---|---|---|
@@ -639,7 +639,7 @@ of overload. Delays over a trip old no longer count, so the probe needs f+1 memb
 
 ### Results
 
-With brokers on slow simulated cores (`-run Twice -offered N` in `internal/producer`), 14, 20, 28 and 42 MiB/s offered gave 11.9, 12.2, 12.3 and 12.8 acknowledged. With slow
+With brokers on slow simulated cores (`-run Twice -offered N` in `internal/client/producer`), 14, 20, 28 and 42 MiB/s offered gave 11.9, 12.2, 12.3 and 12.8 acknowledged. With slow
 links instead, the old code did as well as the new, at 19.0 against 19.6 of 20 MiB/s.
 
 The clearing scenario ran for 12 s on one quiet 32-core machine, three cases side by side on cores of their own. Each cell has three runs, in thousands of events a second delivered.
@@ -684,7 +684,7 @@ A producer whose relay was silent sent an ordered ping, to learn whether the clu
 Producers away from their own standalone relay also ordered a description of the cluster every 5 s. All of that shares a queue with commits.
 
 On the simulated host, 5,000 producers with 30 ms round trips waited 15 s for a quorum
-(`go test ./internal/producer -run WaitForAQuorum -v -crowd 5000`):
+(`go test ./internal/client/producer -run WaitForAQuorum -v -crowd 5000`):
 
 | | Signed requests sent to brokers | Unsigned queries | Moves | Normal after |
 |---|---|---|---|---|

@@ -50,7 +50,7 @@ If every failure went to the handler, a worker that had merely not been given it
 My first rule waited when the event named the member's present key. That let a writer stop an *open* topic's workers, which need no key, and let a worker that was two keys behind reject honest events. Now a client waits
 only if the topic is private and it lacks the present key, which no writer can bring about. Handlers that were written before `Record.Err` would commit such an event unseen, so the worker lists it as rejected.
 
-## What an independent review found
+## What a second reading found
 
 The construction held: no key or nonce is used twice, a copied event opens for nobody, a proof's key opens one event, and a producer with an old cluster file asks for the present configuration before it sends.
 The faults were all around it. Each had a failing test first, but for the stream's, which was found by reading.

@@ -1,6 +1,43 @@
-# The whole-system simulator
+# Simulation and steady tests
 
-## Choices
+All code runs on loops, so that the real product can run on one thread and a seed replays exactly. The sections give what that cost, what it found, and where the simulator was itself wrong.
+
+## Every server and client is event-driven code on a loop
+
+### The problem
+
+The fault simulator has to run the real agreement, execution, relay, storage and client code, and a seed has to
+replay exactly. Code that starts its own goroutines cannot promise that: Go's scheduler and `select` are random.
+This had to be settled before the first line, since it shapes every package.
+
+### Options
+
+None of these was measured; the choice was made on paper, and its cost was checked afterwards in profiles.
+
+1. **Goroutines and channels, tested under `testing/synctest`.** The most familiar Go. It gives a fake clock, but not
+   an order of events, so a failing seed would fail only sometimes. Rejected.
+2. **Pure cores, with goroutine wiring that the simulator writes again.** The cores replay, but most bugs in systems of
+   this kind are in the wiring: what is synced before what is sent, what is resent after a reconnect. The simulator
+   would test a copy. Rejected.
+3. **One `Loop` interface (post, timer, off-loop work), one `Network`, one `FS`.** All logic is callbacks. Chosen.
+
+### What makes it fast enough
+
+One thread could not hash 410 MB/s and check 40,000 signatures a second. So a connection's handler has two halves:
+`Receive` runs on the connection's own goroutine and does all that needs no state, then returns a small step for the
+loop. A broker forks a loop for each of agreement, intake, execution, delivery and requests. In the simulator the same
+halves run one after the other.
+
+Payload buffers are ordinary garbage-collected slices. Pools with reference counts were rejected on paper: a bundle is
+shared by the disk writer, execution, the cache and many sockets, and one early release would deliver another bank's bytes.
+
+### The price
+
+Callbacks read less well than straight-line code, and the public client needs a thin blocking wrapper for each call.
+
+## The whole-system simulator
+
+### Choices
 
 **It runs the real broker, with no hooks.** The checks across brokers read frames on their way out, and open copies of
 disks with the real store. Callbacks in the product would have been simpler, and would have trusted the code under test.
@@ -15,14 +52,14 @@ whether or not any broker saw both quorums.
 **Votes may be lost on an open connection.** Real ones never do that. But a round in which 2f+1 ACCEPTs were sent and
 nobody decided takes very unlucky resets, and that is the round that locks exist for.
 
-## Cost
+### Cost
 
 The aim was 0.2 s a seed. It is about 0.3 s: 700 seeds took 204 CPU seconds, and 600 took 196. The profile is flat, and a
 third of it is allocation. Signatures are already a hash. With `GOGC=800`, 500 seeds took 184 s of user and 84 s of system
 time, which I put down to the heap shrinking and growing. With a fixed heap, 400 took 163 s and 11 s. Seeds with long
 faults, huge events or full windows cost about 4 s each, so they went from 1 in 17 to 1 in 40.
 
-## What it found
+### What it found
 
 | Bug | Effect |
 |---|---|
@@ -46,7 +83,7 @@ their old streams stayed listed for 30 s, so a producer went back and forth betw
 Producers now pass over an embedded relay that is not at its broker's address. That seed still takes 14 s,
 probably because after an outage a producer gives each lying relay up to 5 s.
 
-## Where the simulator was wrong
+### Where the simulator was wrong
 
 Planted bugs showed two blind spots. With leader changes switched off, the run hung and said nothing, but thinking it over
 showed that no seed needed one: every dead broker came back in the calm. Brokers may now die for good. And a broker that
@@ -62,14 +99,146 @@ simulated one now waits. The lesson for real ones stands: keep the old key until
 
 That wait was for every sound broker to know the change, which no real operator waits for. It now also makes the ordered read, and acts
 on whichever comes first. The read came first in 277 of 3,000 seeds, and no seed failed. But the wait still hid that
-[an export could be blocked for good](proving-a-change-of-keys.md#exporting-the-proofs), and it is now gone.
+[an export could be blocked for good](trust.md#exporting-the-proofs), and it is now gone.
 
 The simulated network at first let a peer of a rebooted machine wait the full 3 s, where a real kernel gets a reset. That
 was my guess for the slowest recoveries, but mending it moved their p99 only from 3.0 s to 2.5 s. Of the five over 2 s in
 300 seeds, all had keys being replaced, so that brokers were still restarting in the calm.
 
-## What a clean run proves
+### What a clean run proves
 
 A clean run of 108,588 seeds at `8fac551` proved less than I took it for. About as many new seeds then gave four failures, so the true rate was near one in 50,000.
-Two are in [what a recovery plan missed](what-a-recovery-plan-missed.md), and one in [who dials whom](connections.md#who-dials-whom). The fourth, 585623, was a broker's panic on a
-negative shift in `order/votelog.go`, which is mended.
+Two are in [what a recovery plan missed](recovery.md#what-a-recovery-plan-missed), and one in [who dials whom](connections.md#who-dials-whom). The fourth, 585623, was a broker's panic on a
+negative shift in the vote log's code, which is mended.
+
+## Stores in the simulator
+
+Splitting a broker into a voter and stores put a network, and separate fates, between parts that had shared one process and one disk.
+The handling of those faults had been worked out by reading, so the simulator had to try it.
+
+### Choices
+
+**A store is a machine like any other, and has its member's character.** The faults that took a broker now take a *server*, which is a voter or a store. So no
+fault was written twice, and a sound member's stores never lose their disks. The exception is wiping them in turn while fewer than f members are faulty, each
+once the last says that it is whole. That is the only way in which more than f members can lose what they once reported.
+
+**The operator believes the product.** A drained store is thrown away at the first status that allows it, and a copy of the remaining disks is read at that instant.
+Waiting a little longer would have been more like a person, and would have hidden five of the bugs below.
+
+**Check the cause, again.** To make stale reports order a bundle that nobody holds takes three wipes and a lying leader in the right order. So one bundle is
+stranded at one member after the calm, and the checks ask only whether its store kept it and whether a rejoin followed its loss. The four bugs planted there
+fell within 54 seeds. Filing is watched in the same way, by the names of files, and its planted bug fell at seed 6.
+
+**A third of the seeds keep no stores**, since most small clusters will run so. With zero to three drawn for every member, only one cluster of four in 256 would have had none.
+
+**Garbling spares the channels inside a member.** One bad frame in eight there would only take the liar's stores out of action, and its lies to others with them.
+Three lies of their own took its place: false manifests to its own voter, manifests in place of bundles to others, and posing as another member's store.
+
+### What it found
+
+| Bug | Effect |
+|---|---|
+| A store verified bundles until 8 MiB were unanswered, and only the voter kept a budget of signatures | A member with a budget of 200 a second cost a store 34,000 checks in 4 s, ten times the bound |
+| A bundle that was ordered and not yet in a chapter counted as safe at an unlisted store | The voter said that it lacked nothing, and the store was thrown away with its member's only copy |
+| The same, while that store's slow disk was still writing it | The same. It came in 1 of 700 seeds after the first was mended |
+| Stores answered for a later chapter first. Intake then forgot the earlier one's bundles, while it still counted as only awaited | The same, by a third way |
+| A bundle at an unlisted store was reported and not yet ordered, so it counted for nothing | The same, if the next block ordered it. It now counts for 2 s, and then the report is taken back, so that no relay can hold up a drain |
+| A voter that listed no stores replayed its blocks before its old stores had connected, and kept no account of their bundles | The same |
+| One of two copies within a member rotted. The chapter stayed whole, so nothing was mended, and reads took the first answer | A member that had an event could fail to serve it for good |
+| A damaged copy of the label had to be rewritten at the start | A store with a full disk could not start, though the other copy was sound. Nor could a broker |
+| A lease began to end by the calendar too, and a calendar that stepped forward and back revived it with no renewal | A lane that was refused meanwhile was never taken up again. It came in 3 of the first 2,127 seeds after that change |
+
+None lost an acknowledged event, since other members had copies. But each of the five in draining made an honest member one of the f without saying so.
+
+### Where the simulator was wrong
+
+Two planted bugs passed 400 seeds at first. A voter that took any broker for its store was saved by its call back to the store's address, so no
+check at the end of a run saw it. A home that checked no event was never called a liar. Both are now checked on the wire.
+
+The first seeds with stores were clean so soon that I doubted them. In 1,600, only 80 had drained a store and 129 had cut one off. Seeds that strike stores three times as often
+then found most of the bugs above, three within 900 seeds.
+
+The simulated operator had replaced a broker's key and kept its certificate, which no real broker accepts. Nothing had minded until stores knew their voter by that key.
+
+Some failures were the simulator's own. It shrank an idle store's disk below one page. A gap grows without a new checkpoint when a store is full, or answers late for a chapter, or when execution is late. An unreported copy backs no
+acknowledgement, so a drained store may take one with it. After a recovery, liars and one honest broker can lead the rest to any term below the plan's. And two emptied brokers
+whose cluster file had neither survivor's address could never find them: the manual now says to hand out the newest file.
+
+Two of 39,127 seeds ended with history that could not be read, which looked like lost data. In both, a store died by freezing while an earlier freeze still ran, and the end of that one woke it.
+Its voter rightly counted its disk, and the check left it out as dead. Both pass if that disk is read too. Counting it would have kept a death that is none, so a dead store now stays frozen.
+
+One of the next 23,476 seeds stopped with two of four brokers waiting to rejoin. One was wiped, and the other was meant to have lost only a needless vote. But two strikes had picked the same vote,
+and the second found its signature in a certificate, in the frame of the log's newest 14 decisions. Marking that log was right. A strike now hits only the place where the vote was when it was picked.
+
+One stall is a real limit. A voter with stores takes no guests, so when a member's own voter is dead and nobody runs a standalone relay, its producers cannot write.
+Seeds with a faulty member therefore have one.
+
+### What 50,000 more seeds found
+
+| Fault | Cure |
+|---|---|
+| A voter that had been frozen was 130 blocks behind. It took back its reports of a draining store's bundles, and said that it lacked nothing, though the others had long since ordered them | The store counts until the rejoin is ordered, and what is ordered meanwhile is read from it and copied |
+| A write failed at a full store just before a checkpoint, and the count of missing blocks was a tick old. A lost bundle also stopped counting as soon as its new write began | The count is made again before each checkpoint, and a bundle stays in it until it is synced |
+| While a member's last store drained, a new chapter passed for whole before its bundles were filed. They were on the voter's disk, so nothing was lost | With no store listed, such a chapter is a gap |
+| An empty folder on a full disk stopped its process | The label waits for room, unless it replaces an older format's |
+
+Three more kinds of failure were the checks' own. They did not know that a store can be set aside, that a thief can mislead a recovery as a liar can, or that a voter shows a store
+for a second after it has lost power. I could not make a seed need the allowance for gaps that late execution shows, in about 1,200 with jumps and stores, so it now holds only for blocks that were decided near trouble at a store.
+
+## Three rare seeds, and two ways to lock a member out
+
+Of 39,367 seeds, three failed with no disaster in them. Each was traced on the commit that it failed on.
+
+**A report that the disk did not back** looked like lost data, and was not. The bundle was synced at 9.242 s, a block closed its stream at 9.246 s,
+and the broker freed it and wrote a checkpoint. Its report at 9.256 s still named the bundle, because intake told agreement only when it held more.
+Telling it at every block would still race with the next report. So agreement now leaves out what its own state has passed, and that state has
+each block before intake does.
+
+**A gap in a whole history** came from the scrub. It kept a chapter's places across a refill, and then found a bundle missing from the old places. Reopening
+the chapter in the scrub alone would leave the same race to every reader, so a failed read now looks at the current places before it notes a gap.
+
+**One version of a group with two contents** spanned the upgrade. A worker without lanes left at height 56, under the first rules, which kept the version.
+The check could have skipped that pair. Raising every version at the upgrade took one line, and keeps the promise for every description after it.
+
+With their fixes, the last two seeds gave the same log up to the failure, and passed. The first fix changes reports, and so the whole run.
+
+### A new CA alone
+
+Such a broker is out until it has an exported cluster file, and was not counted among those awaited.
+
+| Option (on paper) | Verdict |
+|---|---|
+| Await its next report | Its broker key is unchanged, and links are checked only twice a second, so a report from just before it is cut off would count |
+| Await its rejoin | A broker may start without one, and would be awaited for good |
+| **Refuse a new CA without a new broker key** | Chosen. A new card has both anyway |
+
+A new address alone needs no exported file, so it is not awaited.
+
+### A thief with all of a member's connections
+
+A test over TLS showed that a worker's key could use up its member's connections and so keep out the admin. The member's budget of unhandled frames was shared in the same way.
+Closing a connection of the key that has most would mend only the first. An account of their own for a member's admins mends both. The price is that a hostile
+member has two accounts on the channels that admins may call. Its rates are still charged once.
+
+## Tests that pass on a busy machine
+
+A test that fails one run in ten teaches people to run it again. So I ran the whole of CI on a 32-core machine whose load average was 100 to 180, and `go test ./...` on two of its cores, and looked for the cause of each failure.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `address already in use` at a cluster's start | Two tests picked the same free ports before either had bound them | A claim listens on the port below its block of 99 for as long as it needs them. The lab already did so for itself |
+| Six clusters not ready within a minute, under the race detector | One package started up to 32 at once, beside every other package | CI runs four tests of a package at a time. A longer limit would have left the later waits just as starved |
+| A fault aimed at the leader struck nothing, in 2 of the small scenarios at a load average over 250 | Seven handshakes outlasted the 400 ms in which the lab asked who leads | It connects and asks 2 s earlier too |
+| A lane's epoch began one past what kcat had printed | kcat drops a message that it polls as SIGTERM arrives, and then commits it | The test stops kcat only while no event is on its way |
+| Events never reached a KafkaJS consumer after the gateway's crash: once in CI, then in 1 of 40 runs with its log on | KafkaJS treats a failed search for the coordinator as fatal, and the gateway was down at that instant | The test's client starts a new consumer on that error alone, as the docs now tell users to, and exits on any other |
+| The set-up page's commands hung, once, on an earlier commit | Not reproduced. The guess was a broker that ignored SIGTERM. But the page also waits for `status` to show a replaced broker to a client with the old cluster file, and that commit had a race there which was mended three minutes later | None |
+
+Passing open listeners to the servers would close the gap between choosing and binding too. It does not help a broker that is a process of its own and is restarted, which is most of them.
+
+The small versions of all the scenarios (`-scenarios`) stay out of CI. Their one run here took 3 minutes and had the two failures above, which is too little to call some thirty more real-time runs reliable.
+
+### The kept data folders
+
+A fixture goes stale in three ways. Certificates expire, so the test renews them with the CA keys that it holds. Retention would trim the events, so it is a century. And brokers' addresses are signed into the cluster file, so they are names under `.invalid`, which the test's dialers lead to that run's ports. Running it on the simulated host would have avoided all three, but that has other signatures, and no real files.
+
+With the standard library's clock shifted by a build overlay, the test passed 20 years after the fixture was written and 3 years before. I had first made it skip on an earlier clock, wrongly sure that the brokers would order nothing.

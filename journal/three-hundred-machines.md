@@ -1,6 +1,6 @@
 # The whole case on 300 machines falls to a quarter
 
-This is an open problem. It is written down so that the next try need not start from nothing.
+This is the problem that led to [stores](stores.md), as it stood before them.
 
 ## What happened
 

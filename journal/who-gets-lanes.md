@@ -1,8 +1,123 @@
-# Who gets lanes when members misbehave
+# Stalling workers, and who gets their lanes
 
-This replaces the strikes of [stalling-workers.md](stalling-workers.md). How a stalled lane is recognised is mostly as described there.
+Each version of the rules added a step. The first recognised a stalled lane, and gave strikes. The second replaced strikes by a ceiling and mild penalties. The third has members take turns with a late lane.
 
-## The problem
+## Telling a stalling worker from a slow one
+
+### The problem
+
+Two hostile members must not keep more than 5% of lanes late for over 30 s. Yet an honest call that takes 30 s must not
+be punished. For one lane the two look the same for those 30 s, so no single age limit can do both.
+
+### The choice
+
+Count lanes. Slow honest calls are few, and an attack needs many. A member with no strike may have one late lane for
+each 64 of the group's, for eight times the stall age. Two members can so hold 3% of lanes. Past that count the plain
+stall age applies to all of its late lanes.
+
+The rules were tried against modelled workers that drive the real group core (`stall_test.go`): 256 lanes, 30 honest
+workers, two hostile members, and default settings. A lane counts as on time with under a second's events waiting.
+The figures are the last moment, in a 90 s run, at which under 95% were.
+
+| Attack | First rules | Now |
+|---|---|---|
+| 24 idle workers, or 24 that drip | 15.5 s | 10.5 s |
+| 1,000 idle workers | 15.5 s | 10.5 s |
+| 100 joins a second, each dead in 0.5 s | 1.6 s | 1.6 s |
+| 20 joins a second, each dead in 4 s | 9.1 s | 8.0 s |
+| 20 joins a second, each dead in 25 s | 24.9 s | 14.9 s |
+| Stall some lanes and serve the others | 35.4 s | 25.4 s |
+| Old workers pass lanes between the two members | never, 12% on time | 12.1 s |
+
+The last row's first figure was taken after the deadline below had been shortened.
+
+On real processes, `tallylab run scenarios/hostile/rogue-workers.toml` sets 80 idle, dripping and flapping workers against
+50 honest ones on 512 lanes, at 5,000 events/s, while two brokers call every worker silent. In three runs, lanes on time
+fell to 39, 43 and 43%, and were back at 95% for the rest of the minute after 10.9, 12.4 and 12.2 s. The first run was
+before departures were counted. No honest worker lost a lane. The machine was overloaded by other work, so these runs say
+nothing of latency.
+
+### What failed
+
+- **Stalling in turn.** Lanes taken from one hostile member went to the other, which had served its own lanes well.
+  Each wave waited out the 10 s handoff deadline. An owner that has stalled has had its time, so it now gets the
+  stall age if that is shorter.
+- **Passing lanes back and forth.** Each new member gets a fresh stall age with a lane, and only short sessions counted
+  as flaps. So two members lined up thousands of old workers, and each left after 4 s. Now a departure that leaves a
+  lane past the stall age counts against the member. An honest machine that dies leaves lanes about 3.3 s old, and is
+  not counted.
+- **Six times the stall age** for the few slow lanes is 30 s, and took the lane from the 30 s handler. It is eight.
+- **Holding back a lone member.** After a strike a member gained one lane at a time, even from its own workers when no
+  other member had any. A penalty now applies only in favour of someone.
+
+### Rejected on paper
+
+- **Act only while most lanes are on time.** With 1,000 idle workers the hostile members held 88% of lanes, so that
+  test would protect them. The group also counts as healthy if most members are on time.
+- **Bar a member for a time, then trust it again.** It would take its full share and stall it again. One lane for each
+  wait keeps the lanes at risk to a few.
+- **Spare any owner that commits more than most.** One hot lane would let it stall all its others. The late lane itself
+  must be moving too.
+
+### While everyone is behind
+
+Nothing was taken while most lanes and members were late. With honest workers that handle half of what comes, idle and dripping ones
+so kept their lanes for all of a 90 s test. Age cannot tell them apart there, since every lane grows older, but progress can. A lane is
+*neglected* if it gets under an eighth of what a typical member's lanes get, and under a sixteenth of its own events. Such a lane's
+clock runs as usual. The typical member, not the typical lane, is the measure, since hostile workers may hold most lanes. In an outage
+all sums fade together, so nothing counts unless most members still commit an eighth of their load.
+
+| Under a part of the typical pace | Idle workers held over 5% of lanes until | Dripping ones |
+|---|---|---|
+| No rule | the end | the end |
+| A sixteenth | 20.3 s | 30.8 s |
+| An eighth | 17.8 s | 17.8 s |
+
+A review found that the sums do not all fade together. A lane that was quiet has no progress to fade, so with its first events in an
+outage it counted as neglected for the seconds that the others' pace took to fall. In a modelled 40 s database outage, 8 such lanes
+were taken from honest workers 11 times. A neglected lane's clock now stands still in each review in which most members committed
+nothing. The table's last row is unchanged. A higher floor for the pace was rejected on paper: it would have to suit every stall age.
+
+### While a part of everyone's lanes is behind
+
+Every voter and store lost power for 4 s, at 400,000 events/s with 340 workers, and healthy workers then lost 103 of 512 lanes. I expected silence, or deadlines missed in the backlog.
+But the records show that all 103 were handed over in good order, as stalled, most of them in one review 9 s after the cluster came back.
+
+The brokers had served the backlog unevenly. The group handled 410,000 to 650,000 events/s, most lanes were soon on time, and the rest got less than came. So the group counted as healthy,
+and each of the seven members looked like an owner at half pace: they lost 10 to 23 lanes each. Moving a lane between two such members cures nothing, and holds both back for a minute.
+
+| Option | Outcome |
+|---|---|
+| Go on excusing for some stall ages after most lanes were late | Rejected on paper. Going by the time of the moves, the group was last unhealthy about 3 s after it came back. So any brief lateness would give a hostile owner as long |
+| Excuse while the group commits more than comes | Rejected on paper. Producers were sending their own backlog, so the lag stayed near 1.5 million events for 6 s |
+| Excuse while most members have more than a few late lanes | Rejected on paper. Two hostile members need only two slow ones, and can make those by passing on late lanes |
+| **Excuse while 2f+1 members each have more than a few lanes that went past the stall age in their own hands** | Done, under the third rules. It needs no new state or constant, and f+1 of those members are honest |
+
+In the model, with every third lane at half pace for 30 s, 215 lanes were taken and all seven members were held back. Now none are. It also closed a hole that I had not looked for:
+beside five such members, two idle ones kept over 5% of lanes late for the whole minute, and now do for 10.8 s. The twelve attacks above take as long as before.
+The price is that an owner at half pace keeps its lanes for as long as f+1 honest members are slow too.
+
+The real run was not repeated for this entry. Lanes that got next to nothing in it would still move, and the uneven delivery itself is unchanged.
+
+### Catching up just in time
+
+An owner that catches up just before each stall age keeps its lanes. I weighed counting how often a lane is late. The owner would then
+catch up just before half the stall age, and honest handlers with 3 s calls would be moved, which is no different from halving the
+setting. So the docs state the delay that it can cause, and a test shows both sides: 0.5 s inside the stall age it keeps its lanes,
+and 1.2 s past it they are taken.
+
+### The lag that operators see
+
+Lag went by steady time, so that no clock could move it. But steady time skips outages, and a wait of 108 s showed as 62. It now goes by block time, the calendar of the events' own dates, and is never
+less than the age. Stalls and the `late` problem still go by the age, or every lane would be stalled when a quorum returns. The price is that lag reads high while 2f+1 clocks are ahead.
+
+A group made on events of nine minutes showed 9.5 s. Execution cannot read an event's date, but retention remembers every lane's end at up to 48 checkpoints, so a new group takes its first marks from those.
+
+## Who gets lanes when members misbehave
+
+This replaces the strikes of [another section](#telling-a-stalling-worker-from-a-slow-one). How a stalled lane is recognised is mostly as described there.
+
+### The problem
 
 Three faults had one root: nothing bounded a member's lanes, and a penalty worked by refusing it lanes, whoever got them instead.
 On the modelled crowd, which drives the real group core:
@@ -11,7 +126,7 @@ On the modelled crowd, which drives the real group core:
 - Six members with one crash-looping worker each earned strikes. After a deploy the seventh held 244 of 256 lanes.
 - An owner that committed 60% of an ordinary lane counted as flooded, and kept it 72 s behind after three minutes.
 
-## The choice
+### The choice
 
 A member has a ceiling on its lanes. A penalty is a limit that starts at the lanes which the member has on time, so it takes nothing
 away and a deploy keeps them. It rises by doubling steps, and ends a minute after its last cause. Since it is so mild, it needs no proof
@@ -37,7 +152,7 @@ On real processes and a busy machine, `scenarios/hostile/rogue-workers.toml` was
 lost a lane. At a fifth of its rate it missed its 30 s, with 33.5 s, where the first rules took 52.9 s. Events there kept waiting about 3 s, I think
 because a dripping worker nearly keeps up with so quiet a lane. That is inside the stall age, which no rule touches. Each is one run.
 
-## What else was tried
+### What else was tried
 
 Each row changes one thing in the chosen rules.
 
@@ -54,12 +169,12 @@ Each row changes one thing in the chosen rules.
 On paper I rejected counting a member's workers up to a multiple of the median member's. That bound changes with every join, so it
 would move lanes that need not move, and members with one worker each could pull it down.
 
-## What remains
+### What remains
 
 Sessions and real workers look alike, so a small fleet cannot be both protected from a flood and spared from overload. The ceiling
 chooses the second below about 22 honest workers. Two hostile members can hold two thirds of the lanes while they keep them on time.
 
-## A second look
+### A second look
 
 The figures above are for the rules as first written. Trying honest fleets of other shapes on the modelled crowd showed three faults.
 
@@ -87,7 +202,7 @@ With these changes `rogue-workers.toml` was back to 95% of lanes on time after 2
 The slow case is close to the limit for a plain reason. A dripping worker handles two events a second, and at that rate each lane gets 1.95. So it
 is a worker at full stretch whose lanes wander between the lab's 1 s and the stall age. I added no rule for it, since `stall_age` is what says how late is too late.
 
-## Beside six workers
+### Beside six workers
 
 A flooding member held 81% of the lanes beside six single workers, and needed only 26 sessions for it, since groups of up to 32 were always even. The ceiling yielded so early because it could not
 then correct itself. Now it can, so it starts by giving a worker up to one lane in 8, not in 32. It does so only beside more than f other members: easing takes most members to be overloaded, which one small member beside a large one is not.
@@ -114,10 +229,86 @@ The lateness came back each time that a step was taken back. Now it comes once. 
 Keeping groups of up to 32 even, and bounding only larger ones, would let a flooder stop at 26 sessions and hold its 81%. The price of keeping steps is that a flooder which is there during an overload
 keeps what it gains, up to that 81%, until it leaves or the group passes 32 workers.
 
-## Within 15 s
+### Within 15 s
 
 Eleven of the twelve modelled attacks are contained in 6 to 12 s, and the test now holds them to 15. In the other, the second member serves its own lanes and stalls those that it is given from the first, which takes 26.4 s.
 Such a lane has twice the stall age, so that one which nobody can advance moves ever less. I kept that: by my arithmetic, without it the second wave would still end after about 21 s, and a member can start an attack of its own whenever it likes.
 
 On real processes, `rogue-workers.toml` was contained after 11.6 s at its own 5,000 events a second. It took 17.6 s at 1,000 under the rules before these, and I think for the reason given above: a dripping worker
 nearly keeps up, so its lanes reach the stall age late. Two runs on a machine with eight times more work than cores failed, with about 51 s. In the one that I read, the backlog was gone as soon as usual, and all lanes slowed later. Each is one run.
+
+## Who gets a late lane next
+
+### The problem
+
+No f members should be able to keep a lane still, and two could. The assignor gives a loose lane to the worker with the fewest, and a worker that has
+just joined has none. Each new member also gets a fresh eight stall ages with a lone late lane. So two members passed one lane between idle workers for
+all of a 12 minute test. Handing it over every 30 s drew no penalty. The [earlier rules](#telling-a-stalling-worker-from-a-slow-one) were tried only against attacks on many lanes.
+
+Reading the code showed a second way, for one member alone. A group reviewed its lanes before it granted those that the block had freed, and it skipped
+lanes with no owner. An owner that released its lane in every block got it back each time, and was never judged.
+
+### The choice
+
+A lane that is past the stall age keeps a list of the members that have had it, until it is on time again. When it is loose it goes to a member that is not on
+the list, or else to the earliest. No member on the list can take it by joining. A group now grants freed lanes before it reviews.
+
+The figures are from modelled workers that drive the real core (`pass_one_test.go` and `turns_test.go`), with seven members and a stall age of 5 s. Each is
+the time until an honest member has the lane. "Never" means the whole run, of 12 minutes in the first two rows and over 4 in the rest.
+
+| The hostile members | Before | Turns | Turns that share their patience |
+|---|---|---|---|
+| Pass it on when asked, at the deadline | never | 129.6 s | 59.6 s |
+| Pass it on every 30 s | never | 60.4 s | 43.6 s |
+| Pass it on every 39 s | never | 78 s | 49.9 s |
+| Drip, and pass it on every 30 s | never | 60 s | 44.4 s |
+| Pass it on while all honest workers are behind | never | 60 s | 40.9 s |
+| Release it in every block | never | 40 s | 40 s |
+
+The first 40 s cannot go, since an honest call of 30 s must keep its lane. But the next member need not have as much again, doubled. So the first 2f-1 turns
+share those eight stall ages: enough turns for f hostile members, and the honest ones that they take the lane from by joining. The price falls on an honest call of over
+40 s. By my arithmetic, one of 50 s now ends after about 135 s and three moves, where it took 95 s and one. Nobody is blamed for the two short turns.
+
+In the simulator, f members time their joins in the same way. With turns taken out, all 16 runs with seven brokers failed, and with them none did.
+
+### What failed
+
+- **Ending the turns while most members are behind.** It seemed safe, since such lateness is nobody's fault. But an honest member's first commit
+  excused the lane, and a hostile join took it back. The lane got one commit in 40 s.
+- **Pinning the lane to its owner.** A group in a backlog counts as healthy for a moment when several members join at once, so lanes could be pinned away from the
+  very workers that came to help. I dropped the pin for that reason, without running the case.
+- **Only overruling the assignor's plan.** The assignor chose the same forbidden lanes each time, so a member that was held back regained none. Its penalty ran out
+  untested, and two idle members then took 54 of 256 lanes at once. An honest member would have starved in the same way. The assignor now picks another lane.
+- **Starting the turns at the stall age,** half a second before a lane is taken. Members whose workers kept leaving then lost their lanes with no blame, and their
+  limits grew until under 95% of lanes were on time, 69 s into the attack.
+- **Sending a loose lane to whoever was in turn.** The audit found it, on an overloaded machine: honest workers died with lanes 14 s old, counts were 5, 4, 3 and 4 for a moment,
+  and one lane moved twice. A member that is not held back may now keep its lane, since that restarts no clock, and two loose lanes exchange their places where that
+  keeps both in turn. A lone lane that has passed through two members can still cost one more move.
+  That move cannot go: the worker with the fewest is out of turn, so either the counts stay uneven or another lane follows. The audit and the lab now allow one move for each such lane.
+
+### When the hostile members are most of the group
+
+A second reading found that turns never began if two hostile members worked beside one honest one. Most members had stopped, which is how an outage is recognised, so their lanes
+were excused for ever. Now stopping shows an outage only if more than f members have stopped, or no other has workers. Otherwise a lane that commits under a sixteenth of its own
+events is neglected. The figures are from `minority_test.go`: the hostile members start with 60 or 64 lanes of 64, and each is the last moment of 90 s at which they kept many late.
+
+| Beside one honest member | Before | Compared with the best member's pace | Compared with the lane's own events |
+|---|---|---|---|
+| That keeps up | the end | 20.3 s | 20.3 s |
+| That has no lane | the end | 20.8 s | 20.8 s |
+| Whose lanes get no events | the end | 55.3 s | 20.3 s |
+
+About half of the 20 s is the fading of what they had committed before they stopped. A lane that got no more events was excused too, since nothing is under a sixteenth of nothing. One with no progress now counts as neglected.
+
+When the honest member was behind as well, the two that had lost all their lanes counted as on time, and so as most members. That makes the honest one the exception, so a member that is held back and has no lane no longer counts.
+They then kept at most the six lanes that their penalty let them try.
+
+I first meant to call the group healthy whenever at most f members are late. I dropped that without running it: two overloaded members would lose every lane to a third, be on time for having none, and take them all back.
+Outages and backlogs that two, three or four members share move nothing in the tests. A member that drips through a backlog with no new events still keeps it while most are behind.
+
+### Rejected on paper
+
+- **The next member by number, once a lane is eight stall ages old.** It needs no state, and an earlier trial of it freed the lane in 60 to 130 s. But all of one member's
+  lanes would go to a single neighbour, and age alone would put every lane of a backlog in turn.
+- **A lot drawn from the block's hash.** A member chooses the block in which it lets go.
+- **A penalty for leaving a late lane.** An honest deploy during a slow call does that, and a penalty does not decide who is next.

@@ -1,0 +1,212 @@
+# Recovering from more than f lost disks
+
+The admins of 2f+1 members sign a plan, which stays outside blocks. Marked brokers then wait for the lock of every whole one, and no id or epoch is used again. The first design had neither of those last two rules, and the sections show how its faults were found.
+
+## More than f lost disks
+
+Three empty disks of seven stopped the cluster for good. Marked brokers are right not to vote, so the way back had to be a decision of the members, and one that cannot be misused.
+
+### What the statement must say
+
+My first sketch named only a height, above which marked brokers may vote. Going through it as a liar would showed four holes, and each now has a test that fails without its fix.
+
+| Hole | Fix | Without it |
+|---|---|---|
+| The lost brokers decided and acknowledged a block, and the whole ones only locked it. Marked brokers show no lock, so a quorum of CHANGEs can miss it | The statement carries the latest lock, and all adopt it | A fork in the test, and at seed 224 of the simulator |
+| Marked brokers vote again in rounds that they have forgotten | They skip 2²⁰ terms, by ordinary complaints | The simulator fails at seed 50 |
+| Blocks that were given up still prove themselves | Earlier terms are ignored | A broker went on from block 51 to block 60 of the old history |
+| A broker that missed the plan crosses that height later | Peers show it the votes of the first new block | A fork at height 53 |
+
+I weighed, and did not build, two other ways:
+
+- **Ordering the statement in a block.** That changes what a valid block is, and a stopped cluster cannot vote for new rules. Keeping recovery outside blocks made it work for clusters of the first rules with no branch.
+- **Storing the statement, so that it survives a restart.** A stored statement can be restored from a backup along with an old vote log, which is the very fault. It names the nonces of the brokers' present runs instead, and
+  lives in memory. The price is a new plan if brokers restart before it is applied.
+
+The votes of the first new block were in memory too at first. [They are now on disk](#what-a-recovery-plan-missed).
+
+### Checkpoints with too few holders
+
+An empty disk needs f+1 offers of one checkpoint, and with three of four disks lost there is one. I did not want admins to vouch for a hash that nobody can check. They need not: the last blocks hold 2f+1 signed
+reports, each with its broker's latest checkpoint, so the lost brokers' word survives. The export uses the same reports, which is why one whole folder can prove its own events.
+
+### What it cannot do
+
+If every copy of an ordered bundle is lost, its block cannot be executed. Skipping it would change execution, and cutting the history before it would mean rolling back whole brokers. The plan says when no broker has executed the last block, and the export is the way out.
+
+### Measured
+
+Seven real brokers took 60,000 events from one producer, and lost three disks after about 20,000. I ran that with the three wiped, with them restored from marked backups, with a fourth broker down as well, and on a cluster founded by the released build.
+Each time `recover apply` returned in 0.08 to 0.12 s, the producer finished without a restart, every acknowledged event was at its offset, and the export of three folders matched `consume --json` line for line.
+
+The simulator passed with the lock left out, at first. Wiping disks at a random moment, or just after a decision, almost never leaves a block known only to the lost ones. It now withholds ACCEPTs from the survivors first.
+
+## What a recovery plan missed
+
+A second reading of the recovery code found these. Each has a test that was seen to fail first.
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| A broker that has jumped to a checkpoint has no votes for that block, so the plan took a lower height and dropped the broker's lock | A plan for height 10, where a lock at 12 was shown | A lock proves the height below it |
+| In a second recovery, given-up blocks beat a lock of the new history | A plan for height 50 of the old history, not 10 | Locks count for the latest term too |
+| The author chose the challenge, so equal challenges proved nothing about time | Accounts from before a loss made a plan | The challenge is the nonces of all the runs, which costs a second round of calls |
+| Once the others had restarted, a liar could lead an empty broker into the old history | A fork at height 58 | The votes of the first new block go in a file |
+| The export took a given-up folder's checkpoint because it was higher | It printed 201 events where 2 stood, and no doubt | A later term at a lower height rules a checkpoint out |
+| The plan named one checkpoint | See below | It names all that are proved |
+
+### The checkpoint that was there all along
+
+Seed 294 of the simulator at f44e10e never made progress after a recovery. The guess was that retention had removed the bundles that the other brokers needed. Printing the plan showed why they could not jump over them:
+it named no checkpoint. The survivor had restarted, and so offered only its newest, of height 47, which no report in a block named yet. Three brokers had signed for the one of height 42.
+A test with those steps failed on the tree of the day too.
+
+An account now lists every checkpoint on the disk, each with a block whose reports name it. Bare reports would be smaller, but a liar could then bring back a checkpoint of a history that an earlier recovery gave up: only a block shows its term.
+No signature covers a checkpoint's size, and its only holder may withhold it, so brokers try all in turn, smallest first.
+With the account cut down to the newest checkpoint again, the simulator failed at seed 314. After the later fixes it passed 10,000 seeds, probably because brokers now keep the last proven checkpoint too. Only its own test guards it.
+
+### Wrong guesses, and what is left
+
+I meant to catch a broker in the old history by comparing each block with the hash of the one before. Blocks hold no such hash, and adding one would not help under the first rules.
+
+An account is no promise: a broker may still lock a block after giving one. To have it stop voting would let any one admin halt the cluster. To have marked brokers wait for every whole one would let one liar block every plan. I built neither at first, which was [wrong](#an-account-is-no-promise).
+
+Going back to the last block that can be executed, when every copy of a bundle is lost, would mean cutting the vote logs of whole brokers. I did not build that either. A test now shows that the plan sees this case, and that the export gives all the events before it.
+
+### A block that only a liar held
+
+After 108,588 clean seeds, 29,544 new ones had two failures. In seed 556598 at `5a3a4f5`, only a liar had seen a block decided. It showed the block to the plan's author and to no broker,
+so every plan waited for it. The statement now carries that decision, which brokers take as they would from a peer. Planning from the block before it would have given up
+a block that an honest broker might hold. A liar that alone holds two blocks in a row can still stall a plan in which it is heard; no seed has shown that.
+
+Seed 505184 was the simulator's own fault. Its admins proposed an upgrade every second through an outage, lost the answers, and never approved the copies that filled every member's limit.
+
+### Each danger, and what prevents it
+
+| Danger | What prevents it |
+|---|---|
+| A broker lies in its account | A plan believes a block or a lock only with 2f+1 votes, a checkpoint only with f+1 signatures, and a change of keys only with its approvals |
+| The author leaves out the proof of a change of keys | Each account signs the version of the last change, and a plan that does not prove it is refused |
+| A liar adds the proof of a change that is not yet in force | Votes for a block from before the change count under the former keys. The plan names any broker whose lock it cannot check |
+| The author uses accounts from before the loss | Every account repeats the nonces of all the runs in the plan, so it was given after they began |
+| A liar shows the plan's author a block, and withholds it from brokers | The plan carries its highest block with the votes for it |
+| A liar shows WRITEs that were cast ahead of an undecided block | A lock on a block that is marked as ahead proves the height below it only if f+1 have signed for a checkpoint there |
+| A liar offers a checkpoint and withholds it | The plan names every checkpoint that f+1 have signed for, and brokers try them in turn |
+| Too few brokers can execute, and the others restart or are slow to fetch | A broker keeps the last checkpoint that f+1 reports in a block name, and all after it, while it has room. One that is held up before a recovery takes that checkpoint from any peer |
+| A marked broker votes twice | Votes go on 2²⁰ terms past the last proven one, and no lower than 2²⁰ times the plan's Unix time, where it cannot have voted |
+| A signed plan is used again after another loss | It names a nonce of each broker's present run, and a broker keeps its mark until its rejoin is ordered |
+| An earlier plan is replayed while a broker catches up for a later one | It keeps the one with the later term |
+| The cluster has moved on since the plan | A broker refuses it once it or f+1 peers are past the plan's block |
+| Liars show a later block afterwards | Brokers that took the plan ignore decisions of earlier terms, and so does every broker that is past the first new block |
+| Late votes complete a block that the plan lacks | A broker that took the plan takes that block after all once 2f peers are past it, or a later plan is, unless it has locked another or is shown the votes for one |
+| A broker missed the recovery, and holds or is given such a block | Brokers keep, and show every peer, the votes for the first block after a recovery, and the later term wins |
+
+## Recoveries that stalled
+
+Seven of 39,367 simulator seeds at 1e2985c made no progress after the loss of all disks but f+1, and so did seed 111346 at 0edfdbf. There were two causes. No seed asked for more than the manual promises.
+
+### A block that was decided while a plan was on its way
+
+Seeds 230156, 291714, 320309 and 370010. Votes completed a block after the accounts were given. The brokers that took the plan ignored that decision for as long as they ran, and those that had it never voted at its height again.
+In 370010 one broker stayed behind while the rest went on. In the others neither side was a quorum, and further plans changed nothing.
+
+| Option | Result |
+|---|---|
+| Take an old decision of the block that the plan keeps | Built first, and dropped. It does nothing when the plan has no lock, and it failed the test that brokers stay at the plan's height when others show the old history |
+| Take it once f+1 peers are past it | Not built. The liars and one honest broker that was not heard are f+1 |
+| Take it once 2f peers are past it | Chosen. The rest are no quorum without this broker, which refuses if it has locked another block in the new terms |
+| Take it once a later plan is past it | Chosen too, since with f brokers dead there may be no 2f peers |
+
+The second plan needed two more changes. In 320309 it took the late decision for one that was given up, though the same block was locked in the new terms. And a late block can clear the last mark, after which `recover plan` said that there was nothing to recover from.
+A broker that takes a block on a later plan's word relies on its peers' seams to tell it from a given-up one, as a restarted broker does.
+
+### Too few brokers that could execute
+
+Seeds 200658, 221791, 221795 and 111346. One survivor was far behind in execution, so fewer than f+1 had a recent checkpoint. The others could fetch the blocks and so voted, but the bundles that they needed next were on no disk that would give them.
+Only a plan lets a broker take a checkpoint from one holder. In 200658 and 221795 a power loss made all forget the plan. In 221791 the holder went on executing, and removed every useful checkpoint that the plan named within two seconds. Blocks kept coming, so no new plan was possible.
+
+To store the plan would have cured only the first two. To store 2f+1 signatures with the stable checkpoint would bring back the danger of one from a given-up history. But a broker that orders has the decided blocks, whose reports prove checkpoints, and reads them again at each start.
+So it takes the last one that f+1 reports in a block name, and every broker keeps that one and the chapters after it while it has room. This is allowed only for execution that is held up before a recovery: otherwise brokers could jump over chapters that too few have copied.
+
+### Measuring it
+
+A scratch build that put a disaster in most seeds found neither cause in 2,000 seeds. It had to be made harsher: a survivor kept down before the loss, a power loss just after the plan, and votes held back until a second plan is made.
+That build failed 15 of 1,000 seeds before the changes. With all but the change to `recover plan` it failed seed 817, which is how I found that one.
+
+## An account is no promise
+
+At 9d8c7ae, two liars and one lost disk forked the log in a recovery whose plan said that nothing was lost. The whole brokers went on voting in the old term after they had given their accounts.
+The liars showed them a WRITE that they had held back, collected the ACCEPTs, and so had a decision that the plan knew nothing of. The manual had named late votes as a danger, but blamed them on broken links. The test that shows the fork cuts no link.
+
+| Option | Result |
+|---|---|
+| A broker stops voting when it gives an account | Not built. Any one admin could halt a healthy cluster |
+| A second round of calls and signatures, in which brokers promise | Not built. Admins would sign twice, and the promise would need a record of its own on disk |
+| Marked brokers wait for 2f+1 CHANGEs, as a leader does | Unsafe on paper: the one honest, whole voter for the block may be among those left over |
+| Marked brokers wait for the CHANGE of every whole broker, and take the latest lock | Chosen. A CHANGE already says "I have left, and this is my lock", is signed, and is synced first. It only had to go to everyone |
+
+I had turned the last one down before, because one liar can then block every plan. That is true, and `recover plan --without` answers it. Leaving out a liar costs nothing, since it was counted against the 2f already.
+
+I first meant the wait to end with the plan's height. But a marked broker can be carried past that height by a late decision, and the next height is safe only if the plan's height was right. So the wait lasts until the CHANGEs
+come at some height, or the broker's rejoin is ordered. The argument in the manual then needs nothing from the accounts but who is whole.
+
+Two tests had brokers that are whole in the plan send no CHANGE at all, and expected progress. That is now a stop, by design. In both, the CHANGE now arrives, and all else is still withheld.
+
+The simulator had never found the fork, since its liars forgot their votes with their disks. They now keep the WRITEs that the survivors missed, and show them once a plan is made.
+With a disaster forced into nearly every seed and the wait taken out, 6 of 150 seeds forked. With the wait, none of 2,500 did; 883 of them showed late votes, and 441 liars had to be left out.
+
+### A proof that hid a lock
+
+No signature covered the proofs of changed keys in an answer, and locks were checked only under the latest keys. So adding a proof early, or leaving one out, dropped a lock in silence.
+Each account now signs the version of the last change, and a lock for a block from before the latest change counts under the former keys.
+
+I did not refuse a plan that holds a lock which cannot be checked, as I first meant to. Any liar could then spoil every plan with a few bytes, and since marked brokers now get the locks from their holders,
+a lock that the plan lacks is not lost. The plan names that broker instead.
+
+## Clients that outlive a loss
+
+A recovery that gave up blocks took the counters back with them. Two workers owned one lane in one epoch, and a reader waited in silence past the lane's new end, and then took honest brokers for liars.
+
+### Ids and epochs
+
+Nobody knows how far the lost blocks counted, so the new numbers cannot follow from the old.
+
+| Option | Result |
+|---|---|
+| Add a large constant | Not built. A second recovery that loses the first one's blocks would land on the same numbers |
+| Number from the clock | Not built. Block time can step back |
+| Number from the term | Chosen. Each recovery is 2²⁰ terms past the last, and every block names its term, so execution can see it with no new kind of block |
+
+New numbers are not enough. A session from before the loss may have been told of a later assignment, and would ignore the older one for ever. So the first new block ends all sessions, even when nothing was lost, which execution cannot know.
+That changes execution, so it belongs to version 3 of the rules.
+
+### Telling the client
+
+| Option | Result |
+|---|---|
+| Stop when f+1 brokers contradict the verified running hash | Kept as a last resort, since it works under every version. It fires only once the lane has grown back, and a worker's new session has no such hash |
+| Stop every client at every recovery | Not built. Most recoveries lose nothing |
+| Brokers name each recovery's first height, and a consumer compares it with the height that f+1 had shown it | Chosen. It may stop a consumer whose own lanes lost nothing |
+
+Taking the highest height that any source claimed would let one liar stop every consumer at a recovery that lost nothing.
+
+### What the simulator added
+
+I thought that only consumers needed this. The first three seeds that put every broker back on a backup all hung for their full two minutes. A producer that has been acknowledged lost batches never sends them again, so all its later ones are skipped for ever.
+Each batch already says how many its producer has had acknowledged, so execution can see that, and now ends the session. A relay that has let go of lost bundles is stuck in the same way until its stream has been idle for 30 s, so a recovery closes the streams too.
+
+The audit of real processes required each epoch to be the last plus one, and so failed at its first recovery. It now requires a jump at each lane's first grant after a recovery, and allows none elsewhere.
+
+### The term alone was a constant too
+
+A second reading found that numbering from the term had the very flaw of adding a constant. A plan's term was the last proven one plus 2²⁰, so a second recovery from the same backups named the same term.
+With a second loss added to the simulator's seeds, all three that the tests run hung: no consumer saw a later recovery, and the producer was skipped for ever. Marked brokers also voted again in terms that they had used.
+
+| Option | Result |
+|---|---|
+| Number from the first new block's time | Not built. A hostile leader can build that block from the lost history's reports, and votes would still share terms |
+| Date the term by the middle of the clocks in the accounts, 2²⁰ terms a second, and number from the term itself | Chosen. Accounts are fresh, and liars cannot move the middle past an honest clock. The proven term plus 2²⁰ is still the least |
+
+The price is that a recovery made while most clocks were far ahead leaves later ones only 2²⁰ ids of room each, until the calendar catches up.
+
+Three smaller holes closed with it. One source that understated its height hid the loss of the last blocks, which is the commonest loss, so a recovery now names the latest kept time, and a consumer compares its last verified event with that.
+A consumer did not notice that the recovery it had followed was itself given up. And a producer whose session was opened in a lost block was told that it was fenced.
