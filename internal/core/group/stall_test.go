@@ -254,6 +254,27 @@ func TestSlowLanesAtOtherMembersAreLittleCover(t *testing.T) {
 	}
 }
 
+func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
+	t.Parallel()
+	c := newFleet(t, 256, 6, 6, 6, 6, 6, 6, 6)
+	c.setHabit(atMost(6 * usualRate))
+	for _, a := range c.of(0, 1, 2) {
+		c.rates[c.grants(a.client)[0].Lane] = 20 * usualRate
+	}
+	for _, a := range c.of(5, 6) {
+		a.habit = atMost(usualRate)
+	}
+	var lastBad time.Duration
+	for since := time.Duration(0); since < time.Minute; since += blockPeriod {
+		if c.step(); c.lateAt(5, 6) > 256/20 {
+			lastBad = since
+		}
+	}
+	if t.Logf("they kept over 5%% of lanes late until %v", lastBad); lastBad > 30*time.Second {
+		t.Error("that is more than 30 s")
+	}
+}
+
 // outage stops every worker for a while.
 func outage(c *crowd) {
 	c.setHabit(stuck())
