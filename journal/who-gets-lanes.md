@@ -97,6 +97,9 @@ In the model, with every third lane at half pace for 30 s, 215 lanes were taken 
 beside five such members, two idle ones kept over 5% of lanes late for the whole minute, and now do for 10.8 s. The twelve attacks above take as long as before.
 The price is that an owner at half pace keeps its lanes for as long as f+1 honest members are slow too.
 
+A second reading found that hostile members could bring that about. Two of them flooded 18 of 256 lanes, at three honest members, and kept their own at half pace for the whole minute. Flooded lanes now do not count,
+and it lasts 11.4 s, as it did before the rule. Lanes that are slow only because their worker has a flooded one still count, and that case was not modelled.
+
 The real run was not repeated for this entry. Lanes that got next to nothing in it would still move, and the uneven delivery itself is unchanged.
 
 ### Catching up just in time
