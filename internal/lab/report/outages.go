@@ -75,7 +75,7 @@ func (b *builder) addOutages(g *Group, seconds []record.Histogram) {
 			o.Usual = Millis(record.Never)
 		}
 		// Events that were due just before it were still on their way.
-		clear(seconds[max(int((from-leastOutage/2)/time.Second), 0):calm])
+		clear(seconds[min(max(int((from-leastOutage/2)/time.Second), 0), calm):calm])
 	}
 	var steady record.Histogram
 	for _, h := range seconds[min(int(b.scenario.WarmUp.Duration/time.Second), len(seconds)):] {
