@@ -208,7 +208,7 @@ These doubts came to nothing:
 - **A quorum of WRITEs on a parent that lost might pass for a lock,** which is not judged again. Its term is below the height's first, so `locks` refuses it.
 - **A restarted peer files others' early WRITEs as ordinary votes,** so they can hide later votes of the height below. That peer has decided that height, and the peers that have not still show them.
 
-The simulator caught `write-ahead-forgotten` at its third seed, but `write-ahead-unjudged` only at seed 1,220, which is past the usual 600. It needs a lying leader across sites, and only five of the 600 had
+The simulator caught `write-ahead-forgotten` at its third seed, but `write-ahead-unjudged` only at seed 1,220 (254 since the latencies were shifted), which is past the usual 600. It needs a lying leader across sites, and only five of the 600 had
 one that replayed a request. `TestWhenABrokerWritesAhead` and `TestLyingLeadersThatOverlapHeightsAreReplaced` catch it at once.
 
 Seed 846 failed for want of time after this change, and the simulated handler was then sped up past offset 15,000 (`6371e70`). That hid no slowness. The lane's owner took one event a call, and a call's mean is 2.6 ms, not
