@@ -51,3 +51,9 @@ func TestClientsThatOutliveALossyRecoveryStopAndNoIdIsUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreIsDrainedJustAfterItFailedToRestart(t *testing.T) {
+	if result := sim.Run(3042238, nil); len(result.Violations) > 0 {
+		t.Error(result)
+	}
+}

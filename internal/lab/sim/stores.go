@@ -23,7 +23,7 @@ const (
 // storeNode is a store's machine. It is gone once it has died for good, or has been drained.
 type storeNode struct {
 	*server
-	store *broker.Store // nil until it has started
+	store *broker.Store // the last that started, or nil: its voter may still show it after a restart has failed
 }
 
 // drawStores must follow all that settles the plan's rules, members and faults.
@@ -62,10 +62,12 @@ func (s *storeNode) start(p *simhost.Process, trust *identity.Trust) {
 	s.corrupt(&config)
 	s.exposeToJumps(&config)
 	s.watchFiling(&config)
-	var err error
-	if s.store, err = broker.StartStore(config, s.Address); err != nil {
+	store, err := broker.StartStore(config, s.Address)
+	if err != nil {
 		s.stopped(p, err)
+		return
 	}
+	s.store = store
 }
 
 func (b *brokerNode) keptStores() []*storeNode {
