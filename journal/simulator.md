@@ -242,3 +242,14 @@ The small versions of all the scenarios (`-scenarios`) stay out of CI. Their one
 A fixture goes stale in three ways. Certificates expire, so the test renews them with the CA keys that it holds. Retention would trim the events, so it is a century. And brokers' addresses are signed into the cluster file, so they are names under `.invalid`, which the test's dialers lead to that run's ports. Running it on the simulated host would have avoided all three, but that has other signatures, and no real files.
 
 With the standard library's clock shifted by a build overlay, the test passed 20 years after the fixture was written and 3 years before. I had first made it skip on an earlier clock, wrongly sure that the brokers would order nothing.
+
+## The last 114,509 seeds
+
+They ran at `03541dd`, from 3,000,000 up in 376 blocks, and five failed. Each was traced with an instrumented replay, and none was a fault of the product.
+
+| Seed | Check | Cause |
+|---|---|---|
+| 3042238 | `stays-up` | The simulator itself kept a nil store after a restart had failed |
+| 3852010 | `synced-first` | The script wiped a store 5.6 ms before its voter, which could not yet know, reported a bundle that had been synced there |
+| 3036606, 3669003 | `knows-its-gaps` | A full store had refused bundles, and was still resting when they were ordered. The voter rightly counted them as missing, and the check excused that for only 1 s |
+| 3100508 | `frees-space` | A relay sent a filed bundle again. The check compared two sightings, and took the new copy for the old one |
