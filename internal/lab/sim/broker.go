@@ -29,8 +29,9 @@ type brokerNode struct {
 	refilling    bool // since one of its stores was wiped in its turn
 	silent       bool // toward other brokers, for good
 
-	jumps   jumpFaults
-	custody custody
+	jumps     jumpFaults
+	custody   custody
+	unnoticed map[*simhost.Disk]simhost.Snapshot // what a wiped store had synced, until the voter sees it go
 }
 
 func (r *run) addBrokers() {

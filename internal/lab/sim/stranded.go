@@ -6,7 +6,9 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 const (
@@ -48,12 +50,44 @@ func (r *run) strand() {
 	// A report that is older than the voter's last rejoin counts no more.
 	counts := func() bool { return w.lastReported[at][b.id] >= w.rejoinedAt[uint32(b.id)] }
 	r.runUntil(time.Second, counts)
-	holder.Disk.Wipe()
-	r.runUntil(5*time.Second, func() bool { return false })
+	holder.wipeUnnoticed(5 * time.Second)
 	if !r.runUntil(calmLimit, func() bool { return !counts() }) {
 		r.violate(TakenBack, "%s has lost a bundle, and its voter's report at height %d still counts", holder.Address, w.lastReported[at][b.id])
 	}
 	r.observer.finishAgain()
+}
+
+// wipeUnnoticed wipes the disk and lets time pass. For as long as the voter shows the
+// connection from before the wipe, it may rightly report what the store had synced.
+func (s *storeNode) wipeUnnoticed(wait time.Duration) {
+	b := s.of
+	connected := func(id uint32) bool {
+		return b.alive() && slices.ContainsFunc(b.broker.Status().Stores, func(c *wire.StoreCondition) bool {
+			return c.Id == id && c.Address == s.Address && c.State != wire.StoreCondition_UNREACHABLE
+		})
+	}
+	var id uint32
+	for _, c := range b.broker.Status().Stores {
+		if c.Address == s.Address && connected(c.Id) {
+			id, b.unnoticed = c.Id, map[*simhost.Disk]simhost.Snapshot{s.Disk: s.Disk.Synced()}
+		}
+	}
+	s.Disk.Wipe()
+	s.run.runUntil(wait, func() bool {
+		if b.unnoticed != nil && !connected(id) {
+			b.unnoticed = nil
+		}
+		return false
+	})
+	b.unnoticed = nil
+}
+
+// synced copies what a disk has synced, as far as the voter can know.
+func (b *brokerNode) synced(d *simhost.Disk) simhost.Snapshot {
+	if before, wiped := b.unnoticed[d]; wiped {
+		return before
+	}
+	return d.Synced()
 }
 
 // takeStray returns once the member has reported a bundle that no other has. Its relay is then dead.
