@@ -253,3 +253,6 @@ They ran at `03541dd`, from 3,000,000 up in 376 blocks, and five failed. Each wa
 | 3852010 | `synced-first` | The script wiped a store 5.6 ms before its voter, which could not yet know, reported a bundle that had been synced there |
 | 3036606, 3669003 | `knows-its-gaps` | A full store had refused bundles, and was still resting when they were ordered. The voter rightly counted them as missing, and the check excused that for only 1 s |
 | 3100508 | `frees-space` | A relay sent a filed bundle again. The check compared two sightings, and took the new copy for the old one |
+
+The first two are mended. Changes to the other two checks were written, and an independent reading refused both as less strict, so those three seeds still fail. Requiring the bundle in every sighting would hide a leak at a store that
+one sighting had passed over as full or slow; absence should count only where the store was looked at. Trusting the voter's own mark that a store is resting would let a stuck mark hide gaps; the excuse should be bounded by the fullness that the simulator caused.
