@@ -158,7 +158,7 @@ func TestARunWithAMissingRecordIsNotJudged(t *testing.T) {
 
 func TestARunWithoutItsProducersRecordsShowsAnOutageThatNeverEnds(t *testing.T) {
 	r := judgedAfter(t, 100, func(l *record.Load) { l.Sent = record.Sent{} }, `duration="9s"`, `warm_up="3s"`)
-	if o := r.Group.Outages; len(o) != 1 || o[0].Usual != Millis(record.Never) {
+	if o := r.Outages; len(o) != 1 || o[0].Usual != Millis(record.Never) {
 		t.Errorf("outages %v", o)
 	}
 }
