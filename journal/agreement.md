@@ -70,7 +70,7 @@ It is right only while nothing fails, so its figures are the best that a finishe
 
 ### Figures
 
-**Simulated delays**, seven brokers, 0.5 ms syncs, and no cost for CPU (`go test ./internal/broker/order -run '^$' -bench . -benchtime 1x`).
+**Simulated delays**, seven brokers, 0.5 ms syncs, and no cost for CPU (`go test ./internal/broker/voter/order -run '^$' -bench . -benchtime 1x`).
 Sites are 20 to 64 ms apart. The simulator adds a latency for each end, so two brokers in one site are as far apart as two sites.
 p50 / p99 in ms:
 
@@ -121,7 +121,7 @@ message delay of six and changes no follower's rule. It was not built, and the n
 With round trips of 30 ms, waiting for a block took 56 ms of an event's 169 and agreement took 35. The goal for four sites is a median of 130 ms and a p99 of 200.
 [An earlier try at pipelining](#one-height-at-a-time-not-pipelined) gained 35 ms, but was right only while nothing failed.
 
-`BenchmarkDelivery` in `broker/order` now times an event from producer to consumer in simulated time. Each of seven members has a voter, a store, a relay, a producer and a consumer at its
+`BenchmarkDelivery` in `broker/voter/order` now times an event from producer to consumer in simulated time. Each of seven members has a voter, a store, a relay, a producer and a consumer at its
 site. The four sites are 20 to 65 ms apart. It charges nothing for processors, and on one site it shows 14 ms where real machines show 24 to 30. With round trips of 30 ms it gave 57 and 35 for the two stages, as the machines had.
 
 ### What was compared

@@ -1,7 +1,7 @@
 package broker
 
 import (
-	"github.com/tallyway/tallylog/internal/broker/resume"
+	"github.com/tallyway/tallylog/internal/broker/voter/resume"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
-	"github.com/tallyway/tallylog/internal/broker/requests"
+	"github.com/tallyway/tallylog/internal/broker/voter/requests"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/group"
