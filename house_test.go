@@ -93,6 +93,23 @@ func TestNoLayerImportsOneAboveIt(t *testing.T) {
 	}
 }
 
+func TestVoterAndStoreShareOnlyWhatLiesBetweenThem(t *testing.T) {
+	within := func(path, folder string) bool { return strings.HasPrefix(path+"/", internal+"broker/"+folder+"/") }
+	for _, p := range shipped(t) {
+		for _, folder := range []string{"voter", "store"} {
+			// Only package broker, which starts both, may reach into either from outside.
+			if !strings.HasPrefix(p.ImportPath, internal+"broker/") || within(p.ImportPath, folder) {
+				continue
+			}
+			for _, imported := range p.Imports {
+				if within(imported, folder) {
+					t.Errorf("%s imports %s", p.ImportPath, imported)
+				}
+			}
+		}
+	}
+}
+
 // clockCalls are the functions of package time that read the machine's clock or wait for it.
 var clockCalls = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
 

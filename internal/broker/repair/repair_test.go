@@ -9,7 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
 	"github.com/tallyway/tallylog/internal/broker/repair"
-	"github.com/tallyway/tallylog/internal/broker/store"
+	"github.com/tallyway/tallylog/internal/broker/voter/hub"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -89,8 +89,8 @@ func (c *cluster) start(id wire.MemberID, lies ...string) *node {
 	return n
 }
 
-func (c *cluster) hub(p *simhost.Process, trust *identity.Trust, id wire.MemberID, st *datadir.Dir) *store.Hub {
-	return store.NewHub(store.HubConfig{
+func (c *cluster) hub(p *simhost.Process, trust *identity.Trust, id wire.MemberID, st *datadir.Dir) *hub.Hub {
+	return hub.New(hub.Config{
 		Loop: p.Loop, Network: p.Network, Trust: trust, Self: id, Own: st.Bundles.Store, Floor: st.Trimmed, Doubt: func() { st.Doubt(0) }, Log: p.Log,
 		Delayed: func() bool { return c.delayed }, Fatal: func(err error) { c.t.Errorf("broker %d: %v", id, err) },
 	})

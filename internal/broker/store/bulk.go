@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/host/loop"
 )
 
@@ -24,10 +25,10 @@ func (s *Store) readCounting(l loop.Loop, parts []payloads.Part, surplus func(by
 	own.Post(func() {
 		found := s.readMemory(parts)
 		s.askKeepers(parts, found, func() {
-			r := newReading(parts, found, func(found [][]byte) { deliver(own, l, func() { done(found) }) })
-			r.gave, r.surplus = s.noteKeeper, surplus
-			r.askDisk(own, s.cfg.Disk, s.cfg.Fatal)
-			r.ask(s.siblings.bulk, true)
+			r := storelink.NewReading(parts, found, func(found [][]byte) { loop.Deliver(own, l, func() { done(found) }) })
+			r.Gave, r.Surplus = s.noteKeeper, surplus
+			r.AskDisk(own, s.cfg.Disk, s.cfg.Fatal)
+			r.Ask(s.siblings.bulk, true)
 		})
 	})
 }
@@ -43,26 +44,30 @@ func (s *Store) askKeepers(parts []payloads.Part, found [][]byte, done func()) {
 			done()
 		}
 	}
-	for _, keeper := range append([]*caller{nil}, s.siblings.bulk...) {
-		r := &reading{found: found, asked: 1, done: answered}
+	for _, keeper := range append([]*storelink.Caller{nil}, s.siblings.bulk...) {
+		r := storelink.NewReading(nil, found, answered)
 		for i := range parts {
 			if last, known := s.keepers[parts[i].Stream]; known && last == keeper {
-				r.want(parts, i)
+				r.Want(parts, i)
 			}
 		}
 		if left++; keeper == nil {
-			r.askDisk(s.cfg.Loop, s.cfg.Disk, s.cfg.Fatal)
-			r.take(nil, 0, nil)
+			r.AskDisk(s.cfg.Loop, s.cfg.Disk, s.cfg.Fatal)
+			r.Take(nil, 0, nil)
 		} else {
-			r.ask([]*caller{keeper}, true)
+			r.Ask([]*storelink.Caller{keeper}, true)
 		}
 	}
 	answered(nil)
 }
 
-func (s *Store) noteKeeper(p *payloads.Part, keeper *caller) {
+func (s *Store) noteKeeper(p *payloads.Part, keeper *storelink.Caller) {
 	if len(s.keepers) >= maxKeepers {
 		clear(s.keepers)
 	}
 	s.keepers[p.Stream] = keeper
 }
+
+type reader func(l loop.Loop, parts []payloads.Part, done func([][]byte))
+
+func (r reader) Read(l loop.Loop, parts []payloads.Part, done func([][]byte)) { r(l, parts, done) }

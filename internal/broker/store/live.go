@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -48,28 +49,28 @@ func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byt
 	s, own := lv.s, lv.s.cfg.Loop
 	own.Post(func() {
 		var deadline loop.Timer
-		r := newReading(parts, s.readMemory(parts), func(found [][]byte) {
+		r := storelink.NewReading(parts, s.readMemory(parts), func(found [][]byte) {
 			if deadline != nil {
 				deadline.Stop()
 			}
-			deliver(own, l, func() { came(found, true) })
+			loop.Deliver(own, l, func() { came(found, true) })
 		})
-		r.peek, r.progress = lv.Peek, func() {
-			found := slices.Clone(r.found)
-			deliver(own, l, func() { came(found, false) })
+		r.Peek, r.Progress = lv.Peek, func() {
+			found := slices.Clone(r.Found)
+			loop.Deliver(own, l, func() { came(found, false) })
 		}
-		if r.ask(s.siblings.live, false); !r.over() {
-			deadline = own.After(liveWait, r.end)
+		if r.Ask(s.siblings.live, false); !r.Over() {
+			deadline = own.After(liveWait, r.End)
 		}
 	})
 }
 
 // takePushed runs off the loop, and so before any answer that follows.
 func (s *Store) takePushed(list *wire.PartList, body []byte) error {
-	refs, err := parseRefs(list.Refs)
-	bodies, short := cut(body, list.Length)
+	refs, err := storelink.ParseRefs(list.Refs)
+	bodies, short := storelink.Cut(body, list.Length)
 	if err != nil || short != nil || len(list.At) != len(bodies) || len(list.Ref) != len(bodies) {
-		return errMalformed
+		return storelink.ErrMalformed
 	}
 	s.pushedBytes.Add(int64(len(body)))
 	events := make([]pushedEvent, len(bodies))
@@ -77,7 +78,7 @@ func (s *Store) takePushed(list *wire.PartList, body []byte) error {
 	for i, ref := range refs {
 		first, bytes := next, chapter.RefSize
 		for ; next < len(events) && int(list.Ref[next]) == i; next++ {
-			events[next], bytes = pushedEvent{list.At[next], bodies[next], lane.Event(bodies[next]).Digest()}, bytes+len(bodies[next])+partCost
+			events[next], bytes = pushedEvent{list.At[next], bodies[next], lane.Event(bodies[next]).Digest()}, bytes+len(bodies[next])+storelink.PartCost
 		}
 		s.pushed.add(ref, events[first:next], bytes)
 	}

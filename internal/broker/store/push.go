@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -76,7 +77,7 @@ func (p *pusher) push(b *batch.Bundle) {
 		}
 	}
 	for _, e := range p.homes {
-		if len(e.taken) > 0 && len(e.taken) <= maxReadParts && e.conn.Queued() <= deepQueue && e.sent.get(b.Ref) == nil {
+		if len(e.taken) > 0 && len(e.taken) <= storelink.MaxReadParts && e.conn.Queued() <= deepQueue && e.sent.get(b.Ref) == nil {
 			e.take(b.Ref)
 		}
 		clear(e.taken)
@@ -105,8 +106,8 @@ func (e *expectant) take(ref batch.Ref) {
 		list.Ref, list.At, list.Length = append(list.Ref, index), append(list.At, item.At), append(list.Length, item.Size)
 		e.body, e.bytes = append(e.body, item.Event), e.bytes+len(item.Event)
 	}
-	e.sent.add(ref, slices.Clone(list.At[first:]), partCost*len(e.taken))
-	if len(e.body) >= maxReadParts || e.bytes >= maxReadBytes-batch.MaxBundleBytes {
+	e.sent.add(ref, slices.Clone(list.At[first:]), storelink.PartCost*len(e.taken))
+	if len(e.body) >= storelink.MaxReadParts || e.bytes >= storelink.MaxReadBytes-batch.MaxBundleBytes {
 		e.flush()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 )
@@ -19,11 +20,11 @@ func TestEventsArePushedOnlyToHomesThatExpectThem(t *testing.T) {
 	number := uint64(0)
 	check := func(when string, want bool) {
 		t.Helper()
-		r.RunFor(tickEvery)
+		r.RunFor(storelink.TickEvery)
 		number++
 		b := r.bundle(number, 100)
 		r.relay(1, r.stores[0].Process).conn.Send(nil, b.Bytes)
-		r.RunFor(tickEvery)
+		r.RunFor(storelink.TickEvery)
 		part, event := eventOf(b)
 		if got := home.peek(t, part); bytes.Equal(got, event) != want || other.peek(t, part) != nil {
 			t.Errorf("%s, the home has %d bytes, and the other %d", when, len(got), len(other.peek(t, part)))
@@ -47,7 +48,7 @@ func TestAnEventThatIsAskedForAheadOfItsPushCrossesOnce(t *testing.T) {
 	r := newRig(t, 2)
 	from, home := r.stores[0], r.stores[1]
 	home.Live().Expect(firstLane)
-	r.RunFor(tickEvery)
+	r.RunFor(storelink.TickEvery)
 	from.pusher.resting = true
 	b := r.bundle(0, 100)
 	if err := r.send(from.Process, b); err != nil {

@@ -9,8 +9,10 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/voter/hub"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/batch/batchtest"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -38,8 +40,9 @@ type rig struct {
 
 type testVoter struct {
 	*simhost.Process
-	*Hub
+	*hub.Hub
 	trust *identity.Trust
+	own   keep.Disk
 	floor uint64
 
 	connected map[payloads.ID][]batch.Ref // with the loose bundles of each
@@ -129,11 +132,11 @@ func (r *rig) startStore(m *simhost.Machine, address string) *testStore {
 func (r *rig) startVoter(m *simhost.Machine) {
 	p, trust, disk := r.start(m)
 	v := &testVoter{
-		Process: p, trust: trust,
+		Process: p, trust: trust, own: disk,
 		connected: map[payloads.ID][]batch.Ref{}, outcomes: map[batch.Ref]error{}, keptAt: map[batch.Ref]payloads.ID{},
 	}
 	network := pass.Network(breaking{p.Network, &r.breaker}, trust, self)
-	v.Hub = NewHub(HubConfig{
+	v.Hub = hub.New(hub.Config{
 		Doubt: func() {},
 		Loop:  p.Loop, Network: network, Trust: trust, Self: self, Own: disk, Log: p.Log, Fatal: r.fatal,
 		Floor: func() uint64 { return v.floor }, Delayed: func() bool { return false },

@@ -3,11 +3,14 @@ package store
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/broker/pass"
-	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/pull"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -29,8 +32,8 @@ func (r reply) parts(found [][]byte) {
 
 func (s *Store) serveCalls() {
 	cfg := s.cfg
-	cfg.Network.Serve(cfg.Loop, liveChannel, pass.Siblings(cfg.Trust, cfg.Self, s.acceptLive))
-	cfg.Network.Serve(cfg.Loop, bulkChannel, pass.Siblings(cfg.Trust, cfg.Self, func(c transport.Conn) transport.Handler { return answering(c, s.answerBulk) }))
+	cfg.Network.Serve(cfg.Loop, storelink.LiveChannel, pass.Siblings(cfg.Trust, cfg.Self, s.acceptLive))
+	cfg.Network.Serve(cfg.Loop, storelink.BulkChannel, pass.Siblings(cfg.Trust, cfg.Self, func(c transport.Conn) transport.Handler { return answering(c, s.answerBulk) }))
 }
 
 func answering(c transport.Conn, answer func(*wire.StoreCall, []byte, reply) (func(), error)) transport.Handler {
@@ -45,7 +48,7 @@ func answering(c transport.Conn, answer func(*wire.StoreCall, []byte, reply) (fu
 func (s *Store) acceptLive(c transport.Conn) transport.Handler {
 	home := s.pusher.add(c)
 	h := answering(c, func(m *wire.StoreCall, _ []byte, r reply) (func(), error) {
-		parts, err := parseParts(m.GetRead())
+		parts, err := storelink.ParseParts(m.GetRead())
 		return func() {
 			if lanes := m.GetExpect(); lanes != nil {
 				s.pusher.route(home, lane.Listed(lanes))
@@ -62,19 +65,19 @@ func (s *Store) acceptLive(c transport.Conn) transport.Handler {
 func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), error) {
 	switch kind := m.Kind.(type) {
 	case *wire.StoreCall_Read:
-		parts, err := parseParts(kind.Read)
+		parts, err := storelink.ParseParts(kind.Read)
 		return func() {
-			reading := newReading(parts, s.readMemory(parts), r.parts)
-			reading.askDisk(s.cfg.Loop, s.cfg.Disk, s.cfg.Fatal)
-			reading.take(nil, 0, nil)
+			reading := storelink.NewReading(parts, s.readMemory(parts), r.parts)
+			reading.AskDisk(s.cfg.Loop, s.cfg.Disk, s.cfg.Fatal)
+			reading.Take(nil, 0, nil)
 		}, err
 	case *wire.StoreCall_Manifest:
-		parts, err := parseParts(kind.Manifest)
+		parts, err := storelink.ParseParts(kind.Manifest)
 		if len(parts) != 1 {
-			return nil, errMalformed
+			return nil, storelink.ErrMalformed
 		}
 		return s.onDisk(r, func(*wire.StoreAnswer) ([]byte, error) {
-			b, err := readBundle(s.cfg.Disk, parts[0].Name)
+			b, err := keep.ReadBundle(s.cfg.Disk, parts[0].Name)
 			if err != nil {
 				return nil, err
 			}
@@ -88,7 +91,7 @@ func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), err
 	case *wire.StoreCall_Loose:
 		return s.onDisk(r, func(*wire.StoreAnswer) ([]byte, error) {
 			refs := s.cfg.Disk.Loose()
-			return encodeRefs(refs[:min(len(refs), maxReadBytes/chapter.RefSize)]), nil
+			return storelink.EncodeRefs(refs[:min(len(refs), storelink.MaxReadBytes/chapter.RefSize)]), nil
 		}), nil
 	case *wire.StoreCall_Offer:
 		return s.file(r, kind.Offer, append(chapter.Table{}, body...)), nil
@@ -100,7 +103,7 @@ func (s *Store) answerBulk(m *wire.StoreCall, body []byte, r reply) (func(), err
 
 func (s *Store) file(r reply, c *wire.ChapterName, table chapter.Table) func() {
 	return s.onDisk(r, func(a *wire.StoreAnswer) (_ []byte, err error) {
-		a.Held, err = s.cfg.Disk.File(chapterOf(c), table)
+		a.Held, err = s.cfg.Disk.File(storelink.ChapterOf(c), table)
 		return nil, err
 	})
 }
@@ -112,7 +115,7 @@ func (s *Store) onDisk(r reply, work func(*wire.StoreAnswer) (body []byte, err e
 		var err error
 		a := &wire.StoreAnswer{}
 		s.cfg.Loop.Go(func() { body, err = work(a) }, func() {
-			if isBroken(err) {
+			if keep.IsBroken(err) {
 				s.cfg.Fatal(fmt.Errorf("using the store's folder: %w", err))
 				return
 			}
@@ -122,29 +125,28 @@ func (s *Store) onDisk(r reply, work func(*wire.StoreAnswer) (body []byte, err e
 	}
 }
 
-// readBundle blocks.
-func readBundle(disk Disk, n payloads.Name) (*batch.Bundle, error) {
-	bytes, err := disk.ReadBundle(n)
-	if err != nil {
-		return nil, err
-	}
-	b, err := batch.ParseBundle(bytes)
-	if err != nil || b.Ref != n.Ref {
-		return nil, datadir.ErrDamaged
-	}
-	return b, nil
-}
-
 // parseBundles takes the voter's word for their refs.
 func parseBundles(list *wire.PartList, body []byte) ([]*batch.Bundle, error) {
-	parts, err := parseParts(list)
+	parts, err := storelink.ParseParts(list)
 	if err != nil {
 		return nil, err
 	}
-	all, err := cut(body, list.GetLength())
+	all, err := storelink.Cut(body, list.GetLength())
 	bundles := make([]*batch.Bundle, len(all))
 	for i, bytes := range all {
 		bundles[i] = &batch.Bundle{Ref: parts[i].Ref, Bytes: bytes}
 	}
 	return bundles, err
+}
+
+func (s *Store) refill(m *wire.Refill, r reply) (func(), error) {
+	parts, err := storelink.ParseParts(m.GetBundles())
+	return func() {
+		pull.All(s.cfg.Loop, s.history, wire.MemberID(m.Member), parts, time.Duration(m.Wait), func(bundles []*batch.Bundle, got []bool) {
+			s.onDisk(r, func(a *wire.StoreAnswer) ([]byte, error) {
+				a.Held = got
+				return nil, keep.Mend(s.cfg.Disk, bundles)
+			})()
+		})
+	}, err
 }

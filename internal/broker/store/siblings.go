@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -14,7 +15,7 @@ const (
 	probeAfter = 3
 	// cutOffAfter is longer than the voter takes to drop a silent store. So a sibling that has not
 	// answered for so many ticks, and is still connected to the voter, is cut off from this store.
-	cutOffAfter = storeSilence + probeAfter + 3
+	cutOffAfter = storelink.StoreSilence + probeAfter + 3
 )
 
 // siblings is a store's connections to the other stores that its voter has.
@@ -24,12 +25,12 @@ type siblings struct {
 	pushed     func(*wire.PartList, []byte) error
 	expected   *wire.LaneList
 	all        []*sibling
-	live, bulk []*caller // of all
+	live, bulk []*storelink.Caller // of all
 }
 
 type sibling struct {
 	*wire.SiblingStore
-	live, bulk caller
+	live, bulk storelink.Caller
 	links      []*transport.Link
 }
 
@@ -42,8 +43,8 @@ func (ss *siblings) follow(connected []*wire.SiblingStore) {
 			s = old[i]
 			s.SiblingStore, old = named, slices.Delete(old, i, i+1)
 		} else {
-			s = &sibling{SiblingStore: named, live: caller{pushed: ss.pushed}}
-			s.links = []*transport.Link{ss.keep(liveChannel, named.Address, &s.live), ss.keep(bulkChannel, named.Address, &s.bulk)}
+			s = &sibling{SiblingStore: named, live: storelink.Caller{Pushed: ss.pushed}}
+			s.links = []*transport.Link{ss.keep(storelink.LiveChannel, named.Address, &s.live), ss.keep(storelink.BulkChannel, named.Address, &s.bulk)}
 		}
 		ss.all, ss.live, ss.bulk = append(ss.all, s), append(ss.live, &s.live), append(ss.bulk, &s.bulk)
 	}
@@ -51,18 +52,18 @@ func (ss *siblings) follow(connected []*wire.SiblingStore) {
 		for _, link := range s.links {
 			link.Close()
 		}
-		s.live.close()
-		s.bulk.close()
+		s.live.Close()
+		s.bulk.Close()
 	}
 }
 
-func (ss *siblings) keep(ch transport.Channel, address string, c *caller) *transport.Link {
+func (ss *siblings) keep(ch transport.Channel, address string, c *storelink.Caller) *transport.Link {
 	cfg := ss.cfg
 	target := func() transport.Target { return transport.Target{Member: cfg.Self, Address: address} }
 	return transport.Keep(cfg.Loop, cfg.Network, ch, target, pass.Siblings(cfg.Trust, cfg.Self, func(conn transport.Conn) transport.Handler {
 		cfg.Loop.Post(ss.changed)
-		h := c.open(conn)
-		if c.pushed != nil {
+		h := c.Open(conn)
+		if c.Pushed != nil {
 			ss.tellExpected(c)
 		}
 		return h
@@ -77,27 +78,27 @@ func (ss *siblings) expect(lanes []lane.ID) {
 	}
 }
 
-func (ss *siblings) tellExpected(c *caller) {
+func (ss *siblings) tellExpected(c *storelink.Caller) {
 	if lanes := ss.expected; lanes != nil {
-		c.call(call{
-			message: &wire.StoreCall{Kind: &wire.StoreCall_Expect{Expect: lanes}}, cost: partCost * len(lanes.Lanes),
-			moot: func() bool { return ss.expected != lanes }, done: func(*wire.StoreAnswer, []byte) {},
+		c.Call(storelink.Call{
+			Message: &wire.StoreCall{Kind: &wire.StoreCall_Expect{Expect: lanes}}, Cost: storelink.PartCost * len(lanes.Lanes),
+			Moot: func() bool { return ss.expected != lanes }, Done: func(*wire.StoreAnswer, []byte) {},
 		})
 	}
 }
 
 func (ss *siblings) tick() {
 	for _, s := range ss.all {
-		for _, c := range []*caller{&s.live, &s.bulk} {
-			if c.tick(); c.quiet() >= probeAfter && len(c.sent) == 0 {
-				c.call(call{done: func(*wire.StoreAnswer, []byte) {}})
+		for _, c := range []*storelink.Caller{&s.live, &s.bulk} {
+			if c.Tick(); c.Quiet() >= probeAfter && c.Idle() {
+				c.Call(storelink.Call{Done: func(*wire.StoreAnswer, []byte) {}})
 			}
 		}
 	}
 }
 
 func (s *sibling) cutOff() bool {
-	return s.live.quiet() >= cutOffAfter || s.bulk.conn == nil && s.bulk.quiet() >= cutOffAfter
+	return s.live.Quiet() >= cutOffAfter || s.bulk.Conn == nil && s.bulk.Quiet() >= cutOffAfter
 }
 
 func (ss *siblings) cutOff() (ids []uint32) {
@@ -113,7 +114,7 @@ func (ss *siblings) cutOff() (ids []uint32) {
 // is one. A store that is serving waits for its connections to come back, and any other does not.
 func (ss *siblings) outOfReach(serving bool) string {
 	for _, s := range ss.all {
-		if s.Listed && (s.cutOff() || !serving && (s.live.conn == nil || s.bulk.conn == nil)) {
+		if s.Listed && (s.cutOff() || !serving && (s.live.Conn == nil || s.bulk.Conn == nil)) {
 			return s.Address
 		}
 	}

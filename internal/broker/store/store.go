@@ -1,6 +1,5 @@
-// Package store joins a member's voter to its stores. A Hub is the voter's end, and a Store
-// is the end in each store's process. Three channels lie between them, so that reads of the
-// disk never delay new events: control, live and bulk. Each admits only the member's own broker key.
+// Package store is a store's end of its voter and its siblings. It takes relays' bundles, syncs them, pushes
+// their events to homes, and answers reads. Package storelink has what they say to each other.
 //
 // A store writes only what its voter has admitted, and deletes only on its voter's word.
 package store
@@ -12,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/broker/pull"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -25,24 +24,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// Disk is the folder of one store, as datadir.Store has it.
-type Disk interface {
-	Append([]*batch.Bundle) error
-	Mend([]*batch.Bundle) error
-	ReadBundle(payloads.Name) ([]byte, error)
-	ReadParts([]payloads.Part) ([][]byte, error)
-	File(payloads.Chapter, chapter.Table) (held []bool, err error)
-	Trim(floor uint64) error
-	Tend() error
-
-	// These do not block.
-	Loose() []batch.Ref
-	Has(batch.Ref) bool
-	Discard(...batch.Ref)
-	TakeDamaged() []payloads.Chapter
-	Usage() datadir.Usage
-	IsLow() bool
-}
+const warnEvery = 5 * time.Second
 
 // Config is all that a store runs on. Its callbacks run on Loop.
 type Config struct {
@@ -53,7 +35,7 @@ type Config struct {
 	Self  wire.MemberID
 	// Address is where others dial this store, as its member lists it.
 	Address string
-	Disk    Disk
+	Disk    keep.Disk
 	Log     *slog.Logger
 	// Fatal gets an error of the disk, other than damage or want of space, or rules that this build lacks.
 	Fatal func(error)
@@ -70,8 +52,8 @@ type Store struct {
 	pushed   *recent[pushedEvent]
 	pulled   *recent[*batch.Bundle] // one in each list, for the voter to say whether to keep it
 	pusher   *pusher
-	keepers  map[wire.StreamID]*caller // the store that last gave an old event of each stream; nil for this one
-	writer   *writer
+	keepers  map[wire.StreamID]*storelink.Caller // the store that last gave an old event of each stream; nil for this one
+	writer   *keep.Writer
 	siblings *siblings
 	peers    *pull.Peers
 	history  *pull.Peers
@@ -88,19 +70,19 @@ type Store struct {
 
 // Start answers relays, siblings and the voter, and keeps a connection to the voter.
 func Start(cfg Config) *Store {
-	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64(), keepers: map[wire.StreamID]*caller{}}
+	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64(), keepers: map[wire.StreamID]*storelink.Caller{}}
 	s.recent, s.pushed = newRecent[byte](cfg.Loop, maxRecentBytes, recentFor), newRecent[pushedEvent](cfg.Loop, maxPushedBytes, pushedFor)
 	s.pusher = &pusher{loop: cfg.Loop, routes: map[lane.ID][]*expectant{}}
 	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self, Ahead: s.writeAhead})
-	s.writer = newWriter(cfg.Loop, cfg.Disk, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
+	s.writer = keep.NewWriter(cfg.Loop, cfg.Disk, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
 	s.siblings = &siblings{cfg: &s.cfg, changed: s.review, pushed: s.takePushed}
-	s.peers, s.history = joinPulls(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}, s.supply)
+	s.peers, s.history = pull.Join(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}, s.supply)
 	s.pulled = newRecent[*batch.Bundle](cfg.Loop, maxRecentBytes, recentFor)
 	s.serveCalls()
-	s.link = transport.KeepBroker(cfg.Loop, cfg.Network, controlChannel, cfg.Trust, cfg.Self, pass.Siblings(cfg.Trust, cfg.Self, s.join))
+	s.link = transport.KeepBroker(cfg.Loop, cfg.Network, storelink.ControlChannel, cfg.Trust, cfg.Self, pass.Siblings(cfg.Trust, cfg.Self, s.join))
 	s.warned = cfg.Loop.Now()
 	s.review()
-	loop.Every(cfg.Loop, tickEvery, s.tick)
+	loop.Every(cfg.Loop, storelink.TickEvery, s.tick)
 	return s
 }
 
@@ -180,7 +162,7 @@ func (s *Store) tend() {
 			err = s.cfg.Disk.Tend()
 		}
 	}, func() {
-		if s.tending = isBroken(err); s.tending {
+		if s.tending = keep.IsBroken(err); s.tending {
 			s.cfg.Fatal(fmt.Errorf("tending the store's folder: %w", err))
 		}
 	})

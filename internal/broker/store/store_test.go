@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -231,10 +232,10 @@ func TestOnlyTheMembersOwnBrokerKeyIsAdmitted(t *testing.T) {
 		address string
 		first   []byte
 	}{
-		{controlChannel, voter, wire.Marshal(&wire.ToVoter{Hello: &wire.StoreHello{Address: store}, Health: &wire.StoreHealth{}})},
+		{storelink.ControlChannel, voter, wire.Marshal(&wire.ToVoter{Hello: &wire.StoreHello{Address: store}, Health: &wire.StoreHealth{}})},
 		{pass.Channel(1), voter, wire.Marshal(&wire.PassedRelay{Relay: relay.Wire(), Store: 1})},
-		{liveChannel, store, nil},
-		{bulkChannel, store, nil},
+		{storelink.LiveChannel, store, nil},
+		{storelink.BulkChannel, store, nil},
 	} {
 		for _, member := range []wire.MemberID{self, 1} {
 			p := r.Machine("caller:7400").Start(identity.NewTrust(r.keys.Cluster), r.keys.Credential(member, identity.Broker))
@@ -286,7 +287,7 @@ func TestAStoreThatFailsIsDroppedAndComesBackWithItsBundles(t *testing.T) {
 				t.Errorf("its condition is %v", c)
 			}
 			for range 20 {
-				if r.RunFor(tickEvery); !home.Serving() {
+				if r.RunFor(storelink.TickEvery); !home.Serving() {
 					t.Fatalf("its sibling stopped serving: %s", home.Problem())
 				}
 			}
@@ -366,7 +367,7 @@ func TestAHomeThatIsCutOffFromASiblingStopsServing(t *testing.T) {
 	r.Cut(a.Machine, b.Machine)
 	r.await("both stop serving", 2*time.Second, func() bool { return !a.Serving() && !b.Serving() })
 	for range 100 {
-		if r.RunFor(tickEvery); a.Serving() || !c.Serving() || !strings.Contains(a.Problem(), b.cfg.Address) {
+		if r.RunFor(storelink.TickEvery); a.Serving() || !c.Serving() || !strings.Contains(a.Problem(), b.cfg.Address) {
 			t.Fatalf("the stores' problems are %q and %q", a.Problem(), c.Problem())
 		}
 	}
@@ -387,7 +388,7 @@ func TestAnUnlistedStoreOnlyAnswersReads(t *testing.T) {
 	v.trust.Set(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) { c.Members[self].Stores = c.Members[self].Stores[1:] }))
 	r.RunFor(lateEnough)
 	later := r.relay(1, s.Process)
-	r.RunFor(tickEvery)
+	r.RunFor(storelink.TickEvery)
 	if !open.closed || !later.closed || s.Serving() || r.condition(s).State != wire.StoreCondition_UNLISTED {
 		t.Fatalf("it is %v, and has closed its relays: %v, %v", r.condition(s).State, open.closed, later.closed)
 	}
@@ -500,7 +501,7 @@ func TestAStoreWithAWrongAddressIsNamedAndTurnedAway(t *testing.T) {
 	twin := r.startStore(r.Machine("twin:7400"), first.cfg.Address)
 	r.RunFor(3 * time.Second)
 	r.await("both say why", 5*time.Second, func() bool {
-		return strings.Contains(misplaced.Problem(), "cannot reach") && strings.Contains(twin.Problem(), errWrongProcess.Error())
+		return strings.Contains(misplaced.Problem(), "cannot reach") && strings.Contains(twin.Problem(), "another process answers at that address")
 	})
 	if c := r.condition(second); !strings.Contains(c.Problem, second.cfg.Address) || !first.Serving() || r.voter.downs != 1 {
 		t.Errorf("the voter says %v, and lost %d stores", c, r.voter.downs)
@@ -516,7 +517,7 @@ func TestALargeReadIsSplit(t *testing.T) {
 	large, event := eventOf(b)
 	small, wild := large, large
 	small.Length, wild.Length = 1, 1<<31
-	parts := slices.Concat(slices.Repeat([]payloads.Part{large}, 100), slices.Repeat([]payloads.Part{small}, 3*maxReadParts), []payloads.Part{wild})
+	parts := slices.Concat(slices.Repeat([]payloads.Part{large}, 100), slices.Repeat([]payloads.Part{small}, 3*storelink.MaxReadParts), []payloads.Part{wild})
 	for i, got := range r.read(home.Bulk(), home.Loop, parts...) {
 		if parts[i] == wild && got != nil || parts[i] != wild && !bytes.Equal(got, event[:parts[i].Length]) {
 			t.Fatalf("part %d came as %d bytes", i, len(got))
@@ -580,10 +581,10 @@ func TestStoresKeepNothingNewWhileTheVotersOwnDiskIsLow(t *testing.T) {
 	s, b := r.stores[0], r.bundle(0, 100)
 	resize := func(bytes int64) {
 		r.voter.Machine.Disk.SetCapacity(bytes)
-		if err := r.voter.cfg.Own.Tend(); err != nil {
+		if err := r.voter.own.Tend(); err != nil {
 			t.Fatal(err)
 		}
-		r.RunFor(2 * tickEvery)
+		r.RunFor(2 * storelink.TickEvery)
 	}
 	if err := disk.WriteFile(r.voter.Disk, "index", make([]byte, 12<<20)); err != nil {
 		t.Fatal(err)
@@ -613,7 +614,7 @@ func TestAStoreThatWouldStopEveryHomeIsSetAside(t *testing.T) {
 			alone, rest = rest[0], r.stores[:1]
 		}
 		for range 100 {
-			if r.RunFor(tickEvery); alone.Serving() || slices.ContainsFunc(rest, func(s *testStore) bool { return !s.Serving() }) {
+			if r.RunFor(storelink.TickEvery); alone.Serving() || slices.ContainsFunc(rest, func(s *testStore) bool { return !s.Serving() }) {
 				t.Fatalf("of %d stores, one says %q, and another %q", stores, alone.Problem(), rest[0].Problem())
 			}
 		}

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -25,27 +27,27 @@ type voter struct {
 	discards uint64           // and how many to discard one
 	outcomes *wire.ToVoter
 	ahead    []batch.Ref // synced since the last outcomes went
-	gatherer gatherer
-	filings  questions[filing]
+	gatherer storelink.Gatherer
+	filings  storelink.Questions[storelink.Filing]
 }
 
 func (s *Store) join(c transport.Conn) transport.Handler {
 	v := &voter{store: s, conn: c, outcomes: &wire.ToVoter{}}
-	v.gatherer = gatherer{loop: s.cfg.Loop, send: func() {
+	v.gatherer = storelink.Gatherer{Loop: s.cfg.Loop, Send: func() {
 		v.ahead = slices.DeleteFunc(v.ahead, func(ref batch.Ref) bool { return !s.cfg.Disk.Has(ref) })
-		v.outcomes.SyncedAhead, v.outcomes.Discards = encodeRefs(v.ahead), v.discards
+		v.outcomes.SyncedAhead, v.outcomes.Discards = storelink.EncodeRefs(v.ahead), v.discards
 		transport.Send(c, v.outcomes)
 		v.outcomes, v.ahead = &wire.ToVoter{}, v.ahead[:0]
 	}}
 	s.voter = v
 	// A write that ended after the hello would leave a loose bundle of which the voter knows nothing.
-	s.writer.whenIdle(func() {
+	s.writer.WhenIdle(func() {
 		hello := &wire.StoreHello{Address: s.cfg.Address, Process: s.process, Version: release.Version()}
-		transport.Send(c, &wire.ToVoter{Hello: hello, Health: s.health()}, encodeRefs(s.cfg.Disk.Loose()))
+		transport.Send(c, &wire.ToVoter{Hello: hello, Health: s.health()}, storelink.EncodeRefs(s.cfg.Disk.Loose()))
 	})
 	return transport.Handler{Receive: transport.Decoding(v.receive), Closed: func(error) {
 		s.voter = nil
-		v.filings.fail()
+		v.filings.Fail()
 		s.passer.Shut()
 		s.siblings.follow(nil)
 		s.review()
@@ -57,7 +59,7 @@ func (s *Store) health() *wire.StoreHealth {
 	h := &wire.StoreHealth{DiskFree: usage.Free, DiskTotal: usage.Total, DiskRoom: usage.Room, StoredBytes: usage.Bundles, Low: usage.Low}
 	h.CutOff = s.siblings.cutOff()
 	for _, c := range s.cfg.Disk.TakeDamaged() {
-		h.Damaged = append(h.Damaged, chapterName(c))
+		h.Damaged = append(h.Damaged, storelink.ChapterName(c))
 	}
 	return h
 }
@@ -72,13 +74,13 @@ func (v *voter) receive(m *wire.ToStore, body []byte) (func(), error) {
 	if m.Refusal != "" {
 		return nil, transport.Refusal{Reason: m.Refusal}
 	}
-	orders, err := parseOrders(m.Orders, v.store.cfg.Trust.Cluster().Size())
+	orders, err := storelink.ParseOrders(m.Orders, v.store.cfg.Trust.Cluster().Size())
 	return func() {
 		v.silent = 0
 		for _, o := range orders {
 			v.obey(o, body)
 		}
-		v.store.writer.start()
+		v.store.writer.Start()
 		switch {
 		case m.Pull != nil:
 			v.pull(m.Pull)
@@ -127,26 +129,26 @@ func (v *voter) takeState(state *wire.VoterState) {
 	transport.Send(v.conn, &wire.ToVoter{Health: s.health()})
 }
 
-func (v *voter) obey(o order, body []byte) {
+func (v *voter) obey(o storelink.Order, body []byte) {
 	s := v.store
-	switch o.verb {
-	case verbKeep:
-		b, ahead := s.passer.Kept(o.member, o.ref)
-		if pulled := s.pulled.get(o.ref); b == nil && pulled != nil {
+	switch o.Verb {
+	case storelink.VerbKeep:
+		b, ahead := s.passer.Kept(o.Member, o.Ref)
+		if pulled := s.pulled.get(o.Ref); b == nil && pulled != nil {
 			b = pulled[0]
 		}
 		if b == nil {
-			v.keep(o, s.recent.get(o.ref), false) // a full disk turned it away before
+			v.keep(o, s.recent.get(o.Ref), false) // a full disk turned it away before
 		} else if v.keep(o, b.Bytes, ahead); !ahead {
 			s.pusher.push(b)
 		}
-	case verbPut:
+	case storelink.VerbPut:
 		v.keep(o, body, false)
-	case verbSkip:
-		s.passer.Skipped(o.member, o.ref)
-	case verbDiscard:
+	case storelink.VerbSkip:
+		s.passer.Skipped(o.Member, o.Ref)
+	case storelink.VerbDiscard:
 		v.discards++
-		s.cfg.Disk.Discard(o.ref)
+		s.cfg.Disk.Discard(o.Ref)
 	}
 }
 
@@ -154,36 +156,36 @@ func (v *voter) obey(o order, body []byte) {
 // it stays loose until it is filed, or a checkpoint has passed it.
 func (s *Store) writeAhead(member wire.MemberID, b *batch.Bundle) {
 	if v := s.voter; v != nil && !v.state.GetLow() {
-		s.writer.add(member, write{bundle: b, done: func(err error) {
+		s.writer.Add(member, keep.Write{Bundle: b, Done: func(err error) {
 			if err == nil {
 				v.ahead = append(v.ahead, b.Ref)
-				v.gatherer.soon()
+				v.gatherer.Soon()
 			}
 		}})
-		s.writer.start()
+		s.writer.Start()
 	}
 	s.recent.add(b.Ref, b.Bytes, len(b.Bytes))
 	s.pusher.push(b)
 }
 
-func (v *voter) keep(o order, bundle []byte, again bool) {
+func (v *voter) keep(o storelink.Order, bundle []byte, again bool) {
 	number := v.kept
 	v.kept++
 	note := func(outcomes *[]uint64) {
 		*outcomes = append(*outcomes, number)
-		v.gatherer.soon()
+		v.gatherer.Soon()
 	}
 	if len(bundle) == 0 {
 		note(&v.outcomes.Gone)
 		return
 	}
 	// Homes read it from memory even if the disk has no room.
-	v.store.recent.add(o.ref, bundle, len(bundle))
+	v.store.recent.add(o.Ref, bundle, len(bundle))
 	if v.state.GetLow() {
 		note(&v.outcomes.Full)
 		return
 	}
-	v.store.writer.add(o.member, write{&batch.Bundle{Ref: o.ref, Bytes: bundle}, again, func(err error) {
+	v.store.writer.Add(o.Member, keep.Write{Bundle: &batch.Bundle{Ref: o.Ref, Bytes: bundle}, Again: again, Done: func(err error) {
 		if err != nil {
 			note(&v.outcomes.Full)
 		} else {

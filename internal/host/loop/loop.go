@@ -71,3 +71,12 @@ func Random(l Loop, n int) []byte {
 	}
 	return b
 }
+
+// Deliver runs f on l, from the loop own.
+func Deliver(own, l Loop, f func()) {
+	if l == own {
+		f()
+	} else {
+		l.Post(f)
+	}
+}

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/home"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/store/home"
+	"github.com/tallyway/tallylog/internal/broker/voter/homes"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
@@ -37,7 +38,7 @@ type rig struct {
 	t       testing.TB
 	keys    *identitytest.Keys
 	log     *statetest.Log
-	voter   *home.Voter
+	voter   *homes.Homes
 	process *simhost.Process // the voter's
 	homes   []*store
 
@@ -91,7 +92,7 @@ func (r *rig) startVoter(machine *simhost.Machine) {
 	trust := identity.NewTrust(r.keys.Cluster)
 	p := machine.Start(trust, r.keys.Credential(0, identity.Broker))
 	r.process = p
-	r.voter = home.NewVoter(home.VoterConfig{Loop: p.Loop, RowsLoop: p.Loop, Network: p.Network, Trust: trust, History: home.History{Index: r, Stores: r}})
+	r.voter = homes.New(homes.Config{Loop: p.Loop, RowsLoop: p.Loop, Network: p.Network, Trust: trust, History: homes.History{Index: r, Stores: r}})
 	r.voter.StartServing()
 }
 

@@ -1,17 +1,15 @@
-package home
+package homes
 
 import (
 	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/broker/feed"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -32,11 +30,10 @@ func BenchmarkBlock(b *testing.B) {
 		}
 		return log.Signed(0, log.Execute(log.Bundles(bundles...)))
 	}
-	previous, v, h := execute(), &Voter{latest: execute()}, &served{ends: map[lane.ID]uint64{}}
+	previous, v, h := execute(), &Homes{latest: execute()}, &served{ends: map[lane.ID]uint64{}}
 	for n := uint32(0); n < lanes; n += 14 {
 		h.lanes = append(h.lanes, lane.ID{Topic: identitytest.TopicID, Number: n})
 	}
-	whole, _ := decodeRows(v.blockFor(h).Rows, 0)
 	for _, run := range v.latest.Runs {
 		for i := range run.Entries {
 			run.Entries[i].Event = nil
@@ -56,26 +53,5 @@ func BenchmarkBlock(b *testing.B) {
 			f.Head = wire.Marshal(v.blockFor(h))
 		}
 		b.ReportMetric(float64(len(f.Head)), "bytes")
-	})
-	var decoded *block
-	bounds, _ := state.Bounds{}.With(previous.Lanes.ChangesSince(&state.LaneView{}))
-	b.Run("decode", func(b *testing.B) {
-		for b.Loop() {
-			decoded, _ = (&blockDecoder{lanes: bounds, chains: map[lane.ID]proof.Hash{}}).decode(f)
-		}
-	})
-	b.Run("check", func(b *testing.B) {
-		for _, w := range decoded.wanted {
-			for i := range w.rows {
-				w.rows[i].Local, whole = whole[0].Local, whole[1:]
-			}
-		}
-		var refused []feed.Growth
-		for b.Loop() {
-			_, _, refused = check(decoded.wanted)
-		}
-		if len(refused) > 0 {
-			b.Fatal("true events were refused")
-		}
 	})
 }

@@ -1,4 +1,5 @@
-package home
+// Package homelink is what passes between a voter and its homes: blocks, and rows that say where events lie.
+package homelink
 
 import (
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -8,12 +9,12 @@ import (
 // A block's frame has rows for so many events at most, and so many bytes of those that the voter
 // has itself. Its other lanes are read as old ones.
 const (
-	maxBlockRows  = 1 << 16
-	maxBlockLocal = 4 << 20
+	MaxBlockRows  = 1 << 16
+	MaxBlockLocal = 4 << 20
 )
 
-// maxAsks bounds the lanes of one call for old rows.
-const maxAsks = 8
+// MaxAsks bounds the lanes of one call for old rows.
+const MaxAsks = 8
 
 var (
 	// BlocksChannel carries wire.HomeWant up and wire.HomeBlock down.
@@ -26,7 +27,7 @@ var (
 	RowsChannel = transport.Channel{
 		Name: "tallylog/rows/1", Callers: identity.Broker, Server: identity.Broker, Conns: maxConns,
 		Up:   transport.Limits{Head: 4 << 10, Queue: 8 << 10},
-		Down: transport.Limits{Head: maxAsks * 2 << 20, Queue: maxAsks * 2 << 20},
+		Down: transport.Limits{Head: MaxAsks * 2 << 20, Queue: MaxAsks * 2 << 20},
 	}
 )
 

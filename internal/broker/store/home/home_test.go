@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/broker/home"
+	"github.com/tallyway/tallylog/internal/broker/homelink"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -366,7 +366,7 @@ func TestAHomeClosesItsConsumersWithoutItsVoter(t *testing.T) {
 func TestAVoterAnswersOnlyItsOwnMembersKey(t *testing.T) {
 	r := newRig(t)
 	other := r.Machine("other").Start(identity.NewTrust(r.keys.Cluster), r.keys.Credential(1, identity.Broker))
-	for _, ch := range []transport.Channel{home.BlocksChannel, home.RowsChannel} {
+	for _, ch := range []transport.Channel{homelink.BlocksChannel, homelink.RowsChannel} {
 		closed := false
 		other.Network.Dial(other.Loop, ch, transport.BrokerOf(r.keys.Cluster, 0), func(conn transport.Conn) transport.Handler {
 			transport.Send(conn, &wire.RowsCall{Asks: []*wire.RowsAsk{{Topic: 1}}})

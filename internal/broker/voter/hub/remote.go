@@ -1,4 +1,4 @@
-package store
+package hub
 
 import (
 	"errors"
@@ -9,19 +9,16 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// These are in ticks.
-const (
-	// A store is dropped after storeSilence without a word, or with one write unfinished.
-	storeSilence = 10
-	// It is slow after slowAfter of either, and for slowFor from then, so that streams do not return at once.
-	slowAfter, slowFor = 3, 30
-)
+// A store is slow after slowAfter ticks without a word, or with one write unfinished. It stays
+// so for slowFor, so that streams do not return at once.
+const slowAfter, slowFor = 3, 30
 
 // maxOrders bounds the bytes of the orders in one frame.
 const maxOrders = 64 << 10
@@ -39,7 +36,7 @@ var (
 type remote struct {
 	hub    *Hub
 	conn   transport.Conn
-	bulk   caller
+	bulk   storelink.Caller
 	hello  *wire.StoreHello
 	loose  []batch.Ref
 	health *wire.StoreHealth
@@ -49,9 +46,9 @@ type remote struct {
 	gone   bool
 	knows  *identity.Cluster
 
-	pulls    questions[*batch.Bundle]
+	pulls    storelink.Questions[*batch.Bundle]
 	orders   []byte
-	gatherer gatherer
+	gatherer storelink.Gatherer
 	// writes are the orders to keep a bundle, from the oldest that has no outcome, whose number is firstWrite.
 	writes     []pendingWrite
 	firstWrite uint64
@@ -68,7 +65,7 @@ type pendingWrite struct {
 
 func (h *Hub) open(c transport.Conn) transport.Handler {
 	r := &remote{hub: h, conn: c, heardAt: h.ticks}
-	r.gatherer = gatherer{loop: h.cfg.Loop, send: func() { r.sendOrders(nil) }}
+	r.gatherer = storelink.Gatherer{Loop: h.cfg.Loop, Send: func() { r.sendOrders(nil) }}
 	h.remotes = append(h.remotes, r)
 	return transport.Handler{Receive: transport.Decoding(r.receive), Closed: r.drop}
 }
@@ -76,14 +73,14 @@ func (h *Hub) open(c transport.Conn) transport.Handler {
 func (r *remote) receive(m *wire.ToVoter, body []byte) (func(), error) {
 	if m.Pulled != 0 {
 		b, _ := batch.ParseManifest(body) // there is none if the pull failed
-		return func() { r.pulls.answer(m.Pulled, b) }, nil
+		return func() { r.pulls.Answer(m.Pulled, b) }, nil
 	} else if m.Locate != nil {
 		return func() { r.locate(m.Locate) }, nil
 	}
-	loose, err := parseRefs(body)
-	ahead, short := parseRefs(m.SyncedAhead)
+	loose, err := storelink.ParseRefs(body)
+	ahead, short := storelink.ParseRefs(m.SyncedAhead)
 	if short != nil || m.Hello != nil && m.Health == nil {
-		return nil, errMalformed
+		return nil, storelink.ErrMalformed
 	}
 	return func() {
 		r.heardAt = r.hub.ticks
@@ -111,7 +108,7 @@ func (r *remote) receive(m *wire.ToVoter, body []byte) (func(), error) {
 func (r *remote) takeHealth(health *wire.StoreHealth) {
 	r.health = health
 	for _, c := range health.Damaged {
-		r.hub.tell(func(w watcher) { w.damaged(chapterOf(c)) })
+		r.hub.tell(func(w watcher) { w.damaged(storelink.ChapterOf(c)) })
 	}
 }
 
@@ -120,15 +117,15 @@ func (r *remote) callBack() {
 	cfg := &r.hub.cfg
 	unreachable := func(err error) { r.drop(fmt.Errorf("the voter cannot reach it: %w", err)) }
 	to := transport.Target{Member: cfg.Self, Address: r.hello.Address}
-	cfg.Network.Dial(cfg.Loop, bulkChannel, to, func(c transport.Conn) transport.Handler {
+	cfg.Network.Dial(cfg.Loop, storelink.BulkChannel, to, func(c transport.Conn) transport.Handler {
 		if r.gone || !pass.Sibling(cfg.Trust, cfg.Self, c) {
 			c.Close()
 			r.drop(errWrongProcess)
 			return transport.Handler{}
 		}
-		handler := r.bulk.open(c)
+		handler := r.bulk.Open(c)
 		handler.Closed = unreachable
-		r.bulk.call(call{done: func(a *wire.StoreAnswer, _ []byte) {
+		r.bulk.Call(storelink.Call{Done: func(a *wire.StoreAnswer, _ []byte) {
 			if a == nil || a.Process != r.hello.Process {
 				r.drop(errWrongProcess)
 			} else {
@@ -185,8 +182,8 @@ func (r *remote) drop(why error) {
 			w.done(payloads.ErrGone)
 		}
 	}
-	r.pulls.fail()
-	r.bulk.close()
+	r.pulls.Fail()
+	r.bulk.Close()
 }
 
 // lags returns the ticks since the store's last word, and since its oldest unfinished write was ordered.
@@ -199,16 +196,16 @@ func (r *remote) lags() (silent, stalled int) {
 
 func (r *remote) tick() {
 	h := r.hub
-	r.bulk.tick()
+	r.bulk.Tick()
 	silent, stalled := r.lags()
 	if r.id != payloads.Own && max(silent, stalled) > slowAfter {
 		r.slowUntil = h.ticks + slowFor
 	}
 	switch {
-	case r.id == payloads.Own && r.hello != nil && r.bulk.conn == nil: // the dial has a limit of its own
-	case silent > storeSilence:
+	case r.id == payloads.Own && r.hello != nil && r.bulk.Conn == nil: // the dial has a limit of its own
+	case silent > storelink.StoreSilence:
 		r.drop(errSilent)
-	case stalled > storeSilence && r.outdone():
+	case stalled > storelink.StoreSilence && r.outdone():
 		r.drop(errStalled)
 	}
 }
@@ -254,11 +251,11 @@ func (r *remote) sendState() {
 	transport.Send(r.conn, &wire.ToStore{State: state})
 }
 
-func (r *remote) order(o order) {
-	if r.orders = o.append(r.orders); len(r.orders) >= maxOrders {
+func (r *remote) order(o storelink.Order) {
+	if r.orders = o.Append(r.orders); len(r.orders) >= maxOrders {
 		r.sendOrders(nil)
 	} else {
-		r.gatherer.soon()
+		r.gatherer.Soon()
 	}
 }
 
@@ -273,10 +270,10 @@ func (r *remote) sendOrders(body []byte) {
 func (r *remote) keep(m wire.MemberID, b *batch.Bundle, done func(error)) {
 	r.writes = append(r.writes, pendingWrite{b.Ref, done, r.hub.ticks})
 	if !b.Whole() {
-		r.order(order{verbKeep, m, b.Ref})
+		r.order(storelink.Order{Verb: storelink.VerbKeep, Member: m, Ref: b.Ref})
 		return
 	}
-	r.orders = order{verbPut, m, b.Ref}.append(r.orders)
+	r.orders = storelink.Order{Verb: storelink.VerbPut, Member: m, Ref: b.Ref}.Append(r.orders)
 	r.sendOrders(b.Bytes)
 }
 
@@ -308,8 +305,8 @@ func (r *remote) mend(bs []*batch.Bundle, done func(error)) {
 	for i, b := range bs {
 		parts[i].Ref, parts[i].Length, body[i] = b.Ref, uint32(b.Size()), b.Bytes
 	}
-	message := &wire.StoreCall{Kind: &wire.StoreCall_Mend{Mend: listParts(parts, false)}}
-	r.bulk.call(call{message: message, body: body, cost: transport.BodySize(body), done: func(a *wire.StoreAnswer, _ []byte) {
+	message := &wire.StoreCall{Kind: &wire.StoreCall_Mend{Mend: storelink.ListParts(parts, false)}}
+	r.bulk.Call(storelink.Call{Message: message, Body: body, Cost: transport.BodySize(body), Done: func(a *wire.StoreAnswer, _ []byte) {
 		done(mendError(a))
 	}})
 }

@@ -1,8 +1,9 @@
-package home
+package homes
 
 import (
 	"errors"
 
+	"github.com/tallyway/tallylog/internal/broker/homelink"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -10,20 +11,20 @@ import (
 )
 
 // acceptRows tells a home where old events lie. The home makes one call at a time, and shares its calls among members.
-func (v *Voter) acceptRows(conn transport.Conn) transport.Handler {
+func (v *Homes) acceptRows(conn transport.Conn) transport.Handler {
 	return transport.Handler{Receive: transport.Decoding(func(call *wire.RowsCall, _ []byte) (func(), error) {
-		if len(call.Asks) == 0 || len(call.Asks) > maxAsks {
+		if len(call.Asks) == 0 || len(call.Asks) > homelink.MaxAsks {
 			return nil, errors.New("a call for rows has too few lanes, or too many")
 		}
 		return func() { v.answerRows(conn, call) }, nil
 	})}
 }
 
-func (v *Voter) answerRows(conn transport.Conn, call *wire.RowsCall) {
-	reads, left := make([]read, len(call.Asks)), len(call.Asks)
+func (v *Homes) answerRows(conn transport.Conn, call *wire.RowsCall) {
+	reads, left := make([]homelink.Read, len(call.Asks)), len(call.Asks)
 	for i, ask := range call.Asks {
 		id := lane.ID{Topic: wire.TopicID(ask.Topic), Number: ask.Lane}
-		reads[i] = read{lane: id, from: ask.From, maxBytes: int(ask.MaxBytes), doubted: ask.Doubted}
+		reads[i] = homelink.Read{Lane: id, From: ask.From, MaxBytes: int(ask.MaxBytes), Doubted: ask.Doubted}
 		v.cfg.History.locate(v.cfg.RowsLoop, &reads[i], func() {
 			if left--; left == 0 {
 				transport.Send(conn, replyOf(reads))
@@ -32,24 +33,24 @@ func (v *Voter) answerRows(conn transport.Conn, call *wire.RowsCall) {
 	}
 }
 
-func replyOf(reads []read) *wire.RowsReply {
+func replyOf(reads []homelink.Read) *wire.RowsReply {
 	count := 0
 	for i := range reads {
-		count += len(reads[i].rows)
+		count += len(reads[i].Rows)
 	}
-	rows, named := newRowEncoder(count), map[payloads.Name]uint32{}
+	rows, named := homelink.NewRowEncoder(count), map[payloads.Name]uint32{}
 	reply := &wire.RowsReply{Rows: &rows.EventRows}
 	for i := range reads {
 		r := &reads[i]
-		reply.Answers = append(reply.Answers, &wire.RowsAnswer{Before: r.before.Chain[:], Rows: uint32(len(r.rows))})
-		for j := range r.rows {
-			row := &r.rows[j]
+		reply.Answers = append(reply.Answers, &wire.RowsAnswer{Before: r.Before.Chain[:], Rows: uint32(len(r.Rows))})
+		for j := range r.Rows {
+			row := &r.Rows[j]
 			index, known := named[row.Name]
 			if !known {
-				index = rows.name(row.Name)
+				index = rows.Name(row.Name)
 				named[row.Name] = index
 			}
-			rows.add(index, row)
+			rows.Add(index, row)
 			rows.Time, rows.Chains = append(rows.Time, row.Origin.Time), append(rows.Chains, row.Chain[:]...)
 		}
 	}

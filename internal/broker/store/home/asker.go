@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/broker/homelink"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
@@ -25,15 +26,15 @@ type asker struct {
 	changed func() // when conn has
 
 	conn            transport.Conn // nil while it is down
-	waiting, called []*read
+	waiting, called []*homelink.Read
 }
 
 // ReadLane implements feed.History.
 func (a *asker) ReadLane(_ loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
-	a.ask(&read{lane: id, from: from, maxBytes: maxBytes, done: done})
+	a.ask(&homelink.Read{Lane: id, From: from, MaxBytes: maxBytes, Done: done})
 }
 
-func (a *asker) ask(r *read) {
+func (a *asker) ask(r *homelink.Read) {
 	if a.waiting = append(a.waiting, r); len(a.waiting) == 1 {
 		a.loop.Post(a.call)
 	}
@@ -47,12 +48,12 @@ func (a *asker) call() {
 	if len(a.called) > 0 || len(a.waiting) == 0 {
 		return
 	}
-	n := min(len(a.waiting), maxAsks)
+	n := min(len(a.waiting), homelink.MaxAsks)
 	a.called, a.waiting = a.waiting[:n], slices.Clone(a.waiting[n:])
 	call := &wire.RowsCall{}
 	for _, r := range a.called {
 		call.Asks = append(call.Asks, &wire.RowsAsk{
-			Topic: uint32(r.lane.Topic), Lane: r.lane.Number, From: r.from, MaxBytes: uint32(r.maxBytes), Doubted: r.doubted,
+			Topic: uint32(r.Lane.Topic), Lane: r.Lane.Number, From: r.From, MaxBytes: uint32(r.MaxBytes), Doubted: r.Doubted,
 		})
 	}
 	transport.Send(a.conn, call)
@@ -74,37 +75,37 @@ func (a *asker) open(conn transport.Conn) transport.Handler {
 	}
 }
 
-func decodeReply(head []byte) ([]read, error) {
+func decodeReply(head []byte) ([]homelink.Read, error) {
 	reply := &wire.RowsReply{}
 	if err := wire.Decode(head, reply); err != nil {
 		return nil, err
 	}
-	rows, err := decodeRows(reply.Rows, 0)
-	located := make([]read, len(reply.Answers))
+	rows, err := homelink.DecodeRows(reply.Rows, 0)
+	located := make([]homelink.Read, len(reply.Answers))
 	for i, answer := range reply.Answers {
 		chain, isHash := proof.ToHash(answer.Before)
 		if !isHash || int64(answer.Rows) > int64(len(rows)) {
-			return nil, errMalformed
+			return nil, homelink.ErrMalformed
 		}
-		located[i].before.Chain, located[i].rows, rows = chain, rows[:answer.Rows], rows[answer.Rows:]
+		located[i].Before.Chain, located[i].Rows, rows = chain, rows[:answer.Rows], rows[answer.Rows:]
 	}
 	return located, err
 }
 
-func (a *asker) answered(located []read) {
+func (a *asker) answered(located []homelink.Read) {
 	reads := a.called
 	if len(located) != len(reads) {
 		a.conn.Close()
 		return
 	}
 	for i, r := range reads {
-		r.before, r.rows = lane.Head{End: r.from, Chain: located[i].before.Chain}, located[i].rows
-		if len(r.rows) == 0 {
-			r.err = errNoRows
+		r.Before, r.Rows = lane.Head{End: r.From, Chain: located[i].Before.Chain}, located[i].Rows
+		if len(r.Rows) == 0 {
+			r.Err = errNoRows
 		}
 	}
 	a.called = nil
-	fetch(a.loop, a.stores, reads, a.ask)
+	homelink.Fetch(a.loop, a.stores, reads, a.ask)
 	a.call()
 }
 
@@ -118,6 +119,6 @@ func (a *asker) fail() {
 	failed := slices.Concat(a.called, a.waiting)
 	a.called, a.waiting = nil, nil
 	for _, r := range failed {
-		r.done(lane.Run{}, errNoVoter)
+		r.Done(lane.Run{}, errNoVoter)
 	}
 }

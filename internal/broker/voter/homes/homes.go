@@ -1,4 +1,6 @@
-package home
+// Package homes is a voter's end of its homes. With every block it sends each the lanes' new ends, and the
+// rows of the lanes whose owners are there. It also tells them where old events lie.
+package homes
 
 import (
 	"cmp"
@@ -6,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/broker/homelink"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/group"
@@ -20,8 +23,8 @@ import (
 // deepQueue is how much may wait for a home before it misses blocks.
 const deepQueue = 8 << 20
 
-// VoterConfig is what a Voter needs.
-type VoterConfig struct {
+// Config is what Homes needs.
+type Config struct {
 	// Blocks go out from Loop, and so do not wait for RowsLoop, where homes ask about old events.
 	Loop, RowsLoop loop.Loop
 	Network        transport.Network
@@ -30,9 +33,9 @@ type VoterConfig struct {
 	History        History
 }
 
-// Voter is a voter's end of its homes' channels. Its exported methods are safe from any loop.
-type Voter struct {
-	cfg     VoterConfig
+// Homes is a voter's end of its homes' channels. Its exported methods are safe from any loop.
+type Homes struct {
+	cfg     Config
 	serving bool
 	latest  *state.Executed
 	homes   []*served
@@ -54,16 +57,16 @@ type served struct {
 	elsewhere []uint64
 }
 
-// NewVoter answers homes. It sends no block until StartServing.
-func NewVoter(cfg VoterConfig) *Voter {
-	v := &Voter{cfg: cfg, claims: make(map[wire.WorkerID][]*served)}
-	cfg.Network.Serve(cfg.Loop, BlocksChannel, pass.Siblings(cfg.Trust, cfg.Self, v.accept))
-	cfg.Network.Serve(cfg.RowsLoop, RowsChannel, pass.Siblings(cfg.Trust, cfg.Self, v.acceptRows))
+// New answers homes. It sends no block until StartServing.
+func New(cfg Config) *Homes {
+	v := &Homes{cfg: cfg, claims: make(map[wire.WorkerID][]*served)}
+	cfg.Network.Serve(cfg.Loop, homelink.BlocksChannel, pass.Siblings(cfg.Trust, cfg.Self, v.accept))
+	cfg.Network.Serve(cfg.RowsLoop, homelink.RowsChannel, pass.Siblings(cfg.Trust, cfg.Self, v.acceptRows))
 	return v
 }
 
 // StartServing says that the voter has recovered.
-func (v *Voter) StartServing() {
+func (v *Homes) StartServing() {
 	v.cfg.Loop.Post(func() {
 		v.serving = true
 		for _, h := range v.homes {
@@ -73,9 +76,9 @@ func (v *Voter) StartServing() {
 }
 
 // Executed passes on the next executed block, once History has it.
-func (v *Voter) Executed(e *state.Executed) { v.cfg.Loop.Post(func() { v.publish(e) }) }
+func (v *Homes) Executed(e *state.Executed) { v.cfg.Loop.Post(func() { v.publish(e) }) }
 
-func (v *Voter) publish(e *state.Executed) {
+func (v *Homes) publish(e *state.Executed) {
 	previous := v.latest
 	v.latest = e
 	var changes []byte
@@ -94,7 +97,7 @@ func (v *Voter) publish(e *state.Executed) {
 	}
 }
 
-func (v *Voter) sendComplete(h *served) {
+func (v *Homes) sendComplete(h *served) {
 	if v.serving && v.latest != nil {
 		v.route(h)
 		clear(h.ends)
@@ -103,7 +106,7 @@ func (v *Voter) sendComplete(h *served) {
 	}
 }
 
-func (v *Voter) send(h *served, block *wire.HomeBlock, changes []byte) {
+func (v *Homes) send(h *served, block *wire.HomeBlock, changes []byte) {
 	if !slices.Equal(h.lanes, h.told) {
 		block.Gathered, h.told = lane.List(h.lanes), slices.Clone(h.lanes)
 	}
@@ -119,20 +122,20 @@ func encodeChanges(e *state.Executed, lanes *state.LaneView, workers group.Worke
 }
 
 // blockFor has the latest block's rows of the lanes whose owners are at a home.
-func (v *Voter) blockFor(h *served) *wire.HomeBlock {
+func (v *Homes) blockFor(h *served) *wire.HomeBlock {
 	if h.stale {
 		v.route(h)
 	}
 	e := v.latest
 	runs, events := runsOf(e.Runs, h.lanes)
-	rows, named := newRowEncoder(min(events, maxBlockRows)), make([]uint32, len(e.Bundles)) // each one's index, plus 1
+	rows, named := homelink.NewRowEncoder(min(events, homelink.MaxBlockRows)), make([]uint32, len(e.Bundles)) // each one's index, plus 1
 	block := &wire.HomeBlock{Rows: &rows.EventRows, Elsewhere: h.elsewhere, Runs: make([]*wire.HomeRun, len(runs))}
 	for i, run := range runs {
 		local := 0
 		for j := range run.Entries {
 			local += len(run.Entries[j].Event)
 		}
-		fits := len(rows.At)+len(run.Entries) <= maxBlockRows && rows.local+local <= maxBlockLocal
+		fits := len(rows.At)+len(run.Entries) <= homelink.MaxBlockRows && rows.LocalBytes+local <= homelink.MaxBlockLocal
 		m := &wire.HomeRun{Topic: uint32(run.Lane.Topic), Lane: run.Lane.Number, Cost: feed.GrowthOf(run).Cost}
 		if block.Runs[i] = m; !fits {
 			continue
@@ -144,9 +147,9 @@ func (v *Voter) blockFor(h *served) *wire.HomeBlock {
 		for j := range run.Entries {
 			entry := &run.Entries[j]
 			if bundle := e.Bundles[entry.Bundle]; named[entry.Bundle] == 0 {
-				named[entry.Bundle] = 1 + rows.name(payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())})
+				named[entry.Bundle] = 1 + rows.Name(payloads.Name{Ref: bundle.Ref, Size: uint32(bundle.Size())})
 			}
-			rows.add(named[entry.Bundle]-1, &payloads.Row{Part: payloads.Part{At: entry.At, Length: entry.Size}, Origin: entry.Origin, Local: entry.Event})
+			rows.Add(named[entry.Bundle]-1, &payloads.Row{Part: payloads.Part{At: entry.At, Length: entry.Size}, Origin: entry.Origin, Local: entry.Event})
 		}
 	}
 	return block
@@ -170,7 +173,7 @@ func runsOf(all []lane.Run, lanes []lane.ID) (runs []*lane.Run, events int) {
 }
 
 // route finds the lanes that a home gathers: those that it wants for their owner, unless a later home wants that worker.
-func (v *Voter) route(h *served) {
+func (v *Homes) route(h *served) {
 	h.stale, h.lanes, h.elsewhere = false, h.lanes[:0], h.elsewhere[:0]
 	for _, id := range slices.Sorted(maps.Keys(h.wants)) {
 		w, live := v.latest.Workers.Get(id)
@@ -192,7 +195,7 @@ func appendOwned(lanes []lane.ID, want *wire.HomeWant, grants []*wire.Grant) []l
 	return lanes
 }
 
-func (v *Voter) accept(conn transport.Conn) transport.Handler {
+func (v *Homes) accept(conn transport.Conn) transport.Handler {
 	h := &served{conn: conn, ends: make(map[lane.ID]uint64), wants: make(map[wire.WorkerID]*wire.HomeWant)}
 	v.homes = append(v.homes, h)
 	v.sendComplete(h)
@@ -209,7 +212,7 @@ func (v *Voter) accept(conn transport.Conn) transport.Handler {
 	}
 }
 
-func (v *Voter) want(h *served, want *wire.HomeWant) {
+func (v *Homes) want(h *served, want *wire.HomeWant) {
 	id := wire.WorkerID(want.Worker)
 	homes := v.claims[id]
 	if h.wants[id] == nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/broker/homelink"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/core/state"
@@ -36,12 +37,12 @@ type blockDecoder struct {
 func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	m, changes := &wire.HomeBlock{}, &wire.HomeChanges{}
 	if wire.Decode(f.Head, m) != nil || wire.Decode(f.Body, changes) != nil {
-		return nil, errMalformed
+		return nil, homelink.ErrMalformed
 	}
 	if m.Complete {
 		*d = blockDecoder{chains: map[lane.ID]proof.Hash{}}
 	} else if d.chains == nil {
-		return nil, errMalformed
+		return nil, homelink.ErrMalformed
 	}
 	before := d.lanes
 	var err error
@@ -60,7 +61,7 @@ func (d *blockDecoder) decode(f transport.Frame) (*block, error) {
 	if m.Complete {
 		return b, nil // the feed sees the jump, and no lane is owed anything
 	}
-	rows, err := decodeRows(m.Rows, changes.Time)
+	rows, err := homelink.DecodeRows(m.Rows, changes.Time)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +86,7 @@ func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, runs [
 			case !run.GetHasRows():
 				b.Unread = append(b.Unread, g)
 			case events > uint64(len(rows)):
-				return errMalformed
+				return homelink.ErrMalformed
 			default:
 				w := wantedRun{g, lane.Head{End: from, Chain: d.chains[id]}, rows[:events]}
 				copy(w.before.Chain[:], run.Before)
@@ -96,7 +97,7 @@ func (d *blockDecoder) sortGrowth(b *block, changes []*wire.TopicChanges, runs [
 		}
 	}
 	if len(rows) > 0 {
-		return errMalformed
+		return homelink.ErrMalformed
 	}
 	return nil
 }

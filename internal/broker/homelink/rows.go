@@ -1,4 +1,4 @@
-package home
+package homelink
 
 import (
 	"errors"
@@ -10,25 +10,26 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-var errMalformed = errors.New("the voter sent a malformed frame")
+// ErrMalformed ends the connection on which it came.
+var ErrMalformed = errors.New("the voter sent a malformed frame")
 
-// rowEncoder writes rows as columns.
-type rowEncoder struct {
+// RowEncoder writes rows as columns.
+type RowEncoder struct {
 	wire.EventRows
-	local   int              // bytes
-	chapter payloads.Chapter // of the last bundle
+	LocalBytes int              // bytes
+	chapter    payloads.Chapter // of the last bundle
 }
 
-// newRowEncoder has room for so many rows.
-func newRowEncoder(rows int) *rowEncoder {
-	e := &rowEncoder{}
+// NewRowEncoder has room for so many rows.
+func NewRowEncoder(rows int) *RowEncoder {
+	e := &RowEncoder{}
 	e.Bundle, e.At, e.Length = make([]uint32, 0, rows), make([]uint32, 0, rows), make([]uint32, 0, rows)
 	e.Member, e.Producer = make([]uint32, 0, rows), make([]uint64, 0, rows)
 	return e
 }
 
-// name adds a bundle, and returns its index.
-func (e *rowEncoder) name(n payloads.Name) uint32 {
+// Name adds a bundle, and returns its index.
+func (e *RowEncoder) Name(n payloads.Name) uint32 {
 	b := encodeName(n)
 	if n.Chapter == e.chapter {
 		b.Chapter = nil
@@ -37,11 +38,11 @@ func (e *rowEncoder) name(n payloads.Name) uint32 {
 	return uint32(len(e.Bundles) - 1)
 }
 
-// add takes the index of the row's bundle in place of its name. It leaves out the time and the running hash.
-func (e *rowEncoder) add(index uint32, row *payloads.Row) {
+// Add takes the index of the row's bundle in place of its name. It leaves out the time and the running hash.
+func (e *RowEncoder) Add(index uint32, row *payloads.Row) {
 	if row.Local != nil {
 		e.Local = append(append(e.Local, make([][]byte, len(e.At)-len(e.Local))...), row.Local)
-		e.local += len(row.Local)
+		e.LocalBytes += len(row.Local)
 	}
 	e.Bundle, e.At, e.Length = append(e.Bundle, index), append(e.At, row.At), append(e.Length, row.Length)
 	e.Member, e.Producer = append(e.Member, uint32(row.Origin.Member)), append(e.Producer, uint64(row.Origin.Producer))
@@ -65,11 +66,11 @@ func decodeName(b *wire.RowBundle) payloads.Name {
 	return n
 }
 
-// decodeRows takes the time of rows that have none.
-func decodeRows(m *wire.EventRows, time int64) ([]payloads.Row, error) {
+// DecodeRows takes the time of rows that have none.
+func DecodeRows(m *wire.EventRows, time int64) ([]payloads.Row, error) {
 	n, old := len(m.GetAt()), len(m.GetTime())
 	if len(m.GetBundle()) != n || len(m.GetLength()) != n || len(m.GetMember()) != n || len(m.GetProducer()) != n || len(m.GetChains()) != old*proof.Size {
-		return nil, errMalformed
+		return nil, ErrMalformed
 	}
 	for i, b := range m.GetBundles() {
 		if i > 0 && b.Height > 0 && len(b.Chapter) == 0 {
@@ -79,7 +80,7 @@ func decodeRows(m *wire.EventRows, time int64) ([]payloads.Row, error) {
 	rows := make([]payloads.Row, n)
 	for i := range rows {
 		if int64(m.Bundle[i]) >= int64(len(m.Bundles)) {
-			return nil, errMalformed
+			return nil, ErrMalformed
 		}
 		rows[i] = payloads.Row{
 			Part:   payloads.Part{Name: decodeName(m.Bundles[m.Bundle[i]]), At: m.At[i], Length: m.Length[i]},

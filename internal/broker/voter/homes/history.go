@@ -1,6 +1,7 @@
-package home
+package homes
 
 import (
+	"github.com/tallyway/tallylog/internal/broker/homelink"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -23,23 +24,25 @@ type History struct {
 
 // ReadLane implements feed.History. At a lane's end the run is empty. Errors are ErrUnread and those of Index.
 func (h History) ReadLane(l loop.Loop, id lane.ID, from uint64, maxBytes int, done func(lane.Run, error)) {
-	var try func(*read)
-	try = func(r *read) { h.locate(l, r, func() { fetch(l, h.Stores, []*read{r}, try) }) }
-	try(&read{lane: id, from: from, maxBytes: maxBytes, done: done})
+	var try func(*homelink.Read)
+	try = func(r *homelink.Read) {
+		h.locate(l, r, func() { homelink.Fetch(l, h.Stores, []*homelink.Read{r}, try) })
+	}
+	try(&homelink.Read{Lane: id, From: from, MaxBytes: maxBytes, Done: done})
 }
 
-func (h History) locate(l loop.Loop, r *read, done func()) {
+func (h History) locate(l loop.Loop, r *homelink.Read, done func()) {
 	l.Go(func() {
-		if r.doubted {
-			_ = h.Index.Diagnose(r.lane, r.from) // Locate goes by what it found
+		if r.Doubted {
+			_ = h.Index.Diagnose(r.Lane, r.From) // Locate goes by what it found
 		}
-		r.before, r.rows, r.err = h.Index.Locate(r.lane, r.from, r.maxBytes)
+		r.Before, r.Rows, r.Err = h.Index.Locate(r.Lane, r.From, r.MaxBytes)
 	}, func() {
-		if !r.doubted || len(r.rows) == 0 || r.rows[0].Local != nil {
+		if !r.Doubted || len(r.Rows) == 0 || r.Rows[0].Local != nil {
 			done()
 			return
 		}
 		// A store checks a whole bundle to make its manifest, and reports the damage.
-		h.Stores.Manifest(l, r.rows[0].Name, func(payloads.ID, *batch.Bundle) { done() })
+		h.Stores.Manifest(l, r.Rows[0].Name, func(payloads.ID, *batch.Bundle) { done() })
 	})
 }

@@ -1,4 +1,4 @@
-package store
+package keep
 
 import (
 	"errors"
@@ -19,43 +19,45 @@ const (
 	maxGroup      = 1024
 )
 
-// writer syncs bundles in groups, taking members in turn.
-type writer struct {
+// Writer syncs bundles in groups, taking members in turn.
+type Writer struct {
 	loop     loop.Loop
 	disk     Disk
 	log      *slog.Logger
 	fatal    func(error)
-	queue    *fair.Queue[write]
+	queue    *fair.Queue[Write]
 	writing  bool
 	full     bool
 	idle     func() // waits until nothing is left to write
-	finished func() // follows the outcomes of each group
+	Finished func() // follows the outcomes of each group
 }
 
-type write struct {
-	bundle *batch.Bundle
-	again  bool        // it was queued before, and is written only if that copy is not there
-	done   func(error) // gets nil or ErrFull
+// Write is one bundle to sync.
+type Write struct {
+	Bundle *batch.Bundle
+	Again  bool        // it was queued before, and is written only if that copy is not there
+	Done   func(error) // gets nil or ErrFull
 }
 
-func newWriter(l loop.Loop, disk Disk, members int, log *slog.Logger, fatal func(error)) *writer {
-	return &writer{loop: l, disk: disk, log: log, fatal: fatal, finished: func() {}, queue: fair.NewQueue[write](members)}
+// NewWriter gives fatal any error of the disk other than want of space.
+func NewWriter(l loop.Loop, disk Disk, members int, log *slog.Logger, fatal func(error)) *Writer {
+	return &Writer{loop: l, disk: disk, log: log, fatal: fatal, Finished: func() {}, queue: fair.NewQueue[Write](members)}
 }
 
-// add queues a bundle. The caller calls start once it has added all that it has.
-func (w *writer) add(member wire.MemberID, one write) {
-	w.queue.Push(member, one, one.bundle.Size())
+// Add queues a bundle. The caller calls start once it has added all that it has.
+func (w *Writer) Add(member wire.MemberID, one Write) {
+	w.queue.Push(member, one, one.Bundle.Size())
 }
 
-// whenIdle calls f once every write is over. It forgets an earlier f that still waits.
-func (w *writer) whenIdle(f func()) {
+// WhenIdle calls f once every write is over. It forgets an earlier f that still waits.
+func (w *Writer) WhenIdle(f func()) {
 	w.idle = f
-	w.start()
+	w.Start()
 }
 
-// start begins a write unless one is in progress. Overlapping them made groups
+// Start begins a write unless one is in progress. Overlapping them made groups
 // smaller, and so syncs and reports more.
-func (w *writer) start() {
+func (w *Writer) Start() {
 	if w.writing {
 		return
 	}
@@ -69,9 +71,9 @@ func (w *writer) start() {
 	group := w.queue.Take(maxGroup, maxGroupBytes)
 	bundles := make([]*batch.Bundle, 0, len(group))
 	for _, one := range group {
-		same := func(b *batch.Bundle) bool { return b.Ref == one.bundle.Ref }
-		if !one.again || !w.disk.Has(one.bundle.Ref) && !slices.ContainsFunc(bundles, same) {
-			bundles = append(bundles, one.bundle)
+		same := func(b *batch.Bundle) bool { return b.Ref == one.Bundle.Ref }
+		if !one.Again || !w.disk.Has(one.Bundle.Ref) && !slices.ContainsFunc(bundles, same) {
+			bundles = append(bundles, one.Bundle)
 		}
 	}
 	if len(bundles) == 0 {
@@ -83,12 +85,12 @@ func (w *writer) start() {
 	w.loop.Go(func() { err = w.disk.Append(bundles) }, func() { w.finish(group, err) })
 }
 
-func (w *writer) setWriting(writing bool) {
+func (w *Writer) setWriting(writing bool) {
 	w.writing = writing
 	w.loop.Measures().Usage(measure.Disk, "bundles").Mark(w.loop.Now(), writing)
 }
 
-func (w *writer) finish(group []write, err error) {
+func (w *Writer) finish(group []Write, err error) {
 	full := errors.Is(err, datadir.ErrFull)
 	if err != nil && !full {
 		// After a failed sync nobody knows what the disk holds.
@@ -100,9 +102,9 @@ func (w *writer) finish(group []write, err error) {
 	}
 	w.full = full
 	w.setWriting(false)
-	w.start()
+	w.Start()
 	for _, one := range group {
-		one.done(err)
+		one.Done(err)
 	}
-	w.finished()
+	w.Finished()
 }

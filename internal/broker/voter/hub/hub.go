@@ -1,4 +1,5 @@
-package store
+// Package hub is a voter's end of its stores. It makes them, and the voter's own folder, one payloads.Stores.
+package hub
 
 import (
 	"fmt"
@@ -7,9 +8,11 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/broker/pull"
+	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -17,15 +20,15 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// HubConfig wires a Hub. Its callbacks run on Loop.
-type HubConfig struct {
+// Config wires a Hub. Its callbacks run on Loop.
+type Config struct {
 	// Loop should be that of the caller of Keep, which then costs no change of goroutine.
 	Loop    loop.Loop
 	Network transport.Network
 	Trust   *identity.Trust
 	Self    wire.MemberID
 	// Own is the voter's folder. The hub does not trim or tend it.
-	Own Disk
+	Own keep.Disk
 	// Name says where stores have a bundle that may be filed. It blocks.
 	Name func(batch.Ref) (payloads.Name, error)
 	// NamesIn does the same for some bundles of the chapter at a height.
@@ -45,10 +48,10 @@ type HubConfig struct {
 
 // Hub is the voter's end of all its stores. Calls from one loop take effect in their order.
 type Hub struct {
-	cfg      HubConfig
-	writer   *writer     // of Own
-	peers    *pull.Peers // from which Own pulls
-	history  *pull.Peers // and refills
+	cfg      Config
+	writer   *keep.Writer // of Own
+	peers    *pull.Peers  // from which Own pulls
+	history  *pull.Peers  // and refills
 	refills  int
 	remotes  []*remote
 	up       []*remote // those that are accepted
@@ -69,20 +72,20 @@ type watcher struct {
 
 var _ payloads.Stores = (*Hub)(nil)
 
-// NewHub starts to accept the member's stores.
-func NewHub(cfg HubConfig) *Hub {
+// New starts to accept the member's stores.
+func New(cfg Config) *Hub {
 	// A store may still use an id of the voter's last process, which must mean nothing to this one.
 	h := &Hub{cfg: cfg, lastID: payloads.ID(cfg.Loop.Rand().Uint32() >> 1), problems: map[string]string{}}
-	h.writer = newWriter(cfg.Loop, cfg.Own, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
-	h.writer.finished = h.kept
-	h.peers, h.history = joinPulls(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}, h.supply)
+	h.writer = keep.NewWriter(cfg.Loop, cfg.Own, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
+	h.writer.Finished = h.kept
+	h.peers, h.history = pull.Join(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}, h.supply)
 	h.announce()
-	cfg.Network.Serve(cfg.Loop, controlChannel, pass.Siblings(cfg.Trust, cfg.Self, h.open))
-	loop.Every(cfg.Loop, tickEvery, h.tick)
+	cfg.Network.Serve(cfg.Loop, storelink.ControlChannel, pass.Siblings(cfg.Trust, cfg.Self, h.open))
+	loop.Every(cfg.Loop, storelink.TickEvery, h.tick)
 	return h
 }
 
-func (h *Hub) deliver(l loop.Loop, f func()) { deliver(h.cfg.Loop, l, f) }
+func (h *Hub) deliver(l loop.Loop, f func()) { loop.Deliver(h.cfg.Loop, l, f) }
 
 func (h *Hub) kept() {
 	if h.cfg.Kept != nil {
@@ -129,9 +132,9 @@ func (h *Hub) Keep(l loop.Loop, at payloads.ID, m wire.MemberID, b *batch.Bundle
 	finish := func(err error) { h.deliver(l, func() { done(err) }) }
 	if at == payloads.Own && b.Whole() {
 		// On the hub's own loop, a write starts without waiting for another turn.
-		deliver(l, h.cfg.Loop, func() {
-			h.writer.add(m, write{bundle: b, done: finish})
-			h.writer.start()
+		loop.Deliver(l, h.cfg.Loop, func() {
+			h.writer.Add(m, keep.Write{Bundle: b, Done: finish})
+			h.writer.Start()
 		})
 		return
 	}
@@ -148,7 +151,7 @@ func (h *Hub) Keep(l loop.Loop, at payloads.ID, m wire.MemberID, b *batch.Bundle
 func (h *Hub) Skip(at payloads.ID, m wire.MemberID, ref batch.Ref) {
 	h.cfg.Loop.Post(func() {
 		if r := h.find(at); r != nil {
-			r.order(order{verbSkip, m, ref})
+			r.order(storelink.Order{Verb: storelink.VerbSkip, Member: m, Ref: ref})
 		}
 	})
 }
@@ -164,8 +167,8 @@ func (h *Hub) Loose(l loop.Loop, done func([]batch.Ref)) {
 			}
 		}
 		for _, r := range h.up {
-			r.bulk.call(call{message: &wire.StoreCall{Kind: &wire.StoreCall_Loose{}}, cost: manifestCost, done: func(_ *wire.StoreAnswer, body []byte) {
-				refs, _ := parseRefs(body) // a malformed list has none
+			r.bulk.Call(storelink.Call{Message: &wire.StoreCall{Kind: &wire.StoreCall_Loose{}}, Cost: storelink.ManifestCost, Done: func(_ *wire.StoreAnswer, body []byte) {
+				refs, _ := storelink.ParseRefs(body) // a malformed list has none
 				answered(refs)
 			}})
 		}
@@ -182,7 +185,7 @@ func (h *Hub) Discard(refs ...batch.Ref) {
 		for _, r := range h.up {
 			for _, ref := range refs {
 				r.discards++
-				r.order(order{verb: verbDiscard, ref: ref})
+				r.order(storelink.Order{Verb: storelink.VerbDiscard, Ref: ref})
 			}
 		}
 	})
@@ -191,13 +194,13 @@ func (h *Hub) Discard(refs ...batch.Ref) {
 // Read implements payloads.Stores.
 func (h *Hub) Read(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
 	h.cfg.Loop.Post(func() {
-		r := newReading(parts, make([][]byte, len(parts)), func(found [][]byte) { h.deliver(l, func() { done(found) }) })
-		r.askDisk(h.cfg.Loop, h.cfg.Own, h.cfg.Fatal)
-		var stores []*caller
+		r := storelink.NewReading(parts, make([][]byte, len(parts)), func(found [][]byte) { h.deliver(l, func() { done(found) }) })
+		r.AskDisk(h.cfg.Loop, h.cfg.Own, h.cfg.Fatal)
+		var stores []*storelink.Caller
 		for _, remote := range h.up {
 			stores = append(stores, &remote.bulk)
 		}
-		r.ask(stores, true)
+		r.Ask(stores, true)
 	})
 }
 
@@ -205,7 +208,7 @@ func (h *Hub) Read(l loop.Loop, parts []payloads.Part, done func([][]byte)) {
 func (h *Hub) onOwn(work func() error, then func(error)) {
 	var err error
 	h.cfg.Loop.Go(func() { err = work() }, func() {
-		if isBroken(err) {
+		if keep.IsBroken(err) {
 			h.cfg.Fatal(fmt.Errorf("using the broker's bundles: %w", err))
 			return
 		}
@@ -219,7 +222,7 @@ func (h *Hub) Manifest(l loop.Loop, n payloads.Name, done func(payloads.ID, *bat
 	finish := func(at payloads.ID, b *batch.Bundle) { h.deliver(l, func() { done(at, b) }) }
 	h.cfg.Loop.Post(func() {
 		h.onOwn(func() (err error) {
-			own, err = readBundle(h.cfg.Own, n)
+			own, err = keep.ReadBundle(h.cfg.Own, n)
 			return err
 		}, func(error) {
 			if own != nil || len(h.up) == 0 {
@@ -233,7 +236,7 @@ func (h *Hub) Manifest(l loop.Loop, n payloads.Name, done func(payloads.ID, *bat
 
 func (h *Hub) askManifest(n payloads.Name, finish func(payloads.ID, *batch.Bundle)) {
 	left := len(h.up)
-	message := &wire.StoreCall{Kind: &wire.StoreCall_Manifest{Manifest: listParts([]payloads.Part{{Name: n}}, true)}}
+	message := &wire.StoreCall{Kind: &wire.StoreCall_Manifest{Manifest: storelink.ListParts([]payloads.Part{{Name: n}}, true)}}
 	for _, r := range h.up {
 		answered := func(b *batch.Bundle) {
 			// The store may have gone while the manifest was parsed.
@@ -244,7 +247,7 @@ func (h *Hub) askManifest(n payloads.Name, finish func(payloads.ID, *batch.Bundl
 				finish(payloads.Own, nil)
 			}
 		}
-		r.bulk.call(call{message: message, cost: manifestCost, done: func(_ *wire.StoreAnswer, body []byte) {
+		r.bulk.Call(storelink.Call{Message: message, Cost: storelink.ManifestCost, Done: func(_ *wire.StoreAnswer, body []byte) {
 			if len(body) == 0 {
 				answered(nil)
 				return
@@ -298,12 +301,12 @@ func (h *Hub) File(l loop.Loop, c payloads.Chapter, t chapter.Table, done func(h
 				h.deliver(l, func() { done(held) })
 			}
 		}
-		message := &wire.StoreCall{Kind: &wire.StoreCall_Offer{Offer: chapterName(c)}}
+		message := &wire.StoreCall{Kind: &wire.StoreCall_Offer{Offer: storelink.ChapterName(c)}}
 		if t == nil {
-			message.Kind = &wire.StoreCall_Filed{Filed: chapterName(c)}
+			message.Kind = &wire.StoreCall_Filed{Filed: storelink.ChapterName(c)}
 		}
 		for _, r := range h.up {
-			r.bulk.call(call{message: message, body: [][]byte{t}, cost: len(t), done: func(a *wire.StoreAnswer, _ []byte) {
+			r.bulk.Call(storelink.Call{Message: message, Body: [][]byte{t}, Cost: len(t), Done: func(a *wire.StoreAnswer, _ []byte) {
 				if !r.listed {
 					a = nil
 				}

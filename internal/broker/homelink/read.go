@@ -1,4 +1,4 @@
-package home
+package homelink
 
 import (
 	"errors"
@@ -14,29 +14,29 @@ const sharedBytes = 256 << 10
 // ErrUnread means that no store gave an event's true bytes.
 var ErrUnread = errors.New("no store has the event whole")
 
-// read is one call of ReadLane. It is tried twice, since the events' chapter may have been filed
+// Read is one call of ReadLane. It is tried twice, since the events' chapter may have been filed
 // after they were located, and the second try has the first row and its bundle checked.
-type read struct {
-	lane     lane.ID
-	from     uint64
-	maxBytes int
-	done     func(lane.Run, error)
-	doubted  bool // this is the second try
+type Read struct {
+	Lane     lane.ID
+	From     uint64
+	MaxBytes int
+	Done     func(lane.Run, error)
+	Doubted  bool // this is the second try
 
 	// Once it is located, it has rows, or an error, or is at the lane's end.
-	before lane.Head
-	rows   []payloads.Row
-	err    error
+	Before lane.Head
+	Rows   []payloads.Row
+	Err    error
 }
 
-// fetch ends some located reads, or passes them to again.
-func fetch(l loop.Loop, stores payloads.Reader, reads []*read, again func(*read)) {
+// Fetch ends some located reads, or passes them to again.
+func Fetch(l loop.Loop, stores payloads.Reader, reads []*Read, again func(*Read)) {
 	var rows []payloads.Row
 	first, bytes := 0, 0
 	for i, r := range reads {
-		rows = append(rows, r.rows...)
-		for j := range r.rows {
-			bytes += int(r.rows[j].Length)
+		rows = append(rows, r.Rows...)
+		for j := range r.Rows {
+			bytes += int(r.Rows[j].Length)
 		}
 		if bytes >= sharedBytes || i == len(reads)-1 {
 			fetchTogether(l, stores, reads[first:i+1], rows, again)
@@ -46,11 +46,11 @@ func fetch(l loop.Loop, stores payloads.Reader, reads []*read, again func(*read)
 }
 
 // fetchTogether takes the rows of all the reads, in order.
-func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*read, rows []payloads.Row, again func(*read)) {
+func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*Read, rows []payloads.Row, again func(*Read)) {
 	runs := make([]lane.Run, len(reads))
 	check := func() {
 		for i, r := range reads {
-			runs[i], rows = payloads.Check(r.lane, r.before, rows[:len(r.rows)]), rows[len(r.rows):]
+			runs[i], rows = payloads.Check(r.Lane, r.Before, rows[:len(r.Rows)]), rows[len(r.Rows):]
 		}
 	}
 	payloads.Fill(l, stores, rows, func() {
@@ -62,14 +62,14 @@ func fetchTogether(l loop.Loop, stores payloads.Reader, reads []*read, rows []pa
 	})
 }
 
-func (r *read) finish(run lane.Run, again func(*read)) {
+func (r *Read) finish(run lane.Run, again func(*Read)) {
 	switch {
-	case len(run.Entries) > 0 || len(r.rows) == 0:
-		r.done(run, r.err)
-	case r.doubted:
-		r.done(lane.Run{}, ErrUnread)
+	case len(run.Entries) > 0 || len(r.Rows) == 0:
+		r.Done(run, r.Err)
+	case r.Doubted:
+		r.Done(lane.Run{}, ErrUnread)
 	default:
-		r.doubted = true
+		r.Doubted = true
 		again(r)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/broker/homelink"
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -61,7 +62,7 @@ func (h *Home) SetServing(serving bool) {
 	h.cfg.Loop.Post(func() {
 		switch {
 		case serving && h.links == nil:
-			h.links = []*transport.Link{h.keep(BlocksChannel, h.openBlocks), h.keep(RowsChannel, h.old.open), h.keep(RowsChannel, h.recent.open)}
+			h.links = []*transport.Link{h.keep(homelink.BlocksChannel, h.openBlocks), h.keep(homelink.RowsChannel, h.old.open), h.keep(homelink.RowsChannel, h.recent.open)}
 		case !serving && h.links != nil:
 			for _, link := range h.links {
 				link.Close()

@@ -1,0 +1,56 @@
+// Package keep is what a voter and a store both do with their own folder of bundles.
+package keep
+
+import (
+	"errors"
+
+	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
+	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/batch"
+)
+
+// Disk is the folder of one store, as datadir.Store has it.
+type Disk interface {
+	Append([]*batch.Bundle) error
+	Mend([]*batch.Bundle) error
+	ReadBundle(payloads.Name) ([]byte, error)
+	ReadParts([]payloads.Part) ([][]byte, error)
+	File(payloads.Chapter, chapter.Table) (held []bool, err error)
+	Trim(floor uint64) error
+	Tend() error
+
+	// These do not block.
+	Loose() []batch.Ref
+	Has(batch.Ref) bool
+	Discard(...batch.Ref)
+	TakeDamaged() []payloads.Chapter
+	Usage() datadir.Usage
+	IsLow() bool
+}
+
+// IsBroken reports whether an error of the disk must stop the process.
+func IsBroken(err error) bool {
+	return err != nil && !datadir.IsAbsent(err) && !errors.Is(err, datadir.ErrFull)
+}
+
+// ReadBundle blocks.
+func ReadBundle(disk Disk, n payloads.Name) (*batch.Bundle, error) {
+	bytes, err := disk.ReadBundle(n)
+	if err != nil {
+		return nil, err
+	}
+	b, err := batch.ParseBundle(bytes)
+	if err != nil || b.Ref != n.Ref {
+		return nil, datadir.ErrDamaged
+	}
+	return b, nil
+}
+
+// Mend writes bundles that were missing or damaged. It blocks.
+func Mend(disk Disk, bundles []*batch.Bundle) error {
+	if len(bundles) == 0 {
+		return nil
+	}
+	return disk.Mend(bundles)
+}
