@@ -20,6 +20,12 @@ What cannot be had: a liar that behaves counts as a spare fault. The docs say so
 
 The first trial with three brokers stopped printed 14 problems, with the one that mattered 13th, as "only 0 brokers are sound". The cluster's problems now come first. I kept each survivor's `behind` line: dropping it when too few vote would let two liars hide it.
 
+### Which configuration it is judged by
+
+A command starts from its cluster file, and reads the present configuration once f+1 brokers say that it has changed. `Status` did not wait for that read, so it judged by the file unless one broker's handshake was slower than an ordered read. It then missed a private topic without reading keys, and listed the stores of the file. A script that polled `status` for that problem hid this: it needed 371 tries in one run, and failed in another when a minute's tries all lost the race. The topic itself was private throughout.
+
+Now the poll stays open while the client knows that it is stale, up to the 2 s that a silent broker gets, and the script needs one or two tries. Reading the configuration first would have cost every call an ordered request, and `status` must work without a quorum. When no quorum can give the configuration in time, the file still serves.
+
 ### Brokers that answer and cannot help
 
 Counting sound brokers was not enough. With one broker's outgoing dials dropped, it kept links to two peers of six, and followed the blocks through them. Four peers did not hear it, one short of

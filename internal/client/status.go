@@ -24,8 +24,8 @@ type poll struct {
 	done     func([]*wire.BrokerStatus)
 }
 
-// Status asks every broker about itself. It gives one status for each, in order, as
-// soon as all have answered or are known to be out of reach, or at the deadline.
+// Status asks every broker about itself. It gives one status for each, in order, as soon as all have
+// answered or are known to be out of reach and Trust has the configuration that they follow, or at the deadline.
 func (c *Client) Status(deadline time.Duration, done func([]*wire.BrokerStatus)) {
 	c.Connect()
 	c.lastPoll++
@@ -68,9 +68,12 @@ func (c *Client) settlePolls() {
 	}
 }
 
-// outcome returns nil while some broker may yet answer.
+// outcome returns nil while some broker may yet answer, or a newer configuration may yet come.
 func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
 	statuses, late := slices.Clone(p.statuses), !c.Loop.Now().Before(p.deadline)
+	if c.isStale() && !late && !c.closed {
+		return nil
+	}
 	for id := range statuses {
 		var problem string
 		switch {
@@ -94,5 +97,5 @@ func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
 // If not, a failed dial says nothing about its broker.
 func (c *Client) knewMember(p *poll, id wire.MemberID) bool {
 	now := c.Trust.Cluster()
-	return !c.isStale() && now.Issuer(id) == p.cluster.Issuer(id) && now.Member(id).GetAddress() == p.cluster.Member(id).GetAddress()
+	return now.Issuer(id) == p.cluster.Issuer(id) && now.Member(id).GetAddress() == p.cluster.Member(id).GetAddress()
 }
