@@ -184,18 +184,18 @@ func wantCode(ts *testscript.TestScript, want string, err error) {
 	}
 }
 
-// eventually PATTERN COMMAND...
+// [!] eventually PATTERN COMMAND...
 //
-// runs a command again and again, until its output matches.
-func eventually(ts *testscript.TestScript, _ bool, args []string) {
+// runs a command again and again, until it succeeds (or with !, fails) and its output matches.
+func eventually(ts *testscript.TestScript, fails bool, args []string) {
 	pattern := regexp.MustCompile("(?m)" + args[0])
 	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		_ = ts.Exec(args[1], args[2:]...)
-		if pattern.MatchString(ts.ReadFile("stdout") + ts.ReadFile("stderr")) {
+		err := ts.Exec(args[1], args[2:]...)
+		if (err != nil) == fails && pattern.MatchString(ts.ReadFile("stdout") + ts.ReadFile("stderr")) {
 			return
 		}
 		if time.Now().After(deadline) {
-			ts.Fatalf("%s never printed %s", strings.Join(args[1:], " "), args[0])
+			ts.Fatalf("%s never printed %s and ended as it should (last error: %v)", strings.Join(args[1:], " "), args[0], err)
 		}
 	}
 }
