@@ -254,5 +254,8 @@ They ran at `03541dd`, from 3,000,000 up in 376 blocks, and five failed. Each wa
 | 3036606, 3669003 | `knows-its-gaps` | A full store had refused bundles, and was still resting when they were ordered. The voter rightly counted them as missing, and the check excused that for only 1 s |
 | 3100508 | `frees-space` | A relay sent a filed bundle again. The check compared two sightings, and took the new copy for the old one |
 
-The first two are mended. Changes to the other two checks were written, and an independent reading refused both as less strict, so those three seeds still fail. Requiring the bundle in every sighting would hide a leak at a store that
-one sighting had passed over as full or slow; absence should count only where the store was looked at. Trusting the voter's own mark that a store is resting would let a stuck mark hide gaps; the excuse should be bounded by the fullness that the simulator caused.
+The first two were mended in the simulator. Our first changes to the other two checks were refused by an independent reading as less strict. Requiring the bundle in every sighting would hide a leak at a store that
+one sighting had passed over as full or slow, and trusting the voter's own mark that a store is resting would let a stuck mark hide gaps.
+
+We had also guessed wrong about `knows-its-gaps`: the check was right. A member with one store, whose disk had been full for 90 ms, went on taking it for full through a rest of 2 s to a minute, and left a gap in every block meanwhile (84 blocks in the new test).
+A store that refused a bundle now counts as full only while another serves, and that check is unchanged. `frees-space` now starts a bundle's time again only after a sighting that looked at its store and found no copy anywhere in the member.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -111,7 +112,12 @@ func (r *run) countCopies() {
 // sighting is a broker's disk at one of its checkpoints.
 type sighting struct {
 	height, floor uint64
-	passed        []batch.Ref // loose, and behind the checkpoint
+	// passed has the bundles that are loose and behind the checkpoint, for each server that could be looked at.
+	passed map[string][]batch.Ref
+}
+
+func (s sighting) has(ref batch.Ref) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.passed)), func(refs []batch.Ref) bool { return slices.Contains(refs, ref) })
 }
 
 // watchCustody checks a broker for as long as a process of its runs.
@@ -216,15 +222,18 @@ func (b *brokerNode) passedBy(s *datadir.Dir) func(batch.Ref) bool {
 	return ordering.Streams().Passed
 }
 
-func (b *brokerNode) passedOver(s *datadir.Dir) []batch.Ref {
-	loose, status, passed := s.Bundles.Loose(), b.broker.Status(), b.passedBy(s)
+func (b *brokerNode) passedOver(s *datadir.Dir) map[string][]batch.Ref {
+	loose, status, passed := map[string][]batch.Ref{b.Address: s.Bundles.Loose()}, b.broker.Status(), b.passedBy(s)
 	for _, store := range b.keptStores() {
 		// After a power loss, the voter may still show the process before this one.
 		if store.alive() && store.store.Serving() && store.shownAs(status, wire.StoreCondition_SERVING) {
-			loose = append(loose, store.store.Folder.Loose()...)
+			loose[store.Address] = store.store.Folder.Loose()
 		}
 	}
-	return slices.DeleteFunc(loose, func(ref batch.Ref) bool { return !passed(ref) })
+	for server, refs := range loose {
+		loose[server] = slices.DeleteFunc(refs, func(ref batch.Ref) bool { return !passed(ref) })
+	}
+	return loose
 }
 
 // checkFreed gives the broker two more checkpoints after the one whose floor lets bundles go,
@@ -234,11 +243,24 @@ func (b *brokerNode) checkFreed(seen []sighting) {
 		return
 	}
 	now, floor := seen[len(seen)-1], seen[len(seen)-3].floor
-	for _, old := range seen {
-		if i := slices.IndexFunc(old.passed, func(ref batch.Ref) bool { return slices.Contains(now.passed, ref) }); i >= 0 && old.height <= floor {
-			b.run.violate(FreesSpace, "%s still keeps bundle %d of stream %d, from below height %d, and its floor is %d",
-				b.Address, old.passed[i].Number, old.passed[i].Stream, old.height, now.floor)
-			return
+	for i, old := range seen {
+		for _, server := range slices.Sorted(maps.Keys(old.passed)) {
+			for _, ref := range old.passed[server] {
+				if old.height <= floor && now.has(ref) && !freedIn(seen[i:], server, ref) {
+					b.run.violate(FreesSpace, "%s still keeps bundle %d of stream %d, from below height %d, and its floor is %d",
+						b.Address, ref.Number, ref.Stream, old.height, now.floor)
+					return
+				}
+			}
 		}
 	}
+}
+
+// freedIn reports whether a server was looked at while the member had no copy of a bundle.
+// A later copy is then one that a relay sent again, and has its own time to go.
+func freedIn(seen []sighting, server string, ref batch.Ref) bool {
+	return slices.ContainsFunc(seen, func(s sighting) bool {
+		_, looked := s.passed[server]
+		return looked && !s.has(ref)
+	})
 }
