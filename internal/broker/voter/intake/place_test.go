@@ -153,6 +153,18 @@ func TestStreamsLeaveAStoreThatShowsRoomAndRefusesBundles(t *testing.T) {
 	}
 }
 
+func TestALoneStoreThatRefusedBundlesKeepsThemOnceItHasRoom(t *testing.T) {
+	l := startLoaded(t, 1, 1000, 1000, 1000, 1000)
+	node := l.Nodes[1]
+	node.Stores[0].Machine.Disk.SetCapacity(4 << 20)
+	l.sizes = slices.Repeat([]int{100 << 10}, 4)
+	l.RunFor(500 * time.Millisecond)
+	node.Stores[0].Machine.Disk.SetCapacity(1 << 40)
+	if l.RunFor(700 * time.Millisecond); node.Broker.Status().MissingBlocks > 0 {
+		t.Errorf("the voter says {%v}", node.Broker.Status())
+	}
+}
+
 func TestARelayThatCannotReachItsStoreIsGivenAnother(t *testing.T) {
 	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
 	member, store := l.streams(0)[0][0], l.Nodes[0].Stores[0].Machine

@@ -92,14 +92,20 @@ func (st *stores) refresh() {
 			if s.state == wire.StoreCondition_SLOW {
 				st.rest(s)
 			}
-			if s.refused = s.refused && st.resting(s); s.refused && s.takes() {
+			s.refused = s.refused && st.resting(s)
+		}
+	}
+	// With nowhere better to write, taking a store for full would only leave gaps once it has room again.
+	if slices.ContainsFunc(st.in(wire.StoreCondition_SERVING), func(s *store) bool { return !s.refused }) {
+		for _, s := range st.connected {
+			if s.refused && s.takes() {
 				s.state = wire.StoreCondition_FULL
 			}
 		}
 	}
 }
 
-// noteFull takes a store for full while it rests. It may show room that is too little for a new segment.
+// noteFull takes a store for full while it rests and another serves. It may show room that is too little for a new segment.
 func (st *stores) noteFull(s *store) {
 	if s.id != payloads.Own && !s.refused && !st.cfg.Low() {
 		s.refused = true
