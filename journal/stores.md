@@ -211,7 +211,8 @@ I had also suspected placing and statuses, which hardly show. These figures leav
 
 I also tried one report for all the stores that answer in one turn of the loop. That could save a busy loop up to 29% of what is left, but a simulated loop is never busy, so the gain is unmeasured.
 It shifted the timing, and `TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained` failed, with one store at up to 34 MiB where 26 are allowed. So I left it out. It is not the cause, though:
-over seeds 1 to 24 that test fails in the same way 9 times with it, and 15 times without. The sizes move in steps of 8 MiB, so I suspect segments that grew during a refill.
+over seeds 1 to 24 that test fails in the same way 9 times with it, and 15 times without. A listing of the store's files showed no leak. A burst had doubled the segments' size, and one empty segment of 16 MiB was made ready, since a segment may take a 32nd of the disk and the test's stores have ample ones.
+With disks of 48 MiB, 21 of the 24 seeds pass, and the rest reach 28 MiB once and then fall to 12. I left the test as it was.
 
 ## Pulling between stores
 
