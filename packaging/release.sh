@@ -16,6 +16,7 @@ build() { CGO_ENABLED=0 go build -trimpath -buildvcs=true -o "$1" ./cmd/tallylog
 # Go derives the version from the git tag or commit. Every file is named by what it stamped.
 build "$work/native"
 VERSION=$(go version -m "$work/native" | awk '$1 == "mod" { print substr($3, 2) }')
+[[ $VERSION == [0-9]* ]] || { echo "Go stamped no version: build in a clone, not in a git worktree" >&2; exit 1; }
 SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
 export VERSION SOURCE_DATE_EPOCH
 

@@ -76,7 +76,9 @@ func (s *shell) wantVersion(bin string) {
 
 func TestRelease(t *testing.T) {
 	release := newShell(t)
-	release.do(`"$CHECKOUT/packaging/release.sh" . && shasum -c SHA256SUMS`)
+	// Go stamps no version in a git worktree, so there the test builds a clone of what is committed.
+	release.do(`test -d "$CHECKOUT/.git" || { git clone -q "$CHECKOUT" clone; CHECKOUT=clone; }
+		"$CHECKOUT/packaging/release.sh" . && shasum -c SHA256SUMS`)
 	with := func(t *testing.T) *shell {
 		s := newShell(t)
 		s.set("DIST", release.dir)
