@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // Admin acts for one member, and needs a certificate with the admin role. What belongs
@@ -27,7 +28,13 @@ type Admin struct{ client *Client }
 func (c *Client) Admin() Admin { return Admin{c} }
 
 // Difference is one setting that a proposal changes.
-type Difference = config.Difference
+// Old is empty if its subject is new, and New if its subject is gone.
+type Difference = struct {
+	Subject string `json:"subject"` // as in "topic payments"
+	Setting string `json:"setting"`
+	Old     string `json:"old"`
+	New     string `json:"new"`
+}
 
 // Proposal is the next version of the configuration, as one member wants it. When another
 // is applied that changes the same subject, it is void, so an approval never counts for other Changes.
@@ -49,10 +56,10 @@ type Proposal struct {
 // Propose puts changes to the members, and approves them for its own. Approvers in the
 // profile then approve too, so on a development cluster it is applied at once.
 func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Proposal, error) {
-	if _, err := a.client.describe(ctx); err != nil {
-		return nil, unasked(err)
+	if _, err := a.client.conn.Describe(ctx); err != nil {
+		return nil, blocking.Unasked(err)
 	}
-	current := a.client.core.Trust.Cluster()
+	current := a.client.conn.Cluster()
 	next, err := changed(current, changes)
 	if err != nil {
 		return nil, invalid(err)
@@ -64,7 +71,7 @@ func (a Admin) propose(ctx context.Context, current *identity.Cluster, op *wire.
 	if !utf8.ValidString(op.Note) {
 		return nil, invalid(errors.New("the note must be UTF-8"))
 	}
-	result, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Propose{Propose: op}})
+	result, err := a.client.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Propose{Propose: op}})
 	if err != nil {
 		return nil, err
 	}
@@ -104,8 +111,8 @@ func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error)
 }
 
 func (a Admin) approveForOthers(ctx context.Context, p *Proposal) error {
-	for _, approver := range a.client.profile.Approvers {
-		if len(p.Approvers) >= p.Needed || a.client.core.Trust.Cluster().Admits(approver.Credential.Peer, time.Now().UnixNano()) != nil {
+	for _, approver := range a.client.conn.Profile.Approvers {
+		if len(p.Approvers) >= p.Needed || a.client.conn.Cluster().Admits(approver.Credential.Peer, time.Now().UnixNano()) != nil {
 			continue
 		}
 		other := a.client.as(ctx, approver)
@@ -114,6 +121,33 @@ func (a Admin) approveForOthers(ctx context.Context, p *Proposal) error {
 		}
 	}
 	return nil
+}
+
+// NewestRules is the latest version of the rules that this package has. On a cluster that
+// follows a later one, every call but [Client.Status] fails with ErrOutdated.
+const NewestRules = int(identity.NewestRules)
+
+// Upgrade proposes a later version of the rules. Once approved, it takes force when every
+// broker has them, but for those of up to f members that it goes without. Such a broker
+// then stops until it is upgraded, and counts as a fault meanwhile.
+func (a Admin) Upgrade(ctx context.Context, note string, rules int, without ...string) (*Proposal, error) {
+	if _, err := a.client.conn.Describe(ctx); err != nil {
+		return nil, blocking.Unasked(err)
+	}
+	current := a.client.conn.Cluster()
+	if rules <= int(current.Rules()) || rules > NewestRules {
+		return nil, invalid(fmt.Errorf("the cluster follows version %d of the rules, and this program has up to version %d, so it cannot propose version %d",
+			current.Rules(), NewestRules, rules))
+	}
+	op := &wire.Propose{Next: control.Upgraded(current, identity.Rules(rules)), Note: note}
+	for _, name := range without {
+		member, err := blocking.MemberNamed(current, name)
+		if err != nil {
+			return nil, err
+		}
+		op.Without = append(op.Without, uint32(member))
+	}
+	return a.propose(ctx, current, op)
 }
 
 // Proposals returns the open ones, oldest first.
@@ -138,13 +172,13 @@ func (a Admin) Proposals(ctx context.Context) ([]*Proposal, error) {
 func (a Admin) Proposal(ctx context.Context, id string) (*Proposal, error) {
 	list, err := a.listProposals(ctx, nil)
 	if err != nil {
-		return nil, unasked(err)
+		return nil, blocking.Unasked(err)
 	}
 	return a.readProposal(ctx, list, id)
 }
 
 func (a Admin) listProposals(ctx context.Context, wanted []byte) (*wire.ClusterInfo, error) {
-	return a.client.describeMore(ctx, &wire.DescribeCluster{Proposals: true, Proposal: wanted})
+	return a.client.conn.DescribeMore(ctx, &wire.DescribeCluster{Proposals: true, Proposal: wanted})
 }
 
 // readProposal takes one from a list, and asks for its contents if the list had no room for them.
@@ -152,14 +186,14 @@ func (a Admin) readProposal(ctx context.Context, list *wire.ClusterInfo, id stri
 	open, err := findProposal(list, id)
 	if err == nil && open.Next == nil {
 		if list, err = a.listProposals(ctx, open.Id); err != nil {
-			return nil, unasked(err)
+			return nil, blocking.Unasked(err)
 		}
 		open, err = findProposal(list, id)
 	}
 	if err != nil {
 		return nil, err
 	}
-	current, err := a.client.profile.Genesis.Next(list.GetCluster())
+	current, err := a.client.conn.Profile.Genesis.Next(list.GetCluster())
 	if err != nil {
 		return nil, err
 	}
@@ -191,14 +225,14 @@ const listPatience = 5 * time.Second
 // toApprove is like Proposal. But before version 3 of the rules, large proposals can make the list too long
 // to send, and even an upgrade must be approved. The id is enough for that, so it then does without the contents.
 func (a Admin) toApprove(ctx context.Context, id string) (*Proposal, error) {
-	if _, err := a.client.describe(ctx); err != nil {
-		return nil, unasked(err)
+	if _, err := a.client.conn.Describe(ctx); err != nil {
+		return nil, blocking.Unasked(err)
 	}
-	current := a.client.core.Trust.Cluster()
+	current := a.client.conn.Cluster()
 	if current.Rules() >= identity.ThirdRules {
 		return a.Proposal(ctx, id)
 	}
-	listing, cancel := context.WithTimeout(ctx, min(timeLeft(ctx)/2, listPatience))
+	listing, cancel := context.WithTimeout(ctx, min(blocking.TimeLeft(ctx)/2, listPatience))
 	defer cancel()
 	list, err := a.listProposals(listing, nil)
 	if err != nil {
@@ -212,20 +246,20 @@ func (a Admin) approve(ctx context.Context, p *Proposal) error {
 	if err != nil {
 		return err
 	}
-	result, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: id}}})
+	result, err := a.client.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Approve{Approve: &wire.Approve{Proposal: id}}})
 	if err != nil {
 		return err
 	}
-	trust := a.client.core.Trust
+	trust := a.client.conn.Core.Trust
 	p.count(trust.Cluster(), result.GetProposal())
 	// New keys or addresses take force a moment after the last approval. Nothing can stop
 	// them now, so a failure to see that is no failure of this call.
 	for p.Applied && err == nil && trust.Cluster().Version() < p.Version {
-		_, err = a.client.describe(ctx)
+		_, err = a.client.conn.Describe(ctx)
 	}
 	// An upgrade takes force after its last approval too, but only if every broker is ready.
 	if !p.Applied && len(p.Approvers) >= p.Needed {
-		info, _ := a.client.describeMore(ctx, &wire.DescribeCluster{HistoryFrom: p.Version})
+		info, _ := a.client.conn.DescribeMore(ctx, &wire.DescribeCluster{HistoryFrom: p.Version})
 		p.Applied = len(info.GetHistory()) > 0 && bytes.Equal(info.History[0].Proposal.Id, id)
 	}
 	return nil
@@ -235,7 +269,7 @@ func (a Admin) approve(ctx context.Context, p *Proposal) error {
 func (a Admin) Withdraw(ctx context.Context, id string) error {
 	proposal, err := decodeHex("proposal id", id, proof.Size)
 	if err == nil {
-		_, err = a.client.submit(ctx, &wire.Request{Op: &wire.Request_Withdraw{Withdraw: &wire.Withdraw{Proposal: proposal}}})
+		_, err = a.client.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Withdraw{Withdraw: &wire.Withdraw{Proposal: proposal}}})
 	}
 	return err
 }
@@ -251,7 +285,7 @@ func (a Admin) Revoke(ctx context.Context, serials ...string) error {
 		}
 		revoke.Serials = append(revoke.Serials, serial)
 	}
-	_, err := a.client.submit(ctx, &wire.Request{Op: &wire.Request_Revoke{Revoke: revoke}})
+	_, err := a.client.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Revoke{Revoke: revoke}})
 	return err
 }
 

@@ -2,6 +2,7 @@ package tallylog
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"strings"
@@ -9,8 +10,10 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+	"pgregory.net/rapid"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/health"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 )
 
@@ -40,25 +43,39 @@ func TestStatusNeedsNoQuorum(t *testing.T) {
 }
 
 func TestLeaderIsNotTakenFromLiars(t *testing.T) {
-	cluster := dialDeadCluster(t).core.Trust.Cluster()
+	cluster := dialDeadCluster(t).conn.Cluster()
 	follows := func(leader uint32) *wire.BrokerStatus {
 		return &wire.BrokerStatus{State: wire.BrokerStatus_VOTING, Leader: leader, Problem: "\x1b[2J"}
 	}
-	status := newStatus(cluster, []*wire.BrokerStatus{follows(0), follows(2), follows(2), {}})
+	status := newStatus(health.Judge(cluster, []*wire.BrokerStatus{follows(0), follows(2), follows(2), {}}, make([]bool, 4), time.Now()))
 	if *status.Leader != 2 || strings.Contains(status.Brokers[0].Problem, "\x1b") {
 		t.Errorf("got %+v", status)
 	}
+}
+
+func TestAnyTimesThatBrokersGiveCanBeWrittenAsJSON(t *testing.T) {
+	cluster := dialDeadCluster(t).conn.Cluster()
+	rapid.Check(t, func(t *rapid.T) {
+		number := rapid.Int64()
+		liar := &wire.BrokerStatus{
+			State: wire.BrokerStatus_State(rapid.Int32Range(0, 3).Draw(t, "state")), Clock: number.Draw(t, "clock"),
+			ClockAhead: number.Draw(t, "ahead"), ExecutedTime: number.Draw(t, "executed"), CertificateExpires: number.Draw(t, "expires"),
+		}
+		if _, err := json.Marshal(newStatus(health.Judge(cluster, []*wire.BrokerStatus{liar, liar, liar, {}}, make([]bool, 4), time.Now()))); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestCloseWithNoQuorumRefusesWhatWaitsAndLeaksNothing(t *testing.T) {
 	before := goleak.IgnoreCurrent()
 	c := dialDeadCluster(t)
 	time.AfterFunc(10*time.Millisecond, c.close)
-	_, err := c.describe(t.Context())
+	_, err := c.conn.Describe(t.Context())
 	if closeErr := c.Close(); closeErr != nil || !errors.Is(err, ErrClosed) || errors.Is(err, ErrRefused) == errors.Is(err, ErrUnknown) {
 		t.Errorf("got %v; Close gave %v", err, closeErr)
 	}
-	if _, err := c.describe(t.Context()); !errors.Is(err, ErrRefused) || !errors.Is(err, ErrClosed) {
+	if _, err := c.conn.Describe(t.Context()); !errors.Is(err, ErrRefused) || !errors.Is(err, ErrClosed) {
 		t.Errorf("after Close: %v", err)
 	}
 	goleak.VerifyNone(t, before)

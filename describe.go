@@ -8,22 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/wire"
-)
-
-// These are the parts of the configuration that all members share.
-type (
-	// Settings are those of the whole cluster.
-	Settings = config.Settings
-	// TopicConfig is a topic's lanes, access lists and retention.
-	TopicConfig = config.Topic
-	// GroupConfig is a group's topic, access list and timeouts.
-	GroupConfig = config.Group
-	// Card is a member's name, addresses and public keys.
-	Card = config.Card
-	// Duration is a time.Duration that is written as in "90s".
-	Duration = config.Duration
-	// Size is a number of bytes.
-	Size = config.Size
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // ClusterInfo is a cluster's configuration, and its open relays, as of one block.
@@ -63,18 +48,24 @@ type RelayInfo struct {
 
 // DescribeCluster returns the configuration in force.
 func (c *Client) DescribeCluster(ctx context.Context) (*ClusterInfo, error) {
-	answer, err := c.describe(ctx)
+	answer, err := c.conn.Describe(ctx)
 	if err != nil {
 		return nil, err
 	}
 	current := answer.GetCluster()
 	terms := config.TermsOf(current)
 	info := &ClusterInfo{
-		Name: terms.Name, Fingerprint: c.profile.Cluster.ID.String(), Version: current.Version,
-		Settings: terms.Settings, Topics: terms.Topics, Groups: terms.Groups, Relays: []RelayInfo{},
+		Name: terms.Name, Fingerprint: c.conn.Profile.Cluster.ID.String(), Version: current.Version,
+		Settings: Settings(terms.Settings), Topics: []TopicConfig{}, Groups: []GroupConfig{}, Relays: []RelayInfo{},
+	}
+	for _, topic := range terms.Topics {
+		info.Topics = append(info.Topics, TopicConfig(topic))
+	}
+	for _, group := range terms.Groups {
+		info.Groups = append(info.Groups, GroupConfig(group))
 	}
 	for id, m := range current.Members {
-		member := MemberInfo{id, config.CardOf(m), m.Banned, []string{}, m.FormerCa}
+		member := MemberInfo{id, Card(config.CardOf(m)), m.Banned, []string{}, m.FormerCa}
 		for _, serial := range m.Revoked {
 			member.Revoked = append(member.Revoked, hex.EncodeToString(serial))
 		}
@@ -95,16 +86,19 @@ type LaneRange struct {
 
 // DescribeTopic returns each lane's range. The answer is ordered with all appends, so
 // it covers every event acknowledged before the call.
-func (c *Client) DescribeTopic(ctx context.Context, name string) ([]LaneRange, error) {
-	o, err := c.currentOutline(ctx, name)
-	return o.ranges(), err
+func (c *Client) DescribeTopic(ctx context.Context, name string) (lanes []LaneRange, err error) {
+	o, err := c.conn.CurrentOutline(ctx, name)
+	for lane, end := range o.Lanes.GetTopic().GetEnds() {
+		lanes = append(lanes, LaneRange{lane, o.Lanes.GetTopic().Starts[lane], end})
+	}
+	return lanes, err
 }
 
 // OffsetsAt returns, for each lane, the first kept offset that was appended at or after
 // a time, or else the lane's end. If retention has passed that time, it returns them with
 // an error that matches ErrTrimmed.
 func (c *Client) OffsetsAt(ctx context.Context, name string, at time.Time) ([]uint64, error) {
-	o, err := c.currentOutline(ctx, name)
+	o, err := c.conn.CurrentOutline(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -133,13 +127,13 @@ type ProducerInfo struct {
 
 // Producers lists one member's producers, oldest first.
 func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, error) {
-	id, err := memberNamed(c.core.Trust.Cluster(), member)
+	id, err := blocking.MemberNamed(c.conn.Cluster(), member)
 	if err != nil {
 		return nil, err
 	}
 	var producers []ProducerInfo
 	for after, more := uint64(0), true; more; {
-		result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_ListProducers{ListProducers: &wire.ListProducers{Member: uint32(id), After: after}}})
+		result, err := c.conn.Submit(ctx, &wire.Request{Op: &wire.Request_ListProducers{ListProducers: &wire.ListProducers{Member: uint32(id), After: after}}})
 		if err != nil {
 			return nil, err
 		}
@@ -156,16 +150,11 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 // addresses since. Any member can check it, so it may travel by any route. A member
 // whose keys were replaced needs it in order to start. It takes f+1 brokers, and no quorum.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
-	changes, err := await(ctx, c, func(done func(client.Changes, error)) func() {
-		return c.core.Export(c.profile.Cluster, timeLeft(ctx), done)
+	changes, err := blocking.Await(ctx, c.conn, func(done func(client.Changes, error)) func() {
+		return c.conn.Core.Export(c.conn.Profile.Cluster, blocking.TimeLeft(ctx), done)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return config.Encode(c.profile.ClusterFile.With(changes.Proofs)), nil
-}
-
-func (c *Client) describeMore(ctx context.Context, what *wire.DescribeCluster) (*wire.ClusterInfo, error) {
-	result, err := c.submit(ctx, &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: what}})
-	return result.GetCluster(), err
+	return config.Encode(c.conn.Profile.ClusterFile.With(changes.Proofs)), nil
 }

@@ -1,7 +1,6 @@
 package tallylog
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/client"
@@ -47,23 +46,7 @@ var (
 	ErrClosed = client.ErrClosed
 )
 
-// refused returns nil for no cause.
-func refused(cause error) error {
-	if cause == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", ErrRefused, cause)
-}
-
 func invalid(err error) error { return fmt.Errorf("%w: %w: %w", ErrRefused, ErrInvalid, err) }
-
-// unasked is for a failed read before a write: whatever became of it, nothing was written.
-func unasked(err error) error {
-	if errors.Is(err, ErrUnknown) {
-		return fmt.Errorf("%w: the cluster did not answer: %s", ErrRefused, client.Cause(err))
-	}
-	return err
-}
 
 // badFile is ErrInvalid in the words of its cause, which names the file: the profile, or one that it refers to.
 type badFile struct{ error }

@@ -8,10 +8,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 func TestAFailedReadBeforeAWriteHasOneOutcome(t *testing.T) {
-	err := unasked(fmt.Errorf("%w: %w", ErrUnknown, context.DeadlineExceeded))
+	err := blocking.Unasked(fmt.Errorf("%w: %w", ErrUnknown, context.DeadlineExceeded))
 	if !errors.Is(err, ErrRefused) || errors.Is(err, ErrUnknown) || strings.Contains(err.Error(), ErrUnknown.Error()) {
 		t.Errorf("got %v", err)
 	}

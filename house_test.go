@@ -31,8 +31,9 @@ var below = map[string][]string{
 	"relay":    {"format", "host", "core", "protocol", "client"},
 	"broker":   {"format", "host", "core", "protocol", "client", "relay"},
 	"server":   {"format", "host", "core", "config", "protocol", "client", "relay", "broker"},
-	public:     {"format", "host", "core", "config", "protocol", "client"},
-	"tool":     {"format", "host", "core", "config", "protocol", "client", "broker", "server", public},
+	"sdk":      {"format", "host", "core", "config", "protocol", "client"},
+	public:     {"format", "host", "core", "config", "protocol", "client", "sdk"},
+	"tool":     {"format", "host", "core", "config", "protocol", "client", "broker", "server", "sdk", public},
 }
 
 type goPackage struct {

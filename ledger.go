@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // HistoryFilter picks entries of a group's history. Only Group must be set.
@@ -111,7 +112,7 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 	convert func(*identity.Cluster, *wire.GroupRecord) T,
 ) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		err := c.scanRecords(ctx, filter, kind, func(r *wire.GroupRecord) bool { return yield(convert(c.core.Trust.Cluster(), r), nil) })
+		err := c.scanRecords(ctx, filter, kind, func(r *wire.GroupRecord) bool { return yield(convert(c.conn.Cluster(), r), nil) })
 		if err != nil {
 			var none T
 			yield(none, err)
@@ -146,10 +147,10 @@ func (c *Client) recordsQuery(ctx context.Context, filter HistoryFilter, kind wi
 		return nil, err
 	}
 	// The name may have passed to a group of another topic.
-	if _, err := c.describe(ctx); err != nil {
+	if _, err := c.conn.Describe(ctx); err != nil {
 		return nil, err
 	}
-	q, err := filter.query(c.core.Trust.Cluster(), kind)
+	q, err := filter.query(c.conn.Cluster(), kind)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +182,7 @@ func (c *Client) keepToPresentGroup(ctx context.Context, described *wire.Result,
 // scanPages visits the pages of a query for records until visit returns false.
 func (c *Client) scanPages(ctx context.Context, q *wire.Query, visit func(*wire.Attested) bool) error {
 	for {
-		page, err := c.ask(ctx, q)
+		page, err := c.conn.Ask(ctx, q)
 		if err != nil || !visit(page) || page.Answer.Next == nil {
 			return err
 		}
@@ -203,7 +204,7 @@ func (f HistoryFilter) query(cluster *identity.Cluster, kind wire.GroupRecord_Ki
 		q.Lane = new(uint32(*f.Lane))
 	}
 	if f.Member != "" {
-		member, err := memberNamed(cluster, f.Member)
+		member, err := blocking.MemberNamed(cluster, f.Member)
 		if err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // keysPoll is how often a send or a stream that waits for a reading key looks for it.
@@ -20,7 +21,7 @@ const keysPoll = 100 * time.Millisecond
 // Overhead returns how many bytes encryption adds to each event of a topic, under the
 // configuration that the client has. It is 0 unless the topic is private.
 func (c *Client) Overhead(topic string) int {
-	cluster := c.core.Trust.Cluster()
+	cluster := c.conn.Cluster()
 	return overhead(cluster, wire.TopicID(cluster.TopicNamed(topic).GetId()))
 }
 
@@ -39,7 +40,7 @@ func (p *Producer) protect(ctx context.Context, events []lane.Fields) ([]lane.Fi
 		return protected, err
 	}
 	p.client.log.WarnContext(ctx, "a send waits", "error", err)
-	for end := time.Now().Add(timeLeft(ctx)); errors.Is(err, ErrNoReadingKey) && time.Now().Before(end) && p.client.usable(ctx) == nil; {
+	for end := time.Now().Add(blocking.TimeLeft(ctx)); errors.Is(err, ErrNoReadingKey) && time.Now().Before(end) && p.client.conn.Usable(ctx) == nil; {
 		time.Sleep(keysPoll)
 		protected, err = p.encrypt(events)
 	}
@@ -47,7 +48,7 @@ func (p *Producer) protect(ctx context.Context, events []lane.Fields) ([]lane.Fi
 }
 
 func (p *Producer) encrypt(events []lane.Fields) (_ []lane.Fields, err error) {
-	cluster := p.client.core.Trust.Cluster()
+	cluster := p.client.conn.Cluster()
 	if !slices.ContainsFunc(events, func(e lane.Fields) bool { return cluster.Private(e.Lane.Topic) }) {
 		return events, nil
 	}
@@ -79,7 +80,7 @@ func newDoubts() doubts { return doubts{make(chan struct{}, 1), map[wire.MemberI
 // open returns an event's plain form and its key. An honest event can overtake the news of the
 // reading key that it is for, so a key counts as unknown only once the cluster has been asked.
 func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.EventKey, error) {
-	plain, key, err := c.reader.Open(c.core.Trust.Cluster(), e.Event, e.Origin)
+	plain, key, err := c.reader.Open(c.conn.Cluster(), e.Event, e.Origin)
 	if !errors.Is(err, private.ErrUnknownKey) {
 		return plain, key, err
 	}
@@ -90,7 +91,7 @@ func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.E
 		return nil, key, ctx.Err()
 	}
 	for asked := false; ; asked = true {
-		cluster := c.core.Trust.Cluster()
+		cluster := c.conn.Cluster()
 		if plain, key, err = c.reader.Open(cluster, e.Event, e.Origin); !errors.Is(err, private.ErrUnknownKey) {
 			return plain, key, err
 		}
@@ -106,12 +107,12 @@ func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.E
 
 // awaitConfiguration gets the present one, and waits out any outage.
 func (c *Client) awaitConfiguration(ctx context.Context) error {
-	for ; c.usable(ctx) == nil; time.Sleep(keysPoll) {
-		if _, err := c.describe(ctx); err == nil || errors.Is(err, ErrDenied) {
+	for ; c.conn.Usable(ctx) == nil; time.Sleep(keysPoll) {
+		if _, err := c.conn.Describe(ctx); err == nil || errors.Is(err, ErrDenied) {
 			return err
 		}
 	}
-	return c.usable(ctx)
+	return c.conn.Usable(ctx)
 }
 
 func anyEncrypted(events []fetch.Event) bool {

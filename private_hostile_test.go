@@ -57,7 +57,7 @@ func TestAnEventThatOvertakesTheNewsOfItsKeyIsNotLost(t *testing.T) {
 	must(t, err)
 	_, err = folder.NewReadingKey(func(identity.Peer) bool { return false })
 	must(t, err)
-	r.change(tallylog.SetReadingKeys(folder.Card))
+	r.change(tallylog.SetReadingKeys(tallylog.Card(folder.Card)))
 	sent := r.sendAltered(r.producer, "a", unaltered)
 	records, err := c.Open(t.Context(), sent, lane.Origin{Member: 3, Producer: wire.SessionID(r.producer.Session())})
 	if err != nil || !slices.Equal(shown(records), []string{"a"}) {

@@ -207,7 +207,7 @@ func TestANewReadingKeyClosesLaterEventsAndAWorkerWaitsForIt(t *testing.T) {
 	must(t, err)
 	renewed, err := os.ReadFile(keyFile)
 	must(t, err)
-	r.change(tallylog.SetReadingKeys(folder.Card))
+	r.change(tallylog.SetReadingKeys(tallylog.Card(folder.Card)))
 	r.send("b")
 	r.wantRead(r.cluster.Client(0), "a b")
 

@@ -53,3 +53,33 @@ func TestATimestampIsStoredExactlyOrRefused(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func TestFlushWaitsForEveryEarlierSend(t *testing.T) {
+	cluster := tallytest.New(t, tallytest.Config{})
+	client := cluster.Client(0)
+	p, err := client.OpenProducer(t.Context(), "")
+	if err != nil || p.Flush(t.Context()) != nil {
+		t.Fatal("with nothing sent:", err)
+	}
+	reconnect := cluster.Disconnect(client)
+	sends := make([]tallylog.Pending, 5)
+	for i := range sends { // each fills a batch
+		if sends[i], err = p.Send(t.Context(), nil, tallylog.Event{Topic: tallytest.Topic, Value: make([]byte, 200<<10)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := p.Flush(ended); !errors.Is(err, tallylog.ErrUnknown) {
+		t.Errorf("while cut off: %v", err)
+	}
+	reconnect()
+	if err := p.Flush(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for i, send := range sends {
+		if _, err := send.Wait(ended); err != nil {
+			t.Errorf("send %d: %v", i, err)
+		}
+	}
+}

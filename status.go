@@ -3,28 +3,9 @@ package tallylog
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
-	"sync"
 	"time"
-	"unicode"
 
-	"github.com/tallyway/tallylog/internal/format/identity"
-	"github.com/tallyway/tallylog/internal/format/wire"
-)
-
-// statusTimeout is the longest that Status waits for a silent broker.
-const statusTimeout = 2 * time.Second
-
-// BrokerState says whether a broker takes part in agreement.
-type BrokerState string
-
-// A recovering broker is running, but does not yet vote or serve.
-const (
-	Voting      BrokerState = "voting"
-	Recovering  BrokerState = "recovering"
-	Unreachable BrokerState = "unreachable"
+	"github.com/tallyway/tallylog/internal/sdk/health"
 )
 
 // Status is the health of a cluster. Up to f brokers that lie in their answers can
@@ -48,156 +29,93 @@ type Status struct {
 	Problems []Problem      `json:"problems"`
 	Brokers  []BrokerStatus `json:"brokers"`
 
-	witnesses int
+	report *health.Report
 }
 
-// BrokerStatus is what one broker says of itself. A hostile broker may lie in it.
-type BrokerStatus struct {
-	ID      int         `json:"id"`
-	Member  string      `json:"member"`
-	Address string      `json:"address"`
-	State   BrokerState `json:"state"`
-	// Problem is why it is unreachable, or what it is recovering from.
-	Problem string `json:"problem,omitempty"`
-	// MustRejoin says that its disk is new, restored or damaged, so that it votes only once a quorum lets it.
-	MustRejoin bool `json:"must_rejoin"`
-	// Version is that of its build, and NewestRules the latest rules that the build has.
-	Version     string `json:"version"`
-	NewestRules int    `json:"newest_rules"`
-	// Lied is not the broker's own word: there is signed evidence, which ProveLie fetches.
-	Lied bool `json:"lied"`
-	// Sound says that it votes, keeps up, has room and has not lied, as far as can be told.
-	Sound bool `json:"sound"`
-	// Behind is the age of the last block that it executed, by the brokers' middle clock.
-	Behind Duration `json:"behind"`
-	Term   uint64   `json:"term"`
-	// Height, Executed and Checkpoint are the latest blocks that it has decided,
-	// executed and written a checkpoint of.
-	Height     uint64 `json:"height"`
-	Executed   uint64 `json:"executed"`
-	Checkpoint uint64 `json:"checkpoint"`
-	DiskFree   int64  `json:"disk_free_bytes"`
-	DiskTotal  int64  `json:"disk_total_bytes"`
-	// Stored is the bytes that its payloads take, and DiskRoom how many more it can take
-	// before it refuses them. DiskLow is set while it does.
-	Stored   int64 `json:"stored_bytes"`
-	DiskRoom int64 `json:"disk_room_bytes"`
-	DiskLow  bool  `json:"disk_low"`
-	// DiskFullIn is when DiskRoom will be gone at the recent rate, or 0 if it will not.
-	DiskFullIn Duration `json:"disk_full_in"`
-	// MissingBlocks is the part of kept history that it has yet to get from its peers.
-	MissingBlocks uint64 `json:"missing_blocks"`
-	// Scrubbed is the height up to which it has checked its disk in this pass, and
-	// ScrubPasses counts the passes that it has finished since it started.
-	Scrubbed    uint64 `json:"scrubbed"`
-	ScrubPasses uint64 `json:"scrub_passes"`
-	// Uptime is how long ago its process started.
-	Uptime Duration `json:"uptime"`
-	// SyncTime is what a sync of its vote log typically takes.
-	SyncTime           Duration  `json:"sync_time"`
-	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
-	// FormerCA says that its certificate is from the CA that its member is changing from.
-	FormerCA bool `json:"former_ca,omitempty"`
-	// Links has the other brokers that it has heard from in the last second.
-	Links []BrokerLink `json:"links"`
-	// Stores has those that its member lists, and then any others that are connected to it.
-	Stores []StoreStatus `json:"stores"`
-	// RoundTrip and ClockAhead were measured by this client, the second against its own
-	// clock and to within half of the first.
-	RoundTrip  Duration `json:"round_trip"`
-	ClockAhead Duration `json:"clock_ahead"`
+// LateGroup is a group with lanes whose oldest uncommitted event is past its stall age.
+type LateGroup struct {
+	Group string `json:"group"`
+	Lanes int    `json:"lanes"`
+	// Owned counts those of the lanes that have an owner.
+	Owned int `json:"owned"`
 }
 
-// BrokerLink is one broker's account of another.
-type BrokerLink struct {
-	Broker    int      `json:"broker"`
-	Voting    bool     `json:"voting"`
-	RoundTrip Duration `json:"round_trip"`
-	// Late says that the other broker answers, but its votes or reports are seconds behind.
-	Late bool `json:"late"`
+// ProblemKind is a stable name for scripts.
+type ProblemKind string
+
+// Those before ProblemLied are the cluster's, and the rest one broker's.
+const (
+	ProblemQuorum      ProblemKind = health.ProblemQuorum
+	ProblemRecovery    ProblemKind = health.ProblemRecovery
+	ProblemLeader      ProblemKind = health.ProblemLeader
+	ProblemRetention   ProblemKind = health.ProblemRetention
+	ProblemRules       ProblemKind = health.ProblemRules
+	ProblemReadingKey  ProblemKind = health.ProblemReadingKey
+	ProblemLate        ProblemKind = health.ProblemLate
+	ProblemLied        ProblemKind = health.ProblemLied
+	ProblemDown        ProblemKind = health.ProblemDown
+	ProblemUnready     ProblemKind = health.ProblemUnready
+	ProblemUnheard     ProblemKind = health.ProblemUnheard
+	ProblemNoStore     ProblemKind = health.ProblemNoStore
+	ProblemBehind      ProblemKind = health.ProblemBehind
+	ProblemDisk        ProblemKind = health.ProblemDisk
+	ProblemLink        ProblemKind = health.ProblemLink
+	ProblemStore       ProblemKind = health.ProblemStore
+	ProblemHistory     ProblemKind = health.ProblemHistory
+	ProblemCertificate ProblemKind = health.ProblemCertificate
+	// ProblemClock is one broker's, or the cluster's if most clocks or block time are wrong.
+	ProblemClock ProblemKind = health.ProblemClock
+)
+
+// Problem is something that an operator should act on.
+type Problem struct {
+	Kind ProblemKind `json:"kind"`
+	// Member is the broker's, or empty for a problem of the whole cluster.
+	Member string `json:"member,omitempty"`
+	Text   string `json:"text"`
 }
 
-// Status asks every broker about itself. It needs no quorum. It fails with ErrDenied if the
-// brokers refuse the client's certificate.
+// Status asks every broker about itself, and waits up to 2 s for a silent one. It needs no
+// quorum. It fails with ErrDenied if the brokers refuse the client's certificate.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	answers, err := c.brokerStatuses(ctx)
+	report, err := c.conn.Health(ctx)
 	if err != nil {
 		return Status{}, err
 	}
-	status := newStatus(c.core.Trust.Cluster(), answers)
-	var checks sync.WaitGroup
-	for id := range status.Brokers {
-		checks.Go(func() { status.Brokers[id].Lied = c.provenLiar(ctx, id, answers) })
+	return newStatus(report), nil
+}
+
+func newStatus(r *health.Report) Status {
+	s := Status{Leader: r.Leader, Rules: r.Rules, Quorum: r.Quorum, Spare: r.Spare, HeldBy: r.HeldBy, Late: []LateGroup{}, Problems: []Problem{}, report: r}
+	for _, g := range r.Late {
+		s.Late = append(s.Late, LateGroup(g))
 	}
-	checks.Wait()
-	status.judge(c.core.Trust.Cluster(), answers, time.Now())
-	return status, nil
+	for _, p := range r.Problems {
+		s.Problems = append(s.Problems, Problem{ProblemKind(p.Kind), p.Member, p.Text})
+	}
+	for _, b := range r.Brokers {
+		s.Brokers = append(s.Brokers, newBrokerStatus(b))
+	}
+	return s
 }
 
-func (c *Client) brokerStatuses(ctx context.Context) ([]*wire.BrokerStatus, error) {
-	return await(ctx, c, func(done func([]*wire.BrokerStatus, error)) func() {
-		c.core.Status(min(timeLeft(ctx), statusTimeout), func(s []*wire.BrokerStatus) {
-			err := c.core.Unwelcome()
-			if errors.Is(err, ErrOutdated) {
-				err = nil // the status says so, and shows which build to install
-			}
-			done(s, refused(err))
-		})
-		return nil
-	})
-}
-
-func newStatus(cluster *identity.Cluster, answers []*wire.BrokerStatus) Status {
-	status := Status{Rules: rulesInForce(cluster, answers), Quorum: cluster.Quorum(), witnesses: cluster.Witnesses()}
-	followers := map[uint32]int{}
-	for id, a := range answers {
-		status.Brokers = append(status.Brokers, newBrokerStatus(cluster, id, a))
-		if a.State == wire.BrokerStatus_VOTING {
-			if followers[a.Leader]++; followers[a.Leader] == cluster.Witnesses() {
-				status.Leader = new(int(a.Leader))
-			}
+// ClockAhead is how far the brokers' middle clock is ahead of this machine's. With a
+// quorum of answers it lies between two honest clocks; with fewer it is taken to be 0.
+func (s Status) ClockAhead() time.Duration {
+	var ahead []time.Duration
+	for _, b := range s.Brokers {
+		if b.State != Unreachable {
+			ahead = append(ahead, b.ClockAhead.Duration)
 		}
 	}
-	return status
+	return health.MiddleClock(ahead, s.Quorum)
 }
 
-func newBrokerStatus(cluster *identity.Cluster, id int, a *wire.BrokerStatus) BrokerStatus {
-	member := cluster.Member(wire.MemberID(id))
-	b := BrokerStatus{ID: id, Member: member.Name, Address: member.Address, State: Unreachable, Problem: printable(a.Problem), Links: []BrokerLink{}}
-	b.Stores = newStoreStatuses(cluster.Stores(wire.MemberID(id)), a)
-	switch a.State {
-	case wire.BrokerStatus_RECOVERING:
-		b.State = Recovering
-	case wire.BrokerStatus_VOTING:
-		b.State = Voting
-	default:
-		return b
+// SafeToStop returns nil if the cluster can do without one broker and then still take
+// spare more faults, and otherwise says why not. The Status must be from [Client.Status].
+func (s Status) SafeToStop(broker, spare int) error {
+	if s.report == nil {
+		return errors.New("this Status is not from Client.Status")
 	}
-	b.Term, b.Height, b.Executed, b.Checkpoint = a.Term, a.Height, a.Executed, a.Checkpoint
-	b.DiskFree, b.DiskTotal, b.Stored, b.DiskRoom = a.DiskFree, a.DiskTotal, a.StoredBytes, a.DiskRoom
-	b.DiskLow, b.DiskFullIn = a.DiskLow, nanoseconds(a.DiskFullIn)
-	b.MissingBlocks, b.Scrubbed, b.ScrubPasses = a.MissingBlocks, a.Scrubbed, a.ScrubPasses
-	b.SyncTime, b.CertificateExpires = nanoseconds(a.SyncTime), time.Unix(0, a.CertificateExpires).UTC()
-	b.FormerCA = a.FormerCa
-	b.Uptime, b.MustRejoin = nanoseconds(a.Uptime), a.MustRejoin && b.State == Recovering
-	b.Version, b.NewestRules = printable(a.Version), int(a.NewestRules)
-	b.RoundTrip, b.ClockAhead = nanoseconds(a.RoundTrip), nanoseconds(a.ClockAhead)
-	for peer := range cluster.Size() {
-		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == peer }); i >= 0 && peer != id {
-			b.Links = append(b.Links, BrokerLink{peer, a.Links[i].Voting, nanoseconds(a.Links[i].RoundTrip), a.Links[i].Late})
-		}
-	}
-	return b
-}
-
-func nanoseconds(n int64) Duration { return Duration{Duration: time.Duration(n)} }
-
-// printable makes a broker's words safe to show on one line of a terminal.
-func printable(s string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsPrint(r) {
-			return r
-		}
-		return ' '
-	}, fmt.Sprintf("%.300s", s))
+	return s.report.SafeToStop(broker, spare)
 }

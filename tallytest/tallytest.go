@@ -64,16 +64,21 @@ type Config struct {
 func (c Config) terms() config.Terms {
 	terms := devnet.DefaultTerms(uint32(cmp.Or(c.Lanes, defaultLanes)))
 	if len(c.Topics) > 0 {
-		terms.Topics, terms.Groups = c.Topics, nil
+		terms.Topics, terms.Groups = nil, nil
 	}
-	terms.Groups = append(terms.Groups, c.Groups...)
+	for _, topic := range c.Topics {
+		terms.Topics = append(terms.Topics, config.Topic(topic))
+	}
+	for _, group := range c.Groups {
+		terms.Groups = append(terms.Groups, config.Group(group))
+	}
 	for i := range terms.Groups {
 		timeout := &terms.Groups[i].SessionTimeout.Duration
 		*timeout = cmp.Or(c.SessionTimeout, *timeout)
 	}
 	c.Settings.RetentionAge = cmp.Or(c.Settings.RetentionAge, terms.Settings.RetentionAge)
 	c.Settings.RetentionBytes = cmp.Or(c.Settings.RetentionBytes, terms.Settings.RetentionBytes)
-	terms.Settings = c.Settings
+	terms.Settings = config.Settings(c.Settings)
 	return terms
 }
 

@@ -13,7 +13,7 @@ import (
 
 // Difference is one setting that two configurations do not share. Old is empty if its
 // subject is new, and New if its subject is gone.
-type Difference struct {
+type Difference = struct {
 	Subject string `json:"subject"` // as in "topic payments"
 	Setting string `json:"setting"`
 	Old     string `json:"old"`

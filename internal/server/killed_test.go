@@ -90,7 +90,7 @@ func (c *cluster) upgrade() {
 	if check(c.t, err); status.Rules >= tallylog.NewestRules || !slices.ContainsFunc(status.Problems, func(p tallylog.Problem) bool { return p.Kind == tallylog.ProblemRules }) {
 		c.t.Fatalf("the cluster follows rules %d, and has the problems %v", status.Rules, status.Problems)
 	}
-	_, err = c.Admin().Upgrade(c.ctx, "", status.RulesOffered())
+	_, err = c.Admin().Upgrade(c.ctx, "", tallylog.NewestRules)
 	check(c.t, err)
 	c.await(func() (bool, error) {
 		status, err := c.Status(c.ctx)

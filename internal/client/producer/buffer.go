@@ -76,6 +76,7 @@ type buffer struct {
 
 	mu      sync.Mutex
 	batches []*Batch // all but the last are full
+	newest  *Batch   // which may be sealed or finished by now
 	bytes   int      // of these and those in flight
 	awaited bool     // the producer will look again without being woken
 	room    chan struct{}
@@ -163,7 +164,7 @@ func (bf *buffer) open(size, events int) (b *Batch, fresh bool) {
 		lanes:   make([]uint32, 0, max(events, bf.lastEvents*5/4)),
 		done:    make(chan struct{}),
 	}
-	bf.batches = append(bf.batches, b)
+	bf.batches, bf.newest = append(bf.batches, b), b
 	return b, true
 }
 
@@ -197,6 +198,12 @@ func (bf *buffer) signal() {
 		close(bf.room)
 		bf.room = nil
 	}
+}
+
+func (bf *buffer) last() Ticket {
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	return Ticket{Batch: bf.newest}
 }
 
 func (bf *buffer) empty() bool {

@@ -38,8 +38,9 @@ var ErrMalformed = errors.New("malformed event")
 
 var le = binary.LittleEndian
 
-// Header is a named value that travels with an event.
-type Header struct {
+// Header is a named value that travels with an event. It is an alias, so that
+// the public package can spell out the same type, and no slice of them is copied.
+type Header = struct {
 	Name  string
 	Value []byte
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 // story is a small record in which every promise holds. Each entry has a name, for doctoring.
@@ -127,9 +128,9 @@ func newOperatedStory() *story {
 	s.add("rules", Entry{Kind: Ruled, Number: 2})
 	s.add("recovery", Entry{Kind: Recovered, Status: &tallylog.Status{Problems: []tallylog.Problem{{Kind: tallylog.ProblemRecovery}}}})
 	s.entries["recovery"].At = s.entries["send 2"].At - 1
-	s.add("quiet", Entry{Kind: Retained, Retention: &tallylog.TopicRetention{}, Events: []Event{{0, 0, 11}}})
-	s.add("held", Entry{Kind: Retained, Note: heldTopic, Retention: &tallylog.TopicRetention{HeldLane: new(uint32)}, Events: []Event{{0, 0, 15}}})
-	s.add("busy", Entry{Kind: Retained, Note: busyTopic, Retention: &tallylog.TopicRetention{RemovedBy: tallylog.RetentionBytes, KeptBytes: busyRetention}})
+	s.add("quiet", Entry{Kind: Retained, Retention: &operator.TopicRetention{}, Events: []Event{{0, 0, 11}}})
+	s.add("held", Entry{Kind: Retained, Note: heldTopic, Retention: &operator.TopicRetention{HeldLane: new(uint32)}, Events: []Event{{0, 0, 15}}})
+	s.add("busy", Entry{Kind: Retained, Note: busyTopic, Retention: &operator.TopicRetention{RemovedBy: operator.RetentionBytes, KeptBytes: busyRetention}})
 	s.add("revocation", Entry{Kind: Revoked})
 	for i, name := range []string{"deleted", "remade"} {
 		id := uint64(i + 1)
@@ -253,7 +254,7 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"appends never resume":      func(r record) { r["answer 2"].Outcome = Unknown },
 		},
 		"topics-kept-apart": {
-			"a quiet topic is cut":          func(r record) { r["quiet"].Retention.RemovedBy = tallylog.RetentionBytes },
+			"a quiet topic is cut":          func(r record) { r["quiet"].Retention.RemovedBy = operator.RetentionBytes },
 			"an uncommitted event goes":     func(r record) { r["held"].Events = nil },
 			"a hold is not shown":           func(r record) { r["held"].Retention.HeldLane = nil },
 			"a hold stops another topic":    func(r record) { r["busy"].Retention.RemovedBy = "" },

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 const recordSuffix = ".jsonl"
@@ -96,7 +97,7 @@ type Entry struct {
 	Events     []Event                  `json:",omitzero"`
 	Group      *tallylog.GroupInfo      `json:",omitzero"`
 	Status     *tallylog.Status         `json:",omitzero"`
-	Retention  *tallylog.TopicRetention `json:",omitzero"`
+	Retention  *operator.TopicRetention `json:",omitzero"`
 	Brokers    []int                    `json:",omitzero"`
 	Appended   int64                    `json:",omitzero"`
 	Height     uint64                   `json:",omitzero"`

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 const (
@@ -32,7 +33,7 @@ func (r *run) overflow(ctx context.Context) error {
 		return err
 	}
 	return await(ctx, "retention to remove events", func(ctx context.Context) bool {
-		kept, err := r.client.Retention(ctx, busyTopic)
+		kept, err := operator.Retention(ctx, r.client, busyTopic)
 		return err == nil && kept != nil && kept.RemovedBy != ""
 	})
 }
@@ -67,7 +68,7 @@ func (r *run) noteRetention(ctx context.Context) error {
 	return r.honest[0].withConfig(func(cfg *config.Broker) error {
 		extracts, err := filepath.Glob(filepath.Join(cfg.Data, "extract-*"))
 		for _, topic := range []string{devnet.Topic, heldTopic, busyTopic} {
-			kept, unanswered := r.client.Retention(ctx, topic)
+			kept, unanswered := operator.Retention(ctx, r.client, topic)
 			first, unread := collect(r.client.Read(ctx, tallylog.Span{Topic: topic, Lanes: []int{0}, From: map[int]uint64{0: 0}, To: map[int]uint64{0: 1}}))
 			if !errors.Is(unread, tallylog.ErrTrimmed) {
 				err = errors.Join(err, unread)
@@ -90,7 +91,7 @@ func (j *judge) topicsKeptApart() {
 			j.require(kept.HeldLane != nil == (e.Note == heldTopic), "%s is wrong about being held: %+v", e.Note, kept)
 			continue
 		}
-		j.require(kept.RemovedBy == tallylog.RetentionBytes && len(e.Events) == 0, "%s still has its first event: %+v", e.Note, kept)
+		j.require(kept.RemovedBy == operator.RetentionBytes && len(e.Events) == 0, "%s still has its first event: %+v", e.Note, kept)
 		j.require(busyRetention <= kept.KeptBytes && kept.KeptBytes <= 2*busyRetention, "%s keeps %d bytes, and its size is %d", e.Note, kept.KeptBytes, busyRetention)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 // upgrade goes without the liars, either of whom could otherwise hold it up for ever. The members then add their stores.
@@ -18,9 +19,9 @@ func (r *run) upgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var applied []tallylog.AppliedChange // the first rules keep none, so the upgrade is the first
+	var applied []operator.AppliedChange // the first rules keep none, so the upgrade is the first
 	if err := await(ctx, "the upgrade to take force", func(ctx context.Context) bool {
-		if applied, _ = r.client.ClusterHistory(ctx); len(applied) == 0 {
+		if applied, _ = operator.ClusterHistory(ctx, r.client); len(applied) == 0 {
 			_ = r.govern(args...) // the history tells
 		}
 		return len(applied) > 0

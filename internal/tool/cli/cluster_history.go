@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func (a *app) clusterHistory() *cobra.Command {
@@ -13,7 +14,7 @@ func (a *app) clusterHistory() *cobra.Command {
 		Use: "history", Short: "List every applied change, with who proposed and approved it, and when",
 		Example: "  tallylog cluster history", Args: arguments(0),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
-			history, err := c.ClusterHistory(ctx)
+			history, err := operator.ClusterHistory(ctx, c)
 			if err != nil {
 				return err
 			}

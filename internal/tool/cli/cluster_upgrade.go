@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func (a *app) clusterUpgrade() *cobra.Command {
@@ -31,7 +32,7 @@ lacks the rules stops, and is one of the f faults until it is upgraded.`,
 			if err != nil {
 				return unwritten(err)
 			}
-			status, err := c.Status(ctx)
+			status, err := operator.Health(ctx, c)
 			if err != nil {
 				return unwritten(err)
 			}
@@ -57,7 +58,7 @@ lacks the rules stops, and is one of the f faults until it is upgraded.`,
 
 // upgradeDev returns once a development cluster follows the newest rules.
 func upgradeDev(ctx context.Context, c *tallylog.Client) error {
-	status, err := c.Status(ctx)
+	status, err := operator.Health(ctx, c)
 	if err != nil || status.Rules == tallylog.NewestRules {
 		return err
 	}
@@ -66,7 +67,7 @@ func upgradeDev(ctx context.Context, c *tallylog.Client) error {
 		return err
 	}
 	return poll(ctx, func() (bool, error) {
-		status, err := c.Status(ctx)
+		status, err := operator.Health(ctx, c)
 		return status.Rules == tallylog.NewestRules, err
 	})
 }

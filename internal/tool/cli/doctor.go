@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 const thisMachine = "(here)"
@@ -77,7 +78,7 @@ func examineStores(ctx context.Context, c *tallylog.Client, status tallylog.Stat
 	for _, b := range status.Brokers {
 		for _, store := range b.Stores {
 			if store.Listed() {
-				dials = append(dials, func() checkup { return checkStore(b, store, c.ReachStore(ctx, b.Member, store.Address)) })
+				dials = append(dials, func() checkup { return checkStore(b, store, operator.ReachStore(ctx, c, b.Member, store.Address)) })
 			}
 		}
 	}
@@ -93,7 +94,7 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 	var dials []func() checkup
 	for _, relay := range cluster.Relays {
 		if !relay.Embedded {
-			dials = append(dials, func() checkup { return checkRelay(relay, c.ReachRelay(ctx, relay)) })
+			dials = append(dials, func() checkup { return checkRelay(relay, operator.ReachRelay(ctx, c, relay)) })
 		}
 	}
 	all := together(dials)

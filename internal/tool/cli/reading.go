@@ -91,7 +91,7 @@ func giveDevReadingKeys(ctx context.Context, c *tallylog.Client, dir devnet.Dir)
 		if err != nil {
 			return fmt.Errorf("a reading key for %s: %w", m.Name, err)
 		}
-		cards = append(cards, f.Card)
+		cards = append(cards, tallylog.Card(f.Card))
 	}
 	if cards != nil {
 		_, err = c.Admin().Propose(ctx, "by tallylog dev", tallylog.SetReadingKeys(cards...))

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func (a *app) recover() *cobra.Command {
@@ -36,7 +37,7 @@ func (a *app) recoverPlan() *cobra.Command {
 		Example: "  tallylog recover plan --out recovery.plan",
 		Args:    arguments(0),
 		RunE: a.query(func(ctx context.Context, c *tallylog.Client, _ []string) error {
-			file, unheard, err := c.PlanRecovery(ctx, without...)
+			file, unheard, err := operator.PlanRecovery(ctx, c, without...)
 			noteUnheard("was not heard", unheard)
 			if err != nil {
 				return err
@@ -100,7 +101,7 @@ func (a *app) recoverApply() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			unheard, err := c.ApplyRecovery(ctx, plan.File())
+			unheard, err := operator.ApplyRecovery(ctx, c, plan.File())
 			noteUnheard("did not take the plan", unheard)
 			if errors.Is(err, tallylog.ErrUnknown) {
 				return fmt.Errorf("%w\nThose that are catching up act on it when they have: watch tallylog status. If the cluster stays stopped, make a new plan, which says whom the marked brokers wait for", err)
@@ -134,7 +135,7 @@ func (a *app) readPlan(path string) (*config.Profile, *recovery.Plan, error) {
 	return profile, plan, nil
 }
 
-func noteUnheard(what string, unheard tallylog.Unheard) {
+func noteUnheard(what string, unheard operator.Unheard) {
 	for _, member := range slices.Sorted(maps.Keys(unheard)) {
 		note("The broker of %s %s: %s", member, what, unheard[member])
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/sdk/health"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 // stopVerdict says whether the cluster can do without one broker or store.
@@ -60,7 +62,7 @@ func (a *app) judgingStop(cmd *cobra.Command) *cobra.Command {
 	cmd.RunE = a.query(func(ctx context.Context, c *tallylog.Client, args []string) error {
 		var verdict *stopVerdict
 		err := poll(ctx, func() (bool, error) {
-			status, err := c.Status(ctx)
+			status, err := operator.Health(ctx, c)
 			if err == nil {
 				verdict, err = judgeStop(status, args[0], args[1:], int(spare))
 			}
@@ -79,7 +81,7 @@ func (a *app) judgingStop(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-func judgeStop(status tallylog.Status, member string, store []string, spare int) (*stopVerdict, error) {
+func judgeStop(status *health.Report, member string, store []string, spare int) (*stopVerdict, error) {
 	var names []string
 	for _, b := range status.Brokers {
 		names = append(names, b.Member)
@@ -88,13 +90,16 @@ func judgeStop(status tallylog.Status, member string, store []string, spare int)
 	if id < 0 {
 		return nil, badInputf("member %q not found: the cluster has %s", member, strings.Join(names, ", "))
 	}
-	verdict := &stopVerdict{Member: member, Safe: true, Problems: status.Problems}
+	verdict := &stopVerdict{Member: member, Safe: true, Problems: []tallylog.Problem{}}
+	for _, p := range status.Problems {
+		verdict.Problems = append(verdict.Problems, tallylog.Problem{Kind: tallylog.ProblemKind(p.Kind), Member: p.Member, Text: p.Text})
+	}
 	var err error
 	if len(store) == 0 {
 		verdict.Spare, err = status.SpareWithout(id), status.SafeToStop(id, spare)
 	} else {
 		verdict.Store = store[0]
-		verdict.Listed = slices.ContainsFunc(status.Brokers[id].Stores, func(s tallylog.StoreStatus) bool { return s.Address == verdict.Store && s.Listed() })
+		verdict.Listed = status.Brokers[id].Lists(verdict.Store)
 		verdict.Spare, err = status.SafeToStopStore(id, verdict.Store, spare)
 	}
 	if errors.Is(err, tallylog.ErrNotFound) {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/operator"
 )
 
 func (a *app) topic() *cobra.Command {
@@ -27,7 +28,7 @@ type topicView struct {
 	// Events counts those that are kept.
 	Events    uint64                   `json:"events"`
 	Ranges    []tallylog.LaneRange     `json:"ranges"`
-	Retention *tallylog.TopicRetention `json:"retention"`
+	Retention *operator.TopicRetention `json:"retention"`
 }
 
 func (v topicView) printRetention(t *table) {
@@ -57,7 +58,7 @@ func (a *app) topicDescribe() *cobra.Command {
 			if v.Ranges, err = c.DescribeTopic(ctx, v.Name); err != nil {
 				return err
 			}
-			if v.Retention, err = c.Retention(ctx, v.Name); err != nil {
+			if v.Retention, err = operator.Retention(ctx, c, v.Name); err != nil {
 				return err
 			}
 			for _, l := range v.Ranges {

@@ -1,4 +1,4 @@
-package tallylog
+package health
 
 import (
 	"maps"
@@ -9,12 +9,10 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// LateGroup is a group with lanes whose oldest uncommitted event is past its stall age.
+// LateGroup counts a group's lanes that are past their stall age, and those of them that have an owner.
 type LateGroup struct {
-	Group string `json:"group"`
-	Lanes int    `json:"lanes"`
-	// Owned counts those of the lanes that have an owner.
-	Owned int `json:"owned"`
+	Group        string
+	Lanes, Owned int
 }
 
 // lateGroups gives the counts that f+1 brokers reach.
@@ -36,4 +34,17 @@ func lateGroups(cluster *identity.Cluster, answers []*wire.BrokerStatus) []LateG
 		}
 	}
 	return late
+}
+
+func heldBy(cluster *identity.Cluster, answers []*wire.BrokerStatus) []string {
+	groups, named := []string{}, map[string]int{}
+	for _, a := range answers {
+		for _, group := range slices.Compact(slices.Sorted(slices.Values(a.HeldBy))) {
+			if named[group]++; named[group] == cluster.Witnesses() {
+				groups = append(groups, group)
+			}
+		}
+	}
+	slices.Sort(groups)
+	return groups
 }

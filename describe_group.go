@@ -60,7 +60,7 @@ func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, er
 	if err != nil {
 		return nil, err
 	}
-	info, cluster := result.GetGroup().GetInfo(), c.core.Trust.Cluster()
+	info, cluster := result.GetGroup().GetInfo(), c.conn.Cluster()
 	memberName := func(id uint32) string { return cluster.Member(wire.MemberID(id)).GetName() }
 	g := &GroupInfo{ID: info.GetIdentity().GetId(), Version: info.GetVersion()}
 	for number, l := range info.GetLanes() {
@@ -87,11 +87,11 @@ var offences = map[wire.Offence]string{
 }
 
 func (c *Client) describeGroup(ctx context.Context, name string) (*wire.Result, error) {
-	if _, err := c.group(ctx, name); err != nil {
+	if _, err := c.conn.Group(ctx, name); err != nil {
 		return nil, err
 	}
 	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: name}}}
-	return c.submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: describe}})
+	return c.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: describe}})
 }
 
 // expectedTopic returns 0 for no name.
@@ -99,6 +99,6 @@ func (c *Client) expectedTopic(ctx context.Context, name string) (wire.TopicID, 
 	if name == "" {
 		return 0, nil
 	}
-	topic, err := c.topic(ctx, name)
+	topic, err := c.conn.Topic(ctx, name)
 	return wire.TopicID(topic.GetId()), err
 }

@@ -1,7 +1,6 @@
-package tallylog
+package health
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
 	"math/bits"
@@ -37,18 +36,14 @@ func healthyAnswers() answers {
 	return all
 }
 
-func (all answers) judged() Status {
-	status := newStatus(seven, all)
-	status.judge(seven, all, noon)
-	return status
-}
+func (all answers) judged() *Report { return Judge(seven, all, make([]bool, len(all)), noon) }
 
 // problemsOf lists the kinds of the cluster's problems, and of those of the first brokers.
-func problemsOf(s Status, brokers int) (kinds []string) {
+func problemsOf(s *Report, brokers int) (kinds []string) {
 	for _, p := range s.Problems {
-		id := slices.IndexFunc(s.Brokers, func(b BrokerStatus) bool { return b.Member == p.Member })
+		id := slices.IndexFunc(s.Brokers, func(b Broker) bool { return b.Member == p.Member })
 		if id < 0 {
-			kinds = append(kinds, string(p.Kind))
+			kinds = append(kinds, p.Kind)
 		} else if id < brokers {
 			kinds = append(kinds, fmt.Sprint(p.Kind, " ", id))
 		}
@@ -121,8 +116,8 @@ func TestLiarsNeitherHideNorInventTroubleOfHonestBrokers(t *testing.T) {
 		s := all.judged()
 		// Liars that say they are down do cost a quorum, if an honest broker is down too.
 		got := slices.DeleteFunc(problemsOf(s, 5), func(kind string) bool { return kind == "quorum" && trouble.unsound > 0 })
-		if _, err := json.Marshal(s); err != nil || !slices.Equal(got, trouble.want) {
-			t.Fatalf("%s: got %v, %v", trouble.name, s.Problems, err)
+		if !slices.Equal(got, trouble.want) {
+			t.Fatalf("%s: got %v", trouble.name, s.Problems)
 		}
 	})
 }
@@ -177,7 +172,7 @@ func TestSpareFaultsCountTheMostBrokersThatAllHearEachOther(t *testing.T) {
 		for set := range uint(1 << 7) {
 			has := func(id int) bool { return set>>id&1 == 1 }
 			if !slices.ContainsFunc(cuts, func(c [2]int) bool { return has(c[0]) && has(c[1]) }) &&
-				!slices.ContainsFunc(s.Brokers, func(b BrokerStatus) bool { return has(b.ID) && !b.Sound }) {
+				!slices.ContainsFunc(s.Brokers, func(b Broker) bool { return has(b.ID) && !b.Sound }) {
 				most = max(most, bits.OnesCount(set))
 			}
 		}
@@ -202,10 +197,7 @@ func TestALostQuorumComesFirstEvenIfLiarsClaimToVote(t *testing.T) {
 }
 
 func TestAProvenLiarIsOneOfTheFaults(t *testing.T) {
-	all := healthyAnswers()
-	s := newStatus(seven, all)
-	s.Brokers[2].Lied = true
-	if s.judge(seven, all, noon); !slices.Equal(problemsOf(s, 7), []string{"lied 2"}) || s.Spare != 1 {
+	if s := Judge(seven, healthyAnswers(), []bool{2: true, 6: false}, noon); !slices.Equal(problemsOf(s, 7), []string{"lied 2"}) || s.Spare != 1 {
 		t.Errorf("%d spare, and %v", s.Spare, s.Problems)
 	}
 }

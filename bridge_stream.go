@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // streamBytes is how much a stream may have at hand before it stops taking more.
@@ -47,7 +48,7 @@ func (s *Stream) Peek(offset uint64) ([]Record, error) {
 	s.start, s.records = offset, s.records[passed:]
 	if s.full && s.bytes < streamBytes {
 		s.full = false
-		s.client.loop.Post(s.fill)
+		s.client.conn.Loop.Post(s.fill)
 	}
 	if len(s.records) == 0 {
 		s.records = nil // so that an idle lane holds on to no payloads
@@ -97,11 +98,11 @@ func (s *Stream) open(first uint64, events []fetch.Event) {
 		first, events = first+uint64(len(records)), events[len(records):]
 		s.mu.Lock()
 		s.add(records)
-		s.locked = refused(err)
-		waits := err != nil && s.err == nil && s.client.usable(ctx) == nil
+		s.locked = blocking.Refused(err)
+		waits := err != nil && s.err == nil && s.client.conn.Usable(ctx) == nil
 		s.opening = waits
 		s.mu.Unlock()
-		s.client.loop.Post(s.fill)
+		s.client.conn.Loop.Post(s.fill)
 		if !waits {
 			return
 		}

@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/config"
@@ -16,6 +14,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // Finding is what a proof shows. Exactly one of Event and Lie is set.
@@ -63,17 +62,17 @@ type ProvenLie struct {
 // file shows only the rest.
 func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, offset uint64) ([]byte, error) {
 	// The groups must be the present ones, or a commit could be left out.
-	if _, err := c.describe(ctx); err != nil {
+	if _, err := c.conn.Describe(ctx); err != nil {
 		return nil, err
 	}
-	topic, err := c.topic(ctx, topicName)
+	topic, err := c.conn.Topic(ctx, topicName)
 	if err != nil {
 		return nil, err
 	}
 	if err := checkLane(topic, laneNumber); err != nil {
 		return nil, err
 	}
-	now, err := c.describeLanes(ctx, topic)
+	now, err := c.conn.DescribeLanes(ctx, topic)
 	if err != nil {
 		return nil, err
 	}
@@ -82,13 +81,13 @@ func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, of
 	}
 	asked := &wire.EventQuery{Topic: topic.Id, Lane: uint32(laneNumber), Offset: offset}
 	p := &wire.EventProof{}
-	if p.Event, err = c.ask(ctx, &wire.Query{Height: now.Height, Attest: true, Question: &wire.Query_Event{Event: asked}}); err != nil {
+	if p.Event, err = c.conn.Ask(ctx, &wire.Query{Height: now.Height, Attest: true, Question: &wire.Query_Event{Event: asked}}); err != nil {
 		return nil, err
 	}
 	if err := c.disclose(ctx, p); err != nil {
 		return nil, err
 	}
-	for _, group := range c.core.Trust.Cluster().Config.Groups {
+	for _, group := range c.conn.Cluster().Config.Groups {
 		if group.Topic == topic.Id {
 			if err := c.proveRecords(ctx, p, group.Name); err != nil {
 				return nil, err
@@ -108,7 +107,7 @@ func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 	if err == nil {
 		p.EventKey = key[:]
 	} else if !errors.Is(err, ErrUnreadable) {
-		return refused(err)
+		return blocking.Refused(err)
 	}
 	return nil
 }
@@ -144,7 +143,7 @@ func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group str
 	named := &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: wire.GroupRecord_REQUEST, Request: commit.Request}
 	requests, err := c.firstRecords(ctx, named, commit.Height, commit.Height)
 	for _, r := range requests.GetAnswer().GetRecords() {
-		if _, replaced := dispute.OpenRequest(c.core.Trust.Cluster(), r.Signed); replaced == nil {
+		if _, replaced := dispute.OpenRequest(c.conn.Cluster(), r.Signed); replaced == nil {
 			p.Requests = append(p.Requests, r.Signed)
 		}
 	}
@@ -166,45 +165,15 @@ func (c *Client) firstRecords(ctx context.Context, q *wire.RecordsQuery, from, t
 // ProveLie returns a file that shows anyone with the cluster file that a broker lied.
 // It fails with ErrNotFound unless Status names the broker as a liar.
 func (c *Client) ProveLie(ctx context.Context, broker int) ([]byte, error) {
-	statuses, err := c.brokerStatuses(ctx)
+	statuses, err := c.conn.Statuses(ctx)
 	if err != nil {
 		return nil, err
 	}
-	e := c.evidenceAgainst(ctx, broker, accusers(broker, statuses))
+	e := c.conn.EvidenceAgainst(ctx, broker, blocking.Accusers(broker, statuses))
 	if e == nil {
 		return nil, fmt.Errorf("%w: evidence against broker %d %w", ErrRefused, broker, ErrNotFound)
 	}
 	return dispute.EncodeEvidence(e), nil
-}
-
-// evidenceTimeout bounds the wait for a broker that says it has evidence, and may be lying.
-const evidenceTimeout = time.Second
-
-// accusers lists the brokers that say they have evidence against one.
-func accusers(accused int, statuses []*wire.BrokerStatus) (brokers []int) {
-	for id, status := range statuses {
-		if slices.ContainsFunc(status.Liars, func(liar uint32) bool { return int(liar) == accused }) {
-			brokers = append(brokers, id)
-		}
-	}
-	return brokers
-}
-
-// provenLiar takes the word of f+1 brokers, and has fewer show their evidence.
-func (c *Client) provenLiar(ctx context.Context, accused int, statuses []*wire.BrokerStatus) bool {
-	by := accusers(accused, statuses)
-	return len(by) >= c.core.Trust.Cluster().Witnesses() || c.evidenceAgainst(ctx, accused, by) != nil
-}
-
-// evidenceAgainst returns nil unless one of the holders shows sound evidence in time.
-func (c *Client) evidenceAgainst(ctx context.Context, accused int, holders []int) *wire.Evidence {
-	if len(holders) == 0 {
-		return nil
-	}
-	e, _ := await(ctx, c, func(done func(*wire.Evidence, error)) func() {
-		return c.queries.Evidence(wire.MemberID(accused), holders, min(timeLeft(ctx), evidenceTimeout), func(e *wire.Evidence) { done(e, nil) })
-	})
-	return e
 }
 
 // Verify checks a file from Prove or ProveLie against the cluster file at the given
@@ -223,7 +192,7 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 
 // Verify is like the function Verify, but starts from the keys that the client trusts.
 func (c *Client) Verify(proof []byte) (Finding, error) {
-	return verify(c.core.Trust.Cluster(), append([]*identity.Cluster{c.profile.Cluster}, c.profile.Earlier...), proof)
+	return verify(c.conn.Cluster(), append([]*identity.Cluster{c.conn.Profile.Cluster}, c.conn.Profile.Earlier...), proof)
 }
 
 // verify takes the keys of one version at a time, so that keys which were never in force

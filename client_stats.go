@@ -62,7 +62,7 @@ type Bucket struct {
 
 // Stats returns the client's statistics. It never waits for the cluster, and works after Close.
 func (c *Client) Stats() Stats {
-	s := c.loop.Measures().Snapshot()
+	s := c.conn.Loop.Measures().Snapshot()
 	return Stats{
 		Buffer:      timingOf(s.Stages[measure.Buffer]),
 		BatchTrip:   timingOf(s.Stages[measure.BatchTrip]),

@@ -1,4 +1,4 @@
-package tallylog
+package health
 
 import (
 	"slices"

@@ -1,4 +1,4 @@
-package tallylog
+package health
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -57,7 +58,7 @@ func TestAStoreMayStopOnlyIfItsEventsAreElsewhere(t *testing.T) {
 			t.Errorf("%s: %d faults left, and %v", name, left, err)
 		}
 	}
-	if _, err := healthyAnswers().withStores(serving).judged().SafeToStopStore(2, "s0:1", 0); !errors.Is(err, ErrNotFound) {
+	if _, err := healthyAnswers().withStores(serving).judged().SafeToStopStore(2, "s0:1", 0); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("another member's store gave %v", err)
 	}
 }

@@ -1,24 +1,43 @@
-package tallylog
+package health
 
 import (
 	"time"
 
-	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
 // maxSkew is how far clocks may differ, beyond what a round trip leaves unknown.
 const maxSkew = time.Second
 
+// MiddleClock takes how far each broker that answered is ahead. With a quorum of answers
+// the result lies between two honest clocks; with fewer it is taken to be 0.
+func MiddleClock(ahead []time.Duration, needed int) time.Duration {
+	if len(ahead) < needed {
+		return 0
+	}
+	return quorum.Median(ahead)
+}
+
+func (s *Report) clockAhead() time.Duration {
+	var ahead []time.Duration
+	for _, b := range s.Brokers {
+		if !b.down() {
+			ahead = append(ahead, time.Duration(b.ClockAhead))
+		}
+	}
+	return MiddleClock(ahead, s.Quorum)
+}
+
 // judgeClocks names wrong clocks. They leave a broker sound: no promise depends on one.
-func (s *Status) judgeClocks(answers []*wire.BrokerStatus) {
-	middle, early := s.ClockAhead(), 0
-	var answered []BrokerStatus
-	for id, b := range s.Brokers {
-		if b.State == Unreachable {
+func (s *Report) judgeClocks() {
+	middle, early := s.clockAhead(), 0
+	var answered []Broker
+	for _, b := range s.Brokers {
+		if b.down() {
 			continue
 		}
 		answered = append(answered, b)
-		if time.Unix(0, answers[id].ExecutedTime).Sub(b.middleClock(answers[id], middle)) > maxBehind {
+		if time.Unix(0, b.ExecutedTime).Sub(b.middleClock(middle)) > maxBehind {
 			early++
 		}
 	}
@@ -33,7 +52,7 @@ func (s *Status) judgeClocks(answers []*wire.BrokerStatus) {
 		s.complain(ProblemClock, "", "block time is ahead of the brokers' clocks: it comes back once %d of them agree, or under the first rules after tallylog cluster upgrade", s.Quorum)
 	}
 	for _, b := range answered {
-		if ahead := b.ClockAhead.Duration - middle; ahead.Abs()-b.RoundTrip.Duration/2 > maxSkew {
+		if ahead := time.Duration(b.ClockAhead) - middle; ahead.Abs()-time.Duration(b.RoundTrip)/2 > maxSkew {
 			s.complain(ProblemClock, b.Member, "its clock is %s the brokers' middle clock: run NTP", offBy(ahead))
 		}
 	}
@@ -41,8 +60,8 @@ func (s *Status) judgeClocks(answers []*wire.BrokerStatus) {
 
 // middleClock is what the brokers' middle clock read when this broker answered. Going by
 // each answer's own moment, a liar that answers late ages nobody else's.
-func (b *BrokerStatus) middleClock(answer *wire.BrokerStatus, middle time.Duration) time.Time {
-	return time.Unix(0, answer.Clock).Add(-b.ClockAhead.Duration).Add(middle)
+func (b *Broker) middleClock(middle time.Duration) time.Time {
+	return time.Unix(0, b.Clock).Add(-time.Duration(b.ClockAhead)).Add(middle)
 }
 
 func offBy(ahead time.Duration) string {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // HolderConfig says which group to join. All but Topic and Name is required. The functions are
@@ -51,7 +52,7 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	if err := checkWorkerName(config.Name); err != nil {
 		return nil, err
 	}
-	if _, err := c.group(ctx, config.Group); err != nil {
+	if _, err := c.conn.Group(ctx, config.Group); err != nil {
 		return nil, err
 	}
 	topic, err := c.expectedTopic(ctx, config.Topic)
@@ -62,12 +63,12 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	config.OnChange, config.OnEvents = queue.signal(config.OnChange), queue.signal(config.OnEvents)
 	h := &Holder{client: c, config: config, topic: topic, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
 	h.lanes.Store(new(map[int]*HeldLane))
-	return await(ctx, c, h.join)
+	return blocking.Await(ctx, c.conn, h.join)
 }
 
 func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 	var answer sync.Once
-	h.core = worker.Hold(worker.Config{Client: h.client.core, Group: h.config.Group, Topic: h.topic, Name: h.config.Name, Observer: worker.Observer{
+	h.core = worker.Hold(worker.Config{Client: h.client.conn.Core, Group: h.config.Group, Topic: h.topic, Name: h.config.Name, Observer: worker.Observer{
 		Joined: func(wire.WorkerID) { answer.Do(func() { done(h, nil) }) },
 		Stopped: func(err error) {
 			h.err = err
@@ -89,7 +90,7 @@ func (h *Holder) Err() error {
 		if h.err != nil {
 			return h.err
 		}
-	case <-h.client.done:
+	case <-h.client.conn.Done():
 	default:
 		return nil
 	}
@@ -99,17 +100,17 @@ func (h *Holder) Err() error {
 // Close releases every lane and leaves the group. If ctx ends first, it stops as a kill
 // would, and the error matches ErrUnknown.
 func (h *Holder) Close(ctx context.Context) error {
-	h.client.loop.Post(func() {
+	h.client.conn.Loop.Post(func() {
 		h.closing = true
 		h.core.Leave()
 	})
 	select {
 	case <-h.stopped:
 		return h.err
-	case <-h.client.done:
+	case <-h.client.conn.Done():
 		return ErrClosed
 	case <-ctx.Done():
-		h.client.loop.Post(func() { h.core.Stop(ErrClosed) })
+		h.client.conn.Loop.Post(func() { h.core.Stop(ErrClosed) })
 		return fmt.Errorf("%w: lanes were not handed over: %w", ErrUnknown, ctx.Err())
 	}
 }
@@ -120,7 +121,7 @@ func (h *Holder) publishSoon() {
 		return
 	}
 	h.publishing = true
-	h.client.loop.Post(func() {
+	h.client.conn.Loop.Post(func() {
 		h.publishing = false
 		h.lanes.Store(new(maps.Clone(h.held)))
 		h.config.OnChange()
@@ -179,7 +180,7 @@ func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
 
 // Leased reports whether work on the lane's events may start now. Check it before each
 // piece of work. When a lapsed lease is renewed, OnEvents is called.
-func (l *HeldLane) Leased() bool { return !l.Lost() && l.core.Lease().Holds(l.client.loop) }
+func (l *HeldLane) Leased() bool { return !l.Lost() && l.core.Lease().Holds(l.client.conn.Loop) }
 
 // Lost reports whether the epoch has ended.
 func (l *HeldLane) Lost() bool { return l.lost.Load() }
@@ -198,7 +199,7 @@ type Gap struct{ From, To uint64 }
 // CommitPast is Commit for a caller that passed over some events. Those below the offset
 // are listed as rejected, with the reason. The gaps must be in order.
 func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
-	l.client.loop.Post(func() {
+	l.client.conn.Loop.Post(func() {
 		for _, gap := range gaps {
 			l.core.Finish(min(gap.From, offset))
 			for range min(gap.To, offset) - min(max(gap.From, l.core.Next()), gap.To, offset) {
@@ -214,4 +215,4 @@ func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
 func (l *HeldLane) Committed() uint64 { return l.committed.Load() }
 
 // Release hands the lane back, along with any commit that has started.
-func (l *HeldLane) Release() { l.client.loop.Post(l.core.Release) }
+func (l *HeldLane) Release() { l.client.conn.Loop.Post(l.core.Release) }

@@ -1,10 +1,12 @@
-package tallylog
+package operator
 
 import (
 	"context"
 	"time"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // RetentionLimit names one of a topic's two limits.
@@ -19,7 +21,7 @@ const (
 // TopicRetention is how a topic stands against its limits.
 type TopicRetention struct {
 	// Age is the topic's own, or else the cluster's.
-	Age Duration `json:"age"`
+	Age tallylog.Duration `json:"age"`
 	// KeptBytes is what the topic takes on each broker's disk, with its index and ledger.
 	KeptBytes uint64 `json:"kept_bytes"`
 	// LimitBytes is the topic's own size, or else the most that it may now take of the cluster's.
@@ -33,15 +35,16 @@ type TopicRetention struct {
 
 // Retention says how a topic stands against its limits. It returns nil for a cluster that
 // is still under the first version of the rules, in which all topics are kept as one.
-func (c *Client) Retention(ctx context.Context, name string) (*TopicRetention, error) {
-	topic, err := c.topic(ctx, name)
+func Retention(ctx context.Context, client *tallylog.Client, name string) (*TopicRetention, error) {
+	c := blocking.Of(client)
+	topic, err := c.Topic(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	result, err := c.describeLanes(ctx, topic)
+	result, err := c.DescribeLanes(ctx, topic)
 	r := result.GetTopic().GetRetention()
 	if r == nil {
 		return nil, err
 	}
-	return &TopicRetention{Duration{Duration: time.Duration(r.Age)}, r.KeptBytes, r.LimitBytes, RetentionLimit(wire.LimitName(r.RemovedBy)), r.HeldLane}, nil
+	return &TopicRetention{tallylog.Duration{Duration: time.Duration(r.Age)}, r.KeptBytes, r.LimitBytes, RetentionLimit(wire.LimitName(r.RemovedBy)), r.HeldLane}, nil
 }

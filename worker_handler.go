@@ -41,8 +41,16 @@ type Handler func(ctx context.Context, batch Batch) error
 // them even if the topic is private. The batch's other events count as not handled, so they
 // come again without it.
 func Reject(offset uint64, reason string) error {
-	return &worker.Rejection{Offset: offset, Reason: reason}
+	return &Rejection{offset, reason}
 }
+
+// Rejection is the error that [Reject] returns. A handler's test can find it with [errors.As].
+type Rejection struct {
+	Offset uint64
+	Reason string
+}
+
+func (r *Rejection) Error() string { return (*worker.Rejection)(r).Error() }
 
 // Commit says that a worker is credited with the offsets [From, To) of a lane.
 type Commit struct {
@@ -173,15 +181,18 @@ func (c *calls) call(ctx context.Context, fence Fence, call worker.Call) error {
 		}
 	}
 	// The process may have been paused since the loop looked at the lease.
-	if ctx.Err() != nil || !call.Lease.Holds(client.loop) {
+	if ctx.Err() != nil || !call.Lease.Holds(client.conn.Loop) {
 		return errLeaseLapsed
 	}
 	err = c.worker.handler(ctx, Batch{fence, events})
 	if err == nil && unreadable != nil {
 		return unreadable
 	}
-	if _, rejects := errors.AsType[*worker.Rejection](err); err == nil || rejects {
-		return err
+	if err == nil {
+		return nil
+	}
+	if rejection, ok := errors.AsType[*Rejection](err); ok {
+		return (*worker.Rejection)(rejection)
 	}
 	trouble := troubleOf(call, err)
 	if errors.Is(trouble, errWithheld) && ctx.Err() == nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // Reader streams a changing set of one topic's lanes, outside any group. For a fixed
@@ -28,9 +29,9 @@ func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func
 		return nil, err
 	}
 	r := &Reader{client: c, topic: topic, onEvents: new(callbacks).signal(onEvents), streams: map[uint32]*Stream{}}
-	c.loop.Post(func() {
-		r.fetcher = fetch.New(fetch.Config{Client: c.core, Topic: wire.TopicID(topic.Id), Ready: r.ready, Failed: r.end})
-		r.unwatch = c.core.WatchWelcome(func(err error) { r.endAll(refused(err)) })
+	c.conn.Loop.Post(func() {
+		r.fetcher = fetch.New(fetch.Config{Client: c.conn.Core, Topic: wire.TopicID(topic.Id), Ready: r.ready, Failed: r.end})
+		r.unwatch = c.conn.Core.WatchWelcome(func(err error) { r.endAll(blocking.Refused(err)) })
 	})
 	return r, nil
 }
@@ -43,7 +44,7 @@ func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
 	}
 	s := &Stream{client: r.client, lane: uint32(lane), start: from, notify: r.onEvents}
 	s.take = func() (uint64, []fetch.Event) { return r.fetcher.Take(s.lane) }
-	r.client.loop.Post(func() {
+	r.client.conn.Loop.Post(func() {
 		if r.fetcher == nil {
 			s.fail(ErrClosed)
 			return
@@ -57,11 +58,11 @@ func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
 }
 
 // Drop ends a lane's stream with ErrClosed.
-func (r *Reader) Drop(lane int) { r.client.loop.Post(func() { r.end(uint32(lane), ErrClosed) }) }
+func (r *Reader) Drop(lane int) { r.client.conn.Loop.Post(func() { r.end(uint32(lane), ErrClosed) }) }
 
 // Close ends every stream, and the reader's connections.
 func (r *Reader) Close() {
-	r.client.loop.Post(func() {
+	r.client.conn.Loop.Post(func() {
 		r.endAll(ErrClosed)
 		if r.fetcher != nil {
 			r.unwatch()

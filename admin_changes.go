@@ -17,7 +17,7 @@ type Change struct{ apply func(*wire.Cluster) error }
 // CreateTopic adds a topic. Its name and number of lanes can never change.
 func CreateTopic(topic TopicConfig) Change {
 	return Change{func(c *wire.Cluster) error {
-		created, err := topic.Wire(c, uint32(len(c.Topics)+1))
+		created, err := config.Topic(topic).Wire(c, uint32(len(c.Topics)+1))
 		c.Topics = append(c.Topics, created)
 		return err
 	}}
@@ -27,7 +27,7 @@ func CreateTopic(topic TopicConfig) Change {
 func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) (err error) {
 		topic := config.TopicOf(c, c.Topics[i])
-		edit(&topic)
+		edit((*TopicConfig)(&topic))
 		c.Topics[i], err = topic.Wire(c, c.Topics[i].Id)
 		return err
 	})
@@ -37,7 +37,7 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 // the oldest kept events. [Client.OffsetsAt] gives the offsets for a time.
 func CreateGroup(group GroupConfig, start []uint64) Change {
 	return Change{func(c *wire.Cluster) error {
-		created, err := group.Wire(c, start)
+		created, err := config.Group(group).Wire(c, start)
 		c.Groups = append(c.Groups, created)
 		return err
 	}}
@@ -47,7 +47,7 @@ func CreateGroup(group GroupConfig, start []uint64) Change {
 func UpdateGroup(name string, edit func(*GroupConfig)) Change {
 	return changeNamed("group", name, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) (err error) {
 		group := config.GroupOf(c, c.Groups[i])
-		edit(&group)
+		edit((*GroupConfig)(&group))
 		c.Groups[i], err = group.Wire(c, c.Groups[i].Start)
 		return err
 	})
@@ -65,7 +65,7 @@ func DeleteGroup(name string) Change {
 func UpdateSettings(edit func(*Settings)) Change {
 	return Change{func(c *wire.Cluster) error {
 		settings := config.SettingsOf(c.Settings)
-		edit(&settings)
+		edit((*Settings)(&settings))
 		c.Settings = settings.Wire()
 		return nil
 	}}

@@ -13,7 +13,10 @@ import (
 )
 
 // Header is a named value that travels with an event.
-type Header = lane.Header
+type Header = struct {
+	Name  string
+	Value []byte
+}
 
 // Record is an event as it is received, once f+1 brokers have signed for it. Its
 // bytes may be kept, but must not be changed.
@@ -36,7 +39,7 @@ type Record struct {
 
 // records opens a lane's events, which can take long. With an error, it has those before the first that must be tried again.
 func (c *Client) records(ctx context.Context, laneNumber uint32, first uint64, events []fetch.Event) ([]Record, error) {
-	cluster := c.core.Trust.Cluster()
+	cluster := c.conn.Cluster()
 	records := make([]Record, len(events))
 	for i, e := range events {
 		r := &records[i]

@@ -1,0 +1,75 @@
+package tallylog
+
+import "github.com/tallyway/tallylog/internal/config"
+
+// These types have the fields of those in the cluster file, and are converted to and from them.
+// An alias would hide the fields from the documentation.
+
+// Settings are those of the whole cluster. Zero means the default.
+type Settings struct {
+	// RetentionAge is how old events must be before they may go, unless their topic has its own.
+	// RetentionBytes is the disk that all topics' history may take. Neither has a default.
+	RetentionAge   Duration `toml:"retention_age" json:"retention_age"`
+	RetentionBytes Size     `toml:"retention_bytes" json:"retention_bytes"`
+	// CheckpointBytes is the most that a restart reads again.
+	CheckpointBytes Size `toml:"checkpoint_bytes" json:"checkpoint_bytes"`
+	// BatchesPerSecond is the budget of producers' signatures, by which relays pace them.
+	BatchesPerSecond uint32 `toml:"batches_per_second" json:"batches_per_second"`
+	// These limit each member. A stream is a relay's.
+	MaxWorkers        uint32 `toml:"max_workers" json:"max_workers"`
+	MaxJoinsPerMinute uint32 `toml:"max_joins_per_minute" json:"max_joins_per_minute"`
+	MaxProducers      uint32 `toml:"max_producers" json:"max_producers"`
+	MaxStreams        uint32 `toml:"max_streams" json:"max_streams"`
+}
+
+// TopicConfig is a topic's lanes, access lists and retention.
+type TopicConfig struct {
+	Name  string `toml:"name" json:"name"`
+	Lanes uint32 `toml:"lanes" json:"lanes"`
+	// Writers and Readers name the members that may use it, or are "*" for all.
+	// A topic that only some may read is private, and its events are encrypted.
+	Writers []string `toml:"writers" json:"writers"`
+	Readers []string `toml:"readers" json:"readers"`
+	// RetentionAge is the cluster's if it is zero. RetentionBytes is reserved out of the
+	// cluster's, and the topics for which it is zero share the rest.
+	RetentionAge   Duration `toml:"retention_age,omitempty" json:"retention_age,omitzero"`
+	RetentionBytes Size     `toml:"retention_bytes,omitempty" json:"retention_bytes,omitzero"`
+}
+
+// GroupConfig is a group's topic, access list and timeouts. Zero means the default.
+type GroupConfig struct {
+	Name  string `toml:"name" json:"name"`
+	Topic string `toml:"topic" json:"topic"`
+	// Members names those that may work in it, or is "*" for all.
+	Members []string `toml:"members" json:"members"`
+	// Copies is "full" if f+1 brokers each send a worker the bytes, and "digest" if only one does.
+	Copies string `toml:"copies" json:"copies"`
+	// SessionTimeout is how long a silent worker keeps its lanes.
+	SessionTimeout Duration `toml:"session_timeout" json:"session_timeout"`
+	// HandoffDeadline is how long an owner may take to give up a lane. Keep it above the slowest handler call.
+	HandoffDeadline Duration `toml:"handoff_deadline" json:"handoff_deadline"`
+	// StallAge is how old an uncommitted event may get before its lane goes to another member.
+	StallAge Duration `toml:"stall_age" json:"stall_age"`
+	// AllowSkips lets Kafka consumers seek past uncommitted events, which are then listed as rejected.
+	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
+}
+
+// Card is what a member tells the others about itself. It holds no secret.
+type Card struct {
+	Name    string `toml:"name" json:"name"`
+	Address string `toml:"address" json:"address"`
+	// BrokerKey and CA are bytes, which TOML and JSON show in base64.
+	BrokerKey config.Base64 `toml:"broker_key" json:"broker_key"`
+	CA        config.Base64 `toml:"ca" json:"ca"`
+	// Stores are the addresses of its stores, if it has any.
+	Stores []string `toml:"stores,omitempty" json:"stores,omitempty"`
+	// ReadingKey is what private topics' events are encrypted to.
+	ReadingKey config.Base64 `toml:"reading_key,omitempty" json:"reading_key,omitempty"`
+}
+
+// Duration is a struct whose one field is an embedded time.Duration, so make one with
+// Duration{Duration: time.Minute}. TOML and JSON show it as in "90s" or "7d".
+type Duration = config.Duration
+
+// Size is a uint64 that counts bytes. TOML and JSON show it as in "512MiB".
+type Size = config.Size

@@ -1,0 +1,140 @@
+package blocking
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// defaultTimeout bounds a request whose context has no deadline.
+	defaultTimeout = 30 * time.Second
+	// verdictGrace is how long past its deadline a call may take to say why it failed.
+	verdictGrace = 100 * time.Millisecond
+)
+
+// TimeLeft is the deadline to give a call on the loop.
+func TimeLeft(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline)
+	}
+	return defaultTimeout
+}
+
+// Await is AwaitOutcome for a new call, which is refused if ctx or the client has ended.
+func Await[T any](ctx context.Context, c *Conn, start func(done func(T, error)) (cancel func())) (T, error) {
+	if err := c.Usable(ctx); err != nil {
+		var none T
+		return none, fmt.Errorf("%w: %w", client.ErrRefused, err)
+	}
+	return AwaitOutcome(ctx, c, start)
+}
+
+// AwaitOutcome runs start on the client's loop, and waits until it calls done, once.
+// If ctx ends first, it calls any cancel function that start returned.
+func AwaitOutcome[T any](ctx context.Context, c *Conn, start func(done func(T, error)) (cancel func())) (T, error) {
+	type answer struct {
+		value T
+		err   error
+	}
+	answers := make(chan answer, 1)
+	var cancel func()
+	c.Loop.Post(func() { cancel = start(func(value T, err error) { answers <- answer{value, err} }) })
+
+	select {
+	case a := <-answers:
+		return a.value, a.err
+	case <-c.done:
+	case <-ctx.Done():
+	}
+	// The call knows whether anything was sent, so its own verdict is the better one.
+	if len(answers) > 0 || errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		select {
+		case a := <-answers:
+			return a.value, a.err
+		case <-time.After(verdictGrace):
+		}
+	}
+	c.Loop.Post(func() {
+		if cancel != nil {
+			cancel()
+		}
+	})
+	var none T
+	return none, fmt.Errorf("%w: %w", client.ErrUnknown, c.Usable(ctx))
+}
+
+// Usable says why a call cannot go on, if it cannot.
+func (c *Conn) Usable(ctx context.Context) error {
+	select {
+	case <-c.done:
+		return client.ErrClosed
+	default:
+		return ctx.Err()
+	}
+}
+
+// Submit has one request executed.
+func (c *Conn) Submit(ctx context.Context, request *wire.Request) (*wire.Result, error) {
+	return Await(ctx, c, func(done func(*wire.Result, error)) func() {
+		return c.Core.Submit(request, TimeLeft(ctx), done)
+	})
+}
+
+// Describe gets the current configuration, which the client then uses.
+func (c *Conn) Describe(ctx context.Context) (*wire.ClusterInfo, error) {
+	return Await(ctx, c, func(done func(*wire.ClusterInfo, error)) func() {
+		return c.Core.Describe(TimeLeft(ctx), done)
+	})
+}
+
+// Topic finds one by name.
+func (c *Conn) Topic(ctx context.Context, name string) (*wire.Topic, error) {
+	return lookUp(ctx, c, "topic", name, (*identity.Cluster).TopicNamed)
+}
+
+// Group finds one by name.
+func (c *Conn) Group(ctx context.Context, name string) (*wire.Group, error) {
+	return lookUp(ctx, c, "group", name, (*identity.Cluster).Group)
+}
+
+// MemberNamed refuses a name that the configuration lacks.
+func MemberNamed(c *identity.Cluster, name string) (wire.MemberID, error) {
+	id, ok := c.MemberNamed(name)
+	if !ok {
+		return 0, fmt.Errorf("%w: member %q %w", client.ErrRefused, name, client.ErrNotFound)
+	}
+	return id, nil
+}
+
+// lookUp asks the cluster before it calls a name unknown, since it may be new.
+func lookUp[T any](ctx context.Context, c *Conn, kind, name string, find func(*identity.Cluster, string) *T) (*T, error) {
+	if found := find(c.Cluster(), name); found != nil {
+		return found, nil
+	}
+	if _, err := c.Describe(ctx); err != nil {
+		return nil, fmt.Errorf("cannot look up %s %q: %w", kind, name, Unasked(err))
+	}
+	if found := find(c.Cluster(), name); found != nil {
+		return found, nil
+	}
+	return nil, fmt.Errorf("%w: %s %q %w", client.ErrRefused, kind, name, client.ErrNotFound)
+}
+
+// Ask puts a query to the brokers.
+func (c *Conn) Ask(ctx context.Context, q *wire.Query) (*wire.Attested, error) {
+	return Await(ctx, c, func(done func(*wire.Attested, error)) func() {
+		return c.queries.Ask(q, TimeLeft(ctx), done)
+	})
+}
+
+// DescribeMore asks for parts of the configuration that Describe leaves out.
+func (c *Conn) DescribeMore(ctx context.Context, what *wire.DescribeCluster) (*wire.ClusterInfo, error) {
+	result, err := c.Submit(ctx, &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: what}})
+	return result.GetCluster(), err
+}

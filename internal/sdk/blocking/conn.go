@@ -1,0 +1,57 @@
+// Package blocking runs a client on a loop of its own, and turns the loop's callbacks into
+// calls that wait under a context. The public package and the operators' tools stand on it.
+package blocking
+
+import (
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/query"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
+)
+
+// Conn is one certificate's connections to a cluster. It is safe for concurrent use.
+type Conn struct {
+	Profile *config.Profile
+	Loop    *loop.System
+	Network *transport.TLS
+	// Core belongs to Loop, but for its Trust and Credential.
+	Core *client.Client
+
+	queries *query.Client
+	done    chan struct{}
+}
+
+// Of returns the Conn of a *tallylog.Client. That package sets it, so that this module's
+// tools can make calls which its users are not offered.
+var Of func(client any) *Conn
+
+// Dial connects in the background. Both dial and lied may be nil.
+func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.MemberID)) *Conn {
+	c := &Conn{Profile: profile, Loop: on, done: make(chan struct{})}
+	trust := identity.NewTrust(profile.Cluster)
+	c.Network = transport.NewTLS(transport.TLSConfig{Trust: trust, Credential: profile.Credential.Current, Dial: dial})
+	c.Core = client.New(client.Config{Loop: on, Network: c.Network, Trust: trust, Credential: profile.Credential, Lied: lied})
+	c.queries = query.NewClient(c.Core)
+	on.Post(c.Core.Connect)
+	return c
+}
+
+// Cluster returns the latest configuration that the client has.
+func (c *Conn) Cluster() *identity.Cluster { return c.Core.Trust.Cluster() }
+
+// Done closes once the loop has stopped.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Close fails what is pending, and stops the loop. Call it once.
+func (c *Conn) Close() {
+	c.Loop.Post(func() {
+		c.Core.Close()
+		c.Loop.Post(c.Loop.Stop) // after the failures that Close has posted
+	})
+	c.Loop.Wait()
+	c.Network.Close()
+	close(c.done)
+}

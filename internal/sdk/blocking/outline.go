@@ -1,0 +1,64 @@
+package blocking
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// quorumPatience is how long an ordered answer may take before an unordered one will do.
+const quorumPatience = time.Second
+
+// Outline is a topic, with its lanes' starts and ends and the height at which they held.
+type Outline struct {
+	Topic *wire.Topic
+	Lanes *wire.Result
+}
+
+// CurrentOutline is ordered, and so covers all that was acknowledged before the call.
+func (c *Conn) CurrentOutline(ctx context.Context, name string) (o Outline, err error) {
+	if o.Topic, err = c.Topic(ctx, name); err == nil {
+		o.Lanes, err = c.DescribeLanes(ctx, o.Topic)
+	}
+	return o, err
+}
+
+// AnyOutline may be old. That is safe for a read with no end and no start time: a topic
+// never changes its lanes, and a start that retention has passed fails with ErrTrimmed.
+func (c *Conn) AnyOutline(ctx context.Context, name string) (Outline, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	unordered := make(chan Outline, 1)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(quorumPatience):
+			}
+			if o, err := c.executedOutline(ctx, name); err == nil {
+				unordered <- o
+				cancel()
+			}
+		}
+	}()
+	o, err := c.CurrentOutline(ctx, name)
+	if err != nil && len(unordered) > 0 {
+		return <-unordered, nil
+	}
+	return o, err
+}
+
+// executedOutline needs f+1 brokers at one height, as they are when the cluster stands still.
+func (c *Conn) executedOutline(ctx context.Context, name string) (Outline, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
+	defer cancel()
+	found, err := c.Ask(ctx, &wire.Query{Question: &wire.Query_Outline{Outline: name}})
+	return Outline{found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes()}, err
+}
+
+// DescribeLanes gets the lanes' starts and ends, and the height at which they held.
+func (c *Conn) DescribeLanes(ctx context.Context, topic *wire.Topic) (*wire.Result, error) {
+	return c.Submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic.Id}}})
+}

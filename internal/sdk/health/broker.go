@@ -1,0 +1,64 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Broker is one broker's answer, and what is made of it.
+type Broker struct {
+	// BrokerStatus has only known states, printable text and lists of bounded length.
+	*wire.BrokerStatus
+	ID              int
+	Member, Address string
+	Lied, Sound     bool
+	Behind          time.Duration
+}
+
+func newBroker(cluster *identity.Cluster, id int, a *wire.BrokerStatus, lied bool) Broker {
+	member := cluster.Member(wire.MemberID(id))
+	b := Broker{BrokerStatus: &wire.BrokerStatus{Problem: Printable(a.Problem)}, ID: id, Member: member.Name, Address: member.Address, Lied: lied}
+	if a.State != wire.BrokerStatus_VOTING && a.State != wire.BrokerStatus_RECOVERING {
+		for _, address := range cluster.Stores(wire.MemberID(id)) {
+			b.Stores = append(b.Stores, &wire.StoreCondition{Address: address, State: wire.StoreCondition_UNREACHABLE, Problem: "its broker does not answer"})
+		}
+		return b
+	}
+	b.BrokerStatus = proto.CloneOf(a)
+	b.Problem, b.Version = Printable(a.Problem), Printable(a.Version)
+	b.MustRejoin = a.MustRejoin && a.State == wire.BrokerStatus_RECOVERING
+	b.Stores, b.Links = vetStores(b.Stores), nil
+	for peer := range cluster.Size() {
+		if i := slices.IndexFunc(a.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == peer }); i >= 0 && peer != id {
+			b.Links = append(b.Links, a.Links[i])
+		}
+	}
+	return b
+}
+
+func (b Broker) votes() bool { return b.State == wire.BrokerStatus_VOTING }
+
+func (b Broker) down() bool { return b.State == wire.BrokerStatus_UNREACHABLE }
+
+// hears reports whether the broker says that another's votes and reports come in time.
+func (b Broker) hears(id int) bool {
+	return slices.ContainsFunc(b.Links, func(l *wire.BrokerLink) bool { return int(l.Broker) == id && !l.Late })
+}
+
+// Printable makes a broker's words safe to show on one line of a terminal.
+func Printable(s string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, fmt.Sprintf("%.300s", s))
+}

@@ -1,0 +1,73 @@
+// Package health judges a cluster by what its brokers say of themselves. Up to f of their
+// answers may be lies. So a broker's word counts against itself alone, and anything about
+// another or about the cluster needs an honest broker behind it.
+package health
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+const (
+	// Patience is the longest to wait for a silent broker's answer.
+	Patience = 2 * time.Second
+	// maxBehind is well above Patience, by which two brokers' answers may differ in age.
+	maxBehind = 5 * time.Second
+	// fillWarning is how long before a disk fills that is a problem.
+	fillWarning = 24 * time.Hour
+)
+
+// Report is the judgement. The public Status has the same fields, and explains them.
+type Report struct {
+	Leader               *int
+	Rules, Quorum, Spare int
+	HeldBy               []string
+	Late                 []LateGroup
+	Problems             []Problem
+	Brokers              []Broker
+
+	witnesses int
+}
+
+// Judge takes one answer for each broker, and which of them are proven liars.
+func Judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, lied []bool, now time.Time) *Report {
+	s := &Report{
+		Leader: leader(cluster, answers), Rules: rulesInForce(cluster, answers), Quorum: cluster.Quorum(),
+		HeldBy: heldBy(cluster, answers), Late: lateGroups(cluster, answers), witnesses: cluster.Witnesses(),
+	}
+	for id, a := range answers {
+		s.Brokers = append(s.Brokers, newBroker(cluster, id, a, lied[id]))
+	}
+	middle := s.clockAhead()
+	for id := range s.Brokers {
+		b := &s.Brokers[id]
+		if b.ExecutedTime != 0 {
+			b.Behind = max(b.middleClock(middle).Sub(time.Unix(0, b.ExecutedTime)), 0).Round(time.Millisecond)
+		}
+		if kind, text := s.fault(b); kind != "" {
+			s.complain(kind, b.Member, "%s", text)
+		} else {
+			b.Sound = true
+		}
+		s.warn(b, now)
+	}
+	s.judgeLinks()
+	s.judgeClocks()
+	s.Problems = append(s.clusterProblems(cluster), s.Problems...)
+	return s
+}
+
+// leader returns the broker that f+1 voting brokers follow, or nil.
+func leader(cluster *identity.Cluster, answers []*wire.BrokerStatus) (found *int) {
+	followers := map[uint32]int{}
+	for _, a := range answers {
+		if a.State == wire.BrokerStatus_VOTING {
+			if followers[a.Leader]++; followers[a.Leader] == cluster.Witnesses() {
+				found = new(int(a.Leader))
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,70 @@
+package health
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// SafeToStop returns nil if the cluster can do without one broker and then still take
+// spare more faults, and otherwise says why not.
+func (s *Report) SafeToStop(broker, spare int) error {
+	if s.SpareWithout(broker) < spare {
+		return s.tooFewSound(quorum.Count(s.Brokers, func(b Broker) bool { return b.Sound && b.ID != broker }), "other brokers", spare)
+	}
+	return s.readableWithout(broker)
+}
+
+// SpareWithout is what Spare would be if one broker stopped.
+func (s *Report) SpareWithout(broker int) int {
+	return linked(slices.DeleteFunc(s.sound(), func(b *Broker) bool { return b.ID == broker })) - s.Quorum
+}
+
+// SafeToStopStore is like SafeToStop, for one of a broker's stores. It also returns the faults
+// that the cluster could then take. An unlisted store may stop once it is drained.
+func (s *Report) SafeToStopStore(broker int, address string, spare int) (left int, err error) {
+	b := s.Brokers[broker]
+	i := slices.IndexFunc(b.Stores, func(store *wire.StoreCondition) bool { return store.Address == address })
+	switch {
+	case i < 0:
+		return s.Spare, fmt.Errorf("store %q of %s %w: it is neither listed nor connected", address, b.Member, client.ErrNotFound)
+	case !listed(b.Stores[i]):
+		return s.Spare, b.drained()
+	case !slices.ContainsFunc(b.Stores, func(other *wire.StoreCondition) bool { return other.Address != address && takesEvents(other) }):
+		return s.SpareWithout(broker), s.SafeToStop(broker, spare)
+	case s.Spare < spare:
+		return s.Spare, s.tooFewSound(len(s.sound()), "brokers", spare)
+	}
+	// The member stays sound, but every lane's history has holes until they are repaired.
+	return s.Spare, s.readableWithout(broker)
+}
+
+func (s *Report) tooFewSound(sound int, of string, spare int) error {
+	return fmt.Errorf("%d %s are sound, and it takes %d that all hear each other", sound, of, s.Quorum+spare)
+}
+
+// readableWithout says if old events could not be read without one broker's copy.
+func (s *Report) readableWithout(broker int) error {
+	whole := quorum.Count(s.Brokers, func(b Broker) bool { return b.Sound && b.ID != broker && b.MissingBlocks == 0 })
+	if whole < s.witnesses {
+		return fmt.Errorf("%d other brokers hold all kept history, and reading it takes %d", whole, s.witnesses)
+	}
+	return nil
+}
+
+// drained says why the broker may still need its unlisted stores.
+func (b Broker) drained() error {
+	switch {
+	case !b.votes():
+		return fmt.Errorf("its broker is not ready: %s", b.Problem)
+	case b.lostAllStores():
+		return errors.New("none of the listed stores is connected to take its history")
+	case b.MissingBlocks > 0:
+		return fmt.Errorf("it is being drained, and %d blocks of history have yet to be copied", b.MissingBlocks)
+	}
+	return nil
+}

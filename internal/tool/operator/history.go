@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
+)
+
+// AppliedChange is a proposal that took force.
+type AppliedChange struct {
+	tallylog.Proposal
+	// Height and Time are those of the block that put it in force.
+	Height uint64    `json:"height"`
+	Time   time.Time `json:"time"`
+}
+
+// ClusterHistory returns every applied proposal, oldest first. The first rules kept none,
+// so a cluster that was founded under them has those from its upgrade on.
+func ClusterHistory(ctx context.Context, client *tallylog.Client) ([]AppliedChange, error) {
+	c := blocking.Of(client)
+	history := []AppliedChange{}
+	for from := uint64(1); ; from = history[len(history)-1].Version + 1 {
+		info, err := c.DescribeMore(ctx, &wire.DescribeCluster{HistoryFrom: from})
+		if err != nil {
+			return nil, err
+		}
+		current, err := c.Profile.Genesis.Next(info.GetCluster())
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range info.GetHistory() {
+			p := tallylog.Proposal{
+				ID: hex.EncodeToString(change.Proposal.GetId()), Proposer: current.Member(wire.MemberID(change.Proposal.GetProposer())).GetName(),
+				Note: change.Note, Version: change.After.Version, Needed: current.Quorum(), Applied: true,
+				Approvers: config.MemberNames(current.Config, change.Proposal.GetApprovers()),
+				Without:   config.MemberNames(current.Config, change.Proposal.GetWithout()),
+			}
+			p.Changes = config.DifferencesOfParts(current.Config, change.Before, change.After)
+			history = append(history, AppliedChange{p, change.Height, time.Unix(0, change.Time).UTC()})
+		}
+		if len(info.GetHistory()) == 0 || history[len(history)-1].Version == current.Version() {
+			return history, nil
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/client/survey"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/recovery"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/sdk/health"
+)
+
+// Unheard says, by member, why brokers did not answer or refused.
+type Unheard map[string]string
+
+// PlanRecovery is for a cluster in which too few brokers vote to let the others rejoin. It asks every
+// broker what it can prove, and returns the file for admins to sign with tallylog recover sign.
+// It changes nothing, and needs the role admin.
+//
+// The brokers of the members named in without are left out, so that nobody waits for them. What only they hold is given up.
+func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...string) (file []byte, unheard Unheard, err error) {
+	c := blocking.Of(client)
+	if err := mayRecover(c); err != nil {
+		return nil, nil, err
+	}
+	var leftOut []wire.MemberID
+	for _, name := range without {
+		id := slices.IndexFunc(c.Profile.Cluster.Config.GetMembers(), func(m *wire.Member) bool { return m.GetName() == name })
+		if id < 0 {
+			return nil, nil, fmt.Errorf("member %q %w", name, tallylog.ErrNotFound)
+		}
+		leftOut = append(leftOut, wire.MemberID(id))
+	}
+	type gathered struct {
+		plan    *recovery.Plan
+		unheard []error
+	}
+	g, err := blocking.Await(ctx, c, func(done func(gathered, error)) func() {
+		survey.Gather(c.Core, c.Profile.Cluster, brokerPatience(ctx), func(plan *recovery.Plan, unheard []error, err error) {
+			done(gathered{plan, unheard}, err)
+		}, leftOut...)
+		return nil
+	})
+	switch unheard = byMember(c, g.unheard); {
+	case err != nil:
+		return nil, unheard, err
+	case !g.plan.Needed():
+		return nil, unheard, errors.New("no broker that answered must rejoin, so there is nothing to recover from")
+	}
+	return g.plan.File(), unheard, nil
+}
+
+// ApplyRecovery hands a signed plan to every broker, and waits until the cluster executes requests again.
+func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (Unheard, error) {
+	c := blocking.Of(client)
+	plan, err := recovery.ParseFile(c.Profile.Cluster, file)
+	if err != nil {
+		return nil, fmt.Errorf("%w plan: %w", tallylog.ErrInvalid, err)
+	}
+	if err := mayRecover(c); err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	if err := recovery.Authorised(plan.Cluster, plan.Signed(now), now); err != nil {
+		return nil, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
+	}
+	refusals, err := blocking.Await(ctx, c, func(done func([]error, error)) func() {
+		survey.Deliver(c.Core, plan, brokerPatience(ctx), func(refusals []error) { done(refusals, nil) })
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	unheard := byMember(c, refusals)
+	if len(unheard) == len(refusals) {
+		return unheard, fmt.Errorf("%w: no broker took the plan", tallylog.ErrRefused)
+	}
+	if _, err := c.Describe(ctx); err != nil {
+		return unheard, fmt.Errorf("%w: %d brokers took the plan, and the cluster does not answer yet", tallylog.ErrUnknown, len(refusals)-len(unheard))
+	}
+	return unheard, nil
+}
+
+func mayRecover(c *blocking.Conn) error {
+	if !c.Core.Credential.Peer.Roles.Has(identity.Admin) {
+		return fmt.Errorf("%w: recovery is %w without the role admin", tallylog.ErrRefused, tallylog.ErrDenied)
+	}
+	return nil
+}
+
+// brokerPatience leaves time for what follows a wait for a silent broker.
+func brokerPatience(ctx context.Context) time.Duration { return blocking.TimeLeft(ctx) / 4 }
+
+func byMember(c *blocking.Conn, failures []error) Unheard {
+	unheard := Unheard{}
+	for id, err := range failures {
+		if err != nil {
+			unheard[c.Cluster().Config.GetMembers()[id].GetName()] = health.Printable(err.Error())
+		}
+	}
+	return unheard
+}
