@@ -643,7 +643,7 @@ With brokers on slow simulated cores (`-run Twice -offered N` in `internal/clien
 links instead, the old code did as well as the new, at 19.0 against 19.6 of 20 MiB/s.
 
 The clearing scenario ran for 12 s on one quiet 32-core machine, three cases side by side on cores of their own. Each cell has three runs, in thousands of events a second delivered.
-These runs were made before blocks had [one pace](../docs/agreement.md#the-pace-of-blocks), and with an earlier pace of batches.
+These runs were made before blocks had [one pace](../docs/protocol.md#agreement), and with an earlier pace of batches.
 
 | Offered | Before | After | Mean trip of a bundle, before and after |
 |---|---|---|---|

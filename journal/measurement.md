@@ -71,7 +71,7 @@ A producer's outcomes are taken in order, so each waits for the slowest stream, 
 streams' leaders evenly, since Tallylog's load also runs in several processes. The table above is from before both.
 
 The two later sessions had busy hosts: the VM waited 30 to 180 s of CPU a run for them, against 0.5 to 11 s in the first. Unsynced at 50,000/s, the p99
-was 12 ms in the first and 22, 27, 35, 119 and 251 ms in those. So I cannot show that the later changes helped, and the docs give best and worst.
+was 12 ms in the first and 22, 27, 35, 119 and 251 ms in those. So I cannot show that the later changes helped, and [the table below](#beside-nats-jetstream) gives best and worst.
 
 An earlier measurement on a Xeon, with another load and no TLS, reached 260,000/s unsynced. This driver never passed about 100,000/s. In a profile
 of one server a third of the time was system calls and a fifth TLS writes, as 210 producers send about one event at a time. Publishing straight to
@@ -107,7 +107,7 @@ lost 429 lanes. No promise broke in any of these.
 Saturation does more than add delay. A restarted broker replays from its checkpoint, which took under 2 s
 with cores to spare and up to 12 s without, so a rolling restart at 2.5 s steps took out three at once.
 
-So the figures in the docs are for 42 producers and 60 workers, and say so. The scenario files keep the
+So [the figures below](#figures-of-an-earlier-release) are for 42 producers and 60 workers. The scenario files keep the
 full shape, which is the one to run on separate machines.
 
 ### What the lab found
@@ -128,3 +128,97 @@ full shape, which is the one to run on separate machines.
 - With the client mended, `own-workers` still failed `fewest-moves`: a lane went to a worker of a member
   that had lost lanes earlier, with no join or departure. Such a member is meant to wait for its share, so
   the checker was wrong. It now allows that move, for that member alone.
+
+## Figures of an earlier release
+
+These were measured by the lab on one 32-core AMD EPYC machine that ran everything: 7 brokers, their
+relays, the load and the attackers, on one disk. The load was 50,000 events/s of 1 KB on 512 lanes, from
+42 producers to 60 workers with churn. Each figure is from one run of 14 to 24 s of an earlier release, without stores. No run broke a promise.
+They have not been measured again, and [the manual](../docs/performance.md) has the present figures.
+
+```sh
+go run ./cmd/tallylab run scenarios/faults/leader.toml \
+    --set load.producers=42 --set groups.0.workers=60 --set cluster.relays=8
+```
+
+Leave out the last setting for `liars/storage` and `liars/relays`, which use embedded relays. Healthy
+runs had a p99 of 60, 106 and 171 ms, rising with other tenants' use of the host, so smaller differences
+than that mean nothing. With the files' own 210 producers and 300 workers this machine has no CPU to
+spare: a restarted broker takes up to 12 s to vote.
+
+### Faults
+
+| Fault | Goal | Measured |
+|---|---|---|
+| Leader killed; frozen | 500 ms without acknowledgements | 119 ms; 263 ms |
+| Another broker killed; frozen | 250 ms for any producer | 82 ms; 77 ms |
+| A relay killed; frozen | 250 ms for any producer | 97 ms; 215 ms |
+| Each broker stopped and restarted in turn | 250 ms for any producer | 84 ms |
+| Three frozen brokers wake; three killed ones restart | Appends within 2 s | 34 ms; 1.1 s |
+| All seven killed brokers restart | Appends within 2 s | 0.3 to 0.5 s; 1.3 s on a saturated machine |
+| A broker's disk is wiped | Votes within 10 s | 1.2 s, and refilled in 4.1 s (4.3 s among two liars) |
+
+No healthy worker lost a lane in any of these.
+
+### Two liars
+
+The goal is a p99 within twice the healthy run's, after the first 5 s, for every honest member and lane.
+
+| Scenario in `liars/` | p99, ms | Worst lane's p99, ms |
+|---|---|---|
+| None (the best healthy run) | 60 | 68 |
+| `equivocation`, `censorship`, `slow-leaders`, `replayed-requests` | 69, 67, 60, 68 | 78, 78, 67, 84 |
+| `deliveries`, `stale-deliveries`, `vouchers` | 56, 60, 63 | 96, 88, 87 |
+| `sessions`, `assignments` | 62, 61 | 74, 74 |
+| `storage`, `relays`, `repairs` | 44, 43, 70 | 51, 50, 83 |
+| `dead-and-lying` | 46 | 60 |
+
+No honest member's p99 was more than 4 ms above the whole's. Before they were replaced, censoring leaders
+raised one second's p99 to 573 ms, and slow ones held it near 200 ms for about four seconds.
+
+### Two flooding members
+
+The goal is that honest members keep their rate, and a p99 within twice the healthy run's.
+
+| Scenario in `floods/` | Honest p99, ms | Broker's peak memory, GB |
+|---|---|---|
+| `tiny-batches`, `bad-signatures`, `requests` | 89, 56, 67 | 1.4 |
+| `connections`, `pulls` | 101, 108 | 1.5 |
+
+The other two were measured in a smaller shape, on 8 cores of a busy machine, where the healthy p99 was 157 to 187 ms.
+Honest members kept their rate, and p99 was about at the goal: **some runs miss it**. Both floods use the ordinary client and relay, and [the list of costs](../docs/costs.md) says what a more cunning one could still do.
+
+| Scenario in `floods/` | Events/s | Honest p99 of each run, ms |
+|---|---|---|
+| `old-reads` | 10,000 | 174, 261, 333 |
+| `appends` | 20,000 | 282, 310, 323, 369 |
+
+### Beside NATS JetStream
+
+Five servers of NATS 2.15.3 take the lab's load from 210 producers, over mutual TLS 1.3, with workers joining and leaving. Each lane is a
+stream of five replicas. Workers read through ordered consumers, and commit to another such stream twice a second. `--sync` sets `sync_interval: always`.
+
+```sh
+go -C peers/jetstream run . ../../scenarios/one-machine.toml --sync \
+    --set load.rate=50000 --set duration=8s --set warm_up=3s \
+    --set cluster.lanes=15 --set groups.0.workers=15 --set groups.0.kill_every=0
+```
+
+| What cannot be the same | JetStream | Tallylog |
+|---|---|---|
+| Copies; those that an acknowledgement needs | 5, its most; 3 | 7; 5 |
+| Signatures; servers that a worker hears from | None; 1 | On every batch and block; 3 |
+| Who deals out lanes | The driver, at no cost, and it knows of a kill at once | The brokers |
+| A lane | A Raft group, so few are much quicker | Part of one log |
+| Retention during the run | None | 2 GiB |
+
+Each row is the best number of lanes of those tried, with a worker for each and no kills. Latencies are p50 / p99 in ms, from the best of four to
+six runs of 7 to 9 s on a 32-core EPYC VM that ran nothing else. Its host was often busy, so the worst p99 is given too.
+
+| JetStream | At 50,000/s | At 100,000/s | Highest rate held |
+|---|---|---|---|
+| Not synced, 5 lanes | 3 / 12 (worst 251) | 17 / 105 (worst: fell behind) | 100,000/s, in 2 runs of 6; 75,000/s at 10 / 41 |
+| Synced, 15 lanes | 124 / 604 (worst 1,004) | 891 / 2,437 (worst: fell behind) | 75,000/s, at 338 / 1,045 |
+
+On the scenario's own 512 lanes and 300 workers, in one run each, it held 30,000/s unsynced at 138 / 1,055 and fell behind at 50,000/s. Synced, it
+held 2,000/s at 5 / 12, and was seconds late at 5,000/s. Its unsynced peak is probably higher with fewer producers, no TLS or a quieter host.

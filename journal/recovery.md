@@ -147,7 +147,7 @@ The liars showed them a WRITE that they had held back, collected the ACCEPTs, an
 I had turned the last one down before, because one liar can then block every plan. That is true, and `recover plan --without` answers it. Leaving out a liar costs nothing, since it was counted against the 2f already.
 
 I first meant the wait to end with the plan's height. But a marked broker can be carried past that height by a late decision, and the next height is safe only if the plan's height was right. So the wait lasts until the CHANGEs
-come at some height, or the broker's rejoin is ordered. The argument in the manual then needs nothing from the accounts but who is whole.
+come at some height, or the broker's rejoin is ordered. [The argument below](#why-it-is-safe) then needs nothing from the accounts but who is whole.
 
 Two tests had brokers that are whole in the plan send no CHANGE at all, and expected progress. That is now a stop, by design. In both, the CHANGE now arrives, and all else is still withheld.
 
@@ -210,3 +210,19 @@ The price is that a recovery made while most clocks were far ahead leaves later 
 
 Three smaller holes closed with it. One source that understated its height hid the loss of the last blocks, which is the commonest loss, so a recovery now names the latest kept time, and a consumer compares its last verified event with that.
 A consumer did not notice that the recovery it had followed was itself given up. And a producer whose session was opened in a lost block was told that it was fenced.
+
+## Why it is safe
+
+Call a broker *sound* if it is honest, is whole in the plan, and keeps its disk. If all the others number at most 2f, and at most f are hostile, the new history keeps every block that the old terms decide, before the plan or after it:
+
+1. A decided block has ACCEPTs from 2f+1 brokers, so one of them is sound.
+2. A CHANGE in the new terms names its sender's lock. It is on disk before it is sent, and its sender never votes in an earlier term of that height again.
+3. A marked broker casts no vote until every whole broker has sent it such a CHANGE, for the height that it is deciding. It takes the latest of their locks for its own.
+4. If the block is of that height, the sound voter accepted it before its CHANGE. So the marked broker now holds that lock or a later one, as if it had forgotten nothing, and [the usual argument](../docs/protocol.md#changing-the-leader) keeps the block.
+5. At the next height, a sound broker may have [cast a WRITE ahead](agreement.md#two-heights-in-flight-across-sites-only), which counts only above a block of the old terms. So if such a block is decided, the marked broker waits there for the CHANGEs again. If one names a lock of the old terms, it goes on waiting for a new plan.
+6. At greater heights, no sound broker had voted when the disks were lost. So no block was locked there, and the marked broker has forgotten no ACCEPT.
+
+A sound broker that has decided the block sends no CHANGE for its height. The marked brokers then wait, and a new plan starts above it.
+
+A plan believes a block or a lock only with 2f+1 votes, and a checkpoint only with f+1 signatures. It names a nonce of each broker's present run, so it cannot be used again.
+The code is in `internal/protocol/recovery`, and [an earlier section](#each-danger-and-what-prevents-it) lists each attack on a plan with what prevents it.

@@ -12,7 +12,7 @@ import (
 
 // Whether a block is valid rests on its certificates, and which ones crypto/x509 accepts
 // changes between releases of Go. So they are read here, by a profile that only new rules
-// can change. docs/setup.md states it.
+// can change. docs/keys.md states it.
 
 // certificate is what the profile reads of an X.509 certificate.
 type certificate struct {
