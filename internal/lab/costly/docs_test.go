@@ -1,7 +1,6 @@
 package costly_test
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"regexp"
@@ -52,13 +51,18 @@ func operations() []string {
 }
 
 func channels(t *testing.T) (names []string) {
-	layers, layersErr := fs.Glob(repository, "internal/*/*.go")
-	files, err := fs.Glob(repository, "internal/*/*/*.go")
-	if err := errors.Join(layersErr, err); err != nil {
+	var files []string
+	err := fs.WalkDir(repository, "internal", func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, ".go") {
+			files = append(files, path)
+		}
+		return err
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	declaration := regexp.MustCompile(`(?:Name: +(?:fmt\.Sprintf\()?|[cC]hannel\()"tallylog/([\w-]+)/`)
-	for _, file := range append(layers, files...) {
+	for _, file := range files {
 		for _, match := range declaration.FindAllStringSubmatch(read(t, file), -1) {
 			names = append(names, match[1])
 		}
