@@ -33,6 +33,8 @@ measured here.
 
 ### Dead peers
 
+**Partly replaced** by [signs of life](#signs-of-life-after-all). The kernel's probes stay only for a peer of the second release.
+
 Left alone, TCP retries ever more slowly, so after a long partition a connection can stay dead for as long again. Pings
 on every connection were rejected on paper for their cost. The kernel is told instead to give up after 3 s, and to probe
 idle connections each second. Agreement and heartbeats have faster checks of their own, which also see a frozen process.
@@ -134,7 +136,7 @@ The full-size run was not repeated for this entry, so the cause is inferred from
 ### What the first account got right
 
 Stalls really were judged only while most lanes were on time. That did not matter in this run, but it was a hole: see
-[stalling workers](who-gets-lanes.md#while-everyone-is-behind). The lab now counts, under overload or outside faults, only the late
+[stalling workers](lanes.md#while-everyone-is-behind). The lab now counts, under overload or outside faults, only the late
 lanes that a hostile worker has held since they were last on time.
 
 A review found that weaker than the check that it replaced: it cannot see harm to lanes that no hostile worker held. Nothing in the records

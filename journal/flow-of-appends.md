@@ -357,7 +357,7 @@ The budget of 40,000 batches a second was what one machine checks. With six stor
 | **The same, but never raised past 120,000** | 120,000 | Chosen. A higher setting stands as it is |
 
 At 125,000, 5,000 producers had 86 / 241 ms at 400,000 events/s, on machines where 210 had 42 / 68. Their pace of 40 ms is 24 of the mean, and execution was 8.5, which is
-[now cheaper](execution-in-one-pass.md#many-small-batches). The three producers' machines that I looked at were 87 to 97% busy, and sending alone had a p99 of up to 128 ms.
+[now cheaper](blocks.md#many-small-batches). The three producers' machines that I looked at were 87 to 97% busy, and sending alone had a p99 of up to 128 ms.
 So that run's tail is largely theirs. Even so, a pace of 40 ms leaves only 60 of a goal of 100, and halving it would double what every voter executes on one loop.
 
 ## A cluster that is short of processors must leave some idle

@@ -1,8 +1,10 @@
 # What a hostile member can cost
 
-A member pays for every frame that is read from it, and its backlog waits at its own relay. The windows of the first section have since become [grants](flow-of-appends.md).
+A member pays for every frame that is read from it, and its backlog waits at its own relay.
 
 ## A flood must wait outside the brokers, at its own relay
+
+**Replaced** by [grants](flow-of-appends.md), which keep the principle that a backlog waits at its own relay.
 
 ### The problem
 
@@ -38,7 +40,7 @@ The factor 2.75 is arithmetic, not measurement: one member with half of all traf
 ### Reads
 
 Readers' allowance now halves while the intake's bundles are delayed. At 10,000/s, p99 went from 584, 625, 471 and 819 ms to 174, 261 and 333 ms.
-Backlogs are spared, since a floor low enough for one machine would never let a group catch up. That was [changed later](catching-up.md).
+Backlogs are spared, since a floor low enough for one machine would never let a group catch up. That was [changed later](delivery.md#catching-up-paced-by-appends-with-no-spares-from-large-reads).
 
 ### What must not get worse
 

@@ -1,176 +1,0 @@
-# The audit
-
-The audit checks the promises on real processes, and shares no code with the lab's checker. It grew to cover what admins do, and then stores.
-
-## Auditing from outside
-
-The lab's checker was written beside the product, keeps sums and not events, and runs many clients in one process. A mistake that it shares with the
-product would pass. So the audit was written apart from it, from the promises and the public API.
-
-### Choices
-
-| Question | Chosen | Instead of |
-|---|---|---|
-| What to record | Every call and answer, unbuffered, a file for each process | Sums, which scale to full load but cannot name the event. The audit stays at a few thousand events a second |
-| How to kill a client | It is a process, and gets SIGKILL or SIGSTOP | Closing its sockets, which leaves its timers and goroutines running |
-| How to cut a link | Each process's sockets swallow bytes while a file exists | A proxy before each server, which cannot tell which process is dialling |
-| Whether each honest broker stores everything | Read the topic with deliveries allowed from only three of them | Opening their folders, which trusts the store's own reader |
-
-### What it found
-
-56 seeds ran on a loaded machine, with 20 to 45 s of faults at 2,000 to 5,000 events/s: about 3,200 faults, 117 outages, 112 lost disks and 1.27 million
-sends. Nothing was lost, doubled, reordered or wrongly committed, and nothing hung.
-
-Four seeds failed `fewest-moves`. Each time the check asked for more than the product promises, and the docs had not said so:
-
-- Seed 2: a description ran in the same block as a join, before lanes were planned. The group is now at rest only if two descriptions in a row agree.
-- Seeds 303, 307 and 311: a member that has just stalled a lane gains none, before any penalty shows. Counts were then not judged for 20 s after a stall; [now they are](lab.md#moves-judged-always).
-
-All four records pass the mended check, and so did the 26 seeds that ran after both changes.
-
-Five of the simulator's planted bugs were tried on it, with one seed of 20 s. A lost cursor, no fencing and no new epoch were caught at once. Trusting f
-copies and storing a retry again were missed in the first run and caught in the second. I did not find out why. My guesses are that the 2 s given to the
-reader with too few sources passed before it had started, and that no executed batch happened to be sent again. That wait now grows with the machine's
-slowness. One short seed proves little.
-
-### What reading the code found
-
-The audit's liars tell only the lab's lies, so I also read the path of an append as a hostile member would. Each of these has a test that failed before its fix.
-
-| Hole | Fix |
-|---|---|
-| A relay sends bundles after a gap and reopens its stream. They are synced and never ordered, so retention never counts them. 420 MiB sent left 1,281 MiB of segments | A rate for abandoned bytes, which left 289 MiB. Compacting segments would remove them altogether, but the store writes each byte once |
-| One liar's report was enough to start a pull, so liars could fill all 128 with bundles of their own | An unordered bundle is pulled on f+1 reports |
-| With three members' bundles late, a broker waited as long as the relay sent anything at all | The wait ends after 1 s |
-| A restarted broker told relays that it had executed nothing of a stream until its next bundle | It starts from its checkpoint |
-| A relay decoded a broker's 16 MiB head with no bound on its fields | The fields are counted first |
-
-### A second look, after the work on speed
-
-Reading the docs again beside the audit showed what it never did. No relay of its own lied, and producers prefer those relays, so nothing attacked results that
-share a proof. It asked for no proof, damaged no file, left no group without workers, and never reached retention.
-
-| Added | Shown to fail by | It then said |
-|---|---|---|
-| A relay that changes an offset in a result that shares a proof | A producer that does not check the link between results | `acknowledged-is-stored` |
-| Proofs of random events, held against the log and the ledger | A verifier that ignores the worker's request | `proofs-hold` |
-| The same proofs with one bit changed | A verifier that ignores the brokers' signatures | `proofs-hold` |
-| `--full-disks` | The product as it was before [full disks could drain](full-disks.md#a-full-cluster-must-be-able-to-drain) | `progress`, on 4 seeds of 4 |
-
-Each of the first three was caught by the first seed tried. `only-liars-accused` and `full-disks-drain` are shown to fail only on doctored records.
-
-The small disk is a wrapper that refuses to grow a real folder, since mounting a small file system takes privileges that a test should not need. Its
-first runs, at 2,000 events/s, proved little: the old product drained on one seed, and the other was spoilt. Brokers come to differ only in what was
-on its way as they filled. At 9,000 events/s the old product left gaps every time. Two seeds never appended again, and two never mended their gaps.
-
-The spoilt seed looked like the very hang that I was after: no event handled in 90 s. But two brokers' files had last changed at the instant that
-they were frozen. My shell had exited meanwhile, and a stopped `sleep` showed that this hangs up stopped processes. The audit took any death by a signal
-for its own kill. It now says so, and keeps the cluster's status when it waits in vain.
-
-Two describers at once also made `fewest-moves` nearly idle, at 44 things judged where there had been 660, since it wants two descriptions that do not
-overlap. Only the printed counts showed that.
-
-One promise broke, on seeds 9021 and 9025 of `--full-disks` at 20,000 events/s. A search of a group's history with no starting height is to begin at the
-oldest entry kept, and it failed with `ErrTrimmed`: retention had moved between learning the floor and asking. It now starts again, unless it has
-already given an entry. `Read` has the same race, and is documented to end with `ErrTrimmed` then. Seed 9043 met that: lane 0's start
-went from 2,221 to 2,491 during the last read. The audit was wrong to fail it, and now reads again, but only if the lanes' starts are seen to have moved.
-
-Seed 9059 showed the other side of that race: a read from only three brokers gave nothing for a minute, after which I spoilt the run by deleting its data.
-So the cause is inferred, and not seen. If retention passes between their answers, two have sent the events and one calls them removed, and neither side ever
-has f+1. A test of just that hung in the same way. A reader now asks the senders again, after a second and then ever more rarely, so that a liar who
-calls events removed cannot keep slow sources from ever overlapping.
-
-## Auditing what admins do
-
-The audit never changed the configuration, and never lost more than one disk. So upgrades, recovery, retention for each topic, revocation and groups that
-are made again had been checked only by their authors' tests, and never by its record of real processes amid kills and lies.
-
-### Choices
-
-| Question | Chosen | Instead of |
-|---|---|---|
-| How to judge them | Do them amid an ordinary run, so that every earlier check applies, and add one small check each | A run of its own for each, as for full disks, which most checks cannot judge |
-| Which topic is the quiet one | The audited one, beside a topic that is sent 16 times its size. Its reads, ledger and proofs then come from extracts: 69 to 127 files in five runs | A new topic with one event, which shows only that the event is still there |
-| Whose disks are lost | A liar's and two honest brokers'. Every quorum then had a whole, honest broker, so any loss is a violation | Three honest ones. A bundle may then be left only with the liars, and a failure would prove nothing. Six seeds of that passed all the same |
-| Who acts | The real commands, each in a process | The Go client, which cannot sign a plan or issue a certificate |
-
-### What it found
-
-36 seeds ran at 500 or 2,000 events/s, on a machine with three to five times as many runnable threads as cores. They held 35 recoveries and 20 upgrades,
-some with the recovery before the upgrade. No promise was broken.
-
-Two of the first four failed `proofs-hold`, and the check was wrong: a proof shows the commit of every group, and the check knew of one. Both records pass now.
-
-A group that was made again in a cluster left under the first rules failed `remade-group-is-another` at once, with both groups' commits in one ledger. The
-other four checks have failed only on doctored records.
-
-A revoked client stops sending as soon as it is told, so its check mostly shows that the key cannot come back. It does not try a client that ignores the refusal.
-
-### The lab's excuses for a move
-
-The lab's checker had come to excuse a move after any seven short stays of a member, however far apart, and any move away from a member with many workers.
-It now follows the allowance of six a minute, and needs the giver's member to have had two lanes more than the taker's. One run of `rogue-workers` still passes.
-
-### A write that seemed to need no quorum
-
-On a crowded machine, the command's script `events` once had a line acknowledged just after it had sent SIGSTOP to two of four brokers. A process's other threads
-run on until the one that takes the signal gets a core. To tell that from a fault, I stopped three of seven brokers and wrote at once, in turn with and without
-waiting for every thread to show as stopped. Lowering their main threads' priority showed nothing: none of 241 writes was acknowledged. With those threads held
-to one busy core, 26 of 63 were acknowledged without the wait, and 0 of 62 with it. The script now waits for the stop.
-
-## Auditing stores
-
-Splitting a broker into a voter and stores gave a member several disks and processes that fail apart. The audit knew of none of them.
-
-### Choices
-
-| Question | Chosen | Instead of |
-|---|---|---|
-| Who strikes stores | A saboteur of their own, beside the voters', so that the two kinds of fault overlap | One saboteur for both, which never has a store come back while its voter is starting |
-| How many disks may be lost | One member's at a time, once every honest member is whole. Then any loss is a violation | Two, after which a bundle may be left only with the liars |
-| When stores are added and drained | Throughout every ordinary run, by the commands of the manual. A drained store is deleted at once, and its address is used again | One operation under `--with`, which would meet few faults |
-| A full disk | A fault like any other: the folder may not grow for a while, and half the time the process starts on it | Only `--full-disks`, whose record most checks cannot judge |
-| Whether a fault costs under a second | The lab and a test on the simulated host | The audit, in which faults overlap and the wall clock is the machine's |
-
-A voter whose own stores forge manifests must stop when it sees that it has diverged. That exit is the only one that the audit excuses. In seed 22 both liars drew that lie,
-and then an honest disk was rolled back. The cluster stopped, as it must with three faults, so now only one liar may tell it.
-
-### What it found
-
-Over 35 seeds ran to their end on a crowded machine, with every operation and with full disks. Nothing was lost, doubled, reordered or wrongly committed. The seeds that failed were the audit's own faults:
-
-- A liar garbled the frames between its own voter and stores, and so diverged and stopped. That lie now spares them.
-- Both liars stopped themselves, as above.
-- A recovery came while every worker was dead. No lane moved for it, so the check did not expect the jump of epochs. It now also goes by the time of the outage.
-
-One stall is not explained. In two runs with a recovery, seeds 8 and 23, a last read from only three honest members took 28 and 49 s, where 1 s is usual. It gave the right events,
-no source was dropped, and no repair was logged for most of that time. Both folders were removed, since the seeds passed. I guessed at damage that is found one bundle at a time, but reads
-over freshly damaged stores took 3 s at most. Neither seed did it again on a later build, nor did about 60 reads just after a restart of all. The audit now prints how long each of those reads takes.
-
-### A frozen store of a member that is needed
-
-With all seven members at work, the lab's killed, frozen and wiped stores cost a producer 0.16 s at most. That says little, since five others make the quorum.
-So I killed two brokers first, which is what two liars can do by not reporting. A frozen store then held one producer up for 1.19 s.
-
-I first blamed the relay, which waits 1.5 s before it leaves a silent store, and began to shorten that. But the voter already pulls what a relay does not bring. The cause
-was the bundles that it had admitted at that store and that were never synced. Each kept its place, so no other copy was taken until the store was dropped after a second.
-A first test with producers did not show it, because they left for a relay on the other store within 0.5 s. The test now follows one stream.
-
-| Option | Verdict |
-|---|---|
-| Drop a store after 0.5 s | A false drop costs a rejoin, the store's consumers and a round of repair, and busy machines do pause for that long |
-| Fail all writes at a store once it is slow | One long sync would have the voter pull every bundle that the others ordered meanwhile, though nobody waits for it |
-| Give up only unordered bundles, and only while streams are leaving that store | Chosen. It costs little unless the cluster is waiting |
-
-| The longest wait of a bundle, in simulated ms | Killed | Frozen | Disk hangs | Full |
-|---|---|---|---|---|
-| Before | 320 | 1,100 | 1,580 | 660 |
-| Giving up | 320 | 600 | 380 | 660 |
-| Also not waiting for a relay behind that store | 320 | 500 | 380 | 660 |
-
-On real processes, at 3,000 events/s on a machine with three runnable threads a core, the frozen store cost 1.19, 0.99 and 0.59 s, in one run each.
-
-### Two liars who were never asked
-
-The scenario with two liars first failed because their lies about pulls went untold: with standalone relays and whole links, nobody pulls. A liar's standalone
-relays now tell its relay's lies, so one of them keeps bundles from two honest members.
