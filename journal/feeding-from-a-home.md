@@ -13,7 +13,7 @@ The choices below come from counting frames and bytes, and are checked in the si
 A home runs the broker's feed unchanged in its rules. A block now lists the lanes that grew without their bytes, and those are read as old
 events. That one path serves readers, new subscriptions, late bytes, damaged bytes and blocks too large to gather, so none of them has code of its own.
 
-`go test ./internal/broker/home -run - -bench Block` at `b4d6bac`, on one core of a busy EPYC machine, two runs. The block is 4 ms of 400,000 events/s in 512 lanes, and the
+`go test ./internal/broker/store/home -run - -bench Block` at `b4d6bac`, on one core of a busy EPYC machine, two runs. The block is 4 ms of 400,000 events/s in 512 lanes, and the
 home gathers 37 lanes.
 
 | Step | Where | Time | Bytes |
