@@ -98,7 +98,7 @@ Rarer statuses made workers balance on loads from before they had subscribed, wh
 ### Figures
 
 One quiet 32-core machine, the clearing scenario at 100,000/s for 15 s, three alternating runs. Both sides are `12e6cbf`, one with the earlier
-delivery code. That is before credit moved, and includes [key tables](#every-deliverys-signature-is-still-checked-with-a-table-for-each-brokers-key) and [cheaper spares](choosing-sources.md#a-spare-starts-at-the-first-unverified-event).
+delivery code. That is before credit moved, and includes [key tables](#every-deliverys-signature-is-still-checked-by-the-library-alone) and [cheaper spares](choosing-sources.md#a-spare-starts-at-the-first-unverified-event).
 
 | | Before | After |
 |---|---|---|
@@ -114,7 +114,7 @@ delivery code. That is before credit moved, and includes [key tables](#every-del
 Twice the frames cost no more processor, and the median event now reaches its worker before its producer has the acknowledgement. But p99 did not move:
 that machine is short of processors, and nearly all of the tail is there by the time a block is executed.
 
-## Every delivery's signature is still checked, with a table for each broker's key
+## Every delivery's signature is still checked, by the library alone
 
 ### The problem
 
@@ -125,9 +125,9 @@ and votes, took 3.2. Nearly all of them are under the same seven keys.
 
 | | For each signature | |
 |---|---|---|
-| The library, with an expanded key | 34 to 46 µs | |
+| The library, with an expanded key | 34 to 46 µs | Chosen in the end |
 | A batch of a delivery's three | 30 to 40 µs, and 9 KB of garbage | It would also put the check after the last copy, on the worker's loop |
-| A table of the key's multiples | 20 to 29 µs | Chosen |
+| A table of the key's multiples | 20 to 29 µs | Chosen at first, and later deleted |
 
 Those are three runs each on a busy machine. As built, five runs of `go test ./internal/format/identity -run - -bench 'Verify$'` gave 31 to 38 µs against 24 to 28.
 
@@ -138,13 +138,22 @@ Two more were not built:
   about 0.5% of a core for a worker that has a machine to itself.
 - **Remember verified roots for the whole process.** It would help only where many workers share a process, which is the lab and not a bank.
 
-### The risk
+### Why the tables went
 
-The equation of ZIP-215 is now written out here, from the library's operations, and brokers must never disagree on a signature. So tests compare its
-verdicts with the library's: all 196 pairs of small-order encodings, every single changed bit, an unreduced scalar, and a fuzzer.
+They meant writing out the equation of ZIP-215 here, and brokers must never disagree on a signature. I first kept the tables for each client, which with thousands of
+clients in a process was 333 MB, all of it cold. They were then shared.
 
-I first kept the tables for each client. With thousands of clients in a process that was 333 MB, all of it cold. A table follows from its key alone,
-so they are now shared. Each client still makes every check.
+Measured again on one core, the best of five runs was 17.8 µs with a table and 24.0 without; the table's three worst runs took 23 to 24. So it gained 6 µs at most.
+Brokers sign once a block, not once an event, so the gain does not grow with the rate. By arithmetic, at 400,000 events/s and 104 heights a second:
+
+| Who | Checks under brokers' keys | Saved |
+|---|---|---|
+| A worker | 3 roots a height | 0.2% of a core |
+| A voter | About 20 votes and reports a height, off its loops | 1.3% of a core, of the 2.3 to 2.8 that it uses |
+| An event's way through the cluster | About 6 in a row | 0.04 ms of 40 |
+
+Only the lab on one machine, with 510 clients, would notice: a quarter of the 3.2 cores above. That did not pay for a second verifier.
+Its tests stay, and now compare the library's three ways to check: all 196 pairs of small-order encodings, every single changed bit, an unreduced scalar, and a fuzzer.
 
 ## A worker's memory, with many lanes of large events
 

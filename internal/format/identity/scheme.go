@@ -50,8 +50,6 @@ type Scheme interface {
 type Claim struct {
 	Key                PublicKey
 	Message, Signature []byte
-	// Frequent says that the key is one of a few that sign very often. It changes no verdict.
-	Frequent bool
 }
 
 // zip215 accepts the same signatures alone and in a batch, so brokers always agree.
@@ -73,20 +71,13 @@ func (s ed25519Scheme) Verify(claims ...Claim) bool {
 	case 0:
 		return true
 	case 1:
-		return s.verifyAlone(claims[0])
+		return s.verifier.VerifyWithOptions(claims[0].Key[:], claims[0].Message, claims[0].Signature, zip215)
 	}
 	batch := voi.NewBatchVerifierWithCapacity(len(claims))
 	for i := range claims {
 		s.verifier.AddWithOptions(batch, claims[i].Key[:], claims[i].Message, claims[i].Signature, zip215)
 	}
 	return batch.VerifyBatchOnly(nil)
-}
-
-func (s ed25519Scheme) verifyAlone(c Claim) bool {
-	if c.Frequent {
-		return verifyByTable(c)
-	}
-	return s.verifier.VerifyWithOptions(c.Key[:], c.Message, c.Signature, zip215)
 }
 
 // verifyOnce is for signatures whose result is cached, so the key need not be.

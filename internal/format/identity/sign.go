@@ -23,8 +23,7 @@ func (c *Cluster) Sign(signer crypto.Signer, d Domain, body []byte) ([]byte, err
 
 // Verify checks what Sign returned.
 func (c *Cluster) Verify(key PublicKey, d Domain, body, signature []byte) bool {
-	isBroker := slices.ContainsFunc(c.members, func(m member) bool { return m.broker == key })
-	return c.scheme.Verify(Claim{Key: key, Message: c.message(d, body), Signature: signature, Frequent: isBroker})
+	return c.scheme.Verify(Claim{Key: key, Message: c.message(d, body), Signature: signature})
 }
 
 // Checker verifies many signatures together, in about half the time.

@@ -12,20 +12,19 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-var tableSigner = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+var claimSigner = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func signedClaim(message []byte) Claim {
-	key, _ := KeyOf(tableSigner)
-	return Claim{Key: key, Message: message, Signature: ed25519.Sign(tableSigner, message)}
+	key, _ := KeyOf(claimSigner)
+	return Claim{Key: key, Message: message, Signature: ed25519.Sign(claimSigner, message)}
 }
 
-// sameVerdict returns what the library and a table both say of a claim.
+// sameVerdict returns what a claim gets with no cache, alone and in a batch.
 func sameVerdict(t *testing.T, s Scheme, c Claim) bool {
 	t.Helper()
-	c.Frequent = true
 	want := verifyOnce(c.Key, c.Message, c.Signature)
-	if s.Verify(c) != want {
-		t.Fatalf("the library says %v of %+v, and a table does not", want, c)
+	if alone, batched := s.Verify(c), s.Verify(c, signedClaim(nil)); alone != want || batched != want {
+		t.Fatalf("%+v is %v with no cache, %v alone and %v in a batch", c, want, alone, batched)
 	}
 	return want
 }
@@ -46,7 +45,7 @@ func smallOrderEncodings() (all [][]byte) {
 	return slices.CompactFunc(all, bytes.Equal)
 }
 
-func TestATableAcceptsEverySmallOrderSignatureAsZIP215Demands(t *testing.T) {
+func TestEveryPathAcceptsEverySmallOrderSignatureAsZIP215Demands(t *testing.T) {
 	s, accepted := newEd25519(), 0
 	for _, key := range smallOrderEncodings() {
 		for _, r := range smallOrderEncodings() {
@@ -61,7 +60,7 @@ func TestATableAcceptsEverySmallOrderSignatureAsZIP215Demands(t *testing.T) {
 }
 
 // Any member can choose such a key for its broker, and then sign what only a cofactored check accepts.
-func TestATableAcceptsAKeyWithAPartOfSmallOrder(t *testing.T) {
+func TestEveryPathAcceptsAKeyWithAPartOfSmallOrder(t *testing.T) {
 	for _, torsion := range curve.EIGHT_TORSION {
 		// The secret and the nonce are both 1.
 		point := curve.NewEdwardsPoint().Add(curve.ED25519_BASEPOINT_POINT, torsion)
@@ -75,7 +74,7 @@ func TestATableAcceptsAKeyWithAPartOfSmallOrder(t *testing.T) {
 	}
 }
 
-func TestATableRefusesAnyChangedBitAndAnUnreducedScalar(t *testing.T) {
+func TestEveryPathRefusesAnyChangedBitAndAnUnreducedScalar(t *testing.T) {
 	s, good := newEd25519(), signedClaim([]byte("pay"))
 	if !sameVerdict(t, s, good) {
 		t.Fatal("a good signature was refused")
@@ -97,7 +96,7 @@ func TestATableRefusesAnyChangedBitAndAnUnreducedScalar(t *testing.T) {
 	}
 }
 
-func FuzzATableAgreesWithTheLibrary(f *testing.F) {
+func FuzzEveryPathGivesOneVerdict(f *testing.F) {
 	s, good := newEd25519(), signedClaim([]byte("pay"))
 	f.Add(good.Key[:], good.Message, good.Signature)
 	f.Add(good.Key[:], good.Message, good.Signature[:31])
@@ -112,13 +111,8 @@ func FuzzATableAgreesWithTheLibrary(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	for name, frequent := range map[string]bool{"expanded key": false, "table": true} {
-		b.Run(name, func(b *testing.B) {
-			s, c := newEd25519(), signedClaim(make([]byte, 80))
-			c.Frequent = frequent
-			for b.Loop() {
-				s.Verify(c)
-			}
-		})
+	s, c := newEd25519(), signedClaim(make([]byte, 80))
+	for b.Loop() {
+		s.Verify(c)
 	}
 }
