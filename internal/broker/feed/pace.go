@@ -1,6 +1,10 @@
 package feed
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/host/measure"
+)
 
 const (
 	// maxOthers is how many consumers that own no lane can slow the pace for everyone.
@@ -25,11 +29,12 @@ type pace struct {
 // traffic is a moving average of bytes a second.
 type traffic struct {
 	bytes uint64 // since the last measure
-	rate  uint64
+	rate  measure.Average[float64]
 }
 
 func (t *traffic) measure() {
-	t.bytes, t.rate = 0, (t.rate+t.bytes*uint64(time.Second/statusPeriod))/2
+	t.rate.Add(float64(t.bytes)/statusPeriod.Seconds(), 2)
+	t.bytes = 0
 }
 
 // turns are the common ones, unless the consumer has asked for a pause.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
@@ -29,7 +30,7 @@ type peer struct {
 	id      wire.MemberID
 	loop    loop.Loop
 	link    *transport.Link
-	delay   time.Duration // smoothed
+	delay   measure.Average[time.Duration]
 	waiting []*call
 	refills int // that stores are pulling from it
 }
@@ -46,7 +47,7 @@ func dialPeers(cfg *Config, connected func(*peer)) []*peer {
 		if id == cfg.Notary.Broker {
 			continue
 		}
-		p := &peer{id: id, loop: cfg.Loop, delay: firstDelay}
+		p := &peer{id: id, loop: cfg.Loop, delay: measure.Average[time.Duration]{Mean: firstDelay}}
 		p.link = transport.KeepBroker(cfg.Loop, cfg.Network, Channel, cfg.Trust, id, func(c transport.Conn) transport.Handler {
 			connected(p)
 			return p.open(c)
@@ -100,9 +101,12 @@ func (p *peer) finish(a answer) {
 }
 
 // observe believes a long delay at once, and a short one slowly.
-func (p *peer) observe(delay time.Duration) { p.delay = max(delay, p.delay+(delay-p.delay)/4) }
+func (p *peer) observe(delay time.Duration) {
+	p.delay.Add(delay, 4)
+	p.delay.Mean = max(p.delay.Mean, delay)
+}
 
-func (p *peer) cost() time.Duration { return p.delay * time.Duration(1+len(p.waiting)+p.refills) }
+func (p *peer) cost() time.Duration { return p.delay.Mean * time.Duration(1+len(p.waiting)+p.refills) }
 
 // verdict is what a download makes of an answer.
 type verdict int
@@ -151,9 +155,9 @@ func tryEach(l loop.Loop, d download, untried []*peer, slow func(*peer), done fu
 			case v == complete:
 				done(true)
 			case v == tryAnother:
-				p.observe(max(p.delay, failureDelay))
+				p.observe(max(p.delay.Mean, failureDelay))
 				tryEach(l, d, others, slow, done)
-			case slow != nil && len(others) > 0 && p.delay > others[0].timeout():
+			case slow != nil && len(others) > 0 && p.delay.Mean > others[0].timeout():
 				slow(p)
 				take(answer{})
 			default:

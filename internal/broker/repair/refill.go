@@ -32,7 +32,7 @@ func (m *mending) refill(wanted []payloads.Name, untried []*peer, done func(erro
 			done(err)
 			return
 		}
-		p.observe(max(p.delay, failureDelay))
+		p.observe(max(p.delay.Mean, failureDelay))
 		m.refill(left, untried[1:], done)
 	})
 }

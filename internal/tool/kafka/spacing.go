@@ -3,6 +3,8 @@ package kafka
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
@@ -18,7 +20,7 @@ type spacing struct {
 	inFlight, deepest atomic.Int32
 
 	// These belong to the answering goroutine.
-	trip time.Duration // a moving average
+	trip measure.Average[time.Duration]
 	last time.Time
 }
 
@@ -28,10 +30,10 @@ func (s *spacing) begin() { s.deepest.Store(max(s.deepest.Load(), s.inFlight.Add
 // end waits for the turn of a request whose appends took so long.
 func (s *spacing) end(took time.Duration) {
 	defer s.inFlight.Add(-1)
-	s.trip += (min(took, clientWindow*maxSpacing) - s.trip) / 4
+	s.trip.Add(min(took, clientWindow*maxSpacing), 4)
 	// Any other client is either not short of requests, or not limited in them.
 	if s.deepest.Load() == clientWindow {
-		time.Sleep(s.trip/clientWindow - time.Since(s.last))
+		time.Sleep(s.trip.Mean/clientWindow - time.Since(s.last))
 	}
 	s.last = time.Now()
 }

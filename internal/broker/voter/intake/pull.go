@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/measure"
 )
 
 const (
@@ -26,13 +27,13 @@ const (
 // holder is a peer that bundles can be pulled from.
 type holder struct {
 	id    wire.MemberID
-	delay time.Duration // smoothed, and raised by each failure
-	owed  int           // answers to come
+	delay measure.Average[time.Duration] // raised by each failure
+	owed  int                            // answers to come
 }
 
-func (h *holder) cost() time.Duration { return h.delay * time.Duration(1+h.owed) }
+func (h *holder) cost() time.Duration { return h.delay.Mean * time.Duration(1+h.owed) }
 
-func (h *holder) observe(delay time.Duration) { h.delay += (delay - h.delay) / 4 }
+func (h *holder) observe(delay time.Duration) { h.delay.Add(delay, 4) }
 
 // search is the pulling of one bundle.
 type search struct {
@@ -58,7 +59,7 @@ func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batc
 	p := &puller{cfg: cfg, pulls: map[batch.Ref]*search{}, gaps: make([]int, cfg.Trust.Cluster().Size()), store: store, arrived: arrived}
 	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
 		if id != cfg.Self {
-			p.holders = append(p.holders, &holder{id: id, delay: firstDelay})
+			p.holders = append(p.holders, &holder{id: id, delay: measure.Average[time.Duration]{Mean: firstDelay}})
 		}
 	}
 	return p
@@ -117,7 +118,7 @@ func (p *puller) ask(s *search, peers int) {
 		return
 	}
 	least := 2 * p.cfg.graces().ordered
-	hedge := min(max(3*s.asked[0].delay, least), maxHedge)
+	hedge := min(max(3*s.asked[0].delay.Mean, least), maxHedge)
 	s.timer = p.cfg.Loop.After(hedge, func() {
 		for _, h := range s.asked {
 			h.observe(hedge)
