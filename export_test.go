@@ -13,7 +13,7 @@ func (p *Producer) SendAltered(ctx context.Context, e Event, alter func(*lane.Fi
 	if err != nil {
 		return Pending{}, err
 	}
-	protected, err := p.protect(ctx, []lane.Fields{plain})
+	protected, err := p.protect(ctx, nil, []lane.Fields{plain}, new([]byte))
 	if err != nil {
 		return Pending{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
@@ -32,87 +33,107 @@ func overhead(c *identity.Cluster, topic wire.TopicID) int {
 	return private.Overhead(len(c.Readers(topic)))
 }
 
-// protect encrypts those events that are for private topics. While a reader has no key, as just
-// after an upgrade, it waits as a request does for a quorum.
-func (p *Producer) protect(ctx context.Context, events []lane.Fields) ([]lane.Fields, error) {
-	protected, err := p.encrypt(events)
-	if !errors.Is(err, ErrNoReadingKey) {
-		return protected, err
+// buffers hold ciphertexts until a batch has copied them.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// protect appends the events to out, with those for private topics encrypted into the buffer. While a
+// reader has no key, as just after an upgrade, it waits as a request does for a quorum.
+func (p *Producer) protect(ctx context.Context, out, events []lane.Fields, buffer *[]byte) ([]lane.Fields, error) {
+	var end time.Time
+	for warned := false; ; {
+		protected, err := p.encrypt(out, events, buffer)
+		keyless := errors.Is(err, ErrNoReadingKey)
+		if !keyless && !errors.Is(err, private.ErrUnconfirmed) {
+			return protected, err
+		}
+		if end.IsZero() {
+			end = time.Now().Add(blocking.TimeLeft(ctx))
+		} else if time.Sleep(keysPoll); time.Now().After(end) || p.client.conn.Usable(ctx) != nil {
+			return nil, err
+		}
+		if !keyless {
+			_, _ = p.client.conn.Describe(ctx)
+		} else if !warned {
+			p.client.log.WarnContext(ctx, "a send waits", "error", err)
+			warned = true
+		}
 	}
-	p.client.log.WarnContext(ctx, "a send waits", "error", err)
-	for end := time.Now().Add(blocking.TimeLeft(ctx)); errors.Is(err, ErrNoReadingKey) && time.Now().Before(end) && p.client.conn.Usable(ctx) == nil; {
-		time.Sleep(keysPoll)
-		protected, err = p.encrypt(events)
-	}
-	return protected, err
 }
 
-func (p *Producer) encrypt(events []lane.Fields) (_ []lane.Fields, err error) {
+func (p *Producer) encrypt(out, events []lane.Fields, buffer *[]byte) (_ []lane.Fields, err error) {
 	cluster := p.client.conn.Cluster()
 	if !slices.ContainsFunc(events, func(e lane.Fields) bool { return cluster.Private(e.Lane.Topic) }) {
 		return events, nil
 	}
-	protected := slices.Clone(events)
-	for i, e := range events {
-		if !cluster.Private(e.Lane.Topic) {
-			continue
+	*buffer = (*buffer)[:0]
+	for _, e := range events {
+		if size := e.Size(); cluster.Private(e.Lane.Topic) {
+			if e, *buffer, err = p.writer.Encrypt(*buffer, cluster, e); err != nil {
+				return nil, err
+			}
+			if e.Size() > MaxEventSize {
+				return nil, fmt.Errorf("%w: an event has %d bytes, and encryption leaves room for %d", ErrLimit, size, MaxEventSize-overhead(cluster, e.Lane.Topic))
+			}
 		}
-		if protected[i], err = p.writer.Encrypt(cluster, e); err != nil {
-			return nil, err
-		}
-		if protected[i].Size() > MaxEventSize {
-			return nil, fmt.Errorf("%w: an event has %d bytes, and encryption leaves room for %d", ErrLimit, e.Size(), MaxEventSize-overhead(cluster, e.Lane.Topic))
-		}
+		out = append(out, e)
 	}
-	return protected, nil
+	return out, nil
 }
 
-// doubts lets one goroutine at a time ask the cluster about a key that an event names.
-type doubts struct {
-	turn chan struct{}
-	// refuted has the version of the configuration under which each member last named an unknown key.
-	// Until the next one nobody asks again, so a hostile writer cannot have readers flood the cluster.
-	refuted map[wire.MemberID]uint64
+// doubts has, for each writing member, a turn to ask the cluster about the version that an event names.
+// Its value is when the next question may go.
+type doubts []chan time.Time
+
+// refutedPause follows a question about a version that a writer made up, so that it cannot have readers flood the cluster.
+const refutedPause = 500 * time.Millisecond
+
+func newDoubts(members int) (d doubts) {
+	for range members {
+		turn := make(chan time.Time, 1)
+		turn <- time.Time{}
+		d = append(d, turn)
+	}
+	return d
 }
 
-func newDoubts() doubts { return doubts{make(chan struct{}, 1), map[wire.MemberID]uint64{}} }
+var errMustAsk = errors.New("the cluster must be asked")
 
-// open returns an event's plain form and its key. An honest event can overtake the news of the
-// reading key that it is for, so a key counts as unknown only once the cluster has been asked.
+func askLater(wire.TopicID, uint64) (*wire.Readership, error) { return nil, errMustAsk }
+
+// open returns an event's plain form and its key.
 func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.EventKey, error) {
-	plain, key, err := c.reader.Open(c.conn.Cluster(), e.Event, e.Origin)
-	if !errors.Is(err, private.ErrUnknownKey) {
+	plain, key, err := c.reader.Open(c.conn.Cluster(), e.Event, e.Origin, askLater)
+	if !errors.Is(err, errMustAsk) {
 		return plain, key, err
 	}
+	var notBefore time.Time
 	select {
-	case c.doubts.turn <- struct{}{}:
-		defer func() { <-c.doubts.turn }()
+	case notBefore = <-c.doubts[e.Origin.Member]:
+		defer func() { c.doubts[e.Origin.Member] <- notBefore }()
 	case <-ctx.Done():
 		return nil, key, ctx.Err()
 	}
-	for asked := false; ; asked = true {
-		cluster := c.conn.Cluster()
-		if plain, key, err = c.reader.Open(cluster, e.Event, e.Origin); !errors.Is(err, private.ErrUnknownKey) {
-			return plain, key, err
+	return c.reader.Open(c.conn.Cluster(), e.Event, e.Origin, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
+		time.Sleep(time.Until(notBefore))
+		readers, err := c.readership(ctx, topic, version)
+		if err == nil && version > readers.GetLatestVersion() {
+			notBefore = time.Now().Add(refutedPause)
 		}
-		if asked || c.doubts.refuted[e.Origin.Member] == cluster.Version() {
-			c.doubts.refuted[e.Origin.Member] = cluster.Version()
-			return nil, key, err
-		}
-		if err := c.awaitConfiguration(ctx); err != nil {
-			return nil, key, err
-		}
-	}
+		return readers, err
+	})
 }
 
-// awaitConfiguration gets the present one, and waits out any outage.
-func (c *Client) awaitConfiguration(ctx context.Context) error {
+// readership waits out any outage.
+func (c *Client) readership(ctx context.Context, topic wire.TopicID, version uint64) (*wire.Readership, error) {
 	for ; c.conn.Usable(ctx) == nil; time.Sleep(keysPoll) {
-		if _, err := c.conn.Describe(ctx); err == nil || errors.Is(err, ErrDenied) {
-			return err
+		readers, err := blocking.Await(ctx, c.conn, func(done func(*wire.Readership, error)) func() {
+			return c.conn.Core.Readership(topic, version, blocking.TimeLeft(ctx), done)
+		})
+		if err == nil || errors.Is(err, ErrDenied) {
+			return readers, err
 		}
 	}
-	return c.conn.Usable(ctx)
+	return nil, c.conn.Usable(ctx)
 }
 
 func anyEncrypted(events []fetch.Event) bool {

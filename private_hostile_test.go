@@ -32,8 +32,8 @@ func (r *privateRig) sendAltered(p *tallylog.Producer, value string, alter func(
 
 func unaltered(*lane.Fields) {}
 
-// forNoKey names a key that the first reader never had.
-func forNoKey(f *lane.Fields) { f.Key[9]++ }
+// forNoVersion names a version of the configuration that never was.
+func forNoVersion(f *lane.Fields) { f.Key[9]++ }
 
 // dialLate returns a client that reaches no broker for a while, and so has only its cluster file.
 func (r *privateRig) dialLate(m int) *tallylog.Client {
@@ -98,21 +98,33 @@ func (r *privateRig) proven(m int, offset uint64) *tallylog.ProvenEvent {
 	return finding.Event
 }
 
-func TestAReaderThatAWriterLeftOutIsToldAndAnotherCanShowItTheEvent(t *testing.T) {
+func TestAnEventThatIsSpoiltForOneReaderOpensForNone(t *testing.T) {
 	r := newPrivateRig(t)
-	r.sendAltered(r.producer, "a", forNoKey)
-	r.wantRead(r.cluster.Client(0), "?")
-	r.wantRead(r.cluster.Client(1), "a")
-	if e := r.proven(1, 0); string(e.Value) != "a" || e.Member != "bank-3" {
+	r.sendAltered(r.producer, "a", func(f *lane.Fields) { f.Key[len(f.Key)-1]++ })
+	r.sendAltered(r.producer, "b", func(f *lane.Fields) { f.Key = f.Key[:len(f.Key)-16] })
+	r.send("c")
+	r.wantRead(r.cluster.Client(0), "? ? c")
+	r.wantRead(r.cluster.Client(1), "? ? c")
+}
+
+// An honest producer may be late in the same way, so nobody can refuse it.
+func TestAnAddedReaderThatAWriterLeftOutIsToldAndAnotherCanShowItTheEvent(t *testing.T) {
+	r := newPrivateRig(t)
+	early := r.sendAltered(r.producer, "a", unaltered)
+	r.setReaders("bank-0", "bank-1", "bank-2")
+	r.sendAltered(r.producer, "", func(f *lane.Fields) { *f = early })
+	r.wantRead(r.cluster.Client(2), "? ?")
+	r.wantRead(r.cluster.Client(0), "a a")
+	if e := r.proven(1, 1); string(e.Value) != "a" || e.Member != "bank-3" {
 		t.Errorf("the proof shows %+v", e)
 	}
 }
 
-func TestAStreamPassesEventsForKeysThatNeverWere(t *testing.T) {
+func TestAStreamPassesEventsForVersionsThatNeverWere(t *testing.T) {
 	r := newPrivateRig(t)
 	r.send("a")
-	r.sendAltered(r.producer, "x", forNoKey)
-	r.sendAltered(r.producer, "x", forNoKey)
+	r.sendAltered(r.producer, "x", forNoVersion)
+	r.sendAltered(r.producer, "x", forNoVersion)
 	r.send("b")
 	reader, err := r.cluster.Client(0).OpenReader(t.Context(), tallytest.Topic, func() {})
 	must(t, err)

@@ -31,6 +31,7 @@ type governance struct {
 	locked    *proposal             // carried, and waiting for brokers to confirm it
 	changes   []*wire.MembersChange // only ever appended to
 	history   []*wire.AppliedChange // likewise
+	beacon    []byte                // as in wire.AppliedChange
 	paidAt    []int64               // elapsed time at which each member's changes stop counting
 	awaited   []uint32              // brokers that have not yet reported under their new keys
 }

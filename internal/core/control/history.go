@@ -19,7 +19,7 @@ func (s *State) enact(p *proposal, next *identity.Cluster) {
 		before, after := s.cluster.Config, next.Config
 		s.history = append(s.history, &wire.AppliedChange{
 			Height: s.height, Time: s.time, Proposal: p.info(), Note: p.Body.GetPropose().GetNote(),
-			Before: partsNotIn(before, after), After: partsNotIn(after, before),
+			Before: partsNotIn(before, after), After: partsNotIn(after, before), Beacon: s.beacon,
 		})
 	}
 	s.rebaseProposals(next)

@@ -13,7 +13,7 @@ import (
 func (s *State) Snapshot() *wire.ControlSnapshot {
 	snapshot := &wire.ControlSnapshot{
 		Height: s.height, Term: s.term, Time: s.time, Elapsed: s.elapsed, Cluster: s.cluster.Config,
-		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries,
+		LastStream: uint64(s.streams.last), Used: s.used.snapshot(), Recoveries: s.recoveries, Beacon: s.beacon,
 		MembersChanges: s.MembersChanges(), ChangesPaidAt: slices.Clone(s.paidAt), History: slices.Clip(s.history),
 	}
 	if !s.firstRules() {
@@ -80,7 +80,7 @@ func (s *State) Clone() *State {
 
 func (s *State) restoreGovernance(snapshot *wire.ControlSnapshot) (err error) {
 	s.changes, s.awaited = slices.Clip(snapshot.GetMembersChanges()), slices.Clone(snapshot.GetAwaited())
-	s.history = slices.Clip(snapshot.GetHistory())
+	s.history, s.beacon = slices.Clip(snapshot.GetHistory()), snapshot.GetBeacon()
 	copy(s.paidAt, snapshot.GetChangesPaidAt())
 	for _, signed := range snapshot.GetProposals() {
 		p, err := openProposal(s.cluster, signed)

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -24,6 +25,44 @@ func (c *Cluster) Readers(topic wire.TopicID) (readers []wire.MemberID) {
 		}
 	}
 	return readers
+}
+
+// ReadingKeys returns those of a private topic's readers, as wire.Readership has them.
+func ReadingKeys(topic *wire.Topic, members []*wire.Member) (keys [][]byte) {
+	if len(topic.GetReaders()) == len(members) {
+		return nil
+	}
+	for _, id := range topic.GetReaders() {
+		switch m := members[id]; {
+		case m.GetBanned():
+			continue
+		case len(m.GetReadingKey()) == 0:
+			return nil
+		case keys == nil:
+			keys = make([][]byte, len(members))
+		}
+		keys[id] = members[id].GetReadingKey()
+	}
+	return keys
+}
+
+// Readership returns a topic's under this version, or nil until an ordered answer has shown that
+// the version is in force. A proof of new keys does not: that can be had sooner.
+func (c *Cluster) Readership(topic wire.TopicID) *wire.Readership {
+	if c.beacon == nil && c.Version() > 1 {
+		return nil
+	}
+	return &wire.Readership{Keys: ReadingKeys(c.Topic(topic), c.Config.Members), Beacon: c.beacon, LatestVersion: c.Version()}
+}
+
+// WithBeacon returns the same cluster with the beacon of its version, or with none.
+func (c *Cluster) WithBeacon(beacon []byte) *Cluster {
+	if bytes.Equal(c.beacon, beacon) {
+		return c
+	}
+	next := *c
+	next.beacon = beacon
+	return &next
 }
 
 // NamesReadingKeys reports whether any member of a configuration has one.

@@ -1,6 +1,10 @@
 package identity
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
 
 // Trust holds the newest configuration that a process knows. It is safe for concurrent use.
 type Trust struct {
@@ -25,6 +29,26 @@ func (t *Trust) Set(c *Cluster) {
 	for {
 		old := t.cluster.Load()
 		if c.ID != old.ID || !c.after(old) || t.cluster.CompareAndSwap(old, c) {
+			return
+		}
+	}
+}
+
+// Confirm takes in an ordered answer. One of an earlier version leaves the beacon in doubt, since
+// a recovery may have given up the later one.
+func (t *Trust) Confirm(info *wire.ClusterInfo) {
+	for {
+		old := t.cluster.Load()
+		next, err := old.Next(info.GetCluster())
+		switch {
+		case err == nil:
+			next = next.WithBeacon(info.GetBeacon())
+		case info.GetCluster().GetVersion() < old.Version():
+			next = old.WithBeacon(nil)
+		default:
+			return
+		}
+		if t.cluster.CompareAndSwap(old, next) {
 			return
 		}
 	}

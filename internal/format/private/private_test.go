@@ -3,7 +3,11 @@ package private
 import (
 	"bytes"
 	"crypto/ecdh"
+	"crypto/hpke"
+	"crypto/rand"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -29,6 +33,8 @@ type fixture struct {
 	cluster *identity.Cluster
 	keys    []*ecdh.PrivateKey
 	writer  *Writer
+	past    []*identity.Cluster
+	asked   int
 }
 
 func newFixture(readers int) *fixture {
@@ -43,10 +49,33 @@ func newFixture(readers int) *fixture {
 	return f
 }
 
-func (f *fixture) change(edit func(*wire.Cluster)) { f.cluster = identitytest.Changed(f.cluster, edit) }
+func (f *fixture) change(edit func(*wire.Cluster)) {
+	f.past = append(f.past, f.cluster)
+	f.cluster = identitytest.Changed(f.cluster, edit).WithBeacon([]byte(rand.Text()))
+}
+
+func unchanged(*wire.Cluster) {}
+
+// ask answers as the cluster would, just after origin.Time.
+func (f *fixture) ask(id wire.TopicID, version uint64) (*wire.Readership, error) {
+	f.asked++
+	answer := &wire.Readership{}
+	for _, c := range append(slices.Clip(f.past), f.cluster) {
+		if c.Version() == version {
+			answer = c.Readership(id)
+		}
+	}
+	answer.LatestVersion, answer.Time = f.cluster.Version(), origin.Time+1
+	return answer, nil
+}
+
+func encryptWith(w *Writer, c *identity.Cluster, plain lane.Fields) lane.Fields {
+	e, _, err := w.Encrypt(nil, c, plain)
+	return must(e, err)
+}
 
 func (f *fixture) encrypt(plain lane.Fields) lane.Event {
-	return new(must(f.writer.Encrypt(f.cluster, plain))).Append(nil)
+	return new(encryptWith(f.writer, f.cluster, plain)).Append(nil)
 }
 
 func readerWith(m wire.MemberID, keys ...*ecdh.PrivateKey) *Reader {
@@ -54,7 +83,7 @@ func readerWith(m wire.MemberID, keys ...*ecdh.PrivateKey) *Reader {
 }
 
 func (f *fixture) open(m wire.MemberID, e lane.Event) (lane.Event, EventKey, error) {
-	return readerWith(m, f.keys[m]).Open(f.cluster, e, origin)
+	return readerWith(m, f.keys[m]).Open(f.cluster, e, origin, f.ask)
 }
 
 func payment(value string) lane.Fields {
@@ -89,39 +118,117 @@ func TestReadersGetTheSameBytesAndOthersNothing(t *testing.T) {
 	}
 }
 
-func TestAChangedEventOpensAsItWasOrNotAtAll(t *testing.T) {
+func TestAnEventWithAnyByteChangedOpensForNoReader(t *testing.T) {
 	f := newFixture(2)
-	sound, reader := f.encrypt(payment("pay 10")), readerWith(0, f.keys[0])
+	sound, warm := f.encrypt(payment("pay 10")), readerWith(0, f.keys[0])
+	wantErr(t, "the sound event", nil)(warm.Open(f.cluster, sound, origin, f.ask))
 	for i := range sound {
-		changed := slices.Clone(sound)
-		changed[i] ^= 1
-		e, _, err := lane.CutEvent(changed)
-		if err != nil || !Encrypted(e) {
-			continue
+		// X25519 ignores a key's highest bit.
+		for _, bit := range []byte{1, 0x80} {
+			changed := slices.Clone(sound)
+			changed[i] ^= bit
+			if e, _, err := lane.CutEvent(changed); err == nil && Encrypted(e) {
+				for _, reader := range []*Reader{warm, readerWith(0, f.keys[0]), readerWith(1, f.keys[1])} {
+					wantErr(t, fmt.Sprint("byte ", i), ErrUnreadable)(reader.Open(f.cluster, e, origin, f.ask))
+				}
+			}
 		}
-		// Only the other reader's slot means nothing to this one.
-		othersSlot := i >= lane.EventOverhead+len(mark)+slotSize && i < lane.EventOverhead+len(mark)+2*slotSize
-		if _, _, err := reader.Open(f.cluster, e, origin); othersSlot != (err == nil) || err != nil && !errors.Is(err, ErrUnreadable) {
-			t.Errorf("byte %d: %v", i, err)
+	}
+}
+
+// forge encrypts as a writer does that picks the readers and the version itself.
+func (f *fixture) forge(version uint32, readers *wire.Readership) lane.Event {
+	e := must(secret{1}.wrap(scope{f.cluster.ID, topic, origin.Member, origin.Producer, version}, readers))
+	w := &Writer{topics: map[wire.TopicID]*current{topic: {envelope: e, checked: f.cluster.Version()}}}
+	return new(encryptWith(w, f.cluster, payment("pay 10"))).Append(nil)
+}
+
+func TestAWriterCannotChooseAmongTheReaders(t *testing.T) {
+	f := newFixture(3)
+	key := func(m int) []byte { return f.keys[m].PublicKey().Bytes() }
+	wantErr(t, "all of them", nil)(f.open(0, f.forge(1, &wire.Readership{Keys: [][]byte{key(0), key(1), key(2)}})))
+	for name, keys := range map[string][][]byte{
+		"one left out":    {key(0), key(1)},
+		"one replaced":    {key(0), key(1), key(3)},
+		"one more":        {key(0), key(1), key(2), key(3)},
+		"two exchanged":   {key(0), key(2), key(1)},
+		"one named twice": {key(0), key(1), key(1)},
+	} {
+		for m := range wire.MemberID(4) {
+			wantErr(t, fmt.Sprint(name, ", member ", m), ErrUnreadable)(f.open(m, f.forge(1, &wire.Readership{Keys: keys})))
 		}
+	}
+}
+
+func TestAnEventForAVersionToComeNeverOpens(t *testing.T) {
+	f := newFixture(2)
+	e := f.forge(2, f.cluster.Readership(topic))
+	wantErr(t, "at once", ErrUnreadable)(f.open(0, e))
+	f.change(unchanged)
+	wantErr(t, "once that version is in force", ErrUnreadable)(f.open(1, e))
+	wantErr(t, "one made then", nil)(f.open(1, f.forge(2, f.cluster.Readership(topic))))
+}
+
+func TestABacklogOfVersionsThatNeverWereCostsOneQuestion(t *testing.T) {
+	f := newFixture(2)
+	stale, reader := f.cluster, readerWith(0, f.keys[0])
+	for version := range uint32(20) {
+		wantErr(t, "made up", ErrUnreadable)(reader.Open(stale, f.forge(2+version, stale.Readership(topic)), origin, f.ask))
+	}
+	if f.asked != 1 {
+		t.Errorf("asked %d times", f.asked)
+	}
+	f.change(unchanged)
+	later := origin
+	later.Time += 2
+	wantErr(t, "a later event that overtakes the news of its version", nil)(reader.Open(stale, f.encrypt(payment("pay 10")), later, f.ask))
+}
+
+func TestTheStandInGetsTheContextOfAnHPKESender(t *testing.T) {
+	reader, info := must(ecdh.X25519().GenerateKey(nil)), []byte("info")
+	encapsulated, sender, err := hpke.NewSender(must(hpke.NewDHKEMPublicKey(reader.PublicKey())), hpke.HKDFSHA256(), hpke.ExportOnly(), info)
+	if mask := must(secret{}.masked(must(encapsulated, err), reader, info)); !bytes.Equal(mask[:], must(sender.Export(domain, secretSize))) {
+		t.Error("a reader's mask is not HPKE's")
+	}
+	ephemeral := must(ecdh.X25519().GenerateKey(nil))
+	encapsulated = ephemeral.PublicKey().Bytes()
+	if must(secret{}.masked(encapsulated, standIn{ephemeral, reader.PublicKey()}, info)) != must(secret{}.masked(encapsulated, reader, info)) {
+		t.Error("the stand-in's mask is not the reader's")
+	}
+}
+
+func TestAWriterDrawsASecretOnlyWhenItMust(t *testing.T) {
+	f := newFixture(2)
+	envelope := func() string { return string(encryptWith(f.writer, f.cluster, payment("pay 10")).Key) }
+	first := envelope()
+	if f.change(unchanged); envelope() != first {
+		t.Error("a change that kept the readers brought a new secret")
+	}
+	if f.writer.topics[topic].used = math.MaxUint32; envelope() == first {
+		t.Error("a number was used twice")
+	}
+	if _, _, err := new(Writer).Encrypt(nil, f.cluster.WithBeacon(nil), payment("pay 10")); !errors.Is(err, ErrUnconfirmed) {
+		t.Errorf("under a version that may not be in force: %v", err)
 	}
 }
 
 func TestACopyByAnotherWriterDoesNotOpen(t *testing.T) {
 	f := newFixture(2)
 	e, reader := f.encrypt(payment("pay 10")), readerWith(0, f.keys[0])
-	wantErr(t, "the writer's own", nil)(reader.Open(f.cluster, e, origin))
-	wantErr(t, "another member's", ErrUnreadable)(reader.Open(f.cluster, e, lane.Origin{Member: 4, Producer: origin.Producer}))
-	wantErr(t, "another session's", ErrUnreadable)(reader.Open(f.cluster, e, lane.Origin{Member: origin.Member, Producer: 1}))
-	wantErr(t, "another cluster's", ErrUnreadable)(reader.Open(newFixture(2).cluster, e, origin))
+	wantErr(t, "the writer's own", nil)(reader.Open(f.cluster, e, origin, f.ask))
+	wantErr(t, "another member's", ErrUnreadable)(reader.Open(f.cluster, e, lane.Origin{Member: 4, Producer: origin.Producer}, f.ask))
+	wantErr(t, "another session's", ErrUnreadable)(reader.Open(f.cluster, e, lane.Origin{Member: origin.Member, Producer: 1}, f.ask))
+	other := *f.cluster
+	other.ID[0]++
+	wantErr(t, "another cluster's", ErrUnreadable)(reader.Open(&other, e, origin, f.ask))
 }
 
 // A writer that wraps two secrets could find a ciphertext whose tag holds under both keys. Here the
 // tag holds under the key that the reader derives, and the event commits to another.
 func TestOnlyTheCommittedKeyOpensAnEvent(t *testing.T) {
 	f := newFixture(2)
-	first := must(f.writer.Encrypt(f.cluster, payment("pay 10")))
-	second := must((&Writer{Member: origin.Member, Session: origin.Producer}).Encrypt(f.cluster, payment("pay 99")))
+	first := encryptWith(f.writer, f.cluster, payment("pay 10"))
+	second := encryptWith(&Writer{Member: origin.Member, Session: origin.Producer}, f.cluster, payment("pay 99"))
 	copy(second.Value[numberSize:prefixSize], first.Value[numberSize:])
 	wantErr(t, "a sound tag under another key", ErrUnreadable)(f.open(1, second.Append(nil)))
 }
@@ -130,10 +237,10 @@ func TestAnEventsKeyDisclosesNoOther(t *testing.T) {
 	f := newFixture(2)
 	first, same := f.encrypt(payment("pay 10")), f.encrypt(payment("pay 10"))
 	plain, key, _ := f.open(0, first)
-	if got, err := Disclose(f.cluster, first, origin, key); err != nil || !bytes.Equal(got, plain) {
+	if got, err := Disclose(first, key); err != nil || !bytes.Equal(got, plain) {
 		t.Errorf("got %q, %v", got, err)
 	}
-	if _, err := Disclose(f.cluster, same, origin, key); !errors.Is(err, ErrUnreadable) {
+	if _, err := Disclose(same, key); !errors.Is(err, ErrUnreadable) {
 		t.Errorf("the next event with the same contents: %v", err)
 	}
 }
@@ -146,13 +253,19 @@ func TestAChangeOfReadersClosesLaterEventsEvenToAKeptSecret(t *testing.T) {
 	} {
 		f := newFixture(2)
 		before, then := f.encrypt(payment("before")), f.cluster
-		kept := &f.writer.envelopes[topic].secret
+		kept := f.writer.topics[topic].envelope
 		f.change(edit)
+		want := ErrUnreadable
+		if name == "rekeyed" {
+			want = ErrNoReadingKey
+		}
 		after, reader := f.encrypt(payment("after")), readerWith(1, f.keys[1])
-		wantErr(t, name+", before", nil)(reader.Open(f.cluster, before, origin))
-		wantErr(t, name+", after", ErrUnreadable)(reader.Open(then, after, origin))
-		p := must(split(scopeOf(f.cluster, after, origin), after))
-		if _, err := p.open(kept.eventKey(p.context)); err == nil {
+		wantErr(t, name+", before", nil)(reader.Open(f.cluster, before, origin, f.ask))
+		if _, _, err := reader.Open(then, after, origin, f.ask); !errors.Is(err, want) {
+			t.Errorf("%s, after: %v", name, err)
+		}
+		p := must(split(after))
+		if _, err := p.open(kept.eventKey(after.Lane().Number, after.Timestamp(), p.number)); err == nil {
 			t.Errorf("%s: the old secret opens a later event", name)
 		}
 	}
@@ -161,12 +274,11 @@ func TestAChangeOfReadersClosesLaterEventsEvenToAKeptSecret(t *testing.T) {
 func TestNoWriterCanMakeAClientWaitForAKey(t *testing.T) {
 	f := newFixture(2)
 	e := f.encrypt(payment("pay 10"))
-	wantErr(t, "a client that lacks the present key", ErrNoReadingKey)(readerWith(0).Open(f.cluster, e, origin))
-	unknown := slices.Clone(e)
-	unknown[lane.EventOverhead+len(mark)+1] ^= 1
-	wantErr(t, "a key that never was", ErrUnreadable)(f.open(0, unknown))
+	wantErr(t, "a client that lacks the present key", ErrNoReadingKey)(readerWith(0).Open(f.cluster, e, origin, f.ask))
+	f.change(func(c *wire.Cluster) { c.Members[0].ReadingKey = c.Members[6].ReadingKey })
+	wantErr(t, "a former key", ErrUnreadable)(readerWith(0, f.keys[6]).Open(f.cluster, e, origin, f.ask))
 	f.change(func(c *wire.Cluster) { c.Topics[0].Readers = c.Topics[0].Writers })
-	wantErr(t, "a topic that needs no key", ErrUnreadable)(readerWith(0).Open(f.cluster, e, origin))
+	wantErr(t, "a topic that needs no key", ErrUnreadable)(readerWith(0).Open(f.cluster, e, origin, f.ask))
 }
 
 func TestNothingIsEncryptedThatAReaderWouldLose(t *testing.T) {
@@ -177,7 +289,7 @@ func TestNothingIsEncryptedThatAReaderWouldLose(t *testing.T) {
 	} {
 		f := newFixture(2)
 		f.change(edit)
-		if _, err := f.writer.Encrypt(f.cluster, payment("pay 10")); err == nil {
+		if _, _, err := f.writer.Encrypt(nil, f.cluster, payment("pay 10")); err == nil {
 			t.Errorf("%s: encrypted", name)
 		}
 	}
@@ -189,7 +301,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add([]byte(fx.encrypt(payment("pay 10"))))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if e, _, err := lane.CutEvent(b); err == nil {
-			if _, _, err := reader.Open(fx.cluster, e, origin); err != nil && !errors.Is(err, ErrUnreadable) {
+			if _, _, err := reader.Open(fx.cluster, e, origin, fx.ask); err != nil && !errors.Is(err, ErrUnreadable) {
 				t.Error(err)
 			}
 		}
@@ -199,10 +311,11 @@ func FuzzOpen(f *testing.F) {
 func BenchmarkEvent(b *testing.B) {
 	f, plain := newFixture(3), payment(string(make([]byte, 1000)))
 	e, reader := f.encrypt(plain), readerWith(0, f.keys[0])
+	var buffer []byte
 	for name, step := range map[string]func(){
-		"encrypt":    func() { must(f.writer.Encrypt(f.cluster, plain)) },
-		"open":       func() { _, _, _ = reader.Open(f.cluster, e, origin) },
-		"open-first": func() { reader.secrets.Purge(); _, _, _ = reader.Open(f.cluster, e, origin) },
+		"encrypt":    func() { _, buffer, _ = f.writer.Encrypt(buffer[:0], f.cluster, plain) },
+		"open":       func() { _, _, _ = reader.Open(f.cluster, e, origin, f.ask) },
+		"open-first": func() { reader.envelopes.Purge(); _, _, _ = reader.Open(f.cluster, e, origin, f.ask) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -3,7 +3,6 @@ package private
 import (
 	"bytes"
 	"crypto/ecdh"
-	"crypto/hpke"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -12,29 +11,40 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// cachedSecrets has room for the producers of a large cluster, in about 4 MB.
-const cachedSecrets = 1 << 14
+// cached has room for the producers of a large cluster, in about 6 MB.
+const cached = 1 << 14
 
 var (
-	errNotForMember = fmt.Errorf("%w: it was not encrypted for this member, which may not have been a reader then", ErrUnreadable)
-	// ErrUnknownKey is also what an honest event gives under a configuration that is older than its own.
-	ErrUnknownKey = fmt.Errorf("%w: it was encrypted for a key that is not this member's present one, and that this client lacks", ErrUnreadable)
+	errNotForMember = fmt.Errorf("%w: it was not encrypted for this member, which was no reader then", ErrUnreadable)
+	errFormerKey    = fmt.Errorf("%w: it was encrypted for a key that is not in use now, and that this client lacks", ErrUnreadable)
 )
+
+// Ask gets the cluster's answer, which must be from no earlier a block than the event in hand.
+type Ask func(topic wire.TopicID, version uint64) (*wire.Readership, error)
 
 // Reader opens events for one member. It is safe for concurrent use.
 type Reader struct {
-	member  wire.MemberID
-	load    func() ([]*ecdh.PrivateKey, error)
-	keys    atomic.Pointer[[]*ecdh.PrivateKey]
-	secrets *lru.Cache[unwrapping, secret]
+	member      wire.MemberID
+	load        func() ([]*ecdh.PrivateKey, error)
+	keys        atomic.Pointer[[]*ecdh.PrivateKey]
+	envelopes   *lru.Cache[envelopeID, *envelope]
+	readerships *lru.Cache[readershipID, *wire.Readership]
+	// refuted has, by writer, the last answer that showed it to have made a version up.
+	refuted [identity.MaxMembers]atomic.Pointer[wire.Readership]
 }
 
-type unwrapping struct {
-	scope scope
-	slot  [slotSize]byte
+type envelopeID struct {
+	scope        scope
+	encapsulated [slotsAt - encapsulatedAt]byte
+}
+
+type readershipID struct {
+	topic   wire.TopicID
+	version uint32
 }
 
 // NewReader starts with some of a member's reading keys. It calls load for them anew when it
@@ -42,88 +52,124 @@ type unwrapping struct {
 func NewReader(member wire.MemberID, keys []*ecdh.PrivateKey, load func() ([]*ecdh.PrivateKey, error)) *Reader {
 	r := &Reader{member: member, load: load}
 	r.keys.Store(&keys)
-	r.secrets, _ = lru.New[unwrapping, secret](cachedSecrets) // only a size below 1 fails
+	r.envelopes, _ = lru.New[envelopeID, *envelope](cached) // only a size below 1 fails
+	r.readerships, _ = lru.New[readershipID, *wire.Readership](cached)
 	return r
 }
 
 // Open returns the plain form of any event and, if it was encrypted, the key that discloses it.
-// It unwraps at most one slot, whatever the event holds.
-func (r *Reader) Open(c *identity.Cluster, e lane.Event, origin lane.Origin) (lane.Event, EventKey, error) {
+// All readers of the version that an event names get the same from it, whenever they open it.
+// It calls ask at most once, for a version other than c's, and returns its error.
+func (r *Reader) Open(c *identity.Cluster, e lane.Event, origin lane.Origin, ask Ask) (lane.Event, EventKey, error) {
 	if !Encrypted(e) {
 		return e, EventKey{}, nil
 	}
-	s := scopeOf(c, e, origin)
-	p, err := split(s, e)
+	p, err := split(e)
 	if err != nil {
 		return nil, EventKey{}, err
 	}
-	for slot := range slices.Chunk(p.envelope, slotSize) {
-		if wire.MemberID(slot[0]) != r.member {
-			continue
+	in := scope{c.ID, e.Lane().Topic, origin.Member, origin.Producer, le.Uint32(p.envelope[len(mark):])}
+	id := envelopeID{in, [32]byte(p.envelope[encapsulatedAt:])}
+	sound, ok := r.envelopes.Get(id)
+	if !ok {
+		readers, err := r.readership(c, in, origin.Time, ask)
+		if err == nil {
+			sound, err = r.unwrap(c, in, readers, p.envelope)
 		}
-		secret, err := r.unwrap(c, unwrapping{s, [slotSize]byte(slot)})
 		if err != nil {
 			return nil, EventKey{}, err
 		}
-		key := secret.eventKey(p.context)
-		plain, err := p.open(key)
-		return plain, key, err
+		r.envelopes.Add(id, sound)
+	} else if !bytes.Equal(sound.bytes, p.envelope) {
+		return nil, EventKey{}, errMalformed
 	}
-	return nil, EventKey{}, errNotForMember
+	key := sound.eventKey(e.Lane().Number, e.Timestamp(), p.number)
+	plain, err := p.open(key)
+	return plain, key, err
 }
 
-func (r *Reader) unwrap(c *identity.Cluster, u unwrapping) (secret, error) {
-	if s, ok := r.secrets.Get(u); ok {
-		return s, nil
+// readership finds the one that an event names, which was appended at the given time.
+func (r *Reader) readership(c *identity.Cluster, in scope, appended int64, ask Ask) (*wire.Readership, error) {
+	id, version, refuted := readershipID{in.topic, in.version}, uint64(in.version), &r.refuted[in.member]
+	if readers, ok := r.readerships.Get(id); ok {
+		return readers, nil
 	}
-	hint, enc, masked := u.slot[1:][:hintSize], u.slot[1+hintSize:][:encapsulated], u.slot[slotSize-secretSize:]
-	key, err := r.key(c, u.scope.topic, hint)
-	if err != nil {
-		return secret{}, err
+	if readers := c.Readership(in.topic); readers != nil && version == c.Version() {
+		return readers, nil
 	}
-	private, err := hpke.NewDHKEMPrivateKey(key)
-	if err != nil {
-		return secret{}, err
+	// One answer settles all that a hostile writer had appended before it.
+	if last := refuted.Load(); last != nil && version > max(last.LatestVersion, c.Version()) && appended < last.Time {
+		return nil, errMalformed
 	}
-	recipient, err := hpke.NewRecipient(enc, private, kdf, aead, u.scope.bytes())
-	if err != nil {
-		return secret{}, errMalformed
+	readers, err := ask(in.topic, version)
+	switch {
+	case err != nil:
+		return nil, err
+	case version > readers.GetLatestVersion():
+		refuted.Store(readers)
+	default:
+		r.readerships.Add(id, readers)
 	}
-	s, err := secret(masked).masked(recipient.Export)
-	if err == nil {
-		r.secrets.Add(u, s)
-	}
-	return s, err
+	return readers, nil
 }
 
-// key finds the reading key that starts with hint. Any writer can name a key that never existed,
-// so the client is at fault only if it lacks the one that honest writers of the topic now use.
-func (r *Reader) key(c *identity.Cluster, topic wire.TopicID, hint []byte) (*ecdh.PrivateKey, error) {
-	keys, present := *r.keys.Load(), c.Member(r.member).GetReadingKey()
-	lacksPresent := func() bool { return c.Private(topic) && len(present) > 0 && startingWith(keys, present) == nil }
-	if lacksPresent() {
-		loaded, err := r.load()
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNoReadingKey, err)
-		}
-		keys = loaded
-		r.keys.Store(&loaded)
+// unwrap takes the secret from this member's slot, and requires that all the envelope follows from it.
+func (r *Reader) unwrap(c *identity.Cluster, in scope, readers *wire.Readership, wrapped []byte) (*envelope, error) {
+	keys := readers.GetKeys()
+	slotAfter := func(members [][]byte) int {
+		return slotsAt + secretSize*quorum.Count(members, func(key []byte) bool { return len(key) > 0 })
 	}
-	switch key := startingWith(keys, hint); {
+	switch {
+	case len(keys) == 0 || len(wrapped) != slotAfter(keys):
+		return nil, errMalformed
+	case int(r.member) >= len(keys) || len(keys[r.member]) == 0:
+		return nil, errNotForMember
+	}
+	key, err := r.key(c, in, keys[r.member])
+	if err != nil {
+		return nil, err
+	}
+	s, err := secret(wrapped[slotAfter(keys[:r.member]):]).masked(wrapped[encapsulatedAt:slotsAt], key, in.info(readers.GetBeacon()))
+	if err != nil {
+		return nil, errMalformed
+	}
+	e, err := s.wrap(in, readers)
+	if err != nil || !bytes.Equal(e.bytes, wrapped) {
+		return nil, errMalformed
+	}
+	return e, nil
+}
+
+// key finds the secret half of a reading key. Any writer can name a former key, which the member may
+// have lost, so the client is at fault only if it lacks the one that honest writers of the topic now use.
+func (r *Reader) key(c *identity.Cluster, in scope, public []byte) (*ecdh.PrivateKey, error) {
+	if key := withPublic(*r.keys.Load(), public); key != nil {
+		return key, nil
+	}
+	present, inUse := c.Member(r.member).GetReadingKey(), c.Private(in.topic)
+	if uint64(in.version) > c.Version() { // the event has overtaken the news of its version
+		present, inUse = public, true
+	}
+	if !inUse || len(present) == 0 || withPublic(*r.keys.Load(), present) != nil {
+		return nil, errFormerKey
+	}
+	loaded, err := r.load()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoReadingKey, err)
+	}
+	r.keys.Store(&loaded)
+	switch key := withPublic(loaded, public); {
 	case key != nil:
 		return key, nil
-	case lacksPresent():
+	case withPublic(loaded, present) == nil:
 		return nil, fmt.Errorf("%w: add the member's reading.key to the end of this client's key file", ErrNoReadingKey)
 	}
-	return nil, ErrUnknownKey
+	return nil, errFormerKey
 }
 
-// startingWith returns nil if no key's public half does.
-func startingWith(keys []*ecdh.PrivateKey, start []byte) *ecdh.PrivateKey {
-	for _, key := range keys {
-		if bytes.HasPrefix(key.PublicKey().Bytes(), start) {
-			return key
-		}
+func withPublic(keys []*ecdh.PrivateKey, public []byte) *ecdh.PrivateKey {
+	if i := slices.IndexFunc(keys, func(key *ecdh.PrivateKey) bool { return bytes.Equal(key.PublicKey().Bytes(), public) }); i >= 0 {
+		return keys[i]
 	}
 	return nil
 }

@@ -1,96 +1,110 @@
 package private
 
 import (
-	"crypto/hpke"
+	"bytes"
+	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
+	"math"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
+// ErrUnconfirmed asks the caller to describe the cluster, and to try again.
+var ErrUnconfirmed = errors.New("the cluster has yet to confirm who reads the topic")
+
 // Writer encrypts the events of one producer session. It is safe for concurrent use.
 type Writer struct {
 	Member  wire.MemberID
 	Session wire.SessionID
+	// Rand is nil but in a simulation.
+	Rand io.Reader
 
-	mu        sync.Mutex
-	envelopes map[wire.TopicID]*envelope
+	mu     sync.Mutex
+	topics map[wire.TopicID]*current
 }
 
-// envelope is a secret for one version of the configuration, so that a reader or a key that
-// a later one drops has nothing that opens later events.
-type envelope struct {
-	version uint64
-	scope   scope
-	secret  secret
-	wrapped []byte // with the mark
-	used    atomic.Uint64
+// current is the envelope in use for a topic. It lasts while the readers and their keys do, so a
+// reader or a key that is dropped has nothing that opens later events.
+type current struct {
+	*envelope
+	keys    [][]byte
+	checked uint64 // the latest version that had those keys
+	used    uint32
 }
 
-// Encrypt returns the event for the readers that c gives its topic.
-func (w *Writer) Encrypt(c *identity.Cluster, f lane.Fields) (lane.Fields, error) {
-	e, err := w.envelope(c, f.Lane.Topic)
+// Encrypt returns the event for the readers that c gives its topic. Its value is at the end of the
+// buffer, which is returned too.
+func (w *Writer) Encrypt(buffer []byte, c *identity.Cluster, f lane.Fields) (lane.Fields, []byte, error) {
+	e, number, err := w.next(c, f.Lane.Topic)
 	if err != nil {
-		return lane.Fields{}, err
+		return lane.Fields{}, buffer, err
 	}
-	value := le.AppendUint64(make([]byte, 0, prefixSize+lane.ContentsOverhead+f.Size()+tagSize), e.used.Add(1))
-	context := e.scope.context(f.Lane.Number, f.Timestamp, value)
-	key := e.secret.eventKey(context)
+	key := e.eventKey(f.Lane.Number, f.Timestamp, number)
 	gcm, err := key.cipher()
 	if err != nil {
-		return lane.Fields{}, err
+		return lane.Fields{}, buffer, err
 	}
-	hash := key.hash()
-	value = f.AppendContents(append(value, hash[:]...))
-	value = gcm.Seal(value[:prefixSize], nonce[:], value[prefixSize:], context)
-	return lane.Fields{Lane: f.Lane, Timestamp: f.Timestamp, Key: e.wrapped, Value: value}, nil
+	hash, start := key.hash(), len(buffer)
+	buffer = slices.Grow(buffer, prefixSize+lane.ContentsOverhead+f.Size()+tagSize)
+	buffer = f.AppendContents(append(le.AppendUint32(buffer, number), hash[:]...))
+	buffer = gcm.Seal(buffer[:start+prefixSize], nonce[:], buffer[start+prefixSize:], nil)
+	return lane.Fields{Lane: f.Lane, Timestamp: f.Timestamp, Key: e.bytes, Value: buffer[start:]}, buffer, nil
 }
 
-func (w *Writer) envelope(c *identity.Cluster, topic wire.TopicID) (*envelope, error) {
+// next returns a topic's envelope, and a number that is new under it.
+func (w *Writer) next(c *identity.Cluster, topic wire.TopicID) (*envelope, uint32, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if e := w.envelopes[topic]; e != nil && e.version >= c.Version() {
-		return e, nil
+	e := w.topics[topic]
+	if e != nil && e.checked < c.Version() && slices.EqualFunc(e.keys, identity.ReadingKeys(c.Topic(topic), c.Config.Members), bytes.Equal) {
+		e.checked = c.Version()
 	}
+	if e == nil || e.checked < c.Version() || e.used == math.MaxUint32 {
+		var err error
+		if e, err = w.draw(c, topic); err != nil {
+			return nil, 0, err
+		}
+		if w.topics == nil {
+			w.topics = map[wire.TopicID]*current{}
+		}
+		w.topics[topic] = e
+	}
+	e.used++
+	return e.envelope, e.used, nil
+}
+
+func (w *Writer) draw(c *identity.Cluster, topic wire.TopicID) (*current, error) {
 	if err := CheckReaders(c, topic); err != nil {
 		return nil, err
 	}
-	e := &envelope{version: c.Version(), scope: scope{c.ID, topic, w.Member, w.Session}, wrapped: []byte(mark)}
-	rand.Read(e.secret[:])
-	for _, reader := range c.Readers(topic) {
-		if err := e.wrapFor(reader, c.Member(reader).GetReadingKey()); err != nil {
-			return nil, fmt.Errorf("the reading key of %s: %w", c.Member(reader).GetName(), err)
-		}
+	readers := c.Readership(topic)
+	if readers == nil {
+		return nil, ErrUnconfirmed
 	}
-	if w.envelopes == nil {
-		w.envelopes = map[wire.TopicID]*envelope{}
+	var s secret
+	if _, err := io.ReadFull(cmp.Or(w.Rand, rand.Reader), s[:]); err != nil {
+		return nil, err
 	}
-	w.envelopes[topic] = e
-	return e, nil
-}
-
-func (e *envelope) wrapFor(reader wire.MemberID, readingKey []byte) error {
-	public, err := kem.NewPublicKey(readingKey)
+	e, err := s.wrap(scope{c.ID, topic, w.Member, w.Session, uint32(c.Version())}, readers)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("a reading key for topic %s: %w", c.Topic(topic).GetName(), err)
 	}
-	enc, sender, err := hpke.NewSender(public, kdf, aead, e.scope.bytes())
-	if err != nil {
-		return err
-	}
-	masked, err := e.secret.masked(sender.Export)
-	e.wrapped = append(append(e.wrapped, byte(reader)), readingKey[:hintSize]...)
-	e.wrapped = append(append(e.wrapped, enc...), masked[:]...)
-	return err
+	return &current{envelope: e, keys: readers.Keys, checked: c.Version()}, nil
 }
 
 // CheckKey refuses a public key to which nothing can be encrypted.
-func CheckKey(readingKey []byte) error { return new(envelope).wrapFor(0, readingKey) }
+func CheckKey(readingKey []byte) error {
+	_, err := secret{}.wrap(scope{}, &wire.Readership{Keys: [][]byte{readingKey}})
+	return err
+}
 
 // CheckReaders fails if a private topic's events would be lost to everyone, or with
 // ErrNoReadingKey to one of its readers.

@@ -40,6 +40,8 @@ const (
 	KindExtractBatch
 	KindExtractRecord
 	KindEventKey
+	KindEventSecret
+	KindBeacon
 )
 
 // Sum hashes kind and then the parts. At most one part may vary in length.

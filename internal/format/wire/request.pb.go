@@ -79,7 +79,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17, 0}
+	return file_request_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type BatchResult_Status int32
@@ -131,7 +131,7 @@ func (x BatchResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchResult_Status.Descriptor instead.
 func (BatchResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26, 0}
+	return file_request_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // SignedRequest is a request with its author's certificate and signature.
@@ -1113,9 +1113,12 @@ type DescribeCluster struct {
 	MembersChanges bool                   `protobuf:"varint,2,opt,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
 	HistoryFrom    uint64                 `protobuf:"varint,10,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"` // a version above 0, to ask for a page of changes from that one on
 	// From version 3 of the rules, a list of proposals has the contents of only a page of them, and of this one.
-	Proposal      []byte `protobuf:"bytes,11,opt,name=proposal,proto3,oneof" json:"proposal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proposal []byte `protobuf:"bytes,11,opt,name=proposal,proto3,oneof" json:"proposal,omitempty"`
+	// From version 3 of the rules, a topic and a version of the configuration ask for their Readership alone.
+	ReadershipTopic   uint32 `protobuf:"varint,12,opt,name=readership_topic,json=readershipTopic,proto3" json:"readership_topic,omitempty"`
+	ReadershipVersion uint64 `protobuf:"varint,13,opt,name=readership_version,json=readershipVersion,proto3" json:"readership_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DescribeCluster) Reset() {
@@ -1176,6 +1179,91 @@ func (x *DescribeCluster) GetProposal() []byte {
 	return nil
 }
 
+func (x *DescribeCluster) GetReadershipTopic() uint32 {
+	if x != nil {
+		return x.ReadershipTopic
+	}
+	return 0
+}
+
+func (x *DescribeCluster) GetReadershipVersion() uint64 {
+	if x != nil {
+		return x.ReadershipVersion
+	}
+	return 0
+}
+
+// Readership is for whom one version of the configuration has a topic's events encrypted.
+type Readership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By member, and empty for one that is no reader. There are none at all if nothing
+	// could be encrypted under that version, or if it has not been in force.
+	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Beacon        []byte   `protobuf:"bytes,2,opt,name=beacon,proto3" json:"beacon,omitempty"`                                     // as in AppliedChange
+	LatestVersion uint64   `protobuf:"varint,3,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"` // in force when this was answered
+	Time          int64    `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`                                        // of the block that answered it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readership) Reset() {
+	*x = Readership{}
+	mi := &file_request_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readership) ProtoMessage() {}
+
+func (x *Readership) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readership.ProtoReflect.Descriptor instead.
+func (*Readership) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Readership) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Readership) GetBeacon() []byte {
+	if x != nil {
+		return x.Beacon
+	}
+	return nil
+}
+
+func (x *Readership) GetLatestVersion() uint64 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
+func (x *Readership) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type DescribeTopic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
@@ -1186,7 +1274,7 @@ type DescribeTopic struct {
 
 func (x *DescribeTopic) Reset() {
 	*x = DescribeTopic{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1286,7 @@ func (x *DescribeTopic) String() string {
 func (*DescribeTopic) ProtoMessage() {}
 
 func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1299,7 @@ func (x *DescribeTopic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTopic.ProtoReflect.Descriptor instead.
 func (*DescribeTopic) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DescribeTopic) GetTopic() uint32 {
@@ -1251,7 +1339,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1351,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1364,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetRequest() []byte {
@@ -1434,7 +1522,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1534,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1547,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1489,7 +1577,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1589,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1602,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamInfo) GetId() uint64 {
@@ -1563,7 +1651,7 @@ type OpenedProducer struct {
 
 func (x *OpenedProducer) Reset() {
 	*x = OpenedProducer{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1663,7 @@ func (x *OpenedProducer) String() string {
 func (*OpenedProducer) ProtoMessage() {}
 
 func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1676,7 @@ func (x *OpenedProducer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedProducer.ProtoReflect.Descriptor instead.
 func (*OpenedProducer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenedProducer) GetSession() uint64 {
@@ -1619,13 +1707,15 @@ type ClusterInfo struct {
 	Proposals      []*ProposalInfo        `protobuf:"bytes,3,rep,name=proposals,proto3" json:"proposals,omitempty"`                                 // if asked for
 	MembersChanges []*MembersChange       `protobuf:"bytes,4,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"` // if asked for
 	History        []*AppliedChange       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`                                    // if asked for
+	Beacon         []byte                 `protobuf:"bytes,11,opt,name=beacon,proto3" json:"beacon,omitempty"`                                      // of the cluster's version
+	Readership     *Readership            `protobuf:"bytes,12,opt,name=readership,proto3" json:"readership,omitempty"`                              // if asked for
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1727,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1740,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterInfo) GetCluster() *Cluster {
@@ -1688,6 +1778,20 @@ func (x *ClusterInfo) GetHistory() []*AppliedChange {
 	return nil
 }
 
+func (x *ClusterInfo) GetBeacon() []byte {
+	if x != nil {
+		return x.Beacon
+	}
+	return nil
+}
+
+func (x *ClusterInfo) GetReadership() *Readership {
+	if x != nil {
+		return x.Readership
+	}
+	return nil
+}
+
 // AppliedChange is a proposal that took force.
 type AppliedChange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1696,15 +1800,17 @@ type AppliedChange struct {
 	Proposal *ProposalInfo          `protobuf:"bytes,3,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	Note     string                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
 	// These have only the members, topics and groups that differ.
-	Before        *Cluster `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`
-	After         *Cluster `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	Before *Cluster `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`
+	After  *Cluster `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	// A hash of all blocks under the third rules up to this one, so no event in them can depend on it.
+	Beacon        []byte `protobuf:"bytes,7,opt,name=beacon,proto3" json:"beacon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppliedChange) Reset() {
 	*x = AppliedChange{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1822,7 @@ func (x *AppliedChange) String() string {
 func (*AppliedChange) ProtoMessage() {}
 
 func (x *AppliedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1835,7 @@ func (x *AppliedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedChange.ProtoReflect.Descriptor instead.
 func (*AppliedChange) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AppliedChange) GetHeight() uint64 {
@@ -1774,6 +1880,13 @@ func (x *AppliedChange) GetAfter() *Cluster {
 	return nil
 }
 
+func (x *AppliedChange) GetBeacon() []byte {
+	if x != nil {
+		return x.Beacon
+	}
+	return nil
+}
+
 type ProposalInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1790,7 +1903,7 @@ type ProposalInfo struct {
 
 func (x *ProposalInfo) Reset() {
 	*x = ProposalInfo{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1915,7 @@ func (x *ProposalInfo) String() string {
 func (*ProposalInfo) ProtoMessage() {}
 
 func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1928,7 @@ func (x *ProposalInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalInfo.ProtoReflect.Descriptor instead.
 func (*ProposalInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProposalInfo) GetId() []byte {
@@ -1884,7 +1997,7 @@ type ProducerList struct {
 
 func (x *ProducerList) Reset() {
 	*x = ProducerList{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2009,7 @@ func (x *ProducerList) String() string {
 func (*ProducerList) ProtoMessage() {}
 
 func (x *ProducerList) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2022,7 @@ func (x *ProducerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerList.ProtoReflect.Descriptor instead.
 func (*ProducerList) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProducerList) GetProducers() []*ProducerInfo {
@@ -1942,7 +2055,7 @@ type ProducerInfo struct {
 
 func (x *ProducerInfo) Reset() {
 	*x = ProducerInfo{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2067,7 @@ func (x *ProducerInfo) String() string {
 func (*ProducerInfo) ProtoMessage() {}
 
 func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2080,7 @@ func (x *ProducerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerInfo.ProtoReflect.Descriptor instead.
 func (*ProducerInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProducerInfo) GetSession() uint64 {
@@ -2031,7 +2144,7 @@ type TopicInfo struct {
 
 func (x *TopicInfo) Reset() {
 	*x = TopicInfo{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2156,7 @@ func (x *TopicInfo) String() string {
 func (*TopicInfo) ProtoMessage() {}
 
 func (x *TopicInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2169,7 @@ func (x *TopicInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicInfo.ProtoReflect.Descriptor instead.
 func (*TopicInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TopicInfo) GetStarts() []uint64 {
@@ -2103,7 +2216,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2228,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2241,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchResult) GetBatch() []byte {
@@ -2231,14 +2344,22 @@ const file_request_proto_rawDesc = "" +
 	"\bproposal\x18\x02 \x01(\v2\x17.tallylog.SignedRequestR\bproposal\x125\n" +
 	"\tapprovals\x18\x03 \x03(\v2\x17.tallylog.SignedRequestR\tapprovals\x126\n" +
 	"\rconfirmations\x18\x04 \x03(\v2\x10.tallylog.SignedR\rconfirmations\x12+\n" +
-	"\arebased\x18\x05 \x01(\v2\x11.tallylog.ClusterR\arebased\"\xa9\x01\n" +
+	"\arebased\x18\x05 \x01(\v2\x11.tallylog.ClusterR\arebased\"\x83\x02\n" +
 	"\x0fDescribeCluster\x12\x1c\n" +
 	"\tproposals\x18\x01 \x01(\bR\tproposals\x12'\n" +
 	"\x0fmembers_changes\x18\x02 \x01(\bR\x0emembersChanges\x12!\n" +
 	"\fhistory_from\x18\n" +
 	" \x01(\x04R\vhistoryFrom\x12\x1f\n" +
-	"\bproposal\x18\v \x01(\fH\x00R\bproposal\x88\x01\x01B\v\n" +
-	"\t_proposal\";\n" +
+	"\bproposal\x18\v \x01(\fH\x00R\bproposal\x88\x01\x01\x12)\n" +
+	"\x10readership_topic\x18\f \x01(\rR\x0freadershipTopic\x12-\n" +
+	"\x12readership_version\x18\r \x01(\x04R\x11readershipVersionB\v\n" +
+	"\t_proposal\"s\n" +
+	"\n" +
+	"Readership\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06beacon\x18\x02 \x01(\fR\x06beacon\x12%\n" +
+	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\";\n" +
 	"\rDescribeTopic\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\xeb\x03\n" +
@@ -2278,21 +2399,26 @@ const file_request_proto_rawDesc = "" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\rR\x04turn\"\x95\x02\n" +
+	"\x04turn\x18\x03 \x01(\rR\x04turn\"\xe3\x02\n" +
 	"\vClusterInfo\x12+\n" +
 	"\acluster\x18\x01 \x01(\v2\x11.tallylog.ClusterR\acluster\x12.\n" +
 	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x124\n" +
 	"\tproposals\x18\x03 \x03(\v2\x16.tallylog.ProposalInfoR\tproposals\x12@\n" +
 	"\x0fmembers_changes\x18\x04 \x03(\v2\x17.tallylog.MembersChangeR\x0emembersChanges\x121\n" +
 	"\ahistory\x18\n" +
-	" \x03(\v2\x17.tallylog.AppliedChangeR\ahistory\"\xd7\x01\n" +
+	" \x03(\v2\x17.tallylog.AppliedChangeR\ahistory\x12\x16\n" +
+	"\x06beacon\x18\v \x01(\fR\x06beacon\x124\n" +
+	"\n" +
+	"readership\x18\f \x01(\v2\x14.tallylog.ReadershipR\n" +
+	"readership\"\xef\x01\n" +
 	"\rAppliedChange\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +
 	"\bproposal\x18\x03 \x01(\v2\x16.tallylog.ProposalInfoR\bproposal\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12)\n" +
 	"\x06before\x18\x05 \x01(\v2\x11.tallylog.ClusterR\x06before\x12'\n" +
-	"\x05after\x18\x06 \x01(\v2\x11.tallylog.ClusterR\x05after\"\xe6\x01\n" +
+	"\x05after\x18\x06 \x01(\v2\x11.tallylog.ClusterR\x05after\x12\x16\n" +
+	"\x06beacon\x18\a \x01(\fR\x06beacon\"\xe6\x01\n" +
 	"\fProposalInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\rR\bproposer\x12\x1c\n" +
@@ -2344,7 +2470,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_request_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: tallylog.Refusal.Code
 	(BatchResult_Status)(0), // 1: tallylog.BatchResult.Status
@@ -2363,32 +2489,33 @@ var file_request_proto_goTypes = []any{
 	(*Revoke)(nil),          // 14: tallylog.Revoke
 	(*MembersChange)(nil),   // 15: tallylog.MembersChange
 	(*DescribeCluster)(nil), // 16: tallylog.DescribeCluster
-	(*DescribeTopic)(nil),   // 17: tallylog.DescribeTopic
-	(*Result)(nil),          // 18: tallylog.Result
-	(*Refusal)(nil),         // 19: tallylog.Refusal
-	(*StreamInfo)(nil),      // 20: tallylog.StreamInfo
-	(*OpenedProducer)(nil),  // 21: tallylog.OpenedProducer
-	(*ClusterInfo)(nil),     // 22: tallylog.ClusterInfo
-	(*AppliedChange)(nil),   // 23: tallylog.AppliedChange
-	(*ProposalInfo)(nil),    // 24: tallylog.ProposalInfo
-	(*ProducerList)(nil),    // 25: tallylog.ProducerList
-	(*ProducerInfo)(nil),    // 26: tallylog.ProducerInfo
-	(*TopicInfo)(nil),       // 27: tallylog.TopicInfo
-	(*BatchResult)(nil),     // 28: tallylog.BatchResult
-	(*GroupRequest)(nil),    // 29: tallylog.GroupRequest
-	(*Cluster)(nil),         // 30: tallylog.Cluster
-	(*Signed)(nil),          // 31: tallylog.Signed
-	(*GroupResult)(nil),     // 32: tallylog.GroupResult
-	(*TopicRetention)(nil),  // 33: tallylog.TopicRetention
+	(*Readership)(nil),      // 17: tallylog.Readership
+	(*DescribeTopic)(nil),   // 18: tallylog.DescribeTopic
+	(*Result)(nil),          // 19: tallylog.Result
+	(*Refusal)(nil),         // 20: tallylog.Refusal
+	(*StreamInfo)(nil),      // 21: tallylog.StreamInfo
+	(*OpenedProducer)(nil),  // 22: tallylog.OpenedProducer
+	(*ClusterInfo)(nil),     // 23: tallylog.ClusterInfo
+	(*AppliedChange)(nil),   // 24: tallylog.AppliedChange
+	(*ProposalInfo)(nil),    // 25: tallylog.ProposalInfo
+	(*ProducerList)(nil),    // 26: tallylog.ProducerList
+	(*ProducerInfo)(nil),    // 27: tallylog.ProducerInfo
+	(*TopicInfo)(nil),       // 28: tallylog.TopicInfo
+	(*BatchResult)(nil),     // 29: tallylog.BatchResult
+	(*GroupRequest)(nil),    // 30: tallylog.GroupRequest
+	(*Cluster)(nil),         // 31: tallylog.Cluster
+	(*Signed)(nil),          // 32: tallylog.Signed
+	(*GroupResult)(nil),     // 33: tallylog.GroupResult
+	(*TopicRetention)(nil),  // 34: tallylog.TopicRetention
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
 	5,  // 1: tallylog.Request.rejoin:type_name -> tallylog.Rejoin
 	7,  // 2: tallylog.Request.open_producer:type_name -> tallylog.OpenProducer
 	9,  // 3: tallylog.Request.close_producer:type_name -> tallylog.CloseProducer
-	29, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
+	30, // 4: tallylog.Request.group:type_name -> tallylog.GroupRequest
 	16, // 5: tallylog.Request.describe_cluster:type_name -> tallylog.DescribeCluster
-	17, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
+	18, // 6: tallylog.Request.describe_topic:type_name -> tallylog.DescribeTopic
 	6,  // 7: tallylog.Request.ping:type_name -> tallylog.Ping
 	8,  // 8: tallylog.Request.renew_producer:type_name -> tallylog.RenewProducer
 	10, // 9: tallylog.Request.list_producers:type_name -> tallylog.ListProducers
@@ -2396,38 +2523,39 @@ var file_request_proto_depIdxs = []int32{
 	12, // 11: tallylog.Request.approve:type_name -> tallylog.Approve
 	13, // 12: tallylog.Request.withdraw:type_name -> tallylog.Withdraw
 	14, // 13: tallylog.Request.revoke:type_name -> tallylog.Revoke
-	30, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
+	31, // 14: tallylog.Propose.next:type_name -> tallylog.Cluster
 	2,  // 15: tallylog.MembersChange.proposal:type_name -> tallylog.SignedRequest
 	2,  // 16: tallylog.MembersChange.approvals:type_name -> tallylog.SignedRequest
-	31, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
-	30, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
-	19, // 19: tallylog.Result.refusal:type_name -> tallylog.Refusal
-	20, // 20: tallylog.Result.stream:type_name -> tallylog.StreamInfo
-	21, // 21: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
-	32, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
-	22, // 23: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
-	27, // 24: tallylog.Result.topic:type_name -> tallylog.TopicInfo
-	24, // 25: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
-	25, // 26: tallylog.Result.producers:type_name -> tallylog.ProducerList
+	32, // 17: tallylog.MembersChange.confirmations:type_name -> tallylog.Signed
+	31, // 18: tallylog.MembersChange.rebased:type_name -> tallylog.Cluster
+	20, // 19: tallylog.Result.refusal:type_name -> tallylog.Refusal
+	21, // 20: tallylog.Result.stream:type_name -> tallylog.StreamInfo
+	22, // 21: tallylog.Result.producer:type_name -> tallylog.OpenedProducer
+	33, // 22: tallylog.Result.group:type_name -> tallylog.GroupResult
+	23, // 23: tallylog.Result.cluster:type_name -> tallylog.ClusterInfo
+	28, // 24: tallylog.Result.topic:type_name -> tallylog.TopicInfo
+	25, // 25: tallylog.Result.proposal:type_name -> tallylog.ProposalInfo
+	26, // 26: tallylog.Result.producers:type_name -> tallylog.ProducerList
 	0,  // 27: tallylog.Refusal.code:type_name -> tallylog.Refusal.Code
-	30, // 28: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
-	20, // 29: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
-	24, // 30: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
+	31, // 28: tallylog.ClusterInfo.cluster:type_name -> tallylog.Cluster
+	21, // 29: tallylog.ClusterInfo.streams:type_name -> tallylog.StreamInfo
+	25, // 30: tallylog.ClusterInfo.proposals:type_name -> tallylog.ProposalInfo
 	15, // 31: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
-	23, // 32: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
-	24, // 33: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
-	30, // 34: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
-	30, // 35: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
-	30, // 36: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	26, // 37: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	33, // 38: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	1,  // 39: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	19, // 40: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	24, // 32: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
+	17, // 33: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
+	25, // 34: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
+	31, // 35: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	31, // 36: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	31, // 37: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	27, // 38: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	34, // 39: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	1,  // 40: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	20, // 41: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2456,7 +2584,7 @@ func file_request_proto_init() {
 		(*Request_Revoke)(nil),
 	}
 	file_request_proto_msgTypes[14].OneofWrappers = []any{}
-	file_request_proto_msgTypes[16].OneofWrappers = []any{
+	file_request_proto_msgTypes[17].OneofWrappers = []any{
 		(*Result_Stream)(nil),
 		(*Result_Producer)(nil),
 		(*Result_Group)(nil),
@@ -2471,7 +2599,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

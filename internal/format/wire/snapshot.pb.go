@@ -134,6 +134,7 @@ type ControlSnapshot struct {
 	Awaited        []uint32               `protobuf:"varint,21,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                            // brokers that have not yet reported under their new keys
 	Clock          *ClockSnapshot         `protobuf:"bytes,22,opt,name=clock,proto3" json:"clock,omitempty"`                                        // none under the first rules
 	Recoveries     []*Recovery            `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                              // the last few under the third rules, oldest first
+	Beacon         []byte                 `protobuf:"bytes,31,opt,name=beacon,proto3" json:"beacon,omitempty"`                                      // as in AppliedChange
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -283,6 +284,13 @@ func (x *ControlSnapshot) GetClock() *ClockSnapshot {
 func (x *ControlSnapshot) GetRecoveries() []*Recovery {
 	if x != nil {
 		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *ControlSnapshot) GetBeacon() []byte {
+	if x != nil {
+		return x.Beacon
 	}
 	return nil
 }
@@ -1223,7 +1231,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xbe\x05\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xd6\x05\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1245,7 +1253,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x05clock\x18\x16 \x01(\v2\x17.tallylog.ClockSnapshotR\x05clock\x122\n" +
 	"\n" +
 	"recoveries\x18\x1e \x03(\v2\x12.tallylog.RecoveryR\n" +
-	"recoveries\"\xba\x01\n" +
+	"recoveries\x12\x16\n" +
+	"\x06beacon\x18\x1f \x01(\fR\x06beacon\"\xba\x01\n" +
 	"\rClockSnapshot\x12\x16\n" +
 	"\x06steady\x18\x01 \x01(\x03R\x06steady\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x03R\asettled\x12\x1b\n" +

@@ -102,7 +102,7 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 	if !producerSigned(c, e.Event, e.Facts) {
 		return nil, errors.New("the producer's signature does not cover the event")
 	}
-	if err := e.disclose(c, p.EventKey); err != nil {
+	if err := e.disclose(p.EventKey); err != nil {
 		return nil, err
 	}
 	for _, page := range p.Records {
@@ -126,7 +126,7 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 	return e, nil
 }
 
-func (e *Event) disclose(c *identity.Cluster, key []byte) error {
+func (e *Event) disclose(key []byte) error {
 	switch len(key) {
 	case 0:
 		if !private.Encrypted(e.Event) {
@@ -134,7 +134,7 @@ func (e *Event) disclose(c *identity.Cluster, key []byte) error {
 		}
 		return nil
 	case len(private.EventKey{}):
-		if e.Plain, _ = private.Disclose(c, e.Event, e.Origin, private.EventKey(key)); e.Plain != nil {
+		if e.Plain, _ = private.Disclose(e.Event, private.EventKey(key)); e.Plain != nil {
 			return nil
 		}
 	}

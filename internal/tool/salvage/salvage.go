@@ -25,6 +25,8 @@ type History struct {
 	// Cluster is the configuration after Height, the last block that could be proved and executed.
 	Cluster *identity.Cluster
 	Height  uint64
+	// Readership answers as the cluster would have after that block.
+	Readership func(topic wire.TopicID, version uint64) *wire.Readership
 	// Doubts says in sentences what the folders hold or lack that could not be proved. Lane adds to it.
 	Doubts []string
 
@@ -57,6 +59,7 @@ func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic strin
 	}
 	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
 	h.replay(machine, ordering, topic)
+	h.Readership = ordering.Readership
 	for _, f := range h.folders {
 		if height := f.Latest().Height; h.givenUp[f.Latest()] {
 			h.doubtGivenUp(f)
