@@ -222,3 +222,13 @@ six runs of 7 to 9 s on a 32-core EPYC VM that ran nothing else. Its host was of
 
 On the scenario's own 512 lanes and 300 workers, in one run each, it held 30,000/s unsynced at 138 / 1,055 and fell behind at 50,000/s. Synced, it
 held 2,000/s at 5 / 12, and was seconds late at 5,000/s. Its unsynced peak is probably higher with fewer producers, no TLS or a quieter host.
+
+## Figures that the manual leaves out
+
+On one machine at 100,000 events/s, the first build with stores was run in turn with the second release. Its p50 / p99 were 90 / 159, 85 / 154 and 76 / 133 ms, against 92 / 287, 83 / 154 and 76 / 140.
+A broker took 16.3 to 16.4 µs of processor time for each event, against 15.9 to 16.5. Offered 400,000 events/s for 10 s, it drained the last 6 to 8 s of its backlog at 110,000/s.
+
+On separate machines, one loop of the voter was 92% busy when 2,000,000 events/s were offered. While a group caught up from 2.3 million events behind, acknowledgements had a p99 of 169 ms.
+When the leader lost power beside two liars, one second had a p99 of 294 ms. After all servers lost power, appends resumed 0.6 s after the quorum.
+
+The gateway used 4.0 cores at 20,000 events/s and 4.8 at 100,000, with franz-go idempotent, and no linger or compression.
