@@ -3,60 +3,23 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
-// tab is a page in a real Chromium, which must be on PATH.
-type tab struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func newTab(t *testing.T) tab {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WindowSize(1440, 1100), chromedp.WSURLReadTimeout(mustHappen),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, closeBrowser := chromedp.NewExecAllocator(t.Context(), options...)
-	t.Cleanup(closeBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	return tab{t, ctx}
-}
-
-func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	check(b.t, chromedp.Do(b.ctx, steps...))
-}
-
-func (b tab) evaluate(script string) string {
-	b.t.Helper()
-	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](script, chromedp.EvalAwaitPromise))
-	check(b.t, err)
-	return result
-}
-
-func (b tab) shows(selector, text string) {
-	b.t.Helper()
-	eventually(b.t, fmt.Sprintf("%q in %s", text, selector), func() bool {
-		return strings.Contains(b.evaluate(fmt.Sprintf(`document.querySelector(%q)?.innerText ?? ""`, selector)), text)
-	})
-}
-
 func TestThePageInABrowser(t *testing.T) {
 	cluster := troubledCluster(t)
-	server := httptest.NewServer(watch(t, cluster).Handler())
+	server := httptest.NewServer(watch(t, cluster.Client(0)).Handler())
 	defer server.Close()
 	b := newTab(t)
 	messages := chromedp.Console(b.ctx)
@@ -73,9 +36,15 @@ func TestThePageInABrowser(t *testing.T) {
 	b.shows("#rejected", markupReason)
 	b.shows("#behind", markupName)
 	b.shows("#behind", markupTrouble)
-	b.do(chromedp.Click(chromedp.CSS(`#by-lag [data-lane="1"]`)))
-	b.shows("#lane", "Lane 1, epoch")
-	b.shows("#lane", markupName)
+	b.shows("#workers", markupName)
+	b.keys("/", "lane 1", kb.Enter)
+	b.shows("#details", "Lane 1 of", markupName, markupTrouble)
+	b.keys("/", "onerror")
+	b.shows("#found", markupName)
+	b.keys(kb.Enter)
+	b.shows("#details", "Worker #1 of", markupName, markupReason)
+	b.evaluate(fmt.Sprintf(`import("./address.js").then(({ go, addressOf }) => go(addressOf({ broker: "bank-0", store: %q })) ?? "")`, markupReason))
+	b.shows("#details", markupReason, "neither listed")
 	if owned := b.evaluate(`String(window.owned ?? document.querySelector("main img, main script"))`); owned != "null" {
 		t.Errorf("a member's text became %s", owned)
 	}
@@ -115,26 +84,83 @@ func TestAgesInABrowser(t *testing.T) {
 	}
 }
 
-func TestManyMovesInABrowser(t *testing.T) {
-	cluster := tallytest.New(t, tallytest.Config{Lanes: maxRecent, SessionTimeout: mustHappen})
-	server := httptest.NewServer(watch(t, cluster).Handler())
-	defer server.Close()
+// patientCluster never takes a lane from a worker for being slow.
+func patientCluster(t *testing.T, lanes uint32) *tallytest.Cluster {
+	all, hour := []string{"*"}, tallylog.Duration{Duration: time.Hour}
+	return tallytest.New(t, tallytest.Config{
+		Topics: []tallylog.TopicConfig{{Name: tallytest.Topic, Lanes: lanes, Writers: all, Readers: all}},
+		Groups: []tallylog.GroupConfig{{Name: tallytest.Group, Topic: tallytest.Topic, Members: all, SessionTimeout: hour, HandoffDeadline: hour, StallAge: hour}},
+	})
+}
+
+func succeed(context.Context, tallylog.Batch) error { return nil }
+
+func TestManyMovesAndAWorkerThatHasGoneInABrowser(t *testing.T) {
+	cluster := patientCluster(t, 1024)
 	b := newTab(t)
-	b.do(chromedp.Navigate(server.URL))
-	work := func(ctx context.Context, member int) error {
-		worker, err := cluster.Client(member).NewWorker(tallylog.WorkerConfig{Group: tallytest.Group}, func(context.Context, tallylog.Batch) error { return nil })
-		return cmp.Or(err, worker.Run(ctx))
-	}
-	first, leave := context.WithCancel(t.Context())
-	defer leave()
-	background(t, func(context.Context) error { return work(first, 1) })
+	b.do(chromedp.Navigate(serve(t, watch(t, cluster.Client(0)))))
+	leave := work(t, cluster.Client(1), "the first", succeed)
 	b.shows("#moves", "vacant")
-	background(t, func(ctx context.Context) error { return work(ctx, 2) })
+	b.shows("#workers", "the first")
+	work(t, cluster.Client(2), "", succeed)
 	b.shows("#moves", "balance")
+	b.shows("#workers tbody tr:nth-child(2)", "512")
 	leave()
-	b.shows("#moves", "The newest 1,024")
+	b.shows("#moves", "The newest 200", "tallylog group moves "+tallytest.Group)
 	b.shows("#moves tbody tr:first-child td:nth-child(5)", "leave")
-	b.shows("#moves tbody tr:first-child td:nth-child(3)", "bank-1 #1")
+	b.holds("!(" + showing("#workers", "the first") + ")")
+	b.shows("#moves tbody tr:first-child td:nth-child(3)", "bank-1 #1", "the first")
+	b.keys("/", "first", kb.Enter)
+	b.shows("#details", "Worker #1 of", "not in the group now", "the first", "leave")
+}
+
+func TestAListSaysHowFarBackItGoesInABrowser(t *testing.T) {
+	b := newTab(t)
+	b.do(chromedp.Navigate(serve(t, New(nil))))
+	for list, want := range map[string]string{
+		`{}`:           "Reading…",
+		`{read: true}`: "None.",
+		`{read: true, from: "2027-01-04T09:00:00Z"}`: "None since 2027-01-04 09:00:00. For the rest: tallylog group rejected g",
+	} {
+		const script = `import("./lists.js").then(({ rejectedList }) => rejectedList({ name: "g" }, { entries: [], ...%s }).map((part) => part?.textContent).join(""))`
+		if got := b.evaluate(fmt.Sprintf(script, list)); got != want {
+			t.Errorf("%s is shown as %q, want %q", list, got, want)
+		}
+	}
+}
+
+func TestDeadAndWaitingBrokersDifferInABrowser(t *testing.T) {
+	cluster := tallytest.New(t, tallytest.Config{})
+	b := newTab(t)
+	b.do(chromedp.Navigate(serve(t, watch(t, cluster.Client(0)))))
+	for member := 1; member < 4; member++ {
+		check(t, cluster.StopBroker(member))
+	}
+	cluster.StartBroker(1)
+	b.shows("#brokers .warn:nth-child(2)", "up, not yet voting", "waiting for peers")
+	b.shows("#brokers .bad:nth-child(3)", "down")
+}
+
+func TestUpdatesKeepSelectedTextAndTheMenuLoadsNoPageInABrowser(t *testing.T) {
+	cluster := tallytest.New(t, tallytest.Config{Groups: []tallylog.GroupConfig{{Name: "other", Topic: tallytest.Topic, Members: []string{"*"}}}})
+	send(t, cluster, tallytest.Topic, 2)
+	b := newTab(t)
+	b.do(chromedp.Navigate(serve(t, watch(t, cluster.Client(0)))))
+	b.shows("#behind", "nobody")
+	// The row has an age in it, so each update changes it. A new page would not have the variable.
+	selected := b.evaluate(`getSelection().selectAllChildren(document.querySelector("#behind tbody tr")), window.loaded = String(getSelection())`)
+	for range 3 {
+		b.updates()
+	}
+	if got := b.evaluate(`String(getSelection())`); got != selected || got == "" {
+		t.Errorf("%q was selected, and now %q is", selected, got)
+	}
+
+	b.do(chromedp.Focus(chromedp.CSS("#groups")))
+	b.keys(kb.ArrowDown)
+	b.holds(`location.search == "?group=other" && window.loaded`)
+	b.evaluate(`history.back(), ""`)
+	b.holds(fmt.Sprintf(`document.getElementById("groups").value == %q && window.loaded`, tallytest.Group))
 }
 
 func TestTheVerdictCoversEveryGroupInABrowser(t *testing.T) {
@@ -145,10 +171,11 @@ func TestTheVerdictCoversEveryGroupInABrowser(t *testing.T) {
 		Topics: []tallylog.TopicConfig{topic("open", "*"), topic("closed", "bank-1")},
 		Groups: []tallylog.GroupConfig{
 			{Name: "calm", Topic: "open", Members: []string{"*"}},
+			{Name: "patient", Topic: "open", Members: []string{"*"}, StallAge: tallylog.Duration{Duration: time.Hour}},
 			{Name: "hidden", Topic: "closed", Members: []string{"bank-1"}, StallAge: tallylog.Duration{Duration: time.Second}},
 		},
 	})
-	server := httptest.NewServer(watch(t, cluster).Handler())
+	server := httptest.NewServer(watch(t, cluster.Client(0)).Handler())
 	defer server.Close()
 	b := newTab(t)
 	b.do(chromedp.Navigate(server.URL + "?group=hidden"))
@@ -161,6 +188,11 @@ func TestTheVerdictCoversEveryGroupInABrowser(t *testing.T) {
 	_, err = producer.Send(t.Context(), nil, tallylog.Event{Topic: "closed"}, tallylog.Event{Topic: "closed"})
 	check(t, err)
 	b.shows("#verdict", "2 lanes late in hidden")
+
+	send(t, cluster, "open", 1)
+	b.shows("#verdict", "4 lanes late in 3 groups")
+	b.shows("#problems", "hidden2 lanes late; 2 with no worker")
+	b.shows(`#problems a[href="?group=patient&lane=1"]`, "See lane 1")
 }
 
 func TestAnotherSiteGetsNothingInABrowser(t *testing.T) {

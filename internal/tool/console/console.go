@@ -6,8 +6,8 @@
 package console
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +37,7 @@ type Console struct {
 	cluster answer[tallylog.ClusterInfo]
 	lies    []lie
 	watched *simplelru.LRU[string, *group]
+	late    map[string]lateGroup // as each group was last described
 }
 
 // answer is the last good answer to a question, and why it is not newer.
@@ -63,7 +64,7 @@ type lie struct {
 // New returns a console that knows nothing until Watch runs.
 func New(client *tallylog.Client) *Console {
 	watched, _ := simplelru.NewLRU[string, *group](maxWatched, nil) // fails only for a size under 1
-	return &Console{client: client, watched: watched}
+	return &Console{client: client, watched: watched, late: map[string]lateGroup{}}
 }
 
 // Watch asks the cluster until ctx ends. Each kind of question has its own round, so
@@ -75,6 +76,7 @@ func (c *Console) Watch(ctx context.Context) {
 	rounds.Go(func() { every(ctx, period, c.askCluster) })
 	rounds.Go(func() { every(ctx, period, c.forEachGroup(c.askLanes)) })
 	rounds.Go(func() { every(ctx, historyPeriod, c.forEachGroup(c.askHistory)) })
+	rounds.Go(func() { every(ctx, period, c.askUnwatched()) })
 	rounds.Wait()
 }
 
@@ -152,8 +154,10 @@ func (c *Console) askCluster(ctx context.Context) {
 	if err != nil {
 		return
 	}
+	names := c.groupNames()
+	maps.DeleteFunc(c.late, func(name string, _ lateGroup) bool { return !slices.Contains(names, name) })
 	for _, name := range c.watched.Keys() {
-		if !c.hasGroup(name) {
+		if !slices.Contains(names, name) {
 			c.watched.Remove(name)
 		}
 	}
@@ -164,8 +168,13 @@ func (c *Console) askCluster(ctx context.Context) {
 	}
 }
 
-func (c *Console) hasGroup(name string) bool {
-	return slices.ContainsFunc(c.cluster.Value.Groups, func(g tallylog.GroupConfig) bool { return g.Name == name })
+func (c *Console) groupNames() (names []string) {
+	if c.cluster.Value != nil {
+		for _, g := range c.cluster.Value.Groups {
+			names = append(names, g.Name)
+		}
+	}
+	return names
 }
 
 func (c *Console) forEachGroup(ask func(context.Context, *group)) func(context.Context) {
@@ -179,35 +188,4 @@ func (c *Console) forEachGroup(ask func(context.Context, *group)) func(context.C
 		}
 		asking.Wait()
 	}
-}
-
-// view is all that the page shows.
-type view struct {
-	Now     time.Time                    `json:"now"`
-	Status  answer[tallylog.Status]      `json:"status"`
-	Cluster answer[tallylog.ClusterInfo] `json:"cluster"`
-	Lies    []lie                        `json:"lies"`
-	// Group is nil if the cluster has none of the name asked for.
-	Group *group `json:"group"`
-}
-
-// view shows the named group, or else the first. If that one was not watched, it takes
-// the place of the group that was shown longest ago.
-func (c *Console) view(name string) view {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	v := view{Now: time.Now(), Status: c.status, Cluster: c.cluster, Lies: c.lies}
-	if c.cluster.Value == nil || len(c.cluster.Value.Groups) == 0 {
-		return v
-	}
-	if name = cmp.Or(name, c.cluster.Value.Groups[0].Name); !c.hasGroup(name) {
-		return v
-	}
-	g, ok := c.watched.Get(name)
-	if !ok {
-		g = &group{Name: name}
-		c.watched.Add(name, g)
-	}
-	v.Group = new(*g)
-	return v
 }

@@ -4,46 +4,54 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
 )
 
-// window is how far back charts and lists go.
-const window = 10 * time.Minute
+const (
+	// window is how far back charts go, and lists at first.
+	window = 10 * time.Minute
+	// maxGone bounds the workers whose names are kept after they have gone.
+	maxGone = 1024
+)
 
 // group is what is known of one consumer group.
 type group struct {
-	Name     string                         `json:"name"`
-	Lanes    answer[assignment]             `json:"assignment"`
-	Samples  []sample                       `json:"samples"`
-	Moves    recent[tallylog.LaneMove]      `json:"moves"`
-	Rejected recent[tallylog.RejectedEvent] `json:"rejected"`
-	// Members has the member of each worker that is known, since a move names only its new owner's.
-	Members map[uint64]string `json:"worker_members"`
+	Name    string             `json:"name"`
+	Lanes   answer[assignment] `json:"assignment"`
+	Samples []sample           `json:"samples"`
+
+	moves    recent[tallylog.LaneMove]
+	rejected recent[tallylog.RejectedEvent]
 }
 
 type assignment struct {
 	Lanes     []lane    `json:"lanes"`
 	Workers   []worker  `json:"workers"`
 	Penalties []penalty `json:"penalties"`
+
+	id, version uint64
 }
 
 type lane struct {
-	Lane    int            `json:"lane"`
-	Owner   uint64         `json:"owner"`
-	Epoch   uint64         `json:"epoch"`
-	Lag     uint64         `json:"lag"`
-	Oldest  float64        `json:"oldest"`
-	Moving  tallylog.Cause `json:"moving,omitempty"`
-	Trouble string         `json:"trouble,omitempty"`
+	Lane      int            `json:"lane"`
+	Owner     uint64         `json:"owner"`
+	Epoch     uint64         `json:"epoch"`
+	Committed uint64         `json:"committed"`
+	Lag       uint64         `json:"lag"`
+	Oldest    float64        `json:"oldest"`
+	Moving    tallylog.Cause `json:"moving,omitempty"`
+	Trouble   string         `json:"trouble,omitempty"`
 }
 
 type worker struct {
 	ID      uint64 `json:"id"`
 	Member  string `json:"member"`
 	Name    string `json:"name"`
-	Leaving bool   `json:"leaving"`
+	Leaving bool   `json:"leaving,omitempty"`
+	Gone    bool   `json:"gone,omitempty"`
 }
 
 type penalty struct {
@@ -61,27 +69,43 @@ type sample struct {
 }
 
 func (c *Console) askLanes(ctx context.Context, g *group) {
-	info, err := c.client.DescribeGroup(ctx, g.Name)
+	info, err := c.describe(ctx, g.Name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
 		g.Lanes.set(nil, err)
 		return
 	}
-	g.Lanes.set(newAssignment(info), nil)
+	// Under the first rules a group that is made again has the same id, but its version starts again.
+	if old := g.Lanes.Value; old != nil && (info.ID != old.id || info.Version < old.version) {
+		g = &group{Name: g.Name}
+		c.watched.Add(g.Name, g)
+	}
+	g.Lanes.set(newAssignment(info, g.Lanes.Value), nil)
 	g.Samples = withSample(g.Samples, info, g.Lanes.At)
 }
 
-func newAssignment(info *tallylog.GroupInfo) *assignment {
-	a := &assignment{Workers: []worker{}, Penalties: []penalty{}}
+func newLane(l tallylog.GroupLane) lane {
+	return lane{l.Lane, l.Owner, l.Epoch, l.Committed, l.End - l.Committed, l.Lag.Seconds(), l.Moving, l.Trouble}
+}
+
+// newAssignment lists the present workers, and then those of the old one that have gone, latest first.
+func newAssignment(info *tallylog.GroupInfo, old *assignment) *assignment {
+	a := &assignment{Workers: []worker{}, Penalties: []penalty{}, id: info.ID, version: info.Version}
 	for _, l := range info.Lanes {
-		a.Lanes = append(a.Lanes, lane{l.Lane, l.Owner, l.Epoch, l.End - l.Committed, l.Lag.Seconds(), l.Moving, l.Trouble})
-	}
-	for _, w := range info.Workers {
-		a.Workers = append(a.Workers, worker(w))
+		a.Lanes = append(a.Lanes, newLane(l))
 	}
 	for _, p := range info.Penalties {
 		a.Penalties = append(a.Penalties, penalty{p.Member, p.Strikes, p.Reason})
+	}
+	present := map[uint64]bool{}
+	for _, w := range info.Workers {
+		a.Workers, present[w.ID] = append(a.Workers, worker{ID: w.ID, Member: w.Member, Name: w.Name, Leaving: w.Leaving}), true
+	}
+	for _, w := range cmp.Or(old, &assignment{}).Workers {
+		if !present[w.ID] && len(a.Workers) < len(present)+maxGone {
+			a.Workers = append(a.Workers, worker{ID: w.ID, Member: w.Member, Name: w.Name, Gone: true})
+		}
 	}
 	return a
 }
@@ -98,26 +122,21 @@ func withSample(samples []sample, info *tallylog.GroupInfo, now time.Time) []sam
 
 func (c *Console) askHistory(ctx context.Context, g *group) {
 	c.mu.Lock()
-	moves, rejected, present, now := g.Moves, g.Rejected, g.Lanes.Value, time.Now()
+	moves, rejected, described, now := g.moves, g.rejected, g.Lanes.Value != nil, time.Now()
 	if status := c.status.Value; status != nil {
 		now = now.Add(status.ClockAhead()) // entries bear the brokers' time
 	}
 	c.mu.Unlock()
-	moves = moves.update(ctx, g.Name, now, c.client.Moves, func(m tallylog.LaneMove) time.Time { return m.Time })
-	rejected = rejected.update(ctx, g.Name, now, c.client.Rejected, func(r tallylog.RejectedEvent) time.Time { return r.Time })
+	if !described {
+		return // it could not tell if the group were made again meanwhile
+	}
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		moves = moves.update(ctx, history[tallylog.LaneMove]{g.Name, c.client.Moves, func(m tallylog.LaneMove) time.Time { return m.Time }}, now)
+	})
+	rejected = rejected.update(ctx, history[tallylog.RejectedEvent]{g.Name, c.client.Rejected, func(r tallylog.RejectedEvent) time.Time { return r.Time }}, now)
+	reading.Wait()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	g.Moves, g.Rejected, g.Members = moves, rejected, workersMembers(g.Members, present, moves.Entries)
-}
-
-// workersMembers remembers a worker that has gone for as long as a listed move names it.
-func workersMembers(known map[uint64]string, present *assignment, moves []tallylog.LaneMove) map[uint64]string {
-	members := map[uint64]string{}
-	for _, m := range moves {
-		members[m.Previous], members[m.Worker] = cmp.Or(members[m.Previous], known[m.Previous]), m.Member
-	}
-	for _, w := range cmp.Or(present, &assignment{}).Workers {
-		members[w.ID] = w.Member
-	}
-	return members
+	g.moves, g.rejected = moves, rejected
 }

@@ -81,7 +81,17 @@ func fromAnotherSite(r *http.Request) bool {
 
 func (c *Console) serveView(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(c.view(r.URL.Query().Get("group"))) // fails only if the visitor has gone
+	query := r.URL.Query()
+	_ = json.NewEncoder(w).Encode(c.view(query.Get("group"), pickOf(query))) // fails only if the visitor has gone
+}
+
+// pickOf picks the lane or else the worker that a query names, or nothing.
+func pickOf(query url.Values) pick {
+	if number, err := strconv.Atoi(query.Get("lane")); err == nil {
+		return func(lane int, _ ...uint64) bool { return lane == number }
+	}
+	id, _ := strconv.ParseUint(query.Get("worker"), 10, 64)
+	return func(_ int, workers ...uint64) bool { return id != 0 && slices.Contains(workers, id) }
 }
 
 func (c *Console) serveEvidence(w http.ResponseWriter, r *http.Request) {

@@ -10,53 +10,79 @@ import (
 )
 
 const (
-	// maxRecent has room for every lane of a usual topic to move twice.
-	maxRecent = 1024
+	// maxRecent has room for every lane of the largest topic to move four times.
+	maxRecent = 16 << 10
 	// overlap allows for a block whose time is earlier than the moment it was decided.
 	overlap = 10 * time.Second
 )
 
+// reaches are how far back successive searches go, before a last one through all that is
+// kept. A search reads every commit on its way, so on a busy topic only the first may finish.
+var reaches = []time.Duration{2 * time.Hour, 24 * time.Hour}
+
 // recent is the newest entries of one kind in a group's history, oldest first.
 type recent[T any] struct {
-	Entries []T `json:"entries"`
-	// Cut says that older entries were dropped to make room.
-	Cut     bool   `json:"cut"`
-	Problem string `json:"problem,omitempty"`
-	// Every entry before since has been seen.
-	since time.Time
+	entries []T
+	// cut says that older entries were dropped to make room.
+	cut     bool
+	problem string
+	// Every entry between from and since has been seen. A zero from stands for the oldest kept.
+	from, since time.Time
+	// searches counts those for older entries that need not be made again.
+	searches int
 }
 
-type history[T any] func(context.Context, tallylog.HistoryFilter) iter.Seq2[T, error]
+// history is one kind of entry of one group.
+type history[T any] struct {
+	group  string
+	read   func(context.Context, tallylog.HistoryFilter) iter.Seq2[T, error]
+	timeOf func(T) time.Time
+}
 
-// update reads on from where the last one got, even if that one failed part way. Entries
+// update adds the entries that are new, and then looks further back if it has yet to.
+func (r recent[T]) update(ctx context.Context, h history[T], now time.Time) recent[T] {
+	if floor := now.Add(-window); r.since.Before(floor) {
+		r.from, r.since, r.searches = floor, floor, 0
+	}
+	if r = r.readOn(ctx, h, now); r.problem != "" || r.cut || r.searches > len(reaches) {
+		return r
+	}
+	longer := recent[T]{searches: r.searches + 1}
+	if r.searches < len(reaches) {
+		longer.from = now.Add(-reaches[r.searches])
+		longer.since = longer.from
+	}
+	if longer = longer.readOn(ctx, h, now); longer.problem == "" {
+		return longer
+	}
+	r.searches = len(reaches) + 1
+	return r
+}
+
+// readOn goes on from where the last read got, even if that one failed part way. Entries
 // from that moment on are read again and replaced, so none is missed or listed twice.
-func (r recent[T]) update(ctx context.Context, group string, now time.Time, read history[T], timeOf func(T) time.Time) recent[T] {
-	since := later(r.since, now.Add(-window))
-	next := recent[T]{since: since, Cut: r.Cut}
+func (r recent[T]) readOn(ctx context.Context, h history[T], now time.Time) recent[T] {
+	since := r.since
+	r.problem = ""
 	var fresh []T
-	for entry, err := range read(ctx, tallylog.HistoryFilter{Group: group, Since: since}) {
+	for entry, err := range h.read(ctx, tallylog.HistoryFilter{Group: h.group, Since: since}) {
 		if err != nil {
-			next.Problem = err.Error()
+			r.problem = err.Error()
 			break
 		}
-		fresh, next.since = next.newest(append(fresh, entry)), timeOf(entry)
+		fresh, r.since = r.newest(append(fresh, entry)), h.timeOf(entry)
 	}
-	if next.Problem == "" {
-		next.since = later(next.since, now.Add(-overlap))
+	if settled := now.Add(-overlap); r.problem == "" && settled.After(r.since) {
+		r.since = settled
 	}
-	kept := slices.DeleteFunc(slices.Clone(r.Entries), func(e T) bool { return len(fresh) > 0 && !timeOf(e).Before(since) })
-	next.Entries = next.newest(append(kept, fresh...))
-	return next
+	if len(fresh) > 0 {
+		kept := slices.DeleteFunc(slices.Clone(r.entries), func(e T) bool { return !h.timeOf(e).Before(since) })
+		r.entries = r.newest(append(kept, fresh...))
+	}
+	return r
 }
 
 func (r *recent[T]) newest(entries []T) []T {
-	r.Cut = r.Cut || len(entries) > maxRecent
+	r.cut = r.cut || len(entries) > maxRecent
 	return entries[max(len(entries)-maxRecent, 0):]
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

@@ -17,3 +17,4 @@ export const age = (seconds) => (seconds ? scaled(seconds, [[0.001, "ms"], [1, "
 
 // clock is in UTC, as the command line and the other members' consoles are.
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
+export const moment = (time) => `${new Date(time).toISOString().slice(0, 10)} ${clock(time)}`;

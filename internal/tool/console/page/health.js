@@ -1,16 +1,16 @@
-// The top of the page: the verdict, what is wrong, and the brokers.
+// The top of the page: the verdict, and what is wrong.
 
+import { link } from "./address.js";
 import { $, chosen, html, show } from "./dom.js";
-import { bytes, clock, count, plural } from "./format.js";
-import { isLate } from "./lanes.js";
+import { age, clock, count, plural } from "./format.js";
 
 export function showVerdict(level, text) {
   $("verdict").className = level;
-  show($("verdict"), text);
+  if ($("verdict").textContent !== text) $("verdict").textContent = text;
   document.title = `${text} · Tallylog`;
 }
 
-function verdictOf({ status: { value: status, problem: unheard }, cluster, group }) {
+function verdictOf({ status: { value: status, problem: unheard }, cluster, group, late }) {
   if (unheard) return ["bad", "The brokers' state is not known"];
   if (!status) return ["", "Asking the brokers…"];
   const voting = status.brokers.filter((b) => b.state === "voting").length;
@@ -19,56 +19,39 @@ function verdictOf({ status: { value: status, problem: unheard }, cluster, group
   if (status.spare_faults < 0) return ["bad", "Too few brokers are sound"];
   if (status.spare_faults === 0) return ["bad", "Cannot take another fault"];
   const spare = `take ${plural(status.spare_faults, "more fault")}`;
-  const late = new Map(status.late.map((g) => [g.group, g.lanes]));
-  const shown = group?.assignment.value?.lanes.filter(isLate).length;
-  if (shown) late.set(group.name, shown);
-  if (late.size) {
-    const lanes = [...late.values()].reduce((sum, n) => sum + n);
-    return ["warn", `${plural(lanes, "lane")} late in ${late.size > 1 ? plural(late.size, "group") : [...late.keys()][0]}; the cluster can ${spare}`];
+  if (late.length) {
+    const lanes = late.reduce((sum, g) => sum + g.lanes, 0);
+    return ["warn", `${plural(lanes, "lane")} late in ${late.length > 1 ? plural(late.length, "group") : late[0].group}; the cluster can ${spare}`];
   }
   if (group?.assignment.problem) return ["warn", `The group cannot be read; the cluster can ${spare}`];
   return status.problems.length ? ["warn", `Can ${spare}`] : ["good", `Healthy: can ${spare}`];
 }
 
-const problem = (level, subject, ...text) => html("li", { class: level }, html("b", {}, subject), ...text);
+const problem = (level, subject, text, action) => html("li", { class: level }, html("b", {}, subject), chosen(text), action);
 
 function brokerProblem({ kind, member, text }, lies) {
   const lie = kind === "lied" && lies?.find((l) => l.member === member);
-  if (!lie) return problem(member && kind !== "lied" ? "warn" : "bad", member ?? "cluster", chosen(text));
-  return problem("bad", member, chosen(`Evidence, checked here: broker ${lie.broker} ${lie.lie}.`),
-    html("a", { href: `evidence/${lie.broker}` }, "Download the proof"));
+  if (lie) return problem("bad", member, `Evidence, checked here: broker ${lie.broker} ${lie.lie}.`, html("a", { href: `evidence/${lie.broker}` }, "Download the proof"));
+  if (!member) return problem("bad", "cluster", text);
+  return problem(kind === "lied" || kind === "down" ? "bad" : "warn", member, text, link({ broker: member }, "Details"));
+}
+
+function lateProblem({ group, lanes, owned, worst }) {
+  const text = `${plural(lanes, "lane")} late${worst ? `, by up to ${age(worst.oldest)}` : ""}${owned < lanes ? `; ${count(lanes - owned)} with no worker` : ""}`;
+  return problem("warn", group, text, worst ? link({ group, lane: worst.lane }, `See lane ${worst.lane}`) : link({ group }, "See the group"));
 }
 
 function unanswered(subject, answer) {
-  if (!answer?.problem) return null;
-  return problem("warn", subject, chosen(`${answer.at ? `Last known at ${clock(answer.at)}` : "Not known"}: ${answer.problem}`));
-}
-
-function stores(all) {
-  const listed = all.filter((s) => s.state !== "unlisted");
-  const serving = listed.filter((s) => s.state === "serving").length;
-  const unlisted = all.length - listed.length;
-  return html("p", { class: "quiet", title: all.map((s) => `${s.address} ${s.state}`).join("\n") },
-    `${serving} of ${plural(listed.length, "store")} serving${unlisted ? ` · ${unlisted} unlisted` : ""}`);
-}
-
-function broker(b, leader) {
-  const level = b.lied || b.state === "unreachable" ? "bad" : b.sound ? "good" : "warn";
-  const figures = b.state !== "unreachable" && `block ${count(b.height)} · ${bytes(b.disk_free_bytes)} free`;
-  return html("article", { class: level, title: b.address },
-    html("h2", {}, chosen(b.member), b.lied && html("mark", { class: "bad" }, "lied"), b.id === leader && html("mark", {}, "leader")),
-    html("p", { class: "state" }, b.state, html("span", { class: "quiet" }, ` · broker ${b.id}`)),
-    html("p", { class: "quiet" }, b.problem ? chosen(b.problem) : figures),
-    b.stores.length > 0 && stores(b.stores));
+  return answer?.problem && problem("warn", subject, `${answer.at ? `Last known at ${clock(answer.at)}` : "Not known"}: ${answer.problem}`);
 }
 
 export function showHealth(view) {
-  const { status, cluster, group, lies } = view;
+  const { status, cluster, group, lies, late } = view;
   showVerdict(...verdictOf(view));
   show($("problems"),
-    ...(status.value?.problems ?? []).map((p) => brokerProblem(p, lies)),
+    ...(status.value?.problems ?? []).filter((p) => p.kind !== "late").map((p) => brokerProblem(p, lies)),
+    ...late.map(lateProblem),
     unanswered("brokers", status),
-    unanswered("lanes", group?.assignment) ?? unanswered("cluster", cluster),
+    unanswered("lanes", group?.assignment) || unanswered("cluster", cluster),
     cluster.value && !group && problem("warn", "lanes", "There is no such group, so there are no rates or lanes to show."));
-  show($("brokers"), ...(status.value?.brokers ?? []).map((b) => broker(b, status.value.leader)));
 }

@@ -1,54 +1,95 @@
-// Asks the console for its view once a second, and shows it.
+// Asks the console for its view once a second and at each change of address, and shows it.
 
+import { addressOf, go, place } from "./address.js";
+import { showBrokers } from "./brokers.js";
 import { showCharts } from "./charts.js";
+import { showDetails } from "./details.js";
 import { $, html, show } from "./dom.js";
+import { offerSearch } from "./find.js";
 import { clock } from "./format.js";
+import { groupOf } from "./group.js";
 import { showHealth, showVerdict } from "./health.js";
-import { showLanes } from "./lanes.js";
+import { showLists } from "./lists.js";
+import { showMaps } from "./maps.js";
 
 const period = 1000;
 const patience = 5000;
 
 let paused = false;
+let shown = null;
+let opener = null; // where the focus was before the panel took it
 
 function showView(view) {
-  const { cluster: { value: cluster }, group } = view;
+  shown = view;
+  const cluster = view.cluster.value;
+  const group = groupOf(view);
+  // A link must lead to the same group even after another has become the first.
+  if (view.group && !place().group) history.replaceState(null, "", addressOf({ group: view.group.name, ...place() }));
   show($("clock"), `${clock(view.now)} UTC`);
   show($("cluster"), cluster?.name);
   show($("groups"), ...(cluster?.groups ?? []).map((g) => html("option", { value: g.name }, `${g.name} (${g.topic})`)));
-  if (document.activeElement !== $("groups")) $("groups").value = group?.name;
+  if ($("groups").value !== place().group) $("groups").value = place().group;
   showHealth(view);
-  $("group").hidden = !group?.assignment.value;
-  $("group").classList.toggle("stale", Boolean(group?.assignment.problem));
-  if ($("group").hidden) return;
-  showCharts(group.samples, Date.parse(view.now));
-  showLanes(group, cluster.members);
+  if (paused) showVerdict("", "Paused");
+  showBrokers(view.status.value);
+  showDetails(view, group);
+  offerSearch(view, group);
+  const stale = Boolean(view.group?.assignment.problem);
+  $("group").hidden = !group;
+  $("group").classList.toggle("stale", stale);
+  $("about").classList.toggle("stale", stale && !place().broker);
+  if (!group) return;
+  showCharts(view.group.samples, Date.parse(view.now));
+  showMaps(group);
+  showLists(group, view.history);
 }
 
-async function fetchView() {
-  const response = await fetch(`view${location.search}`, { signal: AbortSignal.timeout(patience) });
+async function fetchView(search) {
+  const response = await fetch(`view${search}`, { signal: AbortSignal.timeout(patience) });
   if (!response.ok) throw new Error(response.statusText);
   return response.json();
 }
 
 async function update() {
-  const view = await fetchView().catch(() => null);
-  if (paused) return;
+  const { search } = location;
+  const view = await fetchView(search).catch(() => null);
+  if (search !== location.search) return;
   document.querySelector("main").classList.toggle("stale", !view);
-  if (view) showView(view);
-  else showVerdict("bad", "The console is not answering");
+  if (!view) showVerdict("bad", "The console is not answering");
+  else showView(paused && shown ? { ...shown, picked: view.picked } : view);
 }
 
-$("groups").addEventListener("change", () => {
-  location.search = new URLSearchParams({ group: $("groups").value });
+function pause(on) {
+  $("pause").ariaPressed = paused = on;
+  if (paused) showVerdict("", "Paused");
+}
+
+// The arrow keys stay with a map or menu. Whoever followed a link goes on from the panel, and comes back.
+function moveFocus(from) {
+  if (from.matches(".map, select")) return;
+  if (from.isConnected && !$("details").contains(from)) opener = from;
+  ($("details").hidden ? opener : $("details"))?.focus({ preventScroll: true });
+}
+
+addEventListener("popstate", () => {
+  const from = document.activeElement;
+  getSelection().removeAllRanges();
+  if (shown && shown.group?.name === place().group) showView({ ...shown, picked: null });
+  else pause(false);
+  $("about").scrollTop = 0;
+  moveFocus(from);
+  update();
 });
 
-$("pause").addEventListener("click", () => {
-  $("pause").ariaPressed = paused = !paused;
-  if (paused) showVerdict("", "Paused");
+addEventListener("keydown", (event) => {
+  if (event.key === "Escape" && !event.defaultPrevented && !$("details").hidden) go(addressOf({}));
 });
+
+$("groups").addEventListener("change", () => go(addressOf({ group: $("groups").value })));
+
+$("pause").addEventListener("click", () => pause(!paused));
 
 for (;;) {
-  await update().catch(reportError);
+  if (!paused || !shown?.picked) await update().catch(reportError);
   await new Promise((resolve) => setTimeout(resolve, period));
 }

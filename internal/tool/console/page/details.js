@@ -1,0 +1,99 @@
+// The panel about the one lane, worker, broker or store that the address names.
+
+import { addressOf, link, place } from "./address.js";
+import { brokerDetails, storeDetails } from "./brokers.js";
+import { $, chosen, facts, html, show } from "./dom.js";
+import { age, count, plural } from "./format.js";
+import { isLate, penaltyName, penaltyOf, waited, workerLink } from "./group.js";
+import { heldList, moveList, rejectedList } from "./lists.js";
+
+const missing = (title, why) => ({ title, level: "warn", why });
+const lateLanes = (worker) => `${count(worker.lanes.filter(isLate).length)} of its ${plural(worker.lanes.length, "lane")}`;
+
+function penalty(group, member) {
+  const p = penaltyOf(group, member);
+  return p && `${member}, ${penaltyName(p)}: ${p.reason}`;
+}
+
+function whyLane(group, lane, owner) {
+  if (!lane.lag) return "Every event is committed.";
+  if (!owner) return group.present ? "It waits for an owner." : "Nobody handles it, since the group has no workers.";
+  if (lane.trouble) return `Its owner's handler keeps failing at offset ${lane.committed}.`;
+  if (lane.moving) return `Its owner has been asked to hand it over (${lane.moving}).`;
+  if (!isLate(lane)) return "It is on time.";
+  return `Offset ${lane.committed} has waited ${age(lane.oldest)}. The owner reports no error, and is late in ${lateLanes(owner)}.`;
+}
+
+function laneDetails(group, number, picked) {
+  const lane = /^\d+$/.test(number) && group.lanes[Number(number)];
+  if (!lane) return missing(`Lane ${number}`, `Group ${group.name} has lanes 0 to ${group.lanes.length - 1}.`);
+  const owner = group.workers.get(lane.owner);
+  const flag = ` --lane ${lane.lane}`;
+  return {
+    title: `Lane ${lane.lane} of ${group.name}`,
+    beside: [lane.lane - 1, lane.lane + 1].filter((n) => group.lanes[n]).map((n) => link({ lane: n }, n < lane.lane ? `‹ ${n}` : `${n} ›`)),
+    level: isLate(lane) ? "bad" : lane.trouble ? "warn" : "good",
+    why: whyLane(group, lane, owner),
+    facts: facts({
+      Owner: workerLink(group, lane.owner),
+      "Last error": lane.trouble && html("span", { class: "trouble" }, chosen(lane.trouble)),
+      "Committed offset": `${lane.committed}`,
+      Lag: `${plural(lane.lag, "event")}; the lane ends at ${lane.committed + lane.lag}`,
+      Oldest: html("span", {}, waited(lane), html("span", { class: "quiet" }, ` · the stall age is ${group.stall_age}`)),
+      Epoch: `${lane.epoch}`,
+      Moving: lane.moving,
+      Penalty: penalty(group, owner?.member),
+      "Next event": lane.lag && html("code", {}, `tallylog consume ${group.topic} --lanes ${lane.lane} --offset ${lane.committed} -n 1`),
+    }),
+    lists: picked && { Moves: moveList(group, picked.moves, flag), "Rejected events": rejectedList(group, picked.rejected, flag) },
+  };
+}
+
+function whyWorker(worker) {
+  const failing = worker.lanes.filter((lane) => lane.trouble).length;
+  if (worker.gone) return "It is not in the group now.";
+  if (failing) return `Its handler keeps failing in ${plural(failing, "lane")}.`;
+  if (isLate(worker)) return `It is late in ${lateLanes(worker)}, and reports no error.`;
+  return worker.leaving ? "It is handing its lanes over, to leave." : "It is on time.";
+}
+
+function workerDetails(group, id, picked) {
+  if (!/^\d+$/.test(id)) return missing(`Worker ${id}`, "A worker's id is a number.");
+  const worker = group.workers.get(Number(id)) ?? { gone: true, lanes: [] };
+  const flag = ` --worker ${id}`;
+  return {
+    title: `Worker #${id} of ${group.name}`,
+    level: worker.gone ? "idle" : isLate(worker) ? "bad" : worker.lanes.some((lane) => lane.trouble) ? "warn" : "good",
+    why: whyWorker(worker),
+    facts: facts({
+      Member: worker.member, Name: worker.name && chosen(worker.name), Penalty: penalty(group, worker.member),
+      ...(!worker.gone && { Lanes: count(worker.lanes.length), Lag: plural(worker.lag, "event"), Oldest: waited(worker) }),
+    }),
+    lists: {
+      ...(!worker.gone && { Lanes: heldList(worker) }),
+      ...(picked && { Moves: moveList(group, picked.moves, flag), "Rejected events": rejectedList(group, picked.rejected, flag) }),
+    },
+  };
+}
+
+function detailsOf({ status: { value: status }, picked }, group) {
+  const { lane, worker, broker: member, store: address } = place();
+  if (lane) return group && laneDetails(group, lane, picked);
+  if (worker) return group && workerDetails(group, worker, picked);
+  if (!member || !status) return null;
+  const broker = status.brokers.find((b) => b.member === member);
+  if (!broker) return missing(`Broker of ${member}`, "The cluster has no such member.");
+  if (!address) return brokerDetails(status, broker);
+  const store = broker.stores.find((s) => s.address === address);
+  return store ? storeDetails(broker, store) : missing(`Store ${address}`, `It is neither listed by ${member} nor connected to its broker.`);
+}
+
+export function showDetails(view, group) {
+  const details = detailsOf(view, group);
+  $("details").hidden = !details;
+  if (!details) return;
+  show($("subject"), html("h2", {}, chosen(details.title)), ...(details.beside ?? []), html("a", { class: "close", href: addressOf({}) }, "Close"));
+  show($("about"),
+    html("div", {}, html("p", { class: `why ${details.level}` }, chosen(details.why)), details.facts),
+    ...Object.entries(details.lists || {}).map(([title, list]) => html("div", {}, html("h3", {}, title), html("div", { class: "list" }, ...list))));
+}

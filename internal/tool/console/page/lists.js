@@ -1,0 +1,78 @@
+// The tables of a group's members, lanes, workers, moves and rejected events.
+
+import { $, chosen, html, note, show, svg, table } from "./dom.js";
+import { clock, count, moment } from "./format.js";
+import { furthestFirst, isLate, laneLink, penaltyName, penaltyOf, total, waited, workerLink } from "./group.js";
+import { colourOf } from "./maps.js";
+
+const longestList = 50;
+const orderly = new Set(["balance", "leave", "release", "vacant"]);
+
+const trouble = (text) => text && html("div", { class: "trouble" }, chosen(text));
+
+function firstOf(all, columns, row, ifEmpty) {
+  return [
+    all.length > longestList && note(`The first ${longestList} of ${count(all.length)}. Search for any other.`),
+    table(columns, all.slice(0, longestList).map(row)) || note(ifEmpty),
+  ];
+}
+
+function memberRow(group, member) {
+  const workers = [...group.workers.values()].filter((w) => w.member === member && !w.gone);
+  const lanes = workers.flatMap((w) => w.lanes);
+  const penalty = penaltyOf(group, member);
+  const swatch = svg("svg", { class: "swatch" }, svg("rect", { width: "100%", height: "100%", fill: colourOf(group, member) }));
+  return [
+    html("span", {}, swatch, member, penalty && html("mark", { class: "warn" }, penaltyName(penalty)), trouble(penalty?.reason)),
+    count(workers.length), count(lanes.length), count(total(lanes).lag), waited(total(lanes)),
+  ];
+}
+
+const laneList = (lanes, heading, cell, ifEmpty) =>
+  firstOf(lanes.toSorted(furthestFirst), { Lane: "figure", Lag: "figure", Oldest: "figure", [heading]: "wide" },
+    (lane) => [laneLink(lane.lane), count(lane.lag), waited(lane), cell(lane)], ifEmpty);
+
+export const heldList = (worker) => laneList(worker.lanes, "Last error", (lane) => trouble(lane.trouble), "None.");
+
+const behindList = (group) =>
+  laneList(group.lanes.filter((lane) => lane.lag), "Owner", (lane) => html("span", {}, workerLink(group, lane.owner), trouble(lane.trouble)), "Every event is committed.");
+
+// Workers that are on time keep their places, or the list would never be still enough to read.
+function workerList(group) {
+  const lateness = (w) => (isLate(w) ? w.oldest : 0);
+  const workers = [...group.workers.values()].filter((w) => !w.gone).sort((a, b) => lateness(b) - lateness(a) || a.id - b.id);
+  return firstOf(workers, { Worker: "wide", Lanes: "figure", Lag: "figure", Oldest: "figure" },
+    (w) => [html("span", {}, workerLink(group, w.id), w.leaving && html("mark", {}, "leaving")), count(w.lanes.length), count(w.lag), waited(w)],
+    "The group has no workers.");
+}
+
+// A list of history says how far back it is whole, and which command gives the rest.
+function history({ entries, read, cut, from, problem }, command, columns, row) {
+  const some = cut ? `The newest ${count(entries.length)}` : from && `${entries.length ? "All" : "None"} since ${moment(from)}`;
+  return [
+    trouble(problem && `Not up to date: ${problem}`),
+    some && note(`${some}. For the rest: `, html("code", {}, `tallylog group ${command}`)),
+    table(columns, entries.map(row)) || (!some && note(read ? "None." : "Reading…")),
+  ];
+}
+
+const when = (time) => html("time", { title: moment(time) }, Date.now() - Date.parse(time) < 12 * 3600_000 ? clock(time) : moment(time));
+
+export const moveList = (group, moves, flag = "") =>
+  history(moves, `moves ${group.name}${flag}`, { Time: "", Lane: "figure", From: "wide half", To: "wide half", Cause: "" }, (m) => [
+    when(m.time), laneLink(m.lane), workerLink(group, m.previous, m.previous_member), workerLink(group, m.worker, m.member),
+    orderly.has(m.cause) ? m.cause : trouble(m.cause),
+  ]);
+
+export const rejectedList = (group, rejected, flag = "") =>
+  history(rejected, `rejected ${group.name}${flag}`, { Time: "", Lane: "figure", Offset: "figure", "Worker and reason": "wide" }, (r) => [
+    when(r.time), laneLink(r.lane), `${r.offset}`, html("span", {}, workerLink(group, r.worker, r.member), html("div", {}, chosen(r.reason))),
+  ]);
+
+export function showLists(group, { moves, rejected }) {
+  show($("members"), table({ Member: "wide", Workers: "figure", Lanes: "figure", Lag: "figure", Oldest: "figure" }, group.members.map((m) => memberRow(group, m))));
+  show($("behind"), ...behindList(group));
+  show($("workers"), ...workerList(group));
+  show($("moves"), ...moveList(group, moves));
+  show($("rejected"), ...rejectedList(group, rejected));
+}

@@ -1,0 +1,109 @@
+package console
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyway/tallylog"
+)
+
+// maxListed bounds a list of moves or rejections on the page.
+const maxListed = 200
+
+// view is all that the page shows.
+type view struct {
+	Now     time.Time                    `json:"now"`
+	Status  answer[tallylog.Status]      `json:"status"`
+	Cluster answer[tallylog.ClusterInfo] `json:"cluster"`
+	Lies    []lie                        `json:"lies"`
+	Late    []lateGroup                  `json:"late"`
+	// Group is nil if the cluster has none of the name asked for.
+	Group *group `json:"group"`
+	// History is the whole group's, and Picked that of the lane or worker asked for.
+	History lists `json:"history"`
+	Picked  lists `json:"picked"`
+}
+
+type lists struct {
+	Moves    list[move]                   `json:"moves"`
+	Rejected list[tallylog.RejectedEvent] `json:"rejected"`
+}
+
+// list has the newest entries first, and says what it may lack.
+type list[T any] struct {
+	Entries []T       `json:"entries"`
+	Read    bool      `json:"read"`
+	Cut     bool      `json:"cut"`
+	From    time.Time `json:"from,omitzero"`
+	Problem string    `json:"problem,omitempty"`
+}
+
+type move struct {
+	tallylog.LaneMove
+	PreviousMember string `json:"previous_member"`
+}
+
+// pick says whether an entry about a lane and some workers is wanted.
+type pick func(lane int, workers ...uint64) bool
+
+func pickAll(int, ...uint64) bool { return true }
+
+// view shows the named group, or else the first.
+func (c *Console) view(name string, picked pick) view {
+	c.mu.Lock()
+	v := view{Now: time.Now(), Status: c.status, Cluster: c.cluster, Lies: c.lies, Late: c.lateGroups(), Group: c.show(name)}
+	c.mu.Unlock()
+	if v.Group != nil {
+		v.History, v.Picked = v.Group.lists(pickAll), v.Group.lists(picked)
+	}
+	return v
+}
+
+// show returns a copy of a group. If that was not watched, it takes the place of the
+// group that was shown longest ago.
+func (c *Console) show(name string) *group {
+	names := c.groupNames()
+	if len(names) == 0 {
+		return nil
+	}
+	if name = cmp.Or(name, names[0]); !slices.Contains(names, name) {
+		return nil
+	}
+	g, ok := c.watched.Get(name)
+	if !ok {
+		g = &group{Name: name}
+		c.watched.Add(name, g)
+	}
+	return new(*g)
+}
+
+func (g *group) lists(picked pick) lists {
+	// A move names only its new owner's member.
+	members := map[uint64]string{}
+	for _, m := range g.moves.entries {
+		members[m.Worker] = m.Member
+	}
+	return lists{
+		Moves: newList(g.moves, func(m tallylog.LaneMove) (move, bool) {
+			return move{m, members[m.Previous]}, picked(m.Lane, m.Worker, m.Previous)
+		}),
+		Rejected: newList(g.rejected, func(r tallylog.RejectedEvent) (tallylog.RejectedEvent, bool) { return r, picked(r.Lane, r.Worker) }),
+	}
+}
+
+func newList[T, Listed any](r recent[T], convert func(T) (Listed, bool)) list[Listed] {
+	l := list[Listed]{Entries: []Listed{}, Read: !r.since.IsZero(), Cut: r.cut, From: r.from, Problem: r.problem}
+	for _, entry := range slices.Backward(r.entries) {
+		listed, wanted := convert(entry)
+		if !wanted {
+			continue
+		}
+		if len(l.Entries) == maxListed {
+			l.Cut = true
+			break
+		}
+		l.Entries = append(l.Entries, listed)
+	}
+	return l
+}
