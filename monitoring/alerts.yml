@@ -1,4 +1,4 @@
-# Prometheus alert rules for one member's broker, stores and relays, scraped as the job "tallylog".
+# Prometheus alert rules for one member's broker, stores, relays and gateways, scraped as the job "tallylog".
 groups:
   - name: tallylog
     rules:
@@ -99,7 +99,7 @@ groups:
           summary: "The store {{ $labels.store }} is slower than its siblings"
           runbook: docs/monitoring.md#tallylogstoreslow
       - alert: TallylogHistoryNotFilling
-        expr: tallylog_missing_blocks > 0 and tallylog_missing_blocks >= tallylog_missing_blocks offset 30m
+        expr: tallylog_missing_blocks >= tallylog_missing_blocks offset 30m and min_over_time(tallylog_missing_blocks[30m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} still lacks {{ $value }} blocks of history"
