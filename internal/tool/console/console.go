@@ -77,6 +77,7 @@ func (c *Console) Watch(ctx context.Context) {
 	rounds.Go(func() { every(ctx, period, c.forEachGroup(c.askLanes)) })
 	rounds.Go(func() { every(ctx, historyPeriod, c.forEachGroup(c.askHistory)) })
 	rounds.Go(func() { every(ctx, period, c.askUnwatched()) })
+	rounds.Go(func() { every(ctx, period, func(context.Context) { c.askOlder(ctx) }) }) // with a patience of its own
 	rounds.Wait()
 }
 
@@ -177,13 +178,16 @@ func (c *Console) groupNames() (names []string) {
 	return names
 }
 
+func (c *Console) watchedGroups() []*group {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.watched.Values()
+}
+
 func (c *Console) forEachGroup(ask func(context.Context, *group)) func(context.Context) {
 	return func(ctx context.Context) {
-		c.mu.Lock()
-		groups := c.watched.Values()
-		c.mu.Unlock()
 		var asking sync.WaitGroup
-		for _, g := range groups {
+		for _, g := range c.watchedGroups() {
 			asking.Go(func() { ask(ctx, g) })
 		}
 		asking.Wait()

@@ -134,10 +134,14 @@ func TestItShowsLanesHistoryAndEvidenceButNoPayload(t *testing.T) {
 		return g != nil && len(v.Lies) == 1 && len(v.History.Rejected.Entries) == 1 && len(v.History.Moves.Entries) > 0 &&
 			g.Lanes.Value != nil && g.Lanes.Value.Lanes[0].Lag == 0 && strings.Contains(g.Lanes.Value.Lanes[1].Trouble, markupTrouble)
 	})
+	eventually(t, "a search through all that is kept", func() bool {
+		rejected := c.view("", pickAll).History.Rejected
+		return rejected.From.IsZero() && len(rejected.Entries) == 1
+	})
 	if last := g.Samples[len(g.Samples)-1]; last.End != 2 || last.Committed != 1 {
 		t.Errorf("the last sample is %+v, want one of two events committed", last)
 	}
-	if move := g.moves.entries[0]; move.Member != "bank-1" || move.Cause != tallylog.CauseVacant {
+	if move := v.History.Moves.Entries[0]; move.Member != "bank-1" || move.Cause != tallylog.CauseVacant {
 		t.Errorf("the first move is %+v, want a vacant lane going to bank-1", move)
 	}
 	if body := get(c, "/view"); !strings.Contains(body, "bank-1") || strings.Contains(body, "secret") {
@@ -204,6 +208,7 @@ func TestAGroupThatIsMadeAgainHasNoneOfTheOldOnesHistory(t *testing.T) {
 		c.askCluster(t.Context())
 		c.forEachGroup(c.askLanes)(t.Context())
 		c.forEachGroup(c.askHistory)(t.Context())
+		c.askOlder(t.Context())
 		return c.view(tallytest.Group, pickAll)
 	}
 	send(t, cluster, tallytest.Topic, 0)

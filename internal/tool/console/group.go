@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
 )
 
 const (
-	// window is how far back charts go, and lists at first.
+	// window is how far back charts go.
 	window = 10 * time.Minute
 	// maxGone bounds the workers whose names are kept after they have gone.
 	maxGone = 1024
@@ -23,8 +22,10 @@ type group struct {
 	Lanes   answer[assignment] `json:"assignment"`
 	Samples []sample           `json:"samples"`
 
-	moves    recent[tallylog.LaneMove]
-	rejected recent[tallylog.RejectedEvent]
+	moves         recent[tallylog.LaneMove]
+	rejected      recent[tallylog.RejectedEvent]
+	olderMoves    older[tallylog.LaneMove]
+	olderRejected older[tallylog.RejectedEvent]
 }
 
 type assignment struct {
@@ -120,22 +121,23 @@ func withSample(samples []sample, info *tallylog.GroupInfo, now time.Time) []sam
 	return append(slices.DeleteFunc(slices.Clone(samples), expired), s)
 }
 
-func (c *Console) askHistory(ctx context.Context, g *group) {
+// snapshot returns a copy of g, and the brokers' time, which entries bear.
+func (c *Console) snapshot(g *group) (group, time.Time) {
 	c.mu.Lock()
-	moves, rejected, described, now := g.moves, g.rejected, g.Lanes.Value != nil, time.Now()
+	defer c.mu.Unlock()
 	if status := c.status.Value; status != nil {
-		now = now.Add(status.ClockAhead()) // entries bear the brokers' time
+		return *g, time.Now().Add(status.ClockAhead())
 	}
-	c.mu.Unlock()
-	if !described {
+	return *g, time.Now()
+}
+
+func (c *Console) askHistory(ctx context.Context, g *group) {
+	known, now := c.snapshot(g)
+	if known.Lanes.Value == nil {
 		return // it could not tell if the group were made again meanwhile
 	}
-	var reading sync.WaitGroup
-	reading.Go(func() {
-		moves = moves.update(ctx, history[tallylog.LaneMove]{g.Name, c.client.Moves, func(m tallylog.LaneMove) time.Time { return m.Time }}, now)
-	})
-	rejected = rejected.update(ctx, history[tallylog.RejectedEvent]{g.Name, c.client.Rejected, func(r tallylog.RejectedEvent) time.Time { return r.Time }}, now)
-	reading.Wait()
+	moves := known.moves.update(ctx, history[tallylog.LaneMove]{g.Name, c.client.Moves, moveTime}, now)
+	rejected := known.rejected.update(ctx, history[tallylog.RejectedEvent]{g.Name, c.client.Rejected, rejectionTime}, now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	g.moves, g.rejected = moves, rejected

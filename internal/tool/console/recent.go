@@ -16,10 +16,6 @@ const (
 	overlap = 10 * time.Second
 )
 
-// reaches are how far back successive searches go, before a last one through all that is
-// kept. A search reads every commit on its way, so on a busy topic only the first may finish.
-var reaches = []time.Duration{2 * time.Hour, 24 * time.Hour}
-
 // recent is the newest entries of one kind in a group's history, oldest first.
 type recent[T any] struct {
 	entries []T
@@ -28,8 +24,6 @@ type recent[T any] struct {
 	problem string
 	// Every entry between from and since has been seen. A zero from stands for the oldest kept.
 	from, since time.Time
-	// searches counts those for older entries that need not be made again.
-	searches int
 }
 
 // history is one kind of entry of one group.
@@ -39,24 +33,15 @@ type history[T any] struct {
 	timeOf func(T) time.Time
 }
 
-// update adds the entries that are new, and then looks further back if it has yet to.
+func moveTime(m tallylog.LaneMove) time.Time           { return m.Time }
+func rejectionTime(r tallylog.RejectedEvent) time.Time { return r.Time }
+
+// update adds the entries that are new. At first, and after a long outage, it starts from now.
 func (r recent[T]) update(ctx context.Context, h history[T], now time.Time) recent[T] {
-	if floor := now.Add(-window); r.since.Before(floor) {
-		r.from, r.since, r.searches = floor, floor, 0
+	if r.since.Before(now.Add(-window)) {
+		r.from, r.since = now.Add(-overlap), now.Add(-overlap)
 	}
-	if r = r.readOn(ctx, h, now); r.problem != "" || r.cut || r.searches > len(reaches) {
-		return r
-	}
-	longer := recent[T]{searches: r.searches + 1}
-	if r.searches < len(reaches) {
-		longer.from = now.Add(-reaches[r.searches])
-		longer.since = longer.from
-	}
-	if longer = longer.readOn(ctx, h, now); longer.problem == "" {
-		return longer
-	}
-	r.searches = len(reaches) + 1
-	return r
+	return r.readOn(ctx, h, now)
 }
 
 // readOn goes on from where the last read got, even if that one failed part way. Entries
@@ -76,10 +61,14 @@ func (r recent[T]) readOn(ctx context.Context, h history[T], now time.Time) rece
 		r.since = settled
 	}
 	if len(fresh) > 0 {
-		kept := slices.DeleteFunc(slices.Clone(r.entries), func(e T) bool { return !h.timeOf(e).Before(since) })
-		r.entries = r.newest(append(kept, fresh...))
+		r.entries = r.newest(slices.Concat(r.entries[:countBefore(r.entries, since, h.timeOf)], fresh))
 	}
 	return r
+}
+
+func countBefore[T any](entries []T, at time.Time, timeOf func(T) time.Time) int {
+	n, _ := slices.BinarySearchFunc(entries, at, func(e T, at time.Time) int { return timeOf(e).Compare(at) })
+	return n
 }
 
 func (r *recent[T]) newest(entries []T) []T {

@@ -18,10 +18,11 @@ type entry struct {
 	time   time.Time
 }
 
-// historyOf fails after it has yielded limit entries.
+// historyOf fails each read that has yielded limit entries.
 func historyOf(all []entry, limit int) history[entry] {
 	read := func(_ context.Context, filter tallylog.HistoryFilter) iter.Seq2[entry, error] {
 		return func(yield func(entry, error) bool) {
+			limit := limit
 			for _, e := range all {
 				if e.time.Before(filter.Since) {
 					continue
@@ -61,33 +62,42 @@ func TestRecentEntriesAreListedOnceHoweverReadsFail(t *testing.T) {
 	})
 }
 
+// watchFor runs both kinds of read for some minutes, and returns what is then listed.
+func watchFor(t *testing.T, minutes int, h history[entry], r *recent[entry], o *older[entry], now time.Time) recent[entry] {
+	for range minutes {
+		*r = r.update(t.Context(), h, now)
+		*o = o.search(t.Context(), h, *r, now)
+		now = now.Add(time.Minute)
+	}
+	return o.before(*r, h.timeOf)
+}
+
 func TestOldEntriesAreListedAsFarBackAsASearchCanFinish(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	all := []entry{{0, now.AddDate(0, 0, -6)}, {1, now.Add(-5 * time.Hour)}, {2, now.Add(-11 * time.Minute)}}
-	for _, c := range []struct {
-		limit, want int
-		from        time.Time
-	}{{0, 0, now.Add(-window)}, {1, 1, now.Add(-reaches[0])}, {3, 2, now.Add(-reaches[1])}, {6, 3, time.Time{}}} {
-		var list recent[entry]
-		h := historyOf(all, c.limit)
-		for range 10 {
-			list = list.update(t.Context(), h, now)
+	all := []entry{{0, now.AddDate(0, 0, -6)}, {1, now.Add(-5 * time.Hour)}, {2, now.Add(-11 * time.Minute)}, {3, now.Add(-overlap)}}
+	for limit := 1; limit <= len(all); limit++ {
+		list := watchFor(t, 10, historyOf(all, limit), new(recent[entry]), new(older[entry]), now)
+		unlisted := len(all) - limit
+		if !slices.Equal(list.entries, all[unlisted:]) || list.problem != "" {
+			t.Errorf("listed %v (%s), want %v", list.entries, list.problem, all[unlisted:])
 		}
-		if want := all[len(all)-c.want:]; !slices.Equal(list.entries, want) || !list.from.Equal(c.from) || list.problem != "" {
-			t.Errorf("listed %v from %v (%s), want %v from %v", list.entries, list.from, list.problem, want, c.from)
+		if list.from.IsZero() != (unlisted == 0) || countBefore(all, list.from, historyOf(nil, 0).timeOf) != unlisted {
+			t.Errorf("with %d unlisted, it claims to be whole from %v", unlisted, list.from)
 		}
 	}
 }
 
 func TestEntriesOfALongOutageAreListedAfterIt(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	var list recent[entry]
-	for range 10 {
-		list = list.update(t.Context(), historyOf(nil, 0), now)
+	all := []entry{{0, now}, {1, now.Add(20 * time.Minute)}}
+	var r recent[entry]
+	var o older[entry]
+	watchFor(t, 10, historyOf(all[:1], 1), &r, &o, now)
+	if list := watchFor(t, 5, historyOf(all, 0), &r, &o, now.Add(time.Hour)); list.from.Before(all[1].time) {
+		t.Errorf("while searches fail, it claims to be whole from %v", list.from)
 	}
-	missed := []entry{{0, now.Add(time.Minute)}}
-	if list = list.update(t.Context(), historyOf(missed, 1), now.Add(time.Hour)); !slices.Equal(list.entries, missed) {
-		t.Errorf("listed %v, want %v", list.entries, missed)
+	if list := watchFor(t, 10, historyOf(all, 2), &r, &o, now.Add(65*time.Minute)); !slices.Equal(list.entries, all) {
+		t.Errorf("listed %v, want %v", list.entries, all)
 	}
 }
 

@@ -54,8 +54,9 @@ func (c *Console) view(name string, picked pick) view {
 	c.mu.Lock()
 	v := view{Now: time.Now(), Status: c.status, Cluster: c.cluster, Lies: c.lies, Late: c.lateGroups(), Group: c.show(name)}
 	c.mu.Unlock()
-	if v.Group != nil {
-		v.History, v.Picked = v.Group.lists(pickAll), v.Group.lists(picked)
+	if g := v.Group; g != nil {
+		moves, rejected := g.olderMoves.before(g.moves, moveTime), g.olderRejected.before(g.rejected, rejectionTime)
+		v.History, v.Picked = newLists(moves, rejected, pickAll), newLists(moves, rejected, picked)
 	}
 	return v
 }
@@ -78,17 +79,17 @@ func (c *Console) show(name string) *group {
 	return new(*g)
 }
 
-func (g *group) lists(picked pick) lists {
+func newLists(moves recent[tallylog.LaneMove], rejected recent[tallylog.RejectedEvent], picked pick) lists {
 	// A move names only its new owner's member.
 	members := map[uint64]string{}
-	for _, m := range g.moves.entries {
+	for _, m := range moves.entries {
 		members[m.Worker] = m.Member
 	}
 	return lists{
-		Moves: newList(g.moves, func(m tallylog.LaneMove) (move, bool) {
+		Moves: newList(moves, func(m tallylog.LaneMove) (move, bool) {
 			return move{m, members[m.Previous]}, picked(m.Lane, m.Worker, m.Previous)
 		}),
-		Rejected: newList(g.rejected, func(r tallylog.RejectedEvent) (tallylog.RejectedEvent, bool) { return r, picked(r.Lane, r.Worker) }),
+		Rejected: newList(rejected, func(r tallylog.RejectedEvent) (tallylog.RejectedEvent, bool) { return r, picked(r.Lane, r.Worker) }),
 	}
 }
 

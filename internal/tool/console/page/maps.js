@@ -42,7 +42,7 @@ export function showMaps(latest) {
   showMap($("by-lag"), lagLevel, (level) => ({ "data-lag": level }));
   const lane = group.lanes[pointed];
   if (lane) show($("lane"), `Lane ${lane.lane}: ${plural(lane.lag, "event")}, ${age(lane.oldest)} · `, workerLink(group, lane.owner));
-  else show($("lane"), `${plural(group.lanes.length, "lane")}, ${columns()} to a row. Choose one for its details.`);
+  else show($("lane"), `${plural(group.lanes.length, "lane")}, ${columns()} to a row. Choose any.`);
 }
 
 function laneAt({ currentTarget: map, clientX, clientY }) {
