@@ -13,6 +13,7 @@ type GroupInfo struct {
 	// ID tells the group from any that had its name before. It is 0 for those of the cluster file.
 	ID uint64
 	// Version rises whenever the workers change, or a lane's Owner, Epoch or Moving.
+	// Under the first rules it may miss a change.
 	Version   uint64
 	Lanes     []GroupLane
 	Workers   []GroupWorker

@@ -47,6 +47,8 @@ Nothing is counted for each event. Execution sums up lanes and groups once a sec
 
 A fixed default port would clash wherever two servers share a machine, and no default would leave most brokers unwatched. So it is the server's own port plus 50. Prometheus 2.34 loaded all 16 rules against a `dev` cluster; with three brokers stopped, a short certificate and a stopped group, the seven that should were pending or firing. The other nine were only evaluated.
 
+Prometheus 2.42 later scraped seven voters, 14 stores and seven relays, and found series for all 22 metrics that the 20 rules name. Reading the rules against those series showed one fault: `TallylogHistoryNotFilling` compared a gap with that of 30 minutes before, which is usually none, so any new gap raised it at once. The gap must now have lasted throughout.
+
 ### Stopping in good order
 
 I expected to need a drain: tell producers to leave, and wait for what is in flight. But a producer resends through another relay as soon as its connection closes, which is one handshake and one trip, and a drain would add a trip before that. Consumers do the same. So SIGTERM only hands over the lead, which took 3.4 and 4.1 ms in the two logs I read.
@@ -173,7 +175,25 @@ There is no login, though the console later came to [ask the kernel who is calli
 - The first screenshot said "Healthy" from the brokers alone, and would have said so with every lane late. The verdict now counts late lanes.
 - The age chart saw-tooths between 0 and 0.5 s under steady load, since the group keeps ages to half a second. That is why the map's first step is 1 s, and the docs say so.
 
-`docs/console.png` is of a lab run with a forging broker, 20 joins and 20 departures a minute and two bursts, plus one extra worker written to reject some events and then fail for 10 s.
+`docs/console.png` is of `tallylog dev --stores 2` with one store killed, and workers written to fail in two lanes.
+
+### Finding one lane, worker or store
+
+The first page could not answer "why is lane 137 late?". It had hovering only, and at 4,096 lanes the 2 px gaps between squares were wider than the map.
+
+| Question | Rejected | Why | Chosen |
+|---|---|---|---|
+| How is a map drawn? | An element a lane | 8,192 nodes to compare each second | One SVG path a colour. A press is turned into a lane by its place |
+| Where do details go? | Above the maps, or beside them | The map moves under the finger, or is covered at 1,024 px | A panel at the foot of the screen |
+| Where do one lane's moves come from? | A query for each visitor | Visitors would add load | 16,384 are kept, and filtered for the address. The old 1,024 did not hold one grant of 4,096 lanes |
+| How does selected text survive? | Changing only the nodes that differ | A selected age differs every second, and rows move | That part of the page holds still, with a dashed outline |
+| How is a group with a long stall age seen to be late? | A new field in the brokers' status | Brokers of the last release would not send it | One unwatched group is described each second |
+
+Rejections from before the console started were shown as "None". Nothing indexes them, so a search reads every commit on its way. I first gave the searches the 5 s of an ordinary round. On a machine at a load of 230, a cluster with 12 minutes of history at 300 events/s then never got past the first 10 minutes. They now run apart, one at a time, through 10 minutes, 2 hours, a day and everything, with a minute each. The page says since when a list is whole.
+
+The first look at stores showed those of a dead broker in red, as "not connected". Nobody knows their state, so they are grey.
+
+The browser tests press real coordinates, and a live page may move between measuring and pressing. So they pause the page in the same step in which they see the state that they wait for.
 
 ### Shipping
 
