@@ -149,16 +149,12 @@ func (r *consumption) ended(ctx context.Context, err error) error {
 }
 
 func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, error) {
+	if r.app.json {
+		return topicLines(records, epoch, len(r.ranges))
+	}
 	var text bytes.Buffer
-	encoder := newEncoder(&text)
 	for i := range records {
 		record := &records[i]
-		if r.app.json {
-			if err := encoder.Encode(newTopicLine(record, epoch, len(r.ranges))); err != nil {
-				return nil, err
-			}
-			continue
-		}
 		if record.Err != nil {
 			note("lane %d, offset %d, from %s: %v", record.Lane, record.Offset, record.Member, record.Err)
 			continue

@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"bytes"
+	"slices"
 	"time"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog"
 )
@@ -57,6 +61,29 @@ func newTopicLine(r *tallylog.Record, epoch *uint64, lanes int) *recordLine {
 	line := newRecordLine(r, epoch)
 	line.Pinned = r.Key != nil && r.Lane != tallylog.LaneOfKey(r.Key, lanes)
 	return line
+}
+
+// topicLines encodes events on several cores, since that takes longer than fetching and checking them.
+func topicLines(records []tallylog.Record, epoch *uint64, lanes int) ([]byte, error) {
+	const perPart = 64
+	parts := slices.Collect(slices.Chunk(records, perPart))
+	texts := make([][]byte, len(parts))
+	var encoding errgroup.Group
+	for i, part := range parts {
+		encoding.Go(func() (err error) {
+			var text bytes.Buffer
+			encoder := newEncoder(&text)
+			for j := 0; j < len(part) && err == nil; j++ {
+				err = encoder.Encode(newTopicLine(&part[j], epoch, lanes))
+			}
+			texts[i] = text.Bytes()
+			return err
+		})
+	}
+	if err := encoding.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(texts...), nil
 }
 
 func textOrBinary(b []byte) (text any, binary []byte) {

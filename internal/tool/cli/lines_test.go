@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"reflect"
@@ -75,4 +76,18 @@ func FuzzProduceReadsWhatConsumePrints(f *testing.F) {
 			t.Errorf("%s became %+v, error %v", &text, got, err)
 		}
 	})
+}
+
+func TestALongBatchIsPrintedAsJSONInOrder(t *testing.T) {
+	records := make([]tallylog.Record, 1000)
+	var want bytes.Buffer
+	for i := range records {
+		records[i] = tallylog.Record{Offset: uint64(i), Value: []byte("pay")}
+		if err := newEncoder(&want).Encode(newRecordLine(&records[i], nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, err := topicLines(records, nil, 1); err != nil || !bytes.Equal(got, want.Bytes()) {
+		t.Errorf("got %d bytes, want %d: %v", len(got), want.Len(), err)
+	}
 }
