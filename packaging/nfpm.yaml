@@ -3,16 +3,19 @@ name: tallylog
 version: ${VERSION}
 arch: ${ARCH}
 section: net
-maintainer: Tallylog maintainers
+maintainer: ${MAINTAINER}
 description: |
   Message log whose consumer groups keep working when brokers lie
-  One program is the broker, the store, the relay, the gateway, the command-line client and the console.
+  One program is the broker, the store, the relay, the gateway, the
+  command-line client and the console.
 contents:
   - { src: "${STAGE}/tallylog", dst: /usr/bin/tallylog, expand: true }
   - { src: "${STAGE}/completions/tallylog.bash", dst: /usr/share/bash-completion/completions/tallylog, expand: true }
   - { src: "${STAGE}/completions/tallylog.zsh", dst: /usr/share/zsh/vendor-completions/_tallylog, expand: true }
   - { src: "${STAGE}/completions/tallylog.fish", dst: /usr/share/fish/vendor_completions.d/tallylog.fish, expand: true }
   - { src: "*.md", dst: /usr/share/doc/tallylog/ }
+  - { src: "${STAGE}/changelog.Debian.gz", dst: /usr/share/doc/tallylog/changelog.Debian.gz, expand: true }
+  - { src: packaging/debian/copyright, dst: /usr/share/doc/tallylog/copyright }
   - { src: docs/, dst: /usr/share/doc/tallylog/docs/ }
   - { src: monitoring/, dst: /usr/share/doc/tallylog/monitoring/ }
   - { src: packaging/debian/*.service, dst: /lib/systemd/system/ }

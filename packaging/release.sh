@@ -11,14 +11,21 @@ trap 'rm -rf "$work"' EXIT
 cd "$root"
 
 GOBIN=$work go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
-build() { CGO_ENABLED=0 go build -trimpath -buildvcs=true -o "$1" ./cmd/tallylog; }
+build() { CGO_ENABLED=0 go build -trimpath -buildvcs=true -ldflags=-s -o "$1" ./cmd/tallylog; }
 
 # Go derives the version from the git tag or commit. Every file is named by what it stamped.
 build "$work/native"
 VERSION=$(go version -m "$work/native" | awk '$1 == "mod" { print substr($3, 2) }')
 [[ $VERSION == [0-9]* ]] || { echo "Go stamped no version: build in a clone, not in a git worktree" >&2; exit 1; }
 SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
-export VERSION SOURCE_DATE_EPOCH
+# Debian demands an address, and the project has none that takes mail.
+MAINTAINER=${MAINTAINER:-Tallylog maintainers <tallyway@users.noreply.github.com>}
+export VERSION SOURCE_DATE_EPOCH MAINTAINER
+
+debian_changelog() {
+  printf 'tallylog (%s) unstable; urgency=medium\n\n  * See CHANGELOG.md.\n\n -- %s  %s\n' \
+    "${VERSION/-/\~}" "$MAINTAINER" "$(git log -1 --format=%cD)" | gzip -9n
+}
 
 files=()
 for os in linux darwin; do
@@ -34,6 +41,7 @@ for os in linux darwin; do
     tar -C "$work" --owner=0 --group=0 --numeric-owner -czf "$out/$name.tar.gz" "$name"
     files+=("$name.tar.gz")
     if [ $os = linux ]; then
+      debian_changelog > "$stage/changelog.Debian.gz"
       STAGE=$stage ARCH=$arch "$work/nfpm" package --config packaging/nfpm.yaml --target "$out/$name.deb" > /dev/null
       files+=("$name.deb")
     fi

@@ -107,6 +107,7 @@ func TestRelease(t *testing.T) {
 	t.Run("package", func(t *testing.T) {
 		s := with(t)
 		s.do(`dpkg-deb --raw-extract "$DIST"/*_linux_$ARCH.deb root; test -s root/usr/share/doc/tallylog/monitoring/alerts.yml`)
+		s.do(`lintian --fail-on error --suppress-tags statically-linked-binary "$DIST"/*_linux_$ARCH.deb`)
 		if os.Geteuid() == 0 { // only root can give folders away
 			s.do(`mkdir root/etc; DPKG_ROOT=$ROOT root/DEBIAN/postinst configure`)
 			if got, want := s.do(`stat -c %a:%u root/var/lib/tallylog`), s.do(`awk -F: '/^tallylog-broker:/ { print "700:" $3 }' root/etc/passwd`); got != want {
