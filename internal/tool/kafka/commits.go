@@ -32,6 +32,10 @@ func (c call) offsetCommit(ctx context.Context, q *kmsg.OffsetCommitRequest, r *
 			}
 		}
 	}
+	if member.Crawls() {
+		c.warn("a consumer commits after each event, so it handles only one for each block: in kafka-go, set CommitInterval",
+			"client", c.caller.ClientID, "from", c.origin, "group", q.Group)
+	}
 	// The client's heartbeats queue behind this request, so the wait must not expire it.
 	ctx, cancel := context.WithTimeout(ctx, member.Timeout/2)
 	defer cancel()

@@ -1,15 +1,20 @@
 package kafka_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	kafkago "github.com/segmentio/kafka-go"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -48,6 +53,34 @@ func TestKafkaGoDefaultWriterLosesOnlyWhatIsRefused(t *testing.T) {
 	must(0, writer.Close())(t)
 	eventually(t, "all are stored", func() bool { return len(r.stored()) >= len(want) })
 	r.wantStored(want...)
+}
+
+// advice counts the lines of a log that name kafka-go's setting.
+type advice struct{ atomic.Int32 }
+
+func (a *advice) Write(line []byte) (int, error) {
+	a.Add(int32(bytes.Count(line, []byte("CommitInterval"))))
+	return len(line), nil
+}
+
+func TestKafkaGoDefaultReaderCommitsEachEventAndIsToldWhyItIsSlow(t *testing.T) {
+	t.Parallel()
+	const events = 120
+	var advised advice
+	r := newRig(t, tallytest.Config{Lanes: 1}, func(r *rig) { r.config.Log = slog.New(slog.NewTextHandler(&advised, nil)) })
+	p := must(r.client.OpenProducer(t.Context(), ""))(t)
+	must(p.Send(t.Context(), nil, slices.Repeat([]tallylog.Event{{Topic: topic}}, events)...))(t)
+	must(0, p.Close(t.Context()))(t)
+	reader := kafkago.NewReader(kafkago.ReaderConfig{Brokers: []string{r.address}, GroupID: group, Topic: topic, MaxWait: time.Second})
+	defer func() { _ = reader.Close() }() // it never fails
+	for i := range events {
+		if m := must(reader.ReadMessage(t.Context()))(t); m.Offset != int64(i) || i < 90 && advised.Load() != 0 {
+			t.Fatalf("event %d has offset %d, after %d warnings", i, m.Offset, advised.Load())
+		}
+	}
+	if committed := r.group().Lanes[0].Committed; committed != events || advised.Load() != 1 {
+		t.Errorf("%d are committed, after %d warnings", committed, advised.Load())
+	}
 }
 
 // kafkaGoTransport is like the default, which tests would share.

@@ -39,6 +39,9 @@ type Consumer struct {
 	generation      int32
 	hushed          time.Time // until then it is given no new lane
 
+	// singles counts commits of one event that left others waiting, since the last of more.
+	singles atomic.Int64
+
 	expiry   *time.Timer
 	unwatch  func() bool
 	lastBeat time.Time
