@@ -17,6 +17,8 @@ const (
 	maxBuffered = channel.ProducerBuffer
 	// fullBytes is the size at which a batch goes without waiting for the pace.
 	fullBytes = 128 << 10
+	// maxCorked is the longest that a cork keeps an event back.
+	maxCorked = 5 * time.Millisecond
 )
 
 // Batch is events that share one outcome.
@@ -79,6 +81,7 @@ type buffer struct {
 	newest  *Batch   // which may be sealed or finished by now
 	bytes   int      // of these and those in flight
 	awaited bool     // the producer will look again without being woken
+	corked  bool
 	room    chan struct{}
 	err     error
 	// The last batch's size is the guess for the next one's.
@@ -184,6 +187,25 @@ func (bf *buffer) take(due bool) *Batch {
 	bf.batches[0], bf.batches = nil, bf.batches[1:]
 	bf.lastBytes, bf.lastEvents = b.size, len(b.lanes)
 	return b
+}
+
+func (bf *buffer) cork(corked bool) {
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	if bf.corked && !corked {
+		bf.wake()
+	}
+	bf.corked = corked
+}
+
+// corkedFor is how much longer a cork may keep the oldest batch back.
+func (bf *buffer) corkedFor() time.Duration {
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	if !bf.corked || len(bf.batches) == 0 {
+		return 0
+	}
+	return maxCorked - bf.now().Sub(bf.batches[0].added.Since)
 }
 
 func (bf *buffer) release(b *Batch) {

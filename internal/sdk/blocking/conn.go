@@ -4,6 +4,7 @@ package blocking
 
 import (
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/client/query"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -24,9 +25,13 @@ type Conn struct {
 	done    chan struct{}
 }
 
-// Of returns the Conn of a *tallylog.Client. That package sets it, so that this module's
-// tools can make calls which its users are not offered.
-var Of func(client any) *Conn
+// The public package sets these, so that this module's tools can make calls which its users are not offered.
+var (
+	// Of returns the Conn of a *tallylog.Client.
+	Of func(client any) *Conn
+	// ProducerOf returns the core of a *tallylog.Producer.
+	ProducerOf func(p any) *producer.Producer
+)
 
 // Dial connects in the background. Both dial and lied may be nil.
 func Dial(on *loop.System, profile *config.Profile, dial transport.DialFunc, lied func(wire.MemberID)) *Conn {

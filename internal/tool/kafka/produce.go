@@ -125,6 +125,9 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg
 			batches = append(batches, b)
 		}
 	}
+	for _, b := range batches {
+		b.receipt.Push()
+	}
 	return r, batches
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // Receipt is the outcome of one batch, to come.
@@ -13,6 +14,14 @@ type Receipt struct {
 	count   int               // of the batch's records
 	earlier *search           // for those of its first records that were sent before, if any
 	rest    *tallylog.Pending // for the others, if any
+}
+
+// Push sends the batch on. Until then it waits a few milliseconds for the rest
+// of its request, so that they share a signature and a block.
+func (r Receipt) Push() {
+	if r.session != nil {
+		blocking.ProducerOf(r.session.producer).Uncork()
+	}
 }
 
 // Wait returns the offset of the batch's first record, once all are stored.

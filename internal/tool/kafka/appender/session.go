@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 )
 
@@ -139,6 +140,7 @@ func (s *session) send(ctx context.Context, events []tallylog.Event, h *history)
 		next.newest = max(next.newest, newestOf(events))
 		s.encoded = next.appendTo(s.encoded[:0])
 	}
+	blocking.ProducerOf(s.producer).Cork() // until Receipt.Push
 	pending, err := s.producer.Send(ctx, s.encoded, events...)
 	if err != nil {
 		// Unless the fault is this send's own, the session has ended.
