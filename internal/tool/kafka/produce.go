@@ -111,6 +111,8 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg
 	decoder := records.Decoder{Budget: maxDecompressed}
 	if q.Acks == 0 {
 		decoder.Skip = c.discard
+	} else if refusal == nil {
+		c.appender.Prepare(ctx, c.startsIn(q))
 	}
 	for _, t := range q.Topics {
 		answers := make([]kmsg.ProduceResponseTopicPartition, len(t.Partitions))
@@ -129,6 +131,20 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg
 		b.receipt.Push()
 	}
 	return r, batches
+}
+
+// startsIn returns those of a request's batches that are their producer's first in a lane.
+func (c call) startsIn(q *kmsg.ProduceRequest) (starts []appender.Start) {
+	for _, t := range q.Topics {
+		known := c.catalog.known(t.Topic)
+		for _, p := range t.Partitions {
+			n := records.NumberingOf(p.Records)
+			if n.ProducerID >= 0 && n.Sequence == 0 && known != nil && p.Partition >= 0 && int(p.Partition) < known.lanes {
+				starts = append(starts, appender.Start{Numbering: n, Topic: t.Topic, Lane: int(p.Partition)})
+			}
+		}
+	}
+	return starts
 }
 
 func checkProduce(q *kmsg.ProduceRequest) error {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyway/tallylog"
@@ -31,6 +32,8 @@ const (
 	namePrefix = "kafka."
 	// maxSlots bounds the names used, since the cluster keeps each for good.
 	maxSlots = 2048
+	// openAtOnce is how many sessions are opened at a time.
+	openAtOnce = 64
 	// idleAfter is when a slot's session closes.
 	idleAfter = 2 * time.Minute
 )
@@ -93,6 +96,37 @@ func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error)
 	}
 }
 
+// Start is an idempotent producer's first batch in a lane.
+type Start struct {
+	records.Numbering
+	Topic string
+	Lane  int
+}
+
+// Prepare opens side by side the sessions that some batches will need, which Append would open
+// one after another. It leaves every failure, and every producer that may be forgotten, to Append.
+func (a *Appender) Prepare(ctx context.Context, starts []Start) {
+	if len(starts) < 2 || a.load(ctx) != nil {
+		return
+	}
+	unnamed := map[owner]records.Batch{}
+	a.mu.Lock()
+	for _, s := range starts {
+		// With no timestamp, it counts as older than any horizon.
+		b := records.Batch{Numbering: s.Numbering, Events: []tallylog.Event{{Topic: s.Topic, Lane: &s.Lane}}}
+		if o := ownerOf(b); a.owners[o] == nil && !a.memory.mayHaveForgotten(b) {
+			unnamed[o] = b
+		}
+	}
+	a.mu.Unlock()
+	var opening errgroup.Group
+	opening.SetLimit(openAtOnce)
+	for _, b := range unnamed {
+		opening.Go(func() error { return a.inSession(ctx, b, func(*session) error { return nil }) })
+	}
+	_ = opening.Wait()
+}
+
 // AppendInParts is Append for any number of events that will not be retried. Other events
 // may fall between the parts, so the receipt's offset is the last part's.
 func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (r Receipt, err error) {
@@ -121,26 +155,35 @@ func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (
 	return r, err
 }
 
-func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (Receipt, error) {
+func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, err error) {
+	err = a.inSession(ctx, b, func(s *session) (err error) {
+		r, err = s.appendOnce(ctx, b, a.finder)
+		return err
+	})
+	return r, err
+}
+
+// inSession calls f with sole use of the session of a batch's owner, which it opens if need be.
+func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*session) error) error {
 	s, err := a.use(ctx, b)
 	if err != nil {
-		return Receipt{}, err
+		return err
 	}
 	defer a.done(s)
 	if err := s.turn.Acquire(ctx, 1); err != nil {
-		return Receipt{}, err
+		return err
 	}
 	defer s.turn.Release(1)
 	o := ownerOf(b)
 	if !a.claims(s, o) {
-		return Receipt{}, errClaimLost
+		return errClaimLost
 	}
 	if !s.session.working() || s.session.cursor.owner != o {
 		if err := a.open(ctx, s, b); err != nil {
-			return Receipt{}, err
+			return err
 		}
 	}
-	return s.session.appendOnce(ctx, b, a.finder)
+	return f(s.session)
 }
 
 // open gives the slot a session for a batch's owner.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -174,4 +175,47 @@ func TestSequencesWrap(t *testing.T) {
 	if _, ok := c.stored(60, 3); ok {
 		t.Error("a gap was accepted")
 	}
+}
+
+func TestPreparingOpensOneSessionForEachStripeAndChangesNoOutcome(t *testing.T) {
+	t.Parallel()
+	cluster := tallytest.New(t, tallytest.Config{Lanes: 3 * stripeLanes})
+	a := newAppender(t, cluster, 3, 1)
+	prepare := func(producer int64) {
+		var starts []Start
+		for lane := range 3 * stripeLanes {
+			starts = append(starts, Start{records.Numbering{ProducerID: producer}, tallytest.Topic, lane})
+		}
+		a.Prepare(t.Context(), starts)
+	}
+	sessions := func() (open []uint64) {
+		all, err := cluster.Client(0).Producers(t.Context(), "bank-0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, p := range all {
+			if p.Open && numberOf(p.Name) >= 0 {
+				open = append(open, p.Session)
+			}
+		}
+		return open
+	}
+	first := a.NewProducer()
+	prepare(first)
+	prepared := sessions()
+	wantStored(t, a, batchOf(first, 0, 10), 0, nil)
+	prepare(first)
+	wantStored(t, a, batchOf(first, 0, 10), 0, nil)
+	if now := sessions(); len(prepared) != 3 || !slices.Equal(now, prepared) {
+		t.Fatalf("the sessions were %v, and are %v", prepared, now)
+	}
+
+	// Later producers take every name, and then the place of the first one's cursor in memory.
+	for i := range int64(3) {
+		later := a.NewProducer()
+		prepare(later)
+		wantStored(t, a, batchOf(later, 0, 20), 1+i, nil)
+	}
+	prepare(first)
+	wantStored(t, a, batchOf(first, 0, 10), -1, kerr.UnknownServerError)
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// settleAtOnce is how many of an earlier gateway's sessions are fenced at a time.
-const settleAtOnce = 64
-
 func (a *Appender) loaded() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -69,7 +66,7 @@ func (a *Appender) settle(ctx context.Context) ([]tallylog.ProducerInfo, error) 
 	}
 	names = slices.DeleteFunc(names, func(p tallylog.ProducerInfo) bool { return numberOf(p.Name) < 0 })
 	var fencing errgroup.Group
-	fencing.SetLimit(settleAtOnce)
+	fencing.SetLimit(openAtOnce)
 	for i := range names {
 		if name := &names[i]; name.Open && name.Batches == 0 {
 			fencing.Go(func() error {
