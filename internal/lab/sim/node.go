@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/relay"
@@ -66,7 +67,7 @@ func (n *node) keepDown(d time.Duration) { n.downUntil = n.run.Elapsed() + d }
 // addClient adds a node of a random member, whose program needs a client.
 func (r *run) addClient(name string, roles identity.Roles, program func(*node, *client.Client)) *node {
 	member := wire.MemberID(r.rand.IntN(r.keys.Cluster.Size()))
-	return r.addClientAs(name, r.keys.Credential(member, roles), program)
+	return r.addClientAs(name, r.limited(member, roles, "group:"+identitytest.Group, "producer:outbox-*", "topic:"+identitytest.Topic), program)
 }
 
 func (r *run) addClientAs(name string, credential *identity.Credential, program func(*node, *client.Client)) *node {

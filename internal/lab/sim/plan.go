@@ -58,7 +58,7 @@ type plan struct {
 	cacheBytes                 int64
 	relays, producers, workers int
 	topics                     *topicsPlan // nil for most
-	vandal                     bool
+	vandal, secrets            bool
 	rowGap                     time.Duration
 	rowsAtOnce, sizeBits       int // the most
 }
@@ -146,7 +146,7 @@ func (p *plan) keys() *identitytest.Keys {
 		// Short deadlines let a short storm reach them.
 		g := c.Groups[0]
 		g.Copies, g.SessionTimeout, g.HandoffDeadline, g.StallAge = p.copies, int64(time.Second), int64(2*time.Second), int64(3*time.Second)
-	}, identitytest.Stores(p.stores...), addSandbox, p.topics.configure, p.floodSettings)
+	}, identitytest.Stores(p.stores...), addSandbox, p.addSecretsTopic, p.topics.configure, p.floodSettings)
 }
 
 func (p *plan) String() string {
@@ -156,6 +156,9 @@ func (p *plan) String() string {
 	}
 	if p.flood != nil {
 		names = append(names, p.flood.name)
+	}
+	if p.secrets {
+		names = append(names, "private-topic")
 	}
 	return fmt.Sprintf("rules %d, brokers %v, stores %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
 		p.rules, p.characters, p.stores, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),

@@ -93,6 +93,7 @@ type run struct {
 	witness   *witness
 	meter     *meter
 	topics    *topics
+	secrets   *secrets
 	observer  *observer
 	registers *registers
 	upgrade   *upgrade
@@ -132,6 +133,7 @@ func (r *run) playSeed() {
 	}
 	r.plan = drawPlan(r.rand)
 	r.planUpgrade()
+	r.planSecrets()
 	r.plan.drawStores(r.rand)
 	r.result.Plan = r.plan.String()
 	r.log.Info(r.result.Plan)
@@ -139,6 +141,7 @@ func (r *run) playSeed() {
 	r.storm()
 	r.settle()
 	r.topics.settle()
+	r.secrets.settle()
 	r.judge()
 	r.strand()
 	r.contest()
@@ -170,6 +173,7 @@ func (r *run) build() {
 		r.addVandal()
 	}
 	r.addTopics()
+	r.addSecrets()
 	r.addReader()
 	r.addObserver()
 	r.addRegisters()

@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -175,6 +176,20 @@ func (d *Disk) Syncs() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.syncCount
+}
+
+// Find returns the name of a file that has the text within one page, or "".
+func (d *Disk) Find(text []byte) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, name := range d.live.names() {
+		for _, page := range d.live[name].live.pages {
+			if bytes.Contains(page[:], text) {
+				return name
+			}
+		}
+	}
+	return ""
 }
 
 // FlipBit damages one random bit of the given byte, and reports whether that exists.
