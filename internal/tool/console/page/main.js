@@ -50,10 +50,13 @@ async function fetchView(search) {
   return response.json();
 }
 
+// A paused page still needs the history of what is chosen on it.
+const wantsView = () => !paused || !shown?.picked;
+
 async function update() {
   const { search } = location;
   const view = await fetchView(search).catch(() => null);
-  if (search !== location.search) return;
+  if (search !== location.search || !wantsView()) return;
   document.querySelector("main").classList.toggle("stale", !view);
   if (!view) showVerdict("bad", "The console is not answering");
   else showView(paused && shown ? { ...shown, picked: view.picked } : view);
@@ -90,6 +93,6 @@ $("groups").addEventListener("change", () => go(addressOf({ group: $("groups").v
 $("pause").addEventListener("click", () => pause(!paused));
 
 for (;;) {
-  if (!paused || !shown?.picked) await update().catch(reportError);
+  if (wantsView()) await update().catch(reportError);
   await new Promise((resolve) => setTimeout(resolve, period));
 }
