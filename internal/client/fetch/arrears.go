@@ -11,9 +11,11 @@ import (
 const (
 	// maxArrears is what a source runs up by being late for half of the time.
 	maxArrears = time.Second
-	// onePause is how long a sound broker or link stops now and then. A new event
-	// or a voucher that is overdue for longer is a fault.
+	// onePause is how long a sound broker or link stops now and then. A source whose new
+	// event or voucher is overdue for longer is silent.
 	onePause = 300 * time.Millisecond
+	// worstArrears bounds what silences run up, so that the longest is forgiven in four minutes.
+	worstArrears = 32 * time.Second
 	// loyalty is the arrears that a fetcher overlooks in the sources that it began with.
 	loyalty = 50 * time.Millisecond
 )
@@ -23,6 +25,7 @@ type standing struct {
 	// arrears is the time for which it has lately been late.
 	arrears   time.Duration
 	countedTo time.Time // lateness before this is in arrears
+	silent    bool      // it has been, since it was last added or fit
 	endedAt   time.Time // when it was last dropped
 
 	roundTrip time.Duration // the least that a voucher has taken; zero before the first
@@ -52,6 +55,7 @@ func (s *source) forgive() {
 		part = s.arrears / 4
 	}
 	s.arrears = (s.arrears - part).Truncate(time.Millisecond)
+	s.silent = s.silent && s.unfit()
 }
 
 // owed counts a wait for the source, if it was longer than allowed. Waits that overlap count once.
@@ -72,7 +76,11 @@ func (s *source) owedNews(since, until time.Time, allowed, patience time.Duratio
 	if until.Sub(since) > patience && slices.Index(f.active, s) < f.witnesses() {
 		f.choice.spareUntil = until.Add(spareStay)
 	}
+	// Each silence counts double, so that a source that paused once ranks above one that withholds.
 	if until.Sub(since) > patience+onePause {
+		if !s.silent {
+			s.silent, s.arrears = true, min(2*s.arrears, worstArrears)
+		}
 		s.fault()
 	}
 }
@@ -91,6 +99,15 @@ func (s *source) owedEvents(since, until time.Time, live bool) {
 		s.owedNews(since, until, f.spread(), f.patience())
 	} else {
 		s.owed(since, until, max(backlogPatience, f.patience()))
+	}
+}
+
+// defaulted counts the new events that a source leaves undelivered as it goes, or it would soon be due another try.
+func (s *source) defaulted(now time.Time) {
+	for _, c := range s.fetcher.cursors {
+		if t := c.trackOf(s); t != nil && t.failing(now) && !c.behind(now) {
+			s.owed(t.owedSince, now, 0)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
 
@@ -37,6 +38,15 @@ func (c *cursor) awaitsOldEvents() bool {
 
 // behind reports whether the lane is catching up.
 func (c *cursor) behind(now time.Time) bool { return now.Before(c.behindUntil) }
+
+// surveyBacklog takes no lane that is behind at just one survey for a backlog, since a takeover is not.
+func (f *Fetcher) surveyBacklog(now time.Time) {
+	behind := quorum.Count(f.cursors, func(c *cursor) bool { return c.behind(now) || c.awaitsOldEvents() })
+	if behind > 0 && f.choice.lanesBehind > 0 {
+		f.choice.catchingUpUntil = now.Add(lastStretch)
+	}
+	f.choice.lanesBehind = behind
+}
 
 // noteBacklog is called after each release.
 func (c *cursor) noteBacklog(cost uint64, sentLive bool, now time.Time) {

@@ -68,6 +68,8 @@ type broker struct {
 	trust       *identity.Trust
 	feed        *feed.Feed
 	latest      feed.Block
+	lateUntil   time.Time // it executes no block before then
+	unpublished []feed.Block
 	cutOff      bool                               // from the other brokers, so that it executes nothing
 	gap         bool                               // its disk has nothing
 	start       uint64                             // of every lane
@@ -133,8 +135,13 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 		if !b.cutOff {
 			block := feed.BlockOf(r.log.Signed(wire.MemberID(id), o))
 			block.Lanes = trimmed{block.Lanes, b.start}
-			b.latest = block
-			b.feed.Publish(block)
+			b.latest, b.unpublished = block, append(b.unpublished, block)
+		}
+		if !r.world.Now().Before(b.lateUntil) {
+			for _, block := range b.unpublished {
+				b.feed.Publish(block)
+			}
+			b.unpublished = nil
 		}
 	}
 }

@@ -74,3 +74,48 @@ func TestAConsumerThatWasItselfStoppedAddsNoSpare(t *testing.T) {
 		t.Fatalf("the sources are %v", c.sourceIDs())
 	}
 }
+
+// Two liars can starve two honest members of bundles, and then any other's pause holds a lane up.
+func TestBesideTwoLiarsAWorkerKeepsEveryHonestSourceWhileSomeAreLateInSpells(t *testing.T) {
+	r := newRig(t, setup{lies: map[wire.MemberID]string{5: "withhold", 6: "withhold"}})
+	c := r.consume(3, 0)
+	spells := func(count int) {
+		for i := range count {
+			for _, id := range []int{0, 1, 2 + i%3} {
+				r.brokers[id].lateUntil = r.world.Now().Add(60 * ms)
+			}
+			r.flow(400*ms, 0)
+		}
+	}
+	spells(5)
+	// One long pause must not put an honest broker behind the liars for good.
+	r.brokers[4].lateUntil = r.world.Now().Add(2 * onePause)
+	r.flow(time.Second, 0)
+	spells(5)
+	added, told := c.added(), r.tally.Counts()["withhold"]
+	spells(10)
+	if more, lies := c.added()-added, r.tally.Counts()["withhold"]-told; more > 0 || lies > 0 {
+		t.Fatalf("%d more sources were added, and %d more deliveries withheld", more, lies)
+	}
+	r.flow(extraStay+time.Second, 0)
+	c.mustAvoid(5, 6)
+}
+
+func TestAWorkerGivesUpItsStandingSpareWhileItHasABacklog(t *testing.T) {
+	r := throttled(t, setup{}, 0)
+	for range 300 {
+		r.append(1, 100_000, 0)
+	}
+	c := r.consume(1, 0)
+	c.choice.spareUntil = r.world.Now().Add(spareStay)
+	if r.idle(400 * ms); len(c.active) != 4 {
+		t.Fatalf("at first, the sources are %v", c.sourceIDs())
+	}
+	if r.idle(1400 * ms); len(c.active) != 3 || c.caughtUp() {
+		t.Fatalf("at event %d, the sources are %v", c.next[0], c.sourceIDs())
+	}
+	c.mustCatchUp(5 * time.Second)
+	if r.idle(lastStretch + time.Second); len(c.active) != 4 {
+		t.Fatalf("afterwards, the sources are %v", c.sourceIDs())
+	}
+}
