@@ -255,23 +255,51 @@ func TestSlowLanesAtOtherMembersAreLittleCover(t *testing.T) {
 }
 
 func TestFloodingAFewLanesOfOtherMembersIsNoCover(t *testing.T) {
+	for name, others := range map[string]uint64{"which slows no others": 6 * usualRate, "which slows their workers' others": usualRate * 11 / 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newFleet(t, 256, 6, 6, 6, 6, 6, 6, 6)
+			c.setHabit(atMost(6 * usualRate))
+			for _, a := range c.of(0, 1, 2) {
+				flooded := c.grants(a.client)[0].Lane
+				c.rates[flooded] = 20 * usualRate
+				if a.id%3 == 0 {
+					a.habit = func(lane uint32, committed, end uint64) (uint64, bool) {
+						if lane == flooded {
+							return atMost(6*usualRate)(lane, committed, end)
+						}
+						return atMost(others)(lane, committed, end)
+					}
+				}
+			}
+			for _, a := range c.of(5, 6) {
+				a.habit = atMost(usualRate)
+			}
+			var lastBad time.Duration
+			for since := time.Duration(0); since < time.Minute; since += blockPeriod {
+				if c.step(); c.lateAt(5, 6) > 256/20 {
+					lastBad = since
+				}
+			}
+			if t.Logf("they kept over 5%% of lanes late until %v", lastBad); lastBad > 30*time.Second {
+				t.Error("that is more than 30 s")
+			}
+		})
+	}
+}
+
+// A lane that is catching up commits more than most while it is late, as a flooded one does.
+func TestAnUnevenBacklogMovesNothingThoughEachWorkerGainsFastInSomeLane(t *testing.T) {
 	t.Parallel()
-	c := newFleet(t, 256, 6, 6, 6, 6, 6, 6, 6)
-	c.setHabit(atMost(6 * usualRate))
-	for _, a := range c.of(0, 1, 2) {
-		c.rates[c.grants(a.client)[0].Lane] = 20 * usualRate
-	}
-	for _, a := range c.of(5, 6) {
-		a.habit = atMost(usualRate)
-	}
-	var lastBad time.Duration
-	for since := time.Duration(0); since < time.Minute; since += blockPeriod {
-		if c.step(); c.lateAt(5, 6) > 256/20 {
-			lastBad = since
-		}
-	}
-	if t.Logf("they kept over 5%% of lanes late until %v", lastBad); lastBad > 30*time.Second {
-		t.Error("that is more than 30 s")
+	c := newFleet(t, 256, 3, 3, 3, 3, 3, 3, 3)
+	c.setHabit(stuck())
+	c.run(10 * time.Second)
+	c.records = nil
+	c.setHabit(func(lane uint32, committed, end uint64) (uint64, bool) {
+		return atMost(usualRate*[]uint64{1, 3, 12, 12, 12}[lane%5])(lane, committed, end)
+	})
+	if c.run(30 * time.Second); len(c.records) > 0 {
+		t.Errorf("%d lanes moved", len(c.records))
 	}
 }
 
