@@ -149,3 +149,22 @@ func TestReadersSeeNoGapWhileChaptersMoveToDisk(t *testing.T) {
 	close(played)
 	readers.Wait()
 }
+
+func TestOneReadOfAQuietLaneSpansChapters(t *testing.T) {
+	script, st := newScript(23, 10), create(t, simhost.NewDisk(1).Mount())
+	must(t, script.Play(st, 0, 23))
+	events := script.Events[0]
+	run, err := st.History.ReadLane(datadirtest.Lane(0), 0, 1<<20)
+	if err != nil || run.After().Chain != events[len(events)-1].Chain {
+		t.Fatalf("it gave %d events of %d, %v", len(run.Entries), len(events), err)
+	}
+	// Still no more than was asked for.
+	count := int(script.End(0, 17))
+	maxBytes := 0
+	for _, e := range events[:count] {
+		maxBytes += len(e.Event)
+	}
+	if run, err = st.History.ReadLane(datadirtest.Lane(0), 0, maxBytes); err != nil || len(run.Entries) < count/2 || len(run.Entries) > count {
+		t.Fatalf("it gave %d events for the bytes of %d, %v", len(run.Entries), count, err)
+	}
+}

@@ -15,6 +15,8 @@ const (
 	maxRun = 1024
 	// typicalEvent only sizes the read of rows, so that few are read in vain.
 	typicalEvent = 256
+	// maxSpans bounds the chapters that one call looks into.
+	maxSpans = 8
 )
 
 func pastOffset(offset uint64) goal {
@@ -38,6 +40,28 @@ func (h *History) Since(time int64) func(height uint64, time int64) bool {
 // Diagnose. There is at least one row, and they may stop well short of maxBytes, but at the lane's
 // end there are none. Errors are ErrTrimmed, ErrMissing and ErrDamaged.
 func (h *History) Locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
+	before, rows, err := h.locateInChapter(id, from, maxBytes)
+	// A quiet lane has few events in each chapter, and each call costs its reader several round trips.
+	left := maxBytes - sizeOf(rows)
+	for spans := 1; spans < maxSpans && len(rows) > 0 && len(rows) < maxRun && left > maxBytes/2; spans++ {
+		_, more, _ := h.locateInChapter(id, from+uint64(len(rows)), left) // the next call reports any error
+		more = more[:min(len(more), maxRun-len(rows))]
+		if left -= sizeOf(more); len(more) == 0 || left < 0 {
+			break
+		}
+		rows = append(rows, more...)
+	}
+	return before, rows, err
+}
+
+func sizeOf(rows []payloads.Row) (bytes int) {
+	for i := range rows {
+		bytes += int(rows[i].Length)
+	}
+	return bytes
+}
+
+func (h *History) locateInChapter(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
 	newest := h.bundles.newest.Load()
 	before, rows, err := h.locate(id, from, maxBytes)
 	// A row that names no chapter finds a filed bundle only in the newest.
