@@ -52,9 +52,15 @@ func (h *History) replay(machine *state.Machine, ordering *control.State, topic 
 func (h *History) doubtAbove(ordering *control.State, next []stored, highest uint64) {
 	if highest > h.Height {
 		h.doubt("no folder proves block %d, so any events of blocks %d to %d are left out", h.Height+1, h.Height+1, highest)
-	} else if locked := provenBlock(ordering, next, agree.Write); locked != nil && len(ordering.Apply(locked).Bundles) > 0 {
+	} else if locked := provenBlock(ordering, next, agree.Write); locked != nil && slices.ContainsFunc(ordering.Apply(locked).Bundles, h.mayHaveEvents) {
 		h.doubt("block %d may have been decided, and no folder proves it, so its events are left out", h.Height+1)
 	}
+}
+
+// mayHaveEvents is false for the empty bundles that keep an idle stream open.
+func (h *History) mayHaveEvents(ref batch.Ref) bool {
+	b := h.bundle(ref)
+	return b == nil || len(b.Batches) > 0
 }
 
 // storedBlocks returns the records above the checkpoint by height, and the highest that claims to be a decision.

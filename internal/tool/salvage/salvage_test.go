@@ -13,6 +13,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/client/survey"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -40,12 +41,16 @@ func start(t *testing.T, rules uint32, edits ...func(*wire.Cluster)) *stopped {
 	return &stopped{Cluster: brokertest.Start(t, keys.Cheap(), 1), t: t}
 }
 
-// produce opens a producer, and returns a way to append an event of some size and wait for it.
-func (s *stopped) produce(prefix string, id lane.ID) (add func(size int)) {
+func (s *stopped) open() (p *producer.Producer) {
 	core, _ := s.Client(0, identity.Producer)
-	var p *producer.Producer
 	producer.Open(producer.Config{Client: core}, time.Minute, func(opened *producer.Producer, _ error) { p = opened })
 	s.Await("the producer opens", 5*time.Second, func() bool { return p != nil })
+	return p
+}
+
+// produce opens a producer, and returns a way to append an event of some size and wait for it.
+func (s *stopped) produce(prefix string, id lane.ID) (add func(size int)) {
+	p := s.open()
 	return func(size int) {
 		value := fmt.Sprintf("%s%-*d", prefix, size, len(s.values))
 		ticket, _, err := p.Add(nil, []lane.Fields{{Lane: id, Value: []byte(value)}})
@@ -144,6 +149,34 @@ func TestOneFolderProvesEveryEventByTheSignaturesInIt(t *testing.T) {
 			s := run(t, "a", events, rules)
 			s.expectAll(s.disk(2))
 		}
+	}
+}
+
+// An idle relay sends empty bundles, so even a cluster that nobody writes to can stop amid a block.
+func TestAnUndecidedBlockIsADoubtOnlyIfItHasEvents(t *testing.T) {
+	s := start(t, uint32(identity.NewestRules))
+	p, copied := s.open(), s.Machine("copy").Disk
+	doubtsAtEachWrite := func(span time.Duration) (all []string) {
+		seen := 0
+		s.RunUntil(span, func() bool {
+			if changes := s.disk(0).Changes(); changes != seen {
+				seen = changes
+				copied.Restore(s.disk(0).Snapshot())
+				_, doubts := s.export(copied)
+				all = append(all, doubts...)
+			}
+			return false
+		})
+		return all
+	}
+	if doubts := doubtsAtEachWrite(control.StreamIdle / 4); len(doubts) > 0 {
+		t.Errorf("with no event, the doubts were %q", doubts)
+	}
+	if _, _, err := p.Add(nil, []lane.Fields{{Lane: firstLane}}); err != nil {
+		t.Fatal(err)
+	}
+	if doubts := doubtsAtEachWrite(time.Second); !strings.Contains(fmt.Sprint(doubts), "may have been decided") {
+		t.Errorf("with an event, the doubts were %q", doubts)
 	}
 }
 
