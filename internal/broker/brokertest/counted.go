@@ -11,11 +11,11 @@ import (
 
 // StartCounted is Start with cheap signatures, whose checks from then on show in each process's Usage.
 // On a machine with limited Cores, making and checking them takes time.
-func StartCounted(t testing.TB, keys *identitytest.Keys, seed uint64) *Cluster {
+func StartCounted(t testing.TB, keys *identitytest.Keys, seed uint64, prepare ...func(*Cluster)) *Cluster {
 	t.Helper()
 	scheme := &counted{}
 	keys.Cluster = keys.Cluster.WithScheme(scheme)
-	c := Start(t, keys, seed)
+	c := Start(t, keys, seed, prepare...)
 	scheme.world = c.World
 	return c
 }

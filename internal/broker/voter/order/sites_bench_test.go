@@ -26,6 +26,28 @@ type layout struct {
 	sites      []int
 	// withholds has the last member's relay reach only the first f+1 members. Its events are not timed.
 	withholds bool
+	machines  machines
+}
+
+// machines is what a sync and a hop take, and how many times slower than a server's the processors are.
+// With none, they cost nothing.
+type machines struct {
+	sync, hop, slower time.Duration
+}
+
+// The virtual ones are fitted to the heights and waits of two real clusters at 400,000 events/s.
+var (
+	ideal        = machines{sync: 500 * time.Microsecond}
+	quickVirtual = machines{600 * time.Microsecond, 600 * time.Microsecond, 1}
+	slowVirtual  = machines{1100 * time.Microsecond, 1100 * time.Microsecond, 3}
+)
+
+func (m machines) fit(w *simhost.World) {
+	if m.hop > 0 {
+		w.Latency = simhost.Delay{Min: m.hop / 2, Max: m.hop * 3 / 2, Rare: 0.05, Spike: 3 * m.hop}
+		w.Work = simhost.Delay{Max: m.sync / 4, Rare: 0.05, Spike: 2 * m.sync}
+		w.Scheduling = simhost.Delay{Max: m.hop / 8}
+	}
 }
 
 func layouts() []layout {
@@ -42,12 +64,15 @@ func layouts() []layout {
 		seven[i][i] = 0
 	}
 	return []layout{
-		{"one site", nil, make([]int, 7), false},
-		{"seven sites", seven, []int{0, 1, 2, 3, 4, 5, 6}, false},
-		{"four sites, central leader", four, []int{1, 0, 2, 3, 1, 0, 2}, false},
-		{"four sites, outer leader", four, []int{0, 1, 2, 3, 0, 1, 2}, false},
-		{"four sites, farthest leader", four, []int{3, 1, 2, 0, 0, 1, 2}, false},
-		{"four sites, withholding relay", four, []int{1, 0, 2, 3, 1, 0, 2}, true},
+		{"one site", nil, make([]int, 7), false, ideal},
+		{"one site, quick virtual", nil, make([]int, 7), false, quickVirtual},
+		{"one site, slow virtual", nil, make([]int, 7), false, slowVirtual},
+		{"seven sites", seven, []int{0, 1, 2, 3, 4, 5, 6}, false, ideal},
+		{"four sites, central leader", four, []int{1, 0, 2, 3, 1, 0, 2}, false, ideal},
+		{"four sites, slow virtual", four, []int{1, 0, 2, 3, 1, 0, 2}, false, slowVirtual},
+		{"four sites, outer leader", four, []int{0, 1, 2, 3, 0, 1, 2}, false, ideal},
+		{"four sites, farthest leader", four, []int{3, 1, 2, 0, 0, 1, 2}, false, ideal},
+		{"four sites, withholding relay", four, []int{1, 0, 2, 3, 1, 0, 2}, true, ideal},
 	}
 }
 
@@ -63,6 +88,7 @@ func BenchmarkDelivery(b *testing.B) {
 				c.RunFor(length)
 				waits = nil
 				costs, stages := costsOf(c.Nodes[0]), stagesOf(processes)
+				leader := stagesOf(processes[:1])
 				c.RunFor(length)
 				reportWaits(b, waits)
 				for unit, total := range costsOf(c.Nodes[0]) {
@@ -72,6 +98,9 @@ func BenchmarkDelivery(b *testing.B) {
 					if h = h.Since(stages[stage]); measure.Stage(stage).InLatency() && h.Mean() >= time.Millisecond {
 						b.ReportMetric(h.Mean().Seconds()*1000, measure.Stage(stage).String()+"-ms")
 					}
+				}
+				for _, stage := range []measure.Stage{measure.OrderWait, measure.Agreement} {
+					b.ReportMetric(stagesOf(processes[:1])[stage].Since(leader[stage]).Mean().Seconds()*1000, "leader_"+stage.String()+"-ms")
 				}
 				if term := c.Nodes[1].Broker.Status().GetTerm(); term != 0 {
 					b.Errorf("the leader was changed %d times", term)
@@ -85,11 +114,15 @@ func BenchmarkDelivery(b *testing.B) {
 func (l layout) start(b *testing.B, waits *[]time.Duration) (c *brokertest.Cluster, all []*simhost.Process) {
 	place := func(member int, processes ...*simhost.Process) {
 		for _, p := range processes {
-			p.Machine.Site, p.Machine.SyncTime = l.sites[member], 500*time.Microsecond
+			p.Machine.Site, p.Machine.SyncTime = l.sites[member], l.machines.sync
+			if l.machines.slower > 0 {
+				p.Machine.Cores = &simhost.Cores{Count: 4, Costs: simhost.ServerCosts(l.machines.slower)}
+			}
 		}
 	}
-	c = brokertest.Start(b, identitytest.New(len(l.sites), 1, identitytest.Stores(1)).Cheap(), 1, func(c *brokertest.Cluster) {
+	c = brokertest.StartCounted(b, identitytest.New(len(l.sites), 1, identitytest.Stores(1)), 1, func(c *brokertest.Cluster) {
 		c.RoundTrips = l.roundTrips
+		l.machines.fit(c.World)
 		for member, n := range c.Nodes {
 			place(member, n.Process, n.Stores[0])
 		}
@@ -129,14 +162,14 @@ func costsOf(n *brokertest.Node) map[string]float64 {
 	return costs
 }
 
-// produce sends, every 7 ms, an event that holds the time, or is empty.
+// produce sends, every 3 ms, an event that holds the time, or is empty.
 func produce(b *testing.B, c *brokertest.Cluster, member wire.MemberID, timed bool) *simhost.Process {
 	core, process := c.Client(member, identity.Producer)
 	producer.Open(producer.Config{Client: core}, 5*time.Second, func(p *producer.Producer, err error) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		loop.Every(core.Loop, 7*time.Millisecond, func() {
+		loop.Every(core.Loop, 3*time.Millisecond, func() {
 			event := lane.Fields{Lane: lane.ID{Topic: identitytest.TopicID}}
 			if timed {
 				event.Value = binary.BigEndian.AppendUint64(nil, uint64(c.Elapsed()))
