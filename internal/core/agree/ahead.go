@@ -5,6 +5,9 @@ package agree
 // That is only in a height's first round, and once no other block of that term can be decided:
 // the broker has locked this one, or has proposed it. So if the height decides another block,
 // the next starts in a later term, and a WRITE that was cast ahead counts for nothing.
+//
+// A leader may be wrong in this, if it sent a draft and forgot it in a crash. Its WRITE may then be
+// of an invalid block, but every quorum holds an honest follower too, which has judged that block.
 func (c *Core) Parent() *Block {
 	switch {
 	case !c.Voting() || c.ahead != nil || c.term != c.base || c.term < max(c.least, c.floor):

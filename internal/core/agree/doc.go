@@ -12,7 +12,8 @@
 // After each call on a Core, the caller takes its Output and must:
 //
 //   - Append Records to the vote log in order, and sync them and all earlier ones
-//     before it sends anything in Sends. A decision alone needs no prompt sync.
+//     before it sends anything in Sends. A decision alone needs no prompt sync, and
+//     the draft that Split takes from a proposal need not wait for one.
 //   - Deliver a message addressed to its own broker through Step, after that same
 //     sync, so that a vote which a crash could still undo counts nowhere.
 //   - Apply a Decision, since it changes what is valid, and call Applied next.

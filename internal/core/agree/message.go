@@ -22,6 +22,7 @@ type Block struct {
 //
 //	proposal  the leader's WRITE and its Block; in a later round also a quorum of
 //	          Changes, and the Certificate of WRITEs if the block was locked
+//	draft     a first round's proposal, unsigned
 //	vote      a WRITE, an ACCEPT or a complaint
 //	change    a CHANGE, with the Certificate and Block of the lock that it names
 //	skip      a Certificate of complaints

@@ -30,7 +30,9 @@ func (c *Core) propose(m Message) {
 
 func (c *Core) takeWrite(m *Message) {
 	v := m.Vote
-	c.count(c.writes, &Message{Vote: v, LeaderSignature: m.LeaderSignature})
+	if len(v.Signed.Signature) > 0 { // else it is a draft
+		c.count(c.writes, &Message{Vote: v, LeaderSignature: m.LeaderSignature})
+	}
 	if m.Block == nil || v.Voter() != c.leaderOf(v.Term) || v.Term < c.term {
 		return
 	}
@@ -77,13 +79,18 @@ func (c *Core) blockOf(certificate *Certificate) *Block {
 }
 
 // exposeLeader looks among the WRITEs for the leader's signature on a second block.
+// A WRITE of a draft cites none, so the broker shows its own to those that may hold the other.
 func (c *Core) exposeLeader() {
 	leader := c.writes[c.Leader()]
 	if leader == nil || leader.Vote.Term != c.term {
 		return
 	}
 	for _, m := range c.writes {
-		if m == nil || m.LeaderSignature == nil || !m.Vote.contradicts(leader.Vote.Claim) {
+		if m == nil || !m.Vote.contradicts(leader.Vote.Claim) {
+			continue
+		}
+		if m.LeaderSignature == nil {
+			c.show(leader.Vote)
 			continue
 		}
 		cited := &wire.Signed{Broker: uint32(c.Leader()), Body: m.Vote.Signed.Body, Signature: m.LeaderSignature}
@@ -91,6 +98,14 @@ func (c *Core) exposeLeader() {
 		if second, err := OpenVote(c.cfg.Cluster(), cited); err == nil {
 			c.caught(leader.Vote, second)
 		}
+	}
+}
+
+// show passes the leader's WRITE on, once.
+func (c *Core) show(v *Vote) {
+	if c.shown != v && !c.leads() {
+		c.shown = v
+		c.broadcast(&Message{Vote: v})
 	}
 }
 

@@ -56,6 +56,7 @@ func TestSimulation(t *testing.T) {
 
 func newSim(t *testing.T, keys *identitytest.Keys, seed uint64) *sim {
 	s := &sim{world: newWorld(t, keys), rand: rand.New(rand.NewPCG(seed, 0)), stormy: seed%2 == 1}
+	s.drafts = seed%4 >= 2
 	for _, id := range s.rand.Perm(len(s.nodes))[:keys.Cluster.Faulty()] {
 		s.liars = append(s.liars, wire.MemberID(id))
 	}
@@ -132,7 +133,7 @@ func (s *sim) lie(victim *node) {
 	stage := victim.core.Stage()
 	if p := victim.core.proposal; p != nil && slices.Contains(s.liars, victim.core.Leader()) {
 		b := newBlock(stage.Height+1, stage.Term, childOf(p.Block, pick(s.rand, []string{"x", "y", invalidLabel})))
-		s.deliver(victim, &Message{Vote: s.sign(victim.core.Leader(), about(Write, stage.Term, b)), Block: b})
+		s.offer(victim, &Message{Vote: s.sign(victim.core.Leader(), about(Write, stage.Term, b)), Block: b})
 	}
 	kinds := []wire.Vote_Kind{Complaint, Change, Change, Write, Write, Write, Accept, Accept}
 	claim := Claim{Kind: pick(s.rand, kinds), Height: stage.Height, Term: stage.Term}
@@ -143,12 +144,20 @@ func (s *sim) lie(victim *node) {
 	case victim.core.proposal != nil && victim.core.proposal.Vote.Term == stage.Term:
 		claim.Block = victim.core.proposal.Block.Hash
 	case slices.Contains(s.liars, victim.core.Leader()):
-		s.deliver(victim, s.forgeProposal(victim.core.Leader(), stage))
+		s.offer(victim, s.forgeProposal(victim.core.Leader(), stage))
 		return
 	}
 	for _, v := range s.votes(claim, s.liars...) {
 		s.deliver(victim, &Message{Vote: v})
 	}
+}
+
+// offer delivers a liar's proposal, or only its draft.
+func (s *sim) offer(victim *node, m *Message) {
+	if s.drafts && s.rand.IntN(2) == 0 {
+		m, _ = (&Message{Vote: m.Vote, Block: m.Block}).Split()
+	}
+	s.deliver(victim, m)
 }
 
 // forgeProposal offers a new block or any that was ever locked, with the CHANGEs that

@@ -24,6 +24,8 @@ type world struct {
 	audit   *audit
 	// observe, if set, is told of each output before it is carried out.
 	observe func(*node, Output)
+	// drafts has leaders split their proposals.
+	drafts bool
 }
 
 type node struct {
@@ -113,6 +115,12 @@ func (w *world) collect(n *node) {
 	if w.observe != nil {
 		w.observe(n, out)
 	}
+	for i, s := range out.Sends {
+		if draft, vote := s.Message.Split(); draft != nil && w.drafts {
+			w.send(n, Send{s.To, draft})
+			out.Sends[i].Message = vote
+		}
+	}
 	n.unsynced, n.waiting = append(n.unsynced, out.Records...), append(n.waiting, out.Sends...)
 	for _, lie := range out.Lies {
 		if !slices.Contains(w.liars, lie.First.Voter()) {
@@ -141,21 +149,26 @@ func (w *world) collect(n *node) {
 func (w *world) sync(n *node) {
 	n.disk, n.unsynced = append(n.disk, n.unsynced...), nil
 	for _, s := range n.waiting {
-		if s.Message.Vote != nil && !slices.Contains(w.liars, n.id) {
+		if s.Message.Vote != nil && s.Message.Vote.Voter() == n.id && !slices.Contains(w.liars, n.id) {
 			w.audit.check(s.Message.Vote, s.Message.Ahead)
 		}
-		for _, to := range w.nodes {
-			if s.To == Everyone || s.To == to.id {
-				w.flying = append(w.flying, packet{n.id, to, s.Message})
-			}
-		}
+		w.send(n, s)
 	}
 	n.waiting = nil
 }
 
-// deliver takes a message through its wire form, as a broker would.
+func (w *world) send(from *node, s Send) {
+	for _, to := range w.nodes {
+		if (s.To == Everyone || s.To == to.id) && (to != from || !IsDraft(s.Message.Wire())) {
+			w.flying = append(w.flying, packet{from.id, to, s.Message})
+		}
+	}
+}
+
+// deliver takes a message through its wire form, as a broker would. A draft comes from the broker that it names.
 func (w *world) deliver(to *node, m *Message) {
-	if opened, err := Open(w.keys.Cluster, m.Wire(), openBlock); err == nil && to.core.Stage().Needs(opened.Claim()) {
+	sent := m.Wire()
+	if opened, err := OpenFrom(wire.MemberID(sent.GetVote().GetBroker()), w.keys.Cluster, sent, openBlock); err == nil && to.core.Stage().Needs(opened.Claim()) {
 		to.core.StepAhead(opened)
 		to.core.Step(opened)
 		w.collect(to)

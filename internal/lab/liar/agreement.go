@@ -20,18 +20,29 @@ const slowLead = 60 * time.Millisecond
 type ballot struct {
 	*wire.Agreement
 	agree.Claim
-	to link
+	to      link
+	drafted bool // its block left the broker as a draft
 }
 
-func (b ballot) send() { b.to.Send(agreementFrame(b.Agreement)) }
+func (b ballot) send() {
+	if !b.drafted {
+		b.to.Send(agreementFrame(b.Agreement))
+		return
+	}
+	draft, vote := (&agree.Message{Vote: &agree.Vote{Claim: b.Claim, Signed: b.Vote}, Block: &agree.Block{Bytes: b.Agreement.Block}, Ahead: b.Ahead}).Split()
+	b.to.Send(agreementFrame(draft.Wire()))
+	b.to.Send(agreementFrame(vote.Wire()))
+}
 
 func (b ballot) isProposal() bool { return b.Kind == agree.Write && len(b.Agreement.Block) > 0 }
 
 // tapVotes has each of the broker's votes go to instead, on agreement's loop, to decide
-// what to send. Complaints of the gang's own leaders are dropped.
+// what to send. A draft waits for its vote, and the two go as one proposal. Complaints of the
+// gang's own leaders are dropped, and so are their WRITEs that the broker would pass on.
 func (l *liar) tapVotes(instead func(ballot)) {
 	l.tap(order.Channel, func(c link) tap {
-		return tap{in: hideOwnLies, out: func(f transport.Frame) {
+		drafts := map[agree.Claim][]byte{}
+		return tap{in: l.hideOwnLies, out: func(f transport.Frame) {
 			frame := orderFrameIn(f)
 			m := frame.GetAgreement()
 			claim, err := agree.ReadClaim(m.GetVote())
@@ -42,8 +53,15 @@ func (l *liar) tapVotes(instead func(ballot)) {
 			if frame.Report != nil {
 				c.Send(wire.Encode(&wire.OrderFrame{Report: frame.Report}))
 			}
-			if claim.Kind != agree.Complaint || !l.gangLeads(claim.Term) {
-				instead(ballot{m, claim, c})
+			switch {
+			case agree.IsDraft(m):
+				drafts[claim] = m.Block
+			case drafts[claim] != nil:
+				m.Block = drafts[claim]
+				delete(drafts, claim)
+				instead(ballot{m, claim, c, true})
+			case !l.gangLeads(claim.Term) || claim.Kind != agree.Complaint && l.signed(m):
+				instead(ballot{m, claim, c, false})
 			}
 		}}
 	})
@@ -51,12 +69,19 @@ func (l *liar) tapVotes(instead func(ballot)) {
 
 // hideOwnLies keeps the honest broker inside a liar from seeing that it signed two
 // proposals, since it would then resign.
-func hideOwnLies(f transport.Frame, receive receiver) (func(), error) {
-	if frame := orderFrameIn(f); frame.GetAgreement().GetLeaderSignature() != nil {
+func (l *liar) hideOwnLies(f transport.Frame, receive receiver) (func(), error) {
+	switch frame := orderFrameIn(f); {
+	case l.signed(frame.GetAgreement()):
+		return nil, nil
+	case frame.GetAgreement().GetLeaderSignature() != nil:
 		frame.GetAgreement().LeaderSignature = nil
 		f.Head = wire.Encode(frame)
 	}
 	return receive(f)
+}
+
+func (l *liar) signed(m *wire.Agreement) bool {
+	return m.GetVote() != nil && m.Vote.Broker == uint32(l.Notary.Broker)
 }
 
 func orderFrameIn(f transport.Frame) *wire.OrderFrame {

@@ -36,6 +36,10 @@ func (o *Order) after(parent *agree.Block) *control.State {
 	if a.state == nil {
 		a.state = o.state.Clone()
 	}
+	// The leader's own proposal may follow another block than the one that was decided.
+	if a.state.Height() < parent.Height && !o.core.Stage().Locked && a.state.Check(controlBlock(parent)) != nil {
+		return nil
+	}
 	if before := a.state.Cluster(); a.state.Height() < parent.Height {
 		a.parent, a.reconfigured = parent.Hash, a.state.Apply(controlBlock(parent)).Cluster != before
 	}

@@ -21,19 +21,25 @@ const (
 type opened struct {
 	message *agree.Message
 	cluster *identity.Cluster
+	from    wire.MemberID
 	size    int
 }
 
 // open checks a message's signatures. It is safe from any goroutine.
 func (o *Order) open(cluster *identity.Cluster, w *wire.Agreement) (opened, error) {
-	m, err := agree.Open(cluster, w, func(encoded []byte) (*agree.Block, error) {
+	return o.openFrom(agree.Everyone, cluster, w)
+}
+
+// openFrom is open for a message that came straight from a broker, and so may be its draft.
+func (o *Order) openFrom(from wire.MemberID, cluster *identity.Cluster, w *wire.Agreement) (opened, error) {
+	m, err := agree.OpenFrom(from, cluster, w, func(encoded []byte) (*agree.Block, error) {
 		b, err := control.OpenBlock(cluster, encoded, &o.cache)
 		if err != nil {
 			return nil, err
 		}
 		return agreeBlock(b), nil
 	})
-	return opened{m, cluster, len(w.Block) + len(w.LeaderSignature)}, err
+	return opened{m, cluster, from, len(w.Block) + len(w.LeaderSignature)}, err
 }
 
 func agreeBlock(b *control.Block) *agree.Block {
@@ -94,7 +100,7 @@ func (o *Order) stepEarly() bool {
 func (o *Order) step(m opened) {
 	if cluster := o.state.Cluster(); m.cluster != cluster {
 		var err error
-		if m, err = o.open(cluster, m.message.Wire()); err != nil {
+		if m, err = o.openFrom(m.from, cluster, m.message.Wire()); err != nil {
 			return
 		}
 	}
@@ -149,8 +155,12 @@ func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
 		} else if only != agree.Everyone && s.To != only {
 			continue
 		}
+		if draft, vote := s.Message.Split(); draft != nil && o.state.Cluster().Rules() >= identity.ThirdRules {
+			s.Message = vote
+			o.log.besideSync(func() { o.send(s.To, agreementFrame(draft)) })
+		}
 		o.log.afterSync(func() {
-			frame := &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: s.Message.Wire()}}
+			frame := agreementFrame(s.Message)
 			if s.To == agree.Everyone && o.reporter.unsent && o.until(o.pace.report) == 0 {
 				frame.Report = o.outgoingReport()
 			}
@@ -160,6 +170,10 @@ func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
 			}
 		})
 	}
+}
+
+func agreementFrame(m *agree.Message) *wire.OrderFrame {
+	return &wire.OrderFrame{Content: &wire.OrderFrame_Agreement{Agreement: m.Wire()}}
 }
 
 // stepOwn checks the broker's own vote like any other. If its signer failed, that vote

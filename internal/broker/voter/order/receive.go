@@ -134,12 +134,13 @@ func (l *link) checkAgreement(w *wire.Agreement, v *view, a *arrival) error {
 		return err
 	}
 	var m opened
-	if v.Needs(claim) {
+	// The leader's WRITE may yet show that it signed two.
+	if v.Needs(claim) || claim.Kind == agree.Write && claim.Height == v.Height && w.GetVote().GetBroker() == uint32(v.leader) {
 		a.work += signatureWork * (1 + len(w.Certificate) + len(w.Changes))
-		m, _ = o.open(v.cluster, w)
+		m, _ = o.openFrom(p.id, v.cluster, w)
 	}
 	a.step = func() {
-		if w.Vote != nil && wire.MemberID(w.Vote.Broker) == p.id {
+		if w.Vote != nil && wire.MemberID(w.Vote.Broker) == p.id && !agree.IsDraft(w) {
 			p.noteVote(&agree.Vote{Claim: claim, Signed: w.Vote}, w.Ahead)
 			if claim.NamesBlock() {
 				p.voted = max(p.voted, claim.Height)

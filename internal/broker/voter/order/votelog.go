@@ -38,6 +38,7 @@ type voteLog struct {
 
 	queue     []datadir.VoteRecord
 	bytes     int
+	beside    []func()
 	waiting   []func()
 	hurried   bool
 	lastBlock [2]proof.Hash // by the parity of heights, of which two may be undecided
@@ -80,6 +81,9 @@ func (l *voteLog) add(m *agree.Message, current uint64) {
 // afterSync runs f, within a later flush, once all records added so far are durable.
 func (l *voteLog) afterSync(f func()) { l.waiting = append(l.waiting, f) }
 
+// besideSync runs f as the sync for the records added so far begins. So a disk that hangs holds it up, too.
+func (l *voteLog) besideSync(f func()) { l.beside = append(l.beside, f) }
+
 // afterDecision runs f once the decisions added so far, up to a height, are durable. Later
 // records do not hold it up: there may be no room for them until f has led to a checkpoint.
 func (l *voteLog) afterDecision(height uint64, f func()) {
@@ -99,8 +103,11 @@ func (l *voteLog) flush() {
 	if l.busy || len(l.waiting) == 0 && !l.hurried && l.bytes < lazyBytes {
 		return
 	}
+	for _, f := range l.beside {
+		f()
+	}
 	records, waiting := l.queue, l.waiting
-	l.queue, l.bytes, l.waiting, l.hurried = nil, 0, nil, false
+	l.queue, l.bytes, l.beside, l.waiting, l.hurried = nil, 0, nil, nil, false
 	l.busy, l.began = true, l.loop.Now()
 	if len(records) == 0 {
 		l.release(waiting)

@@ -1,0 +1,77 @@
+package order_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+func TestAHeightWaitsForTwoSyncsUnderTheThirdRulesAndThreeBefore(t *testing.T) {
+	t.Parallel()
+	const sync = 20 * time.Millisecond
+	for rules, syncs := range map[identity.Rules]int{identity.SecondRules: 3, identity.ThirdRules: 2} {
+		c := newCluster(t, 7, 1, func(c *wire.Cluster) { c.Rules = uint32(rules) })
+		for _, b := range c.brokers {
+			b.SyncTime = sync
+		}
+		c.start(c.brokers...)
+		c.awaitProgress(3*time.Second, c.brokers...)
+		c.RunFor(time.Second)
+		c.awaitProgress(3*time.Second, c.brokers...)
+		c.RunFor(5 * sync)
+		c.submit(c.request(0), c.brokers...)
+		c.await(time.Second, "the request", func() bool { return len(c.waits) > 0 })
+		if got := int(c.waits[0] / sync); got != syncs {
+			t.Errorf("under rules %d a request waited for %v, want %d syncs", rules, c.waits[0], syncs)
+		}
+	}
+}
+
+func TestALeaderThatSignsAnotherDraftForOneBrokerIsExposed(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.gang = []wire.MemberID{0}
+	others := map[agree.Claim]*wire.Signed{}
+	c.edit = func(from, to wire.MemberID, frame *wire.OrderFrame) {
+		m := frame.GetAgreement()
+		claim, _ := agree.Peek(m)
+		switch {
+		case from != 0 || to != 6:
+		case agree.IsDraft(m):
+			var block wire.Block
+			c.must(wire.Decode(m.Block, &block))
+			slices.Reverse(block.Reports)
+			m.Block = wire.Encode(&block)
+			other := claim
+			other.Block = proof.Sum(proof.KindBlock, m.Block)
+			others[claim] = agree.Sign(c.keys.Notary(0), other).Signed
+			m.Vote.Body = others[claim].Body
+		case others[claim] != nil:
+			m.Vote = others[claim]
+		}
+	}
+	c.await(100*time.Millisecond, "the evidence", func() bool { return c.exposed[0] })
+}
+
+func TestAFollowerCannotSendDraftsInTheLeadersName(t *testing.T) {
+	t.Parallel()
+	c := running(t, 7, 1)
+	c.edit = func(wire.MemberID, wire.MemberID, *wire.OrderFrame) {}
+	last := c.chain[len(c.chain)-1]
+	forged := control.NewBlock(c.keys.Cluster, last.Height+40, 0, last.Reports, nil)
+	vote := agree.Sign(c.keys.Notary(0), agree.Claim{Kind: agree.Write, Height: forged.Height, Block: forged.Hash}).Signed
+	c.show(6, &wire.Agreement{Vote: &wire.Signed{Body: vote.Body}, Block: forged.Bytes}, 1, 2, 3, 4, 5)
+	held := c.brokers[1].order.Early
+	c.RunFor(5 * time.Millisecond)
+	c.await(20*time.Millisecond, "the draft not to be held", func() bool { return held() == 0 })
+	c.await(time.Second, "that height", func() bool { return uint64(len(c.chain)) >= forged.Height })
+	if c.chain[forged.Height-1].Hash == forged.Hash {
+		t.Error("the forged block was decided")
+	}
+}
