@@ -113,7 +113,7 @@ func New(cfg Config) (*Order, error) {
 	o.changes.Store(new(o.state.MembersChanges()))
 	o.watch = newWatch()
 	o.startClock()
-	o.reporter.alarm, o.pace.alarm = loop.NewAlarm(cfg.Loop, o.report), loop.NewAlarm(cfg.Loop, o.settle)
+	o.reporter.alarm, o.pace.alarm = loop.NewAlarm(cfg.Loop, o.planReport), loop.NewAlarm(cfg.Loop, o.settle)
 	o.publish()
 	o.replay(o.start)
 	return o, nil

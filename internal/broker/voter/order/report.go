@@ -59,8 +59,9 @@ func (o *Order) planReport() {
 		gap = busyReportGap
 	}
 	wait := r.sent + gap - o.clock.now()
-	if o.pace.report > 0 && r.sent < o.pace.since+o.pace.report {
-		wait = o.until(o.pace.report)
+	acceptsNext := o.core.Voting() && o.core.HasProposal() && !o.core.Stage().Locked
+	if left := o.until(o.pace.report); o.pace.report > 0 && r.sent < o.pace.since+o.pace.report && (left > 0 || !acceptsNext) {
+		wait = left
 	}
 	if wait > 0 {
 		r.alarm.Within(wait)
