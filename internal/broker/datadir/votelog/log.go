@@ -196,7 +196,10 @@ func (l *Log) releaseUnused() {
 
 func (l *Log) write(tail file, frame []byte, h header) error {
 	return disk.With(l.fs, tail.Name(), disk.Cached, func(f disk.File) error {
-		if _, err := f.WriteAt(frame, tail.end); err != nil {
+		// A write of part of a page would first read that page, so this one fills those of the frame and its seal.
+		pages := make([]byte, disk.RoundUp(tail.end+int64(len(frame))+sealSize)-tail.end)
+		copy(pages, frame)
+		if _, err := f.WriteAt(pages, tail.end); err != nil {
 			return err
 		}
 		if err := f.Sync(); err != nil {
