@@ -86,13 +86,16 @@ func TestAGuestLeavesARelayThatSlowsItByItsGrant(t *testing.T) {
 			m.Grant = 1
 		}
 	})
-	slowDisks(c, 5*time.Millisecond)
+	slowDisks(c, 7*time.Millisecond) // so that one batch at a time cannot keep up with 50 a second
 	if load(c, 200*time.Millisecond, s); s.relay.Member != 2 {
 		t.Fatalf("it began at %v", s.relay)
 	}
 	for range 65 {
 		s.fill(5)
 		c.RunFor(100 * time.Millisecond)
+	}
+	if s.relay.Member == 2 {
+		t.Error("it stayed")
 	}
 	last := s.send(nil)
 	c.Await("it has a quick result", 200*time.Millisecond, func() bool { return final(last) })
