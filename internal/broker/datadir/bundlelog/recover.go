@@ -15,6 +15,8 @@ const (
 	// MinSegment is the least by which the log grows.
 	MinSegment = 1 << 20
 	maxSegment = 1 << 30
+	// keptToGrow stops a burst from calling for segments that are larger than all that retention keeps.
+	keptToGrow = 4
 	// One kept bundle holds a whole segment, so it must take many to fill a disk.
 	fewestSegments = 32
 	// maxBlindScan bounds what is read when every checkpoint has been lost.
@@ -46,7 +48,7 @@ func Open(cfg Config) (*Log, error) {
 	largest := min(max(disk.RoundUp(diskSize/fewestSegments), MinSegment), maxSegment)
 	l := &Log{fs: cfg.FS, loose: map[batch.Ref]Place{}, uses: map[uint64]use{}, warm: map[Place][]byte{}}
 	l.series = segment.Open(segment.Config{
-		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, Shape: disk.File.Allocate, Fits: cfg.Fits,
+		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits,
 	}, cfg.Names)
 	l.restore(cfg.Manifest)
 	from := l.tail

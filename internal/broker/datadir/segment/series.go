@@ -33,6 +33,8 @@ type Config struct {
 	Kind string
 	// Files grow with use, between these powers of two.
 	MinSize, MaxSize int64
+	// KeptToGrow is how many times a file's size must be in use before larger ones are made.
+	KeptToGrow int64
 	// Shape gives a new, empty, direct file its size.
 	Shape func(f disk.File, size int64) error
 	// Fits, if set, says whether a new file may take so much space.

@@ -22,7 +22,7 @@ const (
 func (s *Series) pace() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i, ok := s.search(s.active); ok && s.tends < fewestTends {
+	if i, ok := s.search(s.active); ok && s.tends < fewestTends && s.cfg.KeptToGrow*s.files[i].Size <= s.used {
 		s.paced = min(max(s.paced, 2*s.files[i].Size), s.cfg.MaxSize)
 	}
 	s.tends = 0
