@@ -213,3 +213,89 @@ one that replayed a request. `TestWhenABrokerWritesAhead` and `TestLyingLeadersT
 
 Seed 846 failed for want of time after this change, and the simulated handler was then sped up past offset 15,000 (`6371e70`). That hid no slowness. The lane's owner took one event a call, and a call's mean is 2.6 ms, not
 the 10 ms that the commit says. The lane moved at a steady 2.75 ms an event, and with the quicker handler 7,000 events took under 2.7 s. Shorter lanes are judged as before.
+
+## Shortening a height on one site
+
+### The problem
+
+On 376 machines the median was 34 to 40 ms, and the p99 47 to 59 against a goal of 50. A height took the leader 9.6 ms, though the pace allowed 4. Waiting for a block and agreement were 18 ms of an event's path.
+
+### Where the time went
+
+Neither the loop nor any timer was the cause. The leader's loop was busy for 1.3 ms a height, and proposed the moment that it decided. A height was three syncs and three hops in series, each hop being the fourth quickest of six.
+
+| Part, in ms | Measured, at the leader and the followers | How it divides |
+|---|---|---|
+| Agreement, from a follower's sight of the proposal | 5.9 | Two phases, each of a sync, a hop and two checks of signatures |
+| The leader's sync and the proposal's hop | 3.7 more | A block was about 22 KB, by the leader's extra bytes out |
+| The leader's wait for a block | 8.0 | Half a height, 4.8, and 3.2 for the fifth report to be synced, to find a vote and to arrive |
+| A follower's wait | 12.1 | The same, and the 3.7 |
+
+The runs did not record the vote log's sync by itself. I took it to be 1.3 to 1.5 ms, from a store's.
+
+`BenchmarkDelivery` has a layout of slow virtual machines, with syncs and hops of 1.1 ms, jitter, and processors three times as slow as a server's. Those were my first guesses, and I left them.
+They gave a height of 9.63 ms and a leader's wait of 7.6. Across four sites they gave 142 / 168, where machines had shown 142 / 172. The model charges nothing for an event's bytes, so it misses that smaller blocks execute sooner, and that more blocks cost the stores more.
+
+### Options
+
+Each figure is p50 / p99 in ms of simulated time, and then blocks a second. None has run on separate machines.
+
+| | Slow machines | Quick machines | Four sites, slow machines |
+|---|---|---|---|
+| As before | 33.9 / 41.3, 105 | 18.8 / 22.8, 201 | 142 / 168, 34 |
+| The next block as soon as the pace allows | 32.4 / 38.5, 197 | 18.8 / 22.5, 248 | |
+| The next block at the leader's lock | 33.1 / 39.9, 148 | 18.7 / 22.4, 243 | |
+| Drafts | 31.3 / 37.9, 129 | 17.4 / 20.9, 242 | 140 / 165, 35 |
+| Drafts, and the next block as the pace allows | 31.0 / 36.9, 221 | 17.8 / 21.3, 248 | |
+| Drafts, and the next block only at the lock, everywhere | 30.2 / 36.2, 195 | 17.8 / 21.3, 248 | 145 / 185, 29 |
+| **Drafts, and the next block at the lock, or across sites after one hop** | 30.3 / 36.3, 195 | 17.6 / 21.1, 247 | 140 / 165, 35 |
+| The same, with a report every millisecond | 29.4 / 35.4, 196 | | 138 / 175, 35 |
+| The same, with no sync before a WRITE, which is unsafe | 28.2 / 34.1, 245 | | |
+
+So I aimed at 10 ms, and the model shows 3.6 at the median and 5.0 at p99. What is left of a height is three hops and two syncs.
+
+- **A report every millisecond** took 6,100 frames a second at the leader in place of 2,600. On real machines [packets lengthened every hop](blocks.md#reports-ride-with-votes), which the model does not know.
+- **A WRITE with no sync** could be made safe. Each synced ACCEPT would stand for an unknown WRITE at the next heights, and a broker that restarts would sit those rounds out. It changes what a vote log promises, and how an old disk is noticed, for 2 ms. It was not built.
+- **Executing at the lock** would hide up to 2 ms, but the state machine cannot undo a block. It was not built.
+
+### Drafts
+
+[Sending the proposal before the leader's sync](#three-syncs-a-height) was rejected, since a leader could then sign two blocks across a crash. But followers need no signature to WRITE. Their link says who sent the block, and safety never rested on the leader.
+So the block goes at once, unsigned, and the leader's signed WRITE follows its sync, without the block. Every vote is still synced before it is sent. Drafts start with the third rules, when every broker knows them.
+
+Three things depended on the old order:
+
+- **Evidence.** A follower's WRITE cited the leader's signature, which exposed a leader that signed two blocks. It now has none to cite. So a follower that sees a WRITE for another block passes the leader's WRITE on, once a round.
+  My first test of this failed, because the brokers that held the other signature had locked, and no longer read WRITEs. They now read the leader's.
+- **A leader with a stuck disk** went on leading by drafts alone, with a longest stall of 11 ms, and would have until 16 MiB were unsynced. An old test caught that. A draft now goes only as its own sync begins.
+- **A leader's own proposal was its only possible parent.** One that forgets a draft in a crash may propose again, and go ahead on that, while the draft is decided. Its WRITE may then be of an invalid block, which no quorum lacks an honest follower to refuse.
+  But it applied that block to its second control state, which panicked if the draft had changed the configuration. It now checks an unlocked parent first. I found this by reading, and the test panics without the check.
+
+On paper I also tried a follower that syncs its WRITE early and sends it only with the signed proposal. That keeps the citation, but the WRITE would then wait behind the sync of the decision below it.
+
+### One rule for the pace
+
+I expected the next block to be best as soon as the pace allowed. But its WRITE then queues behind the last block's ACCEPT at the followers' disks, and agreement takes 7.6 ms in place of 7.0. At the lock, the leader also has the reports that came with the WRITEs.
+Across sites the lock is too late, so the timer of one hop stays. I found no single rule that served both.
+
+Overlap on one site needs no test for stores, only for spare processors. These are means of six seeds of the overload benchmark:
+
+| | `TwiceTheLinks`: share of the peak; lanes lost | `TwiceTheCores`: seconds to drain |
+|---|---|---|
+| As before | 0.84; 17 | 12.1 |
+| Drafts | 0.93; 0 | 12.1 |
+| Drafts, and overlap at the lock always | 0.89; 0 | 12.5 |
+| **Drafts, and overlap at the lock while timers are on time** | 0.89; 0 | 12.0 |
+
+The shares vary from 0.73 to 1.04 between seeds, so only the lost lanes clearly differ.
+
+### Smaller things
+
+- **Reports sent just before a vote.** Where a height nearly fills the pace, the report fell due moments before a vote that carried another. It now waits for the ACCEPT. The leader of quick machines reads 3,200 frames a second in place of 4,600, with the same latency.
+- **The vote log read before it wrote.** A buffered write that ends inside a page that is not cached reads that page first. A thousand appends to new files read 2.8 MB. With whole pages they read nothing, and the median append took 0.28 ms in place of 0.33, as the middle of five noisy pairs. Files that are used again are mostly cached, so this matters after a start and where memory is short.
+- **A quicker cluster made a test's burst sharper,** and `TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained` failed on all of 24 seeds, for [an empty segment of twice the retention](stores.md). Segments of bundles now grow only once four times their size is in use, and all 24 pass.
+  The same rule for the vote log would keep its files small, since it keeps little.
+
+### The ceiling
+
+At 1.0 and 1.5 million events/s the loop of agreement was 12% busy, that of execution 29 and 39%, and the intake's 54 and 84%. So neither of the first two sets the ceiling.
