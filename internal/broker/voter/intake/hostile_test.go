@@ -208,6 +208,8 @@ func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
 	r := newRogue(t, start(t))
 	const rounds, each = 14, 30 // MiB
 	large := r.batch(lane.MaxEventSize)
+	var most int64
+	stored := func() int64 { return r.Nodes[0].Broker.Status().GetStoredBytes() >> 20 }
 	for range rounds {
 		var bundles []*batch.Bundle
 		for number := range uint64(each) {
@@ -215,9 +217,10 @@ func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
 		}
 		r.send(everyone[:1], bundles...)
 		r.RunFor(100 * time.Millisecond)
+		most = max(most, stored())
 		r.reopen()
 	}
-	if stored := r.Nodes[0].Broker.Status().GetStoredBytes() >> 20; stored < each || stored >= rounds*each {
-		t.Errorf("%d MiB were sent, and the segments take %d", rounds*each, stored)
+	if most = max(most, stored()); most < each || most >= rounds*each {
+		t.Errorf("%d MiB were sent, and the segments took up to %d", rounds*each, most)
 	}
 }
