@@ -83,7 +83,9 @@ func (a *app) offlineReader() (*private.Reader, error) {
 
 func exportTopic(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
 	topic, out, events, unopened := history.Cluster.TopicNamed(name), newSink(ctx), 0, 0
-	ask := func(id wire.TopicID, version uint64) (*wire.Readership, error) { return history.Readership(id, version), nil }
+	ask := func(id wire.TopicID, version uint64) (*wire.Readership, error) {
+		return history.Readership(id, version), nil
+	}
 	emit := func(run lane.Run) error {
 		var text bytes.Buffer
 		encoder := newEncoder(&text)
