@@ -7,12 +7,9 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
-// While more results are sure to come, they gather and share one proof. These keep
-// what gathers a small part of a producer's window.
-const (
-	maxGatheredBytes   = 4 << 10
-	maxGatheredPayload = 1 << 20
-)
+// While more results are sure to come, they gather and share one proof, up to
+// maxGatheredBytes of them or those of half a producer's grant.
+const maxGatheredBytes = 4 << 10
 
 // provenBundle is a bundle's results, and the roots of f+1 brokers above them.
 type provenBundle struct {
@@ -47,7 +44,7 @@ func (r *Relay) answer(s sent, b *provenBundle, index int) {
 	}
 	*g = gathered{append(g.leaves, leaf), g.bytes + len(leaf), g.payload + len(s.batch.Bytes), b, index}
 	p.unansweredBytes -= len(s.batch.Bytes)
-	if p.unansweredBytes == 0 || g.bytes > maxGatheredBytes || g.payload > min(maxGatheredPayload, p.member.grant/2) {
+	if p.unansweredBytes == 0 || g.bytes > maxGatheredBytes || g.payload > p.member.grant/2 {
 		r.tell(p)
 	}
 }

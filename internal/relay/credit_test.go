@@ -13,10 +13,20 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
+// grantOneMiB makes every broker's grant wide enough that a half of it differs from the least.
+func grantOneMiB(core *client.Client) {
+	core.Network = editedNetwork{core.Network, func(_ wire.MemberID, m *wire.ToRelay) {
+		if m.Status != nil {
+			m.Status.Grant = 1 << 20
+		}
+	}}
+}
+
 func TestTwoBrokersGrantsCanNeitherHoldARelayBackNorLetItFlood(t *testing.T) {
 	for _, lie := range []int64{math.MinInt64, math.MaxInt64} {
 		c := start(t)
 		r := host(c, func(core *client.Client) {
+			grantOneMiB(core)
 			core.Network = lyingNetwork{core.Network, func(_ wire.MemberID, m *wire.ToRelay) {
 				if m.Status != nil {
 					m.Status.Grant, m.Status.Delay, m.Status.Least, m.Status.Late = lie, lie, -lie, true
@@ -39,7 +49,7 @@ func TestTwoBrokersGrantsCanNeitherHoldARelayBackNorLetItFlood(t *testing.T) {
 func TestGuestsGetHalfOfTheGrantAndLessWhileBundlesAreLate(t *testing.T) {
 	for syncTime, most := range map[time.Duration]int{0: 600 << 10, 25 * time.Millisecond: 350 << 10} {
 		c := start(t)
-		r := host(c, func(*client.Client) {})
+		r := host(c, grantOneMiB)
 		c.RunFor(200 * time.Millisecond)
 		for _, node := range c.Nodes {
 			node.Machine.SyncTime = syncTime

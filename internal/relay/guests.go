@@ -97,12 +97,10 @@ func (m *member) guestPace() time.Duration {
 
 // admitGuests pauses the guests whose windows are full, and reports whether any batch may be sent.
 func (r *Relay) admitGuests() bool {
-	// A cluster that is slow for everyone raises the host's bytes too, and so its guests'.
-	host := r.host().outstanding
 	// Half of the grant is kept for the host, whose batches then never wait for guests' results.
-	crowded := r.stream.bytes-host > r.stream.grant/2
+	crowded := r.stream.bytes-r.host().outstanding > r.stream.grant/2
 	for id, m := range r.members {
-		m.paused = !m.own && (crowded || m.outstanding > max(m.window, host/2))
+		m.paused = !m.own && (crowded || m.outstanding > m.window)
 		r.waiting.Pause(wire.MemberID(id), m.paused)
 	}
 	return r.waiting.Len() > 0

@@ -29,11 +29,25 @@ type lyingNetwork struct {
 }
 
 func (n lyingNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
+	editedNetwork{n.Network, func(from wire.MemberID, m *wire.ToRelay) {
+		if from >= 5 {
+			n.lie(from, m)
+		}
+	}}.Dial(l, ch, to, open, failed)
+}
+
+// editedNetwork lets edit change what any broker tells a relay.
+type editedNetwork struct {
+	transport.Network
+	edit func(from wire.MemberID, m *wire.ToRelay)
+}
+
+func (n editedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Target, open transport.Opener, failed func(error)) {
 	n.Network.Dial(l, ch, to, func(c transport.Conn) transport.Handler {
 		h := open(c)
-		if receive := h.Receive; ch.Name == channel.Stream.Name && to.Member >= 5 {
+		if receive := h.Receive; ch.Name == channel.Stream.Name {
 			h.Receive = transport.Decoding(func(m *wire.ToRelay, _ []byte) (func(), error) {
-				n.lie(to.Member, m)
+				n.edit(to.Member, m)
 				return receive(transport.Frame{Head: wire.Encode(m)})
 			})
 		}

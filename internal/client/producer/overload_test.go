@@ -48,11 +48,14 @@ func timeRequests(c *brokertest.Cluster) (longest *time.Duration) {
 	return longest
 }
 
-var offered = flag.Int("offered", 26, "MiB a second that overloaded brokers are offered")
+var (
+	offered = flag.Int("offered", 26, "MiB a second that overloaded brokers are offered")
+	seed    = flag.Uint64("seed", 1, "of the overloaded cluster")
+)
 
 func TestTwiceWhatBrokersCanTakeCostsThemNoneOfTheirRate(t *testing.T) {
 	const capacity = 13 // MiB a second, the most that these cores take at any offered rate
-	c := brokertest.StartCounted(t, identitytest.New(7, 1), 1)
+	c := brokertest.StartCounted(t, identitytest.New(7, 1), *seed)
 	var senders []*sender
 	for member := range wire.MemberID(7) {
 		c.Relay(member)

@@ -43,7 +43,7 @@ type overload struct {
 var overloads = []overload{
 	{
 		// A broker sends 5/4 of all events' bytes: 3/4 as a relay and 2/4 to workers. So its link can carry 800 a second.
-		name: "TwiceTheLinks", script: twiceTheCapacity, rate: 800, unmet: true,
+		name: "TwiceTheLinks", script: twiceTheCapacity, rate: 800,
 		site: site{lanes: 32, producers: 16, workers: 8, eventBytes: 4 << 10, roundTrip: time.Millisecond, lateAfter: 500 * time.Millisecond, brokerLink: 4 << 20},
 	},
 	{

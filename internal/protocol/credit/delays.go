@@ -48,8 +48,7 @@ func (d *delays) add(member wire.MemberID, took time.Duration) {
 	d.typical.Add(took, 32)
 	m := &d.members[member]
 	m.sum, m.count = m.sum+took, m.count+1
-	// One stall must not slow the member's pace for long after it.
-	m.typical.Add(min(took, patience(m.typical.Mean, easyQueueing)), 8)
+	m.typical.Add(took, 8)
 }
 
 // age counts time towards forgetting the least delays. None passes during a backlog,

@@ -47,6 +47,11 @@ type model struct {
 
 // run returns each stream's rate and the longest time from sending to execution, in the last 2 s of a run.
 func (m model) run(length time.Duration) (rates []float64, longest time.Duration) {
+	return m.runSpaced(length, 0)
+}
+
+// runSpaced is run, with a gap between blocks.
+func (m model) runSpaced(length, blockGap time.Duration) (rates []float64, longest time.Duration) {
 	type bundle struct {
 		stream              wire.StreamID
 		number              uint64
@@ -96,7 +101,7 @@ func (m model) run(length time.Duration) (rates []float64, longest time.Duration
 			}
 		}
 		if now%TickEvery == 0 {
-			w.Tick(start.Add(now))
+			w.Tick(start.Add(now), blockGap)
 		}
 	}
 	return rates, longest
@@ -143,6 +148,14 @@ func TestAClusterThatBecomesSlowerIsNotHeldBackForGood(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// At the end of an overload, the busiest member is the last to have a backlog, and so looks like a flood.
+func TestTheGapBetweenBlocksIsNotBlamedOnTheBusiestMember(t *testing.T) {
+	offered := []float64{200, 10, 8, 6, 5, 4, 2}
+	if rates, _ := (model{offered, 2000, 0, 10 * ms, 80 * ms, 0}).runSpaced(8*time.Second, 40*ms); rates[0] < 0.9*offered[0] {
+		t.Errorf("members get %.0f of %.0f MiB a second", rates, offered)
 	}
 }
 

@@ -13,15 +13,17 @@ const (
 	easyQueueing = 30 * time.Millisecond
 	// MaxQueueing is the queueing from which all are held.
 	MaxQueueing = 150 * time.Millisecond
-	// minWindow keeps a slow cluster going, and is what it starts from after a stall.
-	minWindow = 4 << 20
-	// EasyWindow is what all together may have in flight before any member is taken for a flood.
-	EasyWindow = 8 << 20
+	// Silence is how long a bundle may be missing before it is sent a second time. A full window is
+	// no fault, so this must be longer than the queue that grants allow.
+	Silence = MaxQueueing + 100*time.Millisecond
+	// MinWindow keeps a slow cluster going, and is what it starts from after a stall.
+	MinWindow = 4 << 20
 	// floodFactor times what all but the f busiest members have in flight is no flood either.
 	// It leaves room for one member of seven to send half of all traffic.
 	floodFactor = 2.75
-	// StartGrant is what a stream may send beyond what its own rate has earned.
-	StartGrant = 1 << 20
+	// StartGrant is what a stream may send beyond what its own rate has earned. All of it
+	// can queue on a full link, unseen, so it is only a bundle on its way and the next.
+	StartGrant = 2 * MinGrant
 	// MinGrant is what a relay may always have outstanding, so that liars and one broken link cannot stop a stream.
 	MinGrant = 256 << 10
 )
@@ -46,8 +48,8 @@ func (p pressure) size() float64 {
 	for _, demand := range slices.Sorted(slices.Values(p.demands))[:len(p.demands)-p.faulty] {
 		modest += demand
 	}
-	easy := max(EasyWindow, floodFactor*modest, p.rate*patience(p.least, easyQueueing).Seconds())
-	return min(easy, max(minWindow, p.rate*patience(p.least, MaxQueueing).Seconds()))
+	easy := max(floodFactor*modest, p.rate*patience(p.least, easyQueueing).Seconds())
+	return max(MinWindow, min(easy, p.rate*patience(p.least, MaxQueueing).Seconds()))
 }
 
 // share returns the most that one member may have, when the window is split max-min fairly.
@@ -61,7 +63,6 @@ func grant(part, rate float64, least time.Duration) int64 {
 
 // ProducerGrant splits a relay's window for one member max-min fairly among its producers, given the bytes
 // that each has there. They get up to ahead more, so that the next bundles are waiting when results free some.
-func ProducerGrant(window, ahead, last int, demands []float64) int {
-	// Each is offered all that the others leave, so a grant that rose at once would overshoot.
-	return min(int(fair.Level(float64(window+min(window, ahead)), demands)), 2*last+MinGrant)
+func ProducerGrant(window, ahead int, demands []float64) int {
+	return int(fair.Level(float64(window+min(window, ahead)), demands))
 }

@@ -13,18 +13,16 @@ type probe struct {
 // probeTrips lets what is in flight land, and what follows it be timed.
 const probeTrips = 3
 
-// tick reports whether a delay has just been shown not to be a queue.
-func (p *probe) tick(delay time.Duration, late, closing bool) (slower bool) {
+// tick counts passed towards the next probe, and reports whether a delay has just been shown not to be a queue.
+func (p *probe) tick(passed, delay time.Duration, late bool) (slower bool) {
 	switch {
 	case p.halving():
 		p.left -= TickEvery
 		return !p.halving() && delay > p.before*3/4
-	case closing && p.lasted < forgetAfter:
-		p.lasted += hastening * TickEvery
-	case !late && !closing:
+	case !late:
 		p.lasted = 0
 	case p.lasted < forgetAfter:
-		p.lasted += TickEvery
+		p.lasted += passed
 	default:
 		*p = probe{before: delay, left: probeTrips * delay}
 	}

@@ -20,8 +20,7 @@ const (
 	aloneAfter = 5 * time.Second
 	// smoothing is the number of ticks that averages span.
 	smoothing = 4
-	// hastening is how much sooner the least delay is forgotten while the narrowest window is full,
-	// and how much sooner a delay is probed while the window closes.
+	// hastening is how much sooner the least delay is forgotten, or probed, while the rate has fallen.
 	hastening = 10
 	// usualTicks is the span of the rate that a fall is measured from.
 	usualTicks = 100
@@ -79,8 +78,8 @@ type Window struct {
 // NewWindow starts at the narrowest.
 func NewWindow(members, faulty int) *Window {
 	return &Window{
-		faulty: faulty, flights: map[wire.StreamID]*flight{}, loads: slices.Repeat([]load{{part: minWindow}}, members),
-		level: minWindow, delays: newDelays(members, faulty),
+		faulty: faulty, flights: map[wire.StreamID]*flight{}, loads: slices.Repeat([]load{{part: MinWindow}}, members),
+		level: MinWindow, delays: newDelays(members, faulty),
 	}
 }
 
@@ -204,9 +203,10 @@ func (w *Window) senders(now time.Time, within time.Duration) int {
 	return quorum.Count(w.loads, func(l load) bool { return now.Sub(l.active) < within })
 }
 
-// Tick sizes the window anew, and splits it.
-func (w *Window) Tick(now time.Time) {
-	p := pressure{least: w.least, faulty: w.faulty}
+// Tick sizes the window anew, and splits it. The leader spaces blocks by its own rule, so a
+// wait of blockGap is no queue, though the least delay may date from a shorter gap.
+func (w *Window) Tick(now time.Time, blockGap time.Duration) {
+	p := pressure{least: max(w.least, blockGap), faulty: w.faulty}
 	if w.senders(now, aloneAfter) == 1 {
 		p.faulty = 0
 	}
@@ -218,22 +218,21 @@ func (w *Window) Tick(now time.Time) {
 		p.rate, p.demands = p.rate+l.rate.Mean, append(p.demands, l.demand())
 	}
 	if w.level = p.share(); w.probe.halving() {
-		w.level = fair.Level(max(minWindow, p.size()/2), p.demands)
+		w.level = fair.Level(max(MinWindow, p.size()/2), p.demands)
 	}
 	w.split()
-	switch {
-	case inFlight <= minWindow/2:
-		w.delays.age(TickEvery)
-	case p.size() <= minWindow:
-		// No window can shorten this delay, so the cluster itself has become slower.
-		w.delays.age(hastening * TickEvery)
+	// The rate sizes the window, so a delay that is no queue closes it further with every trip.
+	passed := TickEvery
+	if w.usual.Add(p.rate, usualTicks); p.rate < w.usual.Mean*3/4 {
+		passed *= hastening
+	}
+	// The narrowest window cannot shorten a delay, so that is the cluster's own.
+	if inFlight <= MinWindow/2 || p.size() <= MinWindow {
+		w.delays.age(passed)
 	}
 	w.delays.tick()
-	w.usual.Add(p.rate, usualTicks)
 	delay := w.delays.current()
-	// The rate sizes the window, so a delay that is no queue would close it further with every trip.
-	closing := delay > patience(w.least, MaxQueueing) && p.rate < w.usual.Mean*3/4
-	if w.probe.tick(delay, w.Late(delay) && inFlight > minWindow, closing) {
+	if w.probe.tick(passed, delay, delay > patience(p.least, easyQueueing) && inFlight > MinWindow/2) {
 		w.delays.forget()
 	}
 	w.least = w.delays.least()
@@ -247,8 +246,6 @@ func (w *Window) split() {
 		demands[f.member] = append(demands[f.member], f.demand())
 	}
 	for member := range w.loads {
-		// Every member is offered all that the others leave, so a part that rose at once would overshoot.
-		l, part := &w.loads[member], fair.Level(w.level, demands[member])
-		l.part = min(part, l.part+(part-l.part)/smoothing)
+		w.loads[member].part = fair.Level(w.level, demands[member])
 	}
 }

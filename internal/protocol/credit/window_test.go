@@ -27,7 +27,7 @@ func overWindow(rates []int, first, then time.Duration) (over []int, delayed boo
 			w.Add(wire.MemberID(member), b, now)
 			w.Executed(ref.Stream, max(tick+1, trip)-trip, now)
 		}
-		w.Tick(now)
+		w.Tick(now, 0)
 	}
 	for member := range rates {
 		if w.Exceeded(wire.StreamID(member)) {

@@ -42,16 +42,13 @@ func (in *Intake) pullGap(s *stream) {
 	} else if s.gapSince.IsZero() || first != s.gap {
 		s.gap, s.gapSince = first, in.cfg.Loop.Now()
 	}
-	var relay *relayConn
-	grace := in.cfg.graces().reported
-	if in.cfg.split() {
-		if relay = in.relays.bringing(ref); relay != nil {
-			late.gaps[s.ID] = owing{relay, ref}
-		}
-		// A relay that has not brought the last bundle that was pulled will not be in time with this one.
-		if relay == nil || relay.next < s.pulledTo {
-			grace = 0
-		}
+	relay, grace := in.relays.bringing(ref), in.cfg.graces().reported
+	if relay != nil {
+		late.gaps[s.ID] = owing{relay, ref}
+	}
+	// A relay that has not brought the last bundle that was pulled will not be in time with this one.
+	if relay == nil || relay.next < s.pulledTo {
+		grace = 0
 	}
 	if wait := late.wait(relay, s.gapSince, grace); wait > 0 {
 		in.gapAlarm.Within(wait)
@@ -82,7 +79,7 @@ func (in *Intake) pullRoom(s *stream) uint64 {
 	if in.payer(s).valve.InDebt() || in.relays.pastWindow(s) {
 		return 0
 	}
-	return uint64(min(credit.EasyWindow/cmp.Or(s.largest, batch.MaxBytes), maxGapPulls))
+	return uint64(min(1+credit.MinWindow/cmp.Or(s.largest, batch.MaxBytes), maxGapPulls))
 }
 
 // pulled takes a verified bundle from a peer. An unordered one costs its stream's member what

@@ -6,15 +6,11 @@ import (
 
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
-const (
-	// While more than f members' bundles are late, this broker's own links are the likely
-	// cause, and pulls would fill them further. Then a relay must be silent for crowdedGrace.
-	crowdedGrace = 250 * time.Millisecond
-	// maxGrace ends the wait for a relay that sends anything but the bundle.
-	maxGrace = time.Second
-)
+// maxGrace ends the wait for a relay that sends anything but the bundle.
+const maxGrace = time.Second
 
 // graces are how long a connected relay has to bring a bundle that is ordered, or that f+1 peers report.
 // The two slowest brokers often have it in transit, and a pull would add to their load.
@@ -25,7 +21,7 @@ func (cfg *Config) graces() graces {
 	if cfg.split() {
 		return graces{4 * time.Millisecond, 4 * time.Millisecond}
 	}
-	return graces{10 * time.Millisecond, 100 * time.Millisecond}
+	return graces{10 * time.Millisecond, credit.Silence}
 }
 
 // lateness knows the relays that have yet to bring bundles which other members have.
@@ -72,7 +68,8 @@ func (l *lateness) spread() (members []wire.MemberID, stores []*store) {
 	return members, stores
 }
 
-// crowded is false while most stores are on time, since they can pull for the rest.
+// crowded reports whether more than f members' bundles are late. This broker's own links are then the
+// likely cause, and pulls would fill them further. It is false while most stores are on time, since they can pull for the rest.
 func (l *lateness) crowded() bool {
 	members, stores := l.spread()
 	cluster := l.cfg.Trust.Cluster()
@@ -85,7 +82,7 @@ func (l *lateness) wait(r *relayConn, since time.Time, grace time.Duration) time
 	if wait := grace - now.Sub(since); wait > 0 {
 		return wait
 	}
-	if r != nil && now.Sub(r.heard) < crowdedGrace && now.Sub(since) < maxGrace && l.crowded() {
+	if r != nil && now.Sub(r.heard) < credit.Silence && now.Sub(since) < maxGrace && l.crowded() {
 		return l.cfg.graces().ordered
 	}
 	return 0
