@@ -112,3 +112,27 @@ func TestBrokersReportOnceForEachBlock(t *testing.T) {
 		t.Errorf("the leader got %d reports in %d blocks, want at most %d", reports, blocks, most)
 	}
 }
+
+func TestLateTimersDoNotMakeBundlesMissTheirBlock(t *testing.T) {
+	t.Parallel()
+	c := starved(t, 7, func(*cluster) {})
+	c.RunFor(2 * time.Second)
+	c.openStream()
+	blocks := len(c.chain)
+	var hashes []byte
+	const bundles = 200
+	waiting := 0 // summed over time
+	for held := 1; held <= bundles; held++ {
+		hash := proof.Sum(proof.KindBundle, hashes)
+		hashes = append(hashes, hash[:]...)
+		for _, b := range c.brokers {
+			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}})
+		}
+		c.RunFor(5 * time.Millisecond)
+		waiting += held - c.bundles
+	}
+	gap, wait := time.Second/time.Duration(len(c.chain)-blocks), time.Duration(waiting)*5*time.Millisecond/bundles
+	if gap < 20*time.Millisecond || wait > gap {
+		t.Errorf("bundles took %v to be ordered, with %v between blocks", wait, gap)
+	}
+}

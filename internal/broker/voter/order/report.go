@@ -18,6 +18,9 @@ import (
 const (
 	idleReportGap = 2 * time.Millisecond
 	busyReportGap = 20 * time.Millisecond
+	// A longer gap between blocks shows a shortage of processors. No timer then meets the proposal,
+	// and a miss costs a whole gap, so through its second half news goes at this part of it.
+	longGapParts = 8
 )
 
 // reporter holds what goes in this broker's next report.
@@ -60,7 +63,9 @@ func (o *Order) planReport() {
 	}
 	wait := r.sent + gap - o.clock.now()
 	acceptsNext := o.core.Voting() && o.core.HasProposal() && !o.core.Stage().Locked
-	if left := o.until(o.pace.report); o.pace.report > 0 && r.sent < o.pace.since+o.pace.report && (left > 0 || !acceptsNext) {
+	if o.pace.propose > busyReportGap {
+		wait = max(r.sent+o.pace.propose/longGapParts-o.clock.now(), o.until(o.pace.propose/2))
+	} else if left := o.until(o.pace.report); o.pace.report > 0 && r.sent < o.pace.since+o.pace.report && (left > 0 || !acceptsNext) {
 		wait = left
 	}
 	if wait > 0 {
