@@ -17,7 +17,11 @@
 // however small it is. They are spaced by queueing, by overdue answers and by the cluster's budget of
 // signatures, which [BudgetPaces] splits. Full ones do not wait.
 //
-// Two things are left to others. The leader alone spaces blocks. Only silence shows a fault, since a
+// Members that send far more than the rest are held at a shorter queue, so that a flood delays others
+// little. A delay can also be the cluster's own, as when its disks slow down, and the window would then
+// close on itself. So a lasting one is probed: if halving the window does not shorten it, it is the new least.
+//
+// Two things are left to others. The leader alone spaces blocks. Only [Silence] shows a fault, since a
 // full window is slow but never silent.
 //
 // No f members can move any of these figures past every honest member's. Each member's delays are kept

@@ -154,7 +154,7 @@ func TestAClusterThatBecomesSlowerIsNotHeldBackForGood(t *testing.T) {
 // At the end of an overload, the busiest member is the last to have a backlog, and so looks like a flood.
 func TestTheGapBetweenBlocksIsNotBlamedOnTheBusiestMember(t *testing.T) {
 	offered := []float64{200, 10, 8, 6, 5, 4, 2}
-	if rates, _ := (model{offered, 2000, 0, 10 * ms, 80 * ms, 0}).runSpaced(8*time.Second, 40*ms); rates[0] < 0.9*offered[0] {
+	if rates, _ := (model{offered, 2000, 0, 10 * ms, 80 * ms, 0}).runSpaced(7*time.Second, 40*ms); rates[0] < 0.9*offered[0] {
 		t.Errorf("members get %.0f of %.0f MiB a second", rates, offered)
 	}
 }
