@@ -191,7 +191,7 @@ func eventually(ts *testscript.TestScript, fails bool, args []string) {
 	pattern := regexp.MustCompile("(?m)" + args[0])
 	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
 		err := ts.Exec(args[1], args[2:]...)
-		if (err != nil) == fails && pattern.MatchString(ts.ReadFile("stdout") + ts.ReadFile("stderr")) {
+		if (err != nil) == fails && pattern.MatchString(ts.ReadFile("stdout")+ts.ReadFile("stderr")) {
 			return
 		}
 		if time.Now().After(deadline) {
