@@ -51,7 +51,7 @@ func (f *Fetcher) surveyBacklog(now time.Time) {
 // noteBacklog is called after each release.
 func (c *cursor) noteBacklog(cost uint64, sentLive bool, now time.Time) {
 	handedOver := !c.flowing && cost < handoffCost
-	c.flowing = true
+	c.flowing, c.fetcher.choice.flowing = true, true
 	switch {
 	case slices.ContainsFunc(c.tracks, (*track).EndsAtBlock):
 		c.behindUntil = time.Time{}

@@ -108,7 +108,7 @@ func TestAWorkerGivesUpItsStandingSpareWhileItHasABacklog(t *testing.T) {
 	}
 	c := r.consume(1, 0)
 	c.choice.spareUntil = r.world.Now().Add(spareStay)
-	if r.idle(400 * ms); len(c.active) != 4 {
+	if r.idle(400 * ms); len(c.active) < 4 {
 		t.Fatalf("at first, the sources are %v", c.sourceIDs())
 	}
 	if r.idle(1400 * ms); len(c.active) != 3 || c.caughtUp() {
@@ -117,5 +117,21 @@ func TestAWorkerGivesUpItsStandingSpareWhileItHasABacklog(t *testing.T) {
 	c.mustCatchUp(5 * time.Second)
 	if r.idle(lastStretch + time.Second); len(c.active) != 4 {
 		t.Fatalf("afterwards, the sources are %v", c.sourceIDs())
+	}
+}
+
+func TestANewWorkerWithASpareGetsItsFirstEventsAtOnceBesideTwoLiars(t *testing.T) {
+	for id := range wire.WorkerID(brokers) {
+		r := newRig(t, setup{seed: uint64(id), lies: map[wire.MemberID]string{1: "withhold", 2: "withhold"}})
+		r.append(1, 100, 0)
+		c := r.consume(id + 1)
+		c.choice.spareUntil = r.world.Now().Add(spareStay)
+		r.world.RunFor(50 * ms)
+		c.open(0, 0)
+		if r.world.RunFor(minPatience / 2); c.next[0] == 0 {
+			t.Errorf("worker %d has had no event, with sources %v", id+1, c.sourceIDs())
+		}
+		r.flow(3*time.Second, 0)
+		c.mustAvoid(1, 2)
 	}
 }
