@@ -185,6 +185,44 @@ or 1,005 ms if its first spare was the other liar, when the lane's events spanne
 and the waits are 25 and 45 ms. The cost is at most f spares for a consumer that starts on cold disks. My first two tries brought spares to rationed workers, because a broker states a generous share until a consumer
 has had to wait for it. The rule therefore rests while most brokers say that they are delayed.
 
+The first lane of a new worker still paid the patience and then a spare's first read whenever it began on two liars, and with churn many handoffs go to new workers. So where there is a standing spare,
+a worker now has 2f+1 sources until it has verified something. The extra one is added last and so goes first. Taking it from the worker's even share would have starved whichever broker answers last.
+
+### Beside two liars, on 376 machines
+
+In two runs of 3 minutes, lanes stalled for 261 and 425 ms, and workers added 52,000 spares in the first, against 500 with no liar. I expected workers to be going back to the liars. The records showed more than that.
+
+- The liars' relay sent its bundles to all but members 0 and 1. Those two waited over 16 ms for payloads on 11 and 15% of events, at the same moments. So with five honest members, any pause of a third held lanes up.
+- Five spares in six were honest members, mostly those two and member 2, and each was dropped again after its trial of 200 ms.
+- At the slowest homes, 1% of events took over 64 ms to gather, but 8% took that long to be sent, and 2% over 128 ms. With no liar the two figures were equal. The difference is old reads, with which every new subscription begins.
+
+So a spare was slow just when it was needed, and went about when it had got going. I modelled that on the simulated host: two liars that withhold, two members late together for 20 to 70 ms about three times a second, and pauses
+of up to 250 ms at every member. It gave the same churn, and a trace gave a second cause. One pause of over 320 ms ranked an honest broker with a liar, while a liar's trial of 200 ms ended before it counted as silent, and was partly
+forgiven. Workers then tried both liars before the honest broker. These are 7 workers for 37 s, with old reads of 80 ms:
+
+| Rule | Spares a minute for each worker | Time with a liar as a source | Events over 50 ms late | p99.9 and longest, ms |
+|---|---|---|---|---|
+| Before | 136 | 17.7% | 262 | 82, 102 |
+| Up to 2f+1 stay for 2 s after a holdup, unless they rank as always late | 78 | 12.5% | 164 | 71, 102 |
+| And for 2 s after two were late at once | 98 | 16.2% | 201 | 71, 100 |
+| And none beyond 2f+1 until a holdup is 300 ms old | 72 | 13.2% | 300 | 100, 121 |
+| And no going back for a voucher while the lane needs that source | 73 | 13.6% | 307 | 100, 120 |
+| The choice below, with trials of 200 ms | 25 | 5.3% | 161 | 71, 101 |
+| **The choice** | 14 | 1.7% | 147 | 71, 101 |
+
+One timeout, the patience and 300 ms, now says when a source is *silent*, and three things follow it:
+
+- A trial lasts that long, so a source that withholds is found out before it goes. Each silence doubles its record, so one long pause leaves an honest broker ahead of it.
+- Up to 2f+1 sources stay for 2 s after a holdup, unless they are silent.
+- Among 2f+1 sources f+1 are honest, so a badly ranked one is added to those only once the holdup has lasted that long.
+
+A test with digests showed one more way back to a liar. Its missing events counted as old ones, so it left with a clean record and was at once due another try. What a source still owes as it goes now counts.
+
+The price is a fifth copy while holdups recur: 4.9 sources on average in that model, against 4.5, and 4.6 against 4.2 with the pauses alone. The model pauses far more often than the healthy machines did.
+It did not reproduce stalls of 400 ms, whose homes were also short of processors, and the real runs have not been repeated. When three of five honest members are late, no choice of sources helps.
+
+I had meant to delete rules. Keeping a loser for the next commit looked redundant beside the 2 s, but a group with digests or a backlog has no such stay, and its test failed. Only the trial's own length went.
+
 ### Credit
 
 One window for a whole connection can deadlock: three sources fill it with different lanes, and nothing matches. A window

@@ -143,7 +143,27 @@ I tried the two rules about sources on one machine, with reads slowed until they
 
 That should remove the tail, but 5 s stays out of reach on those stores. While most lanes were behind, the group took 520,000 to 640,000 events a second, and it needs 860,000.
 Stores were then 65 to 85% busy, more than half of it in the kernel, against 35 to 50% with no consumer. Reading and checking an old event is about 5 µs of that, and I take most of the rest to be the network,
-with about four copies of each event going to workers. So it takes more stores, or `copies = digest`.
+with about four copies of each event going to workers. So it seemed to take more stores, or `copies = digest`.
+
+### The fourth copy was the bottleneck
+
+The hosts' counters of that run give the rest. Workers took in 39.7 GB for 9.3 GB of events, which is 4.3 copies where 3 are needed. They got a flat 2,400 to 2,600 MB/s for 14 s, while the stores were 70 to 75% busy,
+two thirds of it in the kernel. So bytes bound the pace, and at three copies the same bytes would have caught up in about 6 s. My trial of dropping the standing spare had shown nothing because reads' delay bound there, and bytes did not.
+
+I modelled it with 21 workers, 5.65 s behind, and brokers of uneven speed that can together send 5.9 times the load. The least possible is 5.9 s. Each cell has three seeds, in seconds until no lane is a second behind.
+
+| Option | No liar | Two withhold, and the rest are quicker | Sources on average |
+|---|---|---|---|
+| Before | 17.2, 10.0, 12.9 | 9.7, 8.7, 10.6 | 3.8 |
+| No standing spare from the second survey that finds a backlog, until 5 s after the last | 11.0, 8.9, 10.6 | 9.4, 12.4, 11.8 | 3.4 |
+| And brokers state the pace that their reads really have, as a consumer's share | 9.8, 9.7, 11.3 | 8.6, 8.6, 9.2 | 3.3 |
+| **In place of that, a slow source's successor has a trial first** | 8.6, 9.5, 8.6 | 7.3, 8.2, 8.3 | 3.4 |
+| And what a source owes of a backlog counts against it as it goes | 10.7, 11.3, 11.9 | 6.8, 9.1, 8.0 | 3.4 |
+
+Without the trial, a worker swapped a slow honest source for an untried liar and then waited 2 s. Stating the true pace saved a quarter of the swaps and no time, since swaps also move load to the quicker brokers. Giving a worker's other lanes the
+backlog's patience was no better either. In the chosen row the group as a whole is a second behind after about 7 s, and its busiest lanes take the rest.
+
+So 5 s is still out of reach at that capacity, and the real run has not been repeated. It takes a seventh store, or digests.
 
 ## No free bytes at a second home
 

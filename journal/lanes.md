@@ -234,9 +234,12 @@ beside five such members, two idle ones kept over 5% of lanes late for the whole
 The price is that an owner at half pace keeps its lanes for as long as f+1 honest members are slow too.
 
 A second reading found that hostile members could bring that about. Two of them flooded 18 of 256 lanes, at three honest members, and kept their own at half pace for the whole minute. Flooded lanes now do not count,
-and it lasts 11.4 s, as it did before the rule. Lanes that are slow only because their worker has a flooded one still count, and that case was not modelled.
+and it lasts 11.4 s, as it did before the rule.
 
-The real run was not repeated for this entry. Lanes that got next to nothing in it would still move, and the uneven delivery itself is unchanged.
+Lanes that were slow only because their worker had a flooded one still counted. Once modelled, six such workers were cover for the whole minute. Leaving out every worker with a flooded lane ended that, but a lane that is only catching up
+looks flooded too, so an uneven backlog then moved 208 of 256 lanes. A worker is now left out only if its flooded lane also gets over twice the usual pace of events. The attack lasts 11.4 s, and the backlog moves nothing.
+
+At 4,000 events/s on one machine, with every broker and store killed for 5 s, no lane was lost in two runs, and lanes were on time 3 and 4 s after the first acknowledgement. The full run was not repeated. Lanes that got next to nothing in it would still move, and the uneven delivery itself is unchanged.
 
 ### Catching up just in time
 
@@ -375,6 +378,16 @@ Such a lane has twice the stall age, so that one which nobody can advance moves 
 
 On real processes, `rogue-workers.toml` was contained after 11.6 s at its own 5,000 events a second. It took 17.6 s at 1,000 under the rules before these, and I think for the reason given above: a dripping worker
 nearly keeps up, so its lanes reach the stall age late. Two runs on a machine with eight times more work than cores failed, with about 51 s. In the one that I read, the backlog was gone as soon as usual, and all lanes slowed later. Each is one run.
+
+The model bears that reason out. With 30 idle workers and 30 that handle two events a second in each lane, 95% of 512 lanes stayed under these ages after:
+
+| Events a second | 1 s, which the lab asks for | Half the stall age | The stall age |
+|---|---|---|---|
+| 5,000 | 11.4 s | 11.4 s | 11.0 s |
+| 1,000 | 40.3 s | 13.4 s | 11.9 s |
+
+At the low rate a dripping worker keeps 85 lanes within the group's own limits, as an honest slow one would. I changed neither the rules nor the lab: a group that needs one second must set a shorter `stall_age`.
+In two runs of `everything.toml` at 4,000 events/s, rogues were down to under 5% of lanes after 12 and 13 s, and then never had more than 10 late. Both runs still failed, since the machine had eight times more work than cores and other lanes were late too.
 
 ## Who gets a late lane next
 

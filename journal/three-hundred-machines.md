@@ -93,7 +93,7 @@ The three healthy runs had a p99 of 58.2, 58.9 and 47.4, on one build and one cl
 
 A height takes the leader 9.6 ms, though the pace would allow 4. [Two heights in flight](agreement.md#two-heights-in-flight-across-sites-only) are used only across sites, because overlapping cost 8% in a model whose processors were overloaded. These voters have processors to spare. The next thing to try is to set `ahead` to the gap whenever every member has stores. I built that and did not get to run it.
 
-With two liars, workers added 52,000 spares in 3 minutes, against about 500 when healthy, and lanes stalled for up to 425 ms. I have not traced those stalls.
+With two liars, workers added 52,000 spares in 3 minutes, against about 500 when healthy, and lanes stalled for up to 425 ms. [The trace](choosing-sources.md#beside-two-liars-on-376-machines) found spares that were dropped as soon as they had got going.
 
 ## Figures of the first release, for comparison
 
