@@ -192,8 +192,8 @@ a worker now has 2f+1 sources until it has verified something. The extra one is 
 
 In two runs of 3 minutes, lanes stalled for 261 and 425 ms, and workers added 52,000 spares in the first, against 500 with no liar. I expected workers to be going back to the liars. The records showed more than that.
 
-- The liars' relay sent its bundles to all but members 0 and 1. Those two waited over 16 ms for payloads on 11 and 15% of events, at the same moments. So with five honest members, any pause of a third held lanes up.
-- Five spares in six were honest members, mostly those two and member 2, and each was dropped again after its trial of 200 ms.
+- The liars' relay sent its bundles to all but members 0 and 1. Those two waited over 16 ms for payloads on 11 and 15% of events in the second run. So with five honest members, any pause of a third held lanes up.
+- Most spares in the logs were honest members, chiefly those two and member 2, and each was dropped again after its trial of 200 ms.
 - At the slowest homes, 1% of events took over 64 ms to gather, but 8% took that long to be sent, and 2% over 128 ms. With no liar the two figures were equal. The difference is old reads, with which every new subscription begins.
 
 So a spare was slow just when it was needed, and went about when it had got going. I modelled that on the simulated host: two liars that withhold, two members late together for 20 to 70 ms about three times a second, and pauses

@@ -81,6 +81,17 @@ connection, and wait for no reader's disk.
 There is no message for a mismatch. A read is tried twice anyway, since a chapter may be filed between locating and fetching. The second try says that it
 is one, and the voter then has the row and the bundle checked. So checks are bounded as reads are.
 
+### A read that sometimes took 11 to 49 s
+
+The audit ends by reading its whole topic from just f+1 members, which usually takes a second. A few runs with a recovery took far longer, so I suspected gaps, rationing or a retry's wait. I logged each source's progress in 12 runs,
+and two reads took 8.7 and 20.9 s. No source denied an event, was rationed or waited for credit. Members with stores sent about 100 events of a lane at a time, every half second or more, and in the worse one the cluster made 2 blocks a second.
+
+Those runs had a low priority on a machine with eight times more work than cores. At the usual priority eight reads took 1.6 to 4.3 s, with no wait for the disk, and each server waited for a core 2 to 9 times as long as it ran.
+The audit's chapters are 1 MiB, and a read stopped at a chapter's end. So the whole was a chain of over a hundred round trips through a voter and its stores, each of which waits for a core several times. I found no part that a recovery plays.
+
+A read now goes on into as many as eight chapters, until it has half the bytes that were asked for. That also serves quiet lanes under the usual settings. Alternating on one cluster, the read took 1.6, 1.3, 1.0 and 0.9 s before, and 1.0, 0.6, 0.7 and 0.6 s after.
+A starved machine will still make it slow.
+
 ## Thousands of lanes
 
 I ran whole members on the simulated host, with six stores each, 400,000 events/s and 3,000 workers on 4,096 lanes, and counted each channel's bytes. Each figure is from one run.
@@ -147,7 +158,7 @@ with about four copies of each event going to workers. So it seemed to take more
 
 ### The fourth copy was the bottleneck
 
-The hosts' counters of that run give the rest. Workers took in 39.7 GB for 9.3 GB of events, which is 4.3 copies where 3 are needed. They got a flat 2,400 to 2,600 MB/s for 14 s, while the stores were 70 to 75% busy,
+The hosts' counters of that run give the rest. Workers took in 39.7 GB for 9.5 GB of events, which is 4.2 copies where 3 are needed. They got a flat 2,400 to 2,600 MB/s for 14 s, while the stores were 70 to 75% busy,
 two thirds of it in the kernel. So bytes bound the pace, and at three copies the same bytes would have caught up in about 6 s. My trial of dropping the standing spare had shown nothing because reads' delay bound there, and bytes did not.
 
 I modelled it with 21 workers, 5.65 s behind, and brokers of uneven speed that can together send 5.9 times the load. The least possible is 5.9 s. Each cell has three seeds, in seconds until no lane is a second behind.
@@ -163,7 +174,7 @@ I modelled it with 21 workers, 5.65 s behind, and brokers of uneven speed that c
 Without the trial, a worker swapped a slow honest source for an untried liar and then waited 2 s. Stating the true pace saved a quarter of the swaps and no time, since swaps also move load to the quicker brokers. Giving a worker's other lanes the
 backlog's patience was no better either. In the chosen row the group as a whole is a second behind after about 7 s, and its busiest lanes take the rest.
 
-So 5 s is still out of reach at that capacity, and the real run has not been repeated. It takes a seventh store, or digests.
+So 5 s is still out of reach at that capacity, and the real run has not been repeated. More stores, or digests, should reach it.
 
 ## No free bytes at a second home
 

@@ -387,7 +387,7 @@ The model bears that reason out. With 30 idle workers and 30 that handle two eve
 | 1,000 | 40.3 s | 13.4 s | 11.9 s |
 
 At the low rate a dripping worker keeps 85 lanes within the group's own limits, as an honest slow one would. I changed neither the rules nor the lab: a group that needs one second must set a shorter `stall_age`.
-In two runs of `everything.toml` at 4,000 events/s, rogues were down to under 5% of lanes after 12 and 13 s, and then never had more than 10 late. Both runs still failed, since the machine had eight times more work than cores and other lanes were late too.
+In two runs of `everything.toml` at 4,000 events/s, rogues were down to under 5% of lanes after about 12 s, and stayed there. Both runs still failed, since the machine had eight times more work than cores and other lanes were late too.
 
 ## Who gets a late lane next
 
