@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // SendAltered is Send for a hostile writer, which changes an event once it is encrypted.
@@ -25,4 +26,9 @@ func (p *Producer) SendAltered(ctx context.Context, e Event, alter func(*lane.Fi
 // Open gives the client one event, as if a source had just delivered it.
 func (c *Client) Open(ctx context.Context, e lane.Fields, origin lane.Origin) ([]Record, error) {
 	return c.records(ctx, e.Lane.Number, 0, []fetch.Event{{Event: e.Append(nil), Origin: origin}})
+}
+
+// HearOldAnswer gives the client a description from before the version that it knows.
+func (c *Client) HearOldAnswer() {
+	c.conn.Core.Trust.Confirm(&wire.ClusterInfo{Cluster: &wire.Cluster{Version: 1}})
 }

@@ -78,6 +78,14 @@ func TestAProducerWithAnOldClusterFileEncryptsForThePresentReaders(t *testing.T)
 	r.wantRead(r.cluster.Client(1), "?")
 }
 
+func TestAProducerThatDoubtsItsVersionAsksBeforeItEncrypts(t *testing.T) {
+	r := newPrivateRig(t)
+	r.setReaders("bank-0", "bank-2")
+	r.writer.HearOldAnswer()
+	r.send("a")
+	r.wantRead(r.cluster.Client(2), "a")
+}
+
 func TestACopiedEventIsNeitherReadNorDisclosed(t *testing.T) {
 	r := newPrivateRig(t)
 	original := r.sendAltered(r.producer, "a", unaltered)

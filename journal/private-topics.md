@@ -32,17 +32,43 @@ An envelope in replicated state would have to outlive its session for as long as
 | Layout | Bytes more, with 2 and 6 readers |
 |---|---|
 | HPKE's `Seal` of a 32-byte secret for each reader | 240, 576 |
-| HPKE's exporter as a mask on a 16-byte secret (kept) | 176, 384 |
-| One ephemeral key for all readers | 144, 224 |
+| HPKE's exporter as a mask on a 16-byte secret (at first) | 176, 384 |
+| One ephemeral key for all readers, who are named by a version of the configuration (kept) | 136, 200 |
 
-The last is sound in the literature, but `crypto/hpke` cannot send that way, and it would not have reached 10% of 1 KB either.
+I first believed that `crypto/hpke` cannot send the last way, since its sender draws the ephemeral key. But its recipient takes any `ecdh.KeyExchanger`, and the exchange is symmetric.
+One that holds the ephemeral key and shows the reader's public key gets the reader's own context, so all the derivation stays the library's.
 
 AES-GCM does not commit to its key, so a writer could wrap two secrets and find one ciphertext for both. A hash of the secret in the envelope would stop that, but a proof could then not be checked without the secret, which opens
 the whole session. A hash of each event's own key does both jobs, and makes a tag on the wrapped secret needless. The writer's member and session are bound in, or any writer could copy a rival's event, and then
 dispute it to have a reader disclose it.
 
-A writer can still wrap garbage for one reader. Readers could catch that only by redoing the other slots, from a list of keys that all agree was in force, and an honest producer may be a version behind.
-So that reader is told, and the event names its writer. The same trick works on a topic that is open to all, since a client cannot tell from the configuration that a topic never was private.
+## Making readers agree
+
+In the first layout a writer could wrap garbage for one reader, who then rejected a payment that the others booked. Now the ephemeral key is derived from the secret, as in the Fujisaki-Okamoto transform, and a reader makes the whole envelope again.
+A reader with a bad slot gets a wrong secret, and one with a good slot finds the bad one, so both refuse. A first event of a session costs 260 µs with three readers, where it cost 55.
+
+That is worth nothing unless readers also agree on which slots must be there. So the event names a version of the configuration, and the cluster, which keeps every change, says who read the topic then.
+The hard case is a writer that names the *next* version: a prompt reader finds that there is none, and a reader of the next day opens the event.
+
+| Way to refuse a version that is yet to come | Outcome |
+|---|---|
+| Name the readers by a hash of their keys | A pending proposal shows the next list, and a hostile member knows its own next key |
+| Compare the event's time with the change's | Block time can stand still, and can fall by a year once clocks are mended. Honest events would then be lost |
+| Bind the envelope to the hash of the block that brought the version | Blocks do not name their parents, so a hostile leader can build that one early |
+| Bind it to a running hash of all blocks (kept) | An event in those blocks would have to contain its own hash. It costs one hash a block |
+
+The beacon also showed that a client can know a version too soon, from the proof of a locked change of keys. A producer now encrypts only under a version that an ordered answer has confirmed.
+
+A reader must ask before it calls a version unknown, because an honest event can overtake the news. It used to ask once for each writer and version, but a writer could then win a race and split the readers.
+Now an answer settles only what was appended before it, and questions about a writer that was caught are half a second apart. That writer can add as much to its lanes' latency, but cannot lower their rate.
+It can still win the race if block time has just fallen, which it cannot bring about.
+
+One case cannot be closed by readers. An honest event that `Send` accepted before a reader was added can be ordered at any later time, and has the same bytes as one that a hostile writer makes on purpose.
+Any rule that has the old readers refuse the second also loses the first, after its acknowledgement. Brokers could refuse both, but a voter with stores sees only an event's lane, size and hash, and producers would have to encrypt again what they have signed.
+So the promise is about the readers of the version that an event names. For a topic that never gained a reader, those are all of them.
+
+The simulator has a writer that spoils envelopes, swaps keys, leaves readers out, and names past and coming versions, while readers and keys change. It compares each verdict with what the writer made.
+420 seeds with 58,000 openings found nothing, and each of seven planted bugs failed at least three of eight seeds.
 
 ## Whose fault an unreadable event is
 
@@ -59,15 +85,10 @@ The faults were all around it. Each had a failing test first, but for the stream
 |---|---|---|
 | `produce --resume` kept the SHA-256 of its input in the cursor | The hash of a guessed four-digit line was on the disks of members that were no readers | An HMAC, whose key is a signature that is never sent. A producer has no reading key, and a salt would lie in the cursor too. The price is that only the same key can resume |
 | A handler's error or panic became the lane's trouble | Every broker had "cannot settle secret". The docs warned of it, but existing programs were to need no change | Brokers get a fixed text, and the worker logs the error. A reason for `Reject` is written for others to read, so it stays |
-| Events and the configuration come by different connections | An honest event for a new key reached a reader that had not heard of the key, so it was rejected for good, though the key was in the file | The reader asks the cluster before it calls a key unknown. Asking for every such event would let one writer have all readers flood the cluster, so it asks once for each writing member and version |
+| Events and the configuration come by different connections | An honest event for a new key reached a reader that had not heard of the key, so it was rejected for good, though the key was in the file | The reader asks the cluster first, as above |
 | A commit lists 256 rejections, twice a second | 10,000 unreadable events held a lane's commit back for 20 s | Past 16 uncommitted rejections, a batch's unreadable events share one. Committing sooner would have let the writer set the readers' rate of requests |
 | Streams opened events on the client's loop | With a new secret in each, 20,000 small events would stop a gateway's loop for a second, and its lease with it | They are opened on another goroutine |
 | `Client.Renew` replaced the reading keys | A renewal of the certificate alone left a client with none | It only adds |
-
-One gap stays: a writer can make an event that one reader opens and another does not. The known cure is to derive HPKE's randomness from the secret, so that whoever opens an event can redo every slot.
-That is worth nothing unless readers also agree on which slots must be there, or the writer just leaves one out. The history of the configuration could tell them, but reading it takes a quorum, where
-reading events takes f+1 brokers. And since an honest producer may be versions behind, any earlier list of readers would have to pass, so a reader that was ever added could still be left out.
-Closing it takes brokers that refuse a batch made under an old list, and producers that encrypt it again. Until then the one left out is told, and any other reader can prove the contents to it.
 
 ## Cost
 
