@@ -83,9 +83,6 @@ func (a *app) offlineReader() (*private.Reader, error) {
 
 func exportTopic(ctx context.Context, history *salvage.History, reader *private.Reader, name string) error {
 	topic, out, events, unopened := history.Cluster.TopicNamed(name), newSink(ctx), 0, 0
-	ask := func(id wire.TopicID, version uint64) (*wire.Readership, error) {
-		return history.Readership(id, version), nil
-	}
 	emit := func(run lane.Run) error {
 		var text bytes.Buffer
 		encoder := newEncoder(&text)
@@ -95,7 +92,7 @@ func exportTopic(ctx context.Context, history *salvage.History, reader *private.
 				Member: history.Cluster.Member(e.Origin.Member).GetName(), Timestamp: time.Unix(0, e.Event.Timestamp()), Appended: time.Unix(0, e.Origin.Time),
 			}
 			var plain lane.Event
-			if plain, _, record.Err = reader.Open(history.Cluster, e.Event, e.Origin, ask); record.Err != nil {
+			if plain, _, record.Err = reader.Open(history.Cluster, e.Event, e.Origin, history.Readership); record.Err != nil {
 				unopened++
 			} else {
 				record.Key, record.Value = plain.KeyValue()

@@ -25,16 +25,15 @@ type History struct {
 	// Cluster is the configuration after Height, the last block that could be proved and executed.
 	Cluster *identity.Cluster
 	Height  uint64
-	// Readership answers as the cluster would have after that block.
-	Readership func(topic wire.TopicID, version uint64) *wire.Readership
 	// Doubts says in sentences what the folders hold or lack that could not be proved. Lane adds to it.
 	Doubts []string
 
-	genesis *identity.Cluster
-	folders []*datadir.View // of brokers
-	stores  []*datadir.View
-	base    *state.LaneView        // as of the checkpoint
-	tail    map[lane.ID][]lane.Run // of one topic, after it
+	genesis  *identity.Cluster
+	ordering *control.State
+	folders  []*datadir.View // of brokers
+	stores   []*datadir.View
+	base     *state.LaneView        // as of the checkpoint
+	tail     map[lane.ID][]lane.Run // of one topic, after it
 
 	recoveries []agree.Claim // the first decisions after them
 	givenUp    map[control.Checkpoint]bool
@@ -59,7 +58,7 @@ func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic strin
 	}
 	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
 	h.replay(machine, ordering, topic)
-	h.Readership = ordering.Readership
+	h.ordering = ordering
 	for _, f := range h.folders {
 		if height := f.Latest().Height; h.givenUp[f.Latest()] {
 			h.doubtGivenUp(f)
@@ -68,6 +67,11 @@ func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic strin
 		}
 	}
 	return h, nil
+}
+
+// Readership is a private.Ask that answers as the cluster would have after Height.
+func (h *History) Readership(topic wire.TopicID, version uint64) (*wire.Readership, error) {
+	return h.ordering.Readership(topic, version), nil
 }
 
 // take gives each broker's folder those of its stores, and then of the stores that came without their broker's.
