@@ -68,8 +68,8 @@ func TestEveryPastReadershipIsWhatItsVersionHad(t *testing.T) {
 func TestAQuestionForAReadershipIsAnUnknownFieldBeforeTheThirdRules(t *testing.T) {
 	c := chainUnder(identity.SecondRules)
 	op := &wire.DescribeCluster{ReadershipTopic: 1, ReadershipVersion: 1}
-	info := do(c, c.Sign(admin(c, 0), &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: op}})).GetCluster()
-	if info.GetReadership() != nil || info.GetBeacon() != nil || c.State.Snapshot().GetBeacon() != nil {
-		t.Errorf("got %v", info)
+	result := do(c, c.Sign(admin(c, 0), &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: op}}))
+	if result.GetRefusal().GetCode() != wire.Refusal_INVALID || c.State.Snapshot().GetBeacon() != nil {
+		t.Errorf("got %v", result)
 	}
 }

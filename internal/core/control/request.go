@@ -64,7 +64,7 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 	if roles == 0 {
 		return wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
 	}
-	unknown := r.Unknown || c.Rules() < identity.ThirdRules && needsThirdRules(r.Body)
+	unknown := r.Unknown || c.Rules() < identity.ThirdRules && r.NeedsThirdRules
 	if unknown && c.Rules() > identity.FirstRules {
 		return wire.Refuse(wire.Refusal_INVALID, "the request has a field that version %d of the rules does not know: the cluster needs an upgrade", c.Rules())
 	}
@@ -72,11 +72,6 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 		return wire.Refuse(wire.Refusal_DENIED, "this operation needs a certificate with the role %v", roles)
 	}
 	return nil
-}
-
-// needsThirdRules reports whether a request has a field that a build without those rules takes as unknown.
-func needsThirdRules(request *wire.Request) bool {
-	return identity.UsesThirdRules(request.GetPropose().GetNext()) || request.GetDescribeCluster().GetProposal() != nil
 }
 
 // authentic reports whether a request that was opened under some version of the

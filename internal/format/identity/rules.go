@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -23,6 +25,17 @@ const (
 	// NewestRules are the highest that this build has. A new cluster starts with them.
 	NewestRules = ThirdRules
 )
+
+// thirdRulesFields are those that requests gained with the third rules.
+var thirdRulesFields = map[protoreflect.FullName]bool{
+	"tallylog.DescribeCluster.proposal": true, "tallylog.DescribeCluster.readership_topic": true, "tallylog.DescribeCluster.readership_version": true,
+	"tallylog.Member.stores": true, "tallylog.Member.reading_key": true, "tallylog.Member.former_ca": true,
+	"tallylog.Group.allow_skips": true,
+}
+
+func needsThirdRules(s *wire.SignedRequest) bool {
+	return wire.DroppedWithout(thirdRulesFields, s.Body, (*wire.Request)(nil))
+}
 
 // ErrOutdated means that the cluster follows rules that this build does not have.
 var ErrOutdated = errors.New("upgrade tallylog")

@@ -69,15 +69,15 @@ func AllowsSkips(config *wire.Cluster) bool {
 	return slices.ContainsFunc(config.GetGroups(), (*wire.Group).GetAllowSkips)
 }
 
-// UsesThirdRules reports whether a configuration has a field that earlier builds do not know.
-func UsesThirdRules(config *wire.Cluster) bool {
+// usesThirdRules reports whether a configuration has a field that earlier builds do not know.
+func usesThirdRules(config *wire.Cluster) bool {
 	return NamesStores(config) || NamesReadingKeys(config) || AllowsSkips(config) ||
 		slices.ContainsFunc(config.GetMembers(), func(m *wire.Member) bool { return len(m.GetFormerCa()) > 0 })
 }
 
 // Read returns a configuration as a build with only these rules reads it.
 func (r Rules) Read(config *wire.Cluster) *wire.Cluster {
-	if r < ThirdRules && UsesThirdRules(config) {
+	if r < ThirdRules && usesThirdRules(config) {
 		config = proto.CloneOf(config)
 		for _, m := range config.Members {
 			m.Stores, m.ReadingKey, m.FormerCa = nil, nil, nil

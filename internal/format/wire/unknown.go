@@ -7,16 +7,22 @@ import (
 )
 
 // Dropped reports whether Decode left out a field, at any depth, when it read b into m.
-func Dropped(b []byte, m proto.Message) bool { return dropped(b, m.ProtoReflect().Descriptor()) }
+func Dropped(b []byte, m proto.Message) bool { return DroppedWithout(nil, b, m) }
 
-func dropped(b []byte, message protoreflect.MessageDescriptor) bool {
+// DroppedWithout is Dropped as a build that lacks some fields would find it. Only the bytes
+// can tell, since a field that is empty, or that a later one replaces, leaves no trace in m.
+func DroppedWithout(lacking map[protoreflect.FullName]bool, b []byte, m proto.Message) bool {
+	return dropped(lacking, b, m.ProtoReflect().Descriptor())
+}
+
+func dropped(lacking map[protoreflect.FullName]bool, b []byte, message protoreflect.MessageDescriptor) bool {
 	for len(b) > 0 {
 		number, form, size := protowire.ConsumeField(b)
 		field := message.Fields().ByNumber(number)
-		if size < 0 || field == nil || !fits(field, form) {
+		if size < 0 || field == nil || lacking[field.FullName()] || !fits(field, form) {
 			return true
 		}
-		if field.Message() != nil && dropped(contents(b), field.Message()) {
+		if field.Message() != nil && dropped(lacking, contents(b), field.Message()) {
 			return true
 		}
 		b = b[size:]
