@@ -210,7 +210,8 @@ Seed 505184 was the simulator's own fault. Its admins proposed an upgrade every 
 | Too few brokers can execute, and the others restart or are slow to fetch | A broker keeps the last checkpoint that f+1 reports in a block name, and all after it, while it has room. One that is held up before a recovery takes that checkpoint from any peer |
 | A marked broker votes twice | Votes go on 2²⁰ terms past the last proven one, and no lower than 2²⁰ times the plan's Unix time, where it cannot have voted |
 | A signed plan is used again after another loss | It names a nonce of each broker's present run, and a broker keeps its mark until its rejoin is ordered |
-| An earlier plan is replayed while a broker catches up for a later one | It keeps the one with the later term |
+| An earlier plan is replayed while a broker catches up for a later one | It keeps the one with the later term, and refuses the other |
+| A second signed plan names the history that the first gave up | A broker that has a block of the new history [takes neither that plan nor its checkpoints](#two-signed-plans) |
 | The cluster has moved on since the plan | A broker refuses it once it or f+1 peers are past the plan's block |
 | Liars show a later block afterwards | Brokers that took the plan ignore decisions of earlier terms, and so does every broker that is past the first new block |
 | Late votes complete a block that the plan lacks | A broker that took the plan takes that block after all once 2f peers are past it, or a later plan is, unless it has locked another or is shown the votes for one |
@@ -277,6 +278,20 @@ Each account now signs the version of the last change, and a lock for a block fr
 
 I did not refuse a plan that holds a lock which cannot be checked, as I first meant to. Any liar could then spoil every plan with a few bytes, and since marked brokers now get the locks from their holders,
 a lock that the plan lacks is not lost. The plan names that broker instead.
+
+### Two signed plans
+
+Admins who leave out a liar have signed two plans for the same runs. If the liar alone held the old history, the plan with it names a higher block, and checkpoints that prove themselves.
+Any admin could hand that one out after the other had taken effect. Brokers then jumped from the first blocks of the new history to block 2,071 of the old one.
+
+| Option | Result |
+|---|---|
+| Refuse a plan once a later one is taken, or once a block of a later recovery stands at or below its height | Chosen, and not enough. A plan that comes just before the first new block is taken rightly |
+| Withdraw the plan's checkpoints when that block comes | Built first, and dropped. A download that has begun goes on, and its only holder chooses when it ends |
+| Compare the checkpoint's term with the broker's own just before installing it | Chosen. It covers every way in which a checkpoint can come |
+
+A broker that has not yet decided a new block still follows whichever plan is later. So two signed plans can still give up the first new block, if its voters jump before they hear that it is decided.
+That needs a plan that has given up blocks already, which is outside the promise.
 
 ## Clients that outlive a loss
 

@@ -27,7 +27,7 @@ func (l *loaded) wipe(ids ...wire.MemberID) {
 }
 
 // plan gathers a plan, and has the admins of the first so many members sign its file one after another.
-func (l *loaded) plan(signers int) *recovery.Plan {
+func (l *loaded) plan(signers int, without ...wire.MemberID) *recovery.Plan {
 	l.t.Helper()
 	admin, _ := l.Client(0, identity.Admin)
 	var plan *recovery.Plan
@@ -35,7 +35,7 @@ func (l *loaded) plan(signers int) *recovery.Plan {
 		if plan = p; err != nil {
 			l.t.Fatal(err)
 		}
-	})
+	}, without...)
 	l.Await("there is a plan", 5*time.Second, func() bool { return plan != nil })
 	for member := range wire.MemberID(signers) {
 		var err error
@@ -210,4 +210,48 @@ func TestEmptyDisksTakeAnOlderCheckpointIfNothingProvesTheNewest(t *testing.T) {
 	}
 	l.apply(plan)
 	l.expectRecovered(1, 0, 2)
+}
+
+// Broker 3 stands for a liar that alone holds the old history. The admins sign one plan with it and one
+// without. The one without takes effect, and any admin can then hand out the other.
+func TestAnotherSignedPlanCannotBringBackAHistoryThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ later, atOnce bool }{
+		"an earlier one":                       {},
+		"an earlier one before any new block":  {atOnce: true},
+		"a later one":                          {later: true},
+		"a later one whose checkpoint is late": {later: true, atOnce: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startLoaded(t, 4, keepAll())
+			for l.status(3).Checkpoint < 2200 { // until the first blocks are gone
+				l.appendMany(20, 1)
+			}
+			l.RunFor(time.Second)
+			l.wipe(0, 1, 2)
+			with := l.plan(3)
+			l.RunFor(2 * time.Second)
+			without := l.plan(3, 3)
+			if l.RunFor(2 * time.Second); c.later {
+				with = l.plan(3)
+			}
+			l.Nodes[3].Machine.Latency = 100 * time.Millisecond
+			for _, node := range l.Nodes[:3] {
+				node.Machine.SyncTime = 50 * time.Millisecond
+			}
+			admin, _ := l.Client(0, identity.Admin)
+			survey.Deliver(admin, without, time.Second, func([]error) {})
+			if l.RunFor(20 * time.Millisecond); !c.atOnce {
+				l.Await("the new history has blocks", 20*time.Second, func() bool { return l.status(0).Executed > 2 })
+			}
+			refusals := l.apply(with)
+			l.RunFor(5 * time.Second)
+			for id, refusal := range refusals[:3] {
+				if s := l.status(id); (refusal == nil) != (c.later && c.atOnce) || s.Executed == 0 || s.Executed > 2000 {
+					t.Errorf("broker %d gave the refusal %v, and has executed block %d", id, refusal, s.Executed)
+				}
+			}
+		})
+	}
 }

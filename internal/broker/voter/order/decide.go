@@ -259,6 +259,7 @@ func (o *Order) enterHeight() {
 	}
 	o.pool.Prune(o.state)
 	o.restoreVotes()
+	o.noteTerm()
 	o.followSeams()
 	o.checkDue()
 	o.renewReport()

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -143,7 +145,9 @@ func TestAWholeBrokerThatShowsNoLockIsNamedAndCanBeLeftOut(t *testing.T) {
 		t.Fatalf("%d blocks follow a plan for %d; %v wait for broker 6, and %v for broker 5", len(c.chain), first.Height, plan.Awaiting(6), plan.Awaiting(5))
 	}
 	c.recover(c.brokers[:6]...)
-	c.resume(first, c.brokers...) // as anyone can who has the file
+	for _, b := range c.brokers { // as anyone can who has the file
+		b.order.Resume(order.Resumption{RecoveryStatement: first, Authorised: func(*identity.Cluster) error { return nil }}, func(error) {})
+	}
 	c.awaitProgress(20*time.Second, c.brokers[:6]...)
 }
 
@@ -166,10 +170,32 @@ func TestAReplayedPlanDoesNotDisplaceALaterOneWhileABrokerCatchesUp(t *testing.T
 	c.RunFor(5 * time.Second)
 	c.brokers[5].process.Kill()
 	c.recover(c.brokers[:5]...)
-	c.resume(first, c.brokers[0])
-	c.RunFor(time.Second)
+	if c.refusal(c.brokers[0], first) == nil {
+		t.Error("the earlier plan was taken")
+	}
 	c.edit = silent
 	c.awaitProgress(time.Minute, c.brokers[:5]...)
+}
+
+func (c *cluster) refusal(b *broker, s *wire.RecoveryStatement) (refusal error) {
+	b.order.Resume(order.Resumption{RecoveryStatement: s}, func(err error) { refusal = err })
+	c.RunFor(time.Second)
+	return refusal
+}
+
+func TestAWaitingPlanIsDroppedOnceAnotherRecoveryGivesUpItsBlocks(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t)
+	// As if a liar had shown the author later blocks of the old history, and no broker.
+	other := proto.CloneOf(s)
+	other.Height, other.Term, other.Lock = s.Height+1000, s.Term+agree.RecoveryGap, nil
+	c.resume(other, c.brokers[0])
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(20*time.Second, c.brokers[:5]...)
+	c.RunFor(time.Second)
+	if refusal := c.refusal(c.brokers[0], s); refusal != nil {
+		t.Errorf("the plan in force is refused: %v", refusal)
+	}
 }
 
 func TestAPlanThatNamesNoWholeBrokersIsRefused(t *testing.T) {
@@ -178,9 +204,7 @@ func TestAPlanThatNamesNoWholeBrokersIsRefused(t *testing.T) {
 	c.holdBack(agree.Write)
 	s := c.plan(c.brokers...).Statement
 	s.Whole = nil
-	var refusal error
-	c.brokers[0].order.Resume(order.Resumption{RecoveryStatement: s}, func(err error) { refusal = err })
-	if c.RunFor(time.Second); refusal == nil || !strings.Contains(refusal.Error(), "earlier release") {
+	if refusal := c.refusal(c.brokers[0], s); refusal == nil || !strings.Contains(refusal.Error(), "earlier release") {
 		t.Errorf("got the refusal %v", refusal)
 	}
 }

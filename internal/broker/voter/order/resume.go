@@ -72,8 +72,10 @@ func (o *Order) Resume(r Resumption, done func(error)) {
 			done(errors.New("the plan is not for this run of the broker, which has started since or was not heard"))
 		case len(r.GetWhole()) != len(o.peers):
 			done(errors.New("the plan was signed with an earlier release, whose recovery can fork the log: upgrade tallylog, and make a new plan"))
-		case o.rejoin.resumption != nil && o.rejoin.resumption.GetTerm() > r.GetTerm():
-			done(nil) // anyone can replay an earlier plan
+		case o.hasLaterPlan(r): // anyone can replay an earlier one
+			done(errors.New("the broker has taken a later plan"))
+		case !o.hasPassed(r) && o.GaveUp(r.GetHeight(), r.lastTerm()):
+			done(errors.New("another recovery has given up the plan's blocks"))
 		case !o.hasPassed(r):
 			o.rejoin.resumption = &r
 			o.tendResumption()
@@ -92,6 +94,19 @@ func (o *Order) hasPassed(r Resumption) bool {
 	return max(o.height(), o.peersHeight()) > r.GetHeight()+1
 }
 
+// hasLaterPlan also counts one that only its peers took, if they have drawn this broker into its terms.
+func (o *Order) hasLaterPlan(r Resumption) bool {
+	waiting := o.rejoin.resumption
+	return waiting != nil && waiting.GetTerm() > r.GetTerm() || o.core.Floor() > r.GetTerm() || agree.Supersedes(o.core.Stage().Term, r.GetTerm())
+}
+
+// lastTerm returns the term of the latest votes in the statement.
+func (r *Resumption) lastTerm() uint64 {
+	decision, _ := agree.Peek(r.GetDecision()) // either may be absent
+	lock, _ := agree.Peek(r.GetLock())
+	return max(decision.Term, lock.Term)
+}
+
 func (o *Order) tendResumption() {
 	if !o.rejoin.lost {
 		o.core.Rejoined()
@@ -107,7 +122,7 @@ func (o *Order) tendResumption() {
 	r := o.rejoin.resumption
 	switch {
 	case r == nil:
-	case o.hasPassed(*r):
+	case o.hasPassed(*r) || o.GaveUp(r.GetHeight(), r.lastTerm()):
 		o.rejoin.resumption = nil
 	case o.state.Height() == r.GetHeight() && o.height() >= o.rejoin.past.reached:
 		o.rejoin.resumption = nil
