@@ -258,4 +258,4 @@ The first two were mended in the simulator. Our first changes to the other two c
 one sighting had passed over as full or slow, and trusting the voter's own mark that a store is resting would let a stuck mark hide gaps.
 
 We had also guessed wrong about `knows-its-gaps`: the check was right. A member with one store, whose disk had been full for 90 ms, went on taking it for full through a rest of 2 s to a minute, and left a gap in every block meanwhile (84 blocks in the new test).
-A store that refused a bundle now counts as full only while another serves, and that check is unchanged. `frees-space` now starts a bundle's time again only after a sighting that looked at its store and found no copy anywhere in the member.
+A store that refused a bundle now counts as full only while another accepts bundles, even slowly, and that check is unchanged. While none does, the voter pulls one missing bundle at a time: it had pulled 91 MB beside 31 MB from relays, only to have them refused. `frees-space` now starts a bundle's time again only after a sighting that looked at its store and found no copy anywhere in the member.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -150,6 +151,36 @@ func TestStreamsLeaveAStoreThatShowsRoomAndRefusesBundles(t *testing.T) {
 	l.RunFor(1500 * time.Millisecond)
 	if counts, status := l.counts(1), l.Nodes[1].Broker.Status(); counts[0] > 0 || status.MissingBlocks > 0 {
 		t.Errorf("the stores have %v streams, and the voter says {%v}", counts, status)
+	}
+}
+
+func TestStreamsPreferASlowStoreToOneThatRefusesBundles(t *testing.T) {
+	l := startLoaded(t, 2, 1000, 1000, 1000, 1000)
+	node := l.Nodes[1]
+	node.Stores[0].Machine.Disk.SetCapacity(4 << 20)
+	l.sizes = slices.Repeat([]int{100 << 10}, 4)
+	l.RunFor(time.Second)
+	l.sizes = slices.Repeat([]int{10 << 10}, 4)
+	node.Stores[1].Machine.SyncTime = 300 * time.Millisecond
+	l.RunFor(time.Second)
+	if counts := l.counts(1); counts[0] > 0 {
+		t.Errorf("the stores have %v streams, and the voter says {%v}", counts, node.Broker.Status())
+	}
+}
+
+func TestALoneStoreThatGoesOnRefusingBundlesPullsFewAgain(t *testing.T) {
+	l := startLoaded(t, 1, 1000, 1000, 1000, 1000)
+	store := l.Nodes[1].Stores[0]
+	store.Machine.Disk.SetCapacity(4 << 20)
+	l.sizes = slices.Repeat([]int{100 << 10}, 4)
+	l.RunFor(1500 * time.Millisecond)
+	pulled, streamed := 0, 0
+	for from := range wire.MemberID(4) {
+		pulled += store.Usage.With(simhost.Party{Channel: pull.Channel.Name, Member: from}).Read
+		streamed += store.Usage.With(simhost.Party{Channel: channel.Stream.Name, Member: from, Calls: true}).Read
+	}
+	if l.Nodes[1].Broker.Status().MissingBlocks == 0 || pulled > streamed/4 {
+		t.Errorf("it pulled %d bytes beside %d from relays, and the voter says {%v}", pulled, streamed, l.Nodes[1].Broker.Status())
 	}
 }
 

@@ -30,7 +30,7 @@ type store struct {
 	silent    bool      // as its condition says
 	stalled   bool      // likewise
 	shed      time.Time // when a stream last left it for its slowness
-	refused   bool      // a bundle, since it began to rest
+	refused   bool      // a bundle since it began to rest, and has kept none since
 	unlisted  time.Time // since when; zero while it is listed
 	recalled  []*held   // unordered bundles that it has, while their reports are being taken back
 	unwritten []int     // bytes, by member
@@ -96,7 +96,7 @@ func (st *stores) refresh() {
 		}
 	}
 	// With nowhere better to write, taking a store for full would only leave gaps once it has room again.
-	if slices.ContainsFunc(st.in(wire.StoreCondition_SERVING), func(s *store) bool { return !s.refused }) {
+	if st.anyAccepts() {
 		for _, s := range st.connected {
 			if s.refused && s.takes() {
 				s.state = wire.StoreCondition_FULL
@@ -105,7 +105,12 @@ func (st *stores) refresh() {
 	}
 }
 
-// noteFull takes a store for full while it rests and another serves. It may show room that is too little for a new segment.
+// anyAccepts reports whether some store shows room, and has not refused a bundle since it last kept one.
+func (st *stores) anyAccepts() bool {
+	return slices.ContainsFunc(st.connected, func(s *store) bool { return s.takes() && s.state != wire.StoreCondition_FULL && !s.refused })
+}
+
+// noteFull takes a store for full while it rests and another accepts bundles. It may show room that is too little for a new segment.
 func (st *stores) noteFull(s *store) {
 	if s.id != payloads.Own && !s.refused && !st.cfg.Low() {
 		s.refused = true

@@ -83,7 +83,10 @@ func (u *unfiled) refill(height uint64) (blocks uint64) {
 		return 0
 	}
 	var last uint64
-	pulls, room := 0, u.writer.stores.haveRoom()
+	pulls, most, room := 0, maxRefills, u.writer.stores.haveRoom()
+	if !u.writer.stores.anyAccepts() {
+		most = 1 // is enough to learn that a store has room again
+	}
 	allStay := !slices.ContainsFunc(u.writer.stores.connected[1:], func(s *store) bool { return !s.takes() })
 	for _, w := range u.bundles {
 		if allStay && w.synced { // as nearly all are
@@ -98,7 +101,7 @@ func (u *unfiled) refill(height uint64) (blocks uint64) {
 		if w.height != last {
 			blocks, last = blocks+1, w.height
 		}
-		if pulls++; room && pulls <= maxRefills && u.lacking(w) && u.puller.pulls[w.ref] == nil {
+		if pulls++; room && pulls <= most && u.lacking(w) && u.puller.pulls[w.ref] == nil {
 			u.puller.need(w.ref)
 		}
 	}

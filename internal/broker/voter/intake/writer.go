@@ -51,6 +51,8 @@ func (w *writer) add(h *held) {
 		at.unwritten[h.member] -= h.size()
 		if errors.Is(err, datadir.ErrFull) {
 			w.stores.noteFull(at)
+		} else if err == nil {
+			at.refused = false
 		}
 		if w.unwritten[h.ref] == h && h.ticket == ticket {
 			w.finish(h, err)
