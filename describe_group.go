@@ -41,6 +41,8 @@ type GroupWorker struct {
 	Member  string
 	Name    string // as the worker chose it
 	Leaving bool
+	// Unheard says that its heartbeats have lately failed to come, so lanes go to other workers first.
+	Unheard bool
 }
 
 // Penalty says that a member is held back: it gains no lane past a limit, which rises with time.
@@ -71,7 +73,7 @@ func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, er
 		})
 	}
 	for _, w := range info.GetWorkers() {
-		g.Workers = append(g.Workers, GroupWorker{ID: w.Id, Member: memberName(w.Member), Name: w.Name, Leaving: w.Leaving})
+		g.Workers = append(g.Workers, GroupWorker{ID: w.Id, Member: memberName(w.Member), Name: w.Name, Leaving: w.Leaving, Unheard: w.Unheard})
 	}
 	for _, p := range info.GetPenalties() {
 		g.Penalties = append(g.Penalties, Penalty{

@@ -77,10 +77,29 @@ outage begins, the 400 ms allowed after a hang-up runs out before the last block
 judged only when a block arrives, and a gap of over a second between blocks gives every worker a fresh start. The
 price is up to one idle block period on each takeover.
 
-On a busy cluster a worker may go unheard for four timeouts, and a lane that passed to three dead or frozen workers in a row had no owner for 16.5 s. The full cure is to
-grant lanes only to workers that were heard just now. But execution knows nothing of heartbeats, so that needs a second kind of ordered statement, which would be commonest
-under overload. Instead a broker allows a worker one timeout from a grant. Each further frozen owner then costs 3 s at most, not 12. Less would also end the sessions of
-workers that are only starved, and each of those ends grants more lanes.
+### A lane that passes through dead workers
+
+On a busy cluster a worker may go unheard for four timeouts, and a lane that passed to three dead or frozen workers in a row had no owner for 16.5 s. At first a broker only allowed a
+worker one timeout from a grant, so that each cost 3 s and not 12. That rule stays, for the worker that froze just before its grant. But the chain could still be of any length.
+
+1. **Cut the extra time of a worker that is given a lane, or of all its group.** It needs no change of the rules. But it ends sessions that are only starved, each end grants more lanes,
+   and a hostile member can cause a grant whenever it likes. Rejected on paper.
+2. **Take a grant back unless the worker confirms it at once.** The worker's lease would have to wait for that, which adds a round trip to every handoff. Rejected on paper.
+3. **Order who is unheard, and let the assignor pass them by.** Chosen. It ends no session, and it takes 2f+1 brokers, as silence does.
+
+I had feared that such statements would be commonest under overload. A broker therefore lists all its unheard workers in one, at most twice a second.
+
+In the simulated cluster, four of six workers said that they were slow and then froze, and a fifth was killed. This is how long its lane waited for the sixth:
+
+| The four froze | Before | Now |
+|---|---|---|
+| At the kill | 9.7 s | 3.6 s |
+| 2.5 s before it | 9.2 s | 0.5 s |
+
+An unheard worker stays in the assignor's problem, last among the takers. Leaving it out would change every member's ceiling, so a hostile one could move others' lanes by falling silent now and then.
+For the same reason, what it releases comes back to it. A ceiling rises only as far as the members that are heard need. My first try at that left out the lanes of their own unheard workers, and a property test found a lane with no room.
+
+The price is a second move for some lanes when a starved worker is heard again. Descriptions show who is unheard, so that the audit and the lab can allow for that.
 
 ### The lease
 

@@ -53,6 +53,38 @@ func TestAFrozenWorkerWakesToNoCallLearnsWhyAndJoinsAgain(t *testing.T) {
 	c.wantNoneSkipped()
 }
 
+// The frozen ones have said that they are slow, so each would otherwise have a timeout with the lane.
+func TestAKilledWorkersLanePassesThroughOneFrozenWorkerAtMost(t *testing.T) {
+	for name, test := range map[string]struct{ frozenFor, within time.Duration }{
+		"that froze just then": {0, 4 * time.Second},
+		"that froze before":    {2500 * time.Millisecond, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 7, 100*time.Millisecond)
+			members := c.settle(lanes)
+			killed, frozen, survivor := members[0], members[1:lanes-1], members[lanes-1]
+			for _, m := range frozen {
+				m.process.Freeze()
+			}
+			c.RunFor(1250 * time.Millisecond)
+			for _, m := range frozen {
+				m.process.Thaw()
+			}
+			c.RunFor(3 * time.Second)
+			for _, m := range frozen {
+				m.process.Freeze()
+			}
+			c.RunFor(test.frozenFor)
+			killed.process.Kill()
+			for number := range killed.held {
+				c.Await("the lane has a live owner", test.within, func() bool { return survivor.held[number] != nil })
+			}
+			c.Await("the frozen lose their own lanes", 12*time.Second, func() bool { return len(survivor.held) == lanes })
+			c.wantNoneSkipped()
+		})
+	}
+}
+
 func TestBrokerFaultsCostNoWorkerALane(t *testing.T) {
 	restart := func(c *cluster, ids ...wire.MemberID) {
 		for _, id := range ids {

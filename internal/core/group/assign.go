@@ -20,6 +20,8 @@ type problem struct {
 	allowances []int
 	// turns lists, by lane, the members that may not take it from another member.
 	turns map[int][]uint32
+	// unheard has the workers that may be dead. They take only lanes for which no other has room.
+	unheard map[int]bool
 }
 
 type planLane struct {
@@ -32,6 +34,7 @@ type planLane struct {
 type share struct {
 	worker, count, loose int
 	load                 uint64
+	unheard              bool
 }
 
 // solve changes as few lanes as it can so that each has a worker, and no worker has
@@ -46,7 +49,7 @@ func (p *problem) solve() (changed []int) {
 	}
 	shares := make([]share, len(p.members))
 	for worker := range shares {
-		shares[worker].worker = worker
+		shares[worker] = share{worker: worker, unheard: p.unheard[worker]}
 	}
 	var orphans []int
 	for number, l := range p.lanes {
@@ -68,7 +71,7 @@ func (p *problem) solve() (changed []int) {
 func (p *problem) balance(takers *queue, shares []share) (changed []int) {
 	givers := newQueue(shares, richer)
 	var held map[int][]int
-	for p.findTaker(takers) && givers.Len() > 0 && givers.first().count > takers.first().count+1 {
+	for p.findTaker(takers) && !takers.first().unheard && givers.Len() > 0 && givers.first().count > takers.first().count+1 {
 		if held == nil {
 			held = p.lanesOfWorkersAbove(takers.first().count+1, shares)
 		}
@@ -108,7 +111,7 @@ func (p *problem) lanesOfWorkersAbove(count int, shares []share) map[int][]int {
 	for _, lanes := range held {
 		slices.SortStableFunc(lanes, func(a, b int) int {
 			x, y := p.lanes[a], p.lanes[b]
-			return cmp.Or(cmp.Compare(y.looseness(), x.looseness()), cmp.Compare(x.load, y.load))
+			return cmp.Or(cmp.Compare(oneIf(y.loose), oneIf(x.loose)), cmp.Compare(x.load, y.load))
 		})
 	}
 	return held
@@ -148,8 +151,8 @@ func (p *problem) give(number int, takers *queue, shares []share) {
 	takers.replaceFirst(*taker)
 }
 
-func (l planLane) looseness() int {
-	if l.loose {
+func oneIf(so bool) int {
+	if so {
 		return 1
 	}
 	return 0
@@ -158,12 +161,12 @@ func (l planLane) looseness() int {
 // add counts a lane in or, with a sign of -1, out.
 func (s *share) add(l planLane, sign int) {
 	s.count += sign
-	s.loose += sign * l.looseness()
+	s.loose += sign * oneIf(l.loose)
 	s.load += uint64(sign) * l.load
 }
 
 func poorer(a, b *share) int {
-	return cmp.Or(cmp.Compare(a.count, b.count), cmp.Compare(a.load, b.load), cmp.Compare(a.worker, b.worker))
+	return cmp.Or(oneIf(a.unheard)-oneIf(b.unheard), cmp.Compare(a.count, b.count), cmp.Compare(a.load, b.load), cmp.Compare(a.worker, b.worker))
 }
 
 func richer(a, b *share) int {

@@ -28,7 +28,7 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 		})
 	}
 	for _, w := range g.Workers {
-		info.Workers = append(info.Workers, &wire.GroupWorkerInfo{Id: w.Id, Member: w.Peer.Member, Name: w.Name, Leaving: w.Leaving})
+		info.Workers = append(info.Workers, &wire.GroupWorkerInfo{Id: w.Id, Member: w.Peer.Member, Name: w.Name, Leaving: w.Leaving, Unheard: w.Unheard})
 	}
 	info.Penalties = g.penalties(env)
 	return &wire.GroupResult{Info: info}, nil

@@ -149,6 +149,17 @@ func (f *fixture) expire(c *client) {
 	}
 }
 
+// callUnheard has that many brokers say that they have not heard some workers lately.
+func (f *fixture) callUnheard(brokers wire.MemberID, workers ...*client) {
+	statement := &wire.Silence{Time: f.env.Time}
+	for _, c := range workers {
+		statement.Unheard = append(statement.Unheard, c.id)
+	}
+	for broker := range brokers {
+		f.execute(f.broker(broker), &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}})
+	}
+}
+
 func (f *fixture) describe() *wire.GroupInfo {
 	f.tb.Helper()
 	describe := &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: identitytest.Group}}

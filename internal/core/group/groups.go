@@ -7,7 +7,7 @@
 // roles and access lists itself.
 //
 // Who gets which lane is in ceiling.go, share.go and assign.go, when a lane is taken in stall.go,
-// who has it next in turns.go, and what that costs its member in penalty.go.
+// who has it next in turns.go and silence.go, and what that costs its member in penalty.go.
 package group
 
 import (

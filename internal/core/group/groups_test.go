@@ -60,6 +60,8 @@ func (c *crowd) disturb(action, n int) {
 		c.add(wire.MemberID(n%7), []habit{honest, idle, drips, stuck(2)}[n%4])
 	case action == 2:
 		c.actors[n%len(c.actors)].leaving = true
+	case action == 3 && n%2 == 0:
+		c.callUnheard(5, c.actors[n/2%len(c.actors)].client)
 	case action == 3:
 		c.expire(c.actors[n%len(c.actors)].client)
 	default:

@@ -15,8 +15,6 @@ import (
 const (
 	// MaxNameBytes bounds a worker's name.
 	MaxNameBytes = 128
-	// SilenceLifetime is how long, in steady time, a statement of silence counts.
-	SilenceLifetime = 2 * time.Second
 	// EndedVersion is that of the assignment that ends a session, so it is above all others.
 	EndedVersion = math.MaxUint64
 	// endedKept is how many workers can still learn why their session ended.
@@ -110,32 +108,6 @@ func unknownGroup(name string) *wire.Refusal {
 // spend takes one token from a bucket that holds perMinute and refills in a minute.
 func spend(paidAt *int64, now, perMinute int64) bool {
 	return perMinute > 0 && control.Spend(paidAt, now, time.Minute/time.Duration(perMinute), time.Minute)
-}
-
-// silence notes one broker's statement, and ends each session that 2f+1 brokers
-// have recently called silent.
-func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) (*wire.GroupResult, *wire.Refusal) {
-	if !peer.Roles.Has(identity.Broker) {
-		return nil, wire.Refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
-	}
-	until := statement.GetTime() + int64(SilenceLifetime)
-	if statement.GetTime() > env.Steady || until <= env.Steady {
-		return nil, wire.Refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
-	}
-	for _, id := range statement.GetWorkers() {
-		s := gs.sessions[wire.WorkerID(id)]
-		if s == nil {
-			continue
-		}
-		if s.SilentUntil == nil {
-			s.SilentUntil = make([]int64, env.Cluster.Size())
-		}
-		s.SilentUntil[peer.Member] = max(s.SilentUntil[peer.Member], until)
-		if quorum.Count(s.SilentUntil, func(until int64) bool { return until > env.Steady }) >= env.Cluster.Quorum() {
-			s.group.end(env, s, wire.Cause_CAUSE_SILENCE)
-		}
-	}
-	return &wire.GroupResult{}, nil
 }
 
 // followRecovery ends every session in the first block after a recovery. Their workers may

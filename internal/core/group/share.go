@@ -3,6 +3,8 @@ package group
 import (
 	"cmp"
 	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/quorum"
 )
 
 // share solves the problem so that no member is above its ceiling, and none gains a lane past
@@ -49,8 +51,9 @@ func (p *problem) caps(limits []int, faulty, spread int) (ceilings, caps []int) 
 	for aside := 0; aside < faulty && len(counted) > 1 && limits[counted[0]] != unlimited; aside++ {
 		sizes[counted[0]], counted = 0, counted[1:]
 	}
-	ceilings = slices.Repeat([]int{ceiling(len(p.lanes), workers, spread)}, len(limits))
-	raised := ceiling(len(p.lanes), sizes, spread)
+	needed := p.roomForTheHeard()
+	ceilings = slices.Repeat([]int{max(ceiling(len(p.lanes), workers, spread), needed)}, len(limits))
+	raised := max(ceiling(len(p.lanes), sizes, spread), needed)
 	for _, member := range counted {
 		ceilings[member] = raised
 	}
@@ -72,6 +75,26 @@ func (p *problem) caps(limits []int, faulty, spread int) (ceilings, caps []int) 
 		caps[counted[0]] = unlimited
 	}
 	return ceilings, caps
+}
+
+// roomForTheHeard is the ceiling under which the members that are heard can have all that the others do not.
+func (p *problem) roomForTheHeard() int {
+	heard := p.heardMembers()
+	if len(heard) == 0 {
+		return 0
+	}
+	lanes := quorum.Count(p.lanes, func(l planLane) bool { return l.worker == nobody || slices.Contains(heard, p.members[l.worker]) })
+	return divideUp(lanes, len(heard))
+}
+
+// heardMembers lists the members with a worker that is heard.
+func (p *problem) heardMembers() (members []int) {
+	for worker, member := range p.members {
+		if !p.unheard[worker] && !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // held counts each member's lanes.
@@ -100,12 +123,12 @@ func (p *problem) solveWithin(caps []int, confined []bool) {
 
 // confine frees a member's lanes above the ceiling, and evens out the rest among its own workers.
 func (p *problem) confine(member, ceiling int) {
-	own := problem{allowances: []int{unlimited}}
+	own := problem{allowances: []int{unlimited}, unheard: map[int]bool{}}
 	var workers, numbers []int
 	index := make([]int, len(p.members))
 	for worker, m := range p.members {
 		if m == member {
-			index[worker] = len(workers)
+			index[worker], own.unheard[len(workers)] = len(workers), p.unheard[worker]
 			workers, own.members = append(workers, worker), append(own.members, 0)
 		}
 	}

@@ -38,7 +38,7 @@ func (g *group) keepTurns(env Env, p *problem, before []planLane) {
 	if len(p.turns) == 0 {
 		return
 	}
-	members := slices.Compact(slices.Sorted(slices.Values(p.members)))
+	members := p.heardMembers()
 	inTurn := func(number, worker int) bool { return g.inTurn(env, g.Lanes[number], p.members[worker], members) }
 	var orphans []int
 	for number, l := range before {
@@ -64,7 +64,7 @@ func (g *group) keepTurns(env Env, p *problem, before []planLane) {
 	}
 }
 
-// inTurn reports whether a loose lane may go to one of the members with workers: to one that has had
+// inTurn reports whether a loose lane may go to one of the members that are heard: to one that has had
 // no turn, or else the earliest. Its present member may keep it too, since that restarts no clock.
 func (g *group) inTurn(env Env, l *wire.GroupLaneState, member int, members []int) bool {
 	turn := slices.Index(l.Turns, uint32(member))
@@ -72,7 +72,8 @@ func (g *group) inTurn(env Env, l *wire.GroupLaneState, member int, members []in
 	return turn < 0 || uint32(member) == l.Member && !g.heldBack(env, l.Member) || !slices.ContainsFunc(members, earlier)
 }
 
-// leastBurdened returns the eligible worker with the fewest lanes, of a member that is not held back if there is one.
+// leastBurdened returns the eligible worker with the fewest lanes. If it can, it picks one that is heard,
+// and then one whose member is not held back.
 func (g *group) leastBurdened(env Env, p *problem, eligible func(worker int) bool) int {
 	burdens := make([]int, len(p.members))
 	for _, l := range p.lanes {
@@ -80,9 +81,7 @@ func (g *group) leastBurdened(env Env, p *problem, eligible func(worker int) boo
 	}
 	least := nobody
 	for worker, member := range p.members {
-		if g.heldBack(env, uint32(member)) {
-			burdens[worker] += len(p.lanes)
-		}
+		burdens[worker] += len(p.lanes) * (oneIf(g.heldBack(env, uint32(member))) + 2*oneIf(p.unheard[worker]))
 		if (least == nobody || burdens[worker] < burdens[least]) && eligible(worker) {
 			least = worker
 		}

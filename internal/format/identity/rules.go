@@ -30,7 +30,7 @@ const (
 var thirdRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.DescribeCluster.proposal": true, "tallylog.DescribeCluster.readership_topic": true, "tallylog.DescribeCluster.readership_version": true,
 	"tallylog.Member.stores": true, "tallylog.Member.reading_key": true, "tallylog.Member.former_ca": true,
-	"tallylog.Group.allow_skips": true,
+	"tallylog.Group.allow_skips": true, "tallylog.Silence.unheard": true,
 }
 
 func needsThirdRules(s *wire.SignedRequest) bool {

@@ -782,9 +782,11 @@ func (x *LaneVerdict) GetTo() uint64 {
 
 // Silence is a broker's statement that it has not heard from these workers.
 type Silence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // steady, of the broker's latest executed block
-	Workers       []uint64               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Time    int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // steady, of the broker's latest executed block
+	Workers []uint64               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	// From version 3 of the rules, those that it has not heard for half the session timeout.
+	Unheard       []uint64 `protobuf:"varint,3,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +831,13 @@ func (x *Silence) GetTime() int64 {
 func (x *Silence) GetWorkers() []uint64 {
 	if x != nil {
 		return x.Workers
+	}
+	return nil
+}
+
+func (x *Silence) GetUnheard() []uint64 {
+	if x != nil {
+		return x.Unheard
 	}
 	return nil
 }
@@ -1249,6 +1258,7 @@ type GroupWorkerInfo struct {
 	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Leaving       bool                   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Unheard       bool                   `protobuf:"varint,5,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1317,13 @@ func (x *GroupWorkerInfo) GetName() string {
 func (x *GroupWorkerInfo) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *GroupWorkerInfo) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
 	}
 	return false
 }
@@ -2213,10 +2230,12 @@ type GroupWorkerState struct {
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	JoinedAt      int64                  `protobuf:"varint,4,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
 	Leaving       bool                   `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                   // of its assignment
-	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"` // for each broker, the steady time at which its statement goes stale
-	LeftLate      bool                   `protobuf:"varint,8,opt,name=left_late,json=leftLate,proto3" json:"left_late,omitempty"`                 // it has left a late lane behind; only under the first rules
-	Taken         uint64                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`                                       // as in Assignment
+	Version       uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                       // of its assignment
+	SilentUntil   []int64                `protobuf:"varint,7,rep,packed,name=silent_until,json=silentUntil,proto3" json:"silent_until,omitempty"`     // for each broker, the steady time at which its statement goes stale
+	LeftLate      bool                   `protobuf:"varint,8,opt,name=left_late,json=leftLate,proto3" json:"left_late,omitempty"`                     // it has left a late lane behind; only under the first rules
+	Taken         uint64                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`                                           // as in Assignment
+	UnheardUntil  []int64                `protobuf:"varint,10,rep,packed,name=unheard_until,json=unheardUntil,proto3" json:"unheard_until,omitempty"` // like silent_until
+	Unheard       bool                   `protobuf:"varint,11,opt,name=unheard,proto3" json:"unheard,omitempty"`                                      // 2f+1 of those stood at the last review, or since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2312,6 +2331,20 @@ func (x *GroupWorkerState) GetTaken() uint64 {
 		return x.Taken
 	}
 	return 0
+}
+
+func (x *GroupWorkerState) GetUnheardUntil() []int64 {
+	if x != nil {
+		return x.UnheardUntil
+	}
+	return nil
+}
+
+func (x *GroupWorkerState) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 // GroupStanding is what a group holds against a member.
@@ -2569,10 +2602,11 @@ const file_group_proto_rawDesc = "" +
 	"\tNOT_OWNER\x10\x03\x12\f\n" +
 	"\bBACKWARD\x10\x04\x12\f\n" +
 	"\bPAST_END\x10\x05\x12\r\n" +
-	"\tUNVOUCHED\x10\x06\"7\n" +
+	"\tUNVOUCHED\x10\x06\"Q\n" +
 	"\aSilence\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
-	"\aworkers\x18\x02 \x03(\x04R\aworkers\"\xa4\x01\n" +
+	"\aworkers\x18\x02 \x03(\x04R\aworkers\x12\x18\n" +
+	"\aunheard\x18\x03 \x03(\x04R\aunheard\"\xa4\x01\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x18\n" +
@@ -2603,12 +2637,13 @@ const file_group_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\x04R\x03end\x12\x10\n" +
 	"\x03lag\x18\x05 \x01(\x03R\x03lag\x12'\n" +
 	"\x06moving\x18\x06 \x01(\x0e2\x0f.tallylog.CauseR\x06moving\x12\x18\n" +
-	"\atrouble\x18\a \x01(\tR\atrouble\"g\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\"\x81\x01\n" +
 	"\x0fGroupWorkerInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xb3\x01\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\x12\x18\n" +
+	"\aunheard\x18\x05 \x01(\bR\aunheard\"\xb3\x01\n" +
 	"\x10GroupPenaltyInfo\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\astrikes\x18\x02 \x01(\rR\astrikes\x12\x12\n" +
@@ -2704,7 +2739,7 @@ const file_group_proto_rawDesc = "" +
 	"\x04date\x18\x04 \x01(\x03R\x04date\">\n" +
 	"\x0eGroupSuspicion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\x8a\x02\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xc9\x02\n" +
 	"\x10GroupWorkerState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04peer\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x04peer\x12\x12\n" +
@@ -2714,7 +2749,10 @@ const file_group_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
 	"\fsilent_until\x18\a \x03(\x03R\vsilentUntil\x12\x1b\n" +
 	"\tleft_late\x18\b \x01(\bR\bleftLate\x12\x14\n" +
-	"\x05taken\x18\t \x01(\x04R\x05taken\"\xa0\x03\n" +
+	"\x05taken\x18\t \x01(\x04R\x05taken\x12#\n" +
+	"\runheard_until\x18\n" +
+	" \x03(\x03R\funheardUntil\x12\x18\n" +
+	"\aunheard\x18\v \x01(\bR\aunheard\"\xa0\x03\n" +
 	"\rGroupStanding\x12\"\n" +
 	"\rflaps_paid_at\x18\x05 \x01(\x03R\vflapsPaidAt\x12\x1d\n" +
 	"\n" +

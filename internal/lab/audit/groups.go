@@ -186,6 +186,11 @@ func (j *judge) fewestMoves() {
 		steady := previous.Group != nil && previous.At < d.Began && previous.Group.Version == d.Group.Version && slices.Equal(previous.Group.Workers, d.Group.Workers)
 		previous = d
 		stalled = stalled || slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool { return l.Moving == tallylog.CauseStall })
+		// Lanes pass an unheard worker by, and come to it once it is heard again.
+		if slices.ContainsFunc(d.Group.Workers, func(w tallylog.GroupWorker) bool { return w.Unheard }) {
+			before = Entry{}
+			continue
+		}
 		counts := restingCounts(d.Group)
 		if len(counts) == 0 || !steady || len(passing) > 0 {
 			continue

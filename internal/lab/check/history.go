@@ -53,6 +53,8 @@ type History struct {
 	Stays            []*Stay
 	Commits          []Commit
 	Seizures         []Seizure
+	// UnheardAt has the times at which a group's description showed each worker as unheard.
+	UnheardAt map[string][]time.Duration
 	// Broken holds violations that one client saw by itself.
 	Broken []Violation
 }
@@ -147,6 +149,14 @@ func (h *History) Join(worker string, now time.Duration) *Stay {
 	s := &Stay{Worker: worker, From: now}
 	h.Stays = append(h.Stays, s)
 	return s
+}
+
+// SeenUnheard notes that a group's description showed a worker as unheard.
+func (h *History) SeenUnheard(worker string, times ...time.Duration) {
+	if h.UnheardAt == nil {
+		h.UnheardAt = map[string][]time.Duration{}
+	}
+	h.UnheardAt[worker] = append(h.UnheardAt[worker], times...)
 }
 
 // Commit is a lane's committed offset, as an ordered read gave it.

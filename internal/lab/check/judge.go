@@ -177,6 +177,9 @@ func merge(histories []*History) *History {
 		all.Tenures = append(all.Tenures, h.Tenures...)
 		all.Stays = append(all.Stays, h.Stays...)
 		all.Seizures = append(all.Seizures, h.Seizures...)
+		for worker, times := range h.UnheardAt {
+			all.SeenUnheard(worker, times...)
+		}
 		all.Broken = append(all.Broken, h.Broken...)
 		for _, t := range h.Tenures {
 			all.Broken = append(all.Broken, t.Broken...)

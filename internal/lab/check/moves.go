@@ -21,7 +21,9 @@ func (j *judge) judgeNeed(m Move) {
 	newcomer := func(s *Stay) bool { return s != nil && (recent(s.From) || slices.ContainsFunc(s.Sessions, recent)) }
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
-	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !j.diverted(old, next) &&
+	// Lanes pass an unheard worker by, and come to it once it is heard again.
+	passedBy := slices.ContainsFunc(j.all.UnheardAt[next.Worker], recent) && j.twoApart(old, next)
+	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !passedBy && !j.diverted(old, next) &&
 		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) {
 		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -31,6 +32,22 @@ func TestOnlyLimitsOnTheirOwnMembersExplainAMoveBetweenOldWorkers(t *testing.T) 
 		s.regain(2, 0)
 		if v := s.judge(); len(v.Violations) != c.violations {
 			t.Errorf("%s: %v", name, v.Violations)
+		}
+	}
+}
+
+func TestAWorkerThatWasJustUnheardMayRegainALane(t *testing.T) {
+	for name, c := range map[string]struct {
+		taker      bool
+		ago        time.Duration
+		violations int
+	}{"the taker": {true, 0, 0}, "the taker, long ago": {true, time.Minute, 1}, "another": {false, 0, 1}} {
+		s := newStory(16)
+		s.regain(2, 0)
+		move := s.Tenures[slices.IndexFunc(s.Tenures, func(t *Tenure) bool { return t.Lane == 0 && t.Epoch == 3 })]
+		s.SeenUnheard(map[bool]string{true: move.Worker, false: "another"}[c.taker], move.FirstCall-c.ago)
+		if v := s.judge(); len(v.Violations) != c.violations {
+			t.Errorf("%s was unheard: %v", name, v.Violations)
 		}
 	}
 }

@@ -69,6 +69,7 @@ func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group
 		now := p.Clock.Now()
 		end, lag := p.noteLanes(now, group, last, info.Lanes, harmed.follow(last, info))
 		last = info.Lanes
+		p.noteUnheard(now, info.Workers)
 		if now-shownAt >= progressEvery {
 			fmt.Fprintf(p.Progress, "%5.0fs %9.0f events/s appended   %s: %d workers, %d events not yet committed\n",
 				now.Seconds(), float64(end-shownEnd)/(now-shownAt).Seconds(), group, len(info.Workers), lag)
@@ -100,6 +101,16 @@ func (p *process) noteLanes(now time.Duration, group string, before, lanes []tal
 	}
 	p.record.Lags = append(p.record.Lags, record.Lag{At: now, Group: group, Events: lag, LateLanes: late, HarmedLanes: harmed})
 	return end, lag
+}
+
+func (p *process) noteUnheard(now time.Duration, workers []tallylog.GroupWorker) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, w := range workers {
+		if w.Unheard {
+			p.record.History.SeenUnheard(w.Name, now)
+		}
+	}
 }
 
 func (p *process) noteCommit(group string, l tallylog.GroupLane) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"time"
@@ -53,6 +54,7 @@ type workerView struct {
 	Member  string `json:"member"`
 	Name    string `json:"name"`
 	Leaving bool   `json:"leaving"`
+	Unheard bool   `json:"unheard,omitempty"`
 	Lanes   int    `json:"lanes"`
 	lagView
 }
@@ -69,7 +71,7 @@ func newGroupView(info *tallylog.GroupInfo) groupView {
 	v := groupView{ID: info.ID, Version: info.Version, Workers: make([]workerView, len(info.Workers)), Penalties: []penaltyView{}}
 	workers := make(map[uint64]*workerView)
 	for i, w := range info.Workers {
-		v.Workers[i] = workerView{ID: w.ID, Member: w.Member, Name: w.Name, Leaving: w.Leaving}
+		v.Workers[i] = workerView{ID: w.ID, Member: w.Member, Name: w.Name, Leaving: w.Leaving, Unheard: w.Unheard}
 		workers[w.ID] = &v.Workers[i]
 	}
 	for _, l := range info.Lanes {
@@ -102,7 +104,7 @@ func (v groupView) print(t *table) {
 		if i == 0 {
 			t.section("WORKER", "MEMBER", "NAME", "LANES", "LAG", "OLDEST")
 		}
-		t.row(w.ID, w.Member, w.Name, w.Lanes, w.Lag, w.LagSeconds, when(w.Leaving, "leaving"))
+		t.row(w.ID, w.Member, w.Name, w.Lanes, w.Lag, w.LagSeconds, cmp.Or(when(w.Unheard, "unheard"), when(w.Leaving, "leaving")))
 	}
 	for i, p := range v.Penalties {
 		if i == 0 {

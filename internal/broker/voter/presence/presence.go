@@ -80,8 +80,8 @@ func (p *Presence) Executed(block *state.Executed) {
 		if changed {
 			p.refresh()
 		}
-		if silent := p.silence.accuse(cluster, workers); len(silent) > 0 {
-			p.submit(cluster, &wire.Silence{Time: steady, Workers: silent})
+		if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
+			p.submit(cluster, &wire.Silence{Time: steady, Workers: silent, Unheard: unheard})
 		}
 	})
 }

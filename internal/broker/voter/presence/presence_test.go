@@ -31,6 +31,7 @@ type broker struct {
 	keys    *identitytest.Keys
 	log     *statetest.Log
 	accused []uint64
+	unheard [][]uint64 // of each statement that lists any
 	delayed bool
 }
 
@@ -42,7 +43,12 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 	p := presence.New(presence.Config{
 		Loop: process.Loop, Network: process.Network, Trust: trust, Credential: credential, Log: process.Log,
 		Delayed: func() bool { return b.delayed },
-		Submit:  func(r *identity.Request) { b.accused = append(b.accused, r.Body.GetGroup().GetSilence().Workers...) },
+		Submit: func(r *identity.Request) {
+			statement := r.Body.GetGroup().GetSilence()
+			if b.accused = append(b.accused, statement.Workers...); statement.Unheard != nil {
+				b.unheard = append(b.unheard, statement.Unheard)
+			}
+		},
 	})
 	b.log.Executed = func(_ *control.Decided, outcome *state.Outcome) {
 		outcome.Steady = b.world.Now().UnixNano()
@@ -185,6 +191,24 @@ func TestASilentWorkerThatIsGivenALaneLosesItsExtraTime(t *testing.T) {
 	b.wantAccused("while it could still answer")
 	b.decide(3 * blockPeriod)
 	b.wantAccused("a session after it got the other's lanes", 2)
+}
+
+func TestTheUnheardAreListedTogetherAndOnlyUnderTheThirdRules(t *testing.T) {
+	for rules, statements := range map[identity.Rules]int{identity.SecondRules: 0, identity.ThirdRules: 3} {
+		b := newBroker(t, func(c *wire.Cluster) { c.Rules = uint32(rules) })
+		credential := b.keys.Credential(1, identity.Worker)
+		b.call(credential, b.join(credential))
+		b.decide(timeout)
+		for range 3 {
+			b.join(credential)
+			b.decide(blockPeriod)
+		}
+		b.decide(timeout - 4*blockPeriod)
+		if len(b.unheard) != statements || statements > 0 && !slices.Equal(b.unheard[statements-1], []uint64{2, 3, 4}) {
+			t.Errorf("under version %d, the statements listed %v", rules, b.unheard)
+		}
+		b.wantAccused("within a timeout")
+	}
 }
 
 func TestAWorkerThatDialsAgainIsNotCalledSilent(t *testing.T) {

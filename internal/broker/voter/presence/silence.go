@@ -27,6 +27,8 @@ const (
 	restateEvery = group.SilenceLifetime / 4
 	// maxAccused bounds one statement. The rest go in the next.
 	maxAccused = 4096
+	// maxUnheard keeps a statement within the size of a request, even with the longest ids.
+	maxUnheard = 8 * maxAccused
 )
 
 // silence measures how long each worker has gone unheard. Its clock is the local time
@@ -34,6 +36,7 @@ const (
 // hurry it.
 type silence struct {
 	now, lookedAt time.Time
+	listedAt      time.Time // the unheard, which are all listed at once so that overload draws few statements
 	steady        int64
 	delayedFor    time.Duration // in all
 	watches       map[wire.WorkerID]*watch
@@ -117,24 +120,29 @@ func (s *silence) allowed(w *watch, timeout time.Duration) time.Duration {
 	return allowed
 }
 
-// accuse returns the workers to call silent now, by rising id.
-func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (silent []uint64) {
+// accuse returns the workers to call silent now, and those to call unheard, by rising id.
+func (s *silence) accuse(cluster *identity.Cluster, workers group.Workers) (silent, unheard []uint64) {
 	if s.now.Sub(s.lookedAt) < lookEvery {
-		return nil
+		return nil, nil
 	}
 	s.lookedAt = s.now
+	listing := cluster.Rules() >= identity.ThirdRules && s.now.Sub(s.listedAt) >= restateEvery
 	for worker := range workers.All() {
 		w, timeout := s.watches[worker.ID], time.Duration(cluster.Group(worker.Group).GetSessionTimeout())
 		gone := !w.hungUpAt.IsZero() && s.now.Sub(w.hungUpAt) >= hangUpGrace
 		if (gone || s.now.Sub(w.heardAt) >= s.allowed(w, timeout)) && s.now.Sub(w.statedAt) >= restateEvery {
 			silent = append(silent, uint64(worker.ID))
 		}
+		if listing && s.now.Sub(w.heardAt) >= timeout/2 {
+			unheard, s.listedAt = append(unheard, uint64(worker.ID)), s.now
+		}
 	}
+	slices.Sort(unheard)
 	slices.Sort(silent)
 	silent = silent[:min(len(silent), maxAccused)]
 	for _, id := range silent {
 		w := s.watches[wire.WorkerID(id)]
 		w.statedAt, w.accusedUntil = s.now, s.steady+int64(group.SilenceLifetime)
 	}
-	return silent
+	return silent, unheard[:min(len(unheard), maxUnheard)]
 }

@@ -132,6 +132,15 @@ func (s *script) silence(w *worker, brokers wire.MemberID) {
 	s.run(nil, statements...)
 }
 
+func (s *script) callUnheard(w *worker) {
+	var statements []*identity.Request
+	for broker := range wire.MemberID(5) {
+		silence := &wire.Silence{Time: s.State.Time(), Unheard: []uint64{w.id, 9999}}
+		statements = append(statements, s.groupRequest(s.as(broker, identity.Broker), &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: silence}}))
+	}
+	s.run(nil, statements...)
+}
+
 func (s *script) callSilent(author *identity.Credential, at int64, workers ...uint64) *identity.Request {
 	return s.groupRequest(author, &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: &wire.Silence{Time: at, Workers: workers}}})
 }
@@ -265,6 +274,7 @@ func (s *script) stalls() {
 
 // departures has workers leave, die, flap and pass their member's limits.
 func (s *script) departures() {
+	s.callUnheard(s.workers[1])
 	s.workers[0].leaving = true
 	s.work(3)
 	s.silence(s.workers[0], 4)

@@ -1,0 +1,58 @@
+package group
+
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// SilenceLifetime is how long, in steady time, a statement of silence counts.
+const SilenceLifetime = 2 * time.Second
+
+// silence notes one broker's statement. A session ends once 2f+1 brokers have recently called it
+// silent. While as many call it unheard, it keeps its lanes, but others are given lanes first.
+func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) (*wire.GroupResult, *wire.Refusal) {
+	if !peer.Roles.Has(identity.Broker) {
+		return nil, wire.Refuse(wire.Refusal_DENIED, "only a broker may call a worker silent")
+	}
+	until := statement.GetTime() + int64(SilenceLifetime)
+	if statement.GetTime() > env.Steady || until <= env.Steady {
+		return nil, wire.Refuse(wire.Refusal_INVALID, "the statement of silence is not recent")
+	}
+	state := func(untils *[]int64) (stands bool) {
+		if *untils == nil {
+			*untils = make([]int64, env.Cluster.Size())
+		}
+		(*untils)[peer.Member] = max((*untils)[peer.Member], until)
+		return quorumStands(env, *untils)
+	}
+	for _, id := range statement.GetWorkers() {
+		if s := gs.sessions[wire.WorkerID(id)]; s != nil && state(&s.SilentUntil) {
+			s.group.end(env, s, wire.Cause_CAUSE_SILENCE)
+		}
+	}
+	for _, id := range statement.GetUnheard() {
+		if s := gs.sessions[wire.WorkerID(id)]; s != nil && env.thirdRules() && state(&s.UnheardUntil) && !s.Unheard {
+			s.Unheard = true
+			s.group.noteWorkersChanged(env)
+		}
+	}
+	return &wire.GroupResult{}, nil
+}
+
+// quorumStands reports whether the statements of 2f+1 brokers still count.
+func quorumStands(env Env, untils []int64) bool {
+	return quorum.Count(untils, func(until int64) bool { return until > env.Steady }) >= env.Cluster.Quorum()
+}
+
+// reviewUnheard lets workers take lanes again once brokers have stopped calling them unheard.
+func (g *group) reviewUnheard(env Env) {
+	for _, w := range g.Workers {
+		if w.Unheard && !quorumStands(env, w.UnheardUntil) {
+			w.Unheard = false
+			g.noteWorkersChanged(env)
+		}
+	}
+}
