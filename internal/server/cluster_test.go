@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/devnet/devnettest"
+	"github.com/tallyway/tallylog/internal/tool/member"
 )
 
 const (
@@ -32,7 +34,7 @@ func check(t *testing.T, err error) {
 }
 
 // routes lead from each address in the cluster file, which is signed, to the port where its
-// broker listens in this run.
+// server listens in this run.
 type routes map[string]string
 
 func (r routes) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -49,7 +51,7 @@ func (n routedNetwork) Dial(l loop.Loop, ch transport.Channel, to transport.Targ
 	n.Network.Dial(l, ch, to, open, failed)
 }
 
-// cluster is running brokers and a client of theirs.
+// cluster is running brokers, their stores, and a client of theirs.
 type cluster struct {
 	*tallylog.Client
 	t    *testing.T
@@ -65,17 +67,28 @@ func start(t *testing.T, dir devnet.Dir) *cluster {
 		running.Wait()
 	}}
 	routes := routes{}
-	var brokers []*config.Broker
-	for m, local := range devnet.Loopback(devnettest.Ports(t), members) {
-		settings, err := config.LoadBroker(dir.Broker(m))
+	free := devnet.Loopback(devnettest.Ports(t), devnet.ClaimedPorts)
+	route := func(address string) string {
+		routes[address], free = free[0].Address, free[1:]
+		return routes[address]
+	}
+	routed := func(h *server.Host) { h.Network = routedNetwork{h.Network, routes} }
+	log := slog.New(slog.NewTextHandler(t.Output(), nil))
+	var servers []func() error
+	for m := range members {
+		broker, err := config.LoadBroker(dir.Broker(m))
 		check(t, err)
-		routes[settings.Advertise], settings.Listen, brokers = local.Address, local.Address, append(brokers, settings)
+		broker.Listen = route(broker.Advertise)
+		servers = append(servers, func() error { return server.RunBroker(ctx, broker, log, routed) })
+		for _, store := range storesOf(t, dir, m) {
+			store.Listen = route(store.Advertise)
+			servers = append(servers, func() error { return server.RunStore(ctx, store, log, routed) })
+		}
 	}
 	t.Cleanup(c.stop)
-	log := slog.New(slog.NewTextHandler(t.Output(), nil))
-	for _, settings := range brokers {
+	for _, run := range servers {
 		running.Go(func() {
-			if err := server.RunBroker(ctx, settings, log, func(h *server.Host) { h.Network = routedNetwork{h.Network, routes} }); err != nil {
+			if err := run(); err != nil {
 				t.Error(err)
 			}
 		})
@@ -86,6 +99,15 @@ func start(t *testing.T, dir devnet.Dir) *cluster {
 	t.Cleanup(func() { _ = c.Close() })
 	c.awaitBrokers(func(b tallylog.BrokerStatus) bool { return b.State == tallylog.Voting })
 	return c
+}
+
+func storesOf(t *testing.T, dir devnet.Dir, m int) (stores []*config.Store) {
+	for _, path := range glob(t, dir.Member(m), filepath.Join("*", member.StoreFile)) {
+		settings, err := config.LoadStore(path)
+		check(t, err)
+		stores = append(stores, settings)
+	}
+	return stores
 }
 
 func (c *cluster) await(done func() (bool, error)) {

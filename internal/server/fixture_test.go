@@ -22,12 +22,14 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/member"
 )
 
-// The fixture is a cluster of four that the first release stopped in good order, with keys that
-// guard nothing else. Beside the brokers' folders, contentsFile has what a client read from it.
+// Each fixture is a cluster of four that was stopped in good order, with keys that guard
+// nothing else. Beside the brokers' folders, contentsFile has what a client read from it.
 const (
-	fixture      = "testdata/format-1.zip"
-	contentsFile = "contents.txt"
-	producerName = "outbox"
+	firstFixture = "testdata/format-1.zip"
+	// In storesFixture the topic is private, and only stores have its events.
+	storesFixture = "testdata/format-3-stores.zip"
+	contentsFile  = "contents.txt"
+	producerName  = "outbox"
 	// round is how many events are sent at a time.
 	round = 12
 )
@@ -35,33 +37,60 @@ const (
 func TestDataFoldersOfAnEarlierBuildOpenWhole(t *testing.T) {
 	for name, upgrades := range map[string]bool{"under the first rules": false, "after the upgrade": true} {
 		t.Run(name, func(t *testing.T) {
-			dir := unpackFixture(t, fixture)
+			dir := unpackFixture(t, firstFixture)
 			for m := range members {
-				wantWhole(t, filepath.Join(dir.Member(m), member.DataFolder))
+				wantWhole(t, dir, m)
 			}
 
 			c := start(t, dir)
 			if upgrades {
 				c.upgrade()
 			}
-			if got, want := c.contents(), c.readFile(dir, contentsFile); got != string(want) {
-				t.Fatalf("the cluster holds\n%s\nbut held\n%s", got, want)
-			}
-			if cursor := c.produce("new", 10); cursor != "uncommitted" {
-				t.Errorf("the producer resumed after %q", cursor)
-			}
-			if handled := c.work(); handled != 2*round {
-				t.Errorf("the group handled %d events, want the %d that were uncommitted and the %[2]d new", handled, round)
-			}
+			c.wantToGoOnFrom(dir)
 		})
 	}
 }
 
-func wantWhole(t *testing.T, data string) {
+func TestFoldersOfStoresWithAPrivateTopicOpenWhole(t *testing.T) {
+	dir := unpackFixture(t, storesFixture)
+	for m := range members {
+		wantWhole(t, dir, m)
+	}
+	c := start(t, dir)
+	finding, err := tallylog.Verify(dir.Cluster(), c.readFile(dir, "proof.pem"))
+	if check(t, err); !strings.HasPrefix(string(finding.Event.Key), "early") {
+		t.Errorf("the stored proof discloses %+v", finding.Event)
+	}
+	c.wantToGoOnFrom(dir)
+}
+
+func (c *cluster) wantToGoOnFrom(dir devnet.Dir) {
+	if got, want := c.contents(), c.readFile(dir, contentsFile); got != string(want) {
+		c.t.Fatalf("the cluster holds\n%s\nbut held\n%s", got, want)
+	}
+	if cursor := c.produce("new", 10); cursor != "uncommitted" {
+		c.t.Errorf("the producer resumed after %q", cursor)
+	}
+	if handled := c.work(); handled != 2*round {
+		c.t.Errorf("the group handled %d events, want the %d that were uncommitted and the %[2]d new", handled, round)
+	}
+}
+
+func inspect(t *testing.T, data string) *datadir.Inspection {
 	folder, err := disk.OpenDir(data)
 	check(t, err)
 	found, err := datadir.Inspect(folder, func(int, int) error { return nil })
 	check(t, errors.Join(err, folder.Close()))
+	return found
+}
+
+func wantWhole(t *testing.T, dir devnet.Dir, m int) {
+	data := filepath.Join(dir.Member(m), member.DataFolder)
+	found := inspect(t, data)
+	for _, store := range storesOf(t, dir, m) {
+		stored := inspect(t, store.Data)
+		found.Loose, found.Problems = found.Loose+stored.Loose, append(found.Problems, stored.Problems...)
+	}
 	if len(found.Problems) > 0 || found.Events == 0 || found.Loose == 0 || found.Votes.Height <= found.Checkpoint.Height {
 		t.Fatalf("%s should be sound, with events before its checkpoint, and bundles and votes after it: %+v", data, found)
 	}
