@@ -161,7 +161,7 @@ func (o *Order) dispatch(sends []agree.Send, only wire.MemberID) {
 		}
 		o.log.afterSync(func() {
 			frame := agreementFrame(s.Message)
-			if s.To == agree.Everyone && o.reporter.unsent && o.until(o.pace.report) == 0 {
+			if s.To == agree.Everyone && o.reporter.unsent && o.untilReport(o.pace.report) == 0 {
 				frame.Report = o.outgoingReport()
 			}
 			o.send(s.To, frame)

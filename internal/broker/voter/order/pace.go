@@ -93,13 +93,14 @@ func (o *Order) conditions() conditions {
 // pace holds the schedule that follows the last proposal.
 type pace struct {
 	schedule
-	since time.Duration
-	alarm *loop.Alarm
+	since  time.Duration
+	before time.Duration // the proposal before that
+	alarm  *loop.Alarm
 }
 
 // restartPace follows a height's first proposal, or its decision if this broker saw none.
 func (o *Order) restartPace() {
-	o.pace.since, o.pace.schedule = o.clock.now(), o.conditions().schedule()
+	o.pace.before, o.pace.since, o.pace.schedule = o.pace.since, o.clock.now(), o.conditions().schedule()
 }
 
 // until returns what is left of a part of the schedule.

@@ -113,10 +113,9 @@ func TestBrokersReportOnceForEachBlock(t *testing.T) {
 	}
 }
 
-func TestLateTimersDoNotMakeBundlesMissTheirBlock(t *testing.T) {
-	t.Parallel()
-	c := starved(t, 7, func(*cluster) {})
-	c.RunFor(2 * time.Second)
+// holdSteadily has all brokers hold another bundle every 5 ms for a second. It returns the
+// mean time between blocks, and the mean time for which a bundle waited to be ordered.
+func (c *cluster) holdSteadily() (gap, wait time.Duration) {
 	c.openStream()
 	blocks := len(c.chain)
 	var hashes []byte
@@ -131,8 +130,26 @@ func TestLateTimersDoNotMakeBundlesMissTheirBlock(t *testing.T) {
 		c.RunFor(5 * time.Millisecond)
 		waiting += held - c.bundles
 	}
-	gap, wait := time.Second/time.Duration(len(c.chain)-blocks), time.Duration(waiting)*5*time.Millisecond/bundles
-	if gap < 20*time.Millisecond || wait > gap {
+	return time.Second / time.Duration(len(c.chain)-blocks), time.Duration(waiting) * 5 * time.Millisecond / bundles
+}
+
+func TestLateTimersDoNotMakeBundlesMissTheirBlock(t *testing.T) {
+	t.Parallel()
+	c := starved(t, 7, func(*cluster) {})
+	c.RunFor(2 * time.Second)
+	if gap, wait := c.holdSteadily(); gap < 20*time.Millisecond || wait > gap {
 		t.Errorf("bundles took %v to be ordered, with %v between blocks", wait, gap)
+	}
+}
+
+// Each proposal starts the schedule again, and nothing is due from a leader until it has been reported.
+func TestAHastyLeaderCannotPutReportsOff(t *testing.T) {
+	t.Parallel()
+	for _, c := range []*cluster{quick(t), starved(t, 7, func(*cluster) {})} {
+		c.RunFor(2 * time.Second)
+		c.brokers[0].hasty = true
+		if gap, wait := c.holdSteadily(); wait > 3*gap {
+			t.Errorf("bundles took %v to be ordered, with %v between blocks", wait, gap)
+		}
 	}
 }

@@ -64,8 +64,8 @@ func (o *Order) planReport() {
 	wait := r.sent + gap - o.clock.now()
 	acceptsNext := o.core.Voting() && o.core.HasProposal() && !o.core.Stage().Locked
 	if o.pace.propose > busyReportGap {
-		wait = max(r.sent+o.pace.propose/longGapParts-o.clock.now(), o.until(o.pace.propose/2))
-	} else if left := o.until(o.pace.report); o.pace.report > 0 && r.sent < o.pace.since+o.pace.report && (left > 0 || !acceptsNext) {
+		wait = max(r.sent+o.pace.propose/longGapParts-o.clock.now(), o.untilReport(o.pace.propose/2))
+	} else if left := o.untilReport(o.pace.report); o.pace.report > 0 && r.sent < o.pace.since+o.pace.report && (left > 0 || !acceptsNext) {
 		wait = left
 	}
 	if wait > 0 {
@@ -73,6 +73,15 @@ func (o *Order) planReport() {
 	} else {
 		o.report()
 	}
+}
+
+// untilReport is until, or zero once a whole block has gone by without a report. Each
+// proposal starts the schedule again, so a hasty leader could otherwise put reports off.
+func (o *Order) untilReport(step time.Duration) time.Duration {
+	if o.reporter.sent < o.pace.before {
+		return 0
+	}
+	return o.until(step)
 }
 
 // Progress sets what later reports say of execution.
