@@ -146,8 +146,9 @@ func (l *link) checkAgreement(w *wire.Agreement, v *view, a *arrival) error {
 				p.voted = max(p.voted, claim.Height)
 			}
 		}
-		// One block a height is free, so that full blocks cannot slow an honest leader.
-		if len(w.Block) > 0 && claim.Height >= p.freeFrom && claim.Height < o.height()+maxEarly {
+		// One block a height is free, so that full blocks cannot slow an honest leader, or a change of leader.
+		awaited := p.id == o.core.Leader() || o.core.Stage().Term > o.state.Term()
+		if len(w.Block) > 0 && awaited && claim.Height >= p.freeFrom && claim.Height < o.height()+maxEarly {
 			p.freeFrom, a.work = claim.Height+1, frameWork
 		}
 		if m.message != nil {
