@@ -32,7 +32,7 @@ func OpenFrom(from wire.MemberID, cluster *identity.Cluster, w *wire.Agreement, 
 		return Open(cluster, w, openBlock)
 	}
 	claim, err := ReadClaim(w.Vote)
-	if err != nil || claim.Kind != Write || w.Vote.Broker != uint32(from) {
+	if err != nil || claim.Kind != Write || w.Vote.Broker != uint32(from) || cluster.Member(from) == nil {
 		return nil, errors.New("a draft that is not its sender's WRITE")
 	}
 	block, err := openBlock(w.Block)

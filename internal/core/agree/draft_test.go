@@ -17,6 +17,10 @@ func TestADraftCountsOnlyFromTheBrokerThatItNames(t *testing.T) {
 	if _, err := Open(w.keys.Cluster, draft.Wire(), openBlock); err == nil {
 		t.Error("a draft passed for a signed proposal")
 	}
+	draft.Vote.Signed.Broker = uint32(Everyone)
+	if _, err := OpenFrom(Everyone, w.keys.Cluster, draft.Wire(), openBlock); err == nil {
+		t.Error("a draft passed where no broker was its sender")
+	}
 }
 
 func TestADraftIsWrittenAndIsNoVote(t *testing.T) {
