@@ -18,8 +18,7 @@ const forgetAfter = 10 * time.Second
 type delays struct {
 	faulty  int
 	members []memberDelays
-	typical measure.Average[time.Duration] // of all bundles
-	calm    time.Duration                  // spent without a backlog in this span
+	calm    time.Duration // spent without a backlog in this span
 }
 
 type memberDelays struct {
@@ -45,7 +44,6 @@ func newDelays(members, faulty int) *delays {
 }
 
 func (d *delays) add(member wire.MemberID, took time.Duration) {
-	d.typical.Add(took, 32)
 	m := &d.members[member]
 	m.sum, m.count = m.sum+took, m.count+1
 	m.typical.Add(took, 8)

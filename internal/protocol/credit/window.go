@@ -193,21 +193,29 @@ func (w *Window) UsualDelay() time.Duration {
 // Late reports whether a delay shows a queue.
 func (w *Window) Late(delay time.Duration) bool { return delay > patience(w.least, easyQueueing) }
 
-// Delayed reports whether batches are coming, and taking long.
+// Delayed reports whether batches are coming and taking long: those of f+1 members, or of all that send.
 func (w *Window) Delayed(now time.Time) bool {
-	return w.Late(w.delays.typical.Mean) && w.senders(now, time.Second) > 0
+	senders := w.senders(now, time.Second)
+	// The typical delay of a member that seldom sends can date from a stall long past.
+	late := quorum.Count(senders, func(m wire.MemberID) bool { return w.Late(min(w.Delay(m), w.delays.members[m].latest)) })
+	return late > 0 && late >= min(len(senders), w.faulty+1)
 }
 
-// senders counts the members that have brought a batch within a time.
-func (w *Window) senders(now time.Time, within time.Duration) int {
-	return quorum.Count(w.loads, func(l load) bool { return now.Sub(l.active) < within })
+// senders returns the members that have brought a batch within a time.
+func (w *Window) senders(now time.Time, within time.Duration) (members []wire.MemberID) {
+	for member, l := range w.loads {
+		if now.Sub(l.active) < within {
+			members = append(members, wire.MemberID(member))
+		}
+	}
+	return members
 }
 
 // Tick sizes the window anew, and splits it. The leader spaces blocks by its own rule, so a
 // wait of blockGap is no queue, though the least delay may date from a shorter gap.
 func (w *Window) Tick(now time.Time, blockGap time.Duration) {
 	p := pressure{least: max(w.least, blockGap), faulty: w.faulty}
-	if w.senders(now, aloneAfter) == 1 {
+	if len(w.senders(now, aloneAfter)) == 1 {
 		p.faulty = 0
 	}
 	inFlight := 0

@@ -54,3 +54,40 @@ func TestTheWindowHoldsFloodsAndNoOtherMember(t *testing.T) {
 		}
 	}
 }
+
+// A relay chooses its own bundles' delays, by holding back an earlier one or by sending them late.
+func TestTwoMembersCanNeitherFeignADelayNorHideOne(t *testing.T) {
+	const quick, slow = 10 * time.Millisecond, 500 * time.Millisecond
+	for _, c := range []struct {
+		honest        int // that send
+		theirs, liars time.Duration
+	}{{5, quick, slow}, {1, quick, slow}, {5, slow, quick}, {3, slow, quick}} {
+		w, now, number := NewWindow(7, 2), time.Unix(0, 0), uint64(0)
+		pass := func(member, bundles int, took time.Duration) {
+			for range bundles {
+				number++
+				w.Add(wire.MemberID(member), &batch.Bundle{Ref: batch.Ref{Stream: wire.StreamID(member), Number: number}, Batches: make([]batch.Batch, 1)}, now.Add(-took))
+				w.Executed(wire.StreamID(member), number+1, now)
+			}
+		}
+		for member := range 7 {
+			pass(member, 1, quick)
+		}
+		w.Tick(now, 0)
+		now = now.Add(2 * time.Second)
+		for member := range c.honest {
+			pass(member, 10, c.theirs)
+		}
+		pass(5, 100, c.liars)
+		pass(6, 100, c.liars)
+		if w.Tick(now, 0); w.Delayed(now) != (c.theirs == slow) {
+			t.Errorf("%d honest members wait %v, and two liars %v: delayed is %v", c.honest, c.theirs, c.liars, w.Delayed(now))
+		}
+		for member := range c.honest {
+			pass(member, 1, quick)
+		}
+		if w.Tick(now, 0); w.Delayed(now) {
+			t.Errorf("%d honest members no longer wait, and it is still delayed", c.honest)
+		}
+	}
+}
