@@ -78,8 +78,7 @@ func (bl *backlog) add(d *control.Decided, have []*held, bringing func(batch.Ref
 		if h != nil {
 			w.onDisk, w.at = true, h.at
 		} else if relay := bringing(w.ref); relay != nil {
-			w.relay, w.since = relay, bl.cfg.Loop.Now()
-			bl.late.count(relay, 1)
+			bl.late.expect(w, relay)
 		}
 		wb.missing++
 		bl.wanted[w.ref] = w
@@ -112,7 +111,7 @@ func (bl *backlog) found(at payloads.ID, ref batch.Ref) {
 		return
 	}
 	w.onDisk, w.at = true, at
-	bl.stopExpecting(w)
+	bl.late.stopExpecting(w)
 	if w.started {
 		bl.puller.cancel(ref)
 		bl.read(w)
@@ -133,17 +132,10 @@ func (bl *backlog) fill(b *batch.Bundle) {
 
 func (bl *backlog) forget(w *want) {
 	delete(bl.wanted, w.ref)
-	bl.stopExpecting(w)
+	bl.late.stopExpecting(w)
 	if w.started {
 		bl.fetching--
 		bl.puller.cancel(w.ref)
-	}
-}
-
-func (bl *backlog) stopExpecting(w *want) {
-	if w.relay != nil {
-		bl.late.count(w.relay, -1)
-		w.relay = nil
 	}
 }
 

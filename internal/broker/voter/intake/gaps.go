@@ -44,7 +44,7 @@ func (in *Intake) pullGap(s *stream) {
 	}
 	relay, grace := in.relays.bringing(ref), in.cfg.graces().reported
 	if relay != nil {
-		late.gaps[s.ID] = owing{relay, ref}
+		late.gaps[s.ID] = owing{relay, ref, s.gapSince}
 	}
 	// A relay that has not brought the last bundle that was pulled will not be in time with this one.
 	if relay == nil || relay.next < s.pulledTo {
@@ -67,7 +67,7 @@ func (in *Intake) pullGap(s *stream) {
 // pullingStore returns the store that makes the next pull, or nil while all are down.
 // It passes over those at which relays are late, since the store may be the cause.
 func (in *Intake) pullingStore() *store {
-	_, late := in.backlog.late.spread()
+	_, late := in.backlog.late.spread(in.cfg.Loop.Now())
 	return in.stores.next(late)
 }
 

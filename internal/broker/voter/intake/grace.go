@@ -27,7 +27,7 @@ func (cfg *Config) graces() graces {
 // lateness knows the relays that have yet to bring bundles which other members have.
 type lateness struct {
 	cfg     *Config
-	ordered map[*relayConn]int // how many each owes
+	ordered map[*relayConn][]*want // that each owes, oldest first
 	gaps    map[wire.StreamID]owing
 }
 
@@ -35,21 +35,34 @@ type lateness struct {
 type owing struct {
 	relay *relayConn
 	ref   batch.Ref
+	since time.Time
 }
 
 func newLateness(cfg *Config) *lateness {
-	return &lateness{cfg: cfg, ordered: map[*relayConn]int{}, gaps: map[wire.StreamID]owing{}}
+	return &lateness{cfg: cfg, ordered: map[*relayConn][]*want{}, gaps: map[wire.StreamID]owing{}}
 }
 
-func (l *lateness) count(r *relayConn, bundles int) {
-	if l.ordered[r] += bundles; l.ordered[r] == 0 {
-		delete(l.ordered, r)
+func (l *lateness) expect(w *want, from *relayConn) {
+	w.relay, w.since = from, l.cfg.Loop.Now()
+	l.ordered[from] = append(l.ordered[from], w)
+}
+
+func (l *lateness) stopExpecting(w *want) {
+	owed := l.ordered[w.relay]
+	if i := slices.Index(owed, w); len(owed) > 1 {
+		l.ordered[w.relay] = slices.Delete(owed, i, i+1)
+	} else {
+		delete(l.ordered, w.relay)
 	}
+	w.relay = nil
 }
 
-// spread returns the members of the late relays, and the stores that they are at, in no order.
-func (l *lateness) spread() (members []wire.MemberID, stores []*store) {
-	add := func(r *relayConn) {
+// spread returns the members of the relays that were late by a time and still are, and the stores that they are at, in no order.
+func (l *lateness) spread(by time.Time) (members []wire.MemberID, stores []*store) {
+	add := func(r *relayConn, since time.Time) {
+		if since.After(by) {
+			return
+		}
 		if !slices.Contains(members, r.member) {
 			members = append(members, r.member)
 		}
@@ -57,21 +70,22 @@ func (l *lateness) spread() (members []wire.MemberID, stores []*store) {
 			stores = append(stores, r.store)
 		}
 	}
-	for r := range l.ordered {
-		add(r)
+	for r, owed := range l.ordered {
+		add(r, owed[0].since)
 	}
 	for _, o := range l.gaps {
 		if o.relay.mayBring(o.ref) {
-			add(o.relay)
+			add(o.relay, o.since)
 		}
 	}
 	return members, stores
 }
 
-// crowded reports whether more than f members' bundles are late. This broker's own links are then the
-// likely cause, and pulls would fill them further. It is false while most stores are on time, since they can pull for the rest.
-func (l *lateness) crowded() bool {
-	members, stores := l.spread()
+// crowded reports whether more than f members' bundles are about as late as one that has been lacking since a time.
+// This broker's own links are then the likely cause, and pulls would fill them further. Liars can so add only
+// one queue to an honest relay's lateness. It is false while most stores are on time, since they can pull for the rest.
+func (l *lateness) crowded(since time.Time) bool {
+	members, stores := l.spread(since.Add(credit.MaxQueueing))
 	cluster := l.cfg.Trust.Cluster()
 	return len(members) > cluster.Faulty() && 2*len(stores) > len(cluster.Stores(l.cfg.Self))
 }
@@ -82,7 +96,7 @@ func (l *lateness) wait(r *relayConn, since time.Time, grace time.Duration) time
 	if wait := grace - now.Sub(since); wait > 0 {
 		return wait
 	}
-	if r != nil && now.Sub(r.heard) < credit.Silence && now.Sub(since) < maxGrace && l.crowded() {
+	if r != nil && now.Sub(r.heard) < credit.Silence && now.Sub(since) < maxGrace && l.crowded(since) {
 		return l.cfg.graces().ordered
 	}
 	return 0

@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 func start(t *testing.T, edits ...func(*wire.Cluster)) *brokertest.Cluster {
@@ -222,5 +224,36 @@ func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
 	}
 	if most = max(most, stored()); most < each || most >= rounds*each {
 		t.Errorf("%d MiB were sent, and the segments took up to %d", rounds*each, most)
+	}
+}
+
+// Three late members look like a full link, on which a broker waits for relays and does not pull.
+func TestTwoRelaysThatJoinALateOneCannotHoldABrokerFarBack(t *testing.T) {
+	const period = 10 * time.Millisecond
+	c := start(t)
+	relays := []*rogue{rogueOf(t, c, 2), rogueOf(t, c, 3), rogueOf(t, c, 4)}
+	for _, r := range relays {
+		r.send(everyone)
+	}
+	c.RunFor(10 * period)
+	lateBy, firsts := 4*period, make([]*batch.Bundle, len(relays))
+	var lag uint64
+	for number := range uint64(70) {
+		for i, r := range relays {
+			b := r.bundle(number, r.batch(1))
+			for _, conn := range r.conns[:6] {
+				conn.Send(nil, b.Bytes)
+			}
+			if firsts[i] = cmp.Or(firsts[i], b); i == 0 {
+				r.core.Loop.After(lateBy, func() { r.conns[6].Send(nil, b.Bytes) })
+			} else {
+				r.conns[6].Send(nil, firsts[i].Bytes) // so that it is never silent
+			}
+		}
+		c.RunFor(period)
+		lag = max(lag, number+1-relays[0].executed[6])
+	}
+	if lag := time.Duration(lag) * period; lag > lateBy+credit.MaxQueueing+2*period {
+		t.Errorf("an honest relay is %v late, and the broker was %v behind", lateBy, lag)
 	}
 }
