@@ -25,3 +25,26 @@ func TestAskingForAnAssignmentCostsItsSize(t *testing.T) {
 		t.Errorf("%d assignments of %d lanes were sent in a second", len(c.versions), identity.MaxLanes)
 	}
 }
+
+func TestAWorkersManyConnectionsDoNotMultiplyItsAssignments(t *testing.T) {
+	b := newBroker(t)
+	credential := b.keys.Credential(1, identity.Worker)
+	var callers []*caller
+	for range 50 {
+		callers = append(callers, b.call(credential, 1))
+		b.world.RunFor(time.Millisecond)
+	}
+	impostor := b.call(b.keys.Credential(2, identity.Worker), 1)
+	b.decide(blockPeriod)
+	for range 2 {
+		b.join(credential)
+	}
+	b.world.RunFor(10 * time.Millisecond)
+	pushed := 0
+	for _, c := range callers {
+		pushed += len(c.versions)
+	}
+	if newest := callers[len(callers)-1]; pushed != 2 || len(newest.versions) != 2 || len(impostor.versions) > 0 {
+		t.Errorf("two assignments were pushed %d times, and the newest connection got %v", pushed, newest.versions)
+	}
+}

@@ -96,7 +96,7 @@ func (p *Presence) open(conn transport.Conn) transport.Handler {
 					c.worker, c.sent = id, 0
 				}
 				c.unanswered = beat
-				meter.Charge(grantCost * p.update(c))
+				meter.Charge(p.update(c))
 			}, nil
 		}),
 		Closed: func(error) {
@@ -106,17 +106,21 @@ func (p *Presence) open(conn transport.Conn) transport.Handler {
 	})
 }
 
-// refresh acts on a change of sessions.
+// refresh acts on a change of sessions. Nobody pays for that, so it pushes a worker's assignment
+// on one connection only, the newest that lacks it. Others get it with their next heartbeat.
 func (p *Presence) refresh() {
 	p.silence.follow(p.workers)
-	for _, c := range p.callers {
-		p.update(c)
+	pushed := map[wire.WorkerID]bool{}
+	for _, c := range slices.Backward(p.callers) {
+		if !pushed[c.worker] && p.update(c) > 0 {
+			pushed[c.worker] = true
+		}
 	}
 }
 
 // update sends a caller its assignment if that is new, and answers its heartbeat. One
-// for a session that this broker has yet to execute waits for it. It returns how many grants it sent.
-func (p *Presence) update(c *caller) (grants int) {
+// for a session that this broker has yet to execute waits for it. It returns the cost of a live session's assignment.
+func (p *Presence) update(c *caller) (cost int) {
 	var assignment *wire.Assignment
 	var answer *wire.Heartbeat
 	if w, live := p.workers.Get(c.worker); live && w.Is(c.conn.Peer()) {
@@ -131,9 +135,10 @@ func (p *Presence) update(c *caller) (grants int) {
 	if assignment.GetVersion() > c.sent {
 		c.sent = assignment.Version
 		transport.Send(c.conn, &wire.PresenceUpdate{Assignment: assignment, Answer: answer})
-		return len(assignment.Grants)
-	}
-	if answer != nil {
+		if assignment.Version != group.EndedVersion {
+			return grantCost * (1 + len(assignment.Grants))
+		}
+	} else if answer != nil {
 		transport.Send(c.conn, &wire.PresenceUpdate{Answer: answer})
 	}
 	return 0
