@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
 )
@@ -64,11 +65,7 @@ func TestAWorkerPaysForWhatItsHomeTellsTheVoter(t *testing.T) {
 	wants := 0
 	r := newRig(t, Config{Want: func(wire.WorkerID, wire.TopicID, []uint32) { wants++ }}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
 	p := r.worker()
-	all := make([]uint32, lanes)
-	for n := range all {
-		all[n] = uint32(n)
-	}
-	p.subscribe(plenty, all...)
+	p.subscribe(plenty, firstLanes(lanes)...)
 	for i := range uint64(20_000) {
 		transport.Send(p.conn, &wire.FeedUp{Subscriptions: []*wire.FeedSubscription{{Id: i % 2, Epoch: 1}}})
 		r.RunFor(50 * time.Microsecond)
@@ -76,4 +73,32 @@ func TestAWorkerPaysForWhatItsHomeTellsTheVoter(t *testing.T) {
 	if wants < 100 || wants > 3000 {
 		t.Errorf("the voter was told of %d lanes %d times in a second", lanes, wants)
 	}
+}
+
+func TestIdleConnectionsInAWorkersNameDoNotMultiplyTheReviewOfItsLanes(t *testing.T) {
+	const lanes, idle = 512, 200
+	r := newRig(t, Config{Want: func(wire.WorkerID, wire.TopicID, []uint32) {}}, func(c *wire.Cluster) { c.Topics[0].Lanes = lanes })
+	p := r.worker()
+	p.subscribe(plenty, firstLanes(lanes)...)
+	review := func() {
+		for _, c := range r.feed.consumers {
+			c.reviewWant()
+		}
+		r.feed.tellWants()
+	}
+	alone := testing.AllocsPerRun(5, review)
+	for range idle {
+		r.dial(r.keys.Credential(2, identity.Worker), p.hello)
+	}
+	// Each listing of the lanes allocates.
+	if crowded := testing.AllocsPerRun(5, review); crowded > alone+idle/2 {
+		t.Errorf("a review made %v allocations, and %v beside %d idle connections", alone, crowded, idle)
+	}
+}
+
+func firstLanes(count uint32) (lanes []uint32) {
+	for number := range count {
+		lanes = append(lanes, number)
+	}
+	return lanes
 }

@@ -24,15 +24,21 @@ func (c *consumer) reviewWant() {
 	}
 }
 
+// tellWants looks at each worker once, however many connections name it.
 func (f *Feed) tellWants() {
+	var workers []wire.WorkerID
 	for _, c := range f.wants.stale {
 		c.inReview = false
 		if !c.gone {
 			c.grantsHere() // makes it the worker's newest connection, if it is that
 		}
-		f.tellWant(wire.WorkerID(c.hello.Worker))
+		workers = append(workers, wire.WorkerID(c.hello.Worker))
 	}
 	f.wants.stale = nil
+	slices.Sort(workers)
+	for _, id := range slices.Compact(workers) {
+		f.tellWant(id)
+	}
 }
 
 func (f *Feed) tellWant(id wire.WorkerID) {
