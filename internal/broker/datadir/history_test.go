@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -167,4 +168,42 @@ func TestOneReadOfAQuietLaneSpansChapters(t *testing.T) {
 	if run, err = st.History.ReadLane(datadirtest.Lane(0), 0, maxBytes); err != nil || len(run.Entries) < count/2 || len(run.Entries) > count {
 		t.Fatalf("it gave %d events for the bytes of %d, %v", len(run.Entries), count, err)
 	}
+}
+
+// A reader pays only for what a read gives.
+func TestAReadFetchesNoEventThatItLeavesOut(t *testing.T) {
+	const large = 100_000
+	folder := &countedReads{FS: simhost.NewDisk(1).Mount()}
+	script, st := newScript(7, large), create(t, folder)
+	must(t, script.Play(st, 0, 7))
+	folder.bytes = 0
+	// The event after this empty one is large.
+	if run, err := st.History.ReadLane(datadirtest.Lane(1), 1, 1000); err != nil || len(run.Entries) != 1 || folder.bytes >= large {
+		t.Errorf("it read %d bytes for %d events, %v", folder.bytes, len(run.Entries), err)
+	}
+}
+
+type countedReads struct {
+	disk.FS
+	bytes int
+}
+
+func (c *countedReads) Open(name string, mode disk.Mode) (disk.File, error) {
+	f, err := c.FS.Open(name, mode)
+	return countedFile{f, c}, err
+}
+
+func (c *countedReads) Create(name string, mode disk.Mode) (disk.File, error) {
+	f, err := c.FS.Create(name, mode)
+	return countedFile{f, c}, err
+}
+
+type countedFile struct {
+	disk.File
+	folder *countedReads
+}
+
+func (f countedFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.folder.bytes += len(b)
+	return f.File.ReadAt(b, offset)
 }

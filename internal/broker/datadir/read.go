@@ -40,16 +40,16 @@ func (h *History) Since(time int64) func(height uint64, time int64) bool {
 // Diagnose. There is at least one row, and they may stop well short of maxBytes, but at the lane's
 // end there are none. Errors are ErrTrimmed, ErrMissing and ErrDamaged.
 func (h *History) Locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
-	before, rows, err := h.locateInChapter(id, from, maxBytes)
+	before, rows, err := h.locateInChapter(id, from, maxBytes, true)
 	// A quiet lane has few events in each chapter, and each call costs its reader several round trips.
 	left := maxBytes - sizeOf(rows)
 	for spans := 1; spans < maxSpans && len(rows) > 0 && len(rows) < maxRun && left > maxBytes/2; spans++ {
-		_, more, _ := h.locateInChapter(id, from+uint64(len(rows)), left) // the next call reports any error
+		_, more, _ := h.locateInChapter(id, from+uint64(len(rows)), left, false) // the next call reports any error
 		more = more[:min(len(more), maxRun-len(rows))]
-		if left -= sizeOf(more); len(more) == 0 || left < 0 {
+		if len(more) == 0 {
 			break
 		}
-		rows = append(rows, more...)
+		rows, left = append(rows, more...), left-sizeOf(more)
 	}
 	return before, rows, err
 }
@@ -61,21 +61,22 @@ func sizeOf(rows []payloads.Row) (bytes int) {
 	return bytes
 }
 
-func (h *History) locateInChapter(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
+// locateInChapter gives an event of over maxBytes only if it is the first of a read.
+func (h *History) locateInChapter(id lane.ID, from uint64, maxBytes int, first bool) (lane.Head, []payloads.Row, error) {
 	newest := h.bundles.newest.Load()
-	before, rows, err := h.locate(id, from, maxBytes)
+	before, rows, err := h.locate(id, from, maxBytes, first)
 	// A row that names no chapter finds a filed bundle only in the newest.
 	overtaken := len(rows) > 0 && rows[0].Local == nil && h.bundles.newest.Load() != newest
 	if IsAbsent(err) || overtaken {
 		// The chapter may have moved to disk, or been trimmed, under the first try.
-		if before, rows, again := h.locate(id, from, maxBytes); !errors.Is(again, ErrMissing) {
+		if before, rows, again := h.locate(id, from, maxBytes, first); !errors.Is(again, ErrMissing) {
 			return before, rows, again
 		}
 	}
 	return before, rows, err
 }
 
-func (h *History) locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []payloads.Row, error) {
+func (h *History) locate(id lane.ID, from uint64, maxBytes int, first bool) (lane.Head, []payloads.Row, error) {
 	p, err := h.find(id, pastOffset(from))
 	switch {
 	case err != nil:
@@ -93,6 +94,9 @@ func (h *History) locate(id lane.ID, from uint64, maxBytes int) (lane.Head, []pa
 	rows := p.resolve(stored, maxBytes)
 	if len(rows) == 0 {
 		return lane.Head{}, nil, h.diagnose(&p, from)
+	}
+	if !first && sizeOf(rows) > maxBytes {
+		return before, nil, nil
 	}
 	if err := p.readLocal(h.bundles, rows); err != nil {
 		return lane.Head{}, nil, err
