@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -16,7 +17,7 @@ import (
 // far back, so that they are not ahead of block time.
 const slanderPeriod = 500 * time.Millisecond
 
-// callSilent answers no heartbeat, and tells the cluster that all who send one are silent.
+// callSilent answers no heartbeat, and tells the cluster that all who send one are silent and unheard.
 // It counts the statements that the cluster takes.
 func callSilent(l *liar, told func()) {
 	core := client.New(client.Config{Loop: l.Loop.Fork(), Network: l.Network, Trust: l.Trust, Credential: l.Credential})
@@ -35,7 +36,9 @@ func callSilent(l *liar, told func()) {
 		}
 		slices.Sort(heard)
 		silence := &wire.Silence{Time: core.Loop.Wall().Add(-slanderPeriod).UnixNano(), Workers: slices.Compact(heard)}
-		heard = nil
+		if heard = nil; l.Trust.Cluster().Rules() >= identity.ThirdRules {
+			silence.Unheard = silence.Workers
+		}
 		request := &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: silence}}}
 		core.Submit(&wire.Request{Op: request}, 4*slanderPeriod, func(_ *wire.Result, err error) {
 			if err == nil {
