@@ -281,6 +281,20 @@ func TestNoWriterCanMakeAClientWaitForAKey(t *testing.T) {
 	wantErr(t, "a topic that needs no key", ErrUnreadable)(readerWith(0).Open(f.cluster, e, origin, f.ask))
 }
 
+func TestAnEventIsNotGivenUpWhileItsKeyIsInTheFile(t *testing.T) {
+	f := newFixture(2)
+	e := f.encrypt(payment("pay 10"))
+	started := func(keys ...*ecdh.PrivateKey) *Reader {
+		return NewReader(0, keys, func() ([]*ecdh.PrivateKey, error) { return append(keys, f.keys[0]), nil })
+	}
+	f.change(func(c *wire.Cluster) { c.Members[0].ReadingKey = c.Members[6].ReadingKey })
+	wantErr(t, "a former key that was added late", nil)(started(f.keys[6]).Open(f.cluster, e, origin, f.ask))
+	f.change(func(c *wire.Cluster) { c.Topics[0].Readers = c.Topics[0].Writers })
+	wantErr(t, "a topic that has since been opened to all", nil)(started().Open(f.cluster, e, origin, f.ask))
+	fileless := NewReader(0, nil, func() ([]*ecdh.PrivateKey, error) { return nil, errors.New("no file") })
+	wantErr(t, "the same with no file", ErrUnreadable)(fileless.Open(f.cluster, e, origin, f.ask))
+}
+
 func TestNothingIsEncryptedThatAReaderWouldLose(t *testing.T) {
 	for name, edit := range map[string]func(*wire.Cluster){
 		"no key":             func(c *wire.Cluster) { c.Members[1].ReadingKey = nil },

@@ -3,6 +3,7 @@ package private
 import (
 	"bytes"
 	"crypto/ecdh"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -21,6 +22,7 @@ const cached = 1 << 14
 var (
 	errNotForMember = fmt.Errorf("%w: it was not encrypted for this member, which was no reader then", ErrUnreadable)
 	errFormerKey    = fmt.Errorf("%w: it was encrypted for a key that is not in use now, and that this client lacks", ErrUnreadable)
+	errKeyNotInFile = errors.New("add the member's reading.key to the end of this client's key file")
 )
 
 // Ask gets the cluster's answer, which must be from no earlier a block than the event in hand.
@@ -48,7 +50,7 @@ type readershipID struct {
 }
 
 // NewReader starts with some of a member's reading keys. It calls load for them anew when it
-// needs the member's present key, and that is not among them.
+// needs one that is not among them.
 func NewReader(member wire.MemberID, keys []*ecdh.PrivateKey, load func() ([]*ecdh.PrivateKey, error)) *Reader {
 	r := &Reader{member: member, load: load}
 	r.keys.Store(&keys)
@@ -146,25 +148,22 @@ func (r *Reader) key(c *identity.Cluster, in scope, public []byte) (*ecdh.Privat
 	if key := withPublic(*r.keys.Load(), public); key != nil {
 		return key, nil
 	}
+	loaded, err := r.load()
+	if err == nil {
+		err = errKeyNotInFile
+	}
+	if key := withPublic(loaded, public); key != nil {
+		r.keys.Store(new(append(slices.Clip(*r.keys.Load()), key)))
+		return key, nil
+	}
 	present, inUse := c.Member(r.member).GetReadingKey(), c.Private(in.topic)
 	if uint64(in.version) > c.Version() { // the event has overtaken the news of its version
 		present, inUse = public, true
 	}
-	if !inUse || len(present) == 0 || withPublic(*r.keys.Load(), present) != nil {
+	if !inUse || len(present) == 0 || withPublic(slices.Concat(*r.keys.Load(), loaded), present) != nil {
 		return nil, errFormerKey
 	}
-	loaded, err := r.load()
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNoReadingKey, err)
-	}
-	r.keys.Store(&loaded)
-	switch key := withPublic(loaded, public); {
-	case key != nil:
-		return key, nil
-	case withPublic(loaded, present) == nil:
-		return nil, fmt.Errorf("%w: add the member's reading.key to the end of this client's key file", ErrNoReadingKey)
-	}
-	return nil, errFormerKey
+	return nil, fmt.Errorf("%w: %w", ErrNoReadingKey, err)
 }
 
 func withPublic(keys []*ecdh.PrivateKey, public []byte) *ecdh.PrivateKey {
