@@ -186,23 +186,27 @@ func TestKcatIsRefusedWithItsDefaultPartitioner(t *testing.T) {
 	}
 }
 
+// reporting starts a producer that prints each record's outcome.
+func reporting(r *rig, cmd *exec.Cmd, report report) process {
+	type outcome struct {
+		payment
+		Lane   int32
+		Offset int64
+		Error  string
+	}
+	return launch(r, cmd, func(o outcome) {
+		var err error
+		if o.Error != "" {
+			err = errors.New(o.Error)
+		}
+		report(o.payment, o.Lane, o.Offset, err)
+	})
+}
+
 // librdkafkaSender uses Python, since kcat does not say which record an offset is of.
 func librdkafkaSender(settings ...string) sender {
 	return func(r *rig, payments <-chan payment, report report) {
-		type outcome struct {
-			payment
-			Lane   int32
-			Offset int64
-			Error  string
-		}
-		cmd := exec.CommandContext(r.Context(), "/usr/bin/python3", append([]string{"testdata/librdkafka.py", topic, "bootstrap.servers=" + r.address}, settings...)...)
-		p := launch(r, cmd, func(o outcome) {
-			var err error
-			if o.Error != "" {
-				err = errors.New(o.Error)
-			}
-			report(o.payment, o.Lane, o.Offset, err)
-		})
+		p := reporting(r, exec.CommandContext(r.Context(), "/usr/bin/python3", append([]string{"testdata/librdkafka.py", topic, "bootstrap.servers=" + r.address}, settings...)...), report)
 		for payment := range payments {
 			_ = json.NewEncoder(p.input).Encode(payment) // finish reports a client that died
 		}
@@ -279,9 +283,14 @@ func TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsTheGatewaysTimeout(t *te
 }
 
 func TestLibrdkafkaExampleSendsAndSettles(t *testing.T) {
+	sendsAndSettles(t, "/usr/bin/python3", "payments.py", "b'acct-1' b'pay 10'", 0)
+}
+
+// sendsAndSettles runs an example, which prints the payment as shown, and ends with the status on SIGTERM.
+func sendsAndSettles(t *testing.T, program, file, shown string, status int) {
 	r := newRig(t, tallytest.Config{Lanes: 8})
 	example := func(args ...string) *exec.Cmd {
-		return exec.CommandContext(r.Context(), "/usr/bin/python3", append([]string{"../../../examples/kafka/payments.py", r.address}, args...)...)
+		return exec.CommandContext(r.Context(), program, append([]string{"../../../examples/kafka/" + file, r.address}, args...)...)
 	}
 	lane := tallylog.LaneOfKey([]byte("acct-1"), 8)
 	if out := must(example("send", "acct-1", "pay 10").Output())(t); string(out) != fmt.Sprintf("lane %d offset 0\n", lane) {
@@ -292,8 +301,11 @@ func TestLibrdkafkaExampleSendsAndSettles(t *testing.T) {
 	settle.Stdout, settle.Stderr = &out, t.Output()
 	must(0, settle.Start())(t)
 	eventually(t, "it is committed", func() bool { return r.group().Lanes[lane].Committed == 1 })
-	must(0, errors.Join(settle.Process.Signal(syscall.SIGTERM), settle.Wait()))(t)
-	if want := fmt.Sprintf("%d 1 0 b'acct-1' b'pay 10'\n", lane); out.String() != want {
+	must(0, settle.Process.Signal(syscall.SIGTERM))(t)
+	if err := settle.Wait(); settle.ProcessState.ExitCode() != status {
+		t.Errorf("settle ended with %v", err)
+	}
+	if want := fmt.Sprintf("%d 1 0 %s\n", lane, shown); out.String() != want {
 		t.Errorf("settle printed %q, want %q", out.String(), want)
 	}
 }
