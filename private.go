@@ -142,13 +142,6 @@ func anyEncrypted(events []fetch.Event) bool {
 
 // checkReadingKeys refuses a change that would stop a private topic's writes.
 func checkReadingKeys(current, next *identity.Cluster) error {
-	for id, m := range next.Config.Members {
-		if key := m.ReadingKey; len(key) > 0 && !slices.Equal(key, current.Member(wire.MemberID(id)).ReadingKey) {
-			if err := private.CheckKey(key); err != nil {
-				return fmt.Errorf("the reading key of %s: %w", m.Name, err)
-			}
-		}
-	}
 	for _, t := range next.Config.Topics {
 		id := wire.TopicID(t.Id)
 		before := private.Keyless(current, id)

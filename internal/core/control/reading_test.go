@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,16 @@ func TestAReadingKeyIsAnUnknownFieldBeforeTheThirdRules(t *testing.T) {
 	}
 	if next := c.State.Cluster(); next.Version() != 2 || identity.NamesReadingKeys(next.Config) {
 		t.Errorf("version %d has the reading key %q", next.Version(), next.Member(1).ReadingKey)
+	}
+}
+
+// Approvers cannot tell such a key by eye, and it would stop all writes to the topics that its member reads.
+func TestAMemberCannotProposeAReadingKeyOfLowOrder(t *testing.T) {
+	key, _ := hex.DecodeString("e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800")
+	c := newChain()
+	got := do(c, c.Propose(admin(c, 1), func(next *wire.Cluster) { next.Members[1].ReadingKey = key })).GetRefusal()
+	if !strings.Contains(got.String(), "low order") {
+		t.Errorf("got %v", got)
 	}
 }
 

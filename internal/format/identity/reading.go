@@ -2,14 +2,12 @@ package identity
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"errors"
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
-
-// readingKeySize is that of an X25519 public key.
-const readingKeySize = 32
 
 // Private reports whether producers encrypt a topic's events: whether its readers are not all the members.
 func (c *Cluster) Private(topic wire.TopicID) bool {
@@ -70,9 +68,19 @@ func NamesReadingKeys(config *wire.Cluster) bool {
 	return slices.ContainsFunc(config.GetMembers(), func(m *wire.Member) bool { return len(m.GetReadingKey()) > 0 })
 }
 
+// prober finds the keys to which nothing can be encrypted: an exchange with one fails for every secret.
+var prober, _ = ecdh.X25519().NewPrivateKey(make([]byte, 32)) // only a wrong size fails
+
 func checkReadingKey(key []byte) error {
-	if len(key) != 0 && len(key) != readingKeySize {
+	if len(key) == 0 {
+		return nil
+	}
+	public, err := ecdh.X25519().NewPublicKey(key)
+	if err != nil {
 		return errors.New("the reading key must be 32 bytes")
+	}
+	if _, err := prober.ECDH(public); err != nil {
+		return errors.New("the reading key is of low order, so nothing can be encrypted to it")
 	}
 	return nil
 }

@@ -297,9 +297,8 @@ func TestAnEventIsNotGivenUpWhileItsKeyIsInTheFile(t *testing.T) {
 
 func TestNothingIsEncryptedThatAReaderWouldLose(t *testing.T) {
 	for name, edit := range map[string]func(*wire.Cluster){
-		"no key":             func(c *wire.Cluster) { c.Members[1].ReadingKey = nil },
-		"no reader":          func(c *wire.Cluster) { c.Topics[0].Readers = nil },
-		"a key of low order": func(c *wire.Cluster) { c.Members[1].ReadingKey = make([]byte, 32) },
+		"no key":    func(c *wire.Cluster) { c.Members[1].ReadingKey = nil },
+		"no reader": func(c *wire.Cluster) { c.Topics[0].Readers = nil },
 	} {
 		f := newFixture(2)
 		f.change(edit)

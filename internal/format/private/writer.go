@@ -100,12 +100,6 @@ func (w *Writer) draw(c *identity.Cluster, topic wire.TopicID) (*current, error)
 	return &current{envelope: e, keys: readers.Keys, checked: c.Version()}, nil
 }
 
-// CheckKey refuses a public key to which nothing can be encrypted.
-func CheckKey(readingKey []byte) error {
-	_, err := secret{}.wrap(scope{}, &wire.Readership{Keys: [][]byte{readingKey}})
-	return err
-}
-
 // CheckReaders fails if a private topic's events would be lost to everyone, or with
 // ErrNoReadingKey to one of its readers.
 func CheckReaders(c *identity.Cluster, topic wire.TopicID) error {
