@@ -78,6 +78,20 @@ func TestAProducerWithAnOldClusterFileEncryptsForThePresentReaders(t *testing.T)
 	r.wantRead(r.cluster.Client(1), "?")
 }
 
+func TestARunningProducerHearsOfARemovalThatTheRemovedReadersBrokerKeepsQuiet(t *testing.T) {
+	r := newPrivateRig(t)
+	r.send("a")
+	before := r.writer.Overhead(tallytest.Topic)
+	must(t, r.cluster.StopBroker(1))
+	r.vote(tallylog.UpdateTopic(tallytest.Topic, func(t *tallylog.TopicConfig) { t.Readers = []string{"bank-0"} }))
+	for r.writer.Overhead(tallytest.Topic) == before {
+		time.Sleep(10 * time.Millisecond)
+	}
+	r.send("b")
+	r.setReaders("*")
+	r.wantRead(r.cluster.Client(1), "a ?")
+}
+
 func TestAProducerThatDoubtsItsVersionAsksBeforeItEncrypts(t *testing.T) {
 	r := newPrivateRig(t)
 	r.setReaders("bank-0", "bank-2")

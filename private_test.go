@@ -58,12 +58,16 @@ func (r *privateRig) send(values ...string) {
 
 // change returns once the running producer has heard of it.
 func (r *privateRig) change(change tallylog.Change) {
+	r.vote(change)
+	_, err := r.writer.DescribeCluster(r.Context())
+	must(r.T, err)
+}
+
+func (r *privateRig) vote(change tallylog.Change) {
 	admin, err := tallylog.Dial(r.Context(), r.cluster.AdminProfile())
 	must(r.T, err)
 	defer func() { _ = admin.Close() }()
 	_, err = admin.Admin().Propose(r.Context(), "", change)
-	must(r.T, err)
-	_, err = r.writer.DescribeCluster(r.Context())
 	must(r.T, err)
 }
 
