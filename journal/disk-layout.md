@@ -208,3 +208,11 @@ then warned that no peer had supplied the history, which named the wrong cause; 
 
 A pass of the scrub takes hours a terabyte, and a checkpoint is replaced within a minute, so a scrub would almost never look at the one that a start
 goes on to need. Each is checked when it is read, and there are two older ones and the peers' to fall back on.
+
+### Writes that were refused
+
+A restart looks for the next frame up to 32 MiB past the last. A write claims its room first, and a file system that copies on write can refuse it even inside an allocated file.
+In a test, 40 refused writes of 1 MiB left a hole that hid the next synced bundle after a power loss.
+
+Giving the room back would be unsafe, since a checkpoint may already name a place past it as where to start scanning. Scanning every segment to its end would slow each start.
+So the log goes on to a new segment once 16 MiB have been refused in one.

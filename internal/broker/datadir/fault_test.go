@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"syscall"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
@@ -300,5 +301,53 @@ func TestWhatRecoveryFindsAfterAFailedSyncIsDurable(t *testing.T) {
 			t.Errorf("after %s: %d bundles, %d votes, marked %v", when, loose, votes, st.Votes.MustRejoin())
 		}
 		d.PowerLoss()
+	}
+}
+
+// copying is a file system that copies on write, and so can be too full to write within a file.
+type copying struct {
+	disk.FS
+	full *bool
+}
+
+type copyingFile struct {
+	disk.File
+	full *bool
+}
+
+func (c copying) Open(name string, mode disk.Mode) (disk.File, error) {
+	f, err := c.FS.Open(name, mode)
+	return copyingFile{f, c.full}, err
+}
+
+func (f copyingFile) WriteAt(b []byte, offset int64) (int, error) {
+	if *f.full {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func TestABundleThatIsSyncedAfterManyRefusedWritesSurvivesARestart(t *testing.T) {
+	d, full := simhost.NewDisk(1), false
+	s, err := datadir.OpenStore(copying{d.Mount(), &full}, cluster, 0)
+	must(t, err)
+	write := func(number uint64, size int) error {
+		return s.Append([]*batch.Bundle{{Ref: batch.Ref{Number: number}, Bytes: make([]byte, size)}})
+	}
+	// Segments grow with what is kept.
+	for number, used := uint64(1), int64(0); s.Usage().Bundles-used < 64<<20; number++ {
+		used = s.Usage().Bundles
+		must(t, write(number, 1<<20-1<<10))
+	}
+	full = true
+	for range 40 {
+		if err := write(0, 1<<20); !errors.Is(err, datadir.ErrFull) {
+			t.Fatal(err)
+		}
+	}
+	full = false
+	must(t, write(0, 1))
+	if d.PowerLoss(); !openStore(t, d).Has(batch.Ref{}) {
+		t.Error("it is gone")
 	}
 }

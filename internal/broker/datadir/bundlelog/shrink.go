@@ -61,15 +61,8 @@ func (l *Log) leaveActive(wasteful int64) error {
 	if l.active.Size <= wasteful || !l.series.IsOldest(l.active.Number) {
 		return nil
 	}
-	next, err := l.series.Advance(0)
-	if disk.IsFull(err) {
-		return nil
-	} else if err != nil {
+	if err := l.advance(0); !disk.IsFull(err) {
 		return err
 	}
-	l.active, l.end = next, 0
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.tail = Place{Segment: next.Number}
 	return nil
 }
