@@ -271,6 +271,9 @@ The third is the time until the store counts as slow. The voter has admitted a b
 Refilling a lost store sent up to 96 MiB/s into its voter and out again. It now takes the same path, spread over the stores. It has its own connections and allowance, since a
 debt for history would otherwise pause live pulls. Draining an unlisted store still crosses its voter's link.
 
+A step of four pieces could ask one peer for 512 small bundles, and a peer takes 256 pulls at once. The rest failed, and the refill paused. With only one peer up, 4,100 bundles took 4.5 s
+at one store and 8.5 s at four. A step now asks for 256 at most, and both take 0.64 s.
+
 ## Filing at stores, and knowing that history is whole
 
 ### The problem

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -310,5 +311,28 @@ func TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained(t *testing.T) {
 		if slices.Min(seen) > 16 || slices.Max(seen) > 26 {
 			t.Errorf("with 8 MiB kept, %s had %v MiB", address, seen)
 		}
+	}
+}
+
+func TestManySmallBundlesAreRefilledFromOnePeerWithoutAPause(t *testing.T) {
+	t.Parallel()
+	l := startLoadedWith(t, 4, func(c *wire.Cluster) {
+		c.Settings = keepAll()
+		c.Settings.CheckpointBytes = 4 << 20
+		identitytest.Stores(0, 0, 0, 2)(c)
+	})
+	for l.status(3).Checkpoint == 0 {
+		l.appendMany(20, 1)
+	}
+	l.RunFor(100 * time.Millisecond)
+	l.Nodes[1].Kill()
+	l.Nodes[2].Kill()
+	for k := range l.Nodes[3].Stores {
+		l.swapStoreDisk(3, k, simhost.Snapshot{})
+	}
+	l.RunFor(time.Second)
+	asked := l.Nodes[0].Usage.With(simhost.Party{Channel: pull.HistoryChannel.Name, Member: 3, Calls: true}).Frames
+	if missing := l.status(3).MissingBlocks; missing > 0 || asked < 2*pull.MaxAsked {
+		t.Errorf("after %d pulls, it lacks %d blocks", asked, missing)
 	}
 }

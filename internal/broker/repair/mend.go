@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -84,8 +85,12 @@ func (m *mending) step() {
 	}
 	var downloads []*bundlesDownload
 	var bytes int64
+	most := maxBundlesAsked
+	if identity.NamesStores(m.cfg.Trust.Cluster().Config) {
+		most = pull.MaxAsked / stepPieces // since all may be pulled from one peer, which hangs up on more
+	}
 	for len(downloads) < stepPieces && len(m.wanted) > 0 {
-		count, size := onePiece(m.wanted)
+		count, size := onePiece(m.wanted, most)
 		downloads = append(downloads, &bundlesDownload{cluster: m.cfg.Trust.Cluster(), height: m.filing.Height, wanted: slices.Clone(m.wanted[:count])})
 		m.wanted, bytes = m.wanted[count:], bytes+size
 	}
@@ -106,8 +111,8 @@ func (m *mending) step() {
 }
 
 // onePiece returns how many of the first bundles one ask is for, and their bytes.
-func onePiece(names []payloads.Name) (count int, size int64) {
-	for ; count < min(len(names), maxBundlesAsked) && size < pieceSize; count++ {
+func onePiece(names []payloads.Name, most int) (count int, size int64) {
+	for ; count < min(len(names), most) && size < pieceSize; count++ {
 		size += int64(names[count].Size)
 	}
 	return count, size

@@ -91,7 +91,7 @@ func (s *server) readBundles(m *wire.RepairAsk, r *reply, done func()) {
 	var names []payloads.Name
 	// Whatever the error, they cannot be had here.
 	s.cfg.Loop.Go(func() { names, _ = s.cfg.Store.NamesIn(m.Height, m.Bundles) }, func() {
-		count, _ := onePiece(names)
+		count, _ := onePiece(names, maxBundlesAsked)
 		s.cfg.Stores.Read(s.cfg.Loop, payloads.Wholes(names[:count]), func(found [][]byte) {
 			for _, bundle := range found {
 				r.head.Sizes = append(r.head.Sizes, uint32(r.add(bundle, nil)))
