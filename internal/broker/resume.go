@@ -9,6 +9,6 @@ import (
 func (b *Broker) serveRecovery(l loop.Loop) {
 	resume.Serve(resume.Config{
 		Loop: l, Network: b.cfg.Network, Trust: b.cfg.Trust, Notary: b.cfg.Notary,
-		Order: b.order, Store: b.store, Executed: b.executed.Load, Proven: b.repair.Proven,
+		Order: b.order, Store: b.store, Status: b.Status, Proven: b.repair.Proven,
 	})
 }

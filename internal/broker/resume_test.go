@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/client/survey"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
@@ -253,5 +254,21 @@ func TestAnotherSignedPlanCannotBringBackAHistoryThatWasGivenUp(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Voters execute from manifests, so having executed a block does not show that any store has kept its events.
+func TestAPlanCountsNoBrokerAsCompleteWhoseStoresLostTheLatestEvents(t *testing.T) {
+	t.Parallel()
+	l := startLoadedWith(t, 4, identitytest.Stores(1))
+	l.appendMany(3, 100)
+	l.RunFor(100 * time.Millisecond)
+	for id := range l.Nodes {
+		l.swapStoreDisk(id, 0, simhost.Snapshot{})
+	}
+	l.RunFor(3 * time.Second)
+	l.wipe(0, 1)
+	if plan := l.plan(0); len(plan.Executed()) == 0 || len(plan.Complete()) > 0 {
+		t.Errorf("every copy is lost, yet of %v that executed the last block, %v have all events", plan.Executed(), plan.Complete())
 	}
 }

@@ -29,8 +29,8 @@ type Config struct {
 	Notary  *identity.Notary
 	Order   *order.Order
 	Store   *datadir.Dir
-	// Executed returns the height of the last executed block, from any goroutine.
-	Executed func() uint64
+	// Status returns the broker's own, from any goroutine.
+	Status func() *wire.BrokerStatus
 	// Proven gets checkpoints that the broker may fetch from any one peer.
 	Proven func([]control.Offer)
 }
@@ -71,8 +71,8 @@ func (cfg *Config) account(conn transport.Conn, held *holdings, challenge []byte
 			return
 		}
 		cfg.Loop.Post(func() {
-			account.Challenge, account.Clock, account.Executed = challenge, cfg.Loop.Wall().UnixNano(), cfg.Executed()
-			account.MissingBlocks = cfg.Store.Usage().MissingBlocks
+			status := cfg.Status()
+			account.Challenge, account.Clock, account.Executed, account.MissingBlocks = challenge, status.Clock, status.Executed, status.MissingBlocks
 			cfg.Loop.Go(func() { held.addTo(account, cfg.Trust.Cluster()) }, func() {
 				transport.Send(conn, &wire.RecoveryAnswer{Account: cfg.Notary.Sign(recovery.DomainAccount, account), Changes: changes})
 			})
