@@ -2,6 +2,9 @@ package datadir
 
 import (
 	"errors"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
@@ -18,6 +21,15 @@ type Bundles struct {
 	catalog  *catalog
 	proven   func() uint64
 	attached []*Store
+	// searched has all that Name looks through. The catalog's cache may hold fewer, and then
+	// each pull of an unknown bundle would have them all read again.
+	searched *lru.Cache[key, *contents]
+}
+
+func newBundles(own *Store, catalog *catalog, proven func() uint64) *Bundles {
+	b := &Bundles{Store: own, catalog: catalog, proven: proven}
+	b.searched, _ = lru.New[key, *contents](recentChapters) // fails only for a size below 1
+	return b
 }
 
 // Name returns the name of a bundle in a recent chapter, or else one that finds it while it is loose.
@@ -26,21 +38,33 @@ func (b *Bundles) Name(ref batch.Ref) (payloads.Name, error) {
 		return payloads.Name{Ref: ref}, nil
 	}
 	present := b.catalog.present()
-	for i := len(present) - 1; i >= max(len(present)-maxChaptersSearched, 0); i-- {
-		if i < len(present)-recentChapters && present[i].height <= b.proven() {
-			break
-		}
-		v, err := b.catalog.open(present[i])
+	first := max(min(len(present)-recentChapters, present.above(b.proven())), len(present)-maxChaptersSearched, 0)
+	b.searched.Resize(len(present) - first + 1)
+	for _, k := range slices.Backward(present[first:]) {
+		c, err := b.search(k)
 		if errors.Is(err, ErrDamaged) {
 			continue
 		} else if err != nil {
 			return payloads.Name{Ref: ref}, err
 		}
-		if index, ok := v.index().Find(ref); ok {
-			return v.name(index), nil
+		if index, ok := c.index().Find(ref); ok {
+			return nameIn(c.chapter, c.table, index), nil
 		}
 	}
 	return payloads.Name{Ref: ref}, nil
+}
+
+func (b *Bundles) search(k key) (*contents, error) {
+	if c, ok := b.searched.Get(k); ok {
+		return c, nil
+	}
+	v, err := b.catalog.open(k)
+	if err != nil {
+		return nil, err
+	}
+	c := newContents(v.chapter(), v.table)
+	b.searched.Add(k, c)
+	return c, nil
 }
 
 // Read returns a bundle that is loose or recently filed, or ErrMissing or ErrDamaged.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/datadir/datadirtest"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
@@ -206,4 +207,20 @@ type countedFile struct {
 func (f countedFile) ReadAt(b []byte, offset int64) (int, error) {
 	f.folder.bytes += len(b)
 	return f.File.ReadAt(b, offset)
+}
+
+// Any member can pull a bundle that nobody has, and pays little for it.
+func TestASecondSearchForAnUnknownBundleReadsNoChapter(t *testing.T) {
+	const blocks = 150 // in more chapters than are cached for readers
+	folder := &countedReads{FS: simhost.NewDisk(1).Mount()}
+	st := create(t, folder)
+	must(t, newScript(blocks, 1).Play(st, 0, blocks))
+	for range 2 {
+		folder.bytes = 0
+		_, err := st.Bundles.Name(batch.Ref{Stream: 1 << 40})
+		must(t, err)
+	}
+	if folder.bytes > 0 {
+		t.Errorf("it read %d bytes", folder.bytes)
+	}
 }

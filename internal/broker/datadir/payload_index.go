@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"errors"
-	"sync"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
@@ -91,9 +90,8 @@ func (f *filed) readPiece(piece int) ([]byte, error) {
 // payloadIndex is a chapter's bundles, or an extract's batches. It is immutable.
 type payloadIndex struct {
 	table   chapter.Table
-	filed   *filed               // nil for a chapter in memory, whose bundles are loose
-	index   func() chapter.Index // nil likewise
-	batches []chapter.Span       // in the body of an extract
+	filed   *filed         // nil for a chapter in memory, whose bundles are loose
+	batches []chapter.Span // in the body of an extract
 }
 
 func (v *payloadIndex) isExtract() bool { return v.filed != nil && v.filed.Topic != 0 }
@@ -110,7 +108,7 @@ func (s *catalog) open(k key) (*payloadIndex, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &payloadIndex{table: table, filed: f, index: sync.OnceValue(chapter.Table(table).Index)}
+	v := &payloadIndex{table: table, filed: f}
 	if v.isExtract() {
 		v.batches = v.table.Batches()
 	}

@@ -32,17 +32,22 @@ type Store struct {
 
 	unwritten *Label // until there is room for it
 
-	filing sync.Mutex             // held while places are written or removed
-	newest atomic.Pointer[filing] // for readers that name a bundle just as its chapter is written
+	filing sync.Mutex               // held while places are written or removed
+	newest atomic.Pointer[contents] // for readers that name a bundle just as its chapter is written
 
 	mu      sync.Mutex
 	damaged []payloads.Chapter
 }
 
-// filing is a chapter whose bundles were loose here.
-type filing struct {
+// contents finds a chapter's bundles by ref.
+type contents struct {
 	chapter payloads.Chapter
+	table   chapter.Table
 	index   func() chapter.Index
+}
+
+func newContents(c payloads.Chapter, table chapter.Table) *contents {
+	return &contents{c, table, sync.OnceValue(table.Index)}
 }
 
 // OpenStore recovers a store's folder, or starts one in an empty folder. That of a voter, or of
@@ -196,7 +201,7 @@ func (s *Store) place(c payloads.Chapter, table chapter.Table) (adopted []batch.
 		return nil, err
 	}
 	if last := s.newest.Load(); last == nil || last.chapter.Height <= c.Height {
-		s.newest.Store(&filing{c, sync.OnceValue(table.Index)})
+		s.newest.Store(newContents(c, table))
 	}
 	return adopted, nil
 }
