@@ -202,7 +202,8 @@ func TestAFloodWaitsOutsideTheBrokersEvenIfItIsAlone(t *testing.T) {
 	}
 }
 
-// Retention counts only what was ordered, and frees only whole segments.
+// Retention counts only what was ordered, and frees only whole segments. So a second member has a small
+// bundle ordered into each of them.
 func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it sends 420 MiB")
@@ -210,20 +211,24 @@ func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
 	r := newRogue(t, start(t))
 	const rounds, each = 14, 30 // MiB
 	large := r.batch(lane.MaxEventSize)
-	var most int64
-	stored := func() int64 { return r.Nodes[0].Broker.Status().GetStoredBytes() >> 20 }
-	for range rounds {
-		var bundles []*batch.Bundle
+	friend := rogueOf(t, r.Cluster, 2)
+	friend.send(everyone)
+	for round := range uint64(rounds) {
+		r.send(everyone[:1])
+		r.RunFor(10 * time.Millisecond)
 		for number := range uint64(each) {
-			bundles = append(bundles, r.bundle(1+number, large))
+			if r.conns[0].Send(nil, r.bundle(1+number, large).Bytes); number%2 == 0 {
+				small := friend.bundle((round*each+number)/2, friend.batch(1))
+				for _, conn := range friend.conns {
+					conn.Send(nil, small.Bytes)
+				}
+			}
+			r.RunFor(3 * time.Millisecond)
 		}
-		r.send(everyone[:1], bundles...)
-		r.RunFor(100 * time.Millisecond)
-		most = max(most, stored())
 		r.reopen()
 	}
-	if most = max(most, stored()); most < each || most >= rounds*each {
-		t.Errorf("%d MiB were sent, and the segments took up to %d", rounds*each, most)
+	if stored := r.Nodes[0].Broker.Status().GetStoredBytes() >> 20; stored < each || stored >= rounds*each {
+		t.Errorf("%d MiB were sent, and the segments take %d", rounds*each, stored)
 	}
 }
 
