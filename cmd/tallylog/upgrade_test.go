@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"os"
 	ossignal "os/signal"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -47,13 +49,18 @@ const previousRelease = "TALLYLOG_PREVIOUS"
 // install MEMBER...
 //
 // has each member in turn replace the broker old-MEMBER with this build. Meanwhile, the
-// last release's program must be able to append.
+// last release's program must be able to append, and both loads must go on.
 func install(ts *testscript.TestScript, _ bool, members []string) {
 	for _, m := range members {
 		ts.Check(ts.Exec("tallylog", "broker", "safe-to-stop", "bank-"+m, "--spare", "1", "--wait"))
 		signal(ts, false, []string{"TERM", "old-" + m})
 		ends(ts, false, []string{"0", "old-" + m})
 		ts.Check(ts.Exec("sh", "-c", `echo "down-$0" | tee -a sent.txt | "$`+previousRelease+`" produce payments`, m))
+		for _, sent := range []string{"sent-old.txt", "sent-new.txt"} {
+			// A load gets this far only once workers have handled events that it sent with the broker down.
+			lines := strconv.Itoa(strings.Count(ts.ReadFile(sent), "\n") + 200)
+			eventually(ts, false, []string{".", "sed", "-n", lines + "p", sent})
+		}
 		start(ts, false, []string{"broker-" + m, "tallylog", "broker", "--config", "c/broker-" + m + "/broker.toml"})
 	}
 }
