@@ -170,7 +170,7 @@ func (s *Store) File(c payloads.Chapter, table chapter.Table) (held []bool, err 
 	}
 	places, askErr := s.places.of(c)
 	for _, p := range s.places.withoutLost(places) {
-		held = append(held, p.Exists())
+		held = append(held, s.log.Covers(p))
 	}
 	return held, cmp.Or(askErr, asFull(err))
 }

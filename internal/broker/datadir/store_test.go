@@ -370,3 +370,20 @@ func TestAnEmptyStoreStartsOnAFullDiskAndTakesItsLabelOnceThereIsRoom(t *testing
 		t.Errorf("another member's store got %v", err)
 	}
 }
+
+// The scrub of a large store takes hours, and others would be stopped on its word meanwhile.
+func TestAStoreDoesNotClaimTheBundlesOfASegmentThatIsGone(t *testing.T) {
+	script, voter, d := newScript(20, 100_000), createVoter(t, simhost.NewDisk(0)), simhost.NewDisk(1)
+	_, err := playThrough(script, script.Blocks, voter, openStore(t, d))
+	must(t, errors.Join(err, d.Mount().Remove(named(t, d.Mount(), "bundles-")[0])))
+	s := openStore(t, d)
+	if lacking, err := offer(voter, 5, s); err != nil || len(lacking) == 0 {
+		t.Fatalf("it lacks %d bundles: %v", len(lacking), err)
+	}
+	for _, o := range script.Blocks[:5] {
+		must(t, s.Mend(o.Bundles))
+	}
+	if lacking, err := offer(voter, 5, s); err != nil || len(lacking) > 0 {
+		t.Errorf("once mended, it lacks %d bundles: %v", len(lacking), err)
+	}
+}
