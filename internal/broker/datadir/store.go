@@ -139,6 +139,9 @@ func (s *Store) Append(bundles []*batch.Bundle) error {
 
 // Mend is Append for bundles that a chapter lacks. Offer it to File afterwards.
 func (s *Store) Mend(bundles []*batch.Bundle) error {
+	if len(bundles) == 0 {
+		return nil
+	}
 	if _, err := s.reserve.measure(); err != nil || s.IsFull() {
 		return cmp.Or(err, ErrFull)
 	}

@@ -46,11 +46,3 @@ func ReadBundle(disk Disk, n payloads.Name) (*batch.Bundle, error) {
 	}
 	return b, nil
 }
-
-// Mend writes bundles that were missing or damaged. It blocks.
-func Mend(disk Disk, bundles []*batch.Bundle) error {
-	if len(bundles) == 0 {
-		return nil
-	}
-	return disk.Mend(bundles)
-}

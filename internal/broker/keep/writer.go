@@ -44,7 +44,7 @@ func NewWriter(l loop.Loop, disk Disk, members int, log *slog.Logger, fatal func
 	return &Writer{loop: l, disk: disk, log: log, fatal: fatal, Finished: func() {}, queue: fair.NewQueue[Write](members)}
 }
 
-// Add queues a bundle. The caller calls start once it has added all that it has.
+// Add queues a bundle. The caller calls Start once it has added all that it has.
 func (w *Writer) Add(member wire.MemberID, one Write) {
 	w.queue.Push(member, one, one.Bundle.Size())
 }

@@ -145,7 +145,7 @@ func (s *Store) refill(m *wire.Refill, r reply) (func(), error) {
 		pull.All(s.cfg.Loop, s.history, wire.MemberID(m.Member), parts, time.Duration(m.Wait), func(bundles []*batch.Bundle, got []bool) {
 			s.onDisk(r, func(a *wire.StoreAnswer) ([]byte, error) {
 				a.Held = got
-				return nil, keep.Mend(s.cfg.Disk, bundles)
+				return nil, s.cfg.Disk.Mend(bundles)
 			})()
 		})
 	}, err

@@ -17,7 +17,7 @@ const (
 	CallPatience = 200
 )
 
-// Call is one call to a store. done gets a nil answer if the connection is down.
+// Call is one call to a store. Done gets a nil answer if the connection is down.
 type Call struct {
 	Message *wire.StoreCall
 	Body    [][]byte

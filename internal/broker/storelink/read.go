@@ -31,9 +31,9 @@ type Reading struct {
 	// A live read also looks among what was pushed, and tells of each answer that brings only some parts.
 	Peek     func(*payloads.Part) ([]byte, *proof.Hash)
 	Progress func()
-	// gave, if set, is told who gave each part: a store, or nil for the process's own disk.
+	// Gave, if set, is told who gave each part: a store, or nil for the process's own disk.
 	Gave func(*payloads.Part, *Caller)
-	// surplus, if set, is told the bytes of each part that comes again, even once the read is over.
+	// Surplus, if set, is told the bytes of each part that comes again, even once the read is over.
 	Surplus func(bytes int)
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/broker/keep"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/broker/pull"
 	"github.com/tallyway/tallylog/internal/broker/storelink"
@@ -24,7 +23,7 @@ func (h *Hub) Refill(l loop.Loop, from wire.MemberID, names []payloads.Name, wai
 	h.cfg.Loop.Post(func() {
 		if len(h.listed()) == 0 {
 			pull.All(h.cfg.Loop, h.history, from, parts, wait, func(bundles []*batch.Bundle, got []bool) {
-				h.onOwn(func() error { return keep.Mend(h.cfg.Own, bundles) }, func(err error) { finish(got, err) })
+				h.onOwn(func() error { return h.cfg.Own.Mend(bundles) }, func(err error) { finish(got, err) })
 			})
 			return
 		}
