@@ -31,7 +31,7 @@ func (s Segment) Name() string { return s.kind + fmt.Sprintf(nameFormat, s.Numbe
 type Config struct {
 	FS   disk.FS
 	Kind string
-	// Files grow with use, between these powers of two.
+	// Files grow with use, between these multiples of disk.Align.
 	MinSize, MaxSize int64
 	// KeptToGrow is how many times a file's size must be in use before larger ones are made.
 	KeptToGrow int64

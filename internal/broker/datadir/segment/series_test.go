@@ -45,3 +45,14 @@ func TestFilesGrowWithTheRateAreUsedAgainAndGoWhenIdle(t *testing.T) {
 		t.Errorf("an idle series keeps %v", names)
 	}
 }
+
+// The largest size is a part of the disk's, so half of it need not be whole pages.
+func TestAFullDiskGetsASmallerFileOfWholePages(t *testing.T) {
+	const largest = 65 * disk.Align
+	fits := func(size int64) bool { return size < largest }
+	s := Open(Config{FS: simhost.NewDisk(1).Mount(), Kind: "test", MinSize: disk.Align, MaxSize: largest, Shape: Prewrite, Fits: fits}, nil)
+	s.paced = largest
+	if seg, err := s.Advance(1); err != nil || seg.Size%disk.Align != 0 {
+		t.Errorf("it made a file of %d bytes: %v", seg.Size, err)
+	}
+}

@@ -92,7 +92,7 @@ func (s *Series) prepare(need int64) (Segment, error) {
 		return seg, nil
 	}
 	need = max(disk.RoundUp(need), s.cfg.MinSize)
-	for size := s.wantedSize(); ; size /= 2 {
+	for size := s.wantedSize(); ; size = disk.RoundUp(size / 2) {
 		seg, err := s.make(need, max(size, need))
 		if err == nil {
 			s.add(seg)
