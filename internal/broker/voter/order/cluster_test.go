@@ -209,6 +209,24 @@ func (c *cluster) hold(number uint64, brokers ...*broker) {
 	}
 }
 
+const steadyBundles = 200
+
+// holdEvery has all brokers hold steadyBundles of stream 1, one more in each period. It returns
+// the mean time for which they have waited to be ordered.
+func (c *cluster) holdEvery(period time.Duration) (wait time.Duration) {
+	var hashes []byte
+	for held := 1; held <= steadyBundles; held++ {
+		hash := proof.Sum(proof.KindBundle, hashes)
+		hashes = append(hashes, hash[:]...)
+		for _, b := range c.brokers {
+			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}})
+		}
+		c.RunFor(period)
+		wait += time.Duration(held-c.bundles) * period
+	}
+	return wait / steadyBundles
+}
+
 // stateAt is what a checkpoint of that height would hold.
 func (c *cluster) stateAt(height uint64) *control.State {
 	s := control.New(c.keys.Cluster)

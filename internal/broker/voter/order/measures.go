@@ -20,22 +20,6 @@ func (o *Order) showControls(timeout time.Duration) {
 	m.Show(timeoutGauge, timeout.Seconds())
 }
 
-// firstProposal is when a height's first proposal was seen.
-type firstProposal struct {
-	height uint64
-	at     time.Time
-}
-
-func (o *Order) sawProposal(height uint64) bool { return o.proposals[height%2].height == height }
-
-func (o *Order) noteProposal(height uint64) {
-	if !o.sawProposal(height) {
-		o.proposals[height%2] = firstProposal{height, o.cfg.Loop.Now()}
-		o.restartPace()
-		o.planReport()
-	}
-}
-
 // ProposedAt returns when a block was first proposed at the height just decided, or zero
 // if this broker did not see that. Call it only from the callback Decided.
 func (o *Order) ProposedAt() time.Time {

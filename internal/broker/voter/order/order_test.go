@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/format/proof"
-	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -48,17 +46,8 @@ func TestBusyBrokersReportOnlyWithTheirVotes(t *testing.T) {
 	c.run()
 	c.openStream()
 	blocks, reports := len(c.chain), c.brokers[0].reports
-	var hashes []byte
-	const bundles = 200
-	for range bundles {
-		hash := proof.Sum(proof.KindBundle, hashes)
-		hashes = append(hashes, hash[:]...)
-		for _, b := range c.brokers {
-			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}})
-		}
-		c.RunFor(time.Millisecond)
-	}
-	c.await(25*time.Millisecond, "the last bundle", func() bool { return c.bundles == bundles })
+	c.holdEvery(time.Millisecond)
+	c.await(25*time.Millisecond, "the last bundle", func() bool { return c.bundles == steadyBundles })
 	blocks, reports = len(c.chain)-blocks, c.brokers[0].reports-reports
 	// Each of six peers casts two votes a block. The first block's reports had none to go with.
 	if most := 6 * 2 * (blocks + 2); reports > most {

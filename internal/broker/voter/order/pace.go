@@ -98,6 +98,22 @@ type pace struct {
 	alarm  *loop.Alarm
 }
 
+// firstProposal is when a height's first proposal was seen.
+type firstProposal struct {
+	height uint64
+	at     time.Time
+}
+
+func (o *Order) sawProposal(height uint64) bool { return o.proposals[height%2].height == height }
+
+func (o *Order) noteProposal(height uint64) {
+	if !o.sawProposal(height) {
+		o.proposals[height%2] = firstProposal{height, o.cfg.Loop.Now()}
+		o.restartPace()
+		o.planReport()
+	}
+}
+
 // restartPace follows a height's first proposal, or its decision if this broker saw none.
 func (o *Order) restartPace() {
 	o.pace.before, o.pace.since, o.pace.schedule = o.pace.since, o.clock.now(), o.conditions().schedule()

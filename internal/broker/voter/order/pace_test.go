@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
@@ -96,41 +95,20 @@ func TestBrokersReportOnceForEachBlock(t *testing.T) {
 	c := quick(t)
 	c.openStream()
 	blocks, reports := len(c.chain), c.brokers[0].reports
-	var hashes []byte
-	const bundles = 200
-	for range bundles {
-		hash := proof.Sum(proof.KindBundle, hashes)
-		hashes = append(hashes, hash[:]...)
-		for _, b := range c.brokers {
-			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}})
-		}
-		c.RunFor(time.Millisecond)
-	}
-	c.await(12*time.Millisecond, "the last bundle", func() bool { return c.bundles == bundles })
+	c.holdEvery(time.Millisecond)
+	c.await(12*time.Millisecond, "the last bundle", func() bool { return c.bundles == steadyBundles })
 	blocks, reports = len(c.chain)-blocks, c.brokers[0].reports-reports
 	if most := 6 * (blocks + 4); reports > most {
 		t.Errorf("the leader got %d reports in %d blocks, want at most %d", reports, blocks, most)
 	}
 }
 
-// holdSteadily has all brokers hold another bundle every 5 ms for a second. It returns the
-// mean time between blocks, and the mean time for which a bundle waited to be ordered.
+// holdSteadily returns the mean time between blocks, and a bundle's mean wait, over a second of bundles.
 func (c *cluster) holdSteadily() (gap, wait time.Duration) {
 	c.openStream()
 	blocks := len(c.chain)
-	var hashes []byte
-	const bundles = 200
-	waiting := 0 // summed over time
-	for held := 1; held <= bundles; held++ {
-		hash := proof.Sum(proof.KindBundle, hashes)
-		hashes = append(hashes, hash[:]...)
-		for _, b := range c.brokers {
-			b.order.Hold([]*wire.Holding{{Stream: 1, Hashes: hashes}})
-		}
-		c.RunFor(5 * time.Millisecond)
-		waiting += held - c.bundles
-	}
-	return time.Second / time.Duration(len(c.chain)-blocks), time.Duration(waiting) * 5 * time.Millisecond / bundles
+	wait = c.holdEvery(time.Second / steadyBundles)
+	return time.Second / time.Duration(len(c.chain)-blocks), wait
 }
 
 func TestLateTimersDoNotMakeBundlesMissTheirBlock(t *testing.T) {

@@ -57,22 +57,28 @@ func (o *Order) planReport() {
 	if !r.unsent {
 		return
 	}
-	gap := idleReportGap
-	if o.core.Voting() && (o.core.HasProposal() || o.pool.HasBundles(o.state)) {
-		gap = busyReportGap
-	}
-	wait := r.sent + gap - o.clock.now()
-	acceptsNext := o.core.Voting() && o.core.HasProposal() && !o.core.Stage().Locked
-	if o.pace.propose > busyReportGap {
-		wait = max(r.sent+o.pace.propose/longGapParts-o.clock.now(), o.untilReport(o.pace.propose/2))
-	} else if left := o.untilReport(o.pace.report); o.pace.report > 0 && r.sent < o.pace.since+o.pace.report && (left > 0 || !acceptsNext) {
-		wait = left
-	}
-	if wait > 0 {
+	if wait := o.reportWait(); wait > 0 {
 		r.alarm.Within(wait)
 	} else {
 		o.report()
 	}
+}
+
+func (o *Order) reportWait() time.Duration {
+	sent := o.reporter.sent
+	spaced := func(gap time.Duration) time.Duration { return sent + gap - o.clock.now() }
+	owed, left := o.pace.report > 0 && sent < o.pace.since+o.pace.report, o.untilReport(o.pace.report)
+	inRound := o.core.Voting() && o.core.HasProposal()
+	acceptsNext := inRound && !o.core.Stage().Locked
+	switch {
+	case o.pace.propose > busyReportGap:
+		return max(spaced(o.pace.propose/longGapParts), o.untilReport(o.pace.propose/2))
+	case owed && (left > 0 || !acceptsNext):
+		return left
+	case inRound || o.core.Voting() && o.pool.HasBundles(o.state):
+		return spaced(busyReportGap)
+	}
+	return spaced(idleReportGap)
 }
 
 // untilReport is until, or zero once a whole block has gone by without a report. Each
