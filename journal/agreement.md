@@ -296,6 +296,17 @@ The shares vary from 0.73 to 1.04 between seeds, so only the lost lanes clearly 
 - **A quicker cluster made a test's burst sharper,** and `TestExtractsAreMadeWhileStoresAreWipedRolledBackAndDrained` failed on all of 24 seeds, for [an empty segment of twice the retention](stores.md). Segments of bundles now grow only once four times their size is in use, and all 24 pass.
   The same rule for the vote log would keep its files small, since it keeps little.
 
+### What a reader of these changes found
+
+Someone who wrote none of it went through crashes, old disks, liars and members of the last release, and found no way to vote twice or to forget a vote. These showed, each with a test that failed first:
+
+- **A hasty leader could put reports off.** Each proposal starts their schedule again, and nothing is due from a leader until it has been reported. With a proposal every 5 ms, followers reported only with their beats.
+  Bundles waited 56 ms, and nobody complained. A report now goes at once when a whole block has gone by without one, and they wait 7 ms.
+- **Any peer's block was free once a height,** which was meant for the leader's. A follower had 201 MiB read in two seconds that way, and now 78.
+- **Half of a vote log's largest file was not always whole pages.** On a small, full disk, making that file failed with an error that stops the broker.
+
+Two costs stay. A liar's WRITE for another block makes every follower pass the leader's WRITE on, once a height. And a peer pays for a block by its size, not for the signatures in it, so it can use up to a core where its allowance is 0.4.
+
 ### The ceiling
 
 At 1.0 and 1.5 million events/s the loop of agreement was 12% busy, that of execution 29 and 39%, and the intake's 54 and 84%. So neither of the first two sets the ceiling.

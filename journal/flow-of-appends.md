@@ -209,6 +209,9 @@ After [turns by height](delivery.md#deliveries-take-turns-by-block-height), on s
 The two unchanged runs of the second group differ by more than any change did, so it shows only that none is a large gain. The quicker spare was best twice, and in the
 third group cut the longest stall of a lane from 194 to 80 ms. One earlier round of these runs was worthless: I started a second cluster beside it, and two relays then failed to start.
 
+Six seeds of the simulated overloads could not tell the kept code from three others: without the early word to a newcomer, without the word to wait, and with a limit on what one stall adds to a member's delay.
+`Outage` took 3.5 to 5.9 s as it is, and 3.7 to 5.5, 3.5 to 7.0 and 3.7 to 5.2 in those. The first two answer thousands of producers and real sockets, which these cases lack, so they stay.
+
 ## Near a link's limit, nothing may be sent twice
 
 ### The problem

@@ -42,6 +42,14 @@ The factor 2.75 is arithmetic, not measurement: one member with half of all traf
 Readers' allowance now halves while the intake's bundles are delayed. At 10,000/s, p99 went from 584, 625, 471 and 819 ms to 174, 261 and 333 ms.
 Backlogs are spared, since a floor low enough for one machine would never let a group catch up. That was [changed later](delivery.md#catching-up-paced-by-appends-with-no-spares-from-large-reads).
 
+### Two members that act together
+
+| What they could do | Before | Now |
+|---|---|---|
+| Say whether new events are delayed, which rations readers and refills, and keeps a dead worker's lanes longer. It went by the mean of all bundles, and a relay chooses its own bundles' times | Either way, at will | It takes f+1 members, or all that send. Liars can still hide a delay while at most f honest members send, and feign one while none does |
+| Join one honest relay that is 20 ms late at a broker, so that its link seems full and it does not pull what they withhold | That broker was 1 s behind | Only members that are within 150 ms as late count, so they add that much. `TwiceTheLinks` kept 102 to 106% in eight seeds, against 99 to 107. It was not tried on real links |
+| Flood in time with the probe, so that their queue passes for the least delay | In the model, with honest members at 71% of capacity, it rose once, from 27 to 83 ms. The longest wait was then 430 ms, against 385 under a plain flood. At 48% it did not rise | The same |
+
 ### What must not get worse
 
 | Run | Before | After |
