@@ -153,7 +153,7 @@ func (f *fixture) expire(c *client) {
 func (f *fixture) callUnheard(brokers wire.MemberID, workers ...*client) {
 	statement := &wire.Silence{Time: f.env.Time}
 	for _, c := range workers {
-		statement.Unheard = append(statement.Unheard, c.id)
+		statement.Unheard = append(statement.Unheard, wire.PackIDs(c.id)...)
 	}
 	for broker := range brokers {
 		f.execute(f.broker(broker), &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}})

@@ -33,7 +33,7 @@ func (gs *Groups) silence(env Env, peer identity.Peer, statement *wire.Silence) 
 			s.group.end(env, s, wire.Cause_CAUSE_SILENCE)
 		}
 	}
-	for _, id := range statement.GetUnheard() {
+	for _, id := range statement.UnheardIDs() {
 		if s := gs.sessions[wire.WorkerID(id)]; s != nil && env.thirdRules() && state(&s.UnheardUntil) && !s.Unheard {
 			s.Unheard = true
 			s.group.noteWorkersChanged(env)

@@ -786,7 +786,8 @@ type Silence struct {
 	Time    int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // steady, of the broker's latest executed block
 	Workers []uint64               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
 	// From version 3 of the rules, those that it has not heard for half the session timeout.
-	Unheard       []uint64 `protobuf:"varint,3,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	// They are varints. As a repeated field, a torn one would fail to decode here and not where the field is unknown.
+	Unheard       []byte `protobuf:"bytes,3,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,7 +836,7 @@ func (x *Silence) GetWorkers() []uint64 {
 	return nil
 }
 
-func (x *Silence) GetUnheard() []uint64 {
+func (x *Silence) GetUnheard() []byte {
 	if x != nil {
 		return x.Unheard
 	}
@@ -2606,7 +2607,7 @@ const file_group_proto_rawDesc = "" +
 	"\aSilence\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
 	"\aworkers\x18\x02 \x03(\x04R\aworkers\x12\x18\n" +
-	"\aunheard\x18\x03 \x03(\x04R\aunheard\"\xa4\x01\n" +
+	"\aunheard\x18\x03 \x01(\fR\aunheard\"\xa4\x01\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x18\n" +

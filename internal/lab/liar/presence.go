@@ -37,7 +37,7 @@ func callSilent(l *liar, told func()) {
 		slices.Sort(heard)
 		silence := &wire.Silence{Time: core.Loop.Wall().Add(-slanderPeriod).UnixNano(), Workers: slices.Compact(heard)}
 		if heard = nil; l.Trust.Cluster().Rules() >= identity.ThirdRules {
-			silence.Unheard = silence.Workers
+			silence.Unheard = wire.PackIDs(silence.Workers...)
 		}
 		request := &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: silence}}}
 		core.Submit(&wire.Request{Op: request}, 4*slanderPeriod, func(_ *wire.Result, err error) {

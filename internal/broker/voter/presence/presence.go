@@ -81,7 +81,7 @@ func (p *Presence) Executed(block *state.Executed) {
 			p.refresh()
 		}
 		if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
-			p.submit(cluster, &wire.Silence{Time: steady, Workers: silent, Unheard: unheard})
+			p.submit(cluster, &wire.Silence{Time: steady, Workers: silent, Unheard: wire.PackIDs(unheard...)})
 		}
 	})
 }

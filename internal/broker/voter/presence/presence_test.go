@@ -46,7 +46,7 @@ func newBroker(t testing.TB, edits ...func(*wire.Cluster)) *broker {
 		Submit: func(r *identity.Request) {
 			statement := r.Body.GetGroup().GetSilence()
 			if b.accused = append(b.accused, statement.Workers...); statement.Unheard != nil {
-				b.unheard = append(b.unheard, statement.Unheard)
+				b.unheard = append(b.unheard, statement.UnheardIDs())
 			}
 		},
 	})

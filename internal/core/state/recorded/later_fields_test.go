@@ -39,6 +39,10 @@ func TestARequestNeedsTheThirdRulesForJustTheFieldsThatTheSecondLack(t *testing.
 			if r := must(keys.Cluster.OpenRequest(signed)); r.Unknown || r.NeedsThirdRules != later {
 				t.Errorf("with %s, unknown is %t, and the need for the third rules %t", field.FullName(), r.Unknown, r.NeedsThirdRules)
 			}
+			// That build reads nothing of such a field, so no contents may make a block invalid for this one.
+			if err := wire.Decode(holding([]byte{0x80}), &wire.Request{}); later && err != nil {
+				t.Errorf("with torn contents in %s: %v", field.FullName(), err)
+			}
 			if field.Message() != nil && !later {
 				try(field.Message(), holding)
 			}

@@ -135,7 +135,7 @@ func (s *script) silence(w *worker, brokers wire.MemberID) {
 func (s *script) callUnheard(w *worker) {
 	var statements []*identity.Request
 	for broker := range wire.MemberID(5) {
-		silence := &wire.Silence{Time: s.State.Time(), Unheard: []uint64{w.id, 9999}}
+		silence := &wire.Silence{Time: s.State.Time(), Unheard: wire.PackIDs(w.id, 9999)}
 		statements = append(statements, s.groupRequest(s.as(broker, identity.Broker), &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: silence}}))
 	}
 	s.run(nil, statements...)
