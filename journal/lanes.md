@@ -97,7 +97,8 @@ In the simulated cluster, four of six workers said that they were slow and then 
 | 2.5 s before it | 9.2 s | 0.5 s |
 
 An unheard worker stays in the assignor's problem, last among the takers. Leaving it out would change every member's ceiling, so a hostile one could move others' lanes by falling silent now and then.
-For the same reason, what it releases comes back to it. A ceiling rises only as far as the members that are heard need. My first try at that left out the lanes of their own unheard workers, and a property test found a lane with no room.
+For the same reason, what it releases comes back to it, and what is on its way to it arrives. At first such a lane went elsewhere. But a worker that was heard just long enough to draw its share
+then made 108 moves in 30 s with no join, and now makes 9. A ceiling rises only as far as the members that are heard need. My first try at that left out the lanes of their own unheard workers, and a property test found a lane with no room.
 
 The price is a second move for some lanes when a starved worker is heard again. Descriptions show who is unheard, so that the audit and the lab can allow for that.
 
@@ -257,6 +258,9 @@ and it lasts 11.4 s, as it did before the rule.
 
 Lanes that were slow only because their worker had a flooded one still counted. Once modelled, six such workers were cover for the whole minute. Leaving out every worker with a flooded lane ended that, but a lane that is only catching up
 looks flooded too, so an uneven backlog then moved 208 of 256 lanes. A worker is now left out only if its flooded lane also gets over twice the usual pace of events. The attack lasts 11.4 s, and the backlog moves nothing.
+
+That has a price. If someone floods a lane of every honest worker during an uneven backlog, the excuse lapses: 337 lanes moved in 30 s and all seven members were held back, much as before the rule. The flood alone moved none.
+I left it so. Excusing just the flooded workers would excuse a hostile one that floods itself, since execution sees the same numbers from both.
 
 At 4,000 events/s on one machine, with every broker and store killed for 5 s, no lane was lost in two runs, and lanes were on time 3 and 4 s after the first acknowledgement. The full run was not repeated. Lanes that got next to nothing in it would still move, and the uneven delivery itself is unchanged.
 

@@ -53,13 +53,20 @@ func TestAnUnheardWorkerKeepsItsLanesAndGetsItsShareOnceHeardWhateverLiarsSay(t 
 	}
 }
 
-func TestAHandoffToAWorkerThatIsThenUnheardGoesElsewhere(t *testing.T) {
-	c := newCrowd(newFixture(t, 12), 2, 2)
-	frozen := c.add(2, idle)
-	c.block()
-	c.callUnheard(5, frozen.client)
-	if c.run(time.Second); c.held(0) != 6 || c.held(1) != 6 {
-		t.Errorf("the members have %d, %d and %d lanes", c.held(0), c.held(1), c.held(2))
+// Three honest brokers never hear it, and two liars join them whenever lanes are on their way to it.
+func TestAWorkerThatIsUnheardByTurnsDrawsItsLanesOnce(t *testing.T) {
+	c := newCrowd(newFixture(t, 64), 6, 6)
+	hostile := c.add(6, honest).client
+	c.records = nil
+	for range 30 * time.Second / blockPeriod {
+		c.callUnheard(3, hostile)
+		if slices.ContainsFunc(c.lanes(), func(l *wire.GroupLaneState) bool { return l.Target == hostile.id && l.Owner != hostile.id }) {
+			c.callUnheard(5, hostile)
+		}
+		c.step()
+	}
+	if len(c.records) != 64/7 || c.held(6) != 64/7 {
+		t.Errorf("%d lanes moved, and it holds %d", len(c.records), c.held(6))
 	}
 }
 
