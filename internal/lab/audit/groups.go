@@ -176,6 +176,7 @@ func (j *judge) fewestMoves() {
 	var stalled bool                // a lane was seen to be asked back for stalling, since before
 	var newest, newestBefore uint64 // worker ids rise by one with each join
 	lateSince, passed := lateEpochs{}, map[int]bool{}
+	unheard := map[uint64]bool{} // workers that were seen so, since before
 	for _, d := range j.of[Described] {
 		passing := lateSince.follow(d.Group)
 		maps.Copy(passed, passing)
@@ -186,22 +187,27 @@ func (j *judge) fewestMoves() {
 		steady := previous.Group != nil && previous.At < d.Began && previous.Group.Version == d.Group.Version && slices.Equal(previous.Group.Workers, d.Group.Workers)
 		previous = d
 		stalled = stalled || slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool { return l.Moving == tallylog.CauseStall })
-		// Lanes pass an unheard worker by, and come to it once it is heard again.
-		if slices.ContainsFunc(d.Group.Workers, func(w tallylog.GroupWorker) bool { return w.Unheard }) {
-			before = Entry{}
-			continue
-		}
 		counts := restingCounts(d.Group)
-		if len(counts) == 0 || !steady || len(passing) > 0 {
+		heard := maps.Clone(counts)
+		for _, w := range d.Group.Workers {
+			if w.Unheard {
+				unheard[w.ID] = true
+				delete(heard, w.ID)
+			}
+		}
+		if len(heard) == 0 || !steady || len(passing) > 0 {
 			continue
 		}
-		spread := slices.Collect(maps.Values(counts))
-		j.require(slices.Max(spread)-slices.Min(spread) <= 1, "at rest, workers had %v lanes", counts)
+		most, fewest := slices.Max(slices.Collect(maps.Values(counts))), slices.Min(slices.Collect(maps.Values(heard)))
+		if j.require(most-fewest <= 1, "at rest, workers had %v lanes", counts); len(heard) < len(counts) {
+			continue // lanes may have passed the others by, so the step is not over
+		}
 		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
-			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed), stalled)
+			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed), stalled, unheard)
 		}
 		before, newestBefore, stalled = d, newest, false
 		clear(passed)
+		clear(unheard)
 	}
 }
 
@@ -226,21 +232,24 @@ func (since lateEpochs) follow(g *tallylog.GroupInfo) map[int]bool {
 	return passing
 }
 
-func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins, passed int, stalled bool) {
+func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins, passed int, stalled bool, unheard map[uint64]bool) {
 	departures := len(before.Workers) + joins - len(after.Workers)
 	if joins+departures > 1 {
 		return
 	}
 	staying := restingCounts(after)
 	moved, taken, needed := 0, 0, joins*len(after.Lanes)/len(after.Workers)
+	evened := map[uint64]int{} // lanes that each worker took from others, to even the counts
 	for i, l := range before.Lanes {
 		if _, stays := staying[l.Owner]; !stays {
 			needed++
 		}
 		for epoch := l.Epoch + 1; epoch <= after.Lanes[i].Epoch; epoch++ {
 			moved++
-			if cause := j.grants[tenure{l.Lane, epoch}].Cause; cause == tallylog.CauseStall || stalled && cause == tallylog.CauseDeadline {
+			if grant := j.grants[tenure{l.Lane, epoch}]; grant.Cause == tallylog.CauseStall || stalled && grant.Cause == tallylog.CauseDeadline {
 				taken++
+			} else if grant.Cause == tallylog.CauseBalance || grant.Cause == tallylog.CauseDeadline {
+				evened[grant.Worker]++
 			}
 		}
 	}
@@ -248,6 +257,10 @@ func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins, passed int, 
 	if taken > 0 {
 		// What a member loses, or misses while it is held back, comes back to it once.
 		most = 2 * (needed + taken)
+	}
+	// A worker that is heard again takes no more lanes than were freed, and so may have passed it by.
+	for worker := range unheard {
+		most += min(evened[worker], departures*needed+taken)
 	}
 	j.require(needed <= moved && moved <= most+passed, "%d lanes moved from version %d to %d, where %d had to, and %d had stalled",
 		moved, before.Version, after.Version, needed, taken)

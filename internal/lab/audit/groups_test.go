@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,40 @@ func TestOnlyALaneThatTwoOwnersLeftLateExplainsOneMoreMove(t *testing.T) {
 			}
 		}
 		j := &judge{verdict: &Verdict{}, of: map[Kind][]Entry{Described: described}}
+		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != c.broken {
+			t.Errorf("%s: %+v", name, j.verdict.Violations)
+		}
+	}
+}
+
+// Workers 1, 2 and 3 have two lanes each, and worker 3 is unheard in the second of three states.
+func TestAnUnheardWorkerExplainsOnlyTheLanesThatPassedItBy(t *testing.T) {
+	for name, c := range map[string]struct {
+		during, after [6]uint64 // owners
+		broken        bool
+	}{
+		"one goes, and a lane comes to it later": {[6]uint64{2, 2, 2, 2, 3, 3}, [6]uint64{3, 2, 2, 2, 3, 3}, false},
+		"one goes, and one of its own moves too": {[6]uint64{2, 2, 2, 2, 3, 3}, [6]uint64{3, 3, 2, 2, 2, 3}, true},
+		"nobody goes, and it swaps a lane":       {[6]uint64{1, 1, 2, 2, 3, 3}, [6]uint64{3, 1, 2, 2, 1, 3}, true},
+		"nobody goes, and others swap lanes":     {[6]uint64{2, 1, 1, 2, 3, 3}, [6]uint64{2, 1, 1, 2, 3, 3}, true},
+		"it keeps more than its share":           {[6]uint64{3, 3, 2, 2, 3, 3}, [6]uint64{3, 3, 2, 2, 3, 3}, true},
+	} {
+		j := &judge{verdict: &Verdict{}, of: map[Kind][]Entry{}, grants: map[tenure]tallylog.LaneMove{}}
+		var lanes [6]tallylog.GroupLane
+		for version, owners := range [][6]uint64{{1, 1, 2, 2, 3, 3}, c.during, c.after} {
+			workers := []tallylog.GroupWorker{{ID: 1}, {ID: 2}, {ID: 3, Unheard: version == 1}}
+			workers = slices.DeleteFunc(workers, func(w tallylog.GroupWorker) bool { return !slices.Contains(owners[:], w.ID) })
+			for i, l := range lanes {
+				if l.Owner != owners[i] {
+					lanes[i] = tallylog.GroupLane{Lane: i, Owner: owners[i], Epoch: l.Epoch + 1}
+					j.grants[tenure{i, l.Epoch + 1}] = tallylog.LaneMove{HistoryEntry: tallylog.HistoryEntry{Worker: owners[i]}, Cause: tallylog.CauseBalance}
+				}
+			}
+			for range 2 {
+				at, group := int64(len(j.of[Described])), &tallylog.GroupInfo{Version: uint64(version), Workers: workers, Lanes: slices.Clone(lanes[:])}
+				j.of[Described] = append(j.of[Described], Entry{Began: at, At: at, Group: group})
+			}
+		}
 		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != c.broken {
 			t.Errorf("%s: %+v", name, j.verdict.Violations)
 		}

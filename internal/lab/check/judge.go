@@ -88,7 +88,7 @@ type Move struct {
 // Judge checks the histories of all clients of one run. There must be at least one.
 func Judge(rules Rules, histories ...*History) *Verdict {
 	j := &judge{rules: rules, all: merge(histories), verdict: &Verdict{Groups: map[string]*GroupVerdict{}}}
-	j.broken, j.spent = map[Promise][]Violation{}, map[*Tenure]bool{}
+	j.broken, j.spent, j.regained = map[Promise][]Violation{}, map[*Tenure]bool{}, map[string]int{}
 	for _, v := range j.all.Broken {
 		j.violate(v.Promise, "%s", v.Detail)
 	}
@@ -115,14 +115,15 @@ func Judge(rules Rules, histories ...*History) *Verdict {
 }
 
 type judge struct {
-	rules   Rules
-	all     *History
-	stays   map[string]*Stay
-	byLane  [][]*Tenure
-	strays  uint64           // delivered events that were not acknowledged, and not yet explained
-	spent   map[*Tenure]bool // overdue lanes that have explained a move
-	broken  map[Promise][]Violation
-	verdict *Verdict
+	rules    Rules
+	all      *History
+	stays    map[string]*Stay
+	byLane   [][]*Tenure
+	strays   uint64           // delivered events that were not acknowledged, and not yet explained
+	spent    map[*Tenure]bool // overdue lanes that have explained a move
+	regained map[string]int   // lanes that each worker took because it had been unheard
+	broken   map[Promise][]Violation
+	verdict  *Verdict
 }
 
 func (j *judge) violate(p Promise, format string, args ...any) {

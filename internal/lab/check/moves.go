@@ -21,12 +21,34 @@ func (j *judge) judgeNeed(m Move) {
 	newcomer := func(s *Stay) bool { return s != nil && (recent(s.From) || slices.ContainsFunc(s.Sessions, recent)) }
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
-	// Lanes pass an unheard worker by, and come to it once it is heard again.
-	passedBy := slices.ContainsFunc(j.all.UnheardAt[next.Worker], recent) && j.twoApart(old, next)
-	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !passedBy && !j.diverted(old, next) &&
-		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) {
+	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !j.diverted(old, next) &&
+		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) && !j.heardAgain(old, next, recent) {
 		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
 	}
+}
+
+// heardAgain reports whether a move evens the counts after lanes passed its taker by, because it was
+// unheard. Each lane that lost its owner while that was so explains one move to it.
+func (j *judge) heardAgain(old, next *Tenure, recent func(time.Duration) bool) bool {
+	unheard := j.all.UnheardAt[next.Worker]
+	if !slices.ContainsFunc(unheard, recent) || !j.twoApart(old, next) {
+		return false
+	}
+	freed := 0
+	for _, tenures := range j.byLane {
+		tenures = slices.DeleteFunc(slices.Clone(tenures), func(t *Tenure) bool { return t.Group != old.Group })
+		for i := 1; i < len(tenures); i++ {
+			lost, found := tenures[i-1], tenures[i]
+			meanwhile := func(t time.Duration) bool { return lost.LastCall-noticeKill <= t && t <= found.FirstCall+noticeKill }
+			s := j.stays[lost.Worker]
+			left := s != nil && s.Ending != Staying && s.To <= found.FirstCall
+			if (left || lost.Taken || !lost.HandedOver) && found.Worker != next.Worker && slices.ContainsFunc(unheard, meanwhile) {
+				freed++
+			}
+		}
+	}
+	j.regained[next.Worker]++
+	return j.regained[next.Worker] <= freed
 }
 
 // diverted reports whether a hostile worker died while the lane may have been on its way to it,

@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 )
@@ -36,16 +35,23 @@ func TestOnlyLimitsOnTheirOwnMembersExplainAMoveBetweenOldWorkers(t *testing.T) 
 	}
 }
 
-func TestAWorkerThatWasJustUnheardMayRegainALane(t *testing.T) {
+// Worker a's lane goes to b at 59 s, and on to c at 60 s.
+func TestAWorkerMayRegainOnlyALaneThatPassedItBy(t *testing.T) {
 	for name, c := range map[string]struct {
-		taker      bool
-		ago        time.Duration
+		worker     string
+		second     time.Duration
+		freedAt    time.Duration
 		violations int
-	}{"the taker": {true, 0, 0}, "the taker, long ago": {true, time.Minute, 1}, "another": {false, 0, 1}} {
+	}{
+		"the taker":                      {"c", 59, 59, 0},
+		"the taker, long ago":            {"c", 30, 59, 1},
+		"the taker, when none was freed": {"c", 59, 11, 1},
+		"another":                        {"another", 59, 59, 1},
+	} {
 		s := newStory(16)
 		s.regain(2, 0)
-		move := s.Tenures[slices.IndexFunc(s.Tenures, func(t *Tenure) bool { return t.Lane == 0 && t.Epoch == 3 })]
-		s.SeenUnheard(map[bool]string{true: move.Worker, false: "another"}[c.taker], move.FirstCall-c.ago)
+		s.Tenures[1].FirstCall = c.freedAt * time.Second
+		s.SeenUnheard(c.worker, c.second*time.Second)
 		if v := s.judge(); len(v.Violations) != c.violations {
 			t.Errorf("%s was unheard: %v", name, v.Violations)
 		}
