@@ -41,7 +41,9 @@ func (c *cursor) behind(now time.Time) bool { return now.Before(c.behindUntil) }
 
 // surveyBacklog takes no lane that is behind at just one survey for a backlog, since a takeover is not.
 func (f *Fetcher) surveyBacklog(now time.Time) {
-	behind := quorum.Count(f.cursors, func(c *cursor) bool { return c.behind(now) || c.awaitsOldEvents() })
+	// A liar can claim old events of any lane, so claims count only while some are being verified.
+	borneOut := now.Sub(f.choice.backlogAt) < flowingPatience
+	behind := quorum.Count(f.cursors, func(c *cursor) bool { return c.behind(now) || borneOut && c.awaitsOldEvents() })
 	if behind > 0 && f.choice.lanesBehind > 0 {
 		f.choice.catchingUpUntil = now.Add(lastStretch)
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
@@ -118,6 +120,28 @@ func TestAWorkerGivesUpItsStandingSpareWhileItHasABacklog(t *testing.T) {
 	if r.idle(lastStretch + time.Second); len(c.active) != 4 {
 		t.Fatalf("afterwards, the sources are %v", c.sourceIDs())
 	}
+}
+
+func TestOldEventsThatOnlyALiarClaimsCostAWorkerNoSpare(t *testing.T) {
+	r := newRig(t, setup{})
+	c := r.consume(1, 0, 1)
+	c.choice.spareUntil = r.world.Now().Add(spareStay)
+	r.flow(100*ms, 1)
+	liar, invented := c.sources[1], statetest.Event(0, "invented")
+	entry := lane.Entry{Event: invented.Append(nil)}
+	entry.Chain = lane.Head{}.Next(entry.Origin, new(lane.Leaf(new(entry.Event.Digest())))).Chain
+	r.truth[0] = []lane.Entry{entry}
+	down, body := r.frameOf(c.cursor(0).trackOf(liar))
+	r.truth[0] = nil
+	if c.hand(liar, down, body); !c.cursor(0).awaitsOldEvents() {
+		t.Fatal("the claim was not taken")
+	}
+	for range 40 {
+		if r.flow(100*ms, 1); len(c.active) < 4 {
+			t.Fatalf("the sources are %v", c.sourceIDs())
+		}
+	}
+	c.mustAvoid(1)
 }
 
 func TestANewWorkerWithASpareGetsItsFirstEventsAtOnceBesideTwoLiars(t *testing.T) {
