@@ -45,7 +45,6 @@ func (c *Conn) Statuses(ctx context.Context) ([]*wire.BrokerStatus, error) {
 const evidenceTimeout = time.Second
 
 // Accusers lists the brokers that say they have evidence against one.
-// Accusers returns the brokers that call one a liar.
 func Accusers(accused int, statuses []*wire.BrokerStatus) (brokers []int) {
 	for id, status := range statuses {
 		if slices.ContainsFunc(status.Liars, func(liar uint32) bool { return int(liar) == accused }) {

@@ -53,6 +53,10 @@ a shell command, and commits the batch only if that exits with 0.`,
 			if flags.count == 0 && cmd.Flags().Changed("count") {
 				return errors.New("--count must be at least 1")
 			}
+			// An unset shell variable must not pass every key's events for one's.
+			if flags.key == "" && cmd.Flags().Changed("key") {
+				return errors.New("--key is empty")
+			}
 			if cmd.Flags().Changed("exec") && (flags.group == "" || strings.TrimSpace(flags.command) == "") {
 				return errors.New("--exec needs a command, and --group")
 			}
