@@ -113,7 +113,8 @@ func exportTopic(ctx context.Context, history *salvage.History, reader *private.
 	if err := cmp.Or(err, out.flush()); err != nil {
 		return err
 	}
-	for _, doubt := range history.Doubts {
+	doubts := history.Doubts()
+	for _, doubt := range doubts {
 		note("Not proved: %s", doubt)
 	}
 	if topic == nil {
@@ -123,5 +124,5 @@ func exportTopic(ctx context.Context, history *salvage.History, reader *private.
 	if unopened > 0 {
 		note("%d of them could not be opened. A private topic takes the --profile of one of its readers.", unopened)
 	}
-	return failIfAny(len(history.Doubts) + unopened)
+	return failIfAny(len(doubts) + unopened)
 }

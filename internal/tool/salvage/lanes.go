@@ -48,7 +48,8 @@ func (h *History) Lane(ctx context.Context, id lane.ID, emit func(lane.Run) erro
 
 func (h *History) doubtRange(id lane.ID, from, to uint64) {
 	if from < to {
-		h.doubt("offsets %d to %d of lane %d are missing, or nothing proves them", from, to-1, id.Number)
+		h.gaps = append(h.gaps, fmt.Sprintf("offsets %d to %d of lane %d are missing, or nothing proves them", from, to-1, id.Number))
+		h.missing += to - from
 		h.doubtStores()
 	}
 }

@@ -25,8 +25,11 @@ type History struct {
 	// Cluster is the configuration after Height, the last block that could be proved and executed.
 	Cluster *identity.Cluster
 	Height  uint64
-	// Doubts says in sentences what the folders hold or lack that could not be proved. Lane adds to it.
-	Doubts []string
+
+	doubts        []string
+	gaps          []string // in lanes
+	missing       uint64   // events in those
+	storesLacking bool
 
 	genesis  *identity.Cluster
 	ordering *control.State
@@ -114,15 +117,26 @@ func (h *History) doubtStores() {
 	for _, f := range h.folders {
 		given := quorum.Count(h.stores, func(s *datadir.View) bool { return s.Label.Member == f.Label.Member })
 		if listed := len(h.Cluster.Stores(f.Label.Member)); given < listed {
+			h.storesLacking = true
 			h.doubt("%s keeps its events in stores, and the folders of %d of its %d were given", h.nameOf(f), given, listed)
 		}
 	}
 }
 
 func (h *History) doubt(format string, args ...any) {
-	if doubt := fmt.Sprintf(format, args...); !slices.Contains(h.Doubts, doubt) {
-		h.Doubts = append(h.Doubts, doubt)
+	if doubt := fmt.Sprintf(format, args...); !slices.Contains(h.doubts, doubt) {
+		h.doubts = append(h.doubts, doubt)
 	}
+}
+
+// Doubts says in sentences what the folders hold or lack that could not be proved, with the gaps that Lane has met
+// first and their causes last. If no store's folder was given, nearly every lane has a gap, so they are only counted.
+func (h *History) Doubts() []string {
+	gaps := h.gaps
+	if h.storesLacking && len(h.stores) == 0 && len(gaps) > 1 {
+		gaps = []string{fmt.Sprintf("%d events in %d ranges of offsets are missing, or nothing proves them", h.missing, len(gaps))}
+	}
+	return slices.Concat(gaps, h.doubts)
 }
 
 func (h *History) nameOf(f *datadir.View) string { return h.genesis.Member(f.Label.Member).GetName() }

@@ -97,7 +97,7 @@ func run(t *testing.T, prefix string, events int, rules uint32) *stopped {
 
 func (s *stopped) disk(id int) *simhost.Disk { return s.Nodes[id].Machine.Disk }
 
-// export returns the values by offset, with "" for those left out.
+// export returns the first lane's values by offset, with "" for those left out.
 func (s *stopped) export(disks ...*simhost.Disk) (values, doubts []string) {
 	s.t.Helper()
 	var views []*datadir.View
@@ -119,10 +119,13 @@ func (s *stopped) export(disks ...*simhost.Disk) (values, doubts []string) {
 			return nil
 		})
 	}
+	for n := uint32(1); err == nil && n < s.Keys.Cluster.Topic(firstLane.Topic).GetLanes(); n++ {
+		err = h.Lane(s.t.Context(), lane.ID{Topic: firstLane.Topic, Number: n}, func(lane.Run) error { return nil })
+	}
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	return values, h.Doubts
+	return values, h.Doubts()
 }
 
 func (s *stopped) expectAll(disks ...*simhost.Disk) {
@@ -341,7 +344,10 @@ func TestEventsThatOutliveTheirChaptersAreExported(t *testing.T) {
 }
 
 func TestEventsAreExportedFromStoresFolders(t *testing.T) {
-	s := start(t, uint32(identity.ThirdRules), identitytest.Stores(2))
+	s := start(t, uint32(identity.ThirdRules), identitytest.Stores(2), func(c *wire.Cluster) { c.Topics[0].Lanes = 8 })
+	for n := range uint32(7) {
+		s.produce("", lane.ID{Topic: firstLane.Topic, Number: n + 1})(1)
+	}
 	add := s.produce("", firstLane)
 	for range 23 {
 		add(40_000)
@@ -358,7 +364,9 @@ func TestEventsAreExportedFromStoresFolders(t *testing.T) {
 	voters := []*simhost.Disk{s.disk(0), s.disk(1)}
 	s.expectAll(slices.Concat(storesOf(1), voters)...)
 	s.expectAll(slices.Concat(voters, storesOf(3))...) // of a member whose broker's folder is lost
-	if values, doubts := s.export(voters...); len(values) > 0 || !strings.Contains(strings.Join(doubts, "\n"), "the folders of 0 of its 2 were given") {
+	// The cause comes last, and no line for each lane hides it.
+	if values, doubts := s.export(voters...); len(values) > 0 || len(doubts) > 4 || !strings.Contains(doubts[0], "in 8 ranges") ||
+		!strings.Contains(doubts[len(doubts)-1], "the folders of 0 of its 2 were given") {
 		t.Errorf("without the stores, it exported %d events, with the doubts %q", len(values), doubts)
 	}
 }
