@@ -21,7 +21,7 @@ const tooFewWait = 2 * time.Second
 // finish demands progress with the liars still at work. It then kills every broker and store,
 // brings back only the honest ones, and notes what they hold.
 func (r *run) finish(ctx context.Context) error {
-	return inTurn(ctx, r.windDown, r.proveLies, r.keepHonest, r.readStored, r.noteRules, r.noteRetention, r.readHistory)
+	return inTurn(ctx, r.windDown, r.proveLies, r.keepHonest, r.readStored, r.noteRules, r.noteRetention, r.searchDisks, r.readHistory)
 }
 
 // windDown stops the clients, once the group has committed every event.

@@ -29,10 +29,18 @@ const (
 	retained
 	revoked
 	remade
+	forged
+	clocksStepped
+	closed
+	rekeyed
+	bridged
 )
 
 // signs are the entries that show an operation to have been done.
-var signs = map[Kind]runs{Upgraded: upgraded, Recovered: recovered, Retained: retained, Revoked: revoked, Made: remade}
+var signs = map[Kind]runs{
+	Upgraded: upgraded, Recovered: recovered, Retained: retained, Revoked: revoked, Made: remade,
+	Forged: forged, Stepped: clocksStepped, Closed: closed, Rekeyed: rekeyed, Bridged: bridged,
+}
 
 var checks = []struct {
 	name string
@@ -63,6 +71,11 @@ var checks = []struct {
 	{"topics-kept-apart", (*judge).topicsKeptApart, retained},
 	{"revoked-is-shut-out", (*judge).revokedIsShutOut, revoked},
 	{"remade-group-is-another", (*judge).remadeGroupIsAnother, remade},
+	{"forgeries-fail", (*judge).forgeriesFail, forged},
+	{"clocks-remove-nothing", (*judge).clocksRemoveNothing, clocksStepped},
+	{"only-readers-read", (*judge).onlyReadersRead, closed},
+	{"old-keys-are-shut-out", (*judge).oldKeysAreShutOut, rekeyed},
+	{"kafka-gets-the-log", (*judge).kafkaGetsTheLog, bridged},
 }
 
 type position struct {

@@ -132,6 +132,14 @@ func newOperatedStory() *story {
 	s.add("held", Entry{Kind: Retained, Note: heldTopic, Retention: &operator.TopicRetention{HeldLane: new(uint32)}, Events: []Event{{0, 0, 15}}})
 	s.add("busy", Entry{Kind: Retained, Note: busyTopic, Retention: &operator.TopicRetention{RemovedBy: operator.RetentionBytes, KeptBytes: busyRetention}})
 	s.add("revocation", Entry{Kind: Revoked})
+	s.add("forgery", Entry{Kind: Forged, Outcome: Refused})
+	s.add("step", Entry{Kind: Stepped})
+	s.add("closing", Entry{Kind: Closed, Outcome: Refused})
+	s.entries["closing"].Began = s.entries["reopen"].Began - 1
+	s.add("find", Entry{Kind: Found, Session: "s"})
+	s.add("new CA", Entry{Kind: Rekeyed, Outcome: Refused})
+	s.add("fetch", Entry{Kind: Fetched, Events: []Event{{0, 0, 11}, {0, 1, 13}}})
+	s.add("Kafka's ledger", Entry{Kind: Bridged, Ledger: []tallylog.LedgerEntry{{To: 2}}})
 	for i, name := range []string{"deleted", "remade"} {
 		id := uint64(i + 1)
 		s.add(name, Entry{
@@ -275,6 +283,19 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"it inherits offsets":       func(r record) { r["remade"].Ledger[0].From = 1 },
 			"the ledgers are mixed":     func(r record) { r["remade"].Ledger[0].GroupID = 1 },
 			"the old ledger disappears": func(r record) { r["deleted"].Ledger = nil },
+		},
+		"forgeries-fail":        {"one is accepted": func(r record) { r["forgery"].Outcome = Done }},
+		"clocks-remove-nothing": {"an event goes": func(r record) { r["step"].Number = 1 }},
+		"only-readers-read": {
+			"a stranger reads":     func(r record) { r["closing"].Outcome = Done },
+			"a disk shows a value": func(r record) { r["find"].Session = "t" },
+			"the search is blind":  func(r record) { delete(r, "find") },
+		},
+		"old-keys-are-shut-out": {"one opens a session": func(r record) { r["new CA"].Outcome = Done }},
+		"kafka-gets-the-log": {
+			"another event":            func(r record) { r["fetch"].Events[0].Sum = 12 },
+			"a commit passes an event": func(r record) { r["fetch"].Events = r["fetch"].Events[1:] },
+			"the ledger has a gap":     func(r record) { r["Kafka's ledger"].Ledger[0].From = 1 },
 		},
 	}
 	for _, check := range checks {

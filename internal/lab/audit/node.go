@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -44,8 +45,9 @@ type part struct {
 	Rate   int // a producer's events a second
 	Lies   []string
 	Gang   []wire.MemberID
-	// FullDisks is as in Config.
-	FullDisks bool
+	// These are as in Config.
+	FullDisks  bool
+	Operations []Operation
 	// Profile is a client's, if that is not its member's usual one. Args are an admin's command.
 	Profile string
 	Args    []string
@@ -137,6 +139,9 @@ func (p part) serve(cable *cable, d diary, listen *string, folder string, run fu
 		h.Network = transport.NewTLS(transport.TLSConfig{
 			Trust: h.Trust, Credential: h.Credential.Current, Listener: cabledListener{listener, cable}, Dial: cable.dial,
 		})
+		if slices.Contains(p.Operations, Clocks) {
+			h.Loop = p.withCalendar(h.Loop)
+		}
 		if h.Disk != nil {
 			h.Disk = &smallDisk{FS: h.Disk, folder: folder, small: p.FullDisks, filled: p.flag(filled)}
 		}

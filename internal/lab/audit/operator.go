@@ -12,7 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/tool/cli"
 )
 
-// Operation is something that the members' admins do amid the faults, with tallylog's commands.
+// Operation is something that the members do amid the faults, mostly with tallylog's commands.
 type Operation string
 
 // The operations.
@@ -22,11 +22,19 @@ const (
 	Retention  Operation = "retention"
 	Revocation Operation = "revocation"
 	Remake     Operation = "remake"
+	Forgery    Operation = "forgery"
+	Clocks     Operation = "clocks"
+	Privacy    Operation = "privacy"
+	Keys       Operation = "keys"
+	Kafka      Operation = "kafka"
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
 	Upgrade: (*run).upgrade, Recovery: (*run).loseAndRecover, Retention: (*run).overflow, Revocation: (*run).revoke, Remake: (*run).remake,
+	Forgery: (*run).forge, Clocks: (*run).stepClocks, Privacy: (*run).makePrivate, Keys: (*run).changeKeys, Kafka: (*run).useKafka,
 }
+
+var needLaterRules = []Operation{Retention, Remake, Clocks, Privacy, Keys}
 
 // Operations lists them all.
 func Operations() []Operation { return slices.Sorted(maps.Keys(operations)) }
@@ -40,8 +48,8 @@ func ParseOperations(names []string) (list []Operation, _ error) {
 			return nil, fmt.Errorf("%q is none of %v", name, Operations())
 		case slices.Contains(list, o):
 			return nil, fmt.Errorf("%s is named twice", o)
-		case o == Upgrade && (slices.Contains(list, Retention) || slices.Contains(list, Remake)):
-			return nil, fmt.Errorf("%s must come before %s and %s, which need the second rules", Upgrade, Retention, Remake)
+		case o == Upgrade && slices.ContainsFunc(list, func(o Operation) bool { return slices.Contains(needLaterRules, o) }):
+			return nil, fmt.Errorf("%s must come before any of %v, which the first rules lack", Upgrade, needLaterRules)
 		}
 		list = append(list, o)
 	}
@@ -102,7 +110,7 @@ func hasGroup(c *tallylog.ClusterInfo, name string) bool {
 }
 
 func (r *run) createGroup(ctx context.Context, name, topic string) error {
-	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return hasGroup(c, name) }, "group", "create", name, "--topic", topic, "--members", "*")
+	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return hasGroup(c, name) }, "group", "create", name, "--topic", topic, "--members", r.insiders())
 }
 
 // obtain asks until it has an answer.

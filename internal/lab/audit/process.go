@@ -46,9 +46,12 @@ func (n *node) kill() error {
 	}
 	n.process = nil
 	_ = process.Signal(os.Kill) // Wait tells
+	return n.endedBy(process.Wait(), os.Kill)
+}
+
+func (n *node) endedBy(err error, signals ...os.Signal) error {
 	var exit *exec.ExitError
-	err := process.Wait()
-	if errors.As(err, &exit) && (exit.Sys().(syscall.WaitStatus).Signal() == os.Kill || n.misled() && exit.ExitCode() == 1) {
+	if errors.As(err, &exit) && (slices.Contains(signals, os.Signal(exit.Sys().(syscall.WaitStatus).Signal())) || n.misled() && exit.ExitCode() == 1) {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("%s ended by itself", n.name()), err)
@@ -56,10 +59,14 @@ func (n *node) kill() error {
 
 func (n *node) misled() bool { return n.Role == broker && slices.Contains(n.Lies, fatalLie) }
 
-// stop ends the process in good order.
+// stop ends the process in good order, and fails if it crashed, then or before. One that is still starting dies of the signal.
 func (n *node) stop() error {
-	devnet.Stop(n.process)
+	process := n.process
 	n.process = nil
+	devnet.Stop(process)
+	if err := process.Wait(); err != nil {
+		return n.endedBy(err, syscall.SIGTERM, os.Kill)
+	}
 	return nil
 }
 

@@ -1,6 +1,6 @@
 // Package audit tests the promises from outside, as a second opinion to the lab's
 // checker, with which it shares no code. Every broker, store, relay and client is a process
-// of its own. Clients use only the public API, and write down each call and answer.
+// of its own. Honest clients use only the public API, and write down each call and answer.
 // Run injects the faults, and Judge holds the record against each promise.
 package audit
 
@@ -56,6 +56,13 @@ const (
 	Retained  Kind = "retained"  // Retention of the topic in Note, its first event as Events, and a broker's extracts as Number
 	Revoked   Kind = "revoked"   // the stolen key's revocation was acknowledged
 	Made      Kind = "made"      // Group and Ledger of one of a name's groups; Outcome is Refused if its worker ended with ErrNotFound
+	Forged    Kind = "forged"    // the trick in Note was Refused, or Done
+	Stepped   Kind = "stepped"   // all clocks were wrong from Began to At, and Number events had then been removed
+	Closed    Kind = "closed"    // the topic was private from Began, and Outcome is that of a read by a member that is no reader
+	Found     Kind = "found"     // a value of Session can be read in the file in Note
+	Rekeyed   Kind = "rekeyed"   // Brokers had a new CA, and Outcome is that of a call under the old
+	Fetched   Kind = "fetched"   // Events, from a Kafka consumer
+	Bridged   Kind = "bridged"   // Ledger of the Kafka consumers' group
 	Added     Kind = "added"     // the store in Note was listed
 	Drained   Kind = "drained"   // the store in Note was unlisted after Began, and was safe to stop by At
 	Examined  Kind = "examined"  // Status, after a wait in vain

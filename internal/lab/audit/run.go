@@ -62,6 +62,8 @@ type run struct {
 	diary
 	client *tallylog.Client
 	nodes  map[role][]*node
+	// gateway is the address for Kafka clients.
+	gateway string
 	// honest and liars are brokers.
 	honest, liars []*node
 	// awaitingUpgrade are the stores to add once the rules allow them. The admins' turn guards upgraded.
@@ -156,7 +158,7 @@ func (r *run) lay(port int) error {
 		r.turns[role] = new(sync.Mutex)
 		for i := range count {
 			// Clients belong to the first members, whether those are honest or not.
-			p := part{Dir: r.Dir, Role: role, Index: i, Member: i, Seed: r.Seed, Rate: max(1, r.Rate/producers), Gang: gang, FullDisks: r.FullDisks}
+			p := part{Dir: r.Dir, Role: role, Index: i, Member: i, Seed: r.Seed, Rate: max(1, r.Rate/producers), Gang: gang, FullDisks: r.FullDisks, Operations: r.Operations}
 			r.nodes[role] = append(r.nodes[role], &node{part: p, command: r.Command})
 		}
 	}
@@ -175,6 +177,7 @@ func (r *run) lay(port int) error {
 	r.nodes[producer][0].Member = order[0]
 	r.nodes[relay][0].Lies = []string{"forge-results", shuffled(random, relayLies)[0]}
 	r.castStores(random, port+members+relays, &spec)
+	r.gateway = devnet.Loopback(port+devnet.ClaimedPorts-1, 1)[0].Address
 	if err := clusterDir(r.Dir).Lay(spec); err != nil {
 		return err
 	}

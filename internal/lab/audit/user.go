@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -97,6 +98,9 @@ func (u user) row(random *rand.Rand, id string) (events []tallylog.Event, sums [
 			Key:     fmt.Append(nil, "account-", random.IntN(1000)),
 			Value:   fmt.Append(nil, id, "/", i, strings.Repeat(".", random.IntN(u.padding(random)))),
 			Headers: []tallylog.Header{{Name: "place", Value: []byte{byte(i)}}},
+		}
+		if slices.Contains(u.Operations, Kafka) {
+			e.Timestamp = e.Timestamp.Truncate(time.Millisecond) // all that its consumers are shown
 		}
 		if random.IntN(2000) == 0 {
 			e.Key = []byte(poisonKey)
