@@ -57,7 +57,7 @@ type Proposal struct {
 // profile then approve too, so on a development cluster it is applied at once.
 func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Proposal, error) {
 	if _, err := a.client.conn.Describe(ctx); err != nil {
-		return nil, blocking.Unasked(err)
+		return nil, client.Unasked(err)
 	}
 	current := a.client.conn.Cluster()
 	next, err := changed(current, changes)
@@ -132,7 +132,7 @@ const NewestRules = int(identity.NewestRules)
 // then stops until it is upgraded, and counts as a fault meanwhile.
 func (a Admin) Upgrade(ctx context.Context, note string, rules int, without ...string) (*Proposal, error) {
 	if _, err := a.client.conn.Describe(ctx); err != nil {
-		return nil, blocking.Unasked(err)
+		return nil, client.Unasked(err)
 	}
 	current := a.client.conn.Cluster()
 	if rules <= int(current.Rules()) || rules > NewestRules {
@@ -172,7 +172,7 @@ func (a Admin) Proposals(ctx context.Context) ([]*Proposal, error) {
 func (a Admin) Proposal(ctx context.Context, id string) (*Proposal, error) {
 	list, err := a.listProposals(ctx, nil)
 	if err != nil {
-		return nil, blocking.Unasked(err)
+		return nil, client.Unasked(err)
 	}
 	return a.readProposal(ctx, list, id)
 }
@@ -186,7 +186,7 @@ func (a Admin) readProposal(ctx context.Context, list *wire.ClusterInfo, id stri
 	open, err := findProposal(list, id)
 	if err == nil && open.Next == nil {
 		if list, err = a.listProposals(ctx, open.Id); err != nil {
-			return nil, blocking.Unasked(err)
+			return nil, client.Unasked(err)
 		}
 		open, err = findProposal(list, id)
 	}
@@ -226,7 +226,7 @@ const listPatience = 5 * time.Second
 // to send, and even an upgrade must be approved. The id is enough for that, so it then does without the contents.
 func (a Admin) toApprove(ctx context.Context, id string) (*Proposal, error) {
 	if _, err := a.client.conn.Describe(ctx); err != nil {
-		return nil, blocking.Unasked(err)
+		return nil, client.Unasked(err)
 	}
 	current := a.client.conn.Cluster()
 	if current.Rules() >= identity.ThirdRules {

@@ -84,3 +84,20 @@ func TestAClientWorksAndRenewsWithCredentialsFromMemory(t *testing.T) {
 		t.Errorf("renewing with another key gave %v", err)
 	}
 }
+
+func TestARevokedClientIsToldWhyItCannotOpenAProducer(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := tallytest.New(t, tallytest.Config{}), t.Context()
+	folder, err := member.Open(filepath.Dir(cluster.Profile(1)))
+	must(t, err)
+	holder, err := folder.Issue(identity.Peer{Name: "app", Roles: identity.Producer}, member.DefaultValidity, folder.Identity("app"))
+	must(t, err)
+	must(t, cluster.Client(1).Admin().Revoke(ctx, holder.Serial.String()))
+	client, err := tallylog.Dial(ctx, folder.Path("app.toml"))
+	must(t, err)
+	defer func() { must(t, client.Close()) }()
+	awaitDenial(t, client)
+	if _, err := client.OpenProducer(ctx, ""); !errors.Is(err, tallylog.ErrDenied) || !errors.Is(err, tallylog.ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/client"
 )
 
 func TestAFailedReadBeforeAWriteHasOneOutcome(t *testing.T) {
-	err := blocking.Unasked(fmt.Errorf("%w: %w", ErrUnknown, context.DeadlineExceeded))
+	err := client.Unasked(fmt.Errorf("%w: %w", ErrUnknown, context.DeadlineExceeded))
 	if !errors.Is(err, ErrRefused) || errors.Is(err, ErrUnknown) || strings.Contains(err.Error(), ErrUnknown.Error()) {
 		t.Errorf("got %v", err)
 	}

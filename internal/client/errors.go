@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -18,6 +19,14 @@ var (
 // Cause is an error's text without its outcome, for an error of the whole that has another.
 func Cause(err error) string {
 	return strings.TrimPrefix(strings.TrimPrefix(err.Error(), ErrUnknown.Error()+": "), ErrRefused.Error()+": ")
+}
+
+// Unasked is for a failed read before a write: whatever became of it, nothing was written.
+func Unasked(err error) error {
+	if errors.Is(err, ErrUnknown) {
+		return fmt.Errorf("%w: the cluster did not answer: %s", ErrRefused, Cause(err))
+	}
+	return err
 }
 
 // These say more about a failure.

@@ -118,7 +118,7 @@ func lookUp[T any](ctx context.Context, c *Conn, kind, name string, find func(*i
 		return found, nil
 	}
 	if _, err := c.Describe(ctx); err != nil {
-		return nil, fmt.Errorf("cannot look up %s %q: %w", kind, name, Unasked(err))
+		return nil, fmt.Errorf("cannot look up %s %q: %w", kind, name, client.Unasked(err))
 	}
 	if found := find(c.Cluster(), name); found != nil {
 		return found, nil
