@@ -136,8 +136,8 @@ func newOperatedStory() *story {
 	s.add("step", Entry{Kind: Stepped})
 	s.add("closing", Entry{Kind: Closed, Outcome: Refused})
 	s.entries["closing"].Began = s.entries["reopen"].Began - 1
-	s.add("find", Entry{Kind: Found, Session: "s"})
-	s.add("new CA", Entry{Kind: Rekeyed, Outcome: Refused})
+	s.add("find", Entry{Kind: Found, Session: "s", Note: "a file"})
+	s.add("new CA", Entry{Kind: Rekeyed, Brokers: []int{1}, Outcome: Refused})
 	s.add("fetch", Entry{Kind: Fetched, Events: []Event{{0, 0, 11}, {0, 1, 13}}})
 	s.add("Kafka's ledger", Entry{Kind: Bridged, Ledger: []tallylog.LedgerEntry{{To: 2}}})
 	for i, name := range []string{"deleted", "remade"} {
@@ -238,6 +238,7 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"a time before the send": func(r record) { r["proof"].Appended = 15 },
 			"a time yet to come":     func(r record) { r["proof"].Appended = 1000 },
 			"another's commit":       func(r record) { r["proof"].Ledger[0].Worker = 2 },
+			"no worker's key":        func(r record) { r["proof"].Unsigned = []tallylog.HistoryEntry{at(5, 0, 1, 1)} },
 			"no commit":              func(r record) { r["proof"].Ledger = nil },
 			"no rejection":           func(r record) { r["proof"].Rejections = nil },
 		},

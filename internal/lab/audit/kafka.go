@@ -75,11 +75,13 @@ func (r *run) useKafka(ctx context.Context) (err error) {
 
 // produceWith notes each record as a row of an outbox, so that the checks of appends judge it.
 func (r *run) produceWith(ctx context.Context, client *kgo.Client, member string) {
+	opened := Entry{Kind: Opened, Began: now(), Producer: kafkaName, Session: fmt.Sprint(kafkaName, "@", now())}
+	r.note(opened)
 	for number := uint64(1); pause(ctx, kafkaPause); number++ {
-		record := &kgo.Record{Topic: devnet.Topic, Key: fmt.Append(nil, "account-", number%1000), Value: fmt.Append(nil, kafkaName, "#", number), Timestamp: time.Now().Truncate(time.Millisecond)}
-		r.note(Entry{Kind: Sent, Producer: kafkaName, Session: kafkaName, Number: number, Events: []Event{{Sum: sum(member, record.Key, record.Value, nil, record.Timestamp)}}})
+		record := &kgo.Record{Topic: devnet.Topic, Key: fmt.Append(nil, "account-", number%1000), Value: fmt.Append(nil, opened.Session, "#", number), Timestamp: time.Now().Truncate(time.Millisecond)}
+		r.note(Entry{Kind: Sent, Producer: kafkaName, Session: opened.Session, Number: number, Events: []Event{{Sum: sum(member, record.Key, record.Value, nil, record.Timestamp)}}})
 		client.Produce(context.WithoutCancel(ctx), record, func(record *kgo.Record, err error) {
-			user{diary: r.diary}.answer(kafkaName, number, []tallylog.Position{{Lane: int(record.Partition), Offset: uint64(record.Offset)}}, err)
+			user{diary: r.diary}.answer(opened.Session, number, []tallylog.Position{{Lane: int(record.Partition), Offset: uint64(record.Offset)}}, err)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
 )
@@ -23,7 +24,7 @@ func (r *run) changeKeys(ctx context.Context) error {
 	defer r.turns[admin].Unlock()
 	for i, m := range []int{busyMember, r.outsider().Member} {
 		change := []step{r.changeCA, r.replaceKeys}[i]
-		folder := clusterDir(r.Dir).Member(m)
+		e, folder := Entry{Kind: Rekeyed, Began: now(), Brokers: []int{m}}, clusterDir(r.Dir).Member(m)
 		left := filepath.Join(r.Dir, "left-by-"+devnet.MemberName(m))
 		if err := inTurn(ctx,
 			r.command("cert", "request", "left", "--dir", left, "--member", devnet.MemberName(m)),
@@ -34,14 +35,21 @@ func (r *run) changeKeys(ctx context.Context) error {
 		); err != nil {
 			return err
 		}
-		outcome, err := r.denied(ctx, filepath.Join(left, "left.toml"), func(ctx context.Context, c *tallylog.Client) error {
+		topic, err := obtain(ctx, "the height", func(ctx context.Context) (blocking.Outline, error) {
+			return blocking.Of(r.client).CurrentOutline(ctx, devnet.Topic)
+		})
+		if err != nil {
+			return err
+		}
+		e.Height = topic.Lanes.Height
+		e.Outcome, err = r.denied(ctx, filepath.Join(left, "left.toml"), func(ctx context.Context, c *tallylog.Client) error {
 			_, err := c.OpenProducer(ctx, "left")
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		r.note(Entry{Kind: Rekeyed, Brokers: []int{m}, Outcome: outcome})
+		r.note(e)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // sessionInValue finds the start of any value that a producer sends.
-var sessionInValue = regexp.MustCompile(`(producer-\d+\.\d+@\d+)#`)
+var sessionInValue = regexp.MustCompile(`((?:producer-\d+\.\d+|kafka)@\d+)#`)
 
 // outsider is a member that has no clients.
 func (r *run) outsider() *node {
@@ -99,12 +99,16 @@ func (r *run) searchDisks(context.Context) error {
 
 // onlyReadersRead: a member that is no reader is refused, and no disk shows what was sent since. The search does find what was sent before.
 func (j *judge) onlyReadersRead() {
+	paths := map[string]string{}
+	for _, f := range j.of[Found] {
+		paths[f.Session] = f.Note
+	}
 	for _, closed := range j.of[Closed] {
 		j.require(closed.Outcome == Refused, "a member that is no reader read the topic")
-		j.require(len(j.of[Found]) > 0, "the search of the disks missed even the events that were sent in the clear")
+		j.require(len(paths) > 0, "the search of the disks missed even the events that were sent in the clear")
 		for _, o := range j.of[Opened] {
-			if i := slices.IndexFunc(j.of[Found], func(f Entry) bool { return f.Session == o.Session }); o.Began > closed.Began {
-				j.require(i < 0, "a value of %s can be read in %v", o.Session, j.of[Found][max(i, 0):i+1])
+			if o.Began > closed.Began {
+				j.require(paths[o.Session] == "", "a value of %s can be read in %s", o.Session, paths[o.Session])
 			}
 		}
 	}

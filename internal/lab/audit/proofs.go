@@ -51,7 +51,7 @@ func (r *run) verify(proof []byte, e *Entry) error {
 	e.Events, e.Appended, e.Rejections = received([]tallylog.Record{shown.Record}), shown.Appended.UnixNano(), shown.Rejections
 	for _, c := range shown.Commits {
 		if e.Ledger = append(e.Ledger, c.LedgerEntry); len(c.WorkerKey) == 0 {
-			return errors.New("no worker's key stands behind its commit")
+			e.Unsigned = append(e.Unsigned, c.HistoryEntry)
 		}
 	}
 	block, _ := pem.Decode(proof)
@@ -116,6 +116,11 @@ func (j *judge) proofsHold() {
 			return s.Began < p.Appended-int64(farAhead-longestFault) && p.Appended-int64(farAhead) < s.At
 		})
 		j.require(amidStep || sentAt[j.log[at]] <= p.Appended && p.Appended <= p.At, "%v was sent at %d, and its proof says appended at %d", at, sentAt[j.log[at]], p.Appended)
+		for _, c := range p.Unsigned {
+			j.require(slices.ContainsFunc(j.of[Rekeyed], func(k Entry) bool {
+				return devnet.MemberName(k.Brokers[0]) == c.Member && c.Height <= k.Height && k.Began < p.At
+			}), "no worker's key stands behind %+v, though its CA is in force", c)
+		}
 		p.Ledger = slices.DeleteFunc(slices.Clone(p.Ledger), func(c tallylog.LedgerEntry) bool { return c.Group == remadeGroup || c.Group == kafkaName })
 		if len(p.Ledger) == 0 && at.offset >= p.Number {
 			continue

@@ -43,7 +43,7 @@ const (
 	Lied      Kind = "lied"      // a liar told the lie in Note
 	Outage    Kind = "outage"    // more than f brokers were dead from Began to At
 	Returned  Kind = "returned"  // a broker with a lost disk voted at height Number; others had Height before it started
-	Proved    Kind = "proved"    // Fence was asked for, with Number committed; Outcome, and if Done, Events, Appended, Ledger, Rejections
+	Proved    Kind = "proved"    // Fence was asked for, with Number committed; Outcome, and if Done, Events, Appended, Ledger, Unsigned, Rejections
 	Accused   Kind = "accused"   // a client or the cluster's status called Brokers liars; Outcome is Failed if the evidence did not hold
 	Cast      Kind = "cast"      // Brokers are the liars, and Note has how many stores each member starts with
 	Behind    Kind = "behind"    // from Began to At the group caught up with Number events
@@ -60,7 +60,7 @@ const (
 	Stepped   Kind = "stepped"   // all clocks were wrong from Began to At, and Number events had then been removed
 	Closed    Kind = "closed"    // the topic was private from Began, and Outcome is that of a read by a member that is no reader
 	Found     Kind = "found"     // a value of Session can be read in the file in Note
-	Rekeyed   Kind = "rekeyed"   // Brokers had a new CA, and Outcome is that of a call under the old
+	Rekeyed   Kind = "rekeyed"   // Brokers got a new CA after Began and by Height, and Outcome is that of a call under the old
 	Fetched   Kind = "fetched"   // Events, from a Kafka consumer
 	Bridged   Kind = "bridged"   // Ledger of the Kafka consumers' group
 	Added     Kind = "added"     // the store in Note was listed
@@ -109,6 +109,7 @@ type Entry struct {
 	Appended   int64                    `json:",omitzero"`
 	Height     uint64                   `json:",omitzero"`
 	Ledger     []tallylog.LedgerEntry   `json:",omitzero"`
+	Unsigned   []tallylog.HistoryEntry  `json:",omitzero"`
 	Moves      []tallylog.LaneMove      `json:",omitzero"`
 	Rejections []tallylog.RejectedEvent `json:",omitzero"`
 	Note       string                   `json:",omitzero"`
