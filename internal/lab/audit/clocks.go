@@ -45,7 +45,7 @@ func (p part) withCalendar(l loop.Loop) loop.Loop {
 	return steppedLoop{l, ahead}
 }
 
-// stepClocks sets wrong the clocks of 2f members, which must not show in any date, and then those of all.
+// stepClocks sets wrong the clocks of 2f members, which must not step block time, and then those of all.
 func (r *run) stepClocks(ctx context.Context) error {
 	step := func(by time.Duration, voters []*node) error {
 		return each(slices.Concat(r.nodes[broker], r.nodes[store]), func(n *node) error {
@@ -55,12 +55,13 @@ func (r *run) stepClocks(ctx context.Context) error {
 			return config.Replace(n.flag(stepped), []byte(by.String()), config.Public)
 		})
 	}
+	e := Entry{Kind: Stepped}
 	for _, by := range []time.Duration{farAhead, -time.Hour} {
+		e.Began = now()
 		if err := errors.Join(step(by, slices.Concat(r.liars, r.honest[:faulty])), r.awaitFlow(ctx), r.awaitFlow(ctx)); err != nil {
 			return err
 		}
 	}
-	e := Entry{Kind: Stepped, Began: now()}
 	if err := errors.Join(step(farAhead, r.nodes[broker]), r.awaitDate(ctx, farAhead), r.awaitFlow(ctx), step(0, nil), r.awaitDate(ctx, 0)); err != nil {
 		return err
 	}
@@ -84,6 +85,21 @@ func (r *run) awaitDate(ctx context.Context, ahead time.Duration) error {
 		last, _ := collect(r.client.Read(ctx, tallylog.Span{Topic: devnet.Topic, Lanes: []int{0}, From: map[int]uint64{0: topic[0].End - 1}, UntilEnd: true}))
 		return len(last) > 0 && (time.Until(last[0].Appended)-ahead).Abs() < longestFault
 	})
+}
+
+// wellDated reports whether a proof's date lies between the send and the proof. An outage counts as a second, and block
+// time cannot make up the rest while 2f clocks are behind. So dates may then lag, though not go back.
+func (j *judge) wellDated(proof Entry, sent int64) bool {
+	date := proof.Appended
+	for _, s := range j.of[Stepped] {
+		if ahead := date - int64(farAhead); s.Began < ahead && ahead < s.At {
+			return true
+		}
+		if s.Began < sent && sent < s.At {
+			sent = s.Began - int64(time.Second)
+		}
+	}
+	return sent <= date && date <= proof.At
 }
 
 // clocksRemoveNothing: a step past the age of retention removes no event.

@@ -100,7 +100,7 @@ func (r *run) proveLies(ctx context.Context) error {
 }
 
 // proofsHold: a proof verifies offline, and shows the event that was asked for, a time between
-// its send and now unless all clocks were wrong, and its commit and rejection as the ledger has them.
+// its send and now, and its commit and rejection as the ledger has them.
 func (j *judge) proofsHold() {
 	sentAt := map[uint64]int64{}
 	for _, s := range j.of[Sent] {
@@ -112,10 +112,7 @@ func (j *judge) proofsHold() {
 		at := position{p.Fence.Lane, p.Fence.Offset}
 		j.require(p.Outcome == Done, "the proof of %v does not hold: %s", at, p.Note)
 		j.require(slices.Equal(p.Events, []Event{{at.lane, at.offset, j.log[at]}}), "the proof of %v shows %v", at, p.Events)
-		amidStep := slices.ContainsFunc(j.of[Stepped], func(s Entry) bool {
-			return s.Began < p.Appended-int64(farAhead-longestFault) && p.Appended-int64(farAhead) < s.At
-		})
-		j.require(amidStep || sentAt[j.log[at]] <= p.Appended && p.Appended <= p.At, "%v was sent at %d, and its proof says appended at %d", at, sentAt[j.log[at]], p.Appended)
+		j.require(j.wellDated(p, sentAt[j.log[at]]), "%v was sent at %d, and its proof says appended at %d", at, sentAt[j.log[at]], p.Appended)
 		for _, c := range p.Unsigned {
 			j.require(slices.ContainsFunc(j.of[Rekeyed], func(k Entry) bool {
 				return devnet.MemberName(k.Brokers[0]) == c.Member && c.Height <= k.Height && k.Began < p.At

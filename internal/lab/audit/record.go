@@ -57,7 +57,7 @@ const (
 	Revoked   Kind = "revoked"   // the stolen key's revocation was acknowledged
 	Made      Kind = "made"      // Group and Ledger of one of a name's groups; Outcome is Refused if its worker ended with ErrNotFound
 	Forged    Kind = "forged"    // the trick in Note was Refused, or Done
-	Stepped   Kind = "stepped"   // all clocks were wrong from Began to At, and Number events had then been removed
+	Stepped   Kind = "stepped"   // 2f clocks were behind from Began, then all were ahead until At, and Number events had then been removed
 	Closed    Kind = "closed"    // the topic was private from Began, and Outcome is that of a read by a member that is no reader
 	Found     Kind = "found"     // a value of Session can be read in the file in Note
 	Rekeyed   Kind = "rekeyed"   // Brokers got a new CA after Began and by Height, and Outcome is that of a call under the old
