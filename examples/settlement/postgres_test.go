@@ -51,8 +51,10 @@ func (p *postgres) command(name string, args ...string) *exec.Cmd {
 	return cmd
 }
 
+// start turns fsync off. Only the server crashes, so all that it wrote survives anyway, and it
+// would sync thousands of files one by one before each recovery.
 func (p *postgres) start() {
-	p.server = p.command("postgres", "-k", p.dir, "-c", "listen_addresses=", "-c", "max_connections=400")
+	p.server = p.command("postgres", "-k", p.dir, "-c", "listen_addresses=", "-c", "max_connections=400", "-c", "fsync=off")
 	check(p.t, p.server.Start())
 	db := must(pgxpool.New(p.t.Context(), p.url("postgres")))
 	defer db.Close()
