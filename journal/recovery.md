@@ -310,6 +310,16 @@ Nobody knows how far the lost blocks counted, so the new numbers cannot follow f
 New numbers are not enough. A session from before the loss may have been told of a later assignment, and would ignore the older one for ever. So the first new block ends all sessions, even when nothing was lost, which execution cannot know.
 That changes execution, so it belongs to version 3 of the rules.
 
+Under the second rules, stream ids are still used again. A broker knows a bundle on its disk only by stream, number and hash, so it would report a lost stream's bundle for the new stream of that id.
+That takes a backup whose bundles are newer than its votes. I spliced such backups for seven brokers in the simulator, and timed a producer's first appends after the recovery:
+
+| Spliced backups | 0 or 2 | 3 or 4 | 5 or 7 |
+|---|---|---|---|
+| Second rules | 32 ms | 30 s, until the stream closes as idle | 2.7 s |
+| Third rules | 32 ms | 32 ms | 32 ms |
+
+No event was lost or doubled, since a hostile relay can send the same bundles. So I left it, where checking the key would have meant reading every such bundle before reporting it.
+
 ### Telling the client
 
 | Option | Result |
