@@ -90,17 +90,30 @@ The faults were all around it. Each had a failing test first, but for the stream
 | Streams opened events on the client's loop | With a new secret in each, 20,000 small events would stop a gateway's loop for a second, and its lease with it | They are opened on another goroutine |
 | `Client.Renew` replaced the reading keys | A renewal of the certificate alone left a client with none | It only adds |
 
+## What a third reading found
+
+The new envelope held. Two faults beside it each had a failing test first, and one limit remains.
+
+| Fault | Remedy |
+|---|---|
+| A client reread its key file only if it lacked the present key of a topic that was still private. Once a topic was opened to all, a worker rejected its backlog for good, though the key was in the file | It looks in the file before it gives any event up. That costs less than the key exchange that a writer can cause anyway |
+| Only the proposer's client refused a reading key of low order. Approvers cannot tell one by eye, and it stops all writes to the topics that its member reads | Execution refuses it |
+
+A proof shows that a key opens an event, and not that the key follows from the envelope, which would take the session's secret. So a writer can prove contents that every reader refused. The ledger's rejection is the readers' answer.
+
 ## Cost
 
-All figures are from 32 cores that other work kept at a load of 40 to 80, so only the first three rows are precise.
+With the first envelope, seven brokers and two clients in one process spent 61 µs on an open event of 1 KB, 72 µs with two readers, and 80 µs with six. The cost followed the bytes, which is why the envelope shrank.
+[Performance](../docs/performance.md#private-topics) has the present figures, in which the p99 misses its goal by about 1 ms.
 
-| Measure, for 1 KB | Open | 2 readers | 6 readers |
-|---|---|---|---|
-| Bytes | 1,028 | +17% | +37% |
-| Encrypting, and again opening | 0 | 2.6 µs | 2.6 µs |
-| A consumer's first event of a session | 0 | 55 µs | 55 µs |
-| CPU of all processes at 60,000 events/s, in runs with about 120 blocks a second | 208 s | 204 s | 194 s |
-| CPU an event at saturation, seven brokers and two clients in one process, best of 7 | 61 µs | 72 µs | 80 µs |
+To find the cause, I also ran an open topic whose events were padded by the same 136 bytes. These are medians of six runs at 50,000 events/s, on a host whose other tenants spread each p99 by 18 ms or more, so only the processor times are firm.
 
-Two labs side by side at 15,000 events/s had a p99 of 107 ms when open and 105 ms with 3 readers. Runs one after another differed by far more than 2 ms either way, so that bound is unproved, though the work added is microseconds.
-Below saturation the cost does not show. At saturation it follows the bytes, so the aim of 10% is missed for events under about 1.6 KB with two readers, and 3.5 KB with six. `cluster.readers` in a scenario repeats the comparison.
+| Topic | p99, ms | Clients' processor time for each event, µs |
+|---|---|---|
+| Open | 42.2 | 106 |
+| Open and padded | 43.5 | 107 |
+| Private | 47.0 | 118 |
+
+So the bytes explain only a part. The rest is probably the clients' work, which on one machine takes processors from the brokers. A profile shows no one cost to remove: AES-GCM is a quarter of that work,
+each event's key schedule a fifth, and the rest is hashing and allocation. One cipher for a session would save the key schedule, but a proof would then need a hash of every event's contents, which I expect to cost as much.
+Merging the tag into the key's hash would save 16 bytes, but would no longer be the library's AES-GCM. I did neither.
