@@ -102,3 +102,25 @@ func TestNobodyIsUnheardUnderTheFirstRules(t *testing.T) {
 		t.Error("the statements changed the state")
 	}
 }
+
+// So it is under overload, and after a power loss.
+func TestWorkersThatAreUnheardByTurnsMoveNoLane(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		c := newCrowd(newFixture(t, rapid.IntRange(1, 64).Draw(rt, "lanes")), rapid.IntRange(1, 7).Draw(rt, "members"), 7)
+		for range rapid.IntRange(0, 40).Draw(rt, "more of one member") {
+			c.add(0, honest)
+		}
+		c.run(time.Second)
+		clear(c.rates)
+		c.records = nil
+		for range 8 {
+			for _, a := range rapid.Permutation(c.actors).Draw(rt, "order")[rapid.IntRange(0, len(c.actors)).Draw(rt, "heard"):] {
+				c.callUnheard(5, a.client)
+			}
+			c.run(time.Duration(rapid.IntRange(1, 25).Draw(rt, "blocks")) * blockPeriod)
+		}
+		if len(c.records) > 0 {
+			rt.Fatalf("lanes moved: %v", c.records)
+		}
+	})
+}
