@@ -187,20 +187,18 @@ func (j *judge) fewestMoves() {
 		steady := previous.Group != nil && previous.At < d.Began && previous.Group.Version == d.Group.Version && slices.Equal(previous.Group.Workers, d.Group.Workers)
 		previous = d
 		stalled = stalled || slices.ContainsFunc(d.Group.Lanes, func(l tallylog.GroupLane) bool { return l.Moving == tallylog.CauseStall })
-		counts := restingCounts(d.Group)
-		heard := maps.Clone(counts)
+		allHeard := true
 		for _, w := range d.Group.Workers {
 			if w.Unheard {
-				unheard[w.ID] = true
-				delete(heard, w.ID)
+				unheard[w.ID], allHeard = true, false
 			}
 		}
-		if len(heard) == 0 || !steady || len(passing) > 0 {
+		counts := restingCounts(d.Group)
+		if len(counts) == 0 || !steady || len(passing) > 0 {
 			continue
 		}
-		most, fewest := slices.Max(slices.Collect(maps.Values(counts))), slices.Min(slices.Collect(maps.Values(heard)))
-		if j.require(most-fewest <= 1, "at rest, workers had %v lanes", counts); len(heard) < len(counts) {
-			continue // lanes may have passed the others by, so the step is not over
+		if j.require(even(d.Group.Workers, counts, allHeard), "at rest, workers had %v lanes", counts); !allHeard {
+			continue // lanes may have passed some by, so the step is not over
 		}
 		if noneUnseen := known[newest+1] || newest == slices.Max(slices.Collect(maps.Keys(known))); before.Group != nil && noneUnseen {
 			j.judgeStep(before.Group, d.Group, int(newest-newestBefore), len(passed), stalled, unheard)
@@ -209,6 +207,23 @@ func (j *judge) fewestMoves() {
 		clear(passed)
 		clear(unheard)
 	}
+}
+
+// even reports whether no worker has two lanes more than one that could take another. One that is
+// unheard cannot, and meanwhile the larger of two members may be at its ceiling.
+func even(workers []tallylog.GroupWorker, counts map[uint64]int, allHeard bool) bool {
+	held := map[string]int{}
+	for _, w := range workers {
+		held[w.Member] += counts[w.ID]
+	}
+	for _, giver := range workers {
+		for _, taker := range workers {
+			if counts[giver.ID] > counts[taker.ID]+1 && !taker.Unheard && (allHeard || held[taker.Member] < held[giver.Member]) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // lateEpochs has, for each late lane, the epoch in which it became so.
@@ -239,17 +254,14 @@ func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins, passed int, 
 	}
 	staying := restingCounts(after)
 	moved, taken, needed := 0, 0, joins*len(after.Lanes)/len(after.Workers)
-	evened := map[uint64]int{} // lanes that each worker took from others, to even the counts
 	for i, l := range before.Lanes {
 		if _, stays := staying[l.Owner]; !stays {
 			needed++
 		}
 		for epoch := l.Epoch + 1; epoch <= after.Lanes[i].Epoch; epoch++ {
 			moved++
-			if grant := j.grants[tenure{l.Lane, epoch}]; grant.Cause == tallylog.CauseStall || stalled && grant.Cause == tallylog.CauseDeadline {
+			if cause := j.grants[tenure{l.Lane, epoch}].Cause; cause == tallylog.CauseStall || stalled && cause == tallylog.CauseDeadline {
 				taken++
-			} else if grant.Cause == tallylog.CauseBalance || grant.Cause == tallylog.CauseDeadline {
-				evened[grant.Worker]++
 			}
 		}
 	}
@@ -259,8 +271,10 @@ func (j *judge) judgeStep(before, after *tallylog.GroupInfo, joins, passed int, 
 		most = 2 * (needed + taken)
 	}
 	// A worker that is heard again takes no more lanes than were freed, and so may have passed it by.
-	for worker := range unheard {
-		most += min(evened[worker], departures*needed+taken)
+	for worker := range staying {
+		if unheard[worker] {
+			most += departures*needed + taken
+		}
 	}
 	j.require(needed <= moved && moved <= most+passed, "%d lanes moved from version %d to %d, where %d had to, and %d had stalled",
 		moved, before.Version, after.Version, needed, taken)

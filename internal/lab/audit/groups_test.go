@@ -48,17 +48,16 @@ func TestAnUnheardWorkerExplainsOnlyTheLanesThatPassedItBy(t *testing.T) {
 		"one goes, and one of its own moves too": {[6]uint64{2, 2, 2, 2, 3, 3}, [6]uint64{3, 3, 2, 2, 2, 3}, true},
 		"nobody goes, and it swaps a lane":       {[6]uint64{1, 1, 2, 2, 3, 3}, [6]uint64{3, 1, 2, 2, 1, 3}, true},
 		"nobody goes, and others swap lanes":     {[6]uint64{2, 1, 1, 2, 3, 3}, [6]uint64{2, 1, 1, 2, 3, 3}, true},
-		"it keeps more than its share":           {[6]uint64{3, 3, 2, 2, 3, 3}, [6]uint64{3, 3, 2, 2, 3, 3}, true},
+		"it is given the lanes of one that goes": {[6]uint64{3, 3, 2, 2, 3, 3}, [6]uint64{3, 2, 2, 2, 3, 3}, true},
 	} {
-		j := &judge{verdict: &Verdict{}, of: map[Kind][]Entry{}, grants: map[tenure]tallylog.LaneMove{}}
+		j := &judge{verdict: &Verdict{}, of: map[Kind][]Entry{}}
 		var lanes [6]tallylog.GroupLane
 		for version, owners := range [][6]uint64{{1, 1, 2, 2, 3, 3}, c.during, c.after} {
-			workers := []tallylog.GroupWorker{{ID: 1}, {ID: 2}, {ID: 3, Unheard: version == 1}}
+			workers := []tallylog.GroupWorker{{ID: 1}, {ID: 2}, {ID: 3, Member: "another", Unheard: version == 1}}
 			workers = slices.DeleteFunc(workers, func(w tallylog.GroupWorker) bool { return !slices.Contains(owners[:], w.ID) })
 			for i, l := range lanes {
 				if l.Owner != owners[i] {
 					lanes[i] = tallylog.GroupLane{Lane: i, Owner: owners[i], Epoch: l.Epoch + 1}
-					j.grants[tenure{i, l.Epoch + 1}] = tallylog.LaneMove{HistoryEntry: tallylog.HistoryEntry{Worker: owners[i]}, Cause: tallylog.CauseBalance}
 				}
 			}
 			for range 2 {
