@@ -136,7 +136,7 @@ func newOperatedStory() *story {
 	s.add("step", Entry{Kind: Stepped})
 	s.add("closing", Entry{Kind: Closed, Outcome: Refused})
 	s.entries["closing"].Began = s.entries["reopen"].Began - 1
-	s.add("find", Entry{Kind: Found, Session: "s", Note: "a file"})
+	s.add("find", Entry{Kind: Found, Note: "a file"})
 	s.add("new CA", Entry{Kind: Rekeyed, Brokers: []int{1}, Outcome: Refused})
 	s.add("fetch", Entry{Kind: Fetched, Events: []Event{{0, 0, 11}, {0, 1, 13}}})
 	s.add("Kafka's ledger", Entry{Kind: Bridged, Ledger: []tallylog.LedgerEntry{{To: 2}}})
@@ -289,7 +289,7 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 		"clocks-remove-nothing": {"an event goes": func(r record) { r["step"].Number = 1 }},
 		"only-readers-read": {
 			"a stranger reads":     func(r record) { r["closing"].Outcome = Done },
-			"a disk shows a value": func(r record) { r["find"].Session = "t" },
+			"a disk shows a value": func(r record) { r["find"].Began = r["reopen"].Began },
 			"the search is blind":  func(r record) { delete(r, "find") },
 		},
 		"old-keys-are-shut-out": {"one opens a session": func(r record) { r["new CA"].Outcome = Done }},

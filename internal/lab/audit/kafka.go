@@ -75,7 +75,8 @@ func (r *run) useKafka(ctx context.Context) (err error) {
 
 // produceWith notes each record as a row of an outbox, so that the checks of appends judge it.
 func (r *run) produceWith(ctx context.Context, client *kgo.Client, member string) {
-	opened := Entry{Kind: Opened, Began: now(), Producer: kafkaName, Session: fmt.Sprint(kafkaName, "@", now())}
+	opened := Entry{Kind: Opened, Began: now(), Producer: kafkaName}
+	opened.Session = fmt.Sprint(kafkaName, "@", opened.Began)
 	r.note(opened)
 	for number := uint64(1); pause(ctx, kafkaPause); number++ {
 		record := &kgo.Record{Topic: devnet.Topic, Key: fmt.Append(nil, "account-", number%1000), Value: fmt.Append(nil, opened.Session, "#", number), Timestamp: time.Now().Truncate(time.Millisecond)}

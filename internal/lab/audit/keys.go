@@ -93,7 +93,7 @@ func (r *run) replaceKeys(ctx context.Context) error {
 	n, fresh := r.outsider(), filepath.Join(r.Dir, "new-keys")
 	servers, card := append(r.storesOf(n), n), filepath.Join(fresh, member.CardFile)
 	install := func(context.Context) (err error) {
-		for _, name := range []string{"broker.key", "broker.crt", "client.key", "client.crt"} {
+		for _, name := range []string{"broker.key", "broker.crt", "client.key", "client.crt", member.CardFile} {
 			err = errors.Join(err, copyFile(filepath.Join(fresh, name), clusterDir(r.Dir).Member(n.Member)))
 		}
 		return errors.Join(err, r.handToStores(n.Member, "broker.key"), r.handToStores(n.Member, "broker.crt"))

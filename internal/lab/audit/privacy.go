@@ -8,14 +8,16 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
+	"github.com/tallyway/tallylog/internal/tool/member"
 )
 
-// sessionInValue finds the start of any value that a producer sends.
-var sessionInValue = regexp.MustCompile(`((?:producer-\d+\.\d+|kafka)@\d+)#`)
+// openedAt finds the part of every value that says when its session began to open.
+var openedAt = regexp.MustCompile(`@(\d{19})#`)
 
 // outsider is a member that has no clients.
 func (r *run) outsider() *node {
@@ -36,14 +38,18 @@ func (r *run) insiders() string {
 
 // makePrivate takes the topic from one of its readers. From then on, every other check is of encrypted events.
 func (r *run) makePrivate(ctx context.Context) error {
-	for _, change := range [][]string{
-		{"group", "update", devnet.Group, "--members", r.insiders()}, {"topic", "update", devnet.Topic, "--readers", r.insiders()},
-	} {
-		if err := r.configure(ctx, func(c *tallylog.ClusterInfo) bool {
-			return len(map[string][]string{"group": c.Groups[0].Members, "topic": c.Topics[0].Readers}[change[0]]) == members-1
-		}, change...); err != nil {
-			return err
-		}
+	giveKeys := []string{"member", "reading-keys"} // which an upgraded cluster lacks
+	for m := range members {
+		giveKeys = append(giveKeys, filepath.Join(clusterDir(r.Dir).Member(m), member.CardFile))
+	}
+	if err := errors.Join(
+		r.configure(ctx, func(c *tallylog.ClusterInfo) bool {
+			return !slices.ContainsFunc(c.Members, func(m tallylog.MemberInfo) bool { return len(m.ReadingKey) == 0 })
+		}, giveKeys...),
+		r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return len(c.Groups[0].Members) == members-1 }, "group", "update", devnet.Group, "--members", r.insiders()),
+		r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return len(c.Topics[0].Readers) == members-1 }, "topic", "update", devnet.Topic, "--readers", r.insiders()),
+	); err != nil {
+		return err
 	}
 	closed := Entry{Kind: Closed, Began: now()}
 	// Sessions that open from now on must know of the change.
@@ -78,15 +84,15 @@ func (r *run) denied(ctx context.Context, profile string, call func(context.Cont
 
 // searchDisks notes each session of which a value can be read in some member's folder, or in some log.
 func (r *run) searchDisks(context.Context) error {
-	found := map[string]bool{}
+	found := map[int64]bool{}
 	return filepath.WalkDir(r.Dir, func(path string, file fs.DirEntry, err error) error {
 		if err == nil && !file.IsDir() && filepath.Ext(path) != recordSuffix && r.with(Privacy) {
 			var content []byte
 			content, err = os.ReadFile(path)
-			for _, match := range sessionInValue.FindAllSubmatch(content, -1) {
-				if session := string(match[1]); !found[session] {
-					found[session] = true
-					r.note(Entry{Kind: Found, Session: session, Note: path})
+			for _, match := range openedAt.FindAllSubmatch(content, -1) {
+				if began, _ := strconv.ParseInt(string(match[1]), 10, 64); !found[began] {
+					found[began] = true
+					r.note(Entry{Kind: Found, Began: began, Note: path})
 				}
 			}
 		}
@@ -99,16 +105,16 @@ func (r *run) searchDisks(context.Context) error {
 
 // onlyReadersRead: a member that is no reader is refused, and no disk shows what was sent since. The search does find what was sent before.
 func (j *judge) onlyReadersRead() {
-	paths := map[string]string{}
+	paths := map[int64]string{}
 	for _, f := range j.of[Found] {
-		paths[f.Session] = f.Note
+		paths[f.Began] = f.Note
 	}
 	for _, closed := range j.of[Closed] {
 		j.require(closed.Outcome == Refused, "a member that is no reader read the topic")
 		j.require(len(paths) > 0, "the search of the disks missed even the events that were sent in the clear")
 		for _, o := range j.of[Opened] {
 			if o.Began > closed.Began {
-				j.require(paths[o.Session] == "", "a value of %s can be read in %s", o.Session, paths[o.Session])
+				j.require(paths[o.Began] == "", "a value of %s can be read in %s", o.Session, paths[o.Began])
 			}
 		}
 	}

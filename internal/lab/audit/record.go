@@ -59,7 +59,7 @@ const (
 	Forged    Kind = "forged"    // the trick in Note was Refused, or Done
 	Stepped   Kind = "stepped"   // 2f clocks were behind from Began, then all were ahead until At, and Number events had then been removed
 	Closed    Kind = "closed"    // the topic was private from Began, and Outcome is that of a read by a member that is no reader
-	Found     Kind = "found"     // a value of Session can be read in the file in Note
+	Found     Kind = "found"     // a value of the session that Began to open then can be read in the file in Note
 	Rekeyed   Kind = "rekeyed"   // Brokers got a new CA after Began and by Height, and Outcome is that of a call under the old
 	Fetched   Kind = "fetched"   // Events, from a Kafka consumer
 	Bridged   Kind = "bridged"   // Ledger of the Kafka consumers' group
