@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -28,6 +29,7 @@ const (
 func simCommand() *cobra.Command {
 	var from, count uint64
 	var logged, failFast bool
+	var only string
 	cmd := &cobra.Command{
 		Use:   "sim",
 		Short: "Run the whole system in a seeded simulator, under faults and lies",
@@ -39,19 +41,27 @@ func simCommand() *cobra.Command {
 			if count == 0 {
 				return errors.New("--seeds must be at least 1")
 			}
+			plans, err := regexp.Compile(only)
+			if err != nil {
+				return fmt.Errorf("--only: %w", err)
+			}
 			gc.Floor()
 			debug.SetGCPercent(simGCPercent)
 			summary := simSummary{out: cmd.OutOrStdout(), fired: map[string]int{}, began: time.Now()}
 			if logged {
 				summary.add(sim.Run(from, summary.out))
 			} else {
-				summary.play(cmd.Context(), cmd.ErrOrStderr(), from, count, failFast)
+				summary.play(cmd.Context(), cmd.ErrOrStderr(), from, count, plans, failFast)
+			}
+			if summary.seeds == 0 && cmd.Context().Err() == nil {
+				return fmt.Errorf("none of these seeds has a plan that matches %q", only)
 			}
 			return failed(errors.Join(summary.finish(), cmd.Context().Err()))
 		},
 	}
 	cmd.Flags().Uint64Var(&from, "from", 1, "first seed")
 	cmd.Flags().Uint64Var(&count, "seeds", 100, "how many seeds to run")
+	cmd.Flags().StringVar(&only, "only", "", "skip the seeds whose plans do not match this regular expression")
 	cmd.Flags().BoolVar(&failFast, "fail-fast", false, "stop at the first seed that fails")
 	cmd.Flags().BoolVar(&logged, "log", false, "run only the first seed, and print every process's log")
 	cmd.MarkFlagsMutuallyExclusive("seeds", "log")
@@ -67,9 +77,9 @@ type simSummary struct {
 	slowest                 sim.Result
 }
 
-func (s *simSummary) play(ctx context.Context, progress io.Writer, from, count uint64, failFast bool) {
+func (s *simSummary) play(ctx context.Context, progress io.Writer, from, count uint64, only *regexp.Regexp, failFast bool) {
 	reported := s.began
-	for result := range sim.Seeds(ctx, from, count, runtime.GOMAXPROCS(0)) {
+	for result := range sim.Seeds(ctx, from, count, only, runtime.GOMAXPROCS(0)) {
 		s.add(result)
 		if failFast && s.failures > 0 {
 			return

@@ -17,11 +17,13 @@ const FairLanes check.Promise = "fair-lanes"
 // contestOneIn is how rarely a run ends with a contest, which costs more than the rest of it.
 const contestOneIn = 12
 
-var contests = []struct {
+type contest struct {
 	name  string
 	lanes int
 	play  func(*arena)
-}{
+}
+
+var contests = []contest{
 	{"dear-commits", 1, (*arena).dearCommits},
 	{"padded-commits", 1, (*arena).paddedCommits},
 	{"session-flood", 32, (*arena).sessionFlood},
@@ -31,12 +33,12 @@ var contests = []struct {
 	{"group-made-again", 2, (*arena).madeAgain},
 }
 
-// contest may end a run with an attack by hostile workers. A flood is a run of its own kind.
+// contest may end a run with an attack by hostile workers.
 func (r *run) contest() {
-	if r.failed() || r.plan.flood != nil || r.rand.IntN(contestOneIn) > 0 {
+	c := r.plan.contest
+	if r.failed() || c == nil {
 		return
 	}
-	c := pick(r.rand, contests)
 	r.log.Warn("contest", "kind", c.name)
 	r.result.Fired[c.name]++
 	for _, n := range r.clients {

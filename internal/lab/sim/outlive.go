@@ -38,8 +38,7 @@ type outliving struct {
 	handled  map[rowID]bool // by workers that started after it
 }
 
-// outliveLoss puts every broker back on an old backup, twice, while all clients go on running.
-func (r *run) outliveLoss() {
+func (r *run) planLoss() {
 	r.plan = drawPlan(r.rand)
 	p := &r.plan
 	for id, c := range p.characters {
@@ -51,7 +50,11 @@ func (r *run) outliveLoss() {
 	p.retention = ampleRetention
 	p.drawStores(r.rand)
 	r.upgrade, r.result.Plan = &upgrade{run: r, done: true}, "a recovery from old backups: "+p.String()
-	r.buildServers(p.keys())
+}
+
+// outliveLoss puts every broker back on an old backup, twice, while all clients go on running.
+func (r *run) outliveLoss() {
+	r.buildServers(r.plan.keys())
 	r.addOutbox(0)
 	o := &outliving{run: r, workers: map[wire.WorkerID]bool{}, epochs: map[check.Owner]bool{}, handled: map[rowID]bool{}}
 	consumers := o.addConsumers()

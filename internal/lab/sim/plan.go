@@ -58,7 +58,8 @@ type plan struct {
 	cacheBytes                 int64
 	relays, producers, workers int
 	topics                     *topicsPlan // nil for most
-	vandal, secrets            bool
+	vandal, secrets, strand    bool
+	contest                    *contest // nil for most
 	rowGap                     time.Duration
 	rowsAtOnce, sizeBits       int // the most
 }
@@ -113,6 +114,17 @@ func drawPlan(r *rand.Rand) plan {
 	return p
 }
 
+// drawEndings picks what follows the calm. A flood is a run of its own kind.
+func (p *plan) drawEndings(r *rand.Rand) {
+	if p.flood != nil {
+		return
+	}
+	p.strand = !p.has("store-fails-for-good") && r.IntN(strandOneIn) == 0
+	if r.IntN(contestOneIn) == 0 {
+		p.contest = &contests[r.IntN(len(contests))]
+	}
+}
+
 func drawCharacters(r *rand.Rand, n int) []character {
 	characters := make([]character, n)
 	for i := range characters {
@@ -159,6 +171,15 @@ func (p *plan) String() string {
 	}
 	if p.secrets {
 		names = append(names, "private-topic")
+	}
+	if p.topics != nil {
+		names = append(names, "topics of "+p.topics.name)
+	}
+	if p.strand {
+		names = append(names, "stranded-bundle")
+	}
+	if p.contest != nil {
+		names = append(names, p.contest.name)
 	}
 	return fmt.Sprintf("rules %d, brokers %v, stores %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
 		p.rules, p.characters, p.stores, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),

@@ -18,7 +18,11 @@ import (
 
 var planted = flag.Int("planted", 0, "build each planted bug, and require one of so many seeds to catch it")
 
-type bug struct{ Name, File, Sound, Broken string }
+type bug struct {
+	Name, File, Sound, Broken string
+	// Needs matches the plans of the seeds that can catch it, so that no time goes on the others.
+	Needs string
+}
 
 // plant writes the overlay that swaps the bug into a build.
 func (b bug) plant(t *testing.T) (overlay string) {
@@ -61,15 +65,15 @@ func TestPlantedBugs(t *testing.T) {
 	for _, b := range plantedBugs(t) {
 		t.Run(b.Name, func(t *testing.T) {
 			if overlay := b.plant(t); *planted > 0 {
-				requireCaught(t, overlay)
+				requireCaught(t, overlay, b.Needs)
 			}
 		})
 	}
 }
 
-func requireCaught(t *testing.T, overlay string) {
+func requireCaught(t *testing.T, overlay, needs string) {
 	out, _ := exec.CommandContext(t.Context(), "go", "run", "-overlay", overlay, "../../../cmd/tallylab",
-		"sim", "--fail-fast", "--seeds", fmt.Sprint(*planted)).CombinedOutput() // it fails when all is well
+		"sim", "--fail-fast", "--only", needs, "--seeds", fmt.Sprint(*planted)).CombinedOutput() // it fails when all is well
 	_, report, _ := strings.Cut("\n"+string(out), "\nseed ")
 	var seed uint64
 	if _, err := fmt.Sscanf(report, "%d:", &seed); err != nil {

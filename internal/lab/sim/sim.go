@@ -107,6 +107,9 @@ type run struct {
 // Run plays one seed. If log is not nil, it gets every process's log and every fault.
 func Run(seed uint64, log io.Writer) Result { return play(seed, log, (*run).playSeed) }
 
+// Plan says what a seed picks, at little cost.
+func Plan(seed uint64) string { return play(seed, nil, func(r *run) { r.drawSeed() }).Plan }
+
 // play runs a script in a new world.
 func play(seed uint64, log io.Writer, script func(*run)) (result Result) {
 	result = Result{Seed: seed, Fired: map[string]int{}}
@@ -126,16 +129,24 @@ func play(seed uint64, log io.Writer, script func(*run)) (result Result) {
 	return result
 }
 
-func (r *run) playSeed() {
+func (r *run) playSeed() { r.drawSeed()() }
+
+// drawSeed makes the plan, and returns the script that plays it.
+func (r *run) drawSeed() (script func()) {
 	if r.result.Seed%outliveEvery == outliveEvery-1 {
-		r.outliveLoss()
-		return
+		r.planLoss()
+		return r.outliveLoss
 	}
 	r.plan = drawPlan(r.rand)
 	r.planUpgrade()
 	r.planSecrets()
 	r.plan.drawStores(r.rand)
+	r.plan.drawEndings(rand.New(rand.NewPCG(0, r.result.Seed)))
 	r.result.Plan = r.plan.String()
+	return r.weatherStorm
+}
+
+func (r *run) weatherStorm() {
 	r.log.Info(r.result.Plan)
 	r.build()
 	r.storm()

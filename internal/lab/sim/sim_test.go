@@ -2,7 +2,9 @@ package sim_test
 
 import (
 	"io"
+	"regexp"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/tallyway/tallylog/internal/lab/sim"
@@ -18,7 +20,7 @@ func testSeeds() uint64 {
 
 func TestEveryPromiseHolds(t *testing.T) {
 	acknowledged := 0
-	for result := range sim.Seeds(t.Context(), 1, testSeeds(), runtime.GOMAXPROCS(0)) {
+	for result := range sim.Seeds(t.Context(), 1, testSeeds(), nil, runtime.GOMAXPROCS(0)) {
 		if acknowledged += result.Acknowledged; len(result.Violations) > 0 {
 			t.Error(result)
 		}
@@ -30,11 +32,23 @@ func TestEveryPromiseHolds(t *testing.T) {
 
 func TestSeedReplaysExactlyWithOrWithoutItsLog(t *testing.T) {
 	traces := map[uint64]bool{}
-	for first := range sim.Seeds(t.Context(), 1, testSeeds()/5, runtime.GOMAXPROCS(0)) {
+	for first := range sim.Seeds(t.Context(), 1, testSeeds()/5, nil, runtime.GOMAXPROCS(0)) {
 		if again := sim.Run(first.Seed, io.Discard); again.Trace != first.Trace || traces[first.Trace] {
 			t.Errorf("seed %d gave the traces %x and %x", first.Seed, first.Trace, again.Trace)
 		}
 		traces[first.Trace] = true
+	}
+}
+
+func TestOnlyTheSeedsWhosePlansMatchArePlayed(t *testing.T) {
+	var played []uint64
+	for result := range sim.Seeds(t.Context(), 1, 60, regexp.MustCompile("old backups"), 1) {
+		if played = append(played, result.Seed); result.Plan != sim.Plan(result.Seed) {
+			t.Errorf("%v was to be %s", result, sim.Plan(result.Seed))
+		}
+	}
+	if !slices.Equal(played, []uint64{49}) {
+		t.Errorf("played %v", played)
 	}
 }
 

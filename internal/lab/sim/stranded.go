@@ -25,7 +25,7 @@ const strandOneIn = 8
 // Every honest member is whole by now, so that is no more than they can bear.
 func (r *run) strand() {
 	fit := slices.DeleteFunc(r.soundBrokers(), func(b *brokerNode) bool { return len(b.keptStores()) == 0 })
-	if r.failed() || r.plan.flood != nil || r.plan.has("store-fails-for-good") || len(fit) == 0 || r.rand.IntN(strandOneIn) > 0 {
+	if r.failed() || !r.plan.strand || len(fit) == 0 {
 		return
 	}
 	b := pick(r.rand, fit)
