@@ -2,7 +2,6 @@ package liar
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -38,27 +37,6 @@ func (l *liar) tap(ch transport.Channel, open func(link) tap) {
 			return tap{}
 		}
 		return open(c)
-	}}
-}
-
-// Delayed returns a network whose every incoming frame arrives late.
-func Delayed(n transport.Network, delay time.Duration) transport.Network {
-	return tapped{n, func() bool { return true }, func(_ transport.Channel, c link) tap {
-		var waiting []func() // timers may fire out of order, and steps must not
-		return tap{in: func(f transport.Frame, receive receiver) (func(), error) {
-			step, err := receive(f)
-			if step == nil || err != nil {
-				return nil, err
-			}
-			return func() {
-				waiting = append(waiting, step)
-				c.loop.After(delay, func() {
-					next := waiting[0]
-					waiting = waiting[1:]
-					next()
-				})
-			}, nil
-		}}
 	}}
 }
 
