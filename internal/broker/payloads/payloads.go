@@ -79,7 +79,7 @@ type Live interface {
 	Peek(*Part) ([]byte, *proof.Hash)
 	// Pushed returns the bytes that have been brought here so far. An event from Peek holds on to all that came with it.
 	Pushed() int64
-	// Await asks all stores, and gives up soon on one that is slow. came runs on l with all that
+	// Await asks all stores, and gives up soon on one that is silent. came runs on l with all that
 	// has come so far, whenever there is more, and a last time when the read is over.
 	Await(l loop.Loop, parts []Part, came func(found [][]byte, over bool))
 }

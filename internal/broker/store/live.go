@@ -44,7 +44,7 @@ func (lv Live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
 // Pushed implements payloads.Live.
 func (lv Live) Pushed() int64 { return lv.s.pushedBytes.Load() }
 
-// Await implements payloads.Live. It gives up after 100 ms.
+// Await implements payloads.Live. It outwaits a crowded link, which would otherwise carry the same events again as old ones.
 func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byte, over bool)) {
 	s, own := lv.s, lv.s.cfg.Loop
 	own.Post(func() {
@@ -60,7 +60,11 @@ func (lv Live) Await(l loop.Loop, parts []payloads.Part, came func(found [][]byt
 			loop.Deliver(own, l, func() { came(found, false) })
 		}
 		if r.Ask(s.siblings.live, false); !r.Over() {
-			deadline = own.After(liveWait, r.End)
+			deadline = loop.Every(own, liveWait, func() {
+				if s.siblings.silentFor(liveWait) {
+					r.End()
+				}
+			})
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/storelink"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
 var firstLane = []lane.ID{{Topic: 1}}
@@ -80,6 +81,27 @@ func TestALiveReadTellsOfWhatHasComeWhileAStoreIsFrozen(t *testing.T) {
 	home.Live().Await(home.Loop, parts, func(f [][]byte, o bool) { found, over = f, o })
 	if r.RunFor(10 * time.Millisecond); found[0] != nil || found[1] == nil || over {
 		t.Errorf("%d and %d bytes came, and the read is over: %v", len(found[0]), len(found[1]), over)
+	}
+}
+
+func TestALiveReadOutwaitsACrowdedLink(t *testing.T) {
+	r := newRig(t, 2)
+	from, home := r.stores[0], r.stores[1]
+	home.Live().Expect(firstLane)
+	r.RunFor(storelink.TickEvery)
+	home.Machine.Link = &simhost.Link{BytesPerSecond: 1 << 20}
+	var part payloads.Part
+	var event []byte
+	for number := range uint64(8) { // 400 ms of that link
+		b := r.bundle(number, 50<<10)
+		if err := r.send(from.Process, b); err != nil {
+			t.Fatal(err)
+		}
+		part, event = eventOf(b)
+	}
+	began := r.Now()
+	if got := r.read(home.live(), home.Loop, part)[0]; !bytes.Equal(got, event) || r.Now().Sub(began) < 2*liveWait {
+		t.Errorf("the read gave %d bytes after %v", len(got), r.Now().Sub(began))
 	}
 }
 

@@ -2,6 +2,8 @@ package store
 
 import (
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/broker/storelink"
@@ -32,6 +34,7 @@ type sibling struct {
 	*wire.SiblingStore
 	live, bulk storelink.Caller
 	links      []*transport.Link
+	heardAt    atomic.Pointer[time.Time] // its last frame, which is read off the loop
 }
 
 func (ss *siblings) follow(connected []*wire.SiblingStore) {
@@ -44,7 +47,7 @@ func (ss *siblings) follow(connected []*wire.SiblingStore) {
 			s.SiblingStore, old = named, slices.Delete(old, i, i+1)
 		} else {
 			s = &sibling{SiblingStore: named, live: storelink.Caller{Pushed: ss.pushed}}
-			s.links = []*transport.Link{ss.keep(storelink.LiveChannel, named.Address, &s.live), ss.keep(storelink.BulkChannel, named.Address, &s.bulk)}
+			s.links = []*transport.Link{ss.keep(storelink.LiveChannel, s, &s.live), ss.keep(storelink.BulkChannel, s, &s.bulk)}
 		}
 		ss.all, ss.live, ss.bulk = append(ss.all, s), append(ss.live, &s.live), append(ss.bulk, &s.bulk)
 	}
@@ -57,8 +60,8 @@ func (ss *siblings) follow(connected []*wire.SiblingStore) {
 	}
 }
 
-func (ss *siblings) keep(ch transport.Channel, address string, c *storelink.Caller) *transport.Link {
-	cfg := ss.cfg
+func (ss *siblings) keep(ch transport.Channel, s *sibling, c *storelink.Caller) *transport.Link {
+	cfg, address := ss.cfg, s.Address
 	target := func() transport.Target { return transport.Target{Member: cfg.Self, Address: address} }
 	return transport.Keep(cfg.Loop, cfg.Network, ch, target, pass.Siblings(cfg.Trust, cfg.Self, func(conn transport.Conn) transport.Handler {
 		cfg.Loop.Post(ss.changed)
@@ -66,8 +69,21 @@ func (ss *siblings) keep(ch transport.Channel, address string, c *storelink.Call
 		if c.Pushed != nil {
 			ss.tellExpected(c)
 		}
+		receive := h.Receive
+		h.Receive = func(f transport.Frame) (func(), error) {
+			s.heardAt.Store(new(cfg.Loop.Now()))
+			return receive(f)
+		}
 		return h
 	}))
+}
+
+// silentFor reports whether a sibling that owes a live answer has sent nothing for so long.
+func (ss *siblings) silentFor(d time.Duration) bool {
+	return slices.ContainsFunc(ss.all, func(s *sibling) bool {
+		heardAt := s.heardAt.Load()
+		return !s.live.Idle() && (heardAt == nil || ss.cfg.Loop.Now().Sub(*heardAt) >= d)
+	})
 }
 
 // expect has all siblings push the new events of some lanes.

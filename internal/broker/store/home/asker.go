@@ -23,6 +23,7 @@ var (
 type asker struct {
 	loop    loop.Loop
 	stores  payloads.Reader
+	cached  func(id lane.ID, offset uint64) *lane.Entry
 	changed func() // when conn has
 
 	conn            transport.Conn // nil while it is down
@@ -102,6 +103,12 @@ func (a *asker) answered(located []homelink.Read) {
 		r.Before, r.Rows = lane.Head{End: r.From, Chain: located[i].Before.Chain}, located[i].Rows
 		if len(r.Rows) == 0 {
 			r.Err = errNoRows
+		}
+		// A read that begins at a hole runs on into events that are here already.
+		for j := range r.Rows {
+			if e := a.cached(r.Lane, r.From+uint64(j)); e != nil {
+				r.Rows[j].Local, r.Rows[j].Digest = e.Event, &e.Digest
+			}
 		}
 	}
 	a.called = nil

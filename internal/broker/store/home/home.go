@@ -53,6 +53,7 @@ func Start(cfg Config) *Home {
 		Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Notary: cfg.Notary, History: h.old, Recent: h.recent,
 		Want: h.want, CacheBytes: cfg.CacheBytes, SendBytes: cfg.SendBytes, Delayed: h.delayed, Log: cfg.Log,
 	})
+	h.old.cached, h.recent.cached = h.feed.Cached, h.feed.Cached
 	return h
 }
 

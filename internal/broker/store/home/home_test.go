@@ -290,7 +290,7 @@ func TestALaneWhoseBytesAreLateIsReadAsAnOldOne(t *testing.T) {
 	// A reader now finds the hole between two runs in memory.
 	reader := r.dial(r.reader(), at, 0, 1)
 	reader.wantAll(0, 1)
-	if at.bulk != 4 || p.missing > 0 {
+	if at.bulk != 2 || p.missing > 0 { // the hole, once for each, and nothing that is in memory
 		t.Errorf("%d events were read as old ones, and %d notices came", at.bulk, p.missing)
 	}
 }
