@@ -77,6 +77,8 @@ type Live interface {
 	Expect([]lane.ID)
 	// Peek returns an event's bytes if they are here already, and their digest if that is known.
 	Peek(*Part) ([]byte, *proof.Hash)
+	// Forget lets go of all that was brought here of an event's bundle.
+	Forget(*Part)
 	// Pushed returns the bytes that have been brought here so far. An event from Peek holds on to all that came with it.
 	Pushed() int64
 	// Await asks all stores, and gives up soon on one that is silent. came runs on l with all that

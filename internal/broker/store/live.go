@@ -41,6 +41,9 @@ func (lv Live) Peek(p *payloads.Part) ([]byte, *proof.Hash) {
 	return slices.Clone(partOf(lv.s.recent.get(p.Ref), p)), nil // so that a home's cache holds on to no whole bundle
 }
 
+// Forget implements payloads.Live.
+func (lv Live) Forget(p *payloads.Part) { lv.s.pushed.forget(p.Ref) }
+
 // Pushed implements payloads.Live.
 func (lv Live) Pushed() int64 { return lv.s.pushedBytes.Load() }
 

@@ -44,7 +44,7 @@ type expectant struct {
 }
 
 func (p *pusher) add(c transport.Conn) *expectant {
-	e := &expectant{conn: c, sent: newRecent[uint32](p.loop, maxPushedBytes, pushedFor), list: &wire.PartList{}}
+	e := &expectant{conn: c, sent: newRecent[uint32](p.loop, maxPushedBytes), list: &wire.PartList{}}
 	p.homes = append(p.homes, e)
 	return e
 }

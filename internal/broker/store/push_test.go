@@ -84,6 +84,24 @@ func TestALiveReadTellsOfWhatHasComeWhileAStoreIsFrozen(t *testing.T) {
 	}
 }
 
+func TestAPushedEventWaitsForALateBlockAndThenGoes(t *testing.T) {
+	r := newRig(t, 2)
+	from, home := r.stores[0], r.stores[1]
+	home.Live().Expect(firstLane)
+	r.RunFor(storelink.TickEvery)
+	for number := range uint64(2) { // the second would push out an expired one
+		if err := r.send(from.Process, r.bundle(number, 100)); err != nil {
+			t.Fatal(err)
+		}
+		r.RunFor(time.Second)
+	}
+	part, event := eventOf(r.bundle(0, 100))
+	kept := home.peek(t, part)
+	if home.Live().Forget(&part); !bytes.Equal(kept, event) || home.peek(t, part) != nil {
+		t.Errorf("the home had %d bytes for the block, and %d after it", len(kept), len(home.peek(t, part)))
+	}
+}
+
 func TestALiveReadOutwaitsACrowdedLink(t *testing.T) {
 	r := newRig(t, 2)
 	from, home := r.stores[0], r.stores[1]

@@ -10,17 +10,16 @@ import (
 )
 
 const (
-	// recentFor covers the takeover of a killed worker's lanes, and pushedFor is far longer than a bundle
-	// takes to be executed. Longer would only grow the heap, whose new pages are dear just as load begins.
-	recentFor, pushedFor = 2 * time.Second, 400 * time.Millisecond
-	maxRecentBytes       = 512 << 20
+	// recentFor covers the takeover of a killed worker's lanes, and a bundle's wait for its block in a backlog.
+	// Longer would only grow the heap, whose new pages are dear just as load begins.
+	recentFor      = 2 * time.Second
+	maxRecentBytes = 512 << 20
 )
 
 // recent remembers a list for each of the latest bundles. It is safe from any goroutine.
 type recent[T any] struct {
 	loop  loop.Loop
 	limit int
-	life  time.Duration
 
 	mu    sync.Mutex
 	lists map[batch.Ref][]T
@@ -34,8 +33,8 @@ type arrival struct {
 	bytes int
 }
 
-func newRecent[T any](l loop.Loop, limit int, life time.Duration) *recent[T] {
-	return &recent[T]{loop: l, limit: limit, life: life, lists: map[batch.Ref][]T{}}
+func newRecent[T any](l loop.Loop, limit int) *recent[T] {
+	return &recent[T]{loop: l, limit: limit, lists: map[batch.Ref][]T{}}
 }
 
 func (r *recent[T]) get(ref batch.Ref) []T {
@@ -54,10 +53,17 @@ func (r *recent[T]) add(ref batch.Ref, list []T, bytes int) {
 	r.expire()
 }
 
+// forget frees a list early. Its bytes count until they would have expired.
+func (r *recent[T]) forget(ref batch.Ref) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.lists, ref)
+}
+
 func (r *recent[T]) expire() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for now := r.loop.Now(); len(r.order) > 0 && (r.bytes > r.limit || now.Sub(r.order[0].at) >= r.life); r.order = r.order[1:] {
+	for now := r.loop.Now(); len(r.order) > 0 && (r.bytes > r.limit || now.Sub(r.order[0].at) >= recentFor); r.order = r.order[1:] {
 		r.bytes -= r.order[0].bytes
 		delete(r.lists, r.order[0].ref)
 	}

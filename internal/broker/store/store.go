@@ -71,13 +71,13 @@ type Store struct {
 // Start answers relays, siblings and the voter, and keeps a connection to the voter.
 func Start(cfg Config) *Store {
 	s := &Store{cfg: cfg, process: cfg.Loop.Rand().Uint64(), keepers: map[wire.StreamID]*storelink.Caller{}}
-	s.recent, s.pushed = newRecent[byte](cfg.Loop, maxRecentBytes, recentFor), newRecent[pushedEvent](cfg.Loop, maxPushedBytes, pushedFor)
+	s.recent, s.pushed = newRecent[byte](cfg.Loop, maxRecentBytes), newRecent[pushedEvent](cfg.Loop, maxPushedBytes)
 	s.pusher = &pusher{loop: cfg.Loop, routes: map[lane.ID][]*expectant{}}
 	s.passer = pass.NewPasser(pass.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self, Ahead: s.writeAhead})
 	s.writer = keep.NewWriter(cfg.Loop, cfg.Disk, cfg.Trust.Cluster().Size(), cfg.Log, cfg.Fatal)
 	s.siblings = &siblings{cfg: &s.cfg, changed: s.review, pushed: s.takePushed}
 	s.peers, s.history = pull.Join(pull.Config{Loop: cfg.Loop, Network: cfg.Network, Trust: cfg.Trust, Self: cfg.Self}, s.supply)
-	s.pulled = newRecent[*batch.Bundle](cfg.Loop, maxRecentBytes, recentFor)
+	s.pulled = newRecent[*batch.Bundle](cfg.Loop, maxRecentBytes)
 	s.serveCalls()
 	s.link = transport.KeepBroker(cfg.Loop, cfg.Network, storelink.ControlChannel, cfg.Trust, cfg.Self, pass.Siblings(cfg.Trust, cfg.Self, s.join))
 	s.warned = cfg.Loop.Now()

@@ -42,6 +42,13 @@ func (g *gatherer) take(b *block, arrived time.Time) (step func()) {
 		}
 	}
 	whole, late := partWhole(b.wanted)
+	if len(late) == 0 { // or else a sibling may leave out of its answer what has come meanwhile
+		for _, w := range whole {
+			for i := range w.rows {
+				g.stores.Forget(&w.rows[i].Part)
+			}
+		}
+	}
 	var damaged []feed.Growth
 	b.Runs, b.Bytes, damaged = check(whole)
 	b.Unread = append(b.Unread, damaged...)

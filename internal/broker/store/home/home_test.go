@@ -41,6 +41,9 @@ func TestEventsThatCameAheadOfTheirBlockAreNotAskedFor(t *testing.T) {
 	if a, b := r.homes[0], r.homes[1]; a.live+a.bulk > 0 || len(a.expected) != 2 || len(b.expected) > 0 {
 		t.Errorf("the owner's home asked for %d events and expects %v, and the reader's %v", a.live+a.bulk, a.expected, b.expected)
 	}
+	if n := r.homes[0].forgotten; n != 3 {
+		t.Errorf("the home let go of %d of the 3 events that were pushed", n)
+	}
 	r.dial(w, r.homes[1], 0)
 	r.log.Execute(nil)
 	r.RunFor(wait)

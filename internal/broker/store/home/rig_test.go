@@ -61,6 +61,7 @@ type store struct {
 	*home.Home
 	*simhost.Process
 	live, bulk int
+	forgotten  int
 	expected   []lane.ID
 	frames     int64 // bytes that siblings have pushed
 }
@@ -163,6 +164,8 @@ type live struct {
 }
 
 func (lv live) Expect(lanes []lane.ID) { lv.store.expected = lanes }
+
+func (lv live) Forget(*payloads.Part) { lv.store.forgotten++ }
 
 func (lv live) Pushed() int64 { return lv.store.frames }
 
