@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -25,19 +26,24 @@ const (
 	healLimit  = 45 * time.Second
 )
 
-// site is four sound brokers, their clients and the hardware that they all run on.
+// site is a cluster, its clients and the hardware that they all run on.
 type site struct {
+	characters         []character // of the members, if not four sound ones
+	lies               []string    // that the liars tell, once a case lets them
+	stores, relays     int         // of each member
 	lanes              uint32
 	producers, workers int
 	eventBytes         int
 	roundTrip          time.Duration
+	// betweenMembers is added to the round trip, so that only a member's own machines are close.
+	betweenMembers time.Duration
 	// lateAfter is the longest that an event takes, from its offer to its handler, while all is normal.
 	lateAfter time.Duration
 
 	slower      time.Duration // than a server's cores
 	heavier     time.Duration // how many bytes each byte costs a core as much as, if not one
 	sharedCores int           // for all processes together
-	brokerCores int           // for each broker, while clients have no limit
+	brokerCores int           // for each broker and store, while clients have no limit
 	brokerLink  int           // bytes a second
 }
 
@@ -52,7 +58,7 @@ type load struct {
 	offered [][]time.Duration // by outbox and row
 	total   int
 	groups  []*consumers
-	// lanesLost counts the lanes that were taken from workers, all of which are healthy.
+	// lanesLost counts the lanes that were taken from healthy workers.
 	lanesLost int
 	// backlogAt is when a producer last had a late event that was not yet appended.
 	backlogAt time.Duration
@@ -61,15 +67,19 @@ type load struct {
 // consumers is one group's workers.
 type consumers struct {
 	name    string
+	workers []*node
 	next    []uint64 // by lane
 	handled []handling
 	granted []time.Duration // when each lane first was, or zero
+	// harmedTo is when a healthy worker last got each lane from a rogue, and never while a rogue has it.
+	harmedTo []time.Duration
 }
 
 // handling is the first time that a group's handler got an event.
 type handling struct {
 	at, delay time.Duration
 	lane      uint32
+	harmed    bool // by a rogue, which had the lane while the event waited
 }
 
 // playLoad starts a site, runs a case on it, and then makes all the checks of a seed.
@@ -87,29 +97,41 @@ func playLoad(seed uint64, log io.Writer, s site, script func(*load)) Result {
 
 func (l *load) build() {
 	r := l.run
+	if l.characters == nil {
+		l.characters = slices.Repeat([]character{sound}, 4)
+	}
+	members := len(l.characters)
 	r.plan = plan{
-		rules: identity.NewestRules, characters: slices.Repeat([]character{sound}, 4), storm: time.Hour,
+		rules: identity.NewestRules, characters: l.characters, lies: l.site.lies, honestFor: time.Hour, storm: time.Hour,
 		latency: simhost.Delay{Min: l.roundTrip / 2, Max: l.roundTrip/2 + 200*time.Microsecond}, scheduling: r.Scheduling, work: r.Work,
 		syncTime: time.Millisecond, lanes: l.lanes, retention: ampleRetention, rowsAtOnce: 1, sizeBits: 1,
 	}
 	r.upgrade, r.registers = &upgrade{run: r, done: true}, &registers{run: r}
-	r.buildServers(identitytest.New(4, 0, func(c *wire.Cluster) {
+	r.buildServers(identitytest.New(members, 0, func(c *wire.Cluster) {
 		c.Topics[0].Lanes, c.Settings.CheckpointBytes = l.lanes, 16<<20
 		c.Groups = append(c.Groups, &wire.Group{Name: secondGroup, Topic: c.Groups[0].Topic, Members: c.Groups[0].Members})
-	}))
+	}, identitytest.Stores(slices.Repeat([]int{l.stores}, members)...)))
+	for m := range members {
+		r.RoundTrips = append(r.RoundTrips, slices.Repeat([]time.Duration{l.betweenMembers}, members))
+		r.RoundTrips[m][m] = 0
+	}
 	costs := simhost.ServerCosts(l.slower)
 	costs.ReadKiB *= max(l.heavier, 1)
 	costs.SentKiB *= max(l.heavier, 1)
 	if l.sharedCores > 0 {
 		l.shared = &simhost.Cores{Count: l.sharedCores, Costs: costs}
 	}
-	for _, b := range r.brokers {
+	for _, b := range r.servers() {
+		b.Site = int(b.of.id)
 		if b.Cores = l.shared; l.brokerCores > 0 {
 			b.Cores = &simhost.Cores{Count: l.brokerCores, Costs: costs}
 		}
 		if l.brokerLink > 0 {
 			b.Link = &simhost.Link{BytesPerSecond: l.brokerLink}
 		}
+	}
+	for i := range l.relays * members {
+		l.addClient(relayAddress(i), i, identity.Relay, startRelay)
 	}
 	r.addObserver()
 	l.pass(time.Second)
@@ -127,31 +149,49 @@ func (l *load) build() {
 // addClient deals clients out to the members in turn.
 func (l *load) addClient(name string, index int, roles identity.Roles, program func(*node, *client.Client)) {
 	l.addClientAs(name, l.keys.Credential(wire.MemberID(index%len(l.brokers)), roles), program)
-	l.clients[len(l.clients)-1].Cores = l.shared
+	n := l.clients[len(l.clients)-1]
+	n.Cores, n.Site = l.shared, index%len(l.brokers)
 }
 
 func (l *load) addGroup(name string, workers int) *consumers {
-	g := &consumers{name: name, next: make([]uint64, l.lanes), granted: make([]time.Duration, l.lanes)}
+	g := &consumers{name: name, next: make([]uint64, l.lanes), granted: make([]time.Duration, l.lanes), harmedTo: make([]time.Duration, l.lanes)}
 	l.groups = append(l.groups, g)
+	honest := slices.DeleteFunc(slices.Clone(l.brokers), func(b *brokerNode) bool { return b.character == lying })
 	for i := range workers {
-		l.addClient(fmt.Sprint(name, "-", i), i, identity.Worker, func(n *node, c *client.Client) { l.work(g, n, c) })
+		l.addWorker(g, honest[i%len(honest)].id, 0)
 	}
 	return g
 }
 
-func (l *load) work(g *consumers, n *node, c *client.Client) {
+// addWorker adds a healthy worker, or else a rogue that takes so long for each event.
+func (l *load) addWorker(g *consumers, member wire.MemberID, dawdle time.Duration) {
+	l.addClient(fmt.Sprint(g.name, "-", len(g.workers)), int(member), identity.Worker, func(n *node, c *client.Client) { l.work(g, n, c, dawdle) })
+	g.workers = append(g.workers, l.clients[len(l.clients)-1])
+}
+
+func (l *load) work(g *consumers, n *node, c *client.Client, dawdle time.Duration) {
 	observer := worker.Observer{
-		Granted: func(got *worker.Lane) { g.granted[got.Number] = cmp.Or(g.granted[got.Number], l.Elapsed()) },
+		Granted: func(got *worker.Lane) {
+			g.granted[got.Number] = cmp.Or(g.granted[got.Number], l.Elapsed())
+			if g.harmedTo[got.Number] = min(g.harmedTo[got.Number], l.Elapsed()); dawdle > 0 {
+				g.harmedTo[got.Number] = math.MaxInt64
+			}
+		},
 		Lost: func(lost *worker.Lane, cause wire.Cause) {
-			if cause != wire.Cause_CAUSE_BALANCE {
+			if dawdle == 0 && cause != wire.Cause_CAUSE_BALANCE && cause != wire.Cause_CAUSE_LEAVE {
 				n.process.Log.Warn("lost", "lane", lost.Number, "cause", cause)
 				l.lanesLost++
 			}
 		},
-		Stopped: func(err error) { l.violate(StaysUp, "%s stopped: %v", n.Address, err) },
+		Stopped: func(err error) {
+			if err != nil {
+				l.violate(StaysUp, "%s stopped: %v", n.Address, err)
+			}
+			n.kill()
+		},
 	}
 	tenures := map[check.Owner]*check.Tenure{}
-	worker.Run(worker.Config{Client: c, Group: g.name, Name: n.Address, Observer: observer}, 500, func(call worker.Call, done func(error)) func(wire.Cause) {
+	handle := func(call worker.Call, done func(error)) func(wire.Cause) {
 		owner := ownerOf(call.Lane, call.Epoch, call.Worker)
 		if owner.Group = g.name; tenures[owner] == nil {
 			tenures[owner] = l.history.Tenure(owner)
@@ -162,12 +202,22 @@ func (l *load) work(g *consumers, n *node, c *client.Client) {
 				key, _ := e.Event.KeyValue()
 				id := parseRowID(key)
 				g.next[call.Lane]++
-				g.handled = append(g.handled, handling{l.Elapsed(), l.Elapsed() - l.offered[id.outbox][id.row], call.Lane})
+				due := l.offered[id.outbox][id.row]
+				g.handled = append(g.handled, handling{l.Elapsed(), l.Elapsed() - due, call.Lane, due < g.harmedTo[call.Lane]})
 			}
 		}
-		c.Loop.Post(func() { done(nil) })
+		if dawdle > 0 {
+			c.Loop.After(dawdle, func() { done(nil) })
+		} else {
+			c.Loop.Post(func() { done(nil) })
+		}
 		return nil
-	})
+	}
+	batch := 500
+	if dawdle > 0 {
+		batch = 1
+	}
+	n.leave = worker.Run(worker.Config{Client: c, Group: g.name, Name: n.Address, Observer: observer}, batch, handle).Leave
 }
 
 func (l *load) offer() {
@@ -194,7 +244,10 @@ func (l *load) behind() (events int) {
 	return events
 }
 
-func (l *load) pass(d time.Duration) { l.runUntil(d, func() bool { return false }) }
+func (l *load) pass(d time.Duration) {
+	l.events = 0 // they bound a run that spins, and a long case has more
+	l.runUntil(d, func() bool { return false })
+}
 
 // phase is what the cluster and its first group did over some time. Rates are for a second.
 type phase struct {
@@ -208,17 +261,21 @@ func (l *load) phase(rate int, lasts time.Duration) phase {
 	handled, requests, height := len(g.handled), len(w.executed), w.height
 	l.rate = rate
 	l.pass(lasts)
-	delays := []time.Duration{0}
-	for _, h := range g.handled[handled:] {
-		delays = append(delays, h.delay)
-	}
-	slices.Sort(delays)
 	p := phase{
 		events: float64(len(g.handled)-handled) / lasts.Seconds(), requests: float64(len(w.executed)-requests) / lasts.Seconds(),
-		blocks: float64(w.height-height) / lasts.Seconds(), p99: delays[len(delays)*99/100],
+		blocks: float64(w.height-height) / lasts.Seconds(), p99: p99(g.handled[handled:]),
 	}
 	l.log.Warn("phase", "offered", rate, "lasted", lasts, "did", fmt.Sprintf("%+v", p), "behind", l.behind(), "lost", l.lanesLost)
 	return p
+}
+
+func p99(handled []handling) time.Duration {
+	delays := []time.Duration{0}
+	for _, h := range handled {
+		delays = append(delays, h.delay)
+	}
+	slices.Sort(delays)
+	return delays[len(delays)*99/100]
 }
 
 // heal offers a rate until all has been normal for a while, or healLimit has passed.

@@ -85,8 +85,10 @@ func (r *run) accuse(broker wire.MemberID) {
 	}
 }
 
-func (r *run) addRelay(i int) {
-	r.addClient(fmt.Sprintf("relay-%d:7400", i), identity.Relay, func(n *node, c *client.Client) {
-		relay.Start(relay.Config{Client: c, Advertise: n.Address, Log: n.process.Log})
-	})
+func (r *run) addRelay(i int) { r.addClient(relayAddress(i), identity.Relay, startRelay) }
+
+func relayAddress(i int) string { return fmt.Sprintf("relay-%d:7400", i) }
+
+func startRelay(n *node, c *client.Client) {
+	relay.Start(relay.Config{Client: c, Advertise: n.Address, Log: n.process.Log})
 }

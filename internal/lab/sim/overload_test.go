@@ -36,7 +36,7 @@ type overload struct {
 	script func(l *load, rate int) []figure
 	rate   int
 	site   site
-	// unmet leaves it to the benchmark, since the product misses one of its goals.
+	// unmet leaves it to the benchmark, since the product misses one of its goals or it takes minutes.
 	unmet bool
 }
 
@@ -66,6 +66,9 @@ var overloads = []overload{
 			slower: 40, brokerCores: 2, brokerLink: 2 << 20,
 		},
 	},
+	// For each event, a store takes in 0.7 of its bytes. So its link can carry four times this rate, and twice the next.
+	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), unmet: true},
+	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), unmet: true},
 }
 
 // measure plays one seed, logs its figures, and fails for a broken promise.
