@@ -17,9 +17,13 @@ def report(error, message):
 
 
 topic, *settings = sys.argv[1:]
-producer = Producer({"log_level": 2, **dict(setting.split("=") for setting in settings)})
+settings = dict(setting.split("=") for setting in settings)
+producer = Producer({"log_level": 2, **settings})
+room = int(settings.get("queue.buffering.max.messages", sys.maxsize))
 for line in sys.stdin:
     payment = json.loads(line)
+    while len(producer) >= room:
+        producer.poll(0.1)
     producer.produce(topic, payment["Value"], payment["Key"] or None, on_delivery=report)
     producer.poll(0)
 producer.flush()
