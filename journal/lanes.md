@@ -100,7 +100,9 @@ An unheard worker stays in the assignor's problem, last among the takers. Leavin
 For the same reason, what it releases comes back to it, and what is on its way to it arrives. At first such a lane went elsewhere. But a worker that was heard just long enough to draw its share
 then made 108 moves in 30 s with no join, and now makes 9. A ceiling rises only as far as the members that are heard need. My first try at that left out the lanes of their own unheard workers, and a property test found a lane with no room.
 
-The price is a second move for some lanes when a starved worker is heard again. Descriptions show who is unheard, so that the audit and the lab can allow for that.
+The price is a second move for some lanes when a starved worker is heard again. Descriptions show who is unheard, so that the audit and the lab can allow for that, and for no more than the lanes that were freed meanwhile.
+
+The list was first a repeated number. Running 368 blocks with later fields through this build and the second release showed one difference: a torn list made the block invalid only here. It is now bytes, and all 368 agree.
 
 ### The lease
 
