@@ -290,8 +290,18 @@ Any admin could hand that one out after the other had taken effect. Brokers then
 | Withdraw the plan's checkpoints when that block comes | Built first, and dropped. A download that has begun goes on, and its only holder chooses when it ends |
 | Compare the checkpoint's term with the broker's own just before installing it | Chosen. It covers every way in which a checkpoint can come |
 
-A broker that has not yet decided a new block still follows whichever plan is later. So two signed plans can still give up the first new block, if its voters jump before they hear that it is decided.
-That needs a plan that has given up blocks already, which is outside the promise.
+That left the first new block open. One broker saw it decided, and the two others that had voted for it took the later plan's checkpoint and went on to block 2,243 of the old history.
+I had thought this outside the promise, since the first plan had given up blocks. But the block that it loses was decided after the recovery.
+
+| Option | Result |
+|---|---|
+| A broker that has acted on a plan takes no checkpoint of earlier terms | Not built. A second plan could then never fetch from a holder that came back, and a broker that alone took a plan could not catch up |
+| It takes none once it has locked a block in the new terms, or has been shown the votes for one | Chosen. A decided block has f+1 honest lockers, so the old history gets no quorum. The same rule already held for single blocks |
+
+The check runs on agreement's loop, and a broker in a recovery that passes it takes no more votes at its height, or it could lock a block while the checkpoint is being written.
+
+Brokers without the lock may still jump, and are then like any that was left out. Those did not always stop, as the manual said: they compared the first new block with their own, which a jump or a trimmed vote log leaves them without.
+Now one that is two or more blocks past it in the old terms stops too. Nearer than that it may hold the same blocks, so only its differing roots stop it.
 
 ## Clients that outlive a loss
 

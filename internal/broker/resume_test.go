@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,11 +9,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/broker"
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/client/survey"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/recovery"
 )
@@ -213,6 +217,23 @@ func TestEmptyDisksTakeAnOlderCheckpointIfNothingProvesTheNewest(t *testing.T) {
 	l.expectRecovered(1, 0, 2)
 }
 
+type unstoppable struct{ loop.Loop }
+
+func (unstoppable) Stop() {}
+
+// loseAllButOne leaves broker 3 alone with a history whose first blocks are gone. Like a liar, it goes on where it should stop.
+func loseAllButOne(t *testing.T, stopped *error) *loaded {
+	l := startLoaded(t, 4, keepAll())
+	l.Nodes[3].Kill()
+	l.Restart(3, func(c *broker.Config) { c.Loop, c.Fatal = unstoppable{c.Loop}, func(err error) { *stopped = err } })
+	for l.status(3).Checkpoint < 2200 {
+		l.appendMany(20, 1)
+	}
+	l.RunFor(time.Second)
+	l.wipe(0, 1, 2)
+	return l
+}
+
 // Broker 3 stands for a liar that alone holds the old history. The admins sign one plan with it and one
 // without. The one without takes effect, and any admin can then hand out the other.
 func TestAnotherSignedPlanCannotBringBackAHistoryThatWasGivenUp(t *testing.T) {
@@ -225,12 +246,8 @@ func TestAnotherSignedPlanCannotBringBackAHistoryThatWasGivenUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l := startLoaded(t, 4, keepAll())
-			for l.status(3).Checkpoint < 2200 { // until the first blocks are gone
-				l.appendMany(20, 1)
-			}
-			l.RunFor(time.Second)
-			l.wipe(0, 1, 2)
+			var stopped error
+			l := loseAllButOne(t, &stopped)
 			with := l.plan(3)
 			l.RunFor(2 * time.Second)
 			without := l.plan(3, 3)
@@ -253,6 +270,9 @@ func TestAnotherSignedPlanCannotBringBackAHistoryThatWasGivenUp(t *testing.T) {
 					t.Errorf("broker %d gave the refusal %v, and has executed block %d", id, refusal, s.Executed)
 				}
 			}
+			if !errors.Is(stopped, order.ErrGivenUp) {
+				t.Errorf("the holder of the old history stopped with %v", stopped)
+			}
 		})
 	}
 }
@@ -271,4 +291,27 @@ func TestAPlanCountsNoBrokerAsCompleteWhoseStoresLostTheLatestEvents(t *testing.
 	if plan := l.plan(0); len(plan.Executed()) == 0 || len(plan.Complete()) > 0 {
 		t.Errorf("every copy is lost, yet of %v that executed the last block, %v have all events", plan.Executed(), plan.Complete())
 	}
+}
+
+// As above, but the later plan comes when brokers 1 and 2 have voted for the first new block, and only broker 0 has seen it decided.
+func TestALaterPlanCannotGiveUpTheFirstBlockOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	l := loseAllButOne(t, new(error))
+	without := l.plan(3, 3)
+	l.RunFor(2 * time.Second)
+	with := l.plan(3)
+	l.Nodes[0].Machine.SyncTime = 20 * time.Millisecond
+	l.apply(without)
+	l.Await("broker 0 decides", 20*time.Second, func() bool { return l.status(0).Height > 0 })
+	l.Partition(l.Nodes[0].Machine)
+	l.apply(with)
+	l.RunFor(5 * time.Second)
+	for id := 1; id < 3; id++ {
+		if height := l.status(id).Height; height > 0 {
+			t.Fatalf("broker %d went on to block %d, without the one that it helped to decide", id, height)
+		}
+	}
+	l.Nodes[3].Kill()
+	l.Heal()
+	l.Await("the new history goes on", 20*time.Second, func() bool { return l.status(1).Executed > 2 && l.status(2).Executed > 2 })
 }

@@ -100,6 +100,12 @@ func (c *Core) Concede(m *Message) bool {
 	return true
 }
 
+// BoundPast reports whether this height may have been decided a recovery later than a term,
+// so that the core must not jump to a block of that term.
+func (c *Core) BoundPast(term uint64) bool {
+	return term < c.least || c.lock != nil && Supersedes(c.lock.Certificate.Term, term)
+}
+
 // DropFloor undoes a Resume that the others did not join. The broker must have forgotten no vote at this height or above.
 func (c *Core) DropFloor() { c.floor = 0 }
 

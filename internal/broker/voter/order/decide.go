@@ -259,7 +259,7 @@ func (o *Order) enterHeight() {
 	}
 	o.pool.Prune(o.state)
 	o.restoreVotes()
-	o.noteTerm()
+	o.history.follow(o.state)
 	o.followSeams()
 	o.checkDue()
 	o.renewReport()

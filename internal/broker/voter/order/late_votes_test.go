@@ -185,7 +185,7 @@ func (c *cluster) refusal(b *broker, s *wire.RecoveryStatement) (refusal error) 
 
 func TestAWaitingPlanIsDroppedOnceAnotherRecoveryGivesUpItsBlocks(t *testing.T) {
 	t.Parallel()
-	c, s := giveUpBlocks(t)
+	c, s := giveUpBlocks(t, agree.Accept)
 	// As if a liar had shown the author later blocks of the old history, and no broker.
 	other := proto.CloneOf(s)
 	other.Height, other.Term, other.Lock = s.Height+1000, s.Term+agree.RecoveryGap, nil

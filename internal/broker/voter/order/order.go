@@ -3,7 +3,7 @@
 // watches the leader, and catches up and rejoins after a start.
 //
 // The caller owns checkpoints: it starts Order from the latest, calls Flush before it
-// writes one and Trim when one is stable, and answers Behind with Install. Callbacks run
+// writes one and Trim when one is stable, and answers Behind with Admit and Install. Callbacks run
 // on Order's loop.
 package order
 
@@ -78,6 +78,7 @@ type Order struct {
 	rejoin     rejoin
 	voiding    voiding
 	proven     proven
+	history    history
 	milestones milestones
 	seams      []seam // that it has crossed in this run
 

@@ -3,7 +3,6 @@ package order
 import (
 	"sync"
 
-	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 )
 
@@ -12,27 +11,6 @@ type proven struct {
 	mu         sync.Mutex
 	checkpoint control.Checkpoint // the highest that f+1 reports in one block name
 	recovered  uint64             // the height of the last seam
-	// term is that of the last block, and since is the first height known to be of the same recovery.
-	term, since uint64
-}
-
-func (o *Order) noteTerm() {
-	p := &o.proven
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if agree.Supersedes(o.state.Term(), p.term) {
-		p.since = o.state.Height()
-	}
-	p.term = o.state.Term()
-}
-
-// GaveUp reports whether the block of a height and term is of a history that this broker's own has replaced.
-// Its checkpoints still prove themselves, and a second signed plan may name them.
-func (o *Order) GaveUp(height, term uint64) bool {
-	p := &o.proven
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return height >= p.since && agree.Supersedes(p.term, term)
 }
 
 func (o *Order) noteProven(block *control.Block) {

@@ -74,7 +74,7 @@ func (o *Order) Resume(r Resumption, done func(error)) {
 			done(errors.New("the plan was signed with an earlier release, whose recovery can fork the log: upgrade tallylog, and make a new plan"))
 		case o.hasLaterPlan(r): // anyone can replay an earlier one
 			done(errors.New("the broker has taken a later plan"))
-		case !o.hasPassed(r) && o.GaveUp(r.GetHeight(), r.lastTerm()):
+		case !o.hasPassed(r) && o.history.gaveUp(r.GetHeight(), r.lastTerm()):
 			done(errors.New("another recovery has given up the plan's blocks"))
 		case !o.hasPassed(r):
 			o.rejoin.resumption = &r
@@ -122,7 +122,7 @@ func (o *Order) tendResumption() {
 	r := o.rejoin.resumption
 	switch {
 	case r == nil:
-	case o.hasPassed(*r) || o.GaveUp(r.GetHeight(), r.lastTerm()):
+	case o.hasPassed(*r) || o.history.gaveUp(r.GetHeight(), r.lastTerm()):
 		o.rejoin.resumption = nil
 	case o.state.Height() == r.GetHeight() && o.height() >= o.rejoin.past.reached:
 		o.rejoin.resumption = nil

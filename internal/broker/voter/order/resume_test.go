@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -147,7 +148,7 @@ func TestRecoveryNeedsNoBlockFromTheBrokerThatShowedIt(t *testing.T) {
 }
 
 // giveUpBlocks has brokers 5 and 6 decide blocks with 0 to 2, which then lose their disks. The other five recover without them.
-func giveUpBlocks(t *testing.T) (*cluster, *wire.RecoveryStatement) {
+func giveUpBlocks(t *testing.T, withheld wire.Vote_Kind) (*cluster, *wire.RecoveryStatement) {
 	c := running(t, 7, 1)
 	c.Partition(c.brokers[3].Machine, c.brokers[4].Machine)
 	c.RunFor(300 * time.Millisecond)
@@ -160,7 +161,7 @@ func giveUpBlocks(t *testing.T) (*cluster, *wire.RecoveryStatement) {
 	c.Heal()
 	c.start(c.brokers[:3]...)
 	c.RunFor(3 * time.Second)
-	c.withhold(func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Kind == agree.Accept })
+	c.withhold(func(_, _ wire.MemberID, claim agree.Claim) bool { return claim.Kind == withheld })
 	s := c.recover(c.brokers[:5]...)
 	if int(s.Height)+5 > len(c.chain) {
 		t.Fatalf("the plan gives up only the blocks from %d to %d", s.Height, len(c.chain))
@@ -171,7 +172,7 @@ func giveUpBlocks(t *testing.T) (*cluster, *wire.RecoveryStatement) {
 
 func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
 	t.Parallel()
-	c, s := giveUpBlocks(t)
+	c, s := giveUpBlocks(t, agree.Accept)
 	liars, honest := c.brokers[5:], c.brokers[:5]
 	c.start(liars...) // which show their blocks before any new one is decided
 	c.RunFor(2 * time.Second)
@@ -189,7 +190,7 @@ func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
 
 func TestABrokerThatHoldsGivenUpBlocksStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
-	c, s := giveUpBlocks(t)
+	c, s := giveUpBlocks(t, agree.Accept)
 	late := c.brokers[5]
 	late.checkpoint = late.height
 	state := c.stateAt(late.height)
@@ -221,7 +222,7 @@ func TestBrokersRememberARecoveryAcrossRestarts(t *testing.T) {
 
 // missRecovery starts an empty broker, beside a liar, once the others have recovered and then done something.
 func missRecovery(t *testing.T, meanwhile func(*cluster)) {
-	c, s := giveUpBlocks(t)
+	c, s := giveUpBlocks(t, agree.Accept)
 	liar, late := c.brokers[5], c.brokers[6]
 	folder, err := datadir.OpenView(liar.Disk.Mount())
 	c.must(err)
@@ -280,4 +281,41 @@ func TestRecoveryProvesALastBlockThatReplacedAKey(t *testing.T) {
 		t.Fatalf("the plan names height %d, not %d", s.Height, last)
 	}
 	c.awaitProgress(5*time.Second, heard...)
+}
+
+func (c *cluster) admits(b *broker, state *control.State) (admitted bool) {
+	b.order.Admit(state, func(ok bool) { admitted = ok })
+	c.RunFor(time.Millisecond)
+	return admitted
+}
+
+func TestABrokerThatIsAboutToJumpToTheOldHistoryHelpsToDecideNoNewBlock(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t, agree.Write)
+	if !c.admits(c.brokers[1], c.stateAt(uint64(len(c.chain)))) {
+		t.Fatal("a broker that has locked no new block refused the checkpoint")
+	}
+	c.chain, c.edit = c.chain[:s.Height], nil
+	if c.RunFor(10 * time.Second); len(c.chain) > int(s.Height) {
+		t.Error("the five decided a block")
+	}
+}
+
+func TestABrokerThatIsShownTheFirstNewBlocksVotesDoesNotJumpToTheOldHistory(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t, agree.Accept)
+	old, late := c.stateAt(uint64(len(c.chain))), c.brokers[6]
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(5*time.Second, c.brokers[:5]...)
+	c.edit = func(_, _ wire.MemberID, frame *wire.OrderFrame) {
+		if answer := frame.GetDecisions(); answer != nil {
+			answer.Decisions = nil
+		}
+	}
+	late.Disk.Wipe()
+	late.checkpoint = s.Height
+	c.start(late)
+	if c.RunFor(time.Second); c.admits(late, old) || !c.admits(late, c.stateAt(uint64(len(c.chain)))) {
+		t.Error("it did not choose the checkpoint of the new history")
+	}
 }

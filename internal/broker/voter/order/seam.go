@@ -125,8 +125,10 @@ func (o *Order) followSeam(s seam) {
 		o.core.IgnoreBefore(s.Term - agree.RecoveryGap/2)
 		return
 	}
+	// A broker that has jumped or trimmed has no block to compare. But a recovery keeps at most two of the old terms.
+	farPast := o.state.Height() > s.Height+1
 	o.readDecision(s.Height, func(own *wire.Agreement) {
-		if claim, err := agree.Peek(own); err == nil && claim.Block != s.Block && agree.Supersedes(s.Term, claim.Term) {
+		if claim, err := agree.Peek(own); err != nil && farPast || err == nil && claim.Block != s.Block && agree.Supersedes(s.Term, claim.Term) {
 			o.cfg.Fatal(fmt.Errorf("%w, from height %d on: move it aside, since tallylog recover export can read their events there, "+
 				"and start the broker on an empty one", ErrGivenUp, s.Height))
 		}
