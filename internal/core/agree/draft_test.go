@@ -76,3 +76,24 @@ func TestALeaderThatSignsTwoDraftsIsExposed(t *testing.T) {
 		t.Errorf("it was exposed by %v", exposers)
 	}
 }
+
+func TestAStrayWriteDrawsTheLeadersOnlyToItsSenderAndOnce(t *testing.T) {
+	w := four(t)
+	n := w.nodes[1]
+	w.liars = []wire.MemberID{3}
+	w.deliver(n, w.proposal(newBlock(1, 0, "A")))
+	var shownTo []wire.MemberID
+	w.observe = func(_ *node, out Output) {
+		for _, s := range out.Sends {
+			if s.Message.Vote.Voter() == 0 {
+				shownTo = append(shownTo, s.To)
+			}
+		}
+	}
+	for _, v := range w.votes(about(Write, 0, newBlock(1, 0, "B")), 3, 3) {
+		w.deliver(n, &Message{Vote: v})
+	}
+	if !slices.Equal(shownTo, w.liars) {
+		t.Errorf("the leader's WRITE was passed on to %v", shownTo)
+	}
+}

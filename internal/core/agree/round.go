@@ -90,7 +90,7 @@ func (c *Core) exposeLeader() {
 			continue
 		}
 		if m.LeaderSignature == nil {
-			c.show(leader.Vote)
+			c.show(leader, m.Vote.Voter())
 			continue
 		}
 		cited := &wire.Signed{Broker: uint32(c.Leader()), Body: m.Vote.Signed.Body, Signature: m.LeaderSignature}
@@ -101,11 +101,11 @@ func (c *Core) exposeLeader() {
 	}
 }
 
-// show passes the leader's WRITE on, once.
-func (c *Core) show(v *Vote) {
-	if c.shown != v && !c.leads() {
-		c.shown = v
-		c.broadcast(&Message{Vote: v})
+// show passes the leader's WRITE on to a broker, once.
+func (c *Core) show(write *Message, to wire.MemberID) {
+	if c.shown[to] != write && !c.leads() {
+		c.shown[to] = write
+		c.out.Sends = append(c.out.Sends, Send{To: to, Message: &Message{Vote: write.Vote}})
 	}
 }
 
