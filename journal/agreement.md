@@ -265,7 +265,7 @@ So the block goes at once, unsigned, and the leader's signed WRITE follows its s
 
 Three things depended on the old order:
 
-- **Evidence.** A follower's WRITE cited the leader's signature, which exposed a leader that signed two blocks. It now has none to cite. So a follower that sees a WRITE for another block passes the leader's WRITE on, once a round.
+- **Evidence.** A follower's WRITE cited the leader's signature, which exposed a leader that signed two blocks. It now has none to cite. So a follower that sees a WRITE for another block passes the leader's WRITE to that voter, once a round.
   My first test of this failed, because the brokers that held the other signature had locked, and no longer read WRITEs. They now read the leader's.
 - **A leader with a stuck disk** went on leading by drafts alone, with a longest stall of 11 ms, and would have until 16 MiB were unsynced. An old test caught that. A draft now goes only as its own sync begins.
 - **A leader's own proposal was its only possible parent.** One that forgets a draft in a crash may propose again, and go ahead on that, while the draft is decided. Its WRITE may then be of an invalid block, which no quorum lacks an honest follower to refuse.
@@ -304,8 +304,9 @@ Someone who wrote none of it went through crashes, old disks, liars and members 
   Bundles waited 56 ms, and nobody complained. A report now goes at once when a whole block has gone by without one, and they wait 7 ms.
 - **Any peer's block was free once a height,** which was meant for the leader's. A follower had 201 MiB read in two seconds that way, and now 78.
 - **Half of a vote log's largest file was not always whole pages.** On a small, full disk, making that file failed with an error that stops the broker.
-
-Two costs stay. A liar's WRITE for another block makes every follower pass the leader's WRITE on, once a height. And a peer pays for a block by its size, not for the signatures in it, so it can use up to a core where its allowance is 0.4.
+- **A liar's WRITE for another block made every follower pass the leader's WRITE to all,** once a height. Only that WRITE's voter can hold the other signature, so it now goes to that voter alone.
+- **A peer paid for a block by its size, and for no commit's vouchers.** It had 30,000 signatures checked where its allowance was 15,000. It now pays for each that the broker did not remember.
+  To charge for all in a block would be simpler, but honest peers repeat a locked block in each CHANGE.
 
 ### The ceiling
 

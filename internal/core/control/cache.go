@@ -14,24 +14,31 @@ const (
 )
 
 // Cache remembers recent reports and requests, so that a broker checks each signature
-// once and not again in a block. It is safe for concurrent use. Its zero value is
-// ready, and a nil one remembers nothing.
+// once and not again in a block. It is safe for concurrent use. Its zero value is ready.
 type Cache struct {
 	reports  recent[Report]
 	requests recent[identity.Request]
 }
 
-// OpenReport is like the package's OpenReport.
-func (k *Cache) OpenReport(c *identity.Cluster, signed *wire.Signed) (*Report, error) {
-	if k == nil {
-		return OpenReport(c, signed)
+// Opener opens reports, requests and blocks through a Cache, which may be nil.
+type Opener struct {
+	Cache *Cache
+	// Checks counts the signatures that were not remembered, good or bad, for their sender to pay.
+	Checks int
+}
+
+// Report is like OpenReport.
+func (o *Opener) Report(c *identity.Cluster, signed *wire.Signed) (*Report, error) {
+	k := o.Cache
+	if k != nil {
+		r := k.reports.get(signed.GetSignature())
+		if r != nil && r.Signed.GetBroker() == signed.GetBroker() && bytes.Equal(r.Signed.GetBody(), signed.GetBody()) && r.current(c) {
+			return r, nil
+		}
 	}
-	r := k.reports.get(signed.GetSignature())
-	if r != nil && r.Signed.GetBroker() == signed.GetBroker() && bytes.Equal(r.Signed.GetBody(), signed.GetBody()) && r.current(c) {
-		return r, nil
-	}
+	o.Checks++
 	r, err := OpenReport(c, signed)
-	if err == nil {
+	if err == nil && k != nil {
 		k.AddReport(r)
 	}
 	return r, err
@@ -42,20 +49,24 @@ func (k *Cache) AddReport(r *Report) {
 	k.reports.put(r.Signed.GetSignature(), r, 2*len(r.Signed.GetBody()))
 }
 
-// OpenRequest is like Cluster.OpenRequest.
-func (k *Cache) OpenRequest(c *identity.Cluster, signed *wire.SignedRequest) (*identity.Request, error) {
-	if k == nil {
-		return c.OpenRequest(signed)
+// Request is like Cluster.OpenRequest.
+func (o *Opener) Request(c *identity.Cluster, signed *wire.SignedRequest) (*identity.Request, error) {
+	k := o.Cache
+	if k != nil {
+		if r := k.requests.get(signed.GetSignature()); r != nil && sameRequest(r.Signed, signed) && authentic(c, r) {
+			return r, nil
+		}
 	}
-	r := k.requests.get(signed.GetSignature())
-	if r != nil && sameRequest(r.Signed, signed) && authentic(c, r) {
-		return r, nil
-	}
+	o.Checks += 2 // with its certificate's
 	r, err := c.OpenRequest(signed)
-	if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	o.Checks += min(len(r.Body.GetGroup().GetCommit().GetVouchers()), c.MaxVouchers())
+	if k != nil {
 		k.AddRequest(r)
 	}
-	return r, err
+	return r, nil
 }
 
 // AddRequest remembers a request that was checked or made elsewhere.

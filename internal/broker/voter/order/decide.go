@@ -27,13 +27,13 @@ type opened struct {
 
 // open checks a message's signatures. It is safe from any goroutine.
 func (o *Order) open(cluster *identity.Cluster, w *wire.Agreement) (opened, error) {
-	return o.openFrom(agree.Everyone, cluster, w)
+	return openFrom(agree.Everyone, cluster, w, &control.Opener{Cache: &o.cache})
 }
 
 // openFrom is open for a message that came straight from a broker, and so may be its draft.
-func (o *Order) openFrom(from wire.MemberID, cluster *identity.Cluster, w *wire.Agreement) (opened, error) {
+func openFrom(from wire.MemberID, cluster *identity.Cluster, w *wire.Agreement, opener *control.Opener) (opened, error) {
 	m, err := agree.OpenFrom(from, cluster, w, func(encoded []byte) (*agree.Block, error) {
-		b, err := control.OpenBlock(cluster, encoded, &o.cache)
+		b, err := opener.Block(cluster, encoded)
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +100,7 @@ func (o *Order) stepEarly() bool {
 func (o *Order) step(m opened) {
 	if cluster := o.state.Cluster(); m.cluster != cluster {
 		var err error
-		if m, err = o.openFrom(m.from, cluster, m.message.Wire()); err != nil {
+		if m, err = openFrom(m.from, cluster, m.message.Wire(), &control.Opener{Cache: &o.cache}); err != nil {
 			return
 		}
 	}

@@ -39,6 +39,7 @@ type link struct {
 // arrival is a frame that has been parsed and checked.
 type arrival struct {
 	work   int
+	opener control.Opener
 	report *control.Report // may be nil
 	step   func()          // may be nil
 }
@@ -46,12 +47,15 @@ type arrival struct {
 // receive runs off the loop. A bad signature costs the peer work but not its link,
 // because a broker that is behind may not know that peer's new key yet.
 func (l *link) receive(f transport.Frame) (func(), error) {
-	frame, a := new(wire.OrderFrame), &arrival{work: frameWork + len(f.Head)/bytesPerWork}
-	defer func() { l.unpaid.Add(int64(a.work)) }()
+	o, p, frame := l.order, l.peer, new(wire.OrderFrame)
+	a := &arrival{work: frameWork + len(f.Head)/bytesPerWork, opener: control.Opener{Cache: &o.cache}}
+	defer func() {
+		a.work += signatureWork * a.opener.Checks
+		l.unpaid.Add(int64(a.work))
+	}()
 	if err := wire.DecodeAtMost(maxFields, f.Head, frame); err != nil {
 		return nil, err
 	}
-	o, p := l.order, l.peer
 	if err := l.check(frame, o.view.Load(), a); err != nil {
 		return nil, err
 	}
@@ -79,8 +83,8 @@ func (l *link) check(frame *wire.OrderFrame, v *view, a *arrival) error {
 	case *wire.OrderFrame_Agreement:
 		return l.checkAgreement(c.Agreement, v, a)
 	case *wire.OrderFrame_Request:
-		a.work += 2 * signatureWork
-		if r, err := o.cache.OpenRequest(v.cluster, c.Request); err == nil {
+		a.work += signatureWork
+		if r, err := a.opener.Request(v.cluster, c.Request); err == nil {
 			a.step = func() { _ = o.pool.AddRequest(o.state, r) } // its author sends it again
 		}
 	case *wire.OrderFrame_Due:
@@ -120,8 +124,9 @@ func (l *link) checkReport(signed *wire.Signed, a *arrival) {
 	if signed == nil {
 		return
 	}
-	a.work += signatureWork
-	if r, err := l.order.cache.OpenReport(l.order.cfg.Trust.Cluster(), signed); err == nil && r.Broker() == l.peer.id {
+	a.work += signatureWork // even for one that is remembered, since the loop has to take it
+	opener := control.Opener{Cache: &l.order.cache}
+	if r, err := opener.Report(l.order.cfg.Trust.Cluster(), signed); err == nil && r.Broker() == l.peer.id {
 		a.report = r
 	}
 }
@@ -137,7 +142,7 @@ func (l *link) checkAgreement(w *wire.Agreement, v *view, a *arrival) error {
 	// The leader's WRITE may yet show that it signed two.
 	if v.Needs(claim) || claim.Kind == agree.Write && claim.Height == v.Height && w.GetVote().GetBroker() == uint32(v.leader) {
 		a.work += signatureWork * (1 + len(w.Certificate) + len(w.Changes))
-		m, _ = o.openFrom(p.id, v.cluster, w)
+		m, _ = openFrom(p.id, v.cluster, w, &a.opener)
 	}
 	a.step = func() {
 		if w.Vote != nil && wire.MemberID(w.Vote.Broker) == p.id && !agree.IsDraft(w) {
@@ -169,13 +174,13 @@ func (l *link) checkDue(w *wire.OrderDue, cluster *identity.Cluster, a *arrival)
 	a.work += signatureWork * (len(w.GetReports()) + len(w.GetRequests()))
 	var reports []*control.Report
 	for _, signed := range w.GetReports() {
-		if r, err := o.cache.OpenReport(cluster, signed); err == nil {
+		if r, err := a.opener.Report(cluster, signed); err == nil {
 			reports = append(reports, r)
 		}
 	}
 	var requests []*identity.Request
 	for _, signed := range w.GetRequests() {
-		if r, err := o.cache.OpenRequest(cluster, signed); err == nil {
+		if r, err := a.opener.Request(cluster, signed); err == nil {
 			requests = append(requests, r)
 		}
 	}
@@ -192,7 +197,7 @@ func (l *link) checkDecisions(w *wire.OrderDecisions, v *view, a *arrival) error
 		if claim, err := agree.Peek(d); err == nil && claim.Height < v.Height {
 			continue
 		}
-		m, _ := l.order.open(v.cluster, d)
+		m, _ := openFrom(agree.Everyone, v.cluster, d, &a.opener)
 		if m.message == nil {
 			break // it may need keys that an earlier block brings
 		}
