@@ -211,7 +211,7 @@ Seed 505184 was the simulator's own fault. Its admins proposed an upgrade every 
 | A marked broker votes twice | Votes go on 2²⁰ terms past the last proven one, and no lower than 2²⁰ times the plan's Unix time, where it cannot have voted |
 | A signed plan is used again after another loss | It names a nonce of each broker's present run, and a broker keeps its mark until its rejoin is ordered |
 | An earlier plan is replayed while a broker catches up for a later one | It keeps the one with the later term, and refuses the other |
-| A second signed plan names the history that the first gave up | A broker that has a block of the new history [takes neither that plan nor its checkpoints](#two-signed-plans) |
+| A second signed plan names the history that the first gave up | A broker that has locked a block of the new history [takes none of the old one's blocks or checkpoints](#two-signed-plans) |
 | The cluster has moved on since the plan | A broker refuses it once it or f+1 peers are past the plan's block |
 | Liars show a later block afterwards | Brokers that took the plan ignore decisions of earlier terms, and so does every broker that is past the first new block |
 | Late votes complete a block that the plan lacks | A broker that took the plan takes that block after all once 2f peers are past it, or a later plan is, unless it has locked another or is shown the votes for one |
@@ -296,7 +296,9 @@ I had thought this outside the promise, since the first plan had given up blocks
 | Option | Result |
 |---|---|
 | A broker that has acted on a plan takes no checkpoint of earlier terms | Not built. A second plan could then never fetch from a holder that came back, and a broker that alone took a plan could not catch up |
-| It takes none once it has locked a block in the new terms, or has been shown the votes for one | Chosen. A decided block has f+1 honest lockers, so the old history gets no quorum. The same rule already held for single blocks |
+| It takes none once it has locked a block in the new terms, or has been shown the votes for one | Chosen. A decided block has f+1 honest lockers, so the old history gets no quorum. |
+
+I thought that single blocks already had this rule. It held only in a broker that remembered the plan, and one that had restarted, or had followed its peers into the new terms, took the old blocks over its own lock. The lock alone now decides.
 
 The check runs on agreement's loop, and a broker in a recovery that passes it takes no more votes at its height, or it could lock a block while the checkpoint is being written.
 

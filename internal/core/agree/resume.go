@@ -93,18 +93,26 @@ func (c *Core) Concede(m *Message) bool {
 	if m.Vote != nil || !m.certifies(Accept, c.height) || m.Certificate.Term < c.least || m.Certificate.Term >= c.floor {
 		return false
 	}
-	if c.lock != nil && c.lock.Certificate.Term >= c.floor && c.lock.Block.Hash != m.Block.Hash {
+	if c.overruled(m) {
 		return false
 	}
 	c.decide(m.Certificate, m.Block)
 	return true
 }
 
+// overruled reports whether the core has locked another block than a decision's, a recovery later.
+// That needs no floor, which a restart forgets and a broker that missed the plan never had.
+func (c *Core) overruled(decision *Message) bool {
+	return c.lockedPast(decision.Certificate.Term) && c.lock.Block.Hash != decision.Block.Hash
+}
+
+func (c *Core) lockedPast(term uint64) bool {
+	return c.lock != nil && Supersedes(c.lock.Certificate.Term, term)
+}
+
 // BoundPast reports whether this height may have been decided a recovery later than a term,
 // so that the core must not jump to a block of that term.
-func (c *Core) BoundPast(term uint64) bool {
-	return term < c.least || c.lock != nil && Supersedes(c.lock.Certificate.Term, term)
-}
+func (c *Core) BoundPast(term uint64) bool { return term < c.least || c.lockedPast(term) }
 
 // DropFloor undoes a Resume that the others did not join. The broker must have forgotten no vote at this height or above.
 func (c *Core) DropFloor() { c.floor = 0 }

@@ -188,6 +188,18 @@ func TestBlocksThatARecoveryGaveUpAreNeverTakenBack(t *testing.T) {
 	c.awaitProgress(20*time.Second, honest...)
 }
 
+// A plan is kept in memory alone, and a whole broker needs none to vote in its terms.
+func TestABrokerThatLockedANewBlockTakesNoGivenUpOneWithoutThePlan(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t, agree.Accept)
+	whole := c.brokers[3]
+	whole.process.Kill()
+	c.start(whole, c.brokers[5], c.brokers[6])
+	if c.RunFor(2 * time.Second); whole.height != s.Height {
+		t.Errorf("it went on from block %d to %d of the old history", s.Height, whole.height)
+	}
+}
+
 func TestABrokerThatHoldsGivenUpBlocksStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	c, s := giveUpBlocks(t, agree.Accept)
