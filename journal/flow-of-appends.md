@@ -249,6 +249,21 @@ every worker (p99 2.7 s).
 - **Closing the connection** drops that too, and the relay already knows how to start again from the first missing bundle. Chosen, after 512 KiB of
   repeats in a row. It is three lines.
 
+### What the rule against two liars costs in pulls
+
+Only members that are [about as late](hostile-costs.md#two-members-that-act-together) now count towards a full link, so honest brokers might pull more. I counted pulls in simulated time, with the rule and without it.
+
+| Case | Without | With |
+|---|---|---|
+| `TwiceTheLinks`, mean of 16 seeds: MB pulled in a run, and share of the peak | 1.8, 104% | 3.0, 104% |
+| `Outage`, mean of 4 seeds: MB pulled | 0.37 | 0.41 |
+| `TwiceTheCores`, and `BenchmarkDelivery` on slow machines: pulls | 0 | 0 |
+| One store of seven is cut off for 300 ms of each second: pulls in 3 s | 265 | 265 |
+| Its relays stall one after another, 60 ms apart | 706 | 698 |
+| They all stall for 200 ms, or its link dips or stays full | 0 | 0 |
+
+So full links pull two thirds more, and that is under a second of one broker's link in a run of about 40 s. The rule stays.
+
 ### A refill that makes the next gap
 
 In runs of 3 minutes on machines that had become slower, one broker installed 7 checkpoints in a run, and 12 when it was one of only five honest ones. Each time it
