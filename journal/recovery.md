@@ -304,6 +304,7 @@ The check runs on agreement's loop, and a broker in a recovery that passes it ta
 
 Brokers without the lock may still jump, and are then like any that was left out. Those did not always stop, as the manual said: they compared the first new block with their own, which a jump or a trimmed vote log leaves them without.
 Now one that is two or more blocks past it in the old terms stops too. Nearer than that it may hold the same blocks, so only its differing roots stop it.
+By my reasoning, if some jump and some have the lock, neither side may be a quorum. Those that jumped then refuse the next plan, until their folders are moved aside. I did not test that.
 
 ## Clients that outlive a loss
 
