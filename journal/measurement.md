@@ -77,6 +77,35 @@ An earlier measurement on a Xeon, with another load and no TLS, reached 260,000/
 of one server a third of the time was system calls and a fifth TLS writes, as 210 producers send about one event at a time. Publishing straight to
 each stream's leader, and spreading Raft's traffic over several accounts' routes, were not tried.
 
+## A fair CometBFT
+
+The goal is over twice any BFT peer's throughput, and no peer had been run beside this release. I meant to use SmartBFT, which [was faster](blocks.md)
+on another machine, but could not get its module. CometBFT is a weaker test of the goal than it or Fabric-X would be.
+
+The driver drops the wait after a commit, the limits on a link's rate, the index and the mempool. Gossiping requests would send each byte twice or more,
+so the proposer takes them from memory, which no real cluster could do. I then changed one setting at a time under overload, in one run of 8 s each.
+
+| Setting | Thousands of events carried a second |
+|---|---|
+| *First sweep* | |
+| Gossip sleeps 1, 3, 10, 30, 100 ms | 23, 25, 20, 28, 25 |
+| Links are flushed after 0.1, 1, 10 ms | 29, 28, 25 |
+| Blocks of 2,048, 4,096, 8,192, 16,384, 32,768 events | 20, 24, 29, 29, 33 |
+| Packets of 1, 16, 64 KiB | 33, 33, 33 |
+| LevelDB as it comes; with a large buffer and no compression; Pebble | 26; 33; 33 |
+| *Second sweep, with blocks of 16,384* | |
+| No change, first and last | 23, 32 |
+| Requests of 8, 512 events, in place of 64 | 30, 26 |
+| Blocks of 32,768; libp2p over QUIC; Pebble; a small heap | 30; 21; 17; 23 |
+| Files in memory; the database in memory too (neither is durable) | 34; 48 |
+
+Like runs differed by as much as most settings did, so only the size of a block clearly mattered. I did not try larger blocks. The first sweep counted
+whole blocks in a fixed window, which moved its last rows in steps of 6,500, so the rate now runs from one block to another. CometBFT used about four
+cores. I guessed that the proposer synced each part of a block, but it does not, and I did not find what limits it.
+
+Tallylog's rates came from one search, on a host that was short of processors. With the full scenario it fell behind at 130,000/s and held 160,000/s.
+With few clients it held 220,000/s and fell behind at 250,000/s. So [the rates in the manual](../docs/performance.md#beside-cometbft) are ones that it held, and may not be its highest.
+
 ## Measuring faults on a machine that has room for them
 
 ### The problem
