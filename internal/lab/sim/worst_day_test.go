@@ -66,7 +66,9 @@ func worstDay(l *load, rate int) []figure {
 		l.After(30*time.Second*time.Duration(i)/time.Duration(len(healthy)), func() { leave(n, 0) })
 	}
 	until(80, rate)
-	l.brokers[2].stores[0].wipe(2 * time.Second)
+	wiped := l.brokers[2].stores[0]
+	wiped.keepDown(2 * time.Second)
+	wiped.wipeUnnoticed(2 * time.Second)
 	until(95, rate)
 
 	var cutOff []*simhost.Machine
