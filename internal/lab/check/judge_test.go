@@ -175,6 +175,19 @@ func TestAHostileWorkerExplainsOnlyTheMovesThatItTouches(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatLeavesExplainsOthersMovesOnlyIfItHadJustJoined(t *testing.T) {
+	for joined, violations := range map[time.Duration]int{58 * time.Second: 0, 55 * time.Second: 1} {
+		s := newStory(16)
+		s.Stays = append(s.Stays, &Stay{Worker: "r", From: joined, Sessions: []time.Duration{joined}, To: 59 * time.Second, Ending: Left})
+		s.first()
+		s.give("b", 2, 45, 80, 59)
+		s.give("c", 3, 80, 100, 60)
+		if v := s.judge(); len(v.Violations) != violations {
+			t.Errorf("it joined at %v: %v", joined, v.Violations)
+		}
+	}
+}
+
 func TestEventsReadBackFromTheBacklogAreLateAndNotLost(t *testing.T) {
 	forEachBlockSize(t, func(t *testing.T, s *story) {
 		s.first()

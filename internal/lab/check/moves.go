@@ -51,11 +51,12 @@ func (j *judge) heardAgain(old, next *Tenure, recent func(time.Duration) bool) b
 	return j.regained[next.Worker] <= freed
 }
 
-// diverted reports whether a hostile worker died while the lane may have been on its way to it,
+// diverted reports whether a hostile worker, or one that had just joined, went while the lane may have been on its way to it,
 // since a handoff is never called off. A member that is held back draws no lanes by joining.
 func (j *judge) diverted(old, next *Tenure) bool {
 	return slices.ContainsFunc(j.all.Stays, func(s *Stay) bool {
-		return s.Hostile && s.Ending != Staying && s.To <= next.FirstCall && old.LastCall-s.To <= noticeKill && !j.flapping(s.Member, s.From)
+		justJoined := slices.ContainsFunc(s.Sessions, func(t time.Duration) bool { return t <= next.FirstCall && old.LastCall-t <= noticeKill })
+		return (s.Hostile || justJoined) && s.Ending != Staying && s.To <= next.FirstCall && old.LastCall-s.To <= noticeKill && !j.flapping(s.Member, s.From)
 	})
 }
 
