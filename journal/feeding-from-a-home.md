@@ -54,7 +54,7 @@ I wanted to drop the live read, and read whatever was not pushed as old events. 
 So the read stays for what is lacking. A store leaves out of its answer what it has already pushed, since a link that fell behind would otherwise carry everything twice.
 
 **Lanes pass a slow store.** Half of the busy lanes have no event from a given store in one block, and quiet ones seldom do. A block now goes to the feed at once, and names the lanes that are still coming. That also removed the
-queue of blocks, and four hops between goroutines. The wait stays at 100 ms: it now holds up nobody else, and ending it sooner would only ask the same slow store again, along with every disk.
+queue of blocks, and four hops between goroutines. The wait stayed at 100 ms, [for a time](#after-an-outage-on-full-links): it now holds up nobody else, and ending it sooner would only ask the same slow store again, along with every disk.
 
 **A home gets only the paths that it needs, and two hashes for each run.**
 
@@ -175,6 +175,34 @@ Without the trial, a worker swapped a slow honest source for an untried liar and
 backlog's patience was no better either. In the chosen row the group as a whole is a second behind after about 7 s, and its busiest lanes take the rest.
 
 So 5 s is still out of reach at that capacity, and the real run has not been repeated. More stores, or digests, should reach it.
+
+## After an outage, on full links
+
+On real machines, deliveries stayed 6 to 14 s late after every server lost power. The simulator showed the same once it had seven members with two stores each, two liars, and links that carry twice the load.
+Producers send their backlog, and that fills the links into the stores. After a power loss of 5 s the group then got less than came, for as long as I watched. With twice those links it was normal after 9 s.
+
+I expected the liars or the spare sources to be the cause. It was no better without liars. Counting each channel's bytes showed that the stores sent each other twice what their consumers got:
+
+- A home gave up on new events after 100 ms, though they were queued on the link. It then read them as old ones.
+- That read ran on past the hole, through events that were in memory already.
+- Pushed events expired after 400 ms, and in a backlog a bundle waits longer for its block.
+
+So lateness doubled the traffic that caused it. These are runs of one seed, at 700 events/s of 16 KB on links of 16.5 MB/s. A real load has far smaller events, and more of them.
+
+| Rule | Events handled a second, in the first 14 s | Normal after |
+|---|---|---|
+| Before | 530 | Not gaining after 23 s, and 10 lanes lost by 15 s |
+| Take what is in memory | 520 | |
+| Also wait while the sibling is still sending | 680 | Over 28 s |
+| **Also keep pushed events until their block, or 2 s** | 770 | 27 s |
+| The same, but a sibling may be silent for 1 s | 820 | 22 s |
+| No limit on silence, no spares and no liars | 1,000 | |
+
+The limit on silence stayed at 100 ms, so that a frozen store is passed over as soon as before. Only a link as slow as these takes that long over one frame.
+
+The goal of 10 s is still missed at this load, and the benchmark, on links 1% slower, loses 7 lanes. Two wastes are left. Each source serves a worker's lanes in its own order, so some lane always
+seems held up, and workers keep five sources where three would do. Judging sources by the patience of a backlog, or never dismissing one that is ahead, changed little. And stores pull bundles that their relays are still
+sending, which takes up to a quarter of their links. The producers' backlog alone then needs 12 s.
 
 ## No free bytes at a second home
 
