@@ -259,3 +259,18 @@ one sighting had passed over as full or slow, and trusting the voter's own mark 
 
 We had also guessed wrong about `knows-its-gaps`: the check was right. A member with one store, whose disk had been full for 90 ms, went on taking it for full through a rest of 2 s to a minute, and left a gap in every block meanwhile (84 blocks in the new test).
 A store that refused a bundle now counts as full only while another accepts bundles, even slowly, and that check is unchanged. While none does, the voter pulls one missing bundle at a time: it had pulled 91 MB beside 31 MB from relays, only to have them refused. `frees-space` now starts a bundle's time again only after a sighting that looked at its store and found no copy anywhere in the member.
+
+## Running every planted bug
+
+The list had grown to 96 and had never been run whole. Its third bug alone took 25 minutes of processor time, with no end. Most bugs need one fault, flood or contest, which as few as one seed in 250 has.
+Each now names the plans that can catch it, and other seeds are skipped. A contest had been drawn at the end of a run, so it moved into the plan. I did not note the seed that caught each bug, since almost any change gives a seed another run.
+
+Then 93 were caught, all but four within two minutes on three threads of a crowded machine. The wait for whole brokers after a recovery fell only at seed 2,868, so it may soon need a seed aimed at it. Three bugs of recovery were not caught, and have left the list:
+
+| Bug | Seeds that missed it | What guards it |
+|---|---|---|
+| A plan's lock is forgotten | 475, with 253 recoveries | Three tests of ordering fail with it |
+| A broker votes in old terms | The same | No test of agreement failed with it, so I wrote one |
+| Only the newest checkpoint is offered | [10,000, earlier](recovery.md#the-checkpoint-that-was-there-all-along) | Its own test |
+
+Seeds caught the first two before marked brokers waited for every whole one. I think that this wait now hides them, since a disaster's survivors are all sound and heard, but I did not test that.
