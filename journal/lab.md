@@ -331,3 +331,18 @@ On real processes, at 3,000 events/s on a machine with three runnable threads a 
 
 The scenario with two liars first failed because their lies about pulls went untold: with standalone relays and whole links, nobody pulls. A liar's standalone
 relays now tell its relay's lies, so one of them keeps bundles from two honest members.
+
+## The long checks on a crowded machine
+
+All 37 scenarios of the long checks were run while 32 cores had 200 to 600 runnable threads. Processes waited for a core over 95% of the time, and blocks fell to between 1 and 7 a second in the failures that I read.
+No run lost, doubled or changed an event. Of 30 at their full size, 20 passed. Most failures were late events and lanes taken from starved workers. The other seven, and five of those ten, passed with a tenth of the clients.
+`quorum-loss`, `crowd-without-quorum` and `store-at-full-load` failed at both sizes, and `store-frozen` in all but one run. They need a quiet machine to be judged. Three faults were the lab's own:
+
+- `repairs` had no checkpoint by its wipe at the lower rate, so its lies were never told.
+- The delay of frames ran steps after their connection had closed, which crashed two stores.
+- A move was called needless when a worker had joined and left within 120 ms, and the lane that was on its way to it went back.
+
+`dead-and-lying` also broke `fewest-moves` once, amid 11 lost lanes. Its records were not kept, so the cause is unknown. A failed run's records now stay.
+
+The worst day on real processes, with 20 workers and 1,000 events/s at 5 blocks a second, broke no promise but missed most targets. Hostile workers were not contained by the lab's measure, which any lane a second late upsets, and the median event took 0.6 s.
+So the day is also played in the simulator, where it meets them. There a worker that drips at just its lane's rate was contained only after 31 s, [as before](lanes.md#within-15-s), and the case now has a slower one.
