@@ -346,3 +346,21 @@ No run lost, doubled or changed an event. Of 30 at their full size, 20 passed. M
 
 The worst day on real processes, with 20 workers and 1,000 events/s at 5 blocks a second, broke no promise but missed most targets. Hostile workers were not contained by the lab's measure, which any lane a second late upsets, and the median event took 0.6 s.
 So the day is also played in the simulator, where it meets them. There a worker that drips at just its lane's rate was contained only after 31 s, [as before](lanes.md#within-15-s), and the case now has a slower one.
+
+## Auditing hostile clients, clocks, keys and Kafka
+
+The audit's clients were all honest, so a broker that took anybody's commit would have passed it. It also had no wrong clock, private topic, change of keys or gateway.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Whose vouchers a forger carries | Those of f+1 brokers, whose keys it is lent, so that each trick breaks one rule alone | Only the liars', with which a missing check of the owner hides behind the check of vouchers |
+| Which topic is private | The audited one, from the middle of the run. Every check is then of encrypted events, and the earlier values show that the search of the disks works | A second topic, with checks of its own |
+| How Kafka's records are judged | As one more outbox, by the same checks | Apart |
+
+I planted four bugs: no check of a lane's owner, f vouchers in place of f+1, no encryption, and retention by block time. The new checks caught each in one short run.
+
+The runs found one fault of the product. `OpenProducer` under a retired CA blamed an outage and did not match `ErrDenied`, so a program would have tried for ever.
+Two of my expectations were wrong. A proof lacks the worker's key once its member has changed its CA, as the docs say. And while 2f clocks are behind, block time cannot make up an outage, so dates lagged by 0.6 s.
+
+On 32 cores at a load of 500 to 800, three runs outlasted the audit's patience while a broker refilled. In the two that I followed chapter by chapter, it never stopped: one fetched 104 chapters in 100 s, and lacked about as many more.
+A refill takes one chapter at a time, and the audit's are of 1 MiB. I left the limit as it is.
