@@ -363,10 +363,12 @@ func TestEveryBlockIsSentUnlessThatTakesTooManyFrames(t *testing.T) {
 		blockGap time.Duration
 		want     turns
 	}{
-		{1, 200 * ms, turns{1, spacing, ms}},
+		{1, 200 * ms, turns{1, 0, ms}},
 		{120, 14 * ms, turns{1, 6 * ms, 14 * ms}},
 		{120, 5 * ms, turns{2, 3 * ms, 10 * ms}},
-		{120, 200 * ms, turns{1, 6 * ms, 36 * ms}},
+		{120, 24 * ms, turns{1, 6 * ms, 24 * ms}},
+		{120, 25 * ms, turns{1, 0, 25 * ms}},
+		{120, 200 * ms, turns{1, 0, 36 * ms}},
 		{1200, 12 * ms, turns{6, 10 * ms, 72 * ms}},
 		{1200, 40 * ms, turns{5, 12 * ms, 200 * ms}},
 		{10_000, 10 * ms, turns{20, 10 * ms, 200 * ms}},
@@ -385,9 +387,9 @@ func TestAPauseThatAConsumerAsksForIsGrantedInWholeBlocksAndWithinBounds(t *test
 	}{
 		{120, 14 * ms, 27 * ms, turns{1, 6 * ms, 14 * ms}},
 		{120, 14 * ms, 64 * ms, turns{4, 6 * ms, 56 * ms}},
-		{120, 40 * ms, time.Hour, turns{5, 6 * ms, 200 * ms}},
+		{120, 40 * ms, time.Hour, turns{5, 0, 200 * ms}},
 		{120, 14 * ms, -time.Hour, turns{1, 6 * ms, 14 * ms}},
-		{4, 5 * ms, 128 * ms, turns{1, 4 * spacing, 4 * tickPerConsumer}},
+		{4, 5 * ms, 128 * ms, turns{1, 0, 4 * tickPerConsumer}},
 	} {
 		if got := turnsFor(c.busy, c.blockGap, c.pause); got != c.want {
 			t.Errorf("%+v gets %+v", c, got)

@@ -11,6 +11,8 @@ const (
 	// spacing is the time between the frames that follow one block, so that votes on the
 	// next do not wait behind one burst.
 	spacing = 50 * time.Microsecond
+	// Frames that take under one part in burstParts of the time between blocks are gone before those votes, so they are not spaced.
+	burstParts = 4
 	// A broker sends about framesPerBlock frames after a block. The mean time between its frames
 	// stays within these bounds.
 	framesPerBlock                 = 256
@@ -40,6 +42,9 @@ func turnsFor(busy int, blockGap, pause time.Duration) turns {
 	t := turns{
 		every: uint64(every), spread: min(n*spacing/every, gap),
 		tick: min(max(min(every*gap, n*tickPerConsumer), minWait), delivery.MaxTick),
+	}
+	if t.spread < gap/burstParts {
+		t.spread = 0
 	}
 	if rarer := min(pause, n*pausePerConsumer, delivery.MaxTick) / gap; rarer > every {
 		t.every, t.tick = uint64(rarer), rarer*gap
