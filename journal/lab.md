@@ -345,6 +345,8 @@ No run lost, doubled or changed an event. Of 30 at their full size, 20 passed. M
 `dead-and-lying` also broke `fewest-moves` once, amid 11 lost lanes. Its records were not kept, so the cause is unknown. A failed run's records now stay.
 
 The worst day on real processes, with 20 workers and 1,000 events/s at 5 blocks a second, broke no promise but missed most targets. Hostile workers were not contained by the lab's measure, which any lane a second late upsets, and the median event took 0.6 s.
+`worst-day.toml` itself, at 4 blocks a second, fell behind in the rush and never caught up. The group got half of what came, and healthy workers lost 716 lanes, though again no promise broke.
+Workers dropped sources 2,642 times for events that nobody else had confirmed within a second, and each drop throws away what that source had sent. I suspect that of deepening the collapse, but could not measure it in such noise.
 So the day is also played in the simulator, where it meets them. There a worker that drips at just its lane's rate was contained only after 31 s, [as before](lanes.md#within-15-s), and the case now has a slower one.
 
 ## Auditing hostile clients, clocks, keys and Kafka
