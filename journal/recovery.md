@@ -300,11 +300,24 @@ I had thought this outside the promise, since the first plan had given up blocks
 
 I thought that single blocks already had this rule. It held only in a broker that remembered the plan, and one that had restarted, or had followed its peers into the new terms, took the old blocks over its own lock. The lock alone now decides.
 
-The check runs on agreement's loop, and a broker in a recovery that passes it takes no more votes at its height, or it could lock a block while the checkpoint is being written.
+The check runs on agreement's loop, and a broker that passes it takes no votes of a later recovery until it has jumped, or it could lock a block while the checkpoint is being written.
 
 Brokers without the lock may still jump, and are then like any that was left out. Those did not always stop, as the manual said: they compared the first new block with their own, which a jump or a trimmed vote log leaves them without.
 Now one that is two or more blocks past it in the old terms stops too. Nearer than that it may hold the same blocks, so only its differing roots stop it.
-By my reasoning, if some jump and some have the lock, neither side may be a quorum. Those that jumped then refuse the next plan, until their folders are moved aside. I did not test that.
+If some jump and some have the lock, neither side may be a quorum. Those that jumped then refuse the next plan, until their folders are moved aside. A test shows that.
+
+A second reader found five more holes, and each has a test that failed first.
+
+| Hole | Fix |
+|---|---|
+| A restarted broker dated its recovery from the end of its vote log, and so took a given-up checkpoint below that. During the replay it took any | It follows the terms from its own checkpoint on, and judges no other until the replay is over |
+| Only a broker that held the plan stopped voting while it wrote a checkpoint. One without it helped to decide the first new block | The rule needs no plan |
+| A broker far behind took a given-up checkpoint from f liars and one honest holder, and then stopped on votes that it had been shown before | It tries those votes on the checkpoint first |
+| Liars showed new votes for a block that honest brokers held only with old votes. The broker then refused that block for good, and the cluster stopped | It takes the block with the votes that it was shown |
+| Two plans from one round of accounts share a term, and marked brokers did not wait at the second one's height | They wait at each height that a plan names |
+
+One stall is left. If a single broker locks a new block, and the rest restart and take the given-up blocks from their holders, that broker stays behind. Plans that hear it then name its height, and the rest refuse them.
+A plan without it brought the rest back in a trial. It cannot give up its lock, since it cannot tell that the block was never decided.
 
 ## Clients that outlive a loss
 

@@ -17,7 +17,7 @@ import (
 // The brokers that have forgotten nothing may lock another block until they leave the old terms.
 // So a core that has forgotten is given them as whole, and votes only once each has sent a CHANGE.
 func (c *Core) Resume(floor uint64, lock *Message, whole []wire.MemberID) {
-	if floor > c.floor || floor == c.floor && len(c.awaited) > 0 { // a replayed plan must not stop it again
+	if floor > c.floor || floor == c.floor && (len(c.awaited) > 0 || c.height != c.resumed) { // a replayed plan must not stop it again
 		c.whole, c.awaited = whole, whole
 	}
 	c.floor, c.resumed = max(c.floor, floor), c.height
@@ -93,7 +93,7 @@ func (c *Core) Concede(m *Message) bool {
 	if m.Vote != nil || !m.certifies(Accept, c.height) || m.Certificate.Term < c.least || m.Certificate.Term >= c.floor {
 		return false
 	}
-	if c.overruled(m) {
+	if c.overruled(m) || c.bypassed(m.Certificate.Term) {
 		return false
 	}
 	c.decide(m.Certificate, m.Block)
@@ -113,6 +113,13 @@ func (c *Core) lockedPast(term uint64) bool {
 // BoundPast reports whether this height may have been decided a recovery later than a term,
 // so that the core must not jump to a block of that term.
 func (c *Core) BoundPast(term uint64) bool { return term < c.least || c.lockedPast(term) }
+
+// AwaitJump keeps the core from being bound past a block's term while a Jump to that block is prepared.
+func (c *Core) AwaitJump(decided, term uint64) { c.landing = Stage{Height: decided, Term: term} }
+
+func (c *Core) bypassed(term uint64) bool {
+	return c.height <= c.landing.Height && Supersedes(term, c.landing.Term)
+}
 
 // DropFloor undoes a Resume that the others did not join. The broker must have forgotten no vote at this height or above.
 func (c *Core) DropFloor() { c.floor = 0 }

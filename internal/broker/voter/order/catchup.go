@@ -123,13 +123,21 @@ func (o *Order) fetch() {
 	}
 }
 
+// takeDecision pairs a block with the votes of its seam, which liars may have shown and no honest peer holds.
+func (o *Order) takeDecision(d opened) {
+	if m, s := d.message, o.shownSeam; s != nil && m.Block != nil && m.Block.Hash == s.Block && m.Claim().Term < s.Term {
+		d.message = &agree.Message{Certificate: s, Block: m.Block}
+	}
+	o.step(d)
+	o.concede(d)
+}
+
 // takeDecisions reports whether an answer led to a new height.
 func (o *Order) takeDecisions(l *link, decisions []opened, gone bool) bool {
 	l.asked.Store(false)
 	before := o.height()
 	for _, d := range decisions {
-		o.step(d)
-		o.concede(d)
+		o.takeDecision(d)
 	}
 	if gone {
 		l.peer.gone = l.askedFor

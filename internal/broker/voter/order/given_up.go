@@ -1,8 +1,6 @@
 package order
 
 import (
-	"math"
-
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 )
@@ -26,14 +24,14 @@ func (h *history) gaveUp(height, term uint64) bool {
 // that a recovery gave up still proves itself, and a second signed plan may name it.
 func (o *Order) Admit(state *control.State, done func(bool)) {
 	o.cfg.Loop.Post(func() {
-		jumps, term := state.Height() >= o.height(), state.Term()
-		if o.history.gaveUp(state.Height(), term) || jumps && o.core.BoundPast(term) {
+		switch jumps := state.Height() >= o.height(); {
+		case o.rejoin.past == nil: // the vote log has yet to tell of its blocks and its lock
+			o.cfg.Loop.After(tickPeriod, func() { o.Admit(state, done) })
+		case o.history.gaveUp(state.Height(), state.Term()), jumps && o.core.BoundPast(state.Term()), o.seamRulesOut(state):
 			done(false)
-			return
+		default:
+			o.core.AwaitJump(state.Height(), state.Term())
+			done(true)
 		}
-		if jumps && (o.rejoin.resumption != nil || o.core.Floor() > term) {
-			o.core.IgnoreBefore(math.MaxUint64) // or it could be bound while the checkpoint is written
-		}
-		done(true)
 	})
 }

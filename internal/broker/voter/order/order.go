@@ -80,7 +80,8 @@ type Order struct {
 	proven     proven
 	history    history
 	milestones milestones
-	seams      []seam // that it has crossed in this run
+	seams      []seam             // that it has crossed in this run
+	shownSeam  *agree.Certificate // the latest that came without its block
 
 	voting, resigned bool
 }
@@ -112,6 +113,7 @@ func New(cfg Config) (*Order, error) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
 	}
 	o.changes.Store(new(o.state.MembersChanges()))
+	o.history.follow(o.state)
 	o.watch = newWatch()
 	o.startClock()
 	o.reporter.alarm, o.pace.alarm = loop.NewAlarm(cfg.Loop, o.planReport), loop.NewAlarm(cfg.Loop, o.settle)

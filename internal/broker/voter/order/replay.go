@@ -139,6 +139,7 @@ func (o *Order) applyAll(encoded [][]byte, done func()) {
 			for _, block := range blocks {
 				if block.Height == o.height() { // unless a checkpoint was installed meanwhile
 					o.apply(block)
+					o.history.follow(o.state)
 				}
 			}
 			o.applyAll(encoded[n:], done)

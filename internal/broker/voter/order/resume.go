@@ -115,8 +115,7 @@ func (o *Order) tendResumption() {
 		// It proves itself, so it is taken as if a peer had sent it.
 		r.tried = true
 		if decision, err := o.open(o.state.Cluster(), r.GetDecision()); err == nil {
-			o.step(decision)
-			o.concede(decision)
+			o.takeDecision(decision)
 		}
 	}
 	r := o.rejoin.resumption

@@ -296,8 +296,9 @@ func TestRecoveryProvesALastBlockThatReplacedAKey(t *testing.T) {
 }
 
 func (c *cluster) admits(b *broker, state *control.State) (admitted bool) {
-	b.order.Admit(state, func(ok bool) { admitted = ok })
-	c.RunFor(time.Millisecond)
+	answered := false
+	b.order.Admit(state, func(ok bool) { admitted, answered = ok, true })
+	c.await(time.Second, "an answer", func() bool { return answered })
 	return admitted
 }
 
@@ -319,11 +320,7 @@ func TestABrokerThatIsShownTheFirstNewBlocksVotesDoesNotJumpToTheOldHistory(t *t
 	old, late := c.stateAt(uint64(len(c.chain))), c.brokers[6]
 	c.chain, c.edit = c.chain[:s.Height], nil
 	c.awaitProgress(5*time.Second, c.brokers[:5]...)
-	c.edit = func(_, _ wire.MemberID, frame *wire.OrderFrame) {
-		if answer := frame.GetDecisions(); answer != nil {
-			answer.Decisions = nil
-		}
-	}
+	c.edit = dropDecisions
 	late.Disk.Wipe()
 	late.checkpoint = s.Height
 	c.start(late)

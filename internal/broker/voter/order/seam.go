@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -30,6 +31,20 @@ var ErrGivenUp = errors.New("the data folder holds blocks that the cluster gave 
 type seam struct {
 	agree.Claim
 	certificate []*wire.Signed // perhaps unchecked
+}
+
+// open returns nil unless the votes prove a decision.
+func (s seam) open(cluster *identity.Cluster) *agree.Certificate {
+	m, err := agree.Open(cluster, &wire.Agreement{Certificate: s.certificate}, nil)
+	if err != nil || m.Certificate.Claim != s.Claim || s.Kind != agree.Accept {
+		return nil
+	}
+	return m.Certificate
+}
+
+// givesUp needs no block to compare, since a recovery keeps at most two of the old terms.
+func (s seam) givesUp(state *control.State) bool {
+	return state.Height() > s.Height+1 && agree.Supersedes(s.Term, state.Term())
 }
 
 func addSeam(seams []seam, s seam) []seam { return append(seams[max(len(seams)-maxSeams+1, 0):], s) }
@@ -116,17 +131,26 @@ func (o *Order) followSeams() {
 	}
 }
 
+// seamRulesOut reports whether a peer's seam would stop this broker once it had jumped to a state.
+func (o *Order) seamRulesOut(state *control.State) bool {
+	return slices.ContainsFunc(o.peers, func(p *peer) bool {
+		return slices.ContainsFunc(p.seams, func(s seam) bool { return s.givesUp(state) && s.open(state.Cluster()) != nil })
+	})
+}
+
 func (o *Order) followSeam(s seam) {
-	m, err := agree.Open(o.state.Cluster(), &wire.Agreement{Certificate: s.certificate}, nil)
-	if err != nil || m.Certificate.Claim != s.Claim || s.Kind != agree.Accept {
+	votes := s.open(o.state.Cluster())
+	if votes == nil {
 		return
 	}
 	if s.Height == o.height() {
+		if o.shownSeam == nil || o.shownSeam.Compare(s.Claim) < 0 {
+			o.shownSeam = votes
+		}
 		o.core.IgnoreBefore(s.Term - agree.RecoveryGap/2)
 		return
 	}
-	// A broker that has jumped or trimmed has no block to compare. But a recovery keeps at most two of the old terms.
-	farPast := o.state.Height() > s.Height+1
+	farPast := s.givesUp(o.state) // for a broker that has jumped or trimmed
 	o.readDecision(s.Height, func(own *wire.Agreement) {
 		if claim, err := agree.Peek(own); err != nil && farPast || err == nil && claim.Block != s.Block && agree.Supersedes(s.Term, claim.Term) {
 			o.cfg.Fatal(fmt.Errorf("%w, from height %d on: move it aside, since tallylog recover export can read their events there, "+
