@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
@@ -53,6 +54,7 @@ const previousRelease = "TALLYLOG_PREVIOUS"
 func install(ts *testscript.TestScript, _ bool, members []string) {
 	for _, m := range members {
 		ts.Check(ts.Exec("tallylog", "broker", "safe-to-stop", "bank-"+m, "--spare", "1", "--wait"))
+		ts.Check(os.RemoveAll(ts.MkAbs("hold")))
 		signal(ts, false, []string{"TERM", "old-" + m})
 		ends(ts, false, []string{"0", "old-" + m})
 		ts.Check(ts.Exec("sh", "-c", `echo "down-$0" | tee -a sent.txt | "$`+previousRelease+`" produce payments`, m))
@@ -60,6 +62,11 @@ func install(ts *testscript.TestScript, _ bool, members []string) {
 			// A load gets this far only once workers have handled events that it sent with the broker down.
 			lines := strconv.Itoa(strings.Count(ts.ReadFile(sent), "\n") + 200)
 			eventually(ts, false, []string{".", "sed", "-n", lines + "p", sent})
+		}
+		// Short runs are the race detector's, which slows only this build. The last release's brokers
+		// would set a pace at which it might never catch up, so there the loads wait for it.
+		if testing.Short() {
+			ts.Check(os.Mkdir(ts.MkAbs("hold"), 0o700))
 		}
 		start(ts, false, []string{"broker-" + m, "tallylog", "broker", "--config", "c/broker-" + m + "/broker.toml"})
 	}
