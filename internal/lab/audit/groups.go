@@ -218,7 +218,7 @@ func even(workers []tallylog.GroupWorker, counts map[uint64]int, allHeard bool) 
 	}
 	for _, giver := range workers {
 		for _, taker := range workers {
-			if counts[giver.ID] > counts[taker.ID]+1 && !taker.Unheard && (allHeard || held[taker.Member] < held[giver.Member]) {
+			if counts[giver.ID] > counts[taker.ID]+1 && !taker.Unheard && (allHeard || taker.Member == giver.Member || held[taker.Member] < held[giver.Member]) {
 				return false
 			}
 		}

@@ -70,3 +70,10 @@ func TestAnUnheardWorkerExplainsOnlyTheLanesThatPassedItBy(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCeilingExcusesUnevenWorkersOfOneMember(t *testing.T) {
+	workers := []tallylog.GroupWorker{{ID: 1}, {ID: 2}, {ID: 3, Member: "another", Unheard: true}}
+	if even(workers, map[uint64]int{1: 3, 2: 1, 3: 2}, false) || !even(workers, map[uint64]int{1: 3, 2: 3}, false) {
+		t.Error("only the unheard worker may be short of lanes")
+	}
+}
