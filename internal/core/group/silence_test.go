@@ -53,6 +53,23 @@ func TestAnUnheardWorkerKeepsItsLanesAndGetsItsShareOnceHeardWhateverLiarsSay(t 
 	}
 }
 
+func TestLanesOnTheirWayToFrozenWorkersWaitForOnlyOneOfThem(t *testing.T) {
+	c := newCrowd(newFixture(t, 12), 2, 2)
+	first, second := c.add(2, idle).client, c.add(3, idle).client
+	c.block()
+	c.callUnheard(5, first, second)
+	c.run(time.Second)
+	c.callUnheard(5, first, second)
+	c.expire(first)
+	if c.block(); c.held(0, 1) != 9 || c.held(3) != 3 {
+		t.Errorf("the live members have %d lanes, and the other frozen one %d", c.held(0, 1), c.held(3))
+	}
+	c.expire(second)
+	if c.block(); c.held(0) != 6 || c.held(1) != 6 {
+		t.Errorf("the live members have %d and %d lanes", c.held(0), c.held(1))
+	}
+}
+
 // Three honest brokers never hear it, and two liars join them whenever lanes are on their way to it.
 func TestAWorkerThatIsUnheardByTurnsDrawsItsLanesOnce(t *testing.T) {
 	c := newCrowd(newFixture(t, 64), 6, 6)
