@@ -306,11 +306,12 @@ Brokers without the lock may still jump, and are then like any that was left out
 Now one that is two or more blocks past it in the old terms stops too. Nearer than that it may hold the same blocks, so only its differing roots stop it.
 If some jump and some have the lock, neither side may be a quorum. Those that jumped then refuse the next plan, until their folders are moved aside. A test shows that.
 
-A second reader found five more holes, and each has a test that failed first.
+A second reader found six more holes, and each has a test that failed first.
 
 | Hole | Fix |
 |---|---|
 | A restarted broker dated its recovery from the end of its vote log, and so took a given-up checkpoint below that. During the replay it took any | It follows the terms from its own checkpoint on, and judges no other until the replay is over |
+| A broker knew only where its last recovery began. Execution that was held up across two could take a checkpoint of another history | It remembers each, and a checkpoint below its last block must be of the same one |
 | Only a broker that held the plan stopped voting while it wrote a checkpoint. One without it helped to decide the first new block | The rule needs no plan |
 | A broker far behind took a given-up checkpoint from f liars and one honest holder, and then stopped on votes that it had been shown before | It tries those votes on the checkpoint first |
 | Liars showed new votes for a block that honest brokers held only with old votes. The broker then refused that block for good, and the cluster stopped | It takes the block with the votes that it was shown |

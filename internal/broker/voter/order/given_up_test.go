@@ -132,3 +132,37 @@ func TestBrokersThatTwoPlansSplitGoOnOnceThoseThatJumpedAreEmptied(t *testing.T)
 	c.recover(heard...)
 	c.awaitProgress(30*time.Second, heard...)
 }
+
+// Execution may be held up across both.
+func TestASecondRecoveryLetsNoGivenUpCheckpointIn(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t, agree.Accept)
+	old, heard := c.stateAt(uint64(len(c.chain))), c.brokers[:5]
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.await(20*time.Second, "the new history to be longer", func() bool { return heard[3].height > old.Height()+10 })
+	heard[0].Disk.Wipe()
+	c.start(heard[0])
+	c.RunFor(3 * time.Second)
+	c.recover(heard...)
+	c.awaitProgress(20*time.Second, heard...)
+	if c.admits(heard[3], old) || !c.admits(heard[3], c.stateAt(old.Height())) {
+		t.Error("it did not tell the histories apart")
+	}
+}
+
+// Broker 6 has yet to learn that it was left out.
+func TestABrokerAdmitsNoCheckpointOfALaterRecoveryBelowItsOwnBlocks(t *testing.T) {
+	t.Parallel()
+	c, s := giveUpBlocks(t, agree.Accept)
+	late := c.brokers[6]
+	c.chain, c.edit = c.chain[:s.Height], nil
+	c.awaitProgress(5*time.Second, c.brokers[:5]...)
+	kept, other := c.stateAt(s.Height), c.stateAt(s.Height+2)
+	for _, b := range c.brokers[:5] {
+		b.process.Kill()
+	}
+	c.chain = c.chain[:s.Height]
+	if c.start(late); c.admits(late, other) || !c.admits(late, kept) || late.height <= other.Height() {
+		t.Errorf("at height %d, it did not tell the histories apart", late.height)
+	}
+}

@@ -113,7 +113,7 @@ func New(cfg Config) (*Order, error) {
 		o.peers = append(o.peers, newPeer(cfg.Loop, id))
 	}
 	o.changes.Store(new(o.state.MembersChanges()))
-	o.history.follow(o.state)
+	o.history = history{{since: o.state.Height(), term: o.state.Term()}}
 	o.watch = newWatch()
 	o.startClock()
 	o.reporter.alarm, o.pace.alarm = loop.NewAlarm(cfg.Loop, o.planReport), loop.NewAlarm(cfg.Loop, o.settle)
