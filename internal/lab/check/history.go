@@ -55,6 +55,7 @@ type History struct {
 	Seizures         []Seizure
 	// UnheardAt has the times at which a group's description showed each worker as unheard.
 	UnheardAt map[string][]time.Duration
+	Penalties []Penalty
 	// Broken holds violations that one client saw by itself.
 	Broken []Violation
 }
@@ -158,6 +159,16 @@ func (h *History) SeenUnheard(worker string, times ...time.Duration) {
 	}
 	h.UnheardAt[worker] = append(h.UnheardAt[worker], times...)
 }
+
+// Penalty is a time at which a group's description showed a member as held back.
+type Penalty struct {
+	Group  string
+	Member int
+	At     time.Duration
+}
+
+// SeenHeldBack notes a penalty.
+func (h *History) SeenHeldBack(p Penalty) { h.Penalties = append(h.Penalties, p) }
 
 // Commit is a lane's committed offset, as an ordered read gave it.
 type Commit struct {

@@ -65,6 +65,8 @@ type Verdict struct {
 	Groups       map[string]*GroupVerdict
 	// Unheard has the seizures that explain a move, and that no owner could report as a lost lane.
 	Unheard []Seizure
+	// Penalised counts the moves that nothing explains but a penalty on a member that was not seen to misbehave.
+	Penalised int
 }
 
 // GroupVerdict is what one group got.
@@ -178,6 +180,7 @@ func merge(histories []*History) *History {
 		all.Tenures = append(all.Tenures, h.Tenures...)
 		all.Stays = append(all.Stays, h.Stays...)
 		all.Seizures = append(all.Seizures, h.Seizures...)
+		all.Penalties = append(all.Penalties, h.Penalties...)
 		for worker, times := range h.UnheardAt {
 			all.SeenUnheard(worker, times...)
 		}

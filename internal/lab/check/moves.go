@@ -22,9 +22,23 @@ func (j *judge) judgeNeed(m Move) {
 	// An owner between the two that was given no event hides the cause.
 	unseenOwner := next.Epoch > old.Epoch+1
 	if m.Departed == nil && !newcomer(j.stays[next.Worker]) && !unseenOwner && !j.diverted(old, next) &&
-		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) && !j.heardAgain(old, next, recent) {
+		!j.regaining(old, next) && !j.capped(old, next) && !j.displaced(old, next) && !j.heardAgain(old, next, recent) && !j.penalised(old, next, recent) {
 		j.violate(FewestMoves, "%s: lane %d moved from %s to %s at %v, though neither came or went", old.Group, old.Lane, old.Worker, next.Worker, next.FirstCall)
 	}
+}
+
+// penalised reports whether a move evens the counts after its taker's member was seen to be held back. That can befall
+// a member that is late and loses no lane. Its newcomers then wait, and may at last take from its own workers.
+func (j *judge) penalised(old, next *Tenure, recent func(time.Duration) bool) bool {
+	s := j.stays[next.Worker]
+	seen := func(p Penalty) bool { return p.Group == next.Group && p.Member == s.Member && recent(p.At) }
+	if s == nil || !slices.ContainsFunc(j.all.Penalties, seen) || !j.twoApart(old, next) {
+		return false
+	}
+	if !j.misbehaved(s.Member, next.FirstCall) {
+		j.verdict.Penalised++
+	}
+	return true
 }
 
 // heardAgain reports whether a move evens the counts after lanes passed its taker by, because it was

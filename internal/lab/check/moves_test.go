@@ -123,3 +123,29 @@ func TestAnOverdueLaneExplainsOneMoveFromItsNewOwner(t *testing.T) {
 		}
 	}
 }
+
+// The lane goes from b to c, long after any join. Both are of member 1, which lost no lane.
+func TestAPenaltyExplainsOnlyTheMovesThatEvenItsMembersCounts(t *testing.T) {
+	for name, c := range map[string]struct {
+		seen                         Penalty
+		rogue                        bool
+		taker, violations, penalised int
+	}{
+		"a healthy member":       {Penalty{group, 1, 58 * time.Second}, false, 0, 0, 1},
+		"a member with a rogue":  {Penalty{group, 1, 58 * time.Second}, true, 0, 0, 0},
+		"the counts were even":   {Penalty{group, 1, 58 * time.Second}, false, 1, 1, 0},
+		"the penalty is old":     {Penalty{group, 1, 30 * time.Second}, false, 0, 1, 0},
+		"it came after the move": {Penalty{group, 1, 61 * time.Second}, false, 0, 1, 0},
+		"another member's":       {Penalty{group, 2, 58 * time.Second}, false, 0, 1, 0},
+		"another group's":        {Penalty{"another", 1, 58 * time.Second}, false, 0, 1, 0},
+	} {
+		s := newStory(16)
+		s.Stays[1].Member = 1
+		s.Stays = append(s.Stays, &Stay{Worker: "extra", Member: 1, Hostile: c.rogue})
+		s.regain(2, c.taker)
+		s.SeenHeldBack(c.seen)
+		if v := s.judge(); len(v.Violations) != c.violations || v.Penalised != c.penalised {
+			t.Errorf("%s: %d penalised, and %v", name, v.Penalised, v.Violations)
+		}
+	}
+}

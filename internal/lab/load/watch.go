@@ -69,7 +69,7 @@ func (p *process) watchGroup(ctx context.Context, client *tallylog.Client, group
 		now := p.Clock.Now()
 		end, lag := p.noteLanes(now, group, last, info.Lanes, harmed.follow(last, info))
 		last = info.Lanes
-		p.noteUnheard(now, info.Workers)
+		p.notePassedOver(now, group, info)
 		if now-shownAt >= progressEvery {
 			fmt.Fprintf(p.Progress, "%5.0fs %9.0f events/s appended   %s: %d workers, %d events not yet committed\n",
 				now.Seconds(), float64(end-shownEnd)/(now-shownAt).Seconds(), group, len(info.Workers), lag)
@@ -103,13 +103,17 @@ func (p *process) noteLanes(now time.Duration, group string, before, lanes []tal
 	return end, lag
 }
 
-func (p *process) noteUnheard(now time.Duration, workers []tallylog.GroupWorker) {
+// notePassedOver notes the workers and members that may get fewer lanes than their share.
+func (p *process) notePassedOver(now time.Duration, group string, info *tallylog.GroupInfo) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, w := range workers {
+	for _, w := range info.Workers {
 		if w.Unheard {
 			p.record.History.SeenUnheard(w.Name, now)
 		}
+	}
+	for _, penalty := range info.Penalties {
+		p.record.History.SeenHeldBack(check.Penalty{Group: group, Member: int(p.members[penalty.Member]), At: now})
 	}
 }
 

@@ -104,3 +104,17 @@ func TestASeizureThatNobodyHeardOfIsALostLane(t *testing.T) {
 		t.Errorf("got %+v", r)
 	}
 }
+
+func TestAMoveThatOnlyAHealthyMembersPenaltyExplainsFailsTheRun(t *testing.T) {
+	r := judgedAfter(t, 100, func(l *record.Load) {
+		h := l.History
+		h.Stays[0].Ending = check.Staying
+		h.Join("b", -time.Minute)
+		h.Producer("q").Acknowledged(1, 0, 7)
+		h.Tenure(check.Owner{Group: "g", Lane: 1, Epoch: 1, Worker: "a"}).Deliver(0, []check.Event{{Content: 7}})
+		h.SeenHeldBack(check.Penalty{Group: "g"})
+	})
+	if r.Violations != 0 || r.Passed || !strings.Contains(strings.Join(r.Problems, ""), "held back") {
+		t.Errorf("got %+v", r)
+	}
+}
