@@ -90,7 +90,7 @@ type Move struct {
 // Judge checks the histories of all clients of one run. There must be at least one.
 func Judge(rules Rules, histories ...*History) *Verdict {
 	j := &judge{rules: rules, all: merge(histories), verdict: &Verdict{Groups: map[string]*GroupVerdict{}}}
-	j.broken, j.spent, j.regained = map[Promise][]Violation{}, map[*Tenure]bool{}, map[string]int{}
+	j.broken, j.spent, j.regained, j.drawn = map[Promise][]Violation{}, map[*Tenure]bool{}, map[string]int{}, map[*Stay]int{}
 	for _, v := range j.all.Broken {
 		j.violate(v.Promise, "%s", v.Detail)
 	}
@@ -124,6 +124,7 @@ type judge struct {
 	strays   uint64           // delivered events that were not acknowledged, and not yet explained
 	spent    map[*Tenure]bool // overdue lanes that have explained a move
 	regained map[string]int   // lanes that each worker took because it had been unheard
+	drawn    map[*Stay]int    // lanes that were on their way to each worker when it went
 	broken   map[Promise][]Violation
 	verdict  *Verdict
 }

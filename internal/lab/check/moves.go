@@ -66,12 +66,24 @@ func (j *judge) heardAgain(old, next *Tenure, recent func(time.Duration) bool) b
 }
 
 // diverted reports whether a hostile worker, or one that had just joined, went while the lane may have been on its way to it,
-// since a handoff is never called off. A member that is held back draws no lanes by joining.
+// since a handoff is never called off. A member that is held back draws no lanes by joining, and a newcomer no more than their giver had.
 func (j *judge) diverted(old, next *Tenure) bool {
-	return slices.ContainsFunc(j.all.Stays, func(s *Stay) bool {
-		justJoined := slices.ContainsFunc(s.Sessions, func(t time.Duration) bool { return t <= next.FirstCall && old.LastCall-t <= noticeKill })
-		return (s.Hostile || justJoined) && s.Ending != Staying && s.To <= next.FirstCall && old.LastCall-s.To <= noticeKill && !j.flapping(s.Member, s.From)
-	})
+	justBefore := func(t time.Duration) bool { return t <= next.FirstCall && old.LastCall-t <= noticeKill }
+	for _, s := range j.all.Stays {
+		if s.Ending == Staying || !justBefore(s.To) || j.flapping(s.Member, s.From) {
+			continue
+		}
+		if s.Hostile {
+			return true
+		}
+		if slices.ContainsFunc(s.Sessions, justBefore) {
+			if most, _ := j.lanesHeld(old.Owner, old.LastCall-j.rules.MoveWindow, next.FirstCall); j.drawn[s] < most {
+				j.drawn[s]++
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // flapping reports whether a member is sure to be held back at a time: in the last minute,

@@ -149,3 +149,20 @@ func TestAPenaltyExplainsOnlyTheMovesThatEvenItsMembersCounts(t *testing.T) {
 		}
 	}
 }
+
+// A newcomer draws fewer lanes than any of their owners had. Here each owner had one.
+func TestAWorkerThatLeavesJustAfterJoiningExplainsNoMoreMovesThanItsShare(t *testing.T) {
+	s := newStory(16)
+	s.all()
+	s.Stays = append(s.Stays, &Stay{Worker: "r", From: 58 * time.Second, Sessions: []time.Duration{58 * time.Second}, To: 59 * time.Second, Ending: Left})
+	for lane := uint32(1); lane <= 3; lane++ {
+		for i := range uint64(2) {
+			s.producer.Acknowledged(lane, i, s.log[i])
+			owner := Owner{Group: group, Lane: lane, Epoch: 1 + i, Worker: fmt.Sprint("extra-", lane, i)}
+			s.Tenure(owner).Deliver(time.Duration(59+i)*time.Second, s.events(i, i+1))
+		}
+	}
+	if v := s.judge(); len(v.Violations) != 2 {
+		t.Error(v.Violations)
+	}
+}
