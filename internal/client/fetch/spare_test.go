@@ -110,7 +110,7 @@ func TestAWorkerGivesUpItsStandingSpareWhileItHasABacklog(t *testing.T) {
 	}
 	c := r.consume(1, 0)
 	c.choice.spareUntil = r.world.Now().Add(spareStay)
-	if r.idle(400 * ms); len(c.active) < 4 {
+	if r.idle(400 * ms); len(c.active) != 4 {
 		t.Fatalf("at first, the sources are %v", c.sourceIDs())
 	}
 	if r.idle(1400 * ms); len(c.active) != 3 || c.caughtUp() {
