@@ -13,6 +13,7 @@ Each file tells of one decision: the problem, the options with their figures, th
 | [flow-of-appends](flow-of-appends.md) | Receivers grant bytes, and small messages are spaced out |
 | [delivery](delivery.md) | Consumers take turns by height, and a lane's owner comes first |
 | [choosing-sources](choosing-sources.md) | A consumer adds a spare source, and blames none |
+| [one-machine](one-machine.md) | One machine is short of processors at any quicker pace |
 | [three-hundred-machines](three-hundred-machines.md) | The full load needs the bytes off the voter's link |
 | [stores](stores.md) | A voter accounts for bundles that its stores keep |
 | [feeding-from-a-home](feeding-from-a-home.md) | One store of each member feeds a consumer |
