@@ -22,6 +22,9 @@ The mean event waited 19 ms for its batch, 10 for its bundle and 20 for its bloc
 
 Aligning batches with blocks would make one wait of three. I rejected it on paper: all of a block's bytes would reach one disk together, which takes about half the gap.
 
+At 150,000/s this release uses 1 to 3 cores more than the second. I blamed the deleted [key tables](delivery.md#why-the-tables-went), and ran the second release without them. Its p99 was 200, 187 and 164,
+against 192, 207 and 177 with them, so they do not decide it. This release had 225, 132 and 138 in turn with those. The host was busy in the first of each, and the extra cores are not explained.
+
 ## Deliveries are not spaced in a long gap
 
 Frames went 50 µs apart so that the next votes would not wait behind them. In a gap of 35 ms no vote follows, so they now go at once when that takes under a quarter of the gap.
