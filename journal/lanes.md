@@ -77,6 +77,11 @@ outage begins, the 400 ms allowed after a hang-up runs out before the last block
 judged only when a block arrives, and a gap of over a second between blocks gives every worker a fresh start. The
 price is up to one idle block period on each takeover.
 
+A fresh start after every gap was a mistake. On a starved machine such gaps came every few seconds, and 7 of 108 killed workers kept their sessions for 22 s or more, one to the end of its run.
+Their lanes were then taken for stalling, and their honest members held back. A longer threshold would only move the trouble, and merely stopping the clock would leave less time to dial again after a true outage.
+So a worker gets one fresh start until it is heard again, later gaps stop its clock, and one that was already called silent gets neither. Of 36 more kills, at a somewhat lower load, one took 14 s and the rest under 2 s.
+That one is about the four timeouts of a busy cluster, since a gap still erases a hang-up that it may have caused.
+
 ### A lane that passes through dead workers
 
 On a busy cluster a worker may go unheard for four timeouts, and a lane that passed to three dead or frozen workers in a row had no owner for 16.5 s. At first a broker only allowed a

@@ -235,6 +235,38 @@ func TestAnOutageCountsAgainstNoWorker(t *testing.T) {
 	b.wantAccused("a session later", 1)
 }
 
+func TestOutagesThatKeepComingKeepNoDeadWorkersSession(t *testing.T) {
+	b, c, _ := working(t)
+	c.Freeze()
+	for range 3 {
+		b.wantAccused("before blocks have come for a whole session")
+		b.world.RunFor(time.Minute)
+		b.decide(timeout/2 - blockPeriod)
+	}
+	b.wantAccused("once they have", 1)
+
+	b, c, _ = working(t)
+	c.Kill()
+	b.decide(600 * time.Millisecond)
+	b.world.RunFor(2 * time.Second)
+	b.accused = nil
+	b.decide(blockPeriod)
+	b.wantAccused("after an outage that followed its first statement", 1)
+}
+
+func TestEachOutageGivesAWorkerThatWasHeardAFreshStart(t *testing.T) {
+	b, c, credential := working(t)
+	for range 3 {
+		c.Freeze()
+		b.decide(time.Second)
+		b.world.RunFor(time.Minute)
+		b.decide(timeout - blockPeriod)
+		c = b.call(credential, 1)
+		b.decide(time.Second)
+	}
+	b.wantAccused("though it came back in time")
+}
+
 func TestNoLeaseIsRenewedWhileTheBrokersOwnStatementCounts(t *testing.T) {
 	b, c, credential := working(t)
 	c.Kill()

@@ -14,7 +14,7 @@ import (
 const (
 	// hangUpGrace is how long a worker whose connection closed has to dial again.
 	hangUpGrace = 400 * time.Millisecond
-	// outage is a gap between blocks after which every worker gets a fresh start:
+	// outage is a gap between blocks that counts against no worker:
 	// whatever stopped the cluster may have cut the workers off too.
 	outage = time.Second
 	// slowTimeouts is the most session timeouts that a worker has while it says that it is slow, or
@@ -50,19 +50,32 @@ type watch struct {
 	grants       []*wire.Grant
 	grantedAt    time.Time // of the first lane that it was given since it was last heard, if any
 	hungUpAt     time.Time // zero unless that caller's connection has closed
+	spared       bool      // it has had a fresh start since it was last heard
 	statedAt     time.Time
 	accusedUntil int64 // in steady time
 }
 
 func (s *silence) tick(now time.Time, steady int64, delayed bool) {
-	if now.Sub(s.now) > outage {
+	if gap := now.Sub(s.now); gap > outage {
 		for _, w := range s.watches {
-			w.heardAt, w.hungUpAt, w.grantedAt, w.delayedFor = now, time.Time{}, time.Time{}, s.delayedFor
+			s.excuse(w, gap)
 		}
 	} else if delayed {
-		s.delayedFor += now.Sub(s.now)
+		s.delayedFor += gap
 	}
 	s.now, s.steady = now, steady
+}
+
+// excuse allows for an outage, unless the worker was silent before it. Only the first of
+// several gives a fresh start, or a cluster that keeps pausing would end no session.
+func (s *silence) excuse(w *watch, gap time.Duration) {
+	if w.statedAt.After(w.heardAt) {
+		return
+	}
+	if !w.spared {
+		w.heardAt, w.delayedFor, w.spared = s.now, s.delayedFor, true
+	}
+	w.heardAt, w.hungUpAt, w.grantedAt = w.heardAt.Add(gap), time.Time{}, time.Time{}
 }
 
 // follow watches exactly the live sessions.
@@ -97,7 +110,7 @@ func (w *watch) noteGrants(grants []*wire.Grant, now time.Time) {
 func (s *silence) heard(c *caller, now time.Time) bool {
 	w := s.watches[c.worker]
 	w.caller, w.heardAt, w.hungUpAt, w.grantedAt = c, now, time.Time{}, time.Time{}
-	w.slow, w.delayedFor = c.unanswered.Slow, s.delayedFor
+	w.slow, w.delayedFor, w.spared = c.unanswered.Slow, s.delayedFor, false
 	return s.steady >= w.accusedUntil
 }
 
