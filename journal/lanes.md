@@ -81,6 +81,7 @@ A fresh start after every gap was a mistake. On a starved machine such gaps came
 Their lanes were then taken for stalling, and their honest members held back. A longer threshold would only move the trouble, and merely stopping the clock would leave less time to dial again after a true outage.
 So a worker gets one fresh start until it is heard again, later gaps stop its clock, and one that was already called silent gets neither. Of 36 more kills, at a somewhat lower load, one took 14 s and the rest under 2 s.
 That one is about the four timeouts of a busy cluster, since a gap still erases a hang-up that it may have caused.
+In `quorum-loss` a worker that had said it was slow was killed during the outage, and kept its lanes to the end of the run. An outage that erases a hang-up now erases that word too, as a broker's restart does.
 
 ### A lane that passes through dead workers
 

@@ -235,6 +235,20 @@ func TestAnOutageCountsAgainstNoWorker(t *testing.T) {
 	b.wantAccused("a session later", 1)
 }
 
+func TestASlowWorkerKeepsItsExtraTimeOverAnOutageOnlyIfItStaysConnected(t *testing.T) {
+	b, c, credential := working(t)
+	killed := b.call(credential, b.join(credential))
+	c.slow, killed.slow = true, true
+	b.decide(time.Second)
+	c.Freeze()
+	killed.Kill()
+	b.world.RunFor(time.Minute)
+	b.decide(timeout - blockPeriod)
+	b.wantAccused("within a session of the outage's end")
+	b.decide(3 * blockPeriod)
+	b.wantAccused("a session later", 2)
+}
+
 func TestOutagesThatKeepComingKeepNoDeadWorkersSession(t *testing.T) {
 	b, c, _ := working(t)
 	c.Freeze()

@@ -76,6 +76,7 @@ func (s *silence) excuse(w *watch, gap time.Duration) {
 		w.heardAt, w.delayedFor, w.spared = s.now, s.delayedFor, true
 	}
 	w.heardAt, w.hungUpAt, w.grantedAt = w.heardAt.Add(gap), time.Time{}, time.Time{}
+	w.slow = w.slow && w.caller != nil // as at a broker that has restarted
 }
 
 // follow watches exactly the live sessions.
