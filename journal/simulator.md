@@ -260,6 +260,15 @@ one sighting had passed over as full or slow, and trusting the voter's own mark 
 We had also guessed wrong about `knows-its-gaps`: the check was right. A member with one store, whose disk had been full for 90 ms, went on taking it for full through a rest of 2 s to a minute, and left a gap in every block meanwhile (84 blocks in the new test).
 A store that refused a bundle now counts as full only while another accepts bundles, even slowly, and that check is unchanged. While none does, the voter pulls one missing bundle at a time: it had pulled 91 MB beside 31 MB from relays, only to have them refused. `frees-space` now starts a bundle's time again only after a sighting that looked at its store and found no copy anywhere in the member.
 
+## A private reader that seemed to stall
+
+Seed 3008537 at `a2e1fcc` ended with one reader of the private topic at 96 of 112 events. I first looked in the fetcher, but a trace of each process showed that the check was wrong.
+The reader had been started again while its old processes were frozen, and all of them wrote their places to one entry. The newest had all 112 events at 8.993 s. One that had woken wrote 96
+at 9.005 s, and the script killed it when the storm ended, 16 ms later. No further event came to put the entry right.
+
+Keeping the highest place would have passed the seed, but an old process could then hide a successor that reads nothing, as it already could. So only the newest process counts, and it starts from nothing.
+Every process's events are still judged. Two tests, one for each direction, fail with the old check. With the new one, the seed gives the same log up to the failure, and passes.
+
 ## Running every planted bug
 
 The list had grown to 96 and had never been run whole. Its third bug alone took 25 minutes of processor time, with no end. Most bugs need one fault, flood or contest, which as few as one seed in 250 has.

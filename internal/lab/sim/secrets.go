@@ -56,10 +56,10 @@ func (p *plan) addSecretsTopic(c *wire.Cluster) {
 // secrets writes and reads a private topic, while its readers and their keys change.
 type secrets struct {
 	run     *run
-	keys    [][]*ecdh.PrivateKey // by member, all that it has drawn
-	sent    []secret             // an event's timestamp is its index
-	end     uint64               // past all that was acknowledged
-	reached map[wire.MemberID]uint64
+	keys    [][]*ecdh.PrivateKey     // by member, all that it has drawn
+	sent    []secret                 // an event's timestamp is its index
+	end     uint64                   // past all that was acknowledged
+	reached map[wire.MemberID]uint64 // by each reader's newest process
 }
 
 // secret is an event as it was written, and the members that must be able to open it.
@@ -246,6 +246,13 @@ func (s *secrets) read(n *node, c *client.Client, member wire.MemberID) {
 	var fetcher *fetch.Fetcher
 	var waiting []fetch.Event
 	var next uint64
+	// A zombie's events are judged too, but its place says nothing of its successor's.
+	reach := func(offset uint64) {
+		if process == n.process {
+			s.reached[member] = offset
+		}
+	}
+	reach(0)
 	var open func(answer *wire.Readership)
 	open = func(answer *wire.Readership) {
 		for ; ; waiting, answer = waiting[1:], nil {
@@ -269,7 +276,7 @@ func (s *secrets) read(n *node, c *client.Client, member wire.MemberID) {
 			}
 			s.judge(member, next, s.sent[e.Event.Timestamp()], plain, err)
 			next++
-			s.reached[member] = next
+			reach(next)
 		}
 	}
 	describe := &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: uint32(secretsTopic)}}}
@@ -291,8 +298,9 @@ func (s *secrets) read(n *node, c *client.Client, member wire.MemberID) {
 				}
 			},
 		})
-		s.reached[member] = result.GetTopic().GetStarts()[0]
-		fetcher.Open(0, 0, s.reached[member])
+		start := result.GetTopic().GetStarts()[0]
+		reach(start)
+		fetcher.Open(0, 0, start)
 	})
 }
 
@@ -320,12 +328,14 @@ func (s *secrets) searchDisks() {
 	}
 }
 
+func (s *secrets) allRead() bool { return slices.Min(slices.Collect(maps.Values(s.reached))) >= s.end }
+
 // settle waits, if the plan has a private topic, until every reader has had all that was acknowledged.
 func (s *secrets) settle() {
 	if s == nil {
 		return
 	}
-	if !s.run.runUntil(calmLimit, func() bool { return slices.Min(slices.Collect(maps.Values(s.reached))) >= s.end }) {
+	if !s.run.runUntil(calmLimit, s.allRead) {
 		s.run.violate(Progress, "the private topic has %d events, and its readers are at %v", s.end, s.reached)
 	}
 	s.searchDisks()
