@@ -81,6 +81,10 @@ The horizon is the highest producer id and the latest record timestamp among all
 the old one. A batch beyond it cannot be a retry, as long as a retry repeats its timestamps, and so it is safe to have its client start afresh. A batch within it is refused,
 also when it comes back under the new epoch that its client starts after a refusal.
 
+At first the old cursor stayed until the name's new owner wrote. If that never happened, the old owner had two cursors, and once the newer was overwritten the older
+passed for the latest: a retry was stored twice. It showed as a test that got a true offset in place of a refusal, in 5 of 60 runs. Remembering in memory which cursors are
+outdated would not survive a restart. So the gateway now overwrites the cursor, with a send of no events, before its owner may take another name. That costs one append for each reuse.
+
 A gateway in a container may come back under another name, and would then have stored a retry again. It now reads the cursors of all the member's gateways, and goes on under
 the old name for a producer that it finds there.
 

@@ -194,7 +194,10 @@ func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
 		return err
 	}
 	next := &session{producer: p}
-	c, err := a.takeOver(s, p.Cursor(), b)
+	var c cursor
+	if err = a.vacate(ctx, s, p, ownerOf(b)); err == nil {
+		c, err = a.takeOver(s, p.Cursor(), b)
+	}
 	if err != nil {
 		a.close(next)
 		return err

@@ -223,3 +223,21 @@ func TestPreparingOpensOneSessionForEachStripeAndChangesNoOutcome(t *testing.T) 
 	prepare(first)
 	wantStored(t, a, batchOf(first, 0, 10), -1, kerr.UnknownServerError)
 }
+
+func TestNameThatWasTakenButNotWrittenDoesNotBringBackAnOldCursor(t *testing.T) {
+	t.Parallel()
+	cluster := tallytest.New(t, tallytest.Config{})
+	a := newAppender(t, cluster, 2, 8)
+	takeName := func(producer int64) {
+		start := Start{records.Numbering{ProducerID: producer}, tallytest.Topic, 0}
+		a.Prepare(t.Context(), []Start{start, start})
+	}
+	// The two names are taken in turn. Producer 1 writes under both, and nobody else under the first.
+	wantStored(t, a, batchOf(1, 0, 10), 0, nil)
+	wantStored(t, a, batchOf(2, 0, 10), 1, nil)
+	takeName(3)
+	wantStored(t, a, batchOf(1, 1, 10), 2, nil)
+	takeName(4)
+	wantStored(t, a, batchOf(5, 0, 10), 3, nil)
+	wantStored(t, newAppender(t, cluster, 2, 8), batchOf(1, 1, 10), -1, kerr.UnknownServerError)
+}

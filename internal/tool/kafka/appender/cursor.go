@@ -76,7 +76,10 @@ func parseCursor(b []byte, last uint64) (c cursor, ok bool) {
 	default:
 		return cursor{}, false
 	}
-	return c, r.Ok() && len(r.Src) == 0
+	if !r.Ok() || len(r.Src) > 0 {
+		return cursor{}, false
+	}
+	return c, true
 }
 
 func (c *cursor) appendTo(b []byte) []byte {
@@ -92,6 +95,9 @@ func (c *cursor) appendTo(b []byte) []byte {
 	}
 	return b
 }
+
+// vacant reports whether c has no owner, and so holds at most a horizon.
+func (c *cursor) vacant() bool { return c.sessions[0] == 0 }
 
 // after reports whether c was written later than another cursor of its owner.
 func (c *cursor) after(other *cursor) bool { return c.sessions[0] > other.sessions[0] }

@@ -47,7 +47,7 @@ func (a *Appender) load(ctx context.Context) error {
 		}
 		c, ok := parseCursor(p.Cursor, p.Session)
 		a.memory.inherit(c.forgotten)
-		// An owner has two names if the one that it lost was never written to.
+		// An owner may have two names, if gateways ran side by side.
 		if other := latest[c.owner]; ok && c.after(&other) {
 			latest[c.owner] = c
 			a.claim(s, c.owner)
@@ -57,7 +57,7 @@ func (a *Appender) load(ctx context.Context) error {
 }
 
 // settle lists the names of the member's gateways, oldest first. It fences the open ones
-// that have stored nothing, since a batch that is on its way could yet give one a new owner.
+// that have stored no events, since a batch that is on its way could yet give one a new owner.
 func (a *Appender) settle(ctx context.Context) ([]tallylog.ProducerInfo, error) {
 	client := a.clients.Next()
 	names, err := client.Producers(ctx, client.Member())
@@ -68,7 +68,8 @@ func (a *Appender) settle(ctx context.Context) ([]tallylog.ProducerInfo, error) 
 	var fencing errgroup.Group
 	fencing.SetLimit(openAtOnce)
 	for i := range names {
-		if name := &names[i]; name.Open && name.Batches == 0 {
+		name := &names[i]
+		if c, _ := parseCursor(name.Cursor, name.Session); name.Open && (name.Batches == 0 || c.vacant()) {
 			fencing.Go(func() error {
 				p, err := client.OpenProducer(ctx, name.Name)
 				if err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 )
 
@@ -81,7 +82,25 @@ func (a *Appender) dropClaims(s *slot) {
 	s.claims = nil
 }
 
-// takeOver gives a slot to a batch's owner, once its name has been opened and so its cursor is final.
+// vacate moves another owner's cursor from a name that has just been opened into memory. The new owner may never
+// write, and a cursor that was left behind would pass for the latest once its owner's next one is gone.
+func (a *Appender) vacate(ctx context.Context, s *slot, p *tallylog.Producer, o owner) error {
+	found, _ := parseCursor(p.Cursor(), s.listed)
+	if s.borrowed || found.vacant() || found.owner == o {
+		return nil
+	}
+	a.mu.Lock()
+	a.memory.retire(found)
+	vacant := cursor{forgotten: a.memory.nameless}
+	a.mu.Unlock()
+	pending, err := p.Send(ctx, vacant.appendTo(nil))
+	if err == nil {
+		_, err = pending.Wait(ctx)
+	}
+	return err
+}
+
+// takeOver gives a slot to a batch's owner, once its name has been opened and vacated.
 // It returns the cursor to go on from. Only now may an earlier owner look for another name.
 func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, err error) {
 	a.mu.Lock()
@@ -97,9 +116,6 @@ func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, 
 		a.memory.inherit(found.forgotten)
 		return c, errClaimLost
 	default:
-		if ok {
-			a.memory.retire(found)
-		}
 		if c, err = a.memory.recall(b); err != nil {
 			return c, err
 		}
