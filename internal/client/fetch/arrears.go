@@ -111,6 +111,14 @@ func (s *source) defaulted(now time.Time) {
 	}
 }
 
+// trailsSince reports whether the source has yet to send verified events that it owed by then.
+func (s *source) trailsSince(then time.Time) bool {
+	return slices.ContainsFunc(s.fetcher.cursors, func(c *cursor) bool {
+		t := c.trackOf(s)
+		return t != nil && t.progress != level && !t.denies() && t.owedSince.Before(then)
+	})
+}
+
 // timeVoucher takes how long one took. If even the first for a request has queued,
 // the consumer itself is slow, or every broker is.
 func (s *source) timeVoucher(took time.Duration, first bool) {

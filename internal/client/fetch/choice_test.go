@@ -88,6 +88,31 @@ func TestAnEventThatOnlyALiarClaimsCostsItItsPlace(t *testing.T) {
 	c.mustAvoid(1)
 }
 
+func TestASourceThatIsAheadKeepsItsPlaceWhileOthersOweVerifiedEvents(t *testing.T) {
+	r := newRig(t, setup{})
+	r.brokers[5].process.Kill()
+	r.brokers[6].process.Kill()
+	c := r.consume(1, 0, 1)
+	r.flow(100*ms, 0, 1)
+	delay := func(d time.Duration, ids ...int) {
+		for _, id := range ids {
+			r.brokers[id].lateUntil = r.world.Now().Add(d)
+		}
+	}
+	delay(100*ms, 0, 2, 3, 4)
+	if r.flow(200*ms, 0); len(c.active) != 5 {
+		t.Fatalf("the sources are %v", c.sourceIDs())
+	}
+	delay(3*time.Second, 0, 4)
+	r.flow(50*ms, 0)
+	delay(3*time.Second, 2, 3)
+	added := c.added()
+	if r.flow(4*time.Second, 1); c.added() > added {
+		t.Errorf("a source was dropped and taken again %d times", c.added()-added)
+	}
+	c.mustCatchUp(time.Second)
+}
+
 func TestADrippingSourceIsReplaced(t *testing.T) {
 	r := newRig(t, setup{lies: map[wire.MemberID]string{1: "drip", 3: "drip"}})
 	c := r.consume(1, 0)
