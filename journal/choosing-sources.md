@@ -223,6 +223,23 @@ It did not reproduce stalls of 400 ms, whose homes were also short of processors
 
 I had meant to delete rules. Keeping a loser for the next commit looked redundant beside the 2 s, but a group with digests or a backlog has no such stay, and its test failed. Only the trial's own length went.
 
+### A source that is only ahead
+
+A liar can claim an event that does not exist, which holds an idle lane up for ever and brings in every spare. So a claim that 2f+1 sources had not confirmed in a second cost its source its place.
+On full links, honest sources are seconds apart. [After an outage](feeding-from-a-home.md#what-the-rest-goes-on), 40 workers dismissed about 16 a second. Each lost all that it had sent ahead, was taken again at once, and sent it anew.
+Homes so sent seven copies of each event that was handled. These are runs of one seed, with the events that the group still lacked 16 s after the power came back:
+
+| Rule | Events behind |
+|---|---|
+| Before | 4,000 |
+| No dismissal on a lane that is catching up | 3,300 |
+| A source does not count among the 2f+1 while it trails on that lane | 1,400 |
+| **Or, in place of that, while it has owed verified events for a second, on any lane** | 1,300 |
+| No dismissal at all | 760 |
+
+I had expected the claims to be of old events. Most were of a lane's newest, from the one source that was not behind, so the lane did not look like a backlog. Of 240 dismissals, the third row left 71 and the fourth 4.
+Only verified events count, so a source is behind only if an honest one is ahead of it. The price is that a liar's false claim can keep the spares in for as long as an honest source is a second behind.
+
 ### Credit
 
 One window for a whole connection can deadlock: three sources fill it with different lanes, and nothing matches. A window

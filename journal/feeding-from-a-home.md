@@ -200,9 +200,35 @@ So lateness doubled the traffic that caused it. These are runs of one seed, at 7
 
 The limit on silence stayed at 100 ms, so that a frozen store is passed over as soon as before. Only a link as slow as these takes that long over one frame.
 
-The goal of 10 s is still missed at this load, and the benchmark, on links 1% slower, loses 7 lanes. Two wastes are left. Each source serves a worker's lanes in its own order, so some lane always
+The goal of 10 s was still missed at this load, and the benchmark, on links 1% slower, lost 7 lanes. Two wastes were left. Each source serves a worker's lanes in its own order, so some lane always
 seems held up, and workers keep five sources where three would do. Judging sources by the patience of a backlog, or never dismissing one that is ahead, changed little. And stores pull bundles that their relays are still
 sending, which takes up to a quarter of their links. The producers' backlog alone then needs 12 s.
+
+### What the rest goes on
+
+The first acknowledgement comes after 1.2 s, when 4,340 events are waiting. The busier store of a member takes in 0.7 of each event's bytes, so its link can carry 1,460 a second while 700 more come.
+The best possible is therefore about 7 s, or 8.5 s with five sources. After unrelated changes, two seeds of three were not normal in 45 s, and lost 19 and 40 lanes. The third took 22 s.
+
+I had been wrong that dismissals hardly matter. They were the largest waste, and [that rule has changed](choosing-sources.md#a-source-that-is-only-ahead). The three seeds now take 18, 22 and 17 s, and lose no lane. These are runs of the first:
+
+| Rule | Normal after, s | Lanes lost |
+|---|---|---|
+| Before | Over 45 | 19 |
+| **A source that is only ahead stays** | 18.2 | 0 |
+| The same, and all lanes have a backlog's patience while any is behind | 17.3 | 0 |
+| The same as the second, and a home never gives up on a silent sibling | 17.6 | 0 |
+| The same as the second, but with three honest sources and no spare | 16.2 | 42 |
+| Stores wait up to 3 s for any connected relay before they pull, and nothing else changes | 18.5 | 0 |
+| That wait, and no dismissals at all | 14.8 | 0 |
+| Both, and a home never gives up on a silent sibling | 13.1 | 0 |
+
+So five sources are not the waste that I took them for. Some members fall seconds behind, and without spares their workers lose lanes. The third and fourth rows gain too little to tell from chance.
+
+Pulls cost about 3 s, and are not mended. The wait for a relay is short because a lying one could otherwise hold two members back. It is longer only while more than f members' relays are about equally late,
+and at most pulls only one or two were. Dropping the condition that most stores be late too did not help: 2,100 events were left after 16 s, against 760. A store needs some other way to know that its own link is full.
+
+I could not make the case smaller. With events and links a quarter of the size, the group gets almost nothing, and is 16,600 events behind after 22 s under either rule for dismissals.
+Frames and windows have fixed sizes, so there a bundle takes longer to arrive than a relay may be silent, and about half as much is pulled as relays bring. With the wait of 3 s the group was 5,200 behind and gaining, and with both waits 3,700.
 
 ## No free bytes at a second home
 
