@@ -145,3 +145,24 @@ func TestBadSettingsAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuorumIsLackingOnlyWhileOverFBrokersStayDown(t *testing.T) {
+	for name, c := range map[string]struct {
+		file     string
+		from, to time.Duration
+		want     bool
+	}{
+		"all through a freeze of three": {"faults/crowd-without-quorum", 10, 25, true},
+		"from before it":                {"faults/crowd-without-quorum", 9, 19, false},
+		"until after it":                {"faults/crowd-without-quorum", 16, 26, false},
+		"with one dead":                 {"liars/dead-and-lying", 10, 20, false},
+	} {
+		s, err := Read(folder + "/" + c.file + ".toml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := s.LacksQuorum(c.from*time.Second, c.to*time.Second); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
