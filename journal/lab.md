@@ -336,18 +336,47 @@ relays now tell its relay's lies, so one of them keeps bundles from two honest m
 
 All 37 scenarios of the long checks were run while 32 cores had 200 to 600 runnable threads. Processes waited for a core over 95% of the time, and blocks fell to between 1 and 7 a second in the failures that I read.
 No run lost, doubled or changed an event. Of 30 at their full size, 20 passed. Most failures were late events and lanes taken from starved workers. The other seven, and five of those ten, passed with a tenth of the clients.
-`quorum-loss`, `crowd-without-quorum` and `store-at-full-load` failed at both sizes, and `store-frozen` in all but one run. They need a quiet machine to be judged. Three faults were the lab's own:
+`quorum-loss`, `crowd-without-quorum` and `store-at-full-load` failed at both sizes, and `store-frozen` in all but one run. They were [run again](#the-scenarios-again). Three faults were the lab's own:
 
 - `repairs` had no checkpoint by its wipe at the lower rate, so its lies were never told.
 - The delay of frames ran steps after their connection had closed, which crashed two stores.
 - A move was called needless when a worker had joined and left within 120 ms, and the lane that was on its way to it went back.
 
-`dead-and-lying` also broke `fewest-moves` once, amid 11 lost lanes. Its records were not kept, so the cause is unknown. A failed run's records now stay.
+`dead-and-lying` also broke `fewest-moves` once, amid 11 lost lanes. Its records were not kept. A failed run's records now stay, and it has been [traced in other runs](#a-move-that-a-penalty-put-off).
 
 The worst day on real processes, with 20 workers and 1,000 events/s at 5 blocks a second, broke no promise but missed most targets. Hostile workers were not contained by the lab's measure, which any lane a second late upsets, and the median event took 0.6 s.
 `worst-day.toml` itself, at 4 blocks a second, fell behind in the rush and never caught up. The group got half of what came, and healthy workers lost 716 lanes, though again no promise broke.
 Workers dropped sources 2,642 times for events that nobody else had confirmed within a second, and each drop throws away what that source had sent. I suspect that of deepening the collapse, but could not measure it in such noise.
 So the day is also played in the simulator, where it meets them. There a worker that drips at just its lane's rate was contained only after 31 s, [as before](lanes.md#within-15-s), and the case now has a slower one.
+
+### A move that a penalty put off
+
+Six more runs of `dead-and-lying` under load broke `fewest-moves` in three, with 7 moves in all. Each went to a worker that had joined 20 to 57 s before and had been given no lane.
+In the one that was logged from inside, the worker's member was held back, and the lane came when its limit rose. That is the group's rule, but the checker knew of a penalty only by a lost lane or a flap,
+and never allowed a move within a member, which four of the seven were.
+
+Excusing every late move to a newcomer would have hidden a slow assignor. The lab now notes the penalties that descriptions show, and a recent one explains a move that evens the counts.
+If the member was healthy, the run still fails, under that name. Six further runs broke no promise, and two of them had such moves. All twelve failed for lanes that starved workers lost.
+
+The penalty in the logged run was a fault of the product: a killed worker [kept its session](lanes.md#silence) until its lanes stalled.
+
+The excuse for a worker that leaves just after joining had no bound, so one such worker explained any number of moves. It now explains no more than their giver had lanes.
+
+### The scenarios again
+
+The machine was less crowded, but never idle: processes still waited for a core 77% to 96% of the time. These are all the runs, at the size of the long checks.
+
+| Scenario | First run | Later runs |
+|---|---|---|
+| `quorum-loss` | Failed. A worker killed in the outage kept two lanes to the end, [which was the product's fault](lanes.md#silence) | Passed |
+| `store-frozen` | Failed. A starved worker expired before the load began | Passed |
+| `store-at-full-load` | Passed | Passed |
+| `crowd-without-quorum` | Failed, with 354 lanes lost | Failed three times, with 378, 100 and 296 lost |
+| The 13 that had been run with fewer clients, `dead-and-lying` and `repairs` among them | Passed | |
+
+`crowd-without-quorum` could have passed on no machine. Three of its workers leave so early in the 15 s without a quorum that their 10 s run out, and the lab called that a problem. It now expects it of just such leaves.
+The rest is open. In the last run, 225 lanes were taken for silence while the producers connected, and 85 after the brokers woke, with no core idle at either time.
+In the profiled run, dialling was a quarter of a load process's time, and the three brokers voted again only 14 s after they woke. I did not find out how much of that would remain on separate machines.
 
 ## Auditing hostile clients, clocks, keys and Kafka
 
