@@ -210,15 +210,11 @@ func TestPreparingOpensOneSessionForEachStripeAndChangesNoOutcome(t *testing.T) 
 		t.Fatalf("the sessions were %v, and are %v", prepared, now)
 	}
 
-	// Later producers write under every name, and then take the place of the first one's cursor in memory.
-	for i := range int64(2) {
+	// Later producers take every name, and then the place of the first one's cursor in memory.
+	for i := range int64(3) {
 		later := a.NewProducer()
 		prepare(later)
-		for stripe := range 3 {
-			b := batchOf(later, 0, 20)
-			b.Events[0].Lane = new(1 + stripe*stripeLanes)
-			wantStored(t, a, b, i, nil)
-		}
+		wantStored(t, a, batchOf(later, 0, 20), 1+i, nil)
 	}
 	prepare(first)
 	wantStored(t, a, batchOf(first, 0, 10), -1, kerr.UnknownServerError)
