@@ -6,7 +6,7 @@ Each file tells of one decision: the problem, the options with their figures, th
 |---|---|
 | **Ordering** | |
 | [blocks](blocks.md) | Payloads travel beside agreement, and a block holds only reports and requests |
-| [agreement](agreement.md) | Brokers decide one height at a time, and overlap its syncs and the next proposal |
+| [agreement](agreement.md) | Brokers decide one height at a time, overlap its syncs, and propose ahead only across sites |
 | [leader-timing](leader-timing.md) | Followers time the leader against limits that follow their pings |
 | [time-without-calendars](time-without-calendars.md) | Durations come from monotonic clocks |
 | **Speed** | |

@@ -65,15 +65,11 @@ func (o *Order) overlap() bool {
 		return false
 	case o.core.Leader() != o.self:
 		return o.followAhead()
-	case !o.core.MayProposeAhead() || !o.dueAhead():
+	case o.pace.ahead == 0 || !o.core.MayProposeAhead() || !o.reached(o.pace.ahead):
 		return false
 	}
 	state := o.after(parent)
 	return state != nil && o.propose(state, func(b *control.Block) { o.core.ProposeAhead(agreeBlock(b.MarkedAhead())) })
-}
-
-func (o *Order) dueAhead() bool {
-	return o.pace.onLock && o.core.Stage().Locked && o.reached(o.pace.propose) || o.pace.ahead > 0 && o.reached(o.pace.ahead)
 }
 
 // followAhead judges at most one proposal a height, which stays among the early messages.

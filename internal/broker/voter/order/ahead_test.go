@@ -27,7 +27,7 @@ func (c *cluster) blocksAhead() int {
 	return quorum.Count(c.chain, func(b *control.Block) bool { return b.Ahead })
 }
 
-func TestHeightsOverlapOnlyIfSlowAndUnderTheThirdRules(t *testing.T) {
+func TestHeightsOverlapOnlyAcrossSitesAndUnderTheThirdRules(t *testing.T) {
 	t.Parallel()
 	near, old, far := running(t, 7, 1), newCluster(t, 7, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.SecondRules) }), newCluster(t, 7, 1)
 	old.runFar()
@@ -40,23 +40,6 @@ func TestHeightsOverlapOnlyIfSlowAndUnderTheThirdRules(t *testing.T) {
 		t.Errorf("%d blocks were ahead in one site, and %d under the second rules", near.blocksAhead(), old.blocksAhead())
 	}
 	far.atMost("p99", percentile(far.waits, 99), percentile(old.waits, 99)-15*time.Millisecond)
-}
-
-func TestSlowHeightsOverlapOnOneSiteUnlessProcessorsAreShort(t *testing.T) {
-	t.Parallel()
-	for brokers, overlap := range map[int]bool{0: true, 7: false} {
-		c := starved(t, brokers, func(c *cluster) {
-			for _, b := range c.brokers {
-				b.SyncTime = 30 * time.Millisecond
-			}
-		})
-		c.RunFor(2 * time.Second)
-		before := c.blocksAhead()
-		blocks := c.blocksInASecond()
-		if ahead := c.blocksAhead() - before; blocks == 0 || overlap && ahead < blocks*9/10 || !overlap && ahead > 0 {
-			t.Errorf("with %d brokers starved, %d blocks of %d were ahead", brokers, ahead, blocks)
-		}
-	}
 }
 
 func TestNoBlockIsAheadOfOneThatChangesTheConfiguration(t *testing.T) {

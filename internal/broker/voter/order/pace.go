@@ -32,11 +32,9 @@ type schedule struct {
 	// for each block, so a hostile leader must not be able to multiply blocks.
 	vote    time.Duration
 	propose time.Duration
-	// onLock lets the leader propose once it has locked the last block, and not only once that is decided.
-	// The WRITEs that locked it have just brought reports. It costs processors, so they must have time to spare.
-	onLock bool
-	// ahead is when the leader may propose even without that lock: after one message delay, which spaces
-	// blocks evenly. It is zero, for never, unless distance makes that longer than the pace.
+	// ahead is when the leader may propose though the last block is undecided: after one message delay,
+	// which spaces blocks evenly. It is zero, for never, unless distance makes that longer than the pace:
+	// more blocks would only lengthen queues.
 	ahead time.Duration
 }
 
@@ -72,7 +70,7 @@ func (c conditions) shortage() time.Duration {
 // schedule sets the pace of blocks. Followers allow no time for it, so it stays within what they accept of any leader.
 func (c conditions) schedule() schedule {
 	gap := min(max(c.shortage(), c.hasten(minGap)), minGap+c.explained*3/2)
-	s := schedule{report: max(gap-c.lead-reportMargin, 0), vote: c.hasten(voteGap), propose: gap, onLock: c.shortage() == 0}
+	s := schedule{report: max(gap-c.lead-reportMargin, 0), vote: c.hasten(voteGap), propose: gap}
 	if c.distance/2 > gap {
 		s.ahead = c.lead / 2
 	}
