@@ -245,14 +245,14 @@ Each figure is p50 / p99 in ms of simulated time, and then blocks a second. None
 | As before | 33.9 / 41.3, 105 | 18.8 / 22.8, 201 | 142 / 168, 34 |
 | The next block as soon as the pace allows | 32.4 / 38.5, 197 | 18.8 / 22.5, 248 | |
 | The next block at the leader's lock | 33.1 / 39.9, 148 | 18.7 / 22.4, 243 | |
-| Drafts | 31.3 / 37.9, 129 | 17.4 / 20.9, 242 | 140 / 165, 35 |
+| **Drafts** | 31.3 / 37.9, 129 | 17.4 / 20.9, 242 | 140 / 165, 35 |
 | Drafts, and the next block as the pace allows | 31.0 / 36.9, 221 | 17.8 / 21.3, 248 | |
 | Drafts, and the next block only at the lock, everywhere | 30.2 / 36.2, 195 | 17.8 / 21.3, 248 | 145 / 185, 29 |
-| **Drafts, and the next block at the lock, or across sites after one hop** | 30.3 / 36.3, 195 | 17.6 / 21.1, 247 | 140 / 165, 35 |
+| Drafts, and the next block at the lock, or across sites after one hop | 30.3 / 36.3, 195 | 17.6 / 21.1, 247 | 140 / 165, 35 |
 | The same, with a report every millisecond | 29.4 / 35.4, 196 | | 138 / 175, 35 |
 | The same, with no sync before a WRITE, which is unsafe | 28.2 / 34.1, 245 | | |
 
-So I aimed at 10 ms, and the model shows 3.6 at the median and 5.0 at p99. What is left of a height is three hops and two syncs.
+So I aimed at 10 ms, and the model shows 2.6 at the median and 3.4 at p99 for drafts, which were kept. Proposing at the lock was kept at first, and [then taken back](#proposing-at-the-lock-lost-on-real-processes). What is left of a height is three hops and two syncs.
 
 - **A report every millisecond** took 6,100 frames a second at the leader in place of 2,600. On real machines [packets lengthened every hop](blocks.md#reports-ride-with-votes), which the model does not know.
 - **A WRITE with no sync** could be made safe. Each synced ACCEPT would stand for an unknown WRITE at the next heights, and a broker that restarts would sit those rounds out. It changes what a vote log promises, and how an old disk is noticed, for 2 ms. It was not built.
@@ -283,11 +283,31 @@ Overlap on one site needs no test for stores, only for spare processors. These a
 | | `TwiceTheLinks`: share of the peak; lanes lost | `TwiceTheCores`: seconds to drain |
 |---|---|---|
 | As before | 0.84; 17 | 12.1 |
-| Drafts | 0.93; 0 | 12.1 |
+| **Drafts** | 0.93; 0 | 12.1 |
 | Drafts, and overlap at the lock always | 0.89; 0 | 12.5 |
-| **Drafts, and overlap at the lock while timers are on time** | 0.89; 0 | 12.0 |
+| Drafts, and overlap at the lock while timers are on time | 0.89; 0 | 12.0 |
 
 The shares vary from 0.73 to 1.04 between seeds, so only the lost lanes clearly differ.
+
+### Proposing at the lock lost on real processes
+
+Commit `8aeb671` has that variant. No separate machines could be had, so I ran [the small shape with stores](../docs/performance.md#with-stores) on one machine, only to see that nothing had got worse. It had: the p99 was 62, 63 and 63, against 51, 48 and 49 for `ab363bc`.
+
+I first blamed the slower growth of segments, since the longest stall had nearly doubled too. One short run of each of eleven builds showed the waits for cores growing just after `8110d21`, but by too little to be sure. These variants then ran in turn, for 18 s each, on a host that was busy at times:
+
+| Build | p50 | p99 |
+|---|---|---|
+| `ab363bc` | 35.8, 34.6 | 60, 56 |
+| `8110d21`, with drafts | 34.6 | 59 |
+| Proposing at the lock | 38.4, 37.4, 42.9 | 71, 72, 80 |
+| **Without it** | 34.9, 32.0, 31.4 | 60, 62, 61 |
+| Without it, and with segments that grow at once | 34.2, 31.7, 32.6 | 60, 56, 56 |
+
+The host was busier in the third row's runs than in two of the fourth's, but the first two rows shared its spells. On a quiet host, the build without it was then level with `ab363bc`.
+
+The rule took punctual timers for spare processors. But more blocks cost every store and worker more, and the model charges nothing for that. Separate machines might still gain the model's 1.6 ms. I chose the measured loss over the modelled gain, and it is one rule fewer.
+
+Segments that grow at once may be worth another 4 ms. I left that, because it brings back a store that holds twice its retention. Beside liars the p99 is still 5 ms above `ab363bc`'s, and I have not found why.
 
 ### Smaller things
 

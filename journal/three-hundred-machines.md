@@ -91,7 +91,7 @@ The median was 7 ms worse than on the first cluster, and I feared a regression. 
 
 The three healthy runs had a p99 of 58.2, 58.9 and 47.4, on one build and one cluster. What changed between them was the time of a height: 105, 107 and 129 blocks a second. The tail is now close to the median, so the next gain must come from the median, and waiting for a block and agreement are 15 to 18 ms of it.
 
-A height takes the leader 9.6 ms, though the pace would allow 4. [Two heights in flight](agreement.md#two-heights-in-flight-across-sites-only) are used only across sites, because overlapping cost 8% in a model whose processors were overloaded. These voters have processors to spare. The next thing to try is to set `ahead` to the gap whenever every member has stores. I built that and did not get to run it.
+A height takes the leader 9.6 ms, though the pace would allow 4. [Two heights in flight](agreement.md#two-heights-in-flight-across-sites-only) are used only across sites, because overlapping cost 8% in a model whose processors were overloaded. These voters have processors to spare. [Drafts shorten a height](agreement.md#shortening-a-height-on-one-site) by about 2 ms in a model. They have not run on separate machines: two attempts to start a cluster, of 79 and 34 machines, got none.
 
 With two liars, workers added 52,000 spares in 3 minutes, against about 500 when healthy, and lanes stalled for up to 425 ms. [The trace](choosing-sources.md#beside-two-liars-on-376-machines) found spares that were dropped as soon as they had got going.
 
