@@ -64,7 +64,7 @@ func authorise(c *identity.Cluster, r *identity.Request, now int64) *wire.Refusa
 	if roles == 0 {
 		return wire.Refuse(wire.Refusal_INVALID, "the cluster does not know this operation")
 	}
-	unknown := r.Unknown || c.Rules() < identity.ThirdRules && r.NeedsThirdRules
+	unknown := r.Unknown || c.Rules() < r.Needs
 	if unknown && c.Rules() > identity.FirstRules {
 		return wire.Refuse(wire.Refusal_INVALID, "the request has a field that version %d of the rules does not know: the cluster needs an upgrade", c.Rules())
 	}

@@ -37,8 +37,8 @@ type Request struct {
 	Signed *wire.SignedRequest
 	// Unknown says that the signed body has a field that Body lacks.
 	Unknown bool
-	// NeedsThirdRules says that a build without those rules would find such a field.
-	NeedsThirdRules bool
+	// Needs names the rules without which a build would find such a field.
+	Needs Rules
 
 	vouchers checkedVouchers
 }
@@ -52,7 +52,7 @@ func (cr *Credential) SignRequest(c *Cluster, body *wire.Request) (*Request, err
 	if signed.Signature, err = c.Sign(cr.Signer, domainRequest, id[:]); err != nil {
 		return nil, err
 	}
-	return &Request{ID: id, Peer: cr.Peer, Body: body, Signed: signed, NeedsThirdRules: needsThirdRules(signed)}, nil
+	return &Request{ID: id, Peer: cr.Peer, Body: body, Signed: signed, Needs: rulesNeeded(signed)}, nil
 }
 
 // OpenRequest checks an untrusted request's certificate and signature, decodes it, and checks its vouchers.
@@ -68,8 +68,8 @@ func (c *Cluster) OpenRequest(s *wire.SignedRequest) (*Request, error) {
 	if err := wire.DecodeAtMost(maxRequestFields, s.Body, r.Body); err != nil {
 		return nil, err
 	}
-	r.NeedsThirdRules = needsThirdRules(s)
-	r.Unknown = r.NeedsThirdRules && wire.Dropped(s.Body, r.Body)
+	r.Needs = rulesNeeded(s)
+	r.Unknown = r.Needs == NewestRules && wire.Dropped(s.Body, r.Body)
 	r.vouchers = c.checkVouchers(r)
 	return r, nil
 }

@@ -22,8 +22,10 @@ const (
 	SecondRules Rules = 2
 	// ThirdRules add stores, and turns with a late lane, among other things.
 	ThirdRules Rules = 3
+	// FourthRules mend faults of the third that lie in execution.
+	FourthRules Rules = 4
 	// NewestRules are the highest that this build has. A new cluster starts with them.
-	NewestRules = ThirdRules
+	NewestRules = FourthRules
 )
 
 // thirdRulesFields are those that requests gained with the third rules.
@@ -33,8 +35,18 @@ var thirdRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.Group.allow_skips": true, "tallylog.Silence.unheard": true,
 }
 
-func needsThirdRules(s *wire.SignedRequest) bool {
-	return wire.DroppedWithout(thirdRulesFields, s.Body, (*wire.Request)(nil))
+// fourthRulesFields are those that requests gained with the fourth rules.
+var fourthRulesFields = map[protoreflect.FullName]bool{}
+
+// rulesNeeded returns the earliest rules that know every field of a request, or else the newest.
+func rulesNeeded(s *wire.SignedRequest) Rules {
+	switch {
+	case wire.DroppedWithout(fourthRulesFields, s.Body, (*wire.Request)(nil)):
+		return FourthRules
+	case wire.DroppedWithout(thirdRulesFields, s.Body, (*wire.Request)(nil)):
+		return ThirdRules
+	}
+	return FirstRules
 }
 
 // ErrOutdated means that the cluster follows rules that this build does not have.

@@ -17,8 +17,14 @@ import (
 
 // The released build refuses a request with a field that it lacks, even an empty one. If this
 // build took it under the same rules, one request would give a half-upgraded cluster two roots.
-func TestARequestNeedsTheThirdRulesForJustTheFieldsThatTheSecondLack(t *testing.T) {
-	released := slices.Collect(strings.Lines(string(must(os.ReadFile("testdata/rules-2-fields.txt")))))
+func TestARequestNeedsLaterRulesForJustTheFieldsThatEarlierOnesLack(t *testing.T) {
+	for rules := identity.SecondRules; rules < identity.NewestRules; rules++ {
+		t.Run(fmt.Sprint(rules), func(t *testing.T) { tryEachField(t, rules) })
+	}
+}
+
+func tryEachField(t *testing.T, rules identity.Rules) {
+	released := slices.Collect(strings.Lines(string(must(os.ReadFile(fmt.Sprintf("testdata/rules-%d-fields.txt", rules))))))
 	keys := identitytest.New(4, 1)
 	author := keys.Credential(0, identity.Admin)
 	var try func(message protoreflect.MessageDescriptor, within func([]byte) []byte)
@@ -36,8 +42,8 @@ func TestARequestNeedsTheThirdRulesForJustTheFieldsThatTheSecondLack(t *testing.
 			id := identity.IDOf(signed)
 			signed.Signature = must(keys.Cluster.Sign(author.Signer, "tallylog/request/1", id[:]))
 			later := !slices.Contains(released, fmt.Sprintln(message.Name(), field.Number(), field.Cardinality(), field.Kind()))
-			if r := must(keys.Cluster.OpenRequest(signed)); r.Unknown || r.NeedsThirdRules != later {
-				t.Errorf("with %s, unknown is %t, and the need for the third rules %t", field.FullName(), r.Unknown, r.NeedsThirdRules)
+			if r := must(keys.Cluster.OpenRequest(signed)); r.Unknown || (r.Needs > rules) != later {
+				t.Errorf("with %s, unknown is %t, and it needs version %d of the rules", field.FullName(), r.Unknown, r.Needs)
 			}
 			// That build reads nothing of such a field, so no contents may make a block invalid for this one.
 			if err := wire.Decode(holding([]byte{0x80}), &wire.Request{}); later && err != nil {
