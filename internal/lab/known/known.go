@@ -1,0 +1,25 @@
+// Package known marks the tests of bugs that are still open. An ordinary run skips them, and
+// .ci/known runs each by itself and expects it to fail.
+package known
+
+import (
+	"os"
+	"testing"
+)
+
+// variable is set to run the marked tests. A script's mark is a condition of the same name.
+const variable = "TALLYLOG_KNOWN_BUGS"
+
+// Bug marks a test that always fails. It must be the test's first statement.
+func Bug(t *testing.T) {
+	t.Helper()
+	if os.Getenv(variable) == "" {
+		t.Skipf("this shows a known bug; set %s=1 to run it", variable)
+	}
+}
+
+// Race marks a test that shows its bug only in some runs, and so may pass.
+func Race(t *testing.T) {
+	t.Helper()
+	Bug(t)
+}
