@@ -191,8 +191,8 @@ func (s *Server) submit(c transport.Conn, r *identity.Request) {
 		return
 	}
 	_, again := m.waiting[r.ID]
-	if again {
-		// It may be stuck because the client's idea of the time is wrong.
+	if again || r.Body.Expires <= max(s.steady, s.config.Steady()) {
+		// It may be stuck because the client's idea of the time is wrong, as after a pause.
 		s.reply(c, &wire.FrontReply{})
 	}
 	if again || len(m.waiting) < maxWaiting || control.IsRevocation(r) && len(m.waiting) < maxWaiting+control.RevocationRoom {
