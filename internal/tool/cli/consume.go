@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"os/signal"
 	"strings"
 	"syscall"
 
@@ -64,8 +63,7 @@ a shell command, and commits the batch only if that exits with 0.`,
 		},
 		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			// A reader that goes away, as head does, must not keep a worker from leaving in good order.
-			// The signal is caught, since a command would inherit ignoring it.
-			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+			outliveReaders()
 			r := &consumption{consumeFlags: flags, app: a, client: c, out: flags.output(ctx)}
 			return ignore(unwritten(r.run(ctx, args[0])), syscall.EPIPE)
 		}),

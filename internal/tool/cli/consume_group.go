@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"sync"
 
@@ -13,6 +14,11 @@ import (
 
 // work is consume as a worker of a group.
 func (r *consumption) work(ctx context.Context, topic string) error {
+	if r.command == "" {
+		if err := checkEndsInWholeLine(os.Stdout); err != nil {
+			return badInput(err)
+		}
+	}
 	working, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	config := tallylog.WorkerConfig{Group: r.group, Topic: topic, Name: "consume", LeaveTimeout: min(r.app.timeout, r.handoffDeadline)}
@@ -33,7 +39,13 @@ func (r *consumption) work(ctx context.Context, topic string) error {
 	if err != nil && !errors.Is(err, context.Canceled) {
 		return exitWith(exitCode(err), err)
 	}
-	return r.ended(ctx, ignore(context.Cause(working), io.EOF))
+	if failure := r.failure.Load(); failure != nil {
+		return *failure
+	}
+	if errors.Is(context.Cause(working), io.EOF) {
+		return nil
+	}
+	return r.ended(ctx, context.Cause(working))
 }
 
 // handler prints one batch at a time. Behind a slow reader every lane has a batch waiting,
@@ -43,6 +55,10 @@ func (r *consumption) handler(working context.Context, stop context.CancelCauseF
 	return func(owning context.Context, b tallylog.Batch) error {
 		turn.Lock()
 		defer turn.Unlock()
+		if r.command != "" {
+			r.executing.Lock()
+			defer r.executing.Unlock()
+		}
 		if err := cmp.Or(owning.Err(), working.Err()); err != nil {
 			return err
 		}
@@ -50,8 +66,9 @@ func (r *consumption) handler(working context.Context, stop context.CancelCauseF
 		if err == nil {
 			err = r.deliver(owning, b.Fence, text)
 		}
-		// A command that was ended for its lane's loss has not failed.
-		if err != nil && (r.command == "" || owning.Err() == nil) {
+		// A command that was ended for its lane's loss has not failed, unless an interruption left it undone.
+		if err != nil && (r.command == "" || owning.Err() == nil || working.Err() != nil && !errors.Is(context.Cause(working), io.EOF)) {
+			r.failure.CompareAndSwap(nil, &err)
 			stop(err)
 		}
 		return err

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -26,6 +27,8 @@ type consumption struct {
 	handoffDeadline time.Duration
 	// executing is held while the command runs.
 	executing sync.Mutex
+	// failure is the first batch's that was not delivered, even if the worker was leaving by then.
+	failure atomic.Pointer[error]
 }
 
 func (r *consumption) run(ctx context.Context, topic string) error {
@@ -142,7 +145,7 @@ func (r *consumption) ended(ctx context.Context, err error) error {
 	switch {
 	case ctx.Err() == nil:
 		return err
-	case r.untilEnd && r.group == "":
+	case r.untilEnd || r.count > 0:
 		return errors.New("interrupted before the end")
 	}
 	return nil
@@ -169,10 +172,10 @@ func (r *consumption) format(records []tallylog.Record, epoch *uint64) ([]byte, 
 	return text.Bytes(), nil
 }
 
-// shown keeps other members' bytes from driving a terminal. A pipe gets them as they are.
+// shown keeps other members' bytes from driving a terminal, or passing for another event's line.
 func (r *consumption) shown(b []byte) []byte {
 	if r.out.terminal && r.command == "" {
 		return []byte(printable(string(b)))
 	}
-	return b
+	return bytes.ReplaceAll(b, []byte("\n"), []byte(`\n`))
 }

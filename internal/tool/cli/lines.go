@@ -13,21 +13,26 @@ import (
 // maxLine has room for the largest event with every byte escaped in JSON.
 const maxLine = 8 * tallylog.MaxEventSize
 
+const byteOrderMark = "\ufeff"
+
 var errEventSize = fmt.Errorf("an event's key, value and headers may have %d bytes (1 MiB) in all", tallylog.MaxEventSize)
 
 // lines reads numbered lines that end in LF, CRLF or the end of the input.
 type lines struct {
 	in     *bufio.Reader
 	number uint64 // of the latest line, from 1
+	// needsEnd is set where the input's end may be its writer's death, in the middle of a line.
+	needsEnd bool
 }
 
 func newLines(r io.Reader) *lines { return &lines{in: bufio.NewReaderSize(r, maxLine)} }
 
-// next returns a copy of the next line, or io.EOF.
+// next returns a copy of the next line, or io.EOF. A line that was read but must not be
+// appended comes together with the reason.
 func (l *lines) next() ([]byte, error) {
 	line, err := l.in.ReadSlice('\n')
 	if l.number == 0 {
-		line = bytes.TrimPrefix(line, []byte("\ufeff"))
+		line = bytes.TrimPrefix(line, []byte(byteOrderMark))
 	}
 	if errors.Is(err, io.EOF) && len(line) == 0 {
 		return nil, io.EOF
@@ -38,12 +43,25 @@ func (l *lines) next() ([]byte, error) {
 		return nil, errEventSize
 	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
-	case l.number == 1 && isUTF16(line):
-		return nil, errors.New("the input is UTF-16: save it as UTF-8")
-	case l.number == 1 && errors.Is(err, io.EOF) && bytes.Contains(line[:len(line)-1], []byte("\r")):
-		return nil, errors.New("the input's lines end in CR alone: save it with LF or CRLF")
 	}
-	return bytes.Clone(bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))), nil
+	line, ended := bytes.CutSuffix(line, []byte("\n"))
+	line = bytes.Clone(bytes.TrimSuffix(line, []byte("\r")))
+	return line, l.doubt(line, ended)
+}
+
+// doubt says why a line may not be what its writer meant.
+func (l *lines) doubt(line []byte, ended bool) error {
+	switch {
+	case bytes.HasPrefix(line, []byte("\xff\xfe")), bytes.HasPrefix(line, []byte("\xfe\xff")), l.number == 1 && hasWideLetters(line):
+		return errors.New("the input is UTF-16: save it as UTF-8, or give bytes that are not text with --format json")
+	case bytes.HasPrefix(line, []byte(byteOrderMark)):
+		return errors.New("it starts with a second byte-order mark, as when files are joined: give each file by itself")
+	case l.number == 1 && !ended && bytes.Contains(line, []byte("\r")):
+		return errors.New("the input's lines end in CR alone: save it with LF or CRLF")
+	case !ended && l.needsEnd:
+		return errors.New("the pipe closed before its newline, so it may be cut short: end it with one, or give a file with <")
+	}
+	return nil
 }
 
 // ready reports whether next would return without waiting for input.
@@ -52,7 +70,8 @@ func (l *lines) ready() bool {
 	return bytes.IndexByte(buffered, '\n') >= 0
 }
 
-// isUTF16 looks for a byte-order mark and then an ASCII character, since values may be any bytes.
-func isUTF16(b []byte) bool {
-	return len(b) >= 4 && (string(b[:2]) == "\xff\xfe" && b[3] == 0 || string(b[:3]) == "\xfe\xff\x00")
+// hasWideLetters tells UTF-16 that has no byte-order mark, where each ASCII character has a NUL beside it.
+func hasWideLetters(line []byte) bool {
+	nuls := bytes.Count(line, []byte{0})
+	return nuls > 1 && 3*nuls >= len(line) && !bytes.Contains(line, []byte{0, 0})
 }

@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"reflect"
 	"strconv"
@@ -12,6 +12,7 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf8"
 )
 
 // print writes value if JSON was asked for, and otherwise what text adds to a table.
@@ -25,9 +26,31 @@ func (a *app) print(value any, text func(*table)) error {
 }
 
 func newEncoder(w io.Writer) *json.Encoder {
-	encoder := json.NewEncoder(w)
+	encoder := json.NewEncoder(inertJSON{w})
 	encoder.SetEscapeHTML(false)
 	return encoder
+}
+
+// inertJSON escapes what JSON allows as it is, but a terminal would obey. Each write must be whole values.
+type inertJSON struct{ out io.Writer }
+
+func (w inertJSON) Write(values []byte) (int, error) {
+	obeyed := func(r rune) bool {
+		return r >= unicode.MaxASCII && (unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r))
+	}
+	var escaped []byte
+	rest := values
+	for i := bytes.IndexFunc(rest, obeyed); i >= 0; i = bytes.IndexFunc(rest, obeyed) {
+		r, size := utf8.DecodeRune(rest[i:])
+		escaped, rest = fmt.Appendf(escaped, `%s\u%04x`, rest[:i], r), rest[i+size:]
+	}
+	if escaped != nil {
+		rest = append(escaped, rest...)
+	}
+	if _, err := w.out.Write(rest); err != nil {
+		return 0, err
+	}
+	return len(values), nil
 }
 
 // table aligns the cells of consecutive rows.
@@ -83,13 +106,6 @@ func printable(text string) string {
 // note tells the user something that is not data.
 func note(format string, args ...any) {
 	fmt.Fprintln(os.Stderr, printable(fmt.Sprintf(format, args...)))
-}
-
-func (a *app) logger() *slog.Logger {
-	if a.json {
-		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, nil))
 }
 
 // when is a cell that is empty unless something holds.

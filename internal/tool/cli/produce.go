@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -39,7 +37,7 @@ With --resume, a second run on the same input goes on from exactly that place.`,
 		PreRunE:           func(*cobra.Command, []string) error { return flags.check() },
 		RunE: a.connected(func(ctx context.Context, c *tallylog.Client, args []string) error {
 			// A reader that goes away, as head does, must not hide how far the input got.
-			signal.Ignore(syscall.SIGPIPE)
+			outliveReaders()
 			return a.runProduce(ctx, c, args[0], flags)
 		}),
 	}
@@ -73,6 +71,8 @@ func (a *app) runProduce(ctx context.Context, c *tallylog.Client, topic string, 
 	bar := newProgress("appending", fileSize(os.Stdin), a.json)
 	defer bar.finish()
 	p.input = newLines(io.TeeReader(os.Stdin, bar))
+	// A JSON object that is cut short does not parse.
+	p.input.needsEnd = flags.format == "text" && isStream(os.Stdin)
 
 	out := newSink(ctx)
 	err := p.run(ctx, func(line uint64, at tallylog.Position) (err error) {

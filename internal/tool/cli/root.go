@@ -6,6 +6,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"strings"
@@ -23,16 +24,19 @@ func Main() int {
 	// The first signal asks for an orderly end, and a second one kills.
 	context.AfterFunc(ctx, stop)
 
-	a := &app{}
+	a := &app{log: newLogQueue(os.Stderr)}
+	defer a.log.close()
+	log.SetOutput(a.log) // of clients, which log from their loops too
 	cmd, err := a.root().ExecuteContextC(ctx)
+	insideLine.Lock() // for good, since a write may have been left behind
 	if err == nil {
 		return exitDone
 	}
 	for line := range strings.SplitSeq("tallylog: "+err.Error(), "\n") {
-		note("%s", line)
+		fmt.Fprintln(a.log, printable(line))
 	}
 	if !a.started {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		fmt.Fprintf(a.log, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		return exitUsage
 	}
 	return exitCode(err)
@@ -42,6 +46,7 @@ func Main() int {
 type app struct {
 	clientFlags
 	json bool
+	log  *logQueue
 	// started is false until cobra has accepted the command line.
 	started bool
 }

@@ -27,15 +27,14 @@ type sink struct {
 	flusher *time.Timer // nil while no flush is due
 }
 
-func newSink(ctx context.Context) *sink { return newSinkTo(ctx, os.Stdout) }
+func newSink(ctx context.Context) *sink { return newSinkTo(ctx, linesTo(os.Stdout)) }
 
 // newSinkTo takes a writer that leads to standard output.
 func newSinkTo(ctx context.Context, stdout io.Writer) *sink {
 	return &sink{terminal: isTerminal(os.Stdout), out: bufio.NewWriterSize(interruptible{ctx, stdout}, sinkBuffer)}
 }
 
-// Write takes whole lines, and never splits them between two writes. So a process that
-// is killed, or shares a file with others, leaves no broken line. An error is final.
+// Write takes whole lines, and never splits one between two writes. An error is final.
 func (s *sink) Write(lines []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,41 +1,46 @@
 package cli
 
 import (
-	"errors"
-	"io"
-	"io/fs"
+	"bytes"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-var errReaderGone = errors.New("the output's reader has gone, so what it did not take is not committed")
-
-// handedOver returns a writer whose writes end only once the file's reader has taken them.
-func handedOver(file *os.File) io.Writer {
-	info, err := file.Stat()
-	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
-		return file
-	}
-	return pipe{file, info.Mode()&fs.ModeSocket != 0}
-}
-
-// pipe may be a socket, which some shells and languages use for one.
+// pipe passes on whole lines, however this process ends. It may be a socket, which some
+// shells and languages use for one.
 type pipe struct {
 	file   *os.File
 	socket bool
 }
 
-func (p pipe) Write(b []byte) (int, error) {
-	n, err := p.file.Write(b)
-	if err == nil {
-		err = p.awaitEmpty()
+// Write gives the kernel no more at a time than it takes whole or not at all.
+func (p pipe) Write(lines []byte) (written int, err error) {
+	for err == nil && written < len(lines) {
+		rest, n := lines[written:], 0
+		if len(rest) <= atomicWrite {
+			n, err = p.file.Write(rest)
+		} else if end := bytes.LastIndexByte(rest[:atomicWrite], '\n'); end >= 0 {
+			n, err = p.file.Write(rest[:end+1])
+		} else {
+			line, _, _ := bytes.Cut(rest, []byte("\n"))
+			n, err = p.writeLong(rest[:min(len(line)+1, len(rest))])
+		}
+		written += n
 	}
-	if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
-		err = errReaderGone
+	return written, err
+}
+
+// writeLong makes room first, since a write that has to wait can be cut short by a kill.
+func (p pipe) writeLong(line []byte) (int, error) {
+	if err := p.awaitEmpty(); err != nil {
+		return 0, err
 	}
-	return n, err
+	p.grow(len(line))
+	insideLine.Lock()
+	defer insideLine.Unlock()
+	return p.file.Write(line)
 }
 
 // awaitEmpty must poll, since the kernel tells only of room in a pipe.

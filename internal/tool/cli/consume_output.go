@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+var errReaderGone = errors.New("the output's reader has gone, so what it did not take is not committed")
+
+// handedOver returns a writer whose writes end only once the lines are out of this process's
+// hands: taken by a pipe's reader, or synced to a file.
+func handedOver(file *os.File) io.Writer {
+	switch out := linesTo(file).(type) {
+	case pipe:
+		return takenPipe{out}
+	case lineFile:
+		return syncedFile{out}
+	default:
+		return out
+	}
+}
+
+type takenPipe struct{ pipe }
+
+func (p takenPipe) Write(b []byte) (int, error) {
+	n, err := p.pipe.Write(b)
+	if err == nil {
+		err = p.awaitEmpty()
+	}
+	if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
+		err = errReaderGone
+	}
+	return n, err
+}
+
+type syncedFile struct{ lineFile }
+
+func (f syncedFile) Write(b []byte) (int, error) {
+	n, err := f.lineFile.Write(b)
+	if err == nil {
+		err = f.file.Sync()
+	}
+	return n, err
+}

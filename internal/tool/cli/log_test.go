@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+)
+
+func TestALogThatNobodyReadsDropsLinesAndSaysHowMany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		q := newLogQueue(writer)
+		fmt.Fprintln(q, "line")
+		synctest.Wait()
+		for range maxQueuedLines + 7 {
+			fmt.Fprintln(q, "line")
+		}
+		go func() {
+			q.close()
+			_ = writer.Close()
+		}()
+		log, _ := io.ReadAll(reader)
+		if kept := strings.Count(string(log), "line\n"); kept != maxQueuedLines+1 || !strings.Contains(string(log), `dropped" lines=7`) {
+			t.Errorf("it kept %d lines, and began %.200q", kept, log)
+		}
+	})
+}
