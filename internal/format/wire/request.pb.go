@@ -684,6 +684,7 @@ func (x *OpenProducer) GetUnlessOpen() bool {
 type RenewProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Acked         *uint64                `protobuf:"varint,2,opt,name=acked,proto3,oneof" json:"acked,omitempty"` // how many batches were acknowledged to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,11 +726,19 @@ func (x *RenewProducer) GetSession() uint64 {
 	return 0
 }
 
+func (x *RenewProducer) GetAcked() uint64 {
+	if x != nil && x.Acked != nil {
+		return *x.Acked
+	}
+	return 0
+}
+
 // CloseProducer ends a session. Its later batches are refused.
 type CloseProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	ForgetName    bool                   `protobuf:"varint,2,opt,name=forget_name,json=forgetName,proto3" json:"forget_name,omitempty"` // drop its name and cursor too
+	Acked         *uint64                `protobuf:"varint,3,opt,name=acked,proto3,oneof" json:"acked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +785,13 @@ func (x *CloseProducer) GetForgetName() bool {
 		return x.ForgetName
 	}
 	return false
+}
+
+func (x *CloseProducer) GetAcked() uint64 {
+	if x != nil && x.Acked != nil {
+		return *x.Acked
+	}
+	return 0
 }
 
 // ListProducers asks for a page of one member's producers.
@@ -1709,6 +1725,7 @@ type ClusterInfo struct {
 	History        []*AppliedChange       `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`                                    // if asked for
 	Beacon         []byte                 `protobuf:"bytes,11,opt,name=beacon,proto3" json:"beacon,omitempty"`                                      // of the cluster's version
 	Readership     *Readership            `protobuf:"bytes,12,opt,name=readership,proto3" json:"readership,omitempty"`                              // if asked for
+	Recoveries     []*Recovery            `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                              // the last few, from the fourth rules on
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1788,6 +1805,13 @@ func (x *ClusterInfo) GetBeacon() []byte {
 func (x *ClusterInfo) GetReadership() *Readership {
 	if x != nil {
 		return x.Readership
+	}
+	return nil
+}
+
+func (x *ClusterInfo) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
 	}
 	return nil
 }
@@ -2319,13 +2343,17 @@ const file_request_proto_rawDesc = "" +
 	"\fOpenProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vunless_open\x18\x02 \x01(\bR\n" +
-	"unlessOpen\")\n" +
+	"unlessOpen\"N\n" +
 	"\rRenewProducer\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"J\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x19\n" +
+	"\x05acked\x18\x02 \x01(\x04H\x00R\x05acked\x88\x01\x01B\b\n" +
+	"\x06_acked\"o\n" +
 	"\rCloseProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1f\n" +
 	"\vforget_name\x18\x02 \x01(\bR\n" +
-	"forgetName\"=\n" +
+	"forgetName\x12\x19\n" +
+	"\x05acked\x18\x03 \x01(\x04H\x00R\x05acked\x88\x01\x01B\b\n" +
+	"\x06_acked\"=\n" +
 	"\rListProducers\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"^\n" +
@@ -2399,7 +2427,7 @@ const file_request_proto_rawDesc = "" +
 	"\x0eOpenedProducer\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\rR\x04turn\"\xe3\x02\n" +
+	"\x04turn\x18\x03 \x01(\rR\x04turn\"\x97\x03\n" +
 	"\vClusterInfo\x12+\n" +
 	"\acluster\x18\x01 \x01(\v2\x11.tallylog.ClusterR\acluster\x12.\n" +
 	"\astreams\x18\x02 \x03(\v2\x14.tallylog.StreamInfoR\astreams\x124\n" +
@@ -2410,7 +2438,10 @@ const file_request_proto_rawDesc = "" +
 	"\x06beacon\x18\v \x01(\fR\x06beacon\x124\n" +
 	"\n" +
 	"readership\x18\f \x01(\v2\x14.tallylog.ReadershipR\n" +
-	"readership\"\xef\x01\n" +
+	"readership\x122\n" +
+	"\n" +
+	"recoveries\x18\x14 \x03(\v2\x12.tallylog.RecoveryR\n" +
+	"recoveries\"\xef\x01\n" +
 	"\rAppliedChange\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x122\n" +
@@ -2506,7 +2537,8 @@ var file_request_proto_goTypes = []any{
 	(*Cluster)(nil),         // 31: tallylog.Cluster
 	(*Signed)(nil),          // 32: tallylog.Signed
 	(*GroupResult)(nil),     // 33: tallylog.GroupResult
-	(*TopicRetention)(nil),  // 34: tallylog.TopicRetention
+	(*Recovery)(nil),        // 34: tallylog.Recovery
+	(*TopicRetention)(nil),  // 35: tallylog.TopicRetention
 }
 var file_request_proto_depIdxs = []int32{
 	4,  // 0: tallylog.Request.open_stream:type_name -> tallylog.OpenStream
@@ -2543,19 +2575,20 @@ var file_request_proto_depIdxs = []int32{
 	15, // 31: tallylog.ClusterInfo.members_changes:type_name -> tallylog.MembersChange
 	24, // 32: tallylog.ClusterInfo.history:type_name -> tallylog.AppliedChange
 	17, // 33: tallylog.ClusterInfo.readership:type_name -> tallylog.Readership
-	25, // 34: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
-	31, // 35: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
-	31, // 36: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
-	31, // 37: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
-	27, // 38: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
-	34, // 39: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
-	1,  // 40: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
-	20, // 41: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	34, // 34: tallylog.ClusterInfo.recoveries:type_name -> tallylog.Recovery
+	25, // 35: tallylog.AppliedChange.proposal:type_name -> tallylog.ProposalInfo
+	31, // 36: tallylog.AppliedChange.before:type_name -> tallylog.Cluster
+	31, // 37: tallylog.AppliedChange.after:type_name -> tallylog.Cluster
+	31, // 38: tallylog.ProposalInfo.next:type_name -> tallylog.Cluster
+	27, // 39: tallylog.ProducerList.producers:type_name -> tallylog.ProducerInfo
+	35, // 40: tallylog.TopicInfo.retention:type_name -> tallylog.TopicRetention
+	1,  // 41: tallylog.BatchResult.status:type_name -> tallylog.BatchResult.Status
+	20, // 42: tallylog.BatchResult.refusal:type_name -> tallylog.Refusal
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2583,6 +2616,8 @@ func file_request_proto_init() {
 		(*Request_Withdraw)(nil),
 		(*Request_Revoke)(nil),
 	}
+	file_request_proto_msgTypes[6].OneofWrappers = []any{}
+	file_request_proto_msgTypes[7].OneofWrappers = []any{}
 	file_request_proto_msgTypes[14].OneofWrappers = []any{}
 	file_request_proto_msgTypes[17].OneofWrappers = []any{
 		(*Result_Stream)(nil),

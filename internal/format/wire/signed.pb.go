@@ -88,6 +88,7 @@ type Root struct {
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	Tree          []byte                 `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
+	Recovery      uint64                 `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"` // the term of the last one, from the fourth rules on: a given-up history had the same heights
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +142,13 @@ func (x *Root) GetTree() []byte {
 		return x.Tree
 	}
 	return nil
+}
+
+func (x *Root) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
+	}
+	return 0
 }
 
 // Path leads from a leaf to the root of a Merkle tree.
@@ -273,11 +281,12 @@ const file_signed_proto_rawDesc = "" +
 	"\x06Signed\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"F\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"b\n" +
 	"\x04Root\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x12\n" +
-	"\x04tree\x18\x03 \x01(\fR\x04tree\"8\n" +
+	"\x04tree\x18\x03 \x01(\fR\x04tree\x12\x1a\n" +
+	"\brecovery\x18\x04 \x01(\x04R\brecovery\"8\n" +
 	"\x04Path\x12\x14\n" +
 	"\x05turns\x18\x01 \x01(\x04R\x05turns\x12\x1a\n" +
 	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\x80\x01\n" +
