@@ -34,6 +34,7 @@ type governance struct {
 	beacon    []byte                // as in wire.AppliedChange
 	paidAt    []int64               // elapsed time at which each member's changes stop counting
 	awaited   []uint32              // brokers that have not yet reported under their new keys
+	rooms     revocationRooms
 }
 
 // proposal is named by the id of its request, which is also its first approval.
@@ -63,7 +64,7 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 	case *wire.Request_Withdraw:
 		refusal = s.withdraw(r.Peer.Member, op.Withdraw.GetProposal())
 	case *wire.Request_Revoke:
-		refusal = s.revoke(r.Peer.Member, op.Revoke.GetSerials())
+		refusal = s.revoke(r.Peer, op.Revoke.GetSerials())
 	}
 	if p == nil {
 		return &wire.Result{Refusal: refusal}
@@ -219,27 +220,6 @@ func succeed(c *identity.Cluster, proposed *wire.Cluster) (*identity.Cluster, er
 		}
 		return c.Member(m).GetRevoked()
 	})
-}
-
-// revoke needs no vote and keeps the version, so it cannot void others' proposals.
-func (s *State) revoke(member wire.MemberID, serials [][]byte) *wire.Refusal {
-	if len(serials) == 0 || len(serials) > identity.MaxRevoked {
-		return wire.Refuse(wire.Refusal_INVALID, "name 1 to %d serial numbers", identity.MaxRevoked)
-	}
-	if refusal := s.pace(member); refusal != nil {
-		return refusal
-	}
-	next, err := s.cluster.Revoking(func(m wire.MemberID) [][]byte {
-		if m != member {
-			return nil
-		}
-		return serials
-	})
-	if err != nil {
-		return wire.Refuse(wire.Refusal_INVALID, "%v", err)
-	}
-	s.cluster = next
-	return nil
 }
 
 func (p *proposal) info() *wire.ProposalInfo {

@@ -23,6 +23,7 @@ func (s *State) enact(p *proposal, next *identity.Cluster) {
 		})
 	}
 	s.rebaseProposals(next)
+	s.renewRooms(next)
 	s.cluster = next
 	s.lapse() // a snapshot must hold no request that the new keys cannot check
 }

@@ -114,12 +114,20 @@ func (c *Cluster) Admits(p Peer, now int64) error {
 		return fmt.Errorf("certificate %s is not from the current CA of member %d", p.Name, p.Member)
 	case c.Revoked(p):
 		return fmt.Errorf("certificate %s of member %s is revoked", p.Name, m.Name)
+	case c.Rules() >= FourthRules && c.Replaced(p):
+		return fmt.Errorf("certificate %s is not for the present broker key of member %s", p.Name, m.Name)
 	case m.Banned && !p.Roles.Has(Broker):
 		return fmt.Errorf("the clients and relays of member %s are banned", m.Name)
 	case p.Limits != "" && c.Rules() < ThirdRules:
 		return fmt.Errorf("certificate %s is limited, which takes version %d of the rules: the cluster needs an upgrade", p.Name, ThirdRules)
 	}
 	return p.ValidAt(now)
+}
+
+// Replaced reports whether p is certified as a broker, for another key than the configuration names.
+// A member may keep its CA when it replaces that key.
+func (c *Cluster) Replaced(p Peer) bool {
+	return p.Roles.Has(Broker) && p.Key != c.members[p.Member].broker
 }
 
 // ValidAt checks only the certificate's dates.

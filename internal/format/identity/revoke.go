@@ -3,12 +3,16 @@ package identity
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
+
+// ErrBrokersKey refuses a revocation that would end a member's own broker.
+var ErrBrokersKey = errors.New("brokers' votes count by the key in the configuration: end that with member replace")
 
 // lineage is the end of a serial number, which a renewal keeps. It is the end and not
 // the start, so that numbers which another tool counts up from 1 all differ in it.
@@ -21,10 +25,18 @@ func (s Serial) lineage() lineage { return lineage(s[lineageStart:]) }
 // Serial is a number whose revocation ends every certificate for the key.
 func (k PublicKey) Serial() Serial { return Serial(k[:len(Serial{})]) }
 
+// Ends reports whether revoking s would end p.
+func (s Serial) Ends(p Peer) bool {
+	return s.lineage() == p.Serial.lineage() || s.lineage() == p.Key.Serial().lineage()
+}
+
 // KeyRevoked reports whether the peer's member has revoked its certificate, an earlier or
-// later renewal of that, or its key.
+// later renewal of that, or its key. From the fourth rules, only a vote ends a broker's key.
 func (c *Cluster) KeyRevoked(p Peer) bool {
 	m := &c.members[p.Member]
+	if c.Rules() >= FourthRules && p.Roles.Has(Broker) && p.Key == m.broker {
+		return false
+	}
 	return m.lineages[p.Serial.lineage()] || m.lineages[p.Key.Serial().lineage()]
 }
 
@@ -34,6 +46,14 @@ func (c *Cluster) Revoked(p Peer) bool {
 		return c.members[p.Member].revoked[p.Serial]
 	}
 	return c.KeyRevoked(p)
+}
+
+// mostRevoked bounds one member's list.
+func (r Rules) mostRevoked() int {
+	if r < FourthRules {
+		return MaxRevoked
+	}
+	return 2*MaxRevoked + ReserveRevoked
 }
 
 // Issuer returns the key of a member's CA.

@@ -268,6 +268,7 @@ type FrontReply struct {
 	MembersChange *MembersChange         `protobuf:"bytes,6,opt,name=members_change,json=membersChange,proto3" json:"members_change,omitempty"` // with version 0 if there is none
 	Rules         uint32                 `protobuf:"varint,15,opt,name=rules,proto3" json:"rules,omitempty"`                                    // that its configuration puts in force
 	Relays        *RelayNews             `protobuf:"bytes,20,opt,name=relays,proto3" json:"relays,omitempty"`
+	Revocations   uint64                 `protobuf:"varint,70,opt,name=revocations,proto3" json:"revocations,omitempty"` // how many its configuration lists; only relays are told
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +357,13 @@ func (x *FrontReply) GetRelays() *RelayNews {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *FrontReply) GetRevocations() uint64 {
+	if x != nil {
+		return x.Revocations
+	}
+	return 0
 }
 
 // ResultHeading is the part of a Result that a client reads before it is proved.
@@ -995,7 +1003,7 @@ const file_front_proto_rawDesc = "" +
 	"\x06accuse\x18\t \x01(\v2\x12.tallylog.EvidenceH\x00R\x06accuse\x12%\n" +
 	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfter\x12.\n" +
 	"\x06relays\x18\x14 \x01(\v2\x14.tallylog.RelayQueryH\x00R\x06relaysB\x06\n" +
-	"\x04call\"\xaf\x02\n" +
+	"\x04call\"\xd1\x02\n" +
 	"\n" +
 	"FrontReply\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x18\n" +
@@ -1005,7 +1013,8 @@ const file_front_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x16.tallylog.BrokerStatusR\x06status\x12>\n" +
 	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\x12\x14\n" +
 	"\x05rules\x18\x0f \x01(\rR\x05rules\x12+\n" +
-	"\x06relays\x18\x14 \x01(\v2\x13.tallylog.RelayNewsR\x06relays\")\n" +
+	"\x06relays\x18\x14 \x01(\v2\x13.tallylog.RelayNewsR\x06relays\x12 \n" +
+	"\vrevocations\x18F \x01(\x04R\vrevocations\")\n" +
 	"\rResultHeading\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\xaf\t\n" +
 	"\fBrokerStatus\x12\x16\n" +

@@ -116,27 +116,28 @@ func (x *StateSnapshot) GetGroups() *GroupsSnapshot {
 }
 
 type ControlSnapshot struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Height         uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Time           int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Elapsed        int64                  `protobuf:"varint,4,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
-	Cluster        *Cluster               `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	LastStream     uint64                 `protobuf:"varint,6,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
-	Streams        []*StreamSnapshot      `protobuf:"bytes,7,rep,name=streams,proto3" json:"streams,omitempty"`
-	Used           []*UsedRequests        `protobuf:"bytes,8,rep,name=used,proto3" json:"used,omitempty"`
-	Proposals      []*MembersChange       `protobuf:"bytes,9,rep,name=proposals,proto3" json:"proposals,omitempty"` // open ones, with their approvals so far
-	MembersChanges []*MembersChange       `protobuf:"bytes,10,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
-	ChangesPaidAt  []int64                `protobuf:"varint,11,rep,packed,name=changes_paid_at,json=changesPaidAt,proto3" json:"changes_paid_at,omitempty"` // for each member
-	Locked         *MembersChange         `protobuf:"bytes,12,opt,name=locked,proto3" json:"locked,omitempty"`
-	History        []*AppliedChange       `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`                                    // oldest first; the first rules kept none
-	ReportsFrom    []uint64               `protobuf:"varint,20,rep,packed,name=reports_from,json=reportsFrom,proto3" json:"reports_from,omitempty"` // for each broker, the least height that its reports may name
-	Awaited        []uint32               `protobuf:"varint,21,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                            // brokers that have not yet reported under their new keys
-	Clock          *ClockSnapshot         `protobuf:"bytes,22,opt,name=clock,proto3" json:"clock,omitempty"`                                        // none under the first rules
-	Recoveries     []*Recovery            `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                              // the last few under the third rules, oldest first
-	Beacon         []byte                 `protobuf:"bytes,31,opt,name=beacon,proto3" json:"beacon,omitempty"`                                      // as in AppliedChange
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Height          uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Term            uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Time            int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Elapsed         int64                  `protobuf:"varint,4,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
+	Cluster         *Cluster               `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	LastStream      uint64                 `protobuf:"varint,6,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
+	Streams         []*StreamSnapshot      `protobuf:"bytes,7,rep,name=streams,proto3" json:"streams,omitempty"`
+	Used            []*UsedRequests        `protobuf:"bytes,8,rep,name=used,proto3" json:"used,omitempty"`
+	Proposals       []*MembersChange       `protobuf:"bytes,9,rep,name=proposals,proto3" json:"proposals,omitempty"` // open ones, with their approvals so far
+	MembersChanges  []*MembersChange       `protobuf:"bytes,10,rep,name=members_changes,json=membersChanges,proto3" json:"members_changes,omitempty"`
+	ChangesPaidAt   []int64                `protobuf:"varint,11,rep,packed,name=changes_paid_at,json=changesPaidAt,proto3" json:"changes_paid_at,omitempty"` // for each member
+	Locked          *MembersChange         `protobuf:"bytes,12,opt,name=locked,proto3" json:"locked,omitempty"`
+	History         []*AppliedChange       `protobuf:"bytes,13,rep,name=history,proto3" json:"history,omitempty"`                                        // oldest first; the first rules kept none
+	ReportsFrom     []uint64               `protobuf:"varint,20,rep,packed,name=reports_from,json=reportsFrom,proto3" json:"reports_from,omitempty"`     // for each broker, the least height that its reports may name
+	Awaited         []uint32               `protobuf:"varint,21,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                                // brokers that have not yet reported under their new keys
+	Clock           *ClockSnapshot         `protobuf:"bytes,22,opt,name=clock,proto3" json:"clock,omitempty"`                                            // none under the first rules
+	Recoveries      []*Recovery            `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                                  // the last few under the third rules, oldest first
+	Beacon          []byte                 `protobuf:"bytes,31,opt,name=beacon,proto3" json:"beacon,omitempty"`                                          // as in AppliedChange
+	RevocationRooms []*RevocationRoom      `protobuf:"bytes,70,rep,name=revocation_rooms,json=revocationRooms,proto3" json:"revocation_rooms,omitempty"` // of those members that have one, in order
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControlSnapshot) Reset() {
@@ -295,6 +296,74 @@ func (x *ControlSnapshot) GetBeacon() []byte {
 	return nil
 }
 
+func (x *ControlSnapshot) GetRevocationRooms() []*RevocationRoom {
+	if x != nil {
+		return x.RevocationRooms
+	}
+	return nil
+}
+
+// RevocationRoom is how a member's list of revocations may pass its usual length.
+type RevocationRoom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Inherited     uint32                 `protobuf:"varint,2,opt,name=inherited,proto3" json:"inherited,omitempty"` // entries that date from a retired CA
+	Drawers       [][]byte               `protobuf:"bytes,3,rep,name=drawers,proto3" json:"drawers,omitempty"`      // for each entry taken from the reserve, the key of the admin that took it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationRoom) Reset() {
+	*x = RevocationRoom{}
+	mi := &file_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationRoom) ProtoMessage() {}
+
+func (x *RevocationRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationRoom.ProtoReflect.Descriptor instead.
+func (*RevocationRoom) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RevocationRoom) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *RevocationRoom) GetInherited() uint32 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
+}
+
+func (x *RevocationRoom) GetDrawers() [][]byte {
+	if x != nil {
+		return x.Drawers
+	}
+	return nil
+}
+
 type ClockSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steady        int64                  `protobuf:"varint,1,opt,name=steady,proto3" json:"steady,omitempty"`
@@ -309,7 +378,7 @@ type ClockSnapshot struct {
 
 func (x *ClockSnapshot) Reset() {
 	*x = ClockSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +390,7 @@ func (x *ClockSnapshot) String() string {
 func (*ClockSnapshot) ProtoMessage() {}
 
 func (x *ClockSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[2]
+	mi := &file_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +403,7 @@ func (x *ClockSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSnapshot.ProtoReflect.Descriptor instead.
 func (*ClockSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockSnapshot) GetSteady() int64 {
@@ -391,7 +460,7 @@ type TimeStep struct {
 
 func (x *TimeStep) Reset() {
 	*x = TimeStep{}
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +472,7 @@ func (x *TimeStep) String() string {
 func (*TimeStep) ProtoMessage() {}
 
 func (x *TimeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[3]
+	mi := &file_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +485,7 @@ func (x *TimeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeStep.ProtoReflect.Descriptor instead.
 func (*TimeStep) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TimeStep) GetHeight() uint64 {
@@ -455,7 +524,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +536,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[4]
+	mi := &file_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +549,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamSnapshot) GetId() uint64 {
@@ -544,7 +613,7 @@ type UsedRequests struct {
 
 func (x *UsedRequests) Reset() {
 	*x = UsedRequests{}
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +625,7 @@ func (x *UsedRequests) String() string {
 func (*UsedRequests) ProtoMessage() {}
 
 func (x *UsedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[5]
+	mi := &file_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +638,7 @@ func (x *UsedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedRequests.ProtoReflect.Descriptor instead.
 func (*UsedRequests) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UsedRequests) GetSecond() int64 {
@@ -604,7 +673,7 @@ type TopicSnapshot struct {
 
 func (x *TopicSnapshot) Reset() {
 	*x = TopicSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +685,7 @@ func (x *TopicSnapshot) String() string {
 func (*TopicSnapshot) ProtoMessage() {}
 
 func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[6]
+	mi := &file_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +698,7 @@ func (x *TopicSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicSnapshot.ProtoReflect.Descriptor instead.
 func (*TopicSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TopicSnapshot) GetStarts() []uint64 {
@@ -664,7 +733,7 @@ type ProducersSnapshot struct {
 
 func (x *ProducersSnapshot) Reset() {
 	*x = ProducersSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +745,7 @@ func (x *ProducersSnapshot) String() string {
 func (*ProducersSnapshot) ProtoMessage() {}
 
 func (x *ProducersSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[7]
+	mi := &file_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +758,7 @@ func (x *ProducersSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducersSnapshot.ProtoReflect.Descriptor instead.
 func (*ProducersSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProducersSnapshot) GetLastSession() uint64 {
@@ -729,7 +798,7 @@ type SessionSnapshot struct {
 
 func (x *SessionSnapshot) Reset() {
 	*x = SessionSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +810,7 @@ func (x *SessionSnapshot) String() string {
 func (*SessionSnapshot) ProtoMessage() {}
 
 func (x *SessionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[8]
+	mi := &file_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +823,7 @@ func (x *SessionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSnapshot.ProtoReflect.Descriptor instead.
 func (*SessionSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SessionSnapshot) GetId() uint64 {
@@ -825,7 +894,7 @@ type ProducerName struct {
 
 func (x *ProducerName) Reset() {
 	*x = ProducerName{}
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +906,7 @@ func (x *ProducerName) String() string {
 func (*ProducerName) ProtoMessage() {}
 
 func (x *ProducerName) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[9]
+	mi := &file_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +919,7 @@ func (x *ProducerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerName.ProtoReflect.Descriptor instead.
 func (*ProducerName) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProducerName) GetMember() uint32 {
@@ -898,7 +967,7 @@ type RetentionSnapshot struct {
 
 func (x *RetentionSnapshot) Reset() {
 	*x = RetentionSnapshot{}
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +979,7 @@ func (x *RetentionSnapshot) String() string {
 func (*RetentionSnapshot) ProtoMessage() {}
 
 func (x *RetentionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[10]
+	mi := &file_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +992,7 @@ func (x *RetentionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSnapshot.ProtoReflect.Descriptor instead.
 func (*RetentionSnapshot) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetentionSnapshot) GetBytes() uint64 {
@@ -1007,7 +1076,7 @@ type RetentionMark struct {
 
 func (x *RetentionMark) Reset() {
 	*x = RetentionMark{}
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1088,7 @@ func (x *RetentionMark) String() string {
 func (*RetentionMark) ProtoMessage() {}
 
 func (x *RetentionMark) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[11]
+	mi := &file_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1101,7 @@ func (x *RetentionMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionMark.ProtoReflect.Descriptor instead.
 func (*RetentionMark) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetentionMark) GetNumber() uint64 {
@@ -1112,7 +1181,7 @@ type TopicHistory struct {
 
 func (x *TopicHistory) Reset() {
 	*x = TopicHistory{}
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1193,7 @@ func (x *TopicHistory) String() string {
 func (*TopicHistory) ProtoMessage() {}
 
 func (x *TopicHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[12]
+	mi := &file_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1206,7 @@ func (x *TopicHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicHistory.ProtoReflect.Descriptor instead.
 func (*TopicHistory) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TopicHistory) GetDisk() uint64 {
@@ -1184,7 +1253,7 @@ type TopicEnds struct {
 
 func (x *TopicEnds) Reset() {
 	*x = TopicEnds{}
-	mi := &file_snapshot_proto_msgTypes[13]
+	mi := &file_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1265,7 @@ func (x *TopicEnds) String() string {
 func (*TopicEnds) ProtoMessage() {}
 
 func (x *TopicEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[13]
+	mi := &file_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1278,7 @@ func (x *TopicEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicEnds.ProtoReflect.Descriptor instead.
 func (*TopicEnds) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopicEnds) GetEnds() []uint64 {
@@ -1231,7 +1300,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\v2\x17.tallylog.TopicSnapshotR\x06topics\x129\n" +
 	"\tproducers\x18\x05 \x01(\v2\x1b.tallylog.ProducersSnapshotR\tproducers\x129\n" +
 	"\tretention\x18\x06 \x01(\v2\x1b.tallylog.RetentionSnapshotR\tretention\x120\n" +
-	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\xd6\x05\n" +
+	"\x06groups\x18\a \x01(\v2\x18.tallylog.GroupsSnapshotR\x06groups\"\x9b\x06\n" +
 	"\x0fControlSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1254,7 +1323,12 @@ const file_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18\x1e \x03(\v2\x12.tallylog.RecoveryR\n" +
 	"recoveries\x12\x16\n" +
-	"\x06beacon\x18\x1f \x01(\fR\x06beacon\"\xba\x01\n" +
+	"\x06beacon\x18\x1f \x01(\fR\x06beacon\x12C\n" +
+	"\x10revocation_rooms\x18F \x03(\v2\x18.tallylog.RevocationRoomR\x0frevocationRooms\"`\n" +
+	"\x0eRevocationRoom\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
+	"\tinherited\x18\x02 \x01(\rR\tinherited\x12\x18\n" +
+	"\adrawers\x18\x03 \x03(\fR\adrawers\"\xba\x01\n" +
 	"\rClockSnapshot\x12\x16\n" +
 	"\x06steady\x18\x01 \x01(\x03R\x06steady\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x03R\asettled\x12\x1b\n" +
@@ -1345,68 +1419,70 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 	return file_snapshot_proto_rawDescData
 }
 
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_snapshot_proto_goTypes = []any{
 	(*StateSnapshot)(nil),     // 0: tallylog.StateSnapshot
 	(*ControlSnapshot)(nil),   // 1: tallylog.ControlSnapshot
-	(*ClockSnapshot)(nil),     // 2: tallylog.ClockSnapshot
-	(*TimeStep)(nil),          // 3: tallylog.TimeStep
-	(*StreamSnapshot)(nil),    // 4: tallylog.StreamSnapshot
-	(*UsedRequests)(nil),      // 5: tallylog.UsedRequests
-	(*TopicSnapshot)(nil),     // 6: tallylog.TopicSnapshot
-	(*ProducersSnapshot)(nil), // 7: tallylog.ProducersSnapshot
-	(*SessionSnapshot)(nil),   // 8: tallylog.SessionSnapshot
-	(*ProducerName)(nil),      // 9: tallylog.ProducerName
-	(*RetentionSnapshot)(nil), // 10: tallylog.RetentionSnapshot
-	(*RetentionMark)(nil),     // 11: tallylog.RetentionMark
-	(*TopicHistory)(nil),      // 12: tallylog.TopicHistory
-	(*TopicEnds)(nil),         // 13: tallylog.TopicEnds
-	(*GroupsSnapshot)(nil),    // 14: tallylog.GroupsSnapshot
-	(*Cluster)(nil),           // 15: tallylog.Cluster
-	(*MembersChange)(nil),     // 16: tallylog.MembersChange
-	(*AppliedChange)(nil),     // 17: tallylog.AppliedChange
-	(*Recovery)(nil),          // 18: tallylog.Recovery
-	(*CertifiedPeer)(nil),     // 19: tallylog.CertifiedPeer
-	(*Refusal)(nil),           // 20: tallylog.Refusal
-	(*ExtractSeal)(nil),       // 21: tallylog.ExtractSeal
-	(RetentionLimit)(0),       // 22: tallylog.RetentionLimit
+	(*RevocationRoom)(nil),    // 2: tallylog.RevocationRoom
+	(*ClockSnapshot)(nil),     // 3: tallylog.ClockSnapshot
+	(*TimeStep)(nil),          // 4: tallylog.TimeStep
+	(*StreamSnapshot)(nil),    // 5: tallylog.StreamSnapshot
+	(*UsedRequests)(nil),      // 6: tallylog.UsedRequests
+	(*TopicSnapshot)(nil),     // 7: tallylog.TopicSnapshot
+	(*ProducersSnapshot)(nil), // 8: tallylog.ProducersSnapshot
+	(*SessionSnapshot)(nil),   // 9: tallylog.SessionSnapshot
+	(*ProducerName)(nil),      // 10: tallylog.ProducerName
+	(*RetentionSnapshot)(nil), // 11: tallylog.RetentionSnapshot
+	(*RetentionMark)(nil),     // 12: tallylog.RetentionMark
+	(*TopicHistory)(nil),      // 13: tallylog.TopicHistory
+	(*TopicEnds)(nil),         // 14: tallylog.TopicEnds
+	(*GroupsSnapshot)(nil),    // 15: tallylog.GroupsSnapshot
+	(*Cluster)(nil),           // 16: tallylog.Cluster
+	(*MembersChange)(nil),     // 17: tallylog.MembersChange
+	(*AppliedChange)(nil),     // 18: tallylog.AppliedChange
+	(*Recovery)(nil),          // 19: tallylog.Recovery
+	(*CertifiedPeer)(nil),     // 20: tallylog.CertifiedPeer
+	(*Refusal)(nil),           // 21: tallylog.Refusal
+	(*ExtractSeal)(nil),       // 22: tallylog.ExtractSeal
+	(RetentionLimit)(0),       // 23: tallylog.RetentionLimit
 }
 var file_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tallylog.StateSnapshot.control:type_name -> tallylog.ControlSnapshot
-	6,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
-	7,  // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
-	10, // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
-	14, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
-	15, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
-	4,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
-	5,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
-	16, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
-	16, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
-	16, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
-	17, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
-	2,  // 12: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
-	18, // 13: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
-	3,  // 14: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
-	19, // 15: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	8,  // 16: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
-	9,  // 17: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
-	19, // 18: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
-	20, // 19: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
-	11, // 20: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
-	11, // 21: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
-	11, // 22: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
-	12, // 23: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
-	11, // 24: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
-	13, // 25: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
-	11, // 26: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
-	11, // 27: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
-	21, // 28: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
-	22, // 29: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 1: tallylog.StateSnapshot.topics:type_name -> tallylog.TopicSnapshot
+	8,  // 2: tallylog.StateSnapshot.producers:type_name -> tallylog.ProducersSnapshot
+	11, // 3: tallylog.StateSnapshot.retention:type_name -> tallylog.RetentionSnapshot
+	15, // 4: tallylog.StateSnapshot.groups:type_name -> tallylog.GroupsSnapshot
+	16, // 5: tallylog.ControlSnapshot.cluster:type_name -> tallylog.Cluster
+	5,  // 6: tallylog.ControlSnapshot.streams:type_name -> tallylog.StreamSnapshot
+	6,  // 7: tallylog.ControlSnapshot.used:type_name -> tallylog.UsedRequests
+	17, // 8: tallylog.ControlSnapshot.proposals:type_name -> tallylog.MembersChange
+	17, // 9: tallylog.ControlSnapshot.members_changes:type_name -> tallylog.MembersChange
+	17, // 10: tallylog.ControlSnapshot.locked:type_name -> tallylog.MembersChange
+	18, // 11: tallylog.ControlSnapshot.history:type_name -> tallylog.AppliedChange
+	3,  // 12: tallylog.ControlSnapshot.clock:type_name -> tallylog.ClockSnapshot
+	19, // 13: tallylog.ControlSnapshot.recoveries:type_name -> tallylog.Recovery
+	2,  // 14: tallylog.ControlSnapshot.revocation_rooms:type_name -> tallylog.RevocationRoom
+	4,  // 15: tallylog.ClockSnapshot.steps:type_name -> tallylog.TimeStep
+	20, // 16: tallylog.StreamSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	9,  // 17: tallylog.ProducersSnapshot.sessions:type_name -> tallylog.SessionSnapshot
+	10, // 18: tallylog.ProducersSnapshot.names:type_name -> tallylog.ProducerName
+	20, // 19: tallylog.SessionSnapshot.holder:type_name -> tallylog.CertifiedPeer
+	21, // 20: tallylog.SessionSnapshot.ended:type_name -> tallylog.Refusal
+	12, // 21: tallylog.RetentionSnapshot.floor:type_name -> tallylog.RetentionMark
+	12, // 22: tallylog.RetentionSnapshot.latest:type_name -> tallylog.RetentionMark
+	12, // 23: tallylog.RetentionSnapshot.marks:type_name -> tallylog.RetentionMark
+	13, // 24: tallylog.RetentionSnapshot.topics:type_name -> tallylog.TopicHistory
+	12, // 25: tallylog.RetentionSnapshot.first_rules_marks:type_name -> tallylog.RetentionMark
+	14, // 26: tallylog.RetentionMark.topics:type_name -> tallylog.TopicEnds
+	12, // 27: tallylog.TopicHistory.floor:type_name -> tallylog.RetentionMark
+	12, // 28: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
+	22, // 29: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
+	23, // 30: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1424,7 +1500,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

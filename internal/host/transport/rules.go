@@ -92,7 +92,10 @@ func Admit(c *identity.Cluster, peer identity.Peer, roles identity.Roles, now ti
 	if err := c.Admits(peer, now.UnixNano()); err != nil {
 		return fmt.Errorf("%w: %w", ErrDenied, err)
 	}
-	// Who may connect is not replicated, so it need not wait for the vote that ends the first rules.
+	// Who may connect is not replicated, so these need not wait for a vote on the rules.
+	if c.Replaced(peer) {
+		return fmt.Errorf("%w: certificate %s is not for the present broker key of its member", ErrDenied, peer.Name)
+	}
 	if c.KeyRevoked(peer) {
 		return fmt.Errorf("%w: the key of certificate %s is revoked", ErrDenied, peer.Name)
 	}

@@ -110,6 +110,8 @@ func (f *Folder) read(path string) (identity.Peer, error) {
 func (f *Folder) certify(path string, peer identity.Peer, validity time.Duration) (identity.Peer, error) {
 	now := time.Now()
 	peer.NotBefore, peer.NotAfter = now.Add(-backdating).UnixNano(), now.Add(validity).UnixNano()
+	// The number is drawn from the key, so that revoking it ends the key's other certificates too.
+	peer.Serial = cmp.Or(peer.Serial, peer.Key.Serial())
 	der, err := f.authority.Issue(peer)
 	if err != nil {
 		return identity.Peer{}, err

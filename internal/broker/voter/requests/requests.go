@@ -5,6 +5,7 @@ package requests
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -17,7 +18,7 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
-// Each member has these limits to itself.
+// Each member has these limits to itself, and its admins have them again.
 const (
 	// bytesPerSecond covers calls and replies. Past it, the member's calls wait.
 	bytesPerSecond = 16 << 20
@@ -63,12 +64,21 @@ type Server struct {
 	told    int64 // steady time, as all clients were last told
 	toldAt  time.Time
 	version uint64 // of the configuration, as clients were last told
+	revoked uint64 // revocations in it, as relays were last told
 }
 
 type member struct {
-	meter   fair.Meter
-	waiting map[identity.RequestID]waiter
-	recent  recent
+	clients, admins fair.Meter // apart, so that a thief's debt cannot keep out its revocation
+	waiting         map[identity.RequestID]waiter
+	recent          recent
+}
+
+func (s *Server) meterOf(c transport.Conn) fair.Meter {
+	m := s.members[c.Peer().Member]
+	if channel.Request.AccountOf(c.Peer()).Admins {
+		return m.admins
+	}
+	return m.clients
 }
 
 type waiter struct {
@@ -79,10 +89,11 @@ type waiter struct {
 // New starts serving the request channel.
 func New(config Config) *Server {
 	cluster := config.Trust.Cluster()
-	s := &Server{config: config, version: cluster.Version(), told: config.Steady(), toldAt: config.Loop.Now()}
+	s := &Server{config: config, version: cluster.Version(), revoked: cluster.Revocations(), told: config.Steady(), toldAt: config.Loop.Now()}
 	for range cluster.Size() {
 		s.members = append(s.members, &member{
-			meter:   fair.NewMeter(config.Loop, bytesPerSecond, bytesPerSecond/4),
+			clients: fair.NewMeter(config.Loop, bytesPerSecond, bytesPerSecond/4),
+			admins:  fair.NewMeter(config.Loop, bytesPerSecond, bytesPerSecond/4),
 			waiting: map[identity.RequestID]waiter{},
 			recent:  newRecent(),
 		})
@@ -115,14 +126,24 @@ func (s *Server) Executed(e *state.Executed) {
 func (s *Server) Announce() { s.config.Loop.Post(s.announce) }
 
 // announce tells every client of a new configuration, and when steady time has not kept
-// pace with their clocks, as in an outage.
+// pace with their clocks, as in an outage. Only relays need to hear of a revocation, since they admit callers.
 func (s *Server) announce() {
-	version, steady, now := s.config.Trust.Cluster().Version(), s.config.Steady(), s.config.Loop.Now()
+	cluster, steady, now := s.config.Trust.Cluster(), s.config.Steady(), s.config.Loop.Now()
 	drift := time.Duration(steady-s.told) - now.Sub(s.toldAt)
-	if version != s.version || steady != 0 && drift.Abs() >= maxDrift {
-		s.version, s.told, s.toldAt = version, steady, now
-		for _, m := range s.members {
-			for _, c := range m.meter.Conns() {
+	switch {
+	case cluster.Version() != s.version || steady != 0 && drift.Abs() >= maxDrift:
+		s.version, s.revoked, s.told, s.toldAt = cluster.Version(), cluster.Revocations(), steady, now
+		s.tell(identity.Anyone)
+	case cluster.Revocations() != s.revoked:
+		s.revoked = cluster.Revocations()
+		s.tell(identity.Relay)
+	}
+}
+
+func (s *Server) tell(roles identity.Roles) {
+	for _, m := range s.members {
+		for _, c := range slices.Concat(m.clients.Conns(), m.admins.Conns()) {
+			if c.Peer().Roles.Has(roles) {
 				s.reply(c, &wire.FrontReply{})
 			}
 		}
@@ -137,9 +158,8 @@ func (s *Server) tidy() {
 }
 
 func (s *Server) open(c transport.Conn) transport.Handler {
-	m := s.members[c.Peer().Member]
 	s.reply(c, &wire.FrontReply{})
-	return m.meter.Handle(c, minCallCost, transport.Handler{Receive: func(frame transport.Frame) (func(), error) {
+	return s.meterOf(c).Handle(c, minCallCost, transport.Handler{Receive: func(frame transport.Frame) (func(), error) {
 		call := new(wire.FrontCall)
 		if err := wire.DecodeAtMost(maxCallFields, frame.Head, call); err != nil {
 			return nil, err
@@ -204,7 +224,10 @@ func (s *Server) submit(c transport.Conn, r *identity.Request) {
 func (s *Server) reply(c transport.Conn, r *wire.FrontReply) {
 	r.Clock, r.Version = s.config.Steady(), s.version
 	r.Rules = uint32(s.config.Trust.Cluster().Rules())
+	if c.Peer().Roles.Has(identity.Relay) {
+		r.Revocations = s.revoked
+	}
 	head := wire.Marshal(r)
 	c.Send(head)
-	s.members[c.Peer().Member].meter.Charge(len(head))
+	s.meterOf(c).Charge(len(head))
 }

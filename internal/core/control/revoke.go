@@ -1,0 +1,111 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// AdminsReserve is how many serial numbers each admin's key may revoke, from the fourth rules,
+// when its member's list is full or its rate is spent. The thief of another key can bring about both.
+const AdminsReserve = 16
+
+// revoke needs no vote and keeps the version, so it cannot void others' proposals.
+func (s *State) revoke(admin identity.Peer, serials [][]byte) *wire.Refusal {
+	if len(serials) == 0 || len(serials) > identity.MaxRevoked {
+		return wire.Refuse(wire.Refusal_INVALID, "name 1 to %d serial numbers", identity.MaxRevoked)
+	}
+	refusal, room := s.pace(admin.Member), s.rooms.of(admin.Member)
+	fourth := s.cluster.Rules() >= identity.FourthRules
+	reserved := fourth && hasReserve(room, admin.Key, len(serials))
+	if refusal != nil && !reserved {
+		return refusal
+	}
+	next, err := s.cluster.Revoking(func(m wire.MemberID) [][]byte {
+		if m != admin.Member {
+			return nil
+		}
+		return serials
+	})
+	if err != nil {
+		return wire.Refuse(wire.Refusal_INVALID, "%v", err)
+	}
+	if fourth && endsBroker(s.cluster, admin.Member, serials) {
+		return wire.Refuse(wire.Refusal_INVALID, "%v", identity.ErrBrokersKey)
+	}
+	listed := len(next.Member(admin.Member).GetRevoked())
+	if listed > len(s.cluster.Member(admin.Member).GetRevoked()) && listed > identity.MaxRevoked+int(room.Inherited) {
+		refusal = wire.Refuse(wire.Refusal_LIMIT, "the member's list of revocations is full. Each admin's key may still revoke %d numbers, and all of them %d: use a new one, or change the CA",
+			AdminsReserve, identity.ReserveRevoked)
+	}
+	if refusal != nil {
+		if !reserved {
+			return refusal
+		}
+		room.Drawers = slices.Concat(room.Drawers, slices.Repeat([][]byte{admin.Key[:]}, len(serials)))
+		s.rooms = s.rooms.with(room)
+	}
+	s.cluster = next
+	return nil
+}
+
+// endsBroker takes serial numbers of the right length.
+func endsBroker(c *identity.Cluster, member wire.MemberID, serials [][]byte) bool {
+	key, _ := c.BrokerKey(member)
+	broker := identity.Peer{Key: key, Serial: key.Serial()}
+	return slices.ContainsFunc(serials, func(serial []byte) bool { return identity.Serial(serial).Ends(broker) })
+}
+
+func hasReserve(room *wire.RevocationRoom, admin identity.PublicKey, wanted int) bool {
+	own := wanted
+	for _, key := range room.Drawers {
+		if bytes.Equal(key, admin[:]) {
+			own++
+		}
+	}
+	return own <= AdminsReserve && len(room.Drawers)+wanted <= identity.ReserveRevoked
+}
+
+// renewRooms gives a member room anew once its old CA is gone. A retired CA's entries stay
+// listed, since the new CA may have certified a revoked key again.
+func (s *State) renewRooms(next *identity.Cluster) {
+	if next.Rules() < identity.FourthRules {
+		return
+	}
+	for _, id := range changedMembers(s.cluster, next) {
+		switch before, after := s.cluster.Member(id), next.Member(id); {
+		case !next.SharesIssuer(s.cluster, id):
+			s.rooms = s.rooms.without(uint32(id))
+		case len(before.FormerCa) > 0 && len(after.FormerCa) == 0:
+			room := s.rooms.of(id)
+			room.Inherited = uint32(min(len(after.Revoked), identity.MaxRevoked))
+			s.rooms = s.rooms.with(room)
+		}
+	}
+}
+
+// revocationRooms is in order of member. Snapshots share it, so it is never changed in place.
+type revocationRooms []*wire.RevocationRoom
+
+// of returns a copy of a member's room.
+func (rooms revocationRooms) of(member wire.MemberID) *wire.RevocationRoom {
+	for _, room := range rooms {
+		if room.Member == uint32(member) {
+			return &wire.RevocationRoom{Member: room.Member, Inherited: room.Inherited, Drawers: room.Drawers}
+		}
+	}
+	return &wire.RevocationRoom{Member: uint32(member)}
+}
+
+func (rooms revocationRooms) without(member uint32) revocationRooms {
+	return slices.DeleteFunc(slices.Clone(rooms), func(room *wire.RevocationRoom) bool { return room.Member == member })
+}
+
+func (rooms revocationRooms) with(room *wire.RevocationRoom) revocationRooms {
+	rooms = append(rooms.without(room.Member), room)
+	slices.SortFunc(rooms, func(a, b *wire.RevocationRoom) int { return cmp.Compare(a.Member, b.Member) })
+	return rooms
+}

@@ -1,0 +1,15 @@
+# A thief kept out its own revocation
+
+**How it showed.** In three ways. A stolen producer's key asked for long answers, and the debt held its member's admins too. A stolen admin's key filled the list of 4,096 revocations with junk, and a change of CA did not empty it. A standalone relay went on carrying a revoked key's batches.
+
+**Cause.** The request channel had one meter for each member. The list and the rate of revoking were shared by all admins. A revocation keeps the configuration's version, and a relay asked for the configuration only when that rose.
+
+**Fix.** Admins have a meter of their own. From the fourth rules, each admin's key has a reserve of 16 numbers that neither a full list nor a spent rate can take, up to 1,024 for a member, and retiring a CA gives room for 4,096 more. Brokers tell relays how many revocations they have, and a relay reads the configuration, at most twice a second, when f+1 have more.
+
+**Tests.** `TestTheThiefOfAProducersKeyCannotKeepOutItsRevocation`, `TestTheThiefOfAnAdminsKeyCannotKeepOutItsRevocation`, `TestAThiefSpendsOnlyItsOwnKeysReserve`, `TestAMemberCanRevokeAgainOnceItsOldCAIsRetired`, `TestARetiredCALeavesWholeRoomAndItsRevocations` and `TestARelayStopsCarryingARevokedProducersBatches`.
+
+**Cost.** A hostile member can use the request channel's rate twice. A member's list can reach 9,216 entries, and snapshots gain a field. Speed was not measured.
+
+**What was rejected.** Dropping a retired CA's entries. A change of CA renews every certificate in the member's folder, revoked ones included, so dropping the entries would bring a revoked key back. Room is therefore given anew for the first 4,096 old entries only, and `member replace` empties the list.
+
+**What is left.** A member's admins share their meter and their queue, so the thief of an admin's key can still delay another admin by flooding.
