@@ -45,24 +45,25 @@ type ProblemKind string
 
 // Those before ProblemLied are the cluster's, and the rest one broker's.
 const (
-	ProblemQuorum      ProblemKind = health.ProblemQuorum
-	ProblemRecovery    ProblemKind = health.ProblemRecovery
-	ProblemLeader      ProblemKind = health.ProblemLeader
-	ProblemRetention   ProblemKind = health.ProblemRetention
-	ProblemRules       ProblemKind = health.ProblemRules
-	ProblemReadingKey  ProblemKind = health.ProblemReadingKey
-	ProblemLate        ProblemKind = health.ProblemLate
-	ProblemLied        ProblemKind = health.ProblemLied
-	ProblemDown        ProblemKind = health.ProblemDown
-	ProblemUnready     ProblemKind = health.ProblemUnready
-	ProblemUnheard     ProblemKind = health.ProblemUnheard
-	ProblemNoStore     ProblemKind = health.ProblemNoStore
-	ProblemBehind      ProblemKind = health.ProblemBehind
-	ProblemDisk        ProblemKind = health.ProblemDisk
-	ProblemLink        ProblemKind = health.ProblemLink
-	ProblemStore       ProblemKind = health.ProblemStore
-	ProblemHistory     ProblemKind = health.ProblemHistory
-	ProblemCertificate ProblemKind = health.ProblemCertificate
+	ProblemQuorum        ProblemKind = health.ProblemQuorum
+	ProblemRecovery      ProblemKind = health.ProblemRecovery
+	ProblemLeader        ProblemKind = health.ProblemLeader
+	ProblemRetention     ProblemKind = health.ProblemRetention
+	ProblemRules         ProblemKind = health.ProblemRules
+	ProblemReadingKey    ProblemKind = health.ProblemReadingKey
+	ProblemLate          ProblemKind = health.ProblemLate
+	ProblemConfiguration ProblemKind = health.ProblemConfiguration
+	ProblemLied          ProblemKind = health.ProblemLied
+	ProblemDown          ProblemKind = health.ProblemDown
+	ProblemUnready       ProblemKind = health.ProblemUnready
+	ProblemUnheard       ProblemKind = health.ProblemUnheard
+	ProblemNoStore       ProblemKind = health.ProblemNoStore
+	ProblemBehind        ProblemKind = health.ProblemBehind
+	ProblemDisk          ProblemKind = health.ProblemDisk
+	ProblemLink          ProblemKind = health.ProblemLink
+	ProblemStore         ProblemKind = health.ProblemStore
+	ProblemHistory       ProblemKind = health.ProblemHistory
+	ProblemCertificate   ProblemKind = health.ProblemCertificate
 	// ProblemClock is one broker's, or the cluster's if most clocks or block time are wrong.
 	ProblemClock ProblemKind = health.ProblemClock
 )

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -20,6 +21,7 @@ type poll struct {
 	cluster  *identity.Cluster    // as known when it began
 	statuses []*wire.BrokerStatus // by broker
 	asked    []time.Time          // by broker
+	followed int                  // how many times it has had a broker asked for changes of keys and addresses
 	ticker   loop.Timer
 	done     func([]*wire.BrokerStatus)
 }
@@ -90,8 +92,27 @@ func (c *Client) outcome(p *poll) []*wire.BrokerStatus {
 		}
 		statuses[id] = &wire.BrokerStatus{Broker: uint32(id), Problem: problem}
 	}
+	if !late && !c.closed && c.mayLearnOfChanges(p) {
+		return nil
+	}
 	return statuses
 }
+
+// mayLearnOfChanges has each broker asked once before a poll gives up on a quorum, since
+// the dials may have failed only because the keys or addresses that it knows are old.
+func (c *Client) mayLearnOfChanges(p *poll) bool {
+	if quorum.Count(p.statuses, func(s *wire.BrokerStatus) bool { return s != nil }) >= p.cluster.Quorum() {
+		return false
+	}
+	if !c.follower.asking && p.followed < p.cluster.Size() {
+		p.followed++
+		c.follow()
+	}
+	return c.follower.asking
+}
+
+// Stale reports whether the brokers follow a later configuration than Trust has.
+func (c *Client) Stale() bool { return c.isStale() }
 
 // knewMember reports whether the poll began with a member's current CA and address.
 // If not, a failed dial says nothing about its broker.

@@ -14,7 +14,7 @@ import (
 
 // Health asks every broker about itself, and judges the answers.
 func (c *Conn) Health(ctx context.Context) (*health.Report, error) {
-	answers, err := c.Statuses(ctx)
+	answers, stale, err := c.poll(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -24,21 +24,36 @@ func (c *Conn) Health(ctx context.Context) (*health.Report, error) {
 		checks.Go(func() { lied[id] = c.provenLiar(ctx, id, answers) })
 	}
 	checks.Wait()
-	return health.Judge(c.Cluster(), answers, lied, time.Now()), nil
+	report := health.Judge(c.Cluster(), answers, lied, time.Now())
+	if stale {
+		report.DoubtConfiguration()
+	}
+	return report, nil
 }
 
 // Statuses returns each broker's own answer.
 func (c *Conn) Statuses(ctx context.Context) ([]*wire.BrokerStatus, error) {
-	return Await(ctx, c, func(done func([]*wire.BrokerStatus, error)) func() {
+	answers, _, err := c.poll(ctx)
+	return answers, err
+}
+
+// poll also reports whether the brokers follow a configuration that this client could not get.
+func (c *Conn) poll(ctx context.Context) (answers []*wire.BrokerStatus, stale bool, err error) {
+	type outcome struct {
+		answers []*wire.BrokerStatus
+		stale   bool
+	}
+	got, err := Await(ctx, c, func(done func(outcome, error)) func() {
 		c.Core.Status(min(TimeLeft(ctx), health.Patience), func(s []*wire.BrokerStatus) {
 			err := c.Core.Unwelcome()
 			if errors.Is(err, identity.ErrOutdated) {
 				err = nil // the status says so, and shows which build to install
 			}
-			done(s, Refused(err))
+			done(outcome{s, c.Core.Stale()}, Refused(err))
 		})
 		return nil
 	})
+	return got.answers, got.stale, err
 }
 
 // evidenceTimeout bounds the wait for a broker that says it has evidence, and may be lying.

@@ -4,6 +4,7 @@
 package health
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -29,6 +30,8 @@ type Report struct {
 	Brokers              []Broker
 
 	witnesses int
+	// doubt is why the judgement is a guess, if it is.
+	doubt error
 }
 
 // Judge takes one answer for each broker, and which of them are proven liars.
@@ -56,7 +59,17 @@ func Judge(cluster *identity.Cluster, answers []*wire.BrokerStatus, lied []bool,
 	s.judgeLinks()
 	s.judgeClocks()
 	s.Problems = append(s.clusterProblems(cluster), s.Problems...)
+	// Without a quorum, the others go on naming a leader that has died.
+	if s.Leader != nil && (*s.Leader >= len(s.Brokers) || s.Brokers[*s.Leader].down()) {
+		s.Leader = nil
+	}
 	return s
+}
+
+// DoubtConfiguration records that the brokers were judged by an older configuration than theirs.
+func (s *Report) DoubtConfiguration() {
+	s.doubt = errors.New("the brokers follow a later configuration, which they did not give in time, so they were judged by an older one")
+	s.Problems = append(s.Problems, Problem{Kind: ProblemConfiguration, Text: s.doubt.Error()})
 }
 
 // leader returns the broker that f+1 voting brokers follow, or nil.

@@ -21,25 +21,26 @@ type Problem struct {
 
 // The kinds of problem are stable names for scripts. The public package has a constant for each.
 const (
-	ProblemQuorum      = "quorum"
-	ProblemRecovery    = "recovery"
-	ProblemLeader      = "leader"
-	ProblemRetention   = "retention"
-	ProblemRules       = "rules"
-	ProblemReadingKey  = "reading_key"
-	ProblemLate        = "late"
-	ProblemLied        = "lied"
-	ProblemDown        = "down"
-	ProblemUnready     = "unready"
-	ProblemUnheard     = "unheard"
-	ProblemNoStore     = "no_store"
-	ProblemBehind      = "behind"
-	ProblemDisk        = "disk"
-	ProblemLink        = "link"
-	ProblemStore       = "store"
-	ProblemHistory     = "history"
-	ProblemCertificate = "certificate"
-	ProblemClock       = "clock"
+	ProblemQuorum        = "quorum"
+	ProblemRecovery      = "recovery"
+	ProblemLeader        = "leader"
+	ProblemRetention     = "retention"
+	ProblemRules         = "rules"
+	ProblemReadingKey    = "reading_key"
+	ProblemLate          = "late"
+	ProblemConfiguration = "configuration"
+	ProblemLied          = "lied"
+	ProblemDown          = "down"
+	ProblemUnready       = "unready"
+	ProblemUnheard       = "unheard"
+	ProblemNoStore       = "no_store"
+	ProblemBehind        = "behind"
+	ProblemDisk          = "disk"
+	ProblemLink          = "link"
+	ProblemStore         = "store"
+	ProblemHistory       = "history"
+	ProblemCertificate   = "certificate"
+	ProblemClock         = "clock"
 )
 
 func (s *Report) complain(kind, member, format string, args ...any) {
@@ -112,6 +113,8 @@ func (s *Report) fault(b *Broker) (kind, text string) {
 		return ProblemUnheard, "its votes and reports do not reach the other brokers in time: try tallylog doctor"
 	case b.lostAllStores():
 		return ProblemNoStore, "none of its stores is connected, so it votes but keeps and serves no events"
+	case b.storesTakeNothing():
+		return ProblemNoStore, "each of its stores is full, hung or not connected, so it votes but takes no new events"
 	case b.Behind > maxBehind:
 		return ProblemBehind, fmt.Sprintf("its last executed block is %v old", b.Behind.Round(time.Second))
 	case b.DiskLow:

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ func (s *Report) SafeToStop(broker, spare int) error {
 	if s.SpareWithout(broker) < spare {
 		return s.tooFewSound(quorum.Count(s.Brokers, func(b Broker) bool { return b.Sound && b.ID != broker }), "other brokers", spare)
 	}
-	return s.readableWithout(broker)
+	return cmp.Or(s.doubt, s.readableWithout(broker))
 }
 
 // SpareWithout is what Spare would be if one broker stopped.
@@ -33,14 +34,14 @@ func (s *Report) SafeToStopStore(broker int, address string, spare int) (left in
 	case i < 0:
 		return s.Spare, fmt.Errorf("store %q of %s %w: it is neither listed nor connected", address, b.Member, client.ErrNotFound)
 	case !listed(b.Stores[i]):
-		return s.Spare, b.drained()
+		return s.Spare, cmp.Or(s.doubt, b.drained())
 	case !slices.ContainsFunc(b.Stores, func(other *wire.StoreCondition) bool { return other.Address != address && takesEvents(other) }):
 		return s.SpareWithout(broker), s.SafeToStop(broker, spare)
 	case s.Spare < spare:
 		return s.Spare, s.tooFewSound(len(s.sound()), "brokers", spare)
 	}
 	// The member stays sound, but every lane's history has holes until they are repaired.
-	return s.Spare, s.readableWithout(broker)
+	return s.Spare, cmp.Or(s.doubt, s.readableWithout(broker))
 }
 
 func (s *Report) tooFewSound(sound int, of string, spare int) error {

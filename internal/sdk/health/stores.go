@@ -38,7 +38,11 @@ func inService(s *wire.StoreCondition) bool {
 }
 
 func takesEvents(s *wire.StoreCondition) bool {
-	return inService(s) && s.State != wire.StoreCondition_FULL
+	return inService(s) && s.State != wire.StoreCondition_FULL && !s.Stalled
+}
+
+func (b Broker) storesTakeNothing() bool {
+	return slices.ContainsFunc(b.Stores, listed) && !slices.ContainsFunc(b.Stores, takesEvents)
 }
 
 // lostAllStores reports whether the broker lists stores and has none of them, so that it can only vote.

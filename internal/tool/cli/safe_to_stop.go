@@ -111,17 +111,33 @@ func judgeStop(status *health.Report, member string, store []string, spare int) 
 	return verdict, nil
 }
 
-// confirmListed takes back a yes that was for a restart, if the store has just been unlisted.
-// Its broker shows that a moment later, and whoever drains it would delete it meanwhile.
+// confirmListed takes back a yes that was for a restart, if the store is being unlisted. Whoever
+// drains it would take that yes for leave to delete it.
 func (v *stopVerdict) confirmListed(ctx context.Context, c *tallylog.Client) error {
-	v.Safe, v.Reason = false, "its broker has yet to start draining it"
-	cluster, err := c.DescribeCluster(ctx)
-	if err != nil {
-		v.Reason = "the cluster did not say whether it is listed: " + err.Error()
-	} else if slices.ContainsFunc(cluster.Members, func(m tallylog.MemberInfo) bool { return slices.Contains(m.Stores, v.Store) }) {
-		v.Safe, v.Reason = true, ""
+	// In this order, a proposal that is applied between the two questions shows in the second.
+	proposals, err := c.Admin().Proposals(ctx)
+	var cluster *tallylog.ClusterInfo
+	if err == nil {
+		cluster, err = c.DescribeCluster(ctx)
 	}
+	switch i := slices.IndexFunc(proposals, v.unlistedBy); {
+	case err != nil:
+		v.Reason = "the cluster did not say whether it is listed: " + err.Error()
+	case !slices.ContainsFunc(cluster.Members, func(m tallylog.MemberInfo) bool { return slices.Contains(m.Stores, v.Store) }):
+		v.Reason = "its broker has yet to start draining it"
+	case i >= 0:
+		v.Reason = fmt.Sprintf("the proposal %.12s to drain it is not yet applied: have that approved, or withdraw it", proposals[i].ID)
+	}
+	v.Safe = v.Reason == ""
 	return err
+}
+
+// unlistedBy heeds only what the store's own member has approved, so that no other can hold up its restarts.
+func (v *stopVerdict) unlistedBy(p *tallylog.Proposal) bool {
+	return slices.Contains(p.Approvers, v.Member) && slices.ContainsFunc(p.Changes, func(d tallylog.Difference) bool {
+		listed := strings.Split(strings.TrimSuffix(strings.TrimPrefix(d.New, "["), "]"), ",")
+		return d.Subject == "member "+v.Member && d.Setting == "stores" && !slices.Contains(listed, v.Store)
+	})
 }
 
 func (a *app) printStop(v *stopVerdict) error {
