@@ -75,7 +75,7 @@ func (s *subscription) unparkIfHot() {
 
 // unparkOwned lets an owner spend the earnings of all its lanes, in one frame.
 func (c *consumer) unparkOwned() {
-	if len(c.parked) == 0 {
+	if len(c.parked) == 0 || len(c.owned) == 0 {
 		return
 	}
 	grants := c.grants()
@@ -101,15 +101,16 @@ func (c *consumer) grants() []*wire.Grant {
 
 // grantsHere is grants, as if the member had no other home.
 func (c *consumer) grantsHere() []*wire.Grant {
-	id := wire.WorkerID(c.hello.Worker)
-	w, live := c.feed.block.Workers.Get(id)
-	if !live || !w.Is(c.conn.Peer()) || w.Group != c.hello.Group {
+	w := c.session()
+	if w == nil {
 		return nil
 	}
-	if newest := c.feed.workers[id]; newest != nil && newest.serial > c.serial {
+	if other := c.feed.workers[w.ID]; other != nil && other.serial > c.serial {
 		return nil
+	} else if other != nil && other != c {
+		other.own(nil)
 	}
-	c.feed.workers[id] = c
+	c.feed.workers[w.ID] = c
 	return w.Assignment.GetGrants()
 }
 

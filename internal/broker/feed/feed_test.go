@@ -211,7 +211,8 @@ func TestRolesAndAccessListsDenyByDefault(t *testing.T) {
 		{0, identity.Worker, 1, "unknown", false},
 		{0, identity.Reader, 9, "", false},
 	} {
-		p := r.dial(r.keys.Credential(test.member, test.role), &wire.FeedHello{Topic: test.topic, Group: test.group})
+		credential := r.keys.Credential(test.member, test.role)
+		p := r.dial(credential, &wire.FeedHello{Topic: test.topic, Group: test.group, Worker: r.join(credential)})
 		if p.subscribe(plenty, 0); (p.bytes > 0) != test.allowed || (p.status.Refusal == nil) != test.allowed {
 			t.Errorf("%+v got %d bytes, and the refusal %v", test, p.bytes, p.status.Refusal)
 		}
@@ -481,7 +482,8 @@ func TestALimitedCertificateIsFedOnlyWhatItNames(t *testing.T) {
 		{"group:* topic:other", identitytest.Group, false},
 		{topic, identitytest.Group, false},
 	} {
-		p := r.dial(r.keys.Limited(0, identity.Reader|identity.Worker, test.limits), &wire.FeedHello{Topic: 1, Group: test.group})
+		credential := r.keys.Limited(0, identity.Reader|identity.Worker, test.limits)
+		p := r.dial(credential, &wire.FeedHello{Topic: 1, Group: test.group, Worker: r.join(credential)})
 		if p.subscribe(plenty, 0); (p.bytes > 0) != test.allowed || (p.status.Refusal == nil) != test.allowed {
 			t.Errorf("%+v got %d bytes, and the refusal %v", test, p.bytes, p.status.Refusal)
 		}

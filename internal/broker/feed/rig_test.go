@@ -107,6 +107,7 @@ type peer struct {
 }
 
 func (r *rig) dial(credential *identity.Credential, hello *wire.FeedHello) *peer {
+	hello.NewestRules = uint32(identity.NewestRules)
 	p := &peer{rig: r, hello: hello}
 	process := r.Machine("consumer").Start(identity.NewTrust(r.keys.Cluster), credential)
 	target := transport.Target{Address: r.keys.Cluster.Member(0).Address}
@@ -139,11 +140,16 @@ func (r *rig) reader(member wire.MemberID) *peer {
 	return r.dial(r.keys.Credential(member, identity.Reader), &wire.FeedHello{Topic: uint32(identitytest.TopicID)})
 }
 
+// join returns 0 if it is refused.
+func (r *rig) join(credential *identity.Credential) uint64 {
+	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group, Name: "w"}}}
+	return r.log.Do(credential, &wire.Request{Op: &wire.Request_Group{Group: join}}).GetGroup().GetWorker()
+}
+
 // worker joins the group for member 1, and so owns some lanes.
 func (r *rig) worker() *peer {
 	credential := r.keys.Credential(1, identity.Worker)
-	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group, Name: "w"}}}
-	id := r.log.Do(credential, &wire.Request{Op: &wire.Request_Group{Group: join}}).GetGroup().GetWorker()
+	id := r.join(credential)
 	return r.dial(credential, &wire.FeedHello{Topic: uint32(identitytest.TopicID), Group: identitytest.Group, Worker: id})
 }
 

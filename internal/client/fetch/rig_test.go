@@ -56,6 +56,9 @@ type rig struct {
 	tally     liar.Tally
 	accused   map[wire.MemberID]int // evidence handed in
 	clients   []*simhost.Process
+	// Every worker has this certificate, and a session that owns no lane.
+	credential *identity.Credential
+	workers    group.Workers
 }
 
 type broker struct {
@@ -84,6 +87,14 @@ func newRig(t testing.TB, s setup) *rig {
 		setup: s, t: t, world: simhost.New(s.seed), keys: keys, log: statetest.New(keys), lying: true,
 		truth: map[uint32][]lane.Entry{}, appended: map[uint32][]time.Time{}, accused: map[wire.MemberID]int{},
 	}
+	r.credential = keys.Credential(0, identity.Reader|identity.Worker)
+	sessions := &wire.WorkerChanges{}
+	for id := range uint64(256) {
+		sessions.Changed = append(sessions.Changed, &wire.LiveWorker{
+			Group: identitytest.Group, Topic: uint32(identitytest.TopicID), Copies: s.copies, Key: r.credential.Peer.Key[:], Assignment: &wire.Assignment{Worker: id + 1},
+		})
+	}
+	r.workers, _ = r.workers.With(sessions)
 	for id := range wire.MemberID(brokers) {
 		r.brokers = append(r.brokers, r.startBroker(id))
 	}
@@ -134,7 +145,7 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 	for id, b := range r.brokers {
 		if !b.cutOff {
 			block := feed.BlockOf(r.log.Signed(wire.MemberID(id), o))
-			block.Lanes = trimmed{block.Lanes, b.start}
+			block.Lanes, block.Workers = trimmed{block.Lanes, b.start}, r.workers
 			b.latest, b.unpublished = block, append(b.unpublished, block)
 		}
 		if !r.world.Now().Before(b.lateUntil) {
@@ -259,7 +270,11 @@ type consumer struct {
 
 func (r *rig) client(roles identity.Roles) *client.Client {
 	trust, credential := identity.NewTrust(r.keys.Cluster), r.keys.Credential(0, roles)
-	p := r.world.Machine(credential.Peer.Name).Start(trust, credential)
+	machine := r.world.Machine(credential.Peer.Name)
+	if roles.Has(identity.Worker) {
+		credential = r.credential
+	}
+	p := machine.Start(trust, credential)
 	r.clients = append(r.clients, p)
 	return client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})
 }

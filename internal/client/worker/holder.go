@@ -60,6 +60,7 @@ type Holder struct {
 	user    User
 	links   *links
 	history fetch.History
+	unwatch func()
 
 	session          *session // nil between sessions
 	everJoined       bool
@@ -74,6 +75,7 @@ func Hold(config Config, user User) *Holder {
 	h := &Holder{Config: config, user: user}
 	h.links = newLinks(config.Client, h.Stop)
 	h.history.Lost = h.Stop
+	h.unwatch = config.Client.WatchRules(func(err error) { h.Stop(fmt.Errorf("%w: %w", client.ErrRefused, err)) })
 	h.join()
 	return h
 }
@@ -105,6 +107,7 @@ func (h *Holder) Stop(err error) {
 		h.session = nil
 	}
 	h.links.close()
+	h.unwatch()
 	if h.Observer.Stopped != nil {
 		h.Observer.Stopped(err)
 	}

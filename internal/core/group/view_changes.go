@@ -18,7 +18,9 @@ func (ws Workers) ChangesSince(old Workers) *wire.WorkerChanges {
 	live, before := ws.sessions().live, old.sessions().live
 	for _, id := range slices.Sorted(maps.Keys(live)) {
 		if w := live[id]; w != before[id] {
-			changes.Changed = append(changes.Changed, &wire.LiveWorker{Group: w.Group, Member: uint32(w.Member), Key: w.Key[:], Assignment: w.Assignment})
+			changes.Changed = append(changes.Changed, &wire.LiveWorker{
+				Group: w.Group, Topic: uint32(w.Topic), Copies: w.Copies, Member: uint32(w.Member), Key: w.Key[:], Assignment: w.Assignment,
+			})
 		}
 	}
 	for id := range before {
@@ -45,7 +47,10 @@ func (ws Workers) With(changes *wire.WorkerChanges) (Workers, error) {
 			return Workers{}, errors.New("a worker's key is malformed")
 		}
 		id := wire.WorkerID(w.Assignment.GetWorker())
-		live[id] = &Worker{ID: id, Group: w.Group, Member: wire.MemberID(w.Member), Key: identity.PublicKey(w.Key), Assignment: w.Assignment}
+		live[id] = &Worker{
+			ID: id, Group: w.Group, Topic: wire.TopicID(w.Topic), Copies: w.Copies,
+			Member: wire.MemberID(w.Member), Key: identity.PublicKey(w.Key), Assignment: w.Assignment,
+		}
 	}
 	return Workers{&roster{live: live}}, nil
 }

@@ -490,6 +490,8 @@ type LiveWorker struct {
 	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
 	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Assignment    *Assignment            `protobuf:"bytes,4,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	Topic         uint32                 `protobuf:"varint,5,opt,name=topic,proto3" json:"topic,omitempty"`
+	Copies        Copies                 `protobuf:"varint,6,opt,name=copies,proto3,enum=tallylog.Copies" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,20 @@ func (x *LiveWorker) GetAssignment() *Assignment {
 		return x.Assignment
 	}
 	return nil
+}
+
+func (x *LiveWorker) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *LiveWorker) GetCopies() Copies {
+	if x != nil {
+		return x.Copies
+	}
+	return Copies_COPIES_FULL
 }
 
 // RowsCall is a home's call for old rows. A RowsReply answers it before the next is made.
@@ -993,7 +1009,7 @@ var File_home_proto protoreflect.FileDescriptor
 const file_home_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"home.proto\x12\btallylog\x1a\vgroup.proto\"N\n" +
+	"home.proto\x12\btallylog\x1a\rcluster.proto\x1a\vgroup.proto\"N\n" +
 	"\bHomeWant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x04R\x06worker\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12\x14\n" +
@@ -1028,7 +1044,7 @@ const file_home_proto_rawDesc = "" +
 	"\x06starts\x18\x04 \x03(\x04R\x06starts\"U\n" +
 	"\rWorkerChanges\x12.\n" +
 	"\achanged\x18\x01 \x03(\v2\x14.tallylog.LiveWorkerR\achanged\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\x82\x01\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xc2\x01\n" +
 	"\n" +
 	"LiveWorker\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -1036,7 +1052,9 @@ const file_home_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x124\n" +
 	"\n" +
 	"assignment\x18\x04 \x01(\v2\x14.tallylog.AssignmentR\n" +
-	"assignment\"1\n" +
+	"assignment\x12\x14\n" +
+	"\x05topic\x18\x05 \x01(\rR\x05topic\x12(\n" +
+	"\x06copies\x18\x06 \x01(\x0e2\x10.tallylog.CopiesR\x06copies\"1\n" +
 	"\bRowsCall\x12%\n" +
 	"\x04asks\x18\x01 \x03(\v2\x11.tallylog.RowsAskR\x04asks\"~\n" +
 	"\aRowsAsk\x12\x14\n" +
@@ -1102,6 +1120,7 @@ var file_home_proto_goTypes = []any{
 	(*RowBundle)(nil),     // 13: tallylog.RowBundle
 	(*Recovery)(nil),      // 14: tallylog.Recovery
 	(*Assignment)(nil),    // 15: tallylog.Assignment
+	(Copies)(0),           // 16: tallylog.Copies
 }
 var file_home_proto_depIdxs = []int32{
 	3,  // 0: tallylog.HomeBlock.runs:type_name -> tallylog.HomeRun
@@ -1112,15 +1131,16 @@ var file_home_proto_depIdxs = []int32{
 	14, // 5: tallylog.HomeChanges.recoveries:type_name -> tallylog.Recovery
 	7,  // 6: tallylog.WorkerChanges.changed:type_name -> tallylog.LiveWorker
 	15, // 7: tallylog.LiveWorker.assignment:type_name -> tallylog.Assignment
-	9,  // 8: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
-	11, // 9: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
-	12, // 10: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
-	13, // 11: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 8: tallylog.LiveWorker.copies:type_name -> tallylog.Copies
+	9,  // 9: tallylog.RowsCall.asks:type_name -> tallylog.RowsAsk
+	11, // 10: tallylog.RowsReply.answers:type_name -> tallylog.RowsAnswer
+	12, // 11: tallylog.RowsReply.rows:type_name -> tallylog.EventRows
+	13, // 12: tallylog.EventRows.bundles:type_name -> tallylog.RowBundle
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_home_proto_init() }
@@ -1128,6 +1148,7 @@ func file_home_proto_init() {
 	if File_home_proto != nil {
 		return
 	}
+	file_cluster_proto_init()
 	file_group_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -97,15 +97,15 @@ func TestASlowStoreDelaysOnlyTheLanesThatNeedIt(t *testing.T) {
 func TestNothingIsGatheredButForAnOwner(t *testing.T) {
 	r := newRig(t)
 	owner, at := r.join(), r.homes[0]
-	thief := worker{r.keys.Credential(2, identity.Worker), owner.hello}
-	peers := []*peer{r.dial(r.reader(), at, 0, 1), r.dial(thief, at, 0, 1), r.dial(r.join(), at, 0, 1)}
+	thief := r.dial(worker{r.keys.Credential(2, identity.Worker), owner.hello}, at, 0, 1)
+	peers := []*peer{r.dial(r.reader(), at, 0, 1), r.dial(r.join(), at, 0, 1)}
 	r.append(100, 0, 1)
 	r.RunFor(wait)
 	for _, p := range peers {
 		p.wantAll(0, 1)
 	}
-	if at.live > 0 {
-		t.Errorf("%d events were gathered", at.live)
+	if sent := thief.next[0] + thief.next[1]; at.live > 0 || sent > 0 {
+		t.Errorf("%d events were gathered, and %d sent under another's session", at.live, sent)
 	}
 }
 

@@ -210,11 +210,11 @@ func (r *rig) join() worker {
 	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group, Name: "w"}}}
 	id := r.log.Do(credential, &wire.Request{Op: &wire.Request_Group{Group: join}}).GetGroup().GetWorker()
 	r.RunFor(wait)
-	return worker{credential, &wire.FeedHello{Topic: uint32(identitytest.TopicID), Group: identitytest.Group, Worker: id}}
+	return worker{credential, &wire.FeedHello{Topic: uint32(identitytest.TopicID), Group: identitytest.Group, Worker: id, NewestRules: uint32(identity.NewestRules)}}
 }
 
 func (r *rig) reader() worker {
-	return worker{r.keys.Credential(2, identity.Reader), &wire.FeedHello{Topic: uint32(identitytest.TopicID)}}
+	return worker{r.keys.Credential(2, identity.Reader), &wire.FeedHello{Topic: uint32(identitytest.TopicID), NewestRules: uint32(identity.NewestRules)}}
 }
 
 // peer is a consumer's connection. It fails the test if it is sent anything but true events, in

@@ -32,7 +32,7 @@ func TestReadersGiveWayForAsLongAsNewEventsAreDelayed(t *testing.T) {
 	})
 	reader, _ := c.Client(6, identity.Reader)
 	reader.Keep(delivery.Channel, 0, func(conn transport.Conn) transport.Handler {
-		transport.Send(conn, &wire.FeedUp{Hello: &wire.FeedHello{Topic: uint32(identitytest.TopicID)}})
+		transport.Send(conn, &wire.FeedUp{Hello: &wire.FeedHello{Topic: uint32(identitytest.TopicID), NewestRules: uint32(identity.NewestRules)}})
 		var id uint64
 		loop.Every(reader.Loop, 10*time.Millisecond, func() {
 			id++

@@ -1,0 +1,15 @@
+# A worker committed events that it never received
+
+**How it showed.** A hostile worker subscribed under a worker id that had yet to be given out, and honest brokers vouched for it. It kept the vouchers until the group had been made again on another topic, took that id, and committed the new topic's events unseen. A subscription for heads alone likewise outlived the change to full copies.
+
+**Cause.** A voucher names a group's name and a worker id. The feed never asked whether that id was a session, so nothing tied the voucher to one group, topic or kind of copies.
+
+**Fix.** A feed sends a worker nothing, and so no seal, until it has executed that worker's join (`broker/feed/session.go`). The session must be of the caller's key, group and topic, and heads alone are allowed only if the session's group took digests. An id is given out once, and its session ends with its group, with a change of copies and with a recovery, so the id now stands for all of those. A home takes the topic and the copies from its voter's blocks, since its configuration comes by another link and may be older. A voucher for a later epoch of a live session is still given, since the worker has those very events.
+
+**Tests.** `TestVouchersForOneTopicCommitNothingOfTheTopicOfALaterGroupOfThatName`, `TestASubscriptionWithoutBytesDoesNotOutliveTheChangeToFullCopies` and `TestAWorkerIsSentNothingUntilItsSourceHasExecutedItsJoin`.
+
+**Cost.** A source that lags serves a new worker only once it has reached the join. Speed was not measured. The voucher's format is the same, and the fix needs no vote.
+
+**What is left.** Vouchers that brokers of older releases signed ahead of time cannot be told from sound ones.
+
+**Rejected.** Checking the session only when the voucher is asked for is not enough, since the seals can be gathered before the change and shown after it.

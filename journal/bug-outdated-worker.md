@@ -1,0 +1,13 @@
+# A worker that lacked the rules kept its lanes
+
+**How it showed.** A worker that was left running through the vote for newer rules could commit nothing, but kept its session and went on calling its handler. One of the second release passed encrypted events to its handler as payments.
+
+**Cause.** Producers and readers watched for `ErrOutdated`, and the worker's `Holder` did not. Brokers did not know which rules a consumer had.
+
+**Fix.** A `Holder` stops with `ErrOutdated`, which covers `Run`, `Hold` and the gateway. A consumer's hello also names its newest rules, and a feed refuses one that lacks those in force, before it sends any event under them. Both released builds name none, and count as having the third. The refusal is not a denial, because a worker of the third release answers a denial by joining again. Both stop on it with `upgrade tallylog`, and the group then moves their lanes. An old worker that holds no lane stops when it is granted one.
+
+**Tests.** `TestAWorkerThatLacksTheRulesInForceStops`, `TestARunningWorkerThatLacksTheRulesStopsAtTheUpgrade`, and the script `previous-worker-left-running`, which passed with each released build.
+
+**Cost.** The hello and the feed's status have one more field each.
+
+**What is left.** The two released builds send the same hello. So while the third rules are in force, brokers cannot turn away a worker of the second release. The vote for the fourth rules stops it.
