@@ -169,7 +169,7 @@ type HeldLane struct {
 
 func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
 	l := &HeldLane{Fence: Fence{int(core.Number), core.Epoch, core.From}, core: core}
-	l.Stream = &Stream{client: h.client, lane: core.Number, start: core.From, take: core.Take, notify: h.config.OnEvents}
+	l.Stream = &Stream{client: h.client, lane: core.Number, start: core.From, take: core.Take, notify: h.config.OnEvents, held: true, opened: core.From}
 	l.committed.Store(core.From)
 	core.OnAccepted = func() {
 		l.committed.Store(core.Committed())
@@ -190,7 +190,7 @@ func (l *HeldLane) Lost() bool { return l.lost.Load() }
 func (l *HeldLane) Wanted() bool { return l.wanted.Load() }
 
 // Commit starts to commit every event below an offset, but none that the stream has yet
-// to receive. Committed shows when that is done.
+// to receive or to open. Those with a [Record.Err] are listed as rejected. Committed shows when that is done.
 func (l *HeldLane) Commit(offset uint64) { l.CommitPast(offset, nil, "") }
 
 // Gap is the offsets [From, To) of events that were passed over.
@@ -200,13 +200,24 @@ type Gap struct{ From, To uint64 }
 // are listed as rejected, with the reason. The gaps must be in order.
 func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
 	l.client.conn.Loop.Post(func() {
+		end, unreadable := l.settle(offset)
+		finish := func(to uint64) {
+			for ; len(unreadable) > 0 && unreadable[0].Offset < to; unreadable = unreadable[1:] {
+				if e := unreadable[0]; e.Offset >= l.core.Next() { // or else a gap has listed it
+					l.core.Finish(e.Offset)
+					l.core.Reject(e.Reason)
+				}
+			}
+			l.core.Finish(to)
+		}
 		for _, gap := range gaps {
-			l.core.Finish(min(gap.From, offset))
-			for range min(gap.To, offset) - min(max(gap.From, l.core.Next()), gap.To, offset) {
+			to := min(gap.To, end)
+			finish(min(gap.From, end))
+			for range to - min(max(gap.From, l.core.Next()), to) {
 				l.core.Reject(reason)
 			}
 		}
-		l.core.Finish(offset)
+		finish(end)
 		l.core.Hurry()
 	})
 }

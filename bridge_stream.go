@@ -3,11 +3,14 @@ package tallylog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sort"
 	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
@@ -23,20 +26,26 @@ type Stream struct {
 	// These belong to the client's loop.
 	take   func() (first uint64, events []fetch.Event)
 	notify func()
+	held   bool // its events will be committed, so none may go by unopened
 
-	mu      sync.Mutex
-	start   uint64   // nothing below it is kept
-	records []Record // from start on
-	bytes   int      // of records
-	full    bool     // more may be waiting for room
-	err     error
-	opening bool  // some events have been taken, and are not yet among the records
-	locked  error // why those wait
+	mu       sync.Mutex
+	start    uint64   // nothing below it is kept
+	records  []Record // from start on
+	bytes    int      // of records
+	full     bool     // more may be waiting for room
+	err      error
+	opening  bool  // some events have been taken, and are not yet among the records
+	locked   error // why those wait
+	lockedAt uint64
+	// A held lane may be committed up to opened, and must list the unreadable events below that.
+	opened     uint64
+	unreadable []worker.Rejection
 }
 
 // Peek returns the events at hand from an offset on, without waiting, and forgets those
 // below it. The offset must not be below Start. An error means that no more will come,
-// unless it is ErrNoReadingKey: the stream then goes on once the key file has the key.
+// unless it is ErrNoReadingKey. The next event is then one that others may be able to open,
+// and the stream goes on once the key file has its key, or once Peek is given a later offset.
 func (s *Stream) Peek(offset uint64) ([]Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -52,7 +61,7 @@ func (s *Stream) Peek(offset uint64) ([]Record, error) {
 	}
 	if len(s.records) == 0 {
 		s.records = nil // so that an idle lane holds on to no payloads
-		if s.opening && s.locked == nil {
+		if s.opening && (s.locked == nil || s.lockedAt < offset && errors.Is(s.locked, ErrNoReadingKey)) {
 			return nil, nil
 		}
 		return nil, cmp.Or(s.err, s.locked)
@@ -77,8 +86,11 @@ func (s *Stream) fill() {
 		if len(events) == 0 {
 			break
 		}
-		passed := min(max(s.start, first)-first, uint64(len(events)))
-		if first, events = first+passed, events[passed:]; anyEncrypted(events) {
+		if !s.held {
+			passed := min(max(s.start, first)-first, uint64(len(events)))
+			first, events = first+passed, events[passed:]
+		}
+		if anyEncrypted(events) {
 			s.opening = true
 			go s.open(first, events)
 			break
@@ -94,11 +106,11 @@ func (s *Stream) fill() {
 func (s *Stream) open(first uint64, events []fetch.Event) {
 	ctx := context.Background()
 	for {
-		records, err := s.client.records(ctx, s.lane, first, events)
+		records, err := s.client.openAll(ctx, s.lane, first, events, func(r *Record) bool { return r.Offset < s.Start() })
 		first, events = first+uint64(len(records)), events[len(records):]
 		s.mu.Lock()
 		s.add(records)
-		s.locked = blocking.Refused(err)
+		s.locked, s.lockedAt = blocking.Refused(err), first
 		waits := err != nil && s.err == nil && s.client.conn.Usable(ctx) == nil
 		s.opening = waits
 		s.mu.Unlock()
@@ -112,6 +124,9 @@ func (s *Stream) open(first uint64, events []fetch.Event) {
 
 // add leaves out the records that Peek has passed meanwhile.
 func (s *Stream) add(records []Record) {
+	if s.held && len(records) > 0 {
+		s.opened, s.unreadable = records[len(records)-1].Offset+1, append(s.unreadable, unreadable(records)...)
+	}
 	for len(records) > 0 && records[0].Offset < s.start {
 		records = records[1:]
 	}
@@ -121,6 +136,16 @@ func (s *Stream) add(records []Record) {
 	} else {
 		s.records = append(s.records, records...)
 	}
+}
+
+// settle returns how far towards an offset a commit may go, and hands over the unreadable events below that.
+func (s *Stream) settle(offset uint64) (end uint64, unreadable []worker.Rejection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	end = min(offset, s.opened)
+	n := sort.Search(len(s.unreadable), func(i int) bool { return s.unreadable[i].Offset >= end })
+	unreadable, s.unreadable = s.unreadable[:n:n], s.unreadable[n:]
+	return end, unreadable
 }
 
 func (s *Stream) fail(err error) {

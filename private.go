@@ -16,6 +16,10 @@ import (
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
+// ErrForOthers is what a [Record.Err] also matches if only this client is known to be unable to open
+// the event, as when its member was no reader then. No handler or [Stream] is given such a record.
+var ErrForOthers = private.ErrForOthers
+
 // keysPoll is how often a send or a stream that waits for a reading key looks for it.
 const keysPoll = 100 * time.Millisecond
 
@@ -126,14 +130,26 @@ func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.E
 // readership waits out any outage.
 func (c *Client) readership(ctx context.Context, topic wire.TopicID, version uint64) (*wire.Readership, error) {
 	for ; c.conn.Usable(ctx) == nil; time.Sleep(keysPoll) {
-		readers, err := blocking.Await(ctx, c.conn, func(done func(*wire.Readership, error)) func() {
-			return c.conn.Core.Readership(topic, version, blocking.TimeLeft(ctx), done)
-		})
-		if err == nil || errors.Is(err, ErrDenied) {
+		if readers, err := c.askReadership(ctx, topic, version); err == nil || errors.Is(err, ErrDenied) {
 			return readers, err
 		}
 	}
 	return nil, c.conn.Usable(ctx)
+}
+
+func (c *Client) askReadership(ctx context.Context, topic wire.TopicID, version uint64) (*wire.Readership, error) {
+	// Earlier rules refuse the question, and nothing can be encrypted under them.
+	if c.conn.Cluster().Rules() < identity.ThirdRules {
+		if _, err := c.conn.Describe(ctx); err != nil {
+			return nil, err
+		}
+		if now := c.conn.Cluster(); now.Rules() < identity.ThirdRules {
+			return &wire.Readership{LatestVersion: now.Version()}, nil
+		}
+	}
+	return blocking.Await(ctx, c.conn, func(done func(*wire.Readership, error)) func() {
+		return c.conn.Core.Readership(topic, version, blocking.TimeLeft(ctx), done)
+	})
 }
 
 func anyEncrypted(events []fetch.Event) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/client/worker"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 )
@@ -34,21 +35,38 @@ type Record struct {
 	// ordered the event, which no f brokers can set.
 	Timestamp, Appended time.Time
 	// Err is set if the event is encrypted and cannot be opened. It then has no Key, Value or Headers.
+	// No reader can open such an event, unless Err matches [ErrForOthers].
 	Err error
 }
 
-// records opens a lane's events, which can take long. With an error, it has those before the first that must be tried again.
+// records opens a lane's events for a caller that only looks, and so gets a record for one that is for others.
 func (c *Client) records(ctx context.Context, laneNumber uint32, first uint64, events []fetch.Event) ([]Record, error) {
+	return c.openAll(ctx, laneNumber, first, events, func(r *Record) bool { return errors.Is(r.Err, ErrForOthers) })
+}
+
+func passNone(*Record) bool { return false }
+
+// openAll can take long. It stops at an event that others may be able to open, unless pass allows it, so that a lane
+// waits for a key or for a member that has one. With an error, it has the records before the first that must be tried again.
+func (c *Client) openAll(ctx context.Context, laneNumber uint32, first uint64, events []fetch.Event, pass func(*Record) bool) ([]Record, error) {
+	c.reader.Recheck()
 	cluster := c.conn.Cluster()
 	records := make([]Record, len(events))
 	for i, e := range events {
 		r := &records[i]
 		*r = newRecord(cluster, laneNumber, first+uint64(i), e.Event, e.Origin)
 		plain, _, err := c.open(ctx, e)
-		if err != nil && !errors.Is(err, ErrUnreadable) {
+		r.fill(plain, err)
+		switch forOthers := errors.Is(err, ErrForOthers); {
+		case err == nil:
+		case forOthers && !pass(r):
+			err = fmt.Errorf("%w: %s", ErrNoReadingKey, err.Error())
+		case errors.Is(err, ErrUnreadable), errors.Is(err, ErrNoReadingKey) && pass(r):
+			err = ctx.Err() // each of these can cost key exchanges
+		}
+		if err != nil {
 			return records[:i], fmt.Errorf("lane %d, offset %d: %w", r.Lane, r.Offset, err)
 		}
-		r.fill(plain, err)
 	}
 	return records, nil
 }
@@ -66,4 +84,14 @@ func (r *Record) fill(plain lane.Event, err error) {
 		r.Key, r.Value = plain.KeyValue()
 		r.Headers = slices.Collect(plain.Headers())
 	}
+}
+
+// unreadable lists the records that a commit must show as rejected.
+func unreadable(records []Record) (list []worker.Rejection) {
+	for i := range records {
+		if r := &records[i]; r.Err != nil {
+			list = append(list, worker.Rejection{Offset: r.Offset, Reason: r.Err.Error()})
+		}
+	}
+	return list
 }

@@ -38,6 +38,7 @@ var thirdRulesFields = map[protoreflect.FullName]bool{
 // fourthRulesFields are those that requests gained with the fourth rules.
 var fourthRulesFields = map[protoreflect.FullName]bool{
 	"tallylog.RenewProducer.acked": true, "tallylog.CloseProducer.acked": true,
+	"tallylog.Rejection.more": true,
 }
 
 // rulesNeeded returns the earliest rules that know every field of a request, or else the newest.

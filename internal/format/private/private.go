@@ -42,8 +42,11 @@ const (
 )
 
 var (
-	// ErrUnreadable is about one event. Its writer may be to blame, so it must hold nothing up.
+	// ErrUnreadable is about one event. Unless ErrForOthers is matched too, no reader can open
+	// it, and its writer is to blame, so it must hold nothing up.
 	ErrUnreadable = errors.New("the event cannot be opened")
+	// ErrForOthers means that this client cannot tell what other readers get from the event.
+	ErrForOthers = errors.New("other readers may be able to open it")
 	// ErrNoReadingKey is for a member or its operator to mend. No writer can cause it.
 	ErrNoReadingKey = errors.New("a reading key is missing")
 

@@ -28,6 +28,7 @@ type EventProof struct {
 	Records       []*Attested            `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	Requests      [][]byte               `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`                 // the SignedRequests that those name
 	EventKey      []byte                 `protobuf:"bytes,4,opt,name=event_key,json=eventKey,proto3" json:"event_key,omitempty"` // opens the event, if it is encrypted
+	Disclosure    *Disclosure            `protobuf:"bytes,5,opt,name=disclosure,proto3" json:"disclosure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,74 @@ func (x *EventProof) GetEventKey() []byte {
 	return nil
 }
 
+func (x *EventProof) GetDisclosure() *Disclosure {
+	if x != nil {
+		return x.Disclosure
+	}
+	return nil
+}
+
+// Disclosure is a member's word that it found an event's key in the event's own envelope.
+type Disclosure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Certificate   []byte                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"` // DER
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Disclosure) Reset() {
+	*x = Disclosure{}
+	mi := &file_dispute_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disclosure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disclosure) ProtoMessage() {}
+
+func (x *Disclosure) ProtoReflect() protoreflect.Message {
+	mi := &file_dispute_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disclosure.ProtoReflect.Descriptor instead.
+func (*Disclosure) Descriptor() ([]byte, []int) {
+	return file_dispute_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Disclosure) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Disclosure) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Disclosure) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Attested is an answer with f+1 brokers' attestations.
 type Attested struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -102,7 +171,7 @@ type Attested struct {
 
 func (x *Attested) Reset() {
 	*x = Attested{}
-	mi := &file_dispute_proto_msgTypes[1]
+	mi := &file_dispute_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +183,7 @@ func (x *Attested) String() string {
 func (*Attested) ProtoMessage() {}
 
 func (x *Attested) ProtoReflect() protoreflect.Message {
-	mi := &file_dispute_proto_msgTypes[1]
+	mi := &file_dispute_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +196,7 @@ func (x *Attested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attested.ProtoReflect.Descriptor instead.
 func (*Attested) Descriptor() ([]byte, []int) {
-	return file_dispute_proto_rawDescGZIP(), []int{1}
+	return file_dispute_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Attested) GetQuery() *Query {
@@ -155,13 +224,21 @@ var File_dispute_proto protoreflect.FileDescriptor
 
 const file_dispute_proto_rawDesc = "" +
 	"\n" +
-	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\fsigned.proto\"\x9d\x01\n" +
+	"\rdispute.proto\x12\btallylog\x1a\vquery.proto\x1a\fsigned.proto\"\xd3\x01\n" +
 	"\n" +
 	"EventProof\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tallylog.AttestedR\x05event\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.tallylog.AttestedR\arecords\x12\x1a\n" +
 	"\brequests\x18\x03 \x03(\fR\brequests\x12\x1b\n" +
-	"\tevent_key\x18\x04 \x01(\fR\beventKey\"\x96\x01\n" +
+	"\tevent_key\x18\x04 \x01(\fR\beventKey\x124\n" +
+	"\n" +
+	"disclosure\x18\x05 \x01(\v2\x14.tallylog.DisclosureR\n" +
+	"disclosure\"d\n" +
+	"\n" +
+	"Disclosure\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x96\x01\n" +
 	"\bAttested\x12%\n" +
 	"\x05query\x18\x01 \x01(\v2\x0f.tallylog.QueryR\x05query\x12-\n" +
 	"\x06answer\x18\x02 \x01(\v2\x15.tallylog.QueryAnswerR\x06answer\x124\n" +
@@ -179,25 +256,27 @@ func file_dispute_proto_rawDescGZIP() []byte {
 	return file_dispute_proto_rawDescData
 }
 
-var file_dispute_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_dispute_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_dispute_proto_goTypes = []any{
 	(*EventProof)(nil),  // 0: tallylog.EventProof
-	(*Attested)(nil),    // 1: tallylog.Attested
-	(*Query)(nil),       // 2: tallylog.Query
-	(*QueryAnswer)(nil), // 3: tallylog.QueryAnswer
-	(*Signed)(nil),      // 4: tallylog.Signed
+	(*Disclosure)(nil),  // 1: tallylog.Disclosure
+	(*Attested)(nil),    // 2: tallylog.Attested
+	(*Query)(nil),       // 3: tallylog.Query
+	(*QueryAnswer)(nil), // 4: tallylog.QueryAnswer
+	(*Signed)(nil),      // 5: tallylog.Signed
 }
 var file_dispute_proto_depIdxs = []int32{
-	1, // 0: tallylog.EventProof.event:type_name -> tallylog.Attested
-	1, // 1: tallylog.EventProof.records:type_name -> tallylog.Attested
-	2, // 2: tallylog.Attested.query:type_name -> tallylog.Query
-	3, // 3: tallylog.Attested.answer:type_name -> tallylog.QueryAnswer
-	4, // 4: tallylog.Attested.attestations:type_name -> tallylog.Signed
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: tallylog.EventProof.event:type_name -> tallylog.Attested
+	2, // 1: tallylog.EventProof.records:type_name -> tallylog.Attested
+	1, // 2: tallylog.EventProof.disclosure:type_name -> tallylog.Disclosure
+	3, // 3: tallylog.Attested.query:type_name -> tallylog.Query
+	4, // 4: tallylog.Attested.answer:type_name -> tallylog.QueryAnswer
+	5, // 5: tallylog.Attested.attestations:type_name -> tallylog.Signed
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_dispute_proto_init() }
@@ -213,7 +292,7 @@ func file_dispute_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dispute_proto_rawDesc), len(file_dispute_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -807,6 +807,7 @@ type EventFacts struct {
 	Cursor        []byte                 `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Leaves        []byte                 `protobuf:"bytes,10,opt,name=leaves,proto3" json:"leaves,omitempty"` // of all the batch's events
 	Signature     []byte                 `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
+	Readership    uint32                 `protobuf:"varint,13,opt,name=readership,proto3" json:"readership,omitempty"`
 	TopicName     string                 `protobuf:"bytes,12,opt,name=topic_name,json=topicName,proto3" json:"topic_name,omitempty"` // a cluster file knows only the topics of its time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -919,6 +920,13 @@ func (x *EventFacts) GetSignature() []byte {
 	return nil
 }
 
+func (x *EventFacts) GetReadership() uint32 {
+	if x != nil {
+		return x.Readership
+	}
+	return 0
+}
+
 func (x *EventFacts) GetTopicName() string {
 	if x != nil {
 		return x.TopicName
@@ -992,7 +1000,7 @@ const file_query_proto_rawDesc = "" +
 	"\x05event\x18\x06 \x01(\v2\x14.tallylog.EventFactsR\x05event\x12.\n" +
 	"\bevidence\x18\a \x01(\v2\x12.tallylog.EvidenceR\bevidence\x12%\n" +
 	"\x05topic\x18\x0e \x01(\v2\x0f.tallylog.TopicR\x05topic\x12&\n" +
-	"\x05lanes\x18\x0f \x01(\v2\x10.tallylog.ResultR\x05lanes\"\xb1\x02\n" +
+	"\x05lanes\x18\x0f \x01(\v2\x10.tallylog.ResultR\x05lanes\"\xd1\x02\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1006,7 +1014,10 @@ const file_query_proto_rawDesc = "" +
 	"\x06cursor\x18\t \x01(\fR\x06cursor\x12\x16\n" +
 	"\x06leaves\x18\n" +
 	" \x01(\fR\x06leaves\x12\x1c\n" +
-	"\tsignature\x18\v \x01(\fR\tsignature\x12\x1d\n" +
+	"\tsignature\x18\v \x01(\fR\tsignature\x12\x1e\n" +
+	"\n" +
+	"readership\x18\r \x01(\rR\n" +
+	"readership\x12\x1d\n" +
 	"\n" +
 	"topic_name\x18\f \x01(\tR\ttopicNameB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 

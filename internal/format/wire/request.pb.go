@@ -24,13 +24,14 @@ const (
 type Refusal_Code int32
 
 const (
-	Refusal_INVALID      Refusal_Code = 0
-	Refusal_DENIED       Refusal_Code = 1
-	Refusal_NOT_FOUND    Refusal_Code = 2
-	Refusal_FENCED       Refusal_Code = 3
-	Refusal_LIMIT        Refusal_Code = 4
-	Refusal_CONFLICT     Refusal_Code = 5
-	Refusal_HISTORY_LOST Refusal_Code = 6 // a recovery gave up what the author had been told
+	Refusal_INVALID         Refusal_Code = 0
+	Refusal_DENIED          Refusal_Code = 1
+	Refusal_NOT_FOUND       Refusal_Code = 2
+	Refusal_FENCED          Refusal_Code = 3
+	Refusal_LIMIT           Refusal_Code = 4
+	Refusal_CONFLICT        Refusal_Code = 5
+	Refusal_HISTORY_LOST    Refusal_Code = 6 // a recovery gave up what the author had been told
+	Refusal_READERS_CHANGED Refusal_Code = 7 // the batch was made for former readers; its sequence is used up, and its session goes on
 )
 
 // Enum value maps for Refusal_Code.
@@ -43,15 +44,17 @@ var (
 		4: "LIMIT",
 		5: "CONFLICT",
 		6: "HISTORY_LOST",
+		7: "READERS_CHANGED",
 	}
 	Refusal_Code_value = map[string]int32{
-		"INVALID":      0,
-		"DENIED":       1,
-		"NOT_FOUND":    2,
-		"FENCED":       3,
-		"LIMIT":        4,
-		"CONFLICT":     5,
-		"HISTORY_LOST": 6,
+		"INVALID":         0,
+		"DENIED":          1,
+		"NOT_FOUND":       2,
+		"FENCED":          3,
+		"LIMIT":           4,
+		"CONFLICT":        5,
+		"HISTORY_LOST":    6,
+		"READERS_CHANGED": 7,
 	}
 )
 
@@ -2403,10 +2406,10 @@ const file_request_proto_rawDesc = "" +
 	"\x05topic\x18\a \x01(\v2\x13.tallylog.TopicInfoH\x00R\x05topic\x124\n" +
 	"\bproposal\x18\f \x01(\v2\x16.tallylog.ProposalInfoH\x00R\bproposal\x126\n" +
 	"\tproducers\x18\r \x01(\v2\x16.tallylog.ProducerListH\x00R\tproducersB\a\n" +
-	"\x05value\"\xb4\x01\n" +
+	"\x05value\"\xc9\x01\n" +
 	"\aRefusal\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tallylog.Refusal.CodeR\x04code\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"e\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"z\n" +
 	"\x04Code\x12\v\n" +
 	"\aINVALID\x10\x00\x12\n" +
 	"\n" +
@@ -2416,7 +2419,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06FENCED\x10\x03\x12\t\n" +
 	"\x05LIMIT\x10\x04\x12\f\n" +
 	"\bCONFLICT\x10\x05\x12\x10\n" +
-	"\fHISTORY_LOST\x10\x06\"~\n" +
+	"\fHISTORY_LOST\x10\x06\x12\x13\n" +
+	"\x0fREADERS_CHANGED\x10\a\"~\n" +
 	"\n" +
 	"StreamInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
