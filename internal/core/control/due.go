@@ -7,18 +7,28 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
-// DuePerMember bounds one member's requests in a Due, and so in evidence.
-const DuePerMember = 4
+const (
+	// DuePerMember and BacklogPerMember bound one member's Requests and Backlog in a Due, and so in evidence.
+	DuePerMember     = 4
+	BacklogPerMember = shareRequests - DuePerMember
+
+	// smallRequest is the largest body that is always worth forwarding.
+	smallRequest = 1 << 10
+	// passedOverAfter is how many blocks must have had room for a request before it counts as backlog.
+	passedOverAfter = 3
+)
 
 // Due is what a valid block could have included at one moment, and so all that a timer
-// may run for. It is immutable. Its Reports and Requests are the evidence of it: an
+// may run for. It is immutable. Its Reports, Requests and Backlog are the evidence of it: an
 // honest leader that is given them meets it.
 type Due struct {
 	Reports []*Report
 	Bundles []batch.Ref
-	// Requests holds only each member's oldest few, so that a flood cannot make an
-	// honest leader look late.
+	// Requests holds each member's oldest few that are owed.
 	Requests []*identity.Request
+	// Backlog holds later ones that blocks have passed over, or a leader could order only those few.
+	// The two fit in one block's shares, so that a flood cannot make an honest leader look late.
+	Backlog []*identity.Request
 	// Time is what the block's steady time would be, if at least IdleStep later; otherwise 0.
 	Time int64
 
@@ -29,44 +39,79 @@ type Due struct {
 
 // Due returns what the leader owes this broker now, or nil if nothing.
 func (p *Pool) Due(s *State) *Due {
-	var queues [][]*identity.Request
-	for _, q := range inTurn(p.queues, s.height) {
-		queues = append(queues, q.requests)
-	}
-	if due := s.due(p.latest(s), queues, s.height); due != nil && !due.Met(s) {
-		return due
-	}
-	return nil
+	return p.DueWithin(s, func(*identity.Request) bool { return true })
 }
 
-// due returns what a next block could do with reports that count and the first few of
-// each queue of requests, or nil if the reports are too few.
-func (s *State) due(reports []*Report, queues [][]*identity.Request, since uint64) *Due {
-	now, ok := s.clockAfter(reports)
-	if !ok {
+// DueWithin is Due for a broker that has a budget for each member's evidence. It calls pay for each
+// request but a member's first few small ones, oldest first, until that refuses one of the member's.
+func (p *Pool) DueWithin(s *State, pay func(*identity.Request) bool) *Due {
+	due, d := s.due(p.latest(s), s.height)
+	if due == nil {
 		return nil
 	}
-	d := s.draft(now, reports)
-	for _, requests := range queues {
-		d.addRequests(requests, DuePerMember)
+	for _, q := range inTurn(p.queues, s.height) {
+		taken, broke := 0, false
+		for _, r := range q.requests {
+			first := taken < DuePerMember
+			if !first && (broke || max(p.queued[r.ID], s.sated[r.Peer.Member])+passedOverAfter > s.height) {
+				break
+			}
+			if d.full(r.Peer) || !s.owed(r) || !authentic(s.cluster, r) {
+				continue
+			}
+			// Later requests must not spend what an older and larger one is waiting for.
+			if !first || len(r.Signed.GetBody()) > smallRequest {
+				if broke = broke || !pay(r); broke {
+					continue
+				}
+			}
+			before := len(d.requests)
+			if d.addRequests([]*identity.Request{r}, 1); len(d.requests) == before {
+				continue
+			}
+			if taken++; first {
+				due.Requests = append(due.Requests, r)
+			} else {
+				due.Backlog = append(due.Backlog, r)
+			}
+		}
 	}
-	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), Requests: d.requests, height: since, corrects: s.astray(reports)}
+	if due.Met(s) {
+		return nil
+	}
+	return due
+}
+
+// due returns what a next block could do with reports that count, and that block with no
+// requests yet. Both are nil if the reports are too few.
+func (s *State) due(reports []*Report, since uint64) (*Due, *draft) {
+	now, ok := s.clockAfter(reports)
+	if !ok {
+		return nil, nil
+	}
+	due := &Due{Reports: reports, Bundles: s.bundlesIn(reports), height: since, corrects: s.astray(reports)}
 	if now.steady-s.steady >= int64(IdleStep) {
 		due.Time = now.steady
 	}
 	if s.enacts(reports) {
 		due.version = s.cluster.Version() + 1
 	}
-	return due
+	return due, s.draft(now, reports)
 }
 
 // Met reports whether all that was due has been ordered, or can no longer be. A member
 // that has since filled its share of a block is owed nothing more but a revocation.
 func (d *Due) Met(s *State) bool {
+	requests := slices.Concat(d.Requests, d.Backlog)
 	// A liar can end its own report at will, so what the others prove is still owed.
 	if left := s.counting(d.Reports); len(left) < len(d.Reports) {
-		rest := s.due(left, slices.Collect(slices.Chunk(d.Requests, 1)), d.height)
-		return rest == nil || rest.Met(s)
+		rest, block := s.due(left, d.height)
+		if rest == nil {
+			return true
+		}
+		block.addRequests(requests, len(requests))
+		rest.Requests = block.requests
+		return rest.Met(s)
 	}
 	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.astray(d.Reports) {
 		return false
@@ -83,7 +128,7 @@ func (d *Due) Met(s *State) bool {
 		return s.owed(r) && served[r.Peer.Member] <= d.height && authentic(s.cluster, r)
 	}
 	// A block may have crossed the evidence, and left too small a step to be worth another.
-	return d.Time-s.steady < int64(IdleStep) && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(d.Requests, waiting)
+	return d.Time-s.steady < int64(IdleStep) && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(requests, waiting)
 }
 
 // owed reports whether a leader that has no other cause for a block would take a request. That

@@ -143,7 +143,7 @@ func (o *Order) send(to wire.MemberID, frame *wire.OrderFrame) {
 }
 
 func (o *Order) closeSilent() {
-	limit := max(deadAfter, 3*o.timeout())
+	limit := max(deadAfter, 3*o.measuredTimeout())
 	for _, p := range o.peers {
 		if p.link != nil && o.clock.now()-p.heard > limit {
 			p.link.conn.Close()

@@ -85,6 +85,7 @@ func (o *Order) beat() {
 		frame.Report = o.outgoingReport()
 	}
 	o.ping(frame)
+	o.gaugeLinks()
 	o.closeSilent()
 	o.dialBack()
 	o.publishHealth()

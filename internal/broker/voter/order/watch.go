@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -15,8 +17,10 @@ const (
 	baseTimeout = 150 * time.Millisecond
 	// probePeriod is the least time between two looks at what is due.
 	probePeriod = 2 * tickPeriod
-	// requestBudget bounds the bytes of requests forwarded a second.
-	requestBudget = 1 << 20
+	// requestBudget bounds the bytes of large and backlogged requests forwarded a second. Each member has an
+	// equal part, and a request counts as leastRequestCost at least, for its signature.
+	requestBudget    = 1 << 20
+	leastRequestCost = 256
 
 	// Each complaint of a broker's own stretches its limits by half, up to maxStrain
 	// times. One stretch is taken back for each strainDecay without a complaint.
@@ -35,13 +39,16 @@ const (
 // sent each sample's evidence when its timer starts, so nobody can make it look late
 // by telling only the followers.
 type watch struct {
-	due      *control.Due // nil between samples
-	since    time.Duration
-	shared   bool   // its evidence has gone to all
-	passed   bool   // a block was decided without it
-	awaited  uint64 // the height that peers had reached when its time ran out
-	requests *rate.Limiter
+	due     *control.Due // nil between samples
+	since   time.Duration
+	shared  bool            // its evidence has gone to all
+	passed  bool            // a block was decided without it
+	awaited uint64          // the height that peers had reached when its time ran out
+	moved   int             // the bytes of its evidence, and of the blocks decided since
+	budgets []*rate.Limiter // by member
 
+	bulk     bulk
+	patience patience
 	strain   int
 	strained time.Duration
 
@@ -50,9 +57,16 @@ type watch struct {
 	slow        int
 }
 
-func newWatch() watch {
-	return watch{requests: rate.NewLimiter(requestBudget, control.MaxBlockBytes)}
+// budget returns what is left for forwarding one member's requests.
+func (o *Order) budget(member wire.MemberID) *rate.Limiter {
+	w := &o.watch
+	for len(w.budgets) < len(o.peers) {
+		w.budgets = append(w.budgets, rate.NewLimiter(requestBudget/rate.Limit(len(o.peers)), control.MaxRequestBytes))
+	}
+	return w.budgets[member]
 }
+
+func newWatch() watch { return watch{} }
 
 // restart gives a new leader a clean slate.
 func (w *watch) restart(now time.Duration) {
@@ -76,8 +90,15 @@ func (w *watch) stretch(d time.Duration) time.Duration {
 }
 
 // timeout is how long something may be due before this broker complains.
-func (o *Order) timeout() time.Duration {
-	return o.watch.stretch(baseTimeout + o.quorumDelay((*delays).worst)*3/2)
+func (o *Order) timeout() time.Duration { return o.patient(o.measuredTimeout()) }
+
+// measuredTimeout is timeout without the patience that failed terms have earned.
+func (o *Order) measuredTimeout() time.Duration {
+	return o.watch.stretch(baseTimeout+o.quorumDelay((*delays).worst)*3/2) + o.bulkDelay()
+}
+
+func (o *Order) patient(limit time.Duration) time.Duration {
+	return o.watch.patience.extend(limit, o.state.Cluster().Faulty())
 }
 
 func (o *Order) tendWatch() {
@@ -110,26 +131,23 @@ func (o *Order) tendWatch() {
 }
 
 func (o *Order) probe() {
-	w, due := &o.watch, o.pool.Due(o.state)
-	if due == nil {
-		return
-	}
-	size := 0
-	for _, r := range due.Requests {
-		size += len(r.Signed.GetBody())
-	}
-	if !w.requests.AllowN(o.cfg.Loop.Now(), size) {
-		lighter := *due
-		lighter.Requests, due = nil, &lighter
-	}
-	if !due.Met(o.state) {
-		w.due, w.since = due, o.clock.now()
+	w, now, waiting := &o.watch, o.clock.now(), 0
+	due := o.pool.DueWithin(o.state, func(r *identity.Request) bool {
+		size := len(r.Signed.GetBody()) + len(r.Signed.GetCertificate())
+		waiting += size
+		return o.budget(r.Peer.Member).AllowN(o.cfg.Loop.Now(), max(size, leastRequestCost))
+	})
+	w.bulk.note(now, waiting)
+	o.gaugeLinks()
+	if due != nil {
+		w.due, w.since = due, now
 		w.shared, w.passed, w.awaited = false, false, 0
-		o.sendDue(o.core.Leader())
+		w.moved = o.sendDue(o.core.Leader())
 	}
 }
 
-func (o *Order) sendDue(to wire.MemberID) {
+// sendDue returns the bytes of the evidence. Only the leader has a use for the backlog.
+func (o *Order) sendDue(to wire.MemberID) int {
 	evidence := &wire.OrderDue{}
 	for _, r := range o.watch.due.Reports {
 		evidence.Reports = append(evidence.Reports, r.Signed)
@@ -137,19 +155,40 @@ func (o *Order) sendDue(to wire.MemberID) {
 	for _, r := range o.watch.due.Requests {
 		evidence.Requests = append(evidence.Requests, r.Signed)
 	}
+	if to == o.core.Leader() {
+		for _, r := range o.watch.due.Backlog {
+			evidence.Backlog = append(evidence.Backlog, r.Signed)
+		}
+	}
 	o.send(to, &wire.OrderFrame{Content: &wire.OrderFrame_Due{Due: evidence}})
+	return proto.Size(evidence)
+}
+
+// noteBlock takes each decided block.
+func (w *watch) noteBlock(now time.Duration, b *control.Block) {
+	w.bulk.note(now, len(b.Bytes))
+	w.moved += len(b.Bytes)
 }
 
 // checkDue ends the sample once blocks have met it.
 func (o *Order) checkDue() {
-	w := &o.watch
+	w, now := &o.watch, o.clock.now()
 	w.passed = true
-	if w.due != nil && w.due.Met(o.state) {
-		wait := o.clock.now() - w.since
-		w.due = nil
-		w.waited += float64(wait) * float64(max(wait, probePeriod))
+	// A leader takes no samples, and so cannot tell that patience is not needed.
+	needed := o.core.Leader() == o.self
+	if w.due != nil {
+		wait := max(now-w.since-o.carrying(w.moved), 0)
+		needed = needed || wait > o.usualWait()
+		if w.due.Met(o.state) {
+			w.due = nil
+			w.waited += float64(wait) * float64(max(wait, probePeriod))
+		}
 	}
+	w.patience.decided(now, needed, o.state.Cluster().Faulty())
 }
+
+// usualWait bounds the mean wait under a leader that is not slow.
+func (o *Order) usualWait() time.Duration { return 2*o.quorumDelay((*delays).typical) + slowMargin }
 
 func (o *Order) judgeWait(wait time.Duration) {
 	w, timeout := &o.watch, o.timeout()
@@ -161,7 +200,7 @@ func (o *Order) judgeWait(wait time.Duration) {
 	leader := o.peers[o.core.Leader()]
 	// While all was idle, nothing called for an answer.
 	silence := o.clock.now() - max(leader.heard, o.ticker.busySince)
-	absent := leader.dropped || silence >= w.stretch(baseTimeout+o.quorumDelay((*delays).worst)/2)
+	absent := leader.dropped || silence >= o.patient(w.stretch(baseTimeout+o.quorumDelay((*delays).worst)/2)+o.bulkDelay())
 	if w.awaited == 0 && wait >= timeout {
 		w.awaited = o.peersHeight()
 	}
@@ -179,7 +218,7 @@ func (o *Order) judgeWindow() {
 	w, now := &o.watch, o.clock.now()
 	mean := time.Duration(w.waited / float64(now-w.windowStart))
 	w.windowStart, w.waited = now, 0
-	if mean <= w.stretch(2*o.quorumDelay((*delays).typical)+slowMargin) {
+	if mean <= o.patient(w.stretch(o.usualWait())) {
 		w.slow = max(w.slow-1, 0)
 	} else if w.slow++; w.slow >= slowWindows {
 		o.complain("it is slower than the links and disks explain", true)

@@ -1,0 +1,13 @@
+# Quick brokers that did not vote kept every term too short
+
+**How it showed.** Beside two brokers that answered pings and cast no vote, one slow honest disk meant that no block was ever decided. One dead and one wiped broker did the same.
+
+**Cause.** Limits followed the pings of the (2f+1)-th fastest broker, whether or not the faster ones voted, and complaints could stretch them only elevenfold, for two seconds a step.
+
+**Fix.** A broker that says that it does not vote is not ranked. For liars that do not say so, each term that ends while its leader is in reach counts as a failure, and each failure past the f-th doubles all limits, up to a minute. One failure is forgotten for each 20 s in which blocks are decided, or each 2 s if they are quick. So f hostile leaders earn no patience, and one that inherits some cannot keep it. It is outside execution.
+
+**Tests.** `TestQuickLiarsCannotKeepEveryTermTooShortForASlowBroker`, `TestASlowBrokerMakesUpAQuorumBesideQuickOnesThatDoNotVote` and `TestLeadersSettleBesideQuickBrokersThatDoNotVote`.
+
+**Cost.** After a run of failed terms, a leader that hangs is replaced later. While such liars stay, the leader changes about once in 20 s, when the shorter limit is tried again. Speed was not measured.
+
+**Rejected, by reasoning.** To rank only brokers that were lately seen to vote would let a hostile leader starve f honest followers of blocks, and so hand the rank, and with it the limit, to the liars. To forget all failures at each decision would make every block cost f+1 terms.
