@@ -55,6 +55,15 @@ func (a *answer[T]) set(value *T, err error) {
 	*a = answer[T]{Value: value, At: time.Now()}
 }
 
+// aged says so of an answer that a round should have replaced, as when the console itself was paused.
+func (a answer[T]) aged() answer[T] {
+	// By the calendar, since the steady clock stops while a machine sleeps.
+	if a.Value != nil && a.Problem == "" && time.Since(a.At.Round(0)) > 2*patience {
+		a.Problem = "the console has had no answer since"
+	}
+	return a
+}
+
 // lie is evidence that this console has checked.
 type lie struct {
 	tallylog.ProvenLie

@@ -43,6 +43,7 @@ type lane struct {
 	Committed uint64         `json:"committed"`
 	Lag       uint64         `json:"lag"`
 	Oldest    float64        `json:"oldest"`
+	Late      bool           `json:"late"`
 	Moving    tallylog.Cause `json:"moving,omitempty"`
 	Trouble   string         `json:"trouble,omitempty"`
 }
@@ -75,26 +76,30 @@ func (c *Console) askLanes(ctx context.Context, g *group) {
 	defer c.mu.Unlock()
 	if err != nil {
 		g.Lanes.set(nil, err)
-		return
+	} else {
+		c.takeLanes(g, info)
 	}
+}
+
+func (c *Console) takeLanes(g *group, info *tallylog.GroupInfo) {
 	// Under the first rules a group that is made again has the same id, but its version starts again.
 	if old := g.Lanes.Value; old != nil && (info.ID != old.id || info.Version < old.version) {
 		g = &group{Name: g.Name}
 		c.watched.Add(g.Name, g)
 	}
-	g.Lanes.set(newAssignment(info, g.Lanes.Value), nil)
+	g.Lanes.set(newAssignment(info, g.Lanes.Value, c.lateAge(g.Name)), nil)
 	g.Samples = withSample(g.Samples, info, g.Lanes.At)
 }
 
-func newLane(l tallylog.GroupLane) lane {
-	return lane{l.Lane, l.Owner, l.Epoch, l.Committed, l.End - l.Committed, l.Lag.Seconds(), l.Moving, l.Trouble}
+func newLane(l tallylog.GroupLane, lateAge time.Duration) lane {
+	return lane{l.Lane, l.Owner, l.Epoch, l.Committed, l.End - l.Committed, l.Lag.Seconds(), l.Lag >= lateAge, l.Moving, l.Trouble}
 }
 
 // newAssignment lists the present workers, and then those of the old one that have gone, latest first.
-func newAssignment(info *tallylog.GroupInfo, old *assignment) *assignment {
+func newAssignment(info *tallylog.GroupInfo, old *assignment, lateAge time.Duration) *assignment {
 	a := &assignment{Workers: []worker{}, Penalties: []penalty{}, id: info.ID, version: info.Version}
 	for _, l := range info.Lanes {
-		a.Lanes = append(a.Lanes, newLane(l))
+		a.Lanes = append(a.Lanes, newLane(l, lateAge))
 	}
 	for _, p := range info.Penalties {
 		a.Penalties = append(a.Penalties, penalty{p.Member, p.Strikes, p.Reason})

@@ -8,8 +8,19 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// lateAge is when a lane is shown as late, whatever its group's stall age. The page has it too.
-const lateAge = 5 * time.Second
+// maxLateAge is when a lane is shown as late, however long its group's stall age.
+const maxLateAge = 5 * time.Second
+
+func (c *Console) lateAge(name string) time.Duration {
+	if c.cluster.Value != nil {
+		for _, g := range c.cluster.Value.Groups {
+			if g.Name == name {
+				return min(g.StallAge.Duration, maxLateAge)
+			}
+		}
+	}
+	return maxLateAge
+}
 
 // lateGroup is a group with late lanes.
 type lateGroup struct {
@@ -27,7 +38,7 @@ func (c *Console) describe(ctx context.Context, name string) (*tallylog.GroupInf
 		delete(c.late, name)
 		return nil, err
 	}
-	late := lateGroup{LateGroup: tallylog.LateGroup{Group: name}}
+	late, lateAge := lateGroup{LateGroup: tallylog.LateGroup{Group: name}}, c.lateAge(name)
 	for _, l := range info.Lanes {
 		if l.Lag < lateAge {
 			continue
@@ -36,7 +47,7 @@ func (c *Console) describe(ctx context.Context, name string) (*tallylog.GroupInf
 			late.Owned++
 		}
 		if late.Worst == nil || l.Lag.Seconds() > late.Worst.Oldest {
-			late.Worst = new(newLane(l))
+			late.Worst = new(newLane(l, lateAge))
 		}
 	}
 	c.late[name] = late

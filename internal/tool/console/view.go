@@ -52,9 +52,10 @@ func pickAll(int, ...uint64) bool { return true }
 // view shows the named group, or else the first.
 func (c *Console) view(name string, picked pick) view {
 	c.mu.Lock()
-	v := view{Now: time.Now(), Status: c.status, Cluster: c.cluster, Lies: c.lies, Late: c.lateGroups(), Group: c.show(name)}
+	v := view{Now: time.Now(), Status: c.status.aged(), Cluster: c.cluster.aged(), Lies: c.lies, Late: c.lateGroups(), Group: c.show(name)}
 	c.mu.Unlock()
 	if g := v.Group; g != nil {
+		g.Lanes = g.Lanes.aged()
 		moves, rejected := g.olderMoves.before(g.moves, moveTime), g.olderRejected.before(g.rejected, rejectionTime)
 		v.History, v.Picked = newLists(moves, rejected, pickAll), newLists(moves, rejected, picked)
 	}

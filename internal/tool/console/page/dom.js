@@ -1,6 +1,8 @@
 // Members choose much of the text on this page. It reaches the document only through
 // these functions, as text nodes and attribute values.
 
+import { clock } from "./format.js";
+
 export const $ = (id) => document.getElementById(id);
 
 function fill(node, attributes, children) {
@@ -37,6 +39,7 @@ function patch(parent, children) {
 export function show(parent, ...children) {
   const selection = getSelection();
   if (parent.classList.toggle("held", !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(parent))) return;
+  parent.dataset.since = clock(Date.now());
   const focused = parent.contains(document.activeElement) && document.activeElement.href;
   patch(parent, children.filter(Boolean).map((child) => (child instanceof Node ? child : new Text(child))));
   if (focused && document.activeElement.href !== focused) {

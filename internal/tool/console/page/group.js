@@ -4,12 +4,14 @@ import { link } from "./address.js";
 import { chosen, html } from "./dom.js";
 import { age, plural } from "./format.js";
 
-export const isLate = (lane) => lane.oldest >= 5;
+export const isLate = (lane) => lane.late;
 export const lagLevel = (lane) => (isLate(lane) ? 3 : lane.oldest >= 1 ? 2 : lane.lag ? 1 : 0);
 export const furthestFirst = (a, b) => b.oldest - a.oldest || b.lag - a.lag;
 
 // total sums up some lanes as if they were one.
-export const total = (lanes) => ({ lag: lanes.reduce((sum, lane) => sum + lane.lag, 0), oldest: Math.max(0, ...lanes.map((lane) => lane.oldest)) });
+export const total = (lanes) => ({
+  lag: lanes.reduce((sum, lane) => sum + lane.lag, 0), oldest: Math.max(0, ...lanes.map((lane) => lane.oldest)), late: lanes.some(isLate),
+});
 
 // groupOf returns null until the group has been described.
 export function groupOf({ group, cluster }) {

@@ -17,7 +17,19 @@ const patience = 5000;
 
 let paused = false;
 let shown = null;
+let answeredAt = Date.now();
+let refused = false; // the last question
 let opener = null; // where the focus was before the panel took it
+
+// showAge overrules the verdict of a view that is not current. It goes by the last answer, since
+// each click starts a new question, and so no single one need ever run out of patience.
+function showAge() {
+  const since = shown ? ` since ${clock(shown.now)}` : "";
+  const silent = !paused && (refused || Date.now() - answeredAt > period + patience);
+  document.querySelector("main").classList.toggle("stale", silent);
+  if (paused) showVerdict("", `Paused${since}`);
+  else if (silent) showVerdict("bad", `The console is not answering${since && `, and nothing is known${since}`}`);
+}
 
 function showView(view) {
   shown = view;
@@ -30,14 +42,15 @@ function showView(view) {
   show($("groups"), ...(cluster?.groups ?? []).map((g) => html("option", { value: g.name }, `${g.name} (${g.topic})`)));
   if ($("groups").value !== place().group) $("groups").value = place().group;
   showHealth(view);
-  if (paused) showVerdict("", "Paused");
+  showAge();
   showBrokers(view.status.value);
   showDetails(view, group);
   offerSearch(view, group);
   const stale = Boolean(view.group?.assignment.problem);
   $("group").hidden = !group;
   $("group").classList.toggle("stale", stale);
-  $("about").classList.toggle("stale", stale && !place().broker);
+  $("brokers").classList.toggle("stale", Boolean(view.status.problem));
+  $("about").classList.toggle("stale", place().broker ? Boolean(view.status.problem) : stale);
   if (!group) return;
   showCharts(view.group.samples, Date.parse(view.now));
   showMaps(group);
@@ -57,14 +70,16 @@ async function update() {
   const { search } = location;
   const view = await fetchView(search).catch(() => null);
   if (search !== location.search || !wantsView()) return;
-  document.querySelector("main").classList.toggle("stale", !view);
-  if (!view) showVerdict("bad", "The console is not answering");
-  else showView(paused && shown ? { ...shown, picked: view.picked } : view);
+  refused = !view;
+  if (refused) return showAge();
+  if (!paused) answeredAt = Date.now();
+  showView(paused && shown ? { ...shown, picked: view.picked } : view);
 }
 
 function pause(on) {
   $("pause").ariaPressed = paused = on;
-  if (paused) showVerdict("", "Paused");
+  if (paused) showAge();
+  else update().catch(reportError);
 }
 
 // The arrow keys stay with a map or menu. Whoever followed a link goes on from the panel, and comes back.
@@ -91,6 +106,8 @@ addEventListener("keydown", (event) => {
 $("groups").addEventListener("change", () => go(addressOf({ group: $("groups").value })));
 
 $("pause").addEventListener("click", () => pause(!paused));
+
+setInterval(showAge, period);
 
 for (;;) {
   if (wantsView()) await update().catch(reportError);
