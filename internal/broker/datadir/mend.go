@@ -15,6 +15,8 @@ type Gap struct {
 	// Absent is set if the chapter itself is wanted, and Hash is then its summary's.
 	Absent bool
 	Hash   proof.Hash
+	// Ahead is set if only a checkpoint that is yet to be installed proves Hash.
+	Ahead bool
 }
 
 // visitGaps goes from the latest checkpoint down to the floor, until visit returns
@@ -83,8 +85,7 @@ func (s *Dir) WholeThrough() uint64 {
 	return height
 }
 
-// PutChapter stores a chapter whose summary and pieces the caller has checked. It may
-// lie above the latest checkpoint.
+// PutChapter stores a chapter whose summary and pieces the caller has checked.
 func (s *Dir) PutChapter(summary *chapter.Summary, body []byte) error {
 	s.checkpointing.Lock() // execution may be writing the same one
 	defer s.checkpointing.Unlock()

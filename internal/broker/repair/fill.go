@@ -36,24 +36,28 @@ func (k *keeper) fillChapter(gap datadir.Gap, done func(*chapter.Summary, error)
 	fetch(k.cfg.Loop, d, k.peers, func(ok bool) {
 		if ok {
 			k.cfg.Log.Info("fetching a missing or damaged chapter from peers", "height", gap.Height, "bytes", d.summary.BodySize)
-			k.fillPieces(d.summary, d.body, 0, func(err error) { done(d.summary, err) })
+			k.fillPieces(d, 0, func(err error) { done(d.summary, err) })
 		} else {
 			done(nil, errNotSupplied)
 		}
 	})
 }
 
-func (k *keeper) fillPieces(summary *chapter.Summary, body []byte, first int, done func(error)) {
+func (k *keeper) fillPieces(d *summaryDownload, first int, done func(error)) {
+	summary, body, put := d.summary, d.body, k.cfg.Store.PutChapter
+	if d.gap.Ahead {
+		put = k.cfg.Store.PutChapterAhead
+	}
 	var step []pieceDownload
 	for i := first; i < min(first+stepPieces, summary.Pieces()); i++ {
 		step = append(step, pieceDownload{summary, body, i})
 	}
 	if len(step) == 0 {
-		k.onDisk(func() error { return k.cfg.Store.PutChapter(summary, body) }, done)
+		k.onDisk(func() error { return put(summary, body) }, done)
 		return
 	}
 	bytes := min(summary.BodySize-summary.Piece(first).Offset, stepPieces*pieceSize)
-	goOn := k.paced(bytes, func() { k.fillPieces(summary, body, first+len(step), done) })
+	goOn := k.paced(bytes, func() { k.fillPieces(d, first+len(step), done) })
 	fetchAll(k.cfg.Loop, step, k.peers, func(ok bool) {
 		if ok {
 			goOn()

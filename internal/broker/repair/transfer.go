@@ -213,7 +213,7 @@ func (t *transfer) copyUnsettled(p *poll, gap datadir.Gap, copied func()) {
 	}
 	next := func(summary *chapter.Summary, err error) {
 		if t.busy = err == nil; err == nil {
-			t.copyUnsettled(p, datadir.Gap{Height: summary.After, Absent: true, Hash: summary.Previous}, copied)
+			t.copyUnsettled(p, datadir.Gap{Height: summary.After, Absent: true, Hash: summary.Previous, Ahead: true}, copied)
 		} else {
 			t.keeper.warn(gap, err)
 		}

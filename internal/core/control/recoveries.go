@@ -1,7 +1,9 @@
 package control
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -27,6 +29,67 @@ func (rs Recoveries) Term() uint64 {
 // each second between two recoveries. It is still exact as a JSON number.
 func (rs Recoveries) IDFloor() uint64 { return rs.Term() }
 
+// steady returns what steady time jumped to at the latest, or 0.
+func (rs Recoveries) steady() int64 {
+	if len(rs) == 0 {
+		return 0
+	}
+	return rs[len(rs)-1].GetSteady()
+}
+
+// Nothing that was signed in a given-up history may count afterwards. Every report and request is
+// dated in steady time, so under the fourth rules a recovery's first block moves that past all
+// their dates. The block itself must be judged by the old time, so it orders nothing.
+
+// opensRecovery reports whether a next block of that term would be such a block.
+func (s *State) opensRecovery(term uint64) bool {
+	return s.cluster.Rules() >= identity.FourthRules && agree.Supersedes(term, s.term)
+}
+
+// steadyAfterRecovery is past the expiry of any request that a given-up history could order. Nobody
+// knows how long that ran, but the term dates the plan. Twice that date gains on every earlier
+// history: even on one that was itself given up, or whose first calendars were years ahead.
+func (s *State) steadyAfterRecovery(term uint64) int64 {
+	const latest = 1 << 32 // seconds, so that twice as many fit, with decades to spare
+	planned := int64(min(term/agree.RecoveryGap, latest)) * int64(time.Second)
+	return max(2*planned, s.steady+int64(MaxLifetime+2*maxStep))
+}
+
+// fromLostBlocks reports whether a report's signer had gone past this state, in any history.
+func (s *State) fromLostBlocks(r *Report) bool {
+	return r.Body.GetHeight() > s.height || s.started() && r.Body.GetSteady() > s.steady+int64(maxStep)
+}
+
+// checkOpening has the further rules for a recovery's first block.
+func (s *State) checkOpening(b *Block) error {
+	if s.opensRecovery(b.Term) && (len(b.Requests) > 0 || slices.ContainsFunc(b.Reports, s.fromLostBlocks)) {
+		return errors.New("the first block of a recovery has a request, or a report from a later block")
+	}
+	return nil
+}
+
+// opening returns a recovery's first block, or nil. Its reports are the brokers' own,
+// since those that others hand on may be of the history that was given up.
+func (p *Pool) opening(s *State, term uint64) *Block {
+	reports := slices.DeleteFunc(p.latest(s), s.fromLostBlocks)
+	for _, r := range slices.Clone(reports) {
+		fewer := without(reports, slices.Index(reports, r))
+		if !r.small() && s.worth(fewer) == s.worth(reports) {
+			reports = fewer
+		}
+	}
+	if _, ok := s.clockAfter(reports); !ok {
+		return nil
+	}
+	return NewBlock(s.cluster, s.height+1, term, reports, nil)
+}
+
+// leaveOldTime ends a recovery's first block.
+func (s *State) leaveOldTime() {
+	s.steady = s.recoveries.steady()
+	s.used.expire(s.steady)
+}
+
 // noteRecovery looks at a block before it is applied.
 func (s *State) noteRecovery(b *Block) {
 	if s.cluster.Rules() < identity.ThirdRules || !agree.Supersedes(b.Term, s.term) {
@@ -35,6 +98,9 @@ func (s *State) noteRecovery(b *Block) {
 	recovery := &wire.Recovery{Height: b.Height, Term: b.Term, KeptUntil: s.time}
 	for _, step := range s.steps {
 		recovery.KeptUntil = max(recovery.KeptUntil, step.GetFrom())
+	}
+	if s.opensRecovery(b.Term) {
+		recovery.Steady, recovery.Version = s.steadyAfterRecovery(b.Term), s.cluster.Version()
 	}
 	kept := s.recoveries[max(len(s.recoveries)+1-keptRecoveries, 0):]
 	s.recoveries = append(slices.Clip(kept), recovery)

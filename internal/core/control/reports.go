@@ -12,10 +12,11 @@ import (
 const smallReport = 4 << 10
 
 // Counts reports whether the next block may hold a report. Its signer may since have
-// lost its disk, so a report ends with age, and when that broker rejoins.
+// lost its disk, so a report ends with age, when that broker rejoins, and with a recovery.
 func (s *State) Counts(r *Report) bool {
 	height := r.Body.GetHeight()
 	fresh := height >= s.reportsFrom[r.Broker()] && s.height-min(height, s.height) < ReportLife
+	fresh = fresh && (s.recoveries.steady() == 0 || r.Body.GetSteady() >= s.recoveries.steady())
 	return r.current(s.cluster) && !r.padded && (fresh || s.firstRules())
 }
 

@@ -129,7 +129,8 @@ func (o *Order) takeHello(p *peer, own []*agree.Vote) {
 		o.rejoin.next = 0
 	}
 	for _, v := range own {
-		if !o.voting && o.rejoin.past.lacks(v.Claim) {
+		// A vote from before a recovery may be of a height that the new history has yet to reach.
+		if !o.voting && o.rejoin.past.lacks(v.Claim) && !agree.Supersedes(o.core.Stage().Term, v.Term) {
 			o.distrustLog(fmt.Sprintf("broker %d holds a vote of height %d that it lacks", p.id, v.Height))
 		}
 	}
@@ -173,7 +174,12 @@ func (p *peer) noteVote(v *agree.Vote, ahead bool) {
 	if ahead {
 		newest = &p.ahead
 	}
-	if *newest == nil || v.Compare((*newest).Claim) > 0 {
+	if *newest == nil || isLater(v.Claim, (*newest).Claim) {
 		*newest = v
 	}
+}
+
+// isLater puts every vote since a recovery after those before it, whatever their heights.
+func isLater(vote, other agree.Claim) bool {
+	return agree.Supersedes(vote.Term, other.Term) || !agree.Supersedes(other.Term, vote.Term) && vote.Compare(other) > 0
 }

@@ -42,9 +42,10 @@ func (s seam) open(cluster *identity.Cluster) *agree.Certificate {
 	return m.Certificate
 }
 
-// givesUp needs no block to compare, since a recovery keeps at most two of the old terms.
+// givesUp is for a broker with no block to compare. A recovery may have kept that very block of
+// the old terms, but a checkpoint does not show which it is of.
 func (s seam) givesUp(state *control.State) bool {
-	return state.Height() > s.Height+1 && agree.Supersedes(s.Term, state.Term())
+	return state.Height() >= s.Height && agree.Supersedes(s.Term, state.Term())
 }
 
 func addSeam(seams []seam, s seam) []seam { return append(seams[max(len(seams)-maxSeams+1, 0):], s) }
@@ -150,9 +151,9 @@ func (o *Order) followSeam(s seam) {
 		o.core.IgnoreBefore(s.Term - agree.RecoveryGap/2)
 		return
 	}
-	farPast := s.givesUp(o.state) // for a broker that has jumped or trimmed
+	past := s.givesUp(o.state) // for a broker that has jumped or trimmed
 	o.readDecision(s.Height, func(own *wire.Agreement) {
-		if claim, err := agree.Peek(own); err != nil && farPast || err == nil && claim.Block != s.Block && agree.Supersedes(s.Term, claim.Term) {
+		if claim, err := agree.Peek(own); err != nil && past || err == nil && claim.Block != s.Block && agree.Supersedes(s.Term, claim.Term) {
 			o.cfg.Fatal(fmt.Errorf("%w, from height %d on: move it aside, since tallylog recover export can read their events there, "+
 				"and start the broker on an empty one", ErrGivenUp, s.Height))
 		}

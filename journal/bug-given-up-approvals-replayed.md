@@ -1,0 +1,30 @@
+# Requests of a given-up history were executed again
+
+## How it showed
+
+A member that was banned after a recovery replayed a proposal and approvals from the lost blocks, and so lifted its own ban.
+
+## The cause
+
+A request is dated by steady time, and its id is remembered until then. A recovery took both back, so every lost request became valid again when steady time came round.
+
+## The fix
+
+Under version 4 of the rules, a recovery's first block holds no request, and ends by moving steady time to twice the date in the recovery's term, or 62 s ahead if that is later.
+
+| Option | Result |
+|---|---|
+| Add a constant | Not built. A second recovery from the same backups would land on the same times |
+| Jump to the plan's date | Not built. It fails if the cluster's first calendars were ahead, since steady time never falls |
+| Name the recovery in each request | Not built. It is exact, but every author would have to learn the term first |
+| Jump to twice the plan's date | Chosen. Clients already follow steady time, and reports are dated by it too |
+
+One case is left. If a recovery is planned less than a minute after another, and gives that one up, requests from the blocks between them may not have expired.
+
+## Test
+
+`TestApprovalsOfAGivenUpHistoryCannotUndoALaterBan`.
+
+## Cost
+
+It needs the vote. A request that is on its way during a recovery ends with an unknown outcome, and marked brokers rejoin a block later. Speed was not measured.
