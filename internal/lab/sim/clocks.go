@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/check"
@@ -44,6 +45,7 @@ func stepClocks(r *run, lasts time.Duration) string {
 type stopwatches struct {
 	highest int64
 	least   time.Duration // that it has been, less real time
+	jumps   int           // one is due to each recovery
 }
 
 func (w *witness) checkStopwatch(b *brokerNode, report *wire.Report) {
@@ -53,6 +55,9 @@ func (w *witness) checkStopwatch(b *brokerNode, report *wire.Report) {
 		return
 	}
 	first := s.highest == 0
+	if !first && report.Steady-s.highest > int64(control.MaxLifetime) && s.jumps < len(w.plannedTerms) {
+		first, s.jumps = true, s.jumps+1
+	}
 	s.highest = max(s.highest, report.Steady)
 	ahead := time.Duration(s.highest) - r.Elapsed()
 	if first || ahead < s.least {
