@@ -51,6 +51,8 @@ type Proposal struct {
 	Applied   bool         `json:"applied"`
 	// Without names the members whose brokers an upgrade does not wait for.
 	Without []string `json:"without,omitempty"`
+
+	next *wire.Cluster // nil if its contents were not read
 }
 
 // Propose puts changes to the members, and approves them for its own. Approvers in the
@@ -63,6 +65,9 @@ func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Pr
 	next, err := changed(current, changes)
 	if err != nil {
 		return nil, invalid(err)
+	}
+	if err := a.checkStarts(ctx, current, next); err != nil {
+		return nil, err
 	}
 	return a.propose(ctx, current, &wire.Propose{Next: next, Note: note})
 }
@@ -87,6 +92,10 @@ func (a Admin) propose(ctx context.Context, current *identity.Cluster, op *wire.
 func changed(current *identity.Cluster, changes []Change) (*wire.Cluster, error) {
 	next := control.Unchanged(current)
 	for _, change := range changes {
+		// A proposal is only the configuration that it leads to, in which this would be an update.
+		if name := change.createsGroup; current.Group(name) != nil && !slices.ContainsFunc(next.Groups, func(g *wire.Group) bool { return g.Name == name }) {
+			return nil, fmt.Errorf("one proposal cannot delete group %s and create it again: create it once the deletion is applied", name)
+		}
 		if change.apply == nil {
 			return nil, errors.New("a Change must come from one of this package's functions")
 		}
@@ -210,10 +219,14 @@ func findProposal(list *wire.ClusterInfo, id string) (*wire.ProposalInfo, error)
 }
 
 // Approve adds the member's approval. The one that makes 2f+1 applies the proposal,
-// unless it is an upgrade that must wait for a broker.
+// unless it is an upgrade that must wait for a broker. It fails with ErrTrimmed if
+// retention has passed the start of a group that the proposal creates.
 func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
 	p, err := a.toApprove(ctx, id)
 	if err != nil {
+		return nil, err
+	}
+	if err := a.checkStarts(ctx, a.client.conn.Cluster(), p.next); err != nil {
 		return nil, err
 	}
 	return p, a.approve(ctx, p)
@@ -296,6 +309,7 @@ func newProposal(current *identity.Cluster, info *wire.ProposalInfo) (*Proposal,
 		return nil, err
 	}
 	p := describeProposal(current, info)
+	p.next = next.Config
 	p.Note, p.Version, p.Changes = info.Note, next.Version(), config.Differences(current.Config, next.Config)
 	return p, nil
 }

@@ -12,11 +12,14 @@ import (
 
 // Change is one edit of the shared configuration, for [Admin.Propose]. In access
 // lists "*" stands for every member, and any setting left zero gets its default.
-type Change struct{ apply func(*wire.Cluster) error }
+type Change struct {
+	apply        func(*wire.Cluster) error
+	createsGroup string
+}
 
 // CreateTopic adds a topic. Its name and number of lanes can never change.
 func CreateTopic(topic TopicConfig) Change {
-	return Change{func(c *wire.Cluster) error {
+	return Change{apply: func(c *wire.Cluster) error {
 		created, err := config.Topic(topic).Wire(c, uint32(len(c.Topics)+1))
 		c.Topics = append(c.Topics, created)
 		return err
@@ -34,9 +37,11 @@ func UpdateTopic(name string, edit func(*TopicConfig)) Change {
 }
 
 // CreateGroup adds a group. It starts at the given offset of each lane, or with nil at
-// the oldest kept events. [Client.OffsetsAt] gives the offsets for a time.
+// the oldest kept events. [Client.OffsetsAt] gives the offsets for a time. Each lane must
+// hold its start, or end there, until the proposal is applied. A name can be used
+// again only in a later proposal than the one that deletes its group.
 func CreateGroup(group GroupConfig, start []uint64) Change {
-	return Change{func(c *wire.Cluster) error {
+	return Change{createsGroup: group.Name, apply: func(c *wire.Cluster) error {
 		created, err := config.Group(group).Wire(c, start)
 		c.Groups = append(c.Groups, created)
 		return err
@@ -63,7 +68,7 @@ func DeleteGroup(name string) Change {
 
 // UpdateSettings changes those of the whole cluster.
 func UpdateSettings(edit func(*Settings)) Change {
-	return Change{func(c *wire.Cluster) error {
+	return Change{apply: func(c *wire.Cluster) error {
 		settings := config.SettingsOf(c.Settings)
 		edit((*Settings)(&settings))
 		c.Settings = settings.Wire()
@@ -123,7 +128,7 @@ func RetireCA(member string) Change {
 // SetReadingKeys gives the members of some cards the reading keys on them. Later events of
 // private topics are closed to their old ones. It takes version 3 of the rules.
 func SetReadingKeys(cards ...Card) Change {
-	return Change{func(c *wire.Cluster) error {
+	return Change{apply: func(c *wire.Cluster) error {
 		if rules := identity.RulesOf(c); rules < identity.ThirdRules {
 			return fmt.Errorf("reading keys take version %d of the rules, and the cluster follows version %d: run tallylog cluster upgrade first", identity.ThirdRules, rules)
 		}
@@ -147,7 +152,7 @@ func changeMember(name string, edit func(*wire.Member)) Change {
 }
 
 func changeNamed[T interface{ GetName() string }](kind, name string, list func(*wire.Cluster) []T, edit func(c *wire.Cluster, i int) error) Change {
-	return Change{func(c *wire.Cluster) error {
+	return Change{apply: func(c *wire.Cluster) error {
 		i := slices.IndexFunc(list(c), func(x T) bool { return x.GetName() == name })
 		if i < 0 {
 			return fmt.Errorf("%s %q %w", kind, name, ErrNotFound)

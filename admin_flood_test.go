@@ -26,7 +26,7 @@ func TestFMembersLargeProposalsDoNotKeepOthersFromApproving(t *testing.T) {
 	for member := 7; member < 10; member++ {
 		admin := cluster.Client(member).Admin()
 		for range 3 {
-			if _, err := admin.Propose(t.Context(), "", large...); err != nil {
+			if _, err := admin.ProposeAnyStart(t.Context(), large...); err != nil {
 				t.Log("a large proposal was refused:", err)
 			}
 		}
@@ -65,7 +65,7 @@ func TestAnUpgradeCanBeApprovedWhileProposalsAreTooLargeToList(t *testing.T) {
 	for member := 1; member < 4; member++ {
 		proposer := admin(member)
 		for range 3 {
-			_, err := proposer.Propose(t.Context(), "", large...)
+			_, err := proposer.ProposeAnyStart(t.Context(), large...)
 			must(t, err)
 		}
 	}

@@ -18,17 +18,18 @@ import (
 // HistoryFilter picks entries of a group's history. Only Group must be set.
 type HistoryFilter struct {
 	Group string
-	// GroupID picks an earlier group of the same name and topic. Without it, entries are those of
-	// the present one, and a FromHeight from the time of an earlier one is ErrNotFound.
+	// GroupID picks one of the groups that have had the name, even a deleted one. Without it, entries
+	// are those of the present one, and a FromHeight from the time of an earlier one is ErrNotFound.
 	GroupID *uint64
 	Lane    *int
-	// Offset keeps the commit or rejection that covers it. Use it with Lane.
+	// Offset keeps the commit or rejection that covers it. Use it with Lane. If none is
+	// found for an event that retention has removed, that is ErrTrimmed.
 	Offset *uint64
 	Worker uint64
 	Member string
-	// Since and FromHeight skip older entries, and make the search quicker. Without
-	// FromHeight it starts at the oldest entry kept; with it, a gap is ErrTrimmed.
-	// So is retention overtaking a search that has already given an entry.
+	// Since and FromHeight skip older entries, and make the search quicker. If retention has
+	// passed where they start, that is ErrTrimmed. With neither, it starts at the oldest entry kept.
+	// It is ErrTrimmed too if retention overtakes a search that has already given an entry.
 	Since      time.Time
 	FromHeight uint64
 }
@@ -124,48 +125,21 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
 	for {
 		var begun bool
-		q, err := c.recordsQuery(ctx, filter, kind)
-		if err == nil {
-			err = c.scanPages(ctx, q, func(page *wire.Attested) bool {
+		s, err := c.newSearch(ctx, filter, kind)
+		if err == nil && (s.gap == nil || s.oneEvent) {
+			err = c.scanPages(ctx, s.query, func(page *wire.Attested) bool {
 				begun = begun || len(page.Answer.Records) > 0
-				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool {
-					return (filter.GroupID == nil || r.GroupId == *filter.GroupID) && !visit(r)
-				})
+				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(r) })
 			})
 		}
-		// Retention may have moved since the query was made. Before the first record, starting again leaves no gap.
-		if !errors.Is(err, ErrTrimmed) || filter.FromHeight != 0 || begun {
+		if err == nil && !begun {
+			return s.gap
+		}
+		// Retention may have moved since the query was made. Before the first record, it can be made again.
+		if !errors.Is(err, ErrTrimmed) || begun {
 			return err
 		}
 	}
-}
-
-// recordsQuery asks for the filter's records, up to the present height.
-func (c *Client) recordsQuery(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind) (*wire.Query, error) {
-	now, err := c.describeGroup(ctx, filter.Group)
-	if err != nil {
-		return nil, err
-	}
-	// The name may have passed to a group of another topic.
-	if _, err := c.conn.Describe(ctx); err != nil {
-		return nil, err
-	}
-	q, err := filter.query(c.conn.Cluster(), kind)
-	if err != nil {
-		return nil, err
-	}
-	if filter.FromHeight == 0 {
-		q.From.Height = now.Floor + 1
-	}
-	query := &wire.Query{Height: now.Height, Question: &wire.Query_Records{Records: q}}
-	if filter.GroupID != nil {
-		return query, nil
-	}
-	follows, err := c.keepToPresentGroup(ctx, now, q)
-	if err == nil && filter.FromHeight != 0 && follows != 0 && filter.FromHeight <= follows+1 {
-		return nil, fmt.Errorf("%w: the group %q of height %d %w: the present one has a ledger of its own", ErrRefused, filter.Group, filter.FromHeight, ErrNotFound)
-	}
-	return query, err
 }
 
 // keepToPresentGroup makes q pass over the records of earlier groups of the name, given a
@@ -191,8 +165,11 @@ func (c *Client) scanPages(ctx context.Context, q *wire.Query, visit func(*wire.
 	}
 }
 
-func (f HistoryFilter) query(cluster *identity.Cluster, kind wire.GroupRecord_Kind) (*wire.RecordsQuery, error) {
-	topic := cluster.Topic(wire.TopicID(cluster.Group(f.Group).GetTopic()))
+func (f HistoryFilter) query(cluster *identity.Cluster, id wire.TopicID, kind wire.GroupRecord_Kind) (*wire.RecordsQuery, error) {
+	topic := cluster.Topic(id)
+	if topic == nil {
+		return nil, fmt.Errorf("%w: group %q %w", ErrRefused, f.Group, ErrNotFound)
+	}
 	q := &wire.RecordsQuery{
 		Group: f.Group, Topic: topic.GetId(), Kind: kind, From: &wire.RecordsPlace{Height: f.FromHeight}, Offset: f.Offset, Worker: f.Worker,
 		Since: wire.Time(f.Since),

@@ -56,33 +56,53 @@ func stage(ctx context.Context, tx pgx.Tx, batch tallylog.Batch, payments []paym
 // in the ledger, so any number of processes may run it, and die at any point.
 func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) error {
 	type oldest struct {
-		Lane     int
-		Offset   uint64
-		Appended int64
+		Lane   int
+		Offset uint64
 	}
-	lanes, err := collect[oldest](ctx, db, `SELECT lane, min(at), min(appended) FROM staged GROUP BY lane ORDER BY 3`)
+	// Dates can fall, so they only choose the order that is likely to take the fewest searches.
+	lanes, err := collect[oldest](ctx, db, `SELECT lane, min(at) FROM staged GROUP BY lane ORDER BY min(appended)`)
 	if err != nil || len(lanes) == 0 {
 		return err
 	}
-	// No commit is older than the events that it covers.
-	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, Since: time.Unix(0, lanes[0].Appended)}) {
+	info, err := client.DescribeGroup(ctx, group)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	from := map[int]uint64{} // each lane's first offset whose commit this round has resolved
+	for _, o := range lanes {
+		if first, seen := from[o.Lane]; seen && first <= o.Offset || o.Lane < len(info.Lanes) && o.Offset >= info.Lanes[o.Lane].Committed {
+			continue
+		}
+		if err := resolveFrom(ctx, client, db, info.ID, o.Lane, o.Offset, from); err != nil {
+			failures = append(failures, fmt.Errorf("lane %d has payments staged from offset %d: %w", o.Lane, o.Offset, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// resolveFrom resolves the commit of one offset, and all commits of any lane that came after it.
+// If retention has removed that one, it resolves all that are kept.
+func resolveFrom(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, id uint64, lane int, offset uint64, from map[int]uint64) error {
+	height, missing := uint64(0), errors.New("the group started past it")
+	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, Lane: &lane, Offset: &offset}) {
+		height, missing = entry.Height, err
+	}
+	if missing != nil && !errors.Is(missing, tallylog.ErrTrimmed) {
+		return missing
+	}
+	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, FromHeight: height}) {
 		if err == nil {
 			err = resolve(ctx, db, entry)
 		}
 		if err != nil {
 			return err
 		}
-	}
-	kept, err := client.DescribeTopic(ctx, topic)
-	if err != nil {
-		return err
-	}
-	for _, o := range lanes {
-		if o.Lane >= len(kept) || o.Offset < kept[o.Lane].Start {
-			return fmt.Errorf("lane %d has payments staged from offset %d, whose commits may have left the ledger: %w", o.Lane, o.Offset, tallylog.ErrTrimmed)
+		if first, seen := from[entry.Lane]; !seen || entry.From < first {
+			from[entry.Lane] = entry.From
 		}
 	}
-	return nil
+	return missing
 }
 
 // resolve applies what was staged in a commit's own epoch, and drops every staged copy

@@ -127,6 +127,10 @@ func (h *History) inMemory(match func(*chapter.Draft) bool, visit func(*chapter.
 // again with through for more: it stops rising at the last block executed.
 func (h *History) Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error) {
 	span, through, err := h.recordsAbove(topic, above)
+	// Floors rise beside this call, and what lies below one looks like no records at all.
+	if above < h.FloorOf(topic) {
+		return nil, 0, ErrTrimmed
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -173,12 +177,21 @@ func (h *History) recordsAbove(topic wire.TopicID, height uint64) (span chapter.
 	return nil, f.Height, nil
 }
 
-// HeightBefore returns a height at or below which every block that a topic keeps is older
-// than a time. It is the start of a chapter or extract, so some older blocks may follow it.
+// HeightBefore returns a height at or below which every block is older than a time, or 0 if
+// none is known. It is the start of a chapter or extract, so some older blocks may follow it.
 func (h *History) HeightBefore(topic wire.TopicID, time int64) (uint64, error) {
-	p, err := h.find(lane.ID{Topic: topic}, reaching(h.Since(time)))
+	return h.heightShortOf(lane.ID{Topic: topic}, reaching(h.Since(time)))
+}
+
+// HeightBeforeEvent is HeightBefore for the block that appended an event.
+func (h *History) HeightBeforeEvent(id lane.ID, offset uint64) (uint64, error) {
+	return h.heightShortOf(id, pastOffset(offset))
+}
+
+func (h *History) heightShortOf(id lane.ID, met goal) (uint64, error) {
+	p, err := h.find(id, met)
 	if errors.Is(err, ErrTrimmed) {
-		err = nil
+		return 0, nil
 	}
-	return max(p.After, h.FloorOf(topic)), err
+	return p.After, err
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -17,6 +18,15 @@ type Steps []*wire.TimeStep
 
 // Steps returns those up to the last applied block.
 func (s *State) Steps() Steps { return s.steps }
+
+// RealSteps leaves out the step that stands for a jump under the first rules. That one
+// makes look-ups pass over the blocks that the jump misdated.
+func (s *State) RealSteps() Steps {
+	if len(s.steps) > 0 && len(s.history) > 0 && identity.RulesOf(s.history[0].GetBefore()) == identity.FirstRules && s.steps[0].GetHeight() == s.history[0].GetHeight() {
+		return s.steps[1:]
+	}
+	return s.steps
+}
 
 func (steps Steps) with(step *wire.TimeStep) Steps {
 	steps = append(slices.Clone(steps), step)

@@ -6,9 +6,9 @@ import (
 )
 
 func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGroup) (*wire.GroupResult, *wire.Refusal) {
-	g := gs.named(request.GetGroup())
+	g, unknown := gs.begun(request.GetGroup())
 	if g == nil {
-		return nil, unknownGroup(request.GetGroup())
+		return nil, unknown
 	}
 	if !env.Cluster.MayRead(peer.Member, wire.TopicID(g.Topic)) || !peer.Roles.Has(identity.Worker|identity.Reader|identity.Admin) {
 		return nil, wire.Refuse(wire.Refusal_DENIED, "only a worker, reader or admin who may read its topic may see group %q", g.Name)

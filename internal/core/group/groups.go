@@ -147,7 +147,7 @@ func (gs *Groups) Execute(env Env, request *identity.Request) (*wire.GroupResult
 func (gs *Groups) EndBlock(env Env) Changes {
 	gs.configure(env)
 	for _, g := range gs.groups {
-		if env.Elapsed-g.ReviewedAt >= reviewPeriod {
+		if env.Elapsed-g.ReviewedAt >= reviewPeriod && len(g.Lanes) > 0 {
 			if g.unsettled && env.thirdRules() { // or an owner could escape each review by letting go just before it
 				g.settle(env)
 			}

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -53,10 +52,11 @@ func (g *group) sessions() []*session {
 }
 
 func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.GroupResult, *wire.Refusal) {
-	g, settings := gs.named(join.GetGroup()), env.Cluster.Config.Settings
+	g, unknown := gs.begun(join.GetGroup())
+	settings := env.Cluster.Config.Settings
 	switch {
 	case g == nil:
-		return nil, unknownGroup(join.GetGroup())
+		return nil, unknown
 	case !peer.Roles.Has(identity.Worker):
 		return nil, wire.Refuse(wire.Refusal_DENIED, "the certificate lacks the worker role")
 	case !env.Cluster.MayWork(peer.Member, g.Name):
@@ -66,7 +66,7 @@ func (gs *Groups) join(env Env, peer identity.Peer, join *wire.Join) (*wire.Grou
 	case gs.perMember[peer.Member] >= int(settings.MaxWorkers):
 		return nil, wire.Refuse(wire.Refusal_LIMIT, "member %d has its limit of %d workers", peer.Member, settings.MaxWorkers)
 	}
-	if denial := cmp.Or(env.Cluster.TopicDenial(peer, wire.TopicID(g.Topic)), peer.Denial(identity.KindGroup, g.Name)); denial != nil {
+	if denial := g.denial(env, peer); denial != nil {
 		return nil, denial
 	}
 	if refusal := g.chargeJoin(env, peer.Member); refusal != nil {
@@ -99,10 +99,6 @@ func (g *group) chargeJoin(env Env, member wire.MemberID) *wire.Refusal {
 	}
 	standing.MovesPaidAt, g.all.state.JoinsPaidAt[member] = movesPaidAt, joinsPaidAt
 	return nil
-}
-
-func unknownGroup(name string) *wire.Refusal {
-	return wire.Refuse(wire.Refusal_NOT_FOUND, "there is no group %.128q", name)
 }
 
 // spend takes one token from a bucket that holds perMinute and refills in a minute.

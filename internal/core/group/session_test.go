@@ -115,7 +115,7 @@ func TestGroupsStartWhereToldAndHoldBackRetentionUntilDeleted(t *testing.T) {
 			t.Errorf("committed %v, want %v", got, want)
 		}
 	}
-	audit := &wire.Group{Name: "audit", Topic: uint32(identitytest.TopicID), Members: []uint32{0}, Start: []uint64{40, 999}}
+	audit := &wire.Group{Name: "audit", Topic: uint32(identitytest.TopicID), Members: []uint32{0}, Start: []uint64{40, 100}}
 	wantCommitted(func(c *wire.Cluster) { c.Groups = append(c.Groups, audit) }, 40, 0)
 	wantCommitted(func(c *wire.Cluster) { c.Groups = c.Groups[1:] }, 40, 100)
 	if _, live := f.view.Get(wire.WorkerID(c.id)); live {

@@ -96,6 +96,14 @@ func (r *retention) leaveFirstRules(env group.Env, uncounted []uint64) {
 	}
 }
 
+// lookUpSteps lets events from the first rules be found by their own dates, for as long as any is kept.
+func (m *Machine) lookUpSteps() control.Steps {
+	if len(m.retention.firstRulesMarks) > 0 {
+		return m.control.RealSteps()
+	}
+	return m.control.Steps()
+}
+
 // floorByFirstRules is that of every topic.
 func (r *retention) floorByFirstRules() *wire.RetentionMark {
 	floor := r.chapters.floor

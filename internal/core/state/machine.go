@@ -77,7 +77,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	env.Room, env.IDFloor, env.Checkpoints = d.Block.Room(cluster), d.Recoveries.IDFloor(), m.retention.checkpointsOf
 	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
 	out := &Outcome{
-		Height: d.Height, Time: d.Time, Steady: d.Steady, Steps: d.Steps,
+		Height: d.Height, Time: d.Time, Steady: d.Steady,
 		Cluster: d.Cluster, Recoveries: d.Recoveries, Bundles: bundles,
 	}
 	resultRoots := m.executeBundles(spread, env, out)
@@ -99,6 +99,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		m.producers.sweep(env)
 		out.Figures = m.figures(env)
 	}
+	out.Steps = m.lookUpSteps()
 	m.seal(d.Block, resultRoots, out)
 	return out
 }

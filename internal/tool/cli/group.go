@@ -56,7 +56,7 @@ func summariseGroups(ctx context.Context, c *tallylog.Client) ([]groupSummary, e
 		if err == nil {
 			v := newGroupView(info)
 			summaries[i].Workers, summaries[i].lagView = new(len(v.Workers)), &v.lagView
-		} else if !errors.Is(err, tallylog.ErrDenied) {
+		} else if !errors.Is(err, tallylog.ErrDenied) && !errors.Is(err, tallylog.ErrNotFound) {
 			return nil, err
 		}
 	}

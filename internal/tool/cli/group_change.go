@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,9 @@ func (a *app) groupCreate() *cobra.Command {
 func (s *groupStart) resolve(ctx context.Context, c *tallylog.Client, topic string) ([]uint64, error) {
 	if s.offset.text == "" && s.since.IsZero() && s.lanes == nil {
 		return nil, nil
+	}
+	if s.since.After(time.Now()) {
+		return nil, badInputf("a group starts at offsets, and those of a time to come are not known yet: propose it after that time")
 	}
 	offsets, err := c.OffsetsAt(ctx, topic, s.since.Time)
 	if err != nil {

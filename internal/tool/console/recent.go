@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -33,6 +34,22 @@ type history[T any] struct {
 	timeOf func(T) time.Time
 }
 
+// keptSince starts at the oldest kept entry if retention has passed the time.
+func (h history[T]) keptSince(ctx context.Context, since time.Time) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		begun := false
+		for entry, err := range h.read(ctx, tallylog.HistoryFilter{Group: h.group, Since: since}) {
+			if !begun && errors.Is(err, tallylog.ErrTrimmed) {
+				h.read(ctx, tallylog.HistoryFilter{Group: h.group})(yield)
+				return
+			}
+			if begun = true; !yield(entry, err) {
+				return
+			}
+		}
+	}
+}
+
 func moveTime(m tallylog.LaneMove) time.Time           { return m.Time }
 func rejectionTime(r tallylog.RejectedEvent) time.Time { return r.Time }
 
@@ -50,7 +67,7 @@ func (r recent[T]) readOn(ctx context.Context, h history[T], now time.Time) rece
 	since := r.since
 	r.problem = ""
 	var fresh []T
-	for entry, err := range h.read(ctx, tallylog.HistoryFilter{Group: h.group, Since: since}) {
+	for entry, err := range h.keptSince(ctx, since) {
 		if err != nil {
 			r.problem = err.Error()
 			break

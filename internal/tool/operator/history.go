@@ -23,28 +23,24 @@ type AppliedChange struct {
 // so a cluster that was founded under them has those from its upgrade on.
 func ClusterHistory(ctx context.Context, client *tallylog.Client) ([]AppliedChange, error) {
 	c := blocking.Of(client)
-	history := []AppliedChange{}
-	for from := uint64(1); ; from = history[len(history)-1].Version + 1 {
-		info, err := c.DescribeMore(ctx, &wire.DescribeCluster{HistoryFrom: from})
-		if err != nil {
-			return nil, err
-		}
-		current, err := c.Profile.Genesis.Next(info.GetCluster())
-		if err != nil {
-			return nil, err
-		}
-		for _, change := range info.GetHistory() {
-			p := tallylog.Proposal{
-				ID: hex.EncodeToString(change.Proposal.GetId()), Proposer: current.Member(wire.MemberID(change.Proposal.GetProposer())).GetName(),
-				Note: change.Note, Version: change.After.Version, Needed: current.Quorum(), Applied: true,
-				Approvers: config.MemberNames(current.Config, change.Proposal.GetApprovers()),
-				Without:   config.MemberNames(current.Config, change.Proposal.GetWithout()),
-			}
-			p.Changes = config.DifferencesOfParts(current.Config, change.Before, change.After)
-			history = append(history, AppliedChange{p, change.Height, time.Unix(0, change.Time).UTC()})
-		}
-		if len(info.GetHistory()) == 0 || history[len(history)-1].Version == current.Version() {
-			return history, nil
-		}
+	changes, latest, err := c.AppliedChanges(ctx)
+	if err != nil {
+		return nil, err
 	}
+	current, err := c.Profile.Genesis.Next(latest)
+	if err != nil {
+		return nil, err
+	}
+	history := []AppliedChange{}
+	for _, change := range changes {
+		p := tallylog.Proposal{
+			ID: hex.EncodeToString(change.Proposal.GetId()), Proposer: current.Member(wire.MemberID(change.Proposal.GetProposer())).GetName(),
+			Note: change.Note, Version: change.After.Version, Needed: current.Quorum(), Applied: true,
+			Approvers: config.MemberNames(current.Config, change.Proposal.GetApprovers()),
+			Without:   config.MemberNames(current.Config, change.Proposal.GetWithout()),
+		}
+		p.Changes = config.DifferencesOfParts(current.Config, change.Before, change.After)
+		history = append(history, AppliedChange{p, change.Height, time.Unix(0, change.Time).UTC()})
+	}
+	return history, nil
 }

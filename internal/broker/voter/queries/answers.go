@@ -3,6 +3,7 @@ package queries
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -90,20 +91,15 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 	if denial := s.deny(peer, topic, historyRoles); denial != nil {
 		return denial, nil
 	}
-	if s.cfg.Trust.Cluster().Group(q.Group).GetTopic() != q.Topic {
-		return refuse(wire.Refusal_NOT_FOUND, "the topic has no such group"), nil
+	above, err := s.heightBefore(q)
+	if err != nil {
+		return nil, err
 	}
-	above := max(q.From.GetHeight(), 1) - 1
-	if q.Since > 0 {
-		before, err := s.cfg.History.HeightBefore(topic, q.Since)
-		if err != nil {
-			return nil, err
-		}
-		// At the floor, it may stand for older blocks that were wanted and are gone.
-		if before > s.cfg.History.FloorOf(topic) {
-			above = max(above, before)
-		}
-	}
+	// A record of the first rules names no topic, so a deleted group's may be of any.
+	cluster := s.cfg.Trust.Cluster()
+	mayGetUnnamed := cluster.Group(q.Group).GetTopic() == q.Topic || !slices.ContainsFunc(cluster.Config.Topics, func(t *wire.Topic) bool {
+		return s.deny(peer, wire.TopicID(t.Id), historyRoles) != nil
+	})
 	p, since := page{query: q, answer: &wire.QueryAnswer{}}, s.cfg.History.Since(q.Since)
 	for reads := 0; above < height; reads++ {
 		if reads == pageReads {
@@ -115,13 +111,30 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 			return nil, err
 		}
 		for _, r := range records {
-			if r.Height <= height && since(r.Height, r.Time) && matches(q, r) && !p.add(r) {
+			switch {
+			case r.Height > height || !since(r.Height, r.Time) || !matches(q, r):
+			case r.Topic == 0 && !mayGetUnnamed:
+				return refuse(wire.Refusal_DENIED, "a deleted group's records from the first rules are only for those who may read every topic"), nil
+			case !p.add(r):
 				return p.answer, nil
 			}
 		}
 		above = through
 	}
 	return p.answer, nil
+}
+
+// heightBefore returns a height at or below which no record matches a query.
+func (s *Server) heightBefore(q *wire.RecordsQuery) (uint64, error) {
+	var byTime, byEvent uint64
+	var timeErr, eventErr error
+	if q.Since > 0 {
+		byTime, timeErr = s.cfg.History.HeightBefore(wire.TopicID(q.Topic), q.Since)
+	}
+	if q.Lane != nil && q.Offset != nil {
+		byEvent, eventErr = s.cfg.History.HeightBeforeEvent(lane.ID{Topic: wire.TopicID(q.Topic), Number: *q.Lane}, *q.Offset)
+	}
+	return max(max(q.From.GetHeight(), 1)-1, byTime, byEvent), errors.Join(timeErr, eventErr)
 }
 
 // page is an answer being filled with records.

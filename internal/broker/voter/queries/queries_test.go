@@ -37,9 +37,9 @@ func (h *history) Records(_ wire.TopicID, above uint64) ([]*wire.GroupRecord, ui
 	return slices.DeleteFunc(slices.Clone(h.records), func(r *wire.GroupRecord) bool { return r.Height != above+1 }), above + 1, h.err
 }
 
-func (h *history) FloorOf(wire.TopicID) uint64                      { return h.floor }
-func (h *history) HeightBefore(wire.TopicID, int64) (uint64, error) { return h.floor, nil }
-func (*history) OffsetAt(lane.ID, int64) (uint64, error)            { return 7, nil }
+func (*history) HeightBefore(wire.TopicID, int64) (uint64, error)  { return 0, nil }
+func (*history) HeightBeforeEvent(lane.ID, uint64) (uint64, error) { return 0, nil }
+func (*history) OffsetAt(lane.ID, int64) (uint64, error)           { return 7, nil }
 
 func (*history) Since(time int64) func(uint64, int64) bool { return control.Steps{}.Since(time) }
 
@@ -145,6 +145,21 @@ func TestRecordsOfAnEarlierGroupOfAnotherTopicAreLeftOut(t *testing.T) {
 	r.histories[0].records[0].Topic, r.histories[0].records[1].Topic = 2, uint32(identitytest.TopicID)
 	if page, err := r.ask(0, identity.Reader, commits(nil)); err != nil || len(page.Answer.Records) != 1 || page.Answer.Records[0].From != 1 {
 		t.Fatalf("got %v, %v", page, err)
+	}
+}
+
+// Records of the first rules name no topic, so only the present group's can be taken for the query's.
+func TestRecordsOfNoKnownTopicAreOnlyForThoseWhoMayReadAll(t *testing.T) {
+	r, q := newRig(1), commits(nil)
+	r.histories[0].records[0].Group, q.GetRecords().Group = "deleted", "deleted"
+	if page, err := r.ask(0, identity.Reader, q); err != nil || len(page.Answer.Records) != 1 {
+		t.Errorf("a reader of every topic got %v, %v", page, err)
+	}
+	r.servers[0].cfg.Trust = identity.NewTrust(identitytest.Changed(r.keys.Cluster, func(c *wire.Cluster) {
+		c.Topics = append(c.Topics, &wire.Topic{Id: 2, Name: "closed", Lanes: 1, Readers: []uint32{1}})
+	}))
+	if answer, err := r.servers[0].answer(r.keys.Credential(0, identity.Reader).Peer, q, &fetch{}); answer.GetRefusal().GetCode() != wire.Refusal_DENIED {
+		t.Errorf("a reader of one topic got %v, %v", answer, err)
 	}
 }
 

@@ -32,8 +32,8 @@ const (
 
 // History is the part of a datadir.History that queries read. Its calls block.
 type History interface {
-	FloorOf(topic wire.TopicID) uint64
 	HeightBefore(topic wire.TopicID, time int64) (uint64, error)
+	HeightBeforeEvent(id lane.ID, offset uint64) (uint64, error)
 	Since(time int64) func(height uint64, time int64) bool
 	Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error)
 	OffsetAt(id lane.ID, time int64) (uint64, error)

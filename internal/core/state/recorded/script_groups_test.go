@@ -301,7 +301,7 @@ func (s *script) reconfigurations() {
 	s.vote(func(c *wire.Cluster) { c.Groups[0].Copies = wire.Copies_COPIES_DIGEST })
 	s.join(0, name, diligent)
 	s.work(2)
-	audit := &wire.Group{Name: "audit", Topic: 2, Members: []uint32{0, 1}, Start: []uint64{0, 1, 99}}
+	audit := &wire.Group{Name: "audit", Topic: 2, Members: []uint32{0, 1}, Start: []uint64{0, 1, 0}}
 	s.vote(func(c *wire.Cluster) { c.Groups = append(c.Groups, audit) })
 	s.describeGroup(5, "audit")
 	s.join(1, "audit", diligent)
@@ -318,6 +318,13 @@ func (s *script) reconfigurations() {
 	s.run(nil, append(deletion, s.Change(func(c *wire.Cluster) { c.Version, c.Groups[1] = c.Version+1, audit })...)...)
 	s.join(1, "audit", diligent)
 	s.work(2)
+	s.vote(func(c *wire.Cluster) { c.Groups = c.Groups[:1] })
+
+	// No lane has reached this start.
+	s.vote(func(c *wire.Cluster) {
+		c.Groups = append(c.Groups, &wire.Group{Name: "audit", Topic: 2, Members: []uint32{0, 1}, Start: []uint64{0, 1, 99}})
+	})
+	s.describeGroup(5, "audit")
 	s.vote(func(c *wire.Cluster) { c.Groups = c.Groups[:1] })
 	for _, w := range s.workers {
 		w.leaving = true

@@ -1,0 +1,39 @@
+package tallylog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// checkStarts refuses a configuration with a new group whose start a lane does not hold now.
+// Votes are counted ahead of execution, which alone knows the lanes, so brokers cannot refuse one for that.
+func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next *wire.Cluster) error {
+	for _, g := range next.GetGroups() {
+		if len(g.Start) == 0 || current.Group(g.Name) != nil {
+			continue
+		}
+		lanes := &wire.TopicInfo{Starts: make([]uint64, len(g.Start)), Ends: make([]uint64, len(g.Start))}
+		if topic := current.Topic(wire.TopicID(g.Topic)); topic != nil {
+			result, err := a.client.conn.DescribeLanes(ctx, topic)
+			if errors.Is(err, ErrDenied) {
+				continue // a member votes on topics that it may not see, and execution has the last word
+			} else if err != nil {
+				return client.Unasked(err)
+			}
+			lanes = result.GetTopic()
+		}
+		for lane, start := range g.Start {
+			if first, end := lanes.Starts[lane], lanes.Ends[lane]; start < first {
+				return fmt.Errorf("%w: group %s is to start at offset %d of lane %d, which is %w: the lane starts at %d", ErrRefused, g.Name, start, lane, ErrTrimmed, first)
+			} else if start > end {
+				return invalid(fmt.Errorf("group %s is to start at offset %d of lane %d, which ends at %d", g.Name, start, lane, end))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,21 @@
+# Look-ups by time missed events, or gave earlier ones
+
+## How it showed
+
+After the brokers' clocks were put back, the settlement example left a committed payment staged for ever. An event that the first rules had misdated was not found by its own date after an upgrade. A read from a time to come gave every new event at once.
+
+## The cause
+
+The example searched the ledger from the lowest date that it had staged, but dates can fall, so that was not its oldest payment. Leaving the first rules records a step that makes look-ups pass over misdated blocks. A read turned its time into offsets once, and a time to come became each lane's end.
+
+## The fix
+
+The example compares each lane's first staged offset with the committed one, finds that offset's commit, and goes on by height. Brokers start a search by lane and offset at the chapter that has the event. Look-ups leave out the upgrade's step while any history of the first rules is kept. A read drops a lane's events until the first that is dated at or after its time, and `group create` refuses a time to come.
+
+## The tests
+
+`TestAPaymentIsFinalisedThoughTheClocksWerePutBack`, `TestAnEventAndItsCommitAreFoundByItsOwnDateAfterAnUpgrade`, `TestAReadFromATimeToComeGivesNoEarlierEvent` and `TestAReadSinceATimeToComeYieldsNoEarlierEvent`.
+
+## The cost
+
+Finalising takes two searches or more where it took one. While misdated events of the first rules are kept, a look-up of a time before their dates starts at them. Only 32 steps of the clock are remembered, so after more, a look-up can still be off by the smallest. Speed was not measured.

@@ -1,0 +1,25 @@
+# A new group began elsewhere than was approved
+
+## How it showed
+
+A group was approved to start at offsets that retention passed during the vote, or that lay past a lane's end. It began at the nearest kept offset with no error, so payments were skipped or settled twice.
+
+## The cause
+
+Votes are counted when a block is decided, before the lanes are known. Execution then moved the start into each lane's range.
+
+## The fix
+
+`Propose` and `Approve` compare a new group's start with the lanes, and refuse it with the lane and its range. That protects a cluster under any rules, but an approver may be unable to see the topic, and retention may move just after it has looked. So under the fourth rules, execution gives such a group no lanes. It holds back no retention, and every join and description is refused with the cause, until it is deleted.
+
+## The tests
+
+`TestANewGroupBeginsAtTheStartThatWasApproved`, `TestANewGroupNeverBeginsBeforeItsStart` and `TestAGroupBeginsAtItsStartOrNotAtAll`.
+
+## The cost
+
+A proposal or approval takes one more request for each new group with a start. A start past a lane's end is no longer taken to mean the end. Speed was not measured.
+
+## What else was weighed
+
+An open proposal could hold back retention. I rejected that on paper, since one member could then fill every disk. Brokers cannot refuse the last approval, because agreement's copy of the configuration runs ahead of the lanes.

@@ -1,0 +1,137 @@
+package tallylog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// search is a query for a filter's records, with what retention may have taken from its answer.
+type search struct {
+	query *wire.Query
+	// gap is set if records that the filter asks for may be gone. It is the answer at once or,
+	// if the filter names one event, unless that event's record is found.
+	gap      error
+	oneEvent bool
+}
+
+// newSearch asks for the filter's kept records, up to the present or to the end of their group.
+func (c *Client) newSearch(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind) (search, error) {
+	g, err := c.findGroup(ctx, filter)
+	if err != nil {
+		return search{}, err
+	}
+	q, err := filter.query(c.conn.Cluster(), g.topic, kind)
+	if err != nil {
+		return search{}, err
+	}
+	var kept *wire.TopicInfo
+	if g.deleted || !filter.Since.IsZero() || filter.Offset != nil {
+		described, err := c.describeTopicSince(ctx, q.Topic, filter.Since)
+		if err != nil {
+			return search{}, err
+		}
+		kept, g.described.Floor = described.GetTopic(), described.Floor
+	}
+	floor, id := g.described.Floor, g.described.GetGroup().GetInfo().GetIdentity().GetId()
+	q.From.Height = max(filter.FromHeight, floor+1)
+	follows, err := c.keepToPresentGroup(ctx, g.described, q)
+	if err != nil {
+		return search{}, err
+	}
+	// An id of 0 may be that of several groups under the first rules, so it pins none.
+	if pinned := filter.GroupID != nil && id != 0; !pinned && filter.FromHeight != 0 && follows != 0 && filter.FromHeight <= follows+1 {
+		return search{}, fmt.Errorf("%w: the group %q of height %d %w: a later one has a ledger of its own", ErrRefused, filter.Group, filter.FromHeight, ErrNotFound)
+	}
+	s := search{
+		query:    &wire.Query{Height: g.described.Height, Question: &wire.Query_Records{Records: q}},
+		oneEvent: filter.Lane != nil && filter.Offset != nil,
+	}
+	reachesFloor := max(filter.FromHeight, id+1) <= floor && q.From.Height == floor+1
+	if allGone := g.deleted && g.described.Height <= floor; reachesFloor && filter.wantsRemoved(kept, allGone) {
+		s.gap = fmt.Errorf("the history of group %q up to height %d is %w", filter.Group, floor, ErrTrimmed)
+	}
+	return s, nil
+}
+
+// wantsRemoved is for a search whose heights reach below a topic's floor. One that names no
+// start asks only for what is kept, so long as some of the group's time is.
+func (f HistoryFilter) wantsRemoved(kept *wire.TopicInfo, allGone bool) bool {
+	if !f.Since.IsZero() && !kept.GetRemovedSince() {
+		return false
+	}
+	if f.Offset == nil {
+		return f.FromHeight != 0 || !f.Since.IsZero() || allGone
+	}
+	starts := kept.GetStarts()
+	if f.Lane != nil {
+		starts = starts[*f.Lane:][:1]
+	}
+	return *f.Offset < slices.Max(starts) // a commit is kept as long as its events
+}
+
+// foundGroup is one of the groups that have had a name.
+type foundGroup struct {
+	topic wire.TopicID
+	// described has its identity, and the height of its deletion or else the present one.
+	described *wire.Result
+	deleted   bool
+}
+
+func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGroup, error) {
+	now, err := c.describeGroup(ctx, filter.Group)
+	if filter.GroupID != nil && (err == nil && now.GetGroup().GetInfo().GetIdentity().GetId() != *filter.GroupID ||
+		errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied)) {
+		return c.findDeletedGroup(ctx, filter.Group, *filter.GroupID, err)
+	}
+	if err != nil {
+		return foundGroup{}, err
+	}
+	// The name may have passed to a group of another topic.
+	if _, err := c.conn.Describe(ctx); err != nil {
+		return foundGroup{}, err
+	}
+	return foundGroup{topic: wire.TopicID(c.conn.Cluster().Group(filter.Group).GetTopic()), described: now}, nil
+}
+
+// findDeletedGroup goes by the changes of the configuration, since a group's id is the height
+// of the one that made it. If it finds none, the cause may be why the name could not be described.
+func (c *Client) findDeletedGroup(ctx context.Context, name string, id uint64, undescribed error) (foundGroup, error) {
+	changes, current, err := c.conn.AppliedChanges(ctx)
+	if err == nil && current.GetVersion() > c.conn.Cluster().Version() {
+		_, err = c.conn.Describe(ctx) // its topic may be new to this client
+	}
+	if err != nil {
+		return foundGroup{}, err
+	}
+	named := func(part *wire.Cluster) *wire.Group {
+		if i := slices.IndexFunc(part.GetGroups(), func(g *wire.Group) bool { return g.Name == name }); i >= 0 {
+			return part.Groups[i]
+		}
+		return nil
+	}
+	wanted, alive := &wire.GroupIdentity{Id: id}, id == 0
+	for _, change := range changes {
+		switch before, after := named(change.Before), named(change.After); {
+		case identity.RulesOf(change.Before) == identity.FirstRules:
+			// As in execution: the name may have been used again, and a group with no history got an id here.
+			if change.Before.GetVersion() > 1 {
+				wanted.Follows, alive = change.Height, alive || id == change.Height
+			}
+		case before == nil && after != nil:
+			alive = id == change.Height
+		case before != nil && after == nil && alive:
+			info := &wire.GroupInfo{Identity: wanted, Lanes: []*wire.GroupLaneInfo{{Epoch: 1}}}
+			described := &wire.Result{Height: change.Height, Value: &wire.Result_Group{Group: &wire.GroupResult{Info: info}}}
+			return foundGroup{topic: wire.TopicID(before.Topic), described: described, deleted: true}, nil
+		}
+	}
+	if undescribed != nil {
+		return foundGroup{}, undescribed
+	}
+	return foundGroup{}, fmt.Errorf("%w: a group %q with id %d %w", ErrRefused, name, id, ErrNotFound)
+}
