@@ -269,6 +269,7 @@ type FrontReply struct {
 	Rules         uint32                 `protobuf:"varint,15,opt,name=rules,proto3" json:"rules,omitempty"`                                    // that its configuration puts in force
 	Relays        *RelayNews             `protobuf:"bytes,20,opt,name=relays,proto3" json:"relays,omitempty"`
 	Revocations   uint64                 `protobuf:"varint,70,opt,name=revocations,proto3" json:"revocations,omitempty"` // how many its configuration lists; only relays are told
+	Recoveries    []*Recovery            `protobuf:"bytes,25,rep,name=recoveries,proto3" json:"recoveries,omitempty"`    // as of its last executed block
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +365,13 @@ func (x *FrontReply) GetRevocations() uint64 {
 		return x.Revocations
 	}
 	return 0
+}
+
+func (x *FrontReply) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
 }
 
 // ResultHeading is the part of a Result that a client reads before it is proved.
@@ -996,14 +1004,14 @@ var File_front_proto protoreflect.FileDescriptor
 
 const file_front_proto_rawDesc = "" +
 	"\n" +
-	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\x0eevidence.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xe5\x01\n" +
+	"\vfront.proto\x12\btallylog\x1a\fappend.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"\xe5\x01\n" +
 	"\tFrontCall\x121\n" +
 	"\x06submit\x18\x01 \x01(\v2\x17.tallylog.SignedRequestH\x00R\x06submit\x12\x18\n" +
 	"\x06status\x18\x02 \x01(\x04H\x00R\x06status\x12,\n" +
 	"\x06accuse\x18\t \x01(\v2\x12.tallylog.EvidenceH\x00R\x06accuse\x12%\n" +
 	"\rmembers_after\x18\x03 \x01(\x04H\x00R\fmembersAfter\x12.\n" +
 	"\x06relays\x18\x14 \x01(\v2\x14.tallylog.RelayQueryH\x00R\x06relaysB\x06\n" +
-	"\x04call\"\xd1\x02\n" +
+	"\x04call\"\x85\x03\n" +
 	"\n" +
 	"FrontReply\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x18\n" +
@@ -1014,7 +1022,10 @@ const file_front_proto_rawDesc = "" +
 	"\x0emembers_change\x18\x06 \x01(\v2\x17.tallylog.MembersChangeR\rmembersChange\x12\x14\n" +
 	"\x05rules\x18\x0f \x01(\rR\x05rules\x12+\n" +
 	"\x06relays\x18\x14 \x01(\v2\x13.tallylog.RelayNewsR\x06relays\x12 \n" +
-	"\vrevocations\x18F \x01(\x04R\vrevocations\")\n" +
+	"\vrevocations\x18F \x01(\x04R\vrevocations\x122\n" +
+	"\n" +
+	"recoveries\x18\x19 \x03(\v2\x12.tallylog.RecoveryR\n" +
+	"recoveries\")\n" +
 	"\rResultHeading\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\xaf\t\n" +
 	"\fBrokerStatus\x12\x16\n" +
@@ -1130,6 +1141,7 @@ var file_front_proto_goTypes = []any{
 	(*Proven)(nil),            // 12: tallylog.Proven
 	(*MembersChange)(nil),     // 13: tallylog.MembersChange
 	(*RelayNews)(nil),         // 14: tallylog.RelayNews
+	(*Recovery)(nil),          // 15: tallylog.Recovery
 }
 var file_front_proto_depIdxs = []int32{
 	9,  // 0: tallylog.FrontCall.submit:type_name -> tallylog.SignedRequest
@@ -1139,16 +1151,17 @@ var file_front_proto_depIdxs = []int32{
 	5,  // 4: tallylog.FrontReply.status:type_name -> tallylog.BrokerStatus
 	13, // 5: tallylog.FrontReply.members_change:type_name -> tallylog.MembersChange
 	14, // 6: tallylog.FrontReply.relays:type_name -> tallylog.RelayNews
-	0,  // 7: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
-	8,  // 8: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
-	7,  // 9: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
-	6,  // 10: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
-	1,  // 11: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 7: tallylog.FrontReply.recoveries:type_name -> tallylog.Recovery
+	0,  // 8: tallylog.BrokerStatus.state:type_name -> tallylog.BrokerStatus.State
+	8,  // 9: tallylog.BrokerStatus.links:type_name -> tallylog.BrokerLink
+	7,  // 10: tallylog.BrokerStatus.late:type_name -> tallylog.LateGroup
+	6,  // 11: tallylog.BrokerStatus.stores:type_name -> tallylog.StoreCondition
+	1,  // 12: tallylog.StoreCondition.state:type_name -> tallylog.StoreCondition.State
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_front_proto_init() }
@@ -1158,6 +1171,7 @@ func file_front_proto_init() {
 	}
 	file_append_proto_init()
 	file_evidence_proto_init()
+	file_group_proto_init()
 	file_request_proto_init()
 	file_signed_proto_init()
 	file_front_proto_msgTypes[0].OneofWrappers = []any{
