@@ -32,6 +32,11 @@ type ProvenEvent struct {
 	// Topic is a name. It is a number only if neither the proof nor the cluster file has the name.
 	Topic string
 	Record
+	// DisclosedBy names the member that signed for the key of an encrypted event. Record has the contents
+	// only if that is a reader other than the writer, since a writer has keys that no reader can find.
+	DisclosedBy string
+	// Claimed is the event as any other key opens it. Record.Err is then set.
+	Claimed *Record
 	// Height is that of the block that appended the event.
 	Height uint64
 	// ProducerKey signed the event, in the producer session Session of Record.Member.
@@ -103,13 +108,15 @@ func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 	if err != nil || !private.Encrypted(e.Event) {
 		return err
 	}
+	c.reader.Recheck()
 	_, key, err := c.open(ctx, fetch.Event{Event: e.Event, Origin: e.Origin})
-	if err == nil {
-		p.EventKey = key[:]
-	} else if !errors.Is(err, ErrUnreadable) {
-		return blocking.Refused(err)
+	if errors.Is(err, ErrUnreadable) {
+		return nil
 	}
-	return nil
+	if err == nil {
+		err = dispute.Disclose(c.conn.Cluster(), c.conn.Core.Credential, p, e, key)
+	}
+	return blocking.Refused(err)
 }
 
 // proveRecords adds the group's commit of the event, the request that made it, and the
@@ -124,22 +131,18 @@ func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group str
 	if _, err := c.keepToPresentGroup(ctx, described, present); err != nil {
 		return err
 	}
-	covering := func(kind wire.GroupRecord_Kind) *wire.RecordsQuery {
-		return &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: kind, Lane: &event.Lane, Offset: &event.Offset}
-	}
-	commits, err := c.firstRecords(ctx, covering(wire.GroupRecord_COMMIT), present.From.Height, p.Event.Query.Height)
+	covering := &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: wire.GroupRecord_COMMIT, Lane: &event.Lane, Offset: &event.Offset}
+	commits, err := c.firstRecords(ctx, covering, present.From.Height, p.Event.Query.Height)
 	if commits == nil {
 		return err
 	}
 	p.Records = append(p.Records, commits)
 	commit := commits.Answer.Records[0]
-	rejections, err := c.firstRecords(ctx, covering(wire.GroupRecord_REJECTION), commit.Height, commit.Height)
+	rejections, err := c.conn.Ask(ctx, dispute.RejectionsQuery(event, commit))
 	if err != nil {
 		return err
 	}
-	if rejections != nil {
-		p.Records = append(p.Records, rejections)
-	}
+	p.Records = append(p.Records, rejections) // even if it is empty, to show that
 	named := &wire.RecordsQuery{Group: group, Topic: event.Topic, Kind: wire.GroupRecord_REQUEST, Request: commit.Request}
 	requests, err := c.firstRecords(ctx, named, commit.Height, commit.Height)
 	for _, r := range requests.GetAnswer().GetRecords() {
@@ -240,11 +243,16 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 	p := &ProvenEvent{
 		Topic:  cmp.Or(cluster.Topic(e.Lane.Topic).GetName(), e.Facts.TopicName, fmt.Sprint(e.Lane.Topic)),
 		Record: newRecord(cluster, e.Lane.Number, e.Offset, e.Event, e.Origin),
-		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session,
+		Height: e.Facts.Height, ProducerKey: e.Facts.Key, Session: e.Facts.Session, DisclosedBy: e.Discloser,
 	}
-	if e.Plain != nil {
+	switch {
+	case e.Plain != nil:
 		p.fill(e.Plain, nil)
-	} else {
+	case e.Claimed != nil:
+		p.Claimed = new(p.Record)
+		p.Claimed.fill(e.Claimed, nil)
+		p.Err = fmt.Errorf("%w: its contents are only claimed, as no reader in the cluster file, other than its writer, signed for its key", ErrUnreadable)
+	default:
 		p.Err = fmt.Errorf("%w: the proof does not have its key", ErrUnreadable)
 	}
 	for _, r := range e.Records {
@@ -256,7 +264,7 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 			}
 			p.Commits = append(p.Commits, commit)
 		case wire.GroupRecord_REJECTION:
-			p.Rejections = append(p.Rejections, newRejectedEvent(cluster, r))
+			p.Rejections = append(p.Rejections, RejectedEvent{newHistoryEntry(cluster, r), e.Offset, r.Reason})
 		}
 	}
 	return p

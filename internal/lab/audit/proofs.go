@@ -48,7 +48,11 @@ func (r *run) verify(proof []byte, e *Entry) error {
 		return errors.Join(errors.New("it shows no event"), err)
 	}
 	shown := finding.Event
-	e.Events, e.Appended, e.Rejections = received([]tallylog.Record{shown.Record}), shown.Appended.UnixNano(), shown.Rejections
+	record := shown.Record
+	if shown.Claimed != nil && shown.DisclosedBy == shown.Member { // the prover's own member wrote it
+		record = *shown.Claimed
+	}
+	e.Events, e.Appended, e.Rejections = received([]tallylog.Record{record}), shown.Appended.UnixNano(), shown.Rejections
 	for _, c := range shown.Commits {
 		if e.Ledger = append(e.Ledger, c.LedgerEntry); len(c.WorkerKey) == 0 {
 			e.Unsigned = append(e.Unsigned, c.HistoryEntry)
@@ -62,19 +66,26 @@ func (r *run) verify(proof []byte, e *Entry) error {
 	return nil
 }
 
-// showsNoMore allows a proof to have lost commits, rejections or workers' keys, which anyone may leave out.
+// showsNoMore allows a proof to have lost commits or workers' keys, but no rejection of a commit that it still shows.
 func showsNoMore(altered, whole *tallylog.ProvenEvent) bool {
 	if altered == nil {
 		return false
 	}
 	rest := *altered
 	rest.Commits, rest.Rejections = whole.Commits, whole.Rejections
-	return reflect.DeepEqual(&rest, whole) && (len(altered.Rejections) == 0 || reflect.DeepEqual(altered.Rejections, whole.Rejections)) &&
+	owed := slices.DeleteFunc(slices.Clone(whole.Rejections), func(r tallylog.RejectedEvent) bool {
+		return !slices.ContainsFunc(altered.Commits, func(c tallylog.ProvenCommit) bool { return c.Group == r.Group })
+	})
+	return reflect.DeepEqual(&rest, whole) && among(owed, altered.Rejections) && among(altered.Rejections, whole.Rejections) &&
 		!slices.ContainsFunc(altered.Commits, func(c tallylog.ProvenCommit) bool {
 			return !slices.ContainsFunc(whole.Commits, func(w tallylog.ProvenCommit) bool {
 				return reflect.DeepEqual(c.LedgerEntry, w.LedgerEntry) && (len(c.WorkerKey) == 0 || bytes.Equal(c.WorkerKey, w.WorkerKey))
 			})
 		})
+}
+
+func among(some, all []tallylog.RejectedEvent) bool {
+	return !slices.ContainsFunc(some, func(r tallylog.RejectedEvent) bool { return !slices.Contains(all, r) })
 }
 
 func (d diary) accuse(lie tallylog.Lie) {

@@ -15,7 +15,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
-	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
@@ -70,9 +69,13 @@ type Event struct {
 	Offset uint64
 	Event  lane.Event
 	Origin lane.Origin
-	// Plain is Event, decrypted if need be. It is nil if the proof lacks the key for that.
+	// Plain is Event, decrypted if need be. It is nil unless a reader, other than the writer, disclosed the key for that.
 	Plain lane.Event
-	Facts *wire.EventFacts
+	// Claimed is what any other key gives. The readers may have been unable to open the event.
+	Claimed lane.Event
+	// Discloser names the member that signed for the key, if any did.
+	Discloser string
+	Facts     *wire.EventFacts
 	// Records are the commits and rejections that cover the event.
 	Records []*wire.GroupRecord
 	// WorkerKeys has the key that signed each record, where the proof holds its request.
@@ -102,7 +105,7 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 	if !producerSigned(c, e.Event, e.Facts) {
 		return nil, errors.New("the producer's signature does not cover the event")
 	}
-	if err := e.disclose(p.EventKey); err != nil {
+	if err := e.open(c, p); err != nil {
 		return nil, err
 	}
 	for _, page := range p.Records {
@@ -117,28 +120,47 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 			if slices.ContainsFunc(e.Records, func(other *wire.GroupRecord) bool { return proto.Equal(r, other) }) {
 				return nil, errors.New("a group's record is given twice")
 			}
-			e.Records = append(e.Records, r)
+			// The range of a rejection may have events that were handled.
+			if r.Kind != wire.GroupRecord_REJECTION || r.Rejection().Covers(e.Offset) {
+				e.Records = append(e.Records, r)
+			}
 		}
 	}
 	if err := e.verifyRequests(c, p.Requests); err != nil {
 		return nil, err
 	}
+	if err := e.checkWhole(p.Records); err != nil {
+		return nil, err
+	}
 	return e, nil
 }
 
-func (e *Event) disclose(key []byte) error {
-	switch len(key) {
-	case 0:
-		if !private.Encrypted(e.Event) {
-			e.Plain = e.Event
+// checkWhole requires of each commit something that would show a rejection of the event, had there been one.
+func (e *Event) checkWhole(pages []*wire.Attested) error {
+	for _, commit := range e.Records {
+		if _, signed := e.WorkerKeys[commit]; signed || commit.Kind != wire.GroupRecord_COMMIT {
+			continue
 		}
-		return nil
-	case len(private.EventKey{}):
-		if e.Plain, _ = private.Disclose(e.Event, private.EventKey(key)); e.Plain != nil {
-			return nil
+		if !slices.ContainsFunc(pages, func(page *wire.Attested) bool { return listsAllRejections(page, commit) }) {
+			return fmt.Errorf("it has neither the worker's request nor the brokers' list of rejections for the commit in group %s, so a rejection may be left out", commit.Group)
 		}
 	}
-	return errors.New("its key does not open the event")
+	return nil
+}
+
+// RejectionsQuery asks for the rejection of an event that came with its commit.
+func RejectionsQuery(event *wire.EventQuery, commit *wire.GroupRecord) *wire.Query {
+	return &wire.Query{Height: commit.Height, Attest: true, Question: &wire.Query_Records{Records: &wire.RecordsQuery{
+		Group: commit.Group, Topic: event.Topic, Kind: wire.GroupRecord_REJECTION, From: &wire.RecordsPlace{Height: commit.Height},
+		Lane: &event.Lane, Offset: &event.Offset,
+	}}}
+}
+
+// listsAllRejections takes a page that is known to be about the event.
+func listsAllRejections(page *wire.Attested, commit *wire.GroupRecord) bool {
+	q, answer := page.Query.GetRecords(), page.Answer
+	return proto.Equal(page.Query, RejectionsQuery(&wire.EventQuery{Topic: q.Topic, Lane: *q.Lane, Offset: *q.Offset}, commit)) &&
+		answer.GetRefusal() == nil && !answer.GetTrimmed() && (answer.GetNext() == nil || len(answer.GetRecords()) > 0)
 }
 
 // verifyRequests finds each request's records, and requires that it says what they do.
@@ -172,7 +194,7 @@ func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte) error {
 
 func (e *Event) rejectedIn(request *identity.Request) bool {
 	return slices.ContainsFunc(request.Body.GetGroup().GetCommit().GetLanes(), func(l *wire.LaneCommit) bool {
-		return l.Lane == e.Lane.Number && slices.ContainsFunc(l.Rejections, func(x *wire.Rejection) bool { return x.Offset == e.Offset })
+		return l.Lane == e.Lane.Number && slices.ContainsFunc(l.Rejections, func(x *wire.Rejection) bool { return x.Covers(e.Offset) })
 	})
 }
 
@@ -192,7 +214,9 @@ func says(request *identity.Request, r *wire.GroupRecord) bool {
 		return false
 	}
 	if r.Kind == wire.GroupRecord_REJECTION {
-		return slices.ContainsFunc(commit.Lanes[i].Rejections, func(x *wire.Rejection) bool { return x.Offset == r.From && x.Reason == r.Reason })
+		return slices.ContainsFunc(commit.Lanes[i].Rejections, func(x *wire.Rejection) bool {
+			return proto.Equal(x.Within(r.From, r.To), r.Rejection())
+		})
 	}
 	return commit.Lanes[i].Offset == r.To
 }

@@ -119,10 +119,7 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 		}
 		watchdog.pause()
 		bar.add(len(records))
-		if r.key != "" {
-			records = slices.DeleteFunc(slices.Clone(records), func(e tallylog.Record) bool { return string(e.Key) != r.key })
-		}
-		records = records[:min(uint64(len(records)), left)]
+		records, counted := r.pick(records, left)
 		text, err := r.format(records, nil)
 		if err == nil {
 			_, err = r.out.Write(text)
@@ -130,7 +127,7 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 		if err != nil {
 			return err
 		}
-		if left -= uint64(len(records)); left == 0 {
+		if left -= counted; left == 0 {
 			break
 		}
 		if r.untilEnd {
@@ -138,6 +135,26 @@ func (r *consumption) read(ctx context.Context, topic string) error {
 		}
 	}
 	return nil
+}
+
+// pick returns the records to show, of which at most so many count. One that cannot be opened
+// may have the key that is sought, so it is reported, though it does not count as a match.
+func (r *consumption) pick(records []tallylog.Record, most uint64) (picked []tallylog.Record, counted uint64) {
+	if r.key == "" {
+		counted = min(uint64(len(records)), most)
+		return records[:counted], counted
+	}
+	for _, e := range records {
+		if counted == most {
+			break
+		}
+		if e.Err != nil {
+			picked = append(picked, e)
+		} else if string(e.Key) == r.key {
+			picked, counted = append(picked, e), counted+1
+		}
+	}
+	return picked, counted
 }
 
 // ended treats an interruption as the usual end of a stream that has no other.

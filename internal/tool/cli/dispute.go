@@ -92,6 +92,8 @@ type lieView struct {
 type provenView struct {
 	Topic string `json:"topic"`
 	*recordLine
+	DisclosedBy string                   `json:"disclosed_by,omitempty"`
+	Claimed     *recordLine              `json:"claimed,omitempty"`
 	Height      uint64                   `json:"height"`
 	ProducerKey string                   `json:"producer_key"`
 	Session     uint64                   `json:"session"`
@@ -101,7 +103,12 @@ type provenView struct {
 }
 
 func newProvenView(e *tallylog.ProvenEvent, replaced []string) provenView {
+	var claimed *recordLine
+	if e.Claimed != nil {
+		claimed = newRecordLine(e.Claimed, nil)
+	}
 	return provenView{
+		DisclosedBy: e.DisclosedBy, Claimed: claimed,
 		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height, Replaced: replaced,
 		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session,
 		Commits: append([]tallylog.ProvenCommit{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),
@@ -120,6 +127,15 @@ func printProven(t *table, e *tallylog.ProvenEvent) {
 	}
 	for _, h := range e.Headers {
 		t.row("Header", fmt.Sprintf("%q: %q", h.Name, h.Value))
+	}
+	if e.Claimed != nil {
+		t.row("Claimed", fmt.Sprintf("key %q, value %q", e.Claimed.Key, e.Claimed.Value))
+		for _, h := range e.Claimed.Headers {
+			t.row("", fmt.Sprintf("header %q: %q", h.Name, h.Value))
+		}
+	}
+	if e.DisclosedBy != "" {
+		t.row("Opened by", "member "+e.DisclosedBy)
 	}
 	for _, c := range e.Commits {
 		t.row("Committed", fmt.Sprintf("in group %s by worker %d of member %s, at %s", c.Group, c.Worker, c.Member, cellText(c.Time)))

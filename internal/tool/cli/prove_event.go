@@ -66,12 +66,18 @@ func (at *eventPlace) find(ctx context.Context, c *tallylog.Client, name string)
 		span.From, span.To = map[int]uint64{at.lane: at.offset}, map[int]uint64{at.lane: at.offset + 1}
 	}
 	var first uint64
+	var unopened *tallylog.Record
 	count := 0
 	for record, err := range c.Read(ctx, span) {
 		if err != nil {
 			return fmt.Errorf("searching lane %d, which --since shortens: %w", at.lane, err)
 		}
-		if string(record.Key) == at.key {
+		if errors.Is(record.Err, tallylog.ErrForOthers) {
+			return fmt.Errorf("cannot tell whether offset %d of lane %d has the key %q, so give --offset or --since: %w", record.Offset, at.lane, at.key, record.Err)
+		}
+		if record.Err != nil {
+			unopened = &record
+		} else if string(record.Key) == at.key {
 			if count++; count == 1 {
 				first = record.Offset
 			}
@@ -79,6 +85,8 @@ func (at *eventPlace) find(ctx context.Context, c *tallylog.Client, name string)
 		}
 	}
 	switch {
+	case count == 0 && unopened != nil:
+		return badInputf("found no such event with the key %q in lane %d, but at offset %d, from %s, %v", at.key, at.lane, unopened.Offset, unopened.Member, unopened.Err)
 	case count == 0:
 		return badInputf("found no such event with the key %q in lane %d", at.key, at.lane)
 	case count > 1:
