@@ -67,12 +67,20 @@ func forger() {
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", Setup: setUp, RequireExplicitExec: true,
-		Condition: func(name string) (bool, error) { return os.Getenv(name) != "", nil },
+		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"cluster": cluster, "old-cluster": oldCluster, "start": start, "signal": signal, "ends": ends,
-			"exits": exits, "eventually": eventually, "capture": capture, "install": install,
+			"exits": exits, "eventually": eventually, "capture": capture, "install": install, "start-previous": startPrevious,
 		},
 	})
+}
+
+// condition holds if the variable of its name is set.
+func condition(name string) (bool, error) {
+	if name == "previous-has-stores" {
+		return previousHasStores()
+	}
+	return os.Getenv(name) != "", nil
 }
 
 type processesKey struct{}

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
+	"maps"
 	"os"
+	"os/exec"
 	ossignal "os/signal"
 	"strconv"
 	"strings"
@@ -47,16 +50,70 @@ func oldCluster(ts *testscript.TestScript, _ bool, args []string) {
 // previousRelease names the variable that has the path of the last release's program.
 const previousRelease = "TALLYLOG_PREVIOUS"
 
+func previousHasStores() (bool, error) {
+	var version struct {
+		Rules identity.Rules `json:"newest_rules"`
+	}
+	printed, err := exec.Command(os.Getenv(previousRelease), "version", "--json").Output()
+	if err == nil {
+		err = json.Unmarshal(printed, &version)
+	}
+	return version.Rules >= identity.ThirdRules, err
+}
+
+// serversOf returns the settings of a member's servers in the folder c, by their commands.
+func serversOf(ts *testscript.TestScript, member string) map[string]string {
+	dir, m := devnet.Dir(ts.MkAbs("c")), number(ts, member)
+	servers := map[string]string{"broker": dir.Broker(m), "store": dir.Store(m, 0), "relay": dir.Relay(m)}
+	maps.DeleteFunc(servers, func(_, settings string) bool {
+		_, err := os.Stat(settings)
+		return err != nil
+	})
+	return servers
+}
+
+// start-previous MEMBER...
+//
+// runs the members' servers with the last release's program.
+func startPrevious(ts *testscript.TestScript, _ bool, members []string) {
+	for _, m := range members {
+		for server, settings := range serversOf(ts, m) {
+			start(ts, false, []string{"old-" + server + "-" + m, ts.Getenv(previousRelease), server, "--config", settings})
+		}
+	}
+}
+
 // install MEMBER...
 //
-// has each member in turn replace the broker old-MEMBER with this build. Meanwhile, the
+// has each member in turn replace those servers with this build. Meanwhile, the
 // last release's program must be able to append, and both loads must go on.
 func install(ts *testscript.TestScript, _ bool, members []string) {
 	for _, m := range members {
 		ts.Check(ts.Exec("tallylog", "broker", "safe-to-stop", "bank-"+m, "--spare", "1", "--wait"))
 		ts.Check(os.RemoveAll(ts.MkAbs("hold")))
-		signal(ts, false, []string{"TERM", "old-" + m})
-		ends(ts, false, []string{"0", "old-" + m})
+		servers := serversOf(ts, m)
+		stopOld := func(server string) {
+			signal(ts, false, []string{"TERM", "old-" + server + "-" + m})
+			ends(ts, false, []string{"0", "old-" + server + "-" + m})
+		}
+		startNew := func(server string) {
+			start(ts, false, []string{server + "-" + m, "tallylog", server, "--config", servers[server]})
+		}
+		// Some members replace their store first and some last, so each build's voter meets the other's store.
+		others := func() {
+			for server := range servers {
+				if server != "broker" {
+					stopOld(server)
+					startNew(server)
+				}
+			}
+		}
+		storeFirst := number(ts, m)%2 == 0
+		if storeFirst {
+			others()
+			awaitServing(ts)
+		}
+		stopOld("broker")
 		ts.Check(ts.Exec("sh", "-c", `echo "down-$0" | tee -a sent.txt | "$`+previousRelease+`" produce payments`, m))
 		for _, sent := range []string{"sent-old.txt", "sent-new.txt"} {
 			// A load gets this far only once workers have handled events that it sent with the broker down.
@@ -68,6 +125,15 @@ func install(ts *testscript.TestScript, _ bool, members []string) {
 		if testing.Short() {
 			ts.Check(os.Mkdir(ts.MkAbs("hold"), 0o700))
 		}
-		start(ts, false, []string{"broker-" + m, "tallylog", "broker", "--config", "c/broker-" + m + "/broker.toml"})
+		startNew("broker")
+		if !storeFirst {
+			awaitServing(ts)
+			others()
+		}
 	}
+}
+
+// awaitServing waits until every member is sound.
+func awaitServing(ts *testscript.TestScript) {
+	eventually(ts, false, []string{`"spare_faults":2`, "tallylog", "status", "--json"})
 }

@@ -16,8 +16,9 @@ import (
 // Each of these is four brokers of a release, killed under load while one was a
 // checkpoint behind. A producer was sending rows 1, 2, 3..., each with its number as key and
 // cursor, and a worker was committing. Each line of its contentsFile is a fact that a client
-// had read by then, or the start of one for a row that was acknowledged.
-var killedFixtures = []string{"format-1-killed.zip", "format-2-killed.zip"}
+// had read by then, or the start of one for a row that was acknowledged. In the third, the
+// topic is private, and three members have stores.
+var killedFixtures = []string{"format-1-killed.zip", "format-2-killed.zip", "format-3-killed.zip"}
 
 func TestFoldersOfAnEarlierBuildThatWasKilledUnderLoadOpenWhole(t *testing.T) {
 	for _, name := range killedFixtures {
