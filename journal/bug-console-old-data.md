@@ -1,0 +1,12 @@
+# The console showed old data as live
+
+**How it showed.** A panel with selected text froze in full colour. A frozen console said "Healthy" for as long as one kept clicking. When it could no longer
+ask the brokers, a dead one stayed green. With a stall age of 1 s, a late lane "is on time".
+
+**Cause.** Only a question that failed marked the page, and each click replaced the question and showed the old verdict again. The page had its own limit of 5 s.
+
+**Fix.** The page goes by the age of its last answer, and the console by the age of each of its own. What is not current is grey and has its time. The console says which lanes are late.
+
+**Tests.** The five in `internal/tool/console/current_test.go`, each of which fails on 4f05465.
+
+**Cost.** None. No attempt failed.

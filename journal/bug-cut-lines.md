@@ -1,0 +1,20 @@
+# `consume` passed on part of an event as a line
+
+**How it showed.** A command of `--exec` that outlived its worker, a busy pipe at SIGTERM and a file that ran out of room each got
+a last line that was cut. A worker also committed what it had written to a file and not synced. A value with a newline passed for two events.
+
+**Cause.** One large write can be done in part, and nothing took the part back.
+
+**Fix.** A command gets its batch in a nameless file, which on Linux is in memory. A pipe gets whole lines in writes of at most `PIPE_BUF`,
+which the kernel takes whole or not at all. For a longer line, the pipe is first emptied and grown, and the process does not exit inside the write.
+A file is cut back to its last newline after a short write, and is synced before a commit. A worker refuses a file that ends inside a line.
+A newline in a key or value is printed as `\n`.
+
+SIGKILL or a power loss can still cut a write to a file, or of a line that is longer than the largest pipe. No process can prevent
+that. The part has no newline, so `produce` refuses it from a pipe, and the event is not committed.
+
+**Tests.** `cut-line-exec.txtar`, `cut-line-file.txtar` and `cut-line-pipe.txtar` are the first cases. `cut-line-kill.txtar` and
+`newline-in-value.txtar` cover the rest. No test cuts the power after a commit to a file.
+
+**Cost.** A pipe takes one system call for each 4 KiB, and a file one sync for each batch. Neither was measured. After a signal, a worker inside a line
+of over 1 MiB waits for its reader, or for a second signal.

@@ -1,0 +1,11 @@
+# An interrupted `consume` exited with 0
+
+**How it showed.** A signal left `--count`, a group's `--until-end` or a failing `--exec` undone, and the exit code said that all was done.
+
+**Cause.** Any error was dropped once a signal had come, and a batch's failure was kept only if it was the first reason to stop.
+
+**Fix.** A signal is the usual end only of a stream with no other end. The first failure of a batch is kept apart, and decides the exit code.
+
+**Tests.** `interrupted-count.txtar`, `interrupted-until-end.txtar` and `interrupted-failing-exec.txtar`.
+
+**Cost.** None. No attempt failed.

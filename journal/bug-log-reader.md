@@ -1,0 +1,11 @@
+# A log's reader could hang or kill a server
+
+**How it showed.** A reader that stopped hung a broker while `/ready` said 200, and one that ended killed it with SIGPIPE.
+
+**Cause.** Loops wrote to standard error themselves.
+
+**Fix.** Every log of the command, and its last error, goes through a queue of 4,096 lines. When that is full, lines are dropped, and the log later says how many. Servers catch SIGPIPE.
+
+**Tests.** `log-reader-stuck.txtar`, `log-reader-gone.txtar` and `TestALogThatNobodyReadsDropsLinesAndSaysHowMany`.
+
+**Cost.** A kill loses the lines that are still queued. An exit waits up to 5 s for a stuck reader. No attempt failed.

@@ -1,0 +1,13 @@
+# `produce` appended UTF-16 as garbage
+
+**How it showed.** A UTF-16 file that began with "Ł", Cyrillic or a blank line was appended as it was. When two marked files were joined, the second mark became part of a key.
+
+**Cause.** UTF-16 was known only by a mark and then an ASCII letter, and only the first line was looked at.
+
+**Fix.** A line that starts with a UTF-16 mark, or with a UTF-8 mark after the first, is refused with the cause. So is a first line that has a NUL beside most letters.
+
+**Tests.** `TestMarkedInputIsReadRightOrRefused`. Three cases of `TestLinesAsPeopleSaveThem` demanded the old behaviour. They now demand the refusal, beside new cases for such bytes elsewhere in a line.
+
+**Cost.** A binary line that starts with such bytes needs `--format json`.
+
+**What lost.** Dropping a later mark would change a value in silence, so it was not built.
