@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
-	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -127,23 +126,12 @@ type ProducerInfo struct {
 
 // Producers lists one member's producers, oldest first.
 func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, error) {
-	id, err := blocking.MemberNamed(c.conn.Cluster(), member)
-	if err != nil {
-		return nil, err
-	}
+	listed, err := c.conn.Producers(ctx, member, 0)
 	var producers []ProducerInfo
-	for after, more := uint64(0), true; more; {
-		result, err := c.conn.Submit(ctx, &wire.Request{Op: &wire.Request_ListProducers{ListProducers: &wire.ListProducers{Member: uint32(id), After: after}}})
-		if err != nil {
-			return nil, err
-		}
-		for _, p := range result.GetProducers().GetProducers() {
-			after = p.Session
-			producers = append(producers, ProducerInfo{member, p.Session, p.Name, p.Cursor, p.Open, p.Holder, p.Batches, Duration{Duration: time.Duration(p.Idle)}})
-		}
-		more = result.GetProducers().GetMore()
+	for _, p := range listed {
+		producers = append(producers, ProducerInfo{member, p.Session, p.Name, p.Cursor, p.Open, p.Holder, p.Batches, Duration{Duration: time.Duration(p.Idle)}})
 	}
-	return producers, nil
+	return producers, err
 }
 
 // ClusterFile returns the profile's cluster file with proof of every change of keys and

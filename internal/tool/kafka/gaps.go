@@ -42,7 +42,9 @@ func (g gaps) judge(topic string, lane int32, b records.Numbering, err error) er
 	}
 	run := sequencing{b.ProducerID, b.ProducerEpoch, topic, lane}
 	owed, _ := g.owed.Get(run)
-	earlier := func(sequence int32) bool { return precedes(sequence, b.Sequence) }
+	earlier := func(sequence int32) bool {
+		return records.Numbering{ProducerEpoch: b.ProducerEpoch, Sequence: sequence}.Precedes(b)
+	}
 	if errors.Is(err, appender.ErrGap) && slices.ContainsFunc(owed, earlier) {
 		err = errBehindRetry
 	}
@@ -59,6 +61,3 @@ func (g gaps) judge(topic string, lane int32, b records.Numbering, err error) er
 	}
 	return err
 }
-
-// precedes compares sequences, which wrap at 2^31.
-func precedes(a, b int32) bool { return (b-a)<<1 > 0 }

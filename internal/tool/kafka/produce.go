@@ -53,6 +53,9 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 	deadline := began.Add(min(max(time.Duration(q.TimeoutMillis)*time.Millisecond, minProduceWait), c.Timeout))
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	// A client that hangs up sends its batches again, or has given them up.
+	ctx, stop := c.whileConnected(ctx)
+	defer stop()
 	r, batches := c.startAppends(ctx, q)
 	// It waits apart from the connection's earlier answers, so as to time the appends alone.
 	took := make(chan time.Duration, 1)
@@ -67,8 +70,11 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 	return func(context.Context) kmsg.Response {
 		c.spacing.end(<-took)
 		c.walk.end()
+		listening := !c.hungUp()
 		for _, b := range batches {
-			c.conclude(b)
+			if c.conclude(b); listening && b.err == nil {
+				b.receipt.Told()
+			}
 		}
 		return r
 	}, nil

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -53,22 +54,31 @@ type Appender struct {
 	clients  *pool.Pool
 	prefix   string
 	maxSlots int
-	plain    *slot // shared by all producers that are not idempotent
 	finder   *finder
 	closing  sync.WaitGroup
 
-	loading         *semaphore.Weighted // a lock that can be waited for with a context
-	mu              sync.Mutex
-	owners          map[owner]*slot // nil until loaded
-	slots, borrowed []*slot
-	memory          *memory
+	listing *semaphore.Weighted // a lock that can be waited for with a context, over the next two
+	// The member's producers were last listed as of this time, and up to this session.
+	listedAt time.Time
+	listedTo uint64
+
+	mu       sync.Mutex
+	owners   map[owner]*slot
+	slots    []*slot
+	borrowed map[string]*slot // by name
+	// plain serves the producers that are not idempotent, by topic, since a refusal ends a session.
+	plain   map[string]*slot
+	courses *simplelru.LRU[courseKey, *course]
+	memory  *memory
 }
 
 // New returns the appender of the gateway with that name. The caller must Run it.
 func New(clients *pool.Pool, gateway string) *Appender {
+	courses, _ := simplelru.NewLRU[courseKey, *course](maxCourses, nil) // it fails only for no size
 	return &Appender{
-		clients: clients, prefix: namePrefix + gateway + ".", maxSlots: maxSlots, plain: newSlot(""),
-		finder: newFinder(clients), loading: semaphore.NewWeighted(1), memory: newMemory(maxRetired),
+		clients: clients, prefix: namePrefix + gateway + ".", maxSlots: maxSlots,
+		finder: newFinder(clients), listing: semaphore.NewWeighted(1), memory: newMemory(maxRetired), courses: courses,
+		owners: map[owner]*slot{}, borrowed: map[string]*slot{}, plain: map[string]*slot{},
 	}
 }
 
@@ -106,11 +116,22 @@ type Start struct {
 // Prepare opens side by side the sessions that some batches will need, which Append would open
 // one after another. It leaves every failure, and every producer that may be forgotten, to Append.
 func (a *Appender) Prepare(ctx context.Context, starts []Start) {
-	if len(starts) < 2 || a.load(ctx) != nil {
+	if len(starts) < 2 || len(a.unnamed(starts)) == 0 || a.list(ctx) != nil {
 		return
 	}
+	var opening errgroup.Group
+	opening.SetLimit(openAtOnce)
+	for _, b := range a.unnamed(starts) {
+		opening.Go(func() error { return a.inSession(ctx, b, func(*session) error { return nil }) })
+	}
+	_ = opening.Wait()
+}
+
+// unnamed returns a batch for each owner that has no name, and cannot have been forgotten.
+func (a *Appender) unnamed(starts []Start) map[owner]records.Batch {
 	unnamed := map[owner]records.Batch{}
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, s := range starts {
 		// With no timestamp, it counts as older than any horizon.
 		b := records.Batch{Numbering: s.Numbering, Events: []tallylog.Event{{Topic: s.Topic, Lane: &s.Lane}}}
@@ -118,19 +139,17 @@ func (a *Appender) Prepare(ctx context.Context, starts []Start) {
 			unnamed[o] = b
 		}
 	}
-	a.mu.Unlock()
-	var opening errgroup.Group
-	opening.SetLimit(openAtOnce)
-	for _, b := range unnamed {
-		opening.Go(func() error { return a.inSession(ctx, b, func(*session) error { return nil }) })
-	}
-	_ = opening.Wait()
+	return unnamed
 }
 
-// AppendInParts is Append for any number of events that will not be retried. Other events
+// AppendInParts is Append for any number of one topic's events that will not be retried. Other events
 // may fall between the parts, so the receipt's offset is the last part's.
 func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (r Receipt, err error) {
-	s := a.plain
+	if len(events) == 0 {
+		return Receipt{}, nil
+	}
+	s := a.usePlain(events[0].Topic)
+	defer a.done(s)
 	if err := s.turn.Acquire(ctx, 1); err != nil {
 		return Receipt{}, err
 	}
@@ -149,23 +168,49 @@ func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (
 		if n == 0 {
 			return Receipt{}, errTooLarge
 		}
-		r, err = s.session.send(ctx, events[:n], nil)
+		r, err = s.session.send(ctx, events[:n], 0, nil)
 		events = events[n:]
 	}
 	return r, err
 }
 
 func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, err error) {
+	o, lane := ownerOf(b), *b.Events[0].Lane
+	a.mu.Lock()
+	c, named := a.reach(o, lane), a.owners[o] != nil
+	a.mu.Unlock()
+	if !named {
+		// Another of the member's gateways may have taken the first try.
+		err = a.list(ctx)
+	}
+	if err == nil && b.ProducerEpoch > 0 && b.Sequence == 0 {
+		err = a.outwaitEarlierEpochs(ctx, b)
+	}
+	if err != nil {
+		return r, err
+	}
 	err = a.inSession(ctx, b, func(s *session) (err error) {
-		r, err = s.appendOnce(ctx, b, a.finder)
+		if err = a.admit(&s.cursor, b); err == nil {
+			r, err = s.appendOnce(ctx, b, c, a.finder)
+		}
 		return err
 	})
 	return r, err
 }
 
+// admit refuses a batch whose lane may have had sequences that the cursor lacks.
+func (a *Appender) admit(c *cursor, b records.Batch) error {
+	if !c.partial || c.saw(*b.Events[0].Lane) {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.memory.admitAsFirst(b)
+}
+
 // inSession calls f with sole use of the session of a batch's owner, which it opens if need be.
 func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*session) error) error {
-	s, err := a.use(ctx, b)
+	s, err := a.use(b)
 	if err != nil {
 		return err
 	}
@@ -189,7 +234,7 @@ func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*sessi
 // open gives the slot a session for a batch's owner.
 func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
 	a.close(s.session)
-	p, err := a.clients.Next().OpenProducer(ctx, s.name)
+	p, err := a.openName(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -233,6 +278,5 @@ func (a *Appender) Run(ctx context.Context) {
 		}
 	}
 	a.closeIf(func(*slot) bool { return true })
-	a.close(a.plain.session)
 	a.closing.Wait()
 }

@@ -2,76 +2,71 @@ package appender
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
-func (a *Appender) loaded() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.owners != nil
-}
-
-// load learns, once, whose sequences the names hold. It takes in those of the member's
-// other gateways too, since one of them may be this one under an earlier name.
-func (a *Appender) load(ctx context.Context) error {
-	if a.loaded() {
-		return nil
-	}
-	if err := a.loading.Acquire(ctx, 1); err != nil {
+// list learns whose sequences the member's gateways hold under their names, as of now. A name gets a new owner
+// only with a new session, so it asks only for those since the last time. Callers that wait together share an answer.
+func (a *Appender) list(ctx context.Context) error {
+	needed := time.Now()
+	if err := a.listing.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer a.loading.Release(1)
-	if a.loaded() {
+	defer a.listing.Release(1)
+	if a.listedAt.After(needed) {
 		return nil
 	}
-	names, err := a.settle(ctx)
+	client, asked := a.clients.Next(), time.Now()
+	all, err := blocking.Of(client).Producers(ctx, client.Member(), a.listedTo)
 	if err != nil {
 		return err
 	}
+	names := a.others(all)
+	if err := a.settle(ctx, names); err != nil {
+		return err
+	}
+	if a.listedAt = asked; len(all) > 0 {
+		a.listedTo = all[len(all)-1].Session
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.owners = map[owner]*slot{}
-	latest := map[owner]cursor{}
-	for _, p := range names {
-		s := a.slotNamed(p.Name)
-		s.listed, s.lastUsed = p.Session, time.Now().Add(-idleAfter)
-		if p.Open {
-			s.lastUsed = time.Now().Add(-p.Idle.Duration)
-		}
-		c, ok := parseCursor(p.Cursor, p.Session)
-		a.memory.inherit(c.forgotten)
-		// An owner may have two names, if gateways ran side by side.
-		if other := latest[c.owner]; ok && c.after(&other) {
-			latest[c.owner] = c
-			a.claim(s, c.owner)
-		}
+	for s, p := range names {
+		a.learn(s, p)
 	}
 	return nil
 }
 
-// settle lists the names of the member's gateways, oldest first. It fences the open ones
-// that have stored no events, since a batch that is on its way could yet give one a new owner.
-func (a *Appender) settle(ctx context.Context) ([]tallylog.ProducerInfo, error) {
-	client := a.clients.Next()
-	names, err := client.Producers(ctx, client.Member())
-	if err != nil {
-		return nil, err
+// others picks out the gateways' names, but for those that this process has taken for its own owners.
+func (a *Appender) others(all []*wire.ProducerInfo) map[*slot]*wire.ProducerInfo {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	names := map[*slot]*wire.ProducerInfo{}
+	for _, p := range all {
+		if numberOf(p.Name) >= 0 {
+			if s := a.slotNamed(p.Name); s.borrowed || !s.taken {
+				names[s] = p
+			}
+		}
 	}
-	names = slices.DeleteFunc(names, func(p tallylog.ProducerInfo) bool { return numberOf(p.Name) < 0 })
+	return names
+}
+
+// settle fences others' open sessions that have stored no events, since a batch that is on its way could yet give a name a new owner.
+func (a *Appender) settle(ctx context.Context, names map[*slot]*wire.ProducerInfo) error {
 	var fencing errgroup.Group
 	fencing.SetLimit(openAtOnce)
-	for i := range names {
-		name := &names[i]
-		if c, _ := parseCursor(name.Cursor, name.Session); name.Open && (name.Batches == 0 || c.vacant()) {
+	for s, name := range names {
+		c, _ := parseCursor(name.Cursor, name.Session)
+		if name.Open && (name.Batches == 0 || c.vacant()) && name.Session != s.opened.Load() {
 			fencing.Go(func() error {
-				p, err := client.OpenProducer(ctx, name.Name)
+				p, err := a.openName(ctx, s)
 				if err == nil {
 					name.Cursor = p.Cursor()
 					a.close(&session{producer: p})
@@ -80,16 +75,41 @@ func (a *Appender) settle(ctx context.Context) ([]tallylog.ProducerInfo, error) 
 			})
 		}
 	}
-	return names, fencing.Wait()
+	return fencing.Wait()
+}
+
+// learn takes in a settled name. The appender must be locked.
+func (a *Appender) learn(s *slot, p *wire.ProducerInfo) {
+	s.listed.CompareAndSwap(0, p.Session)
+	s.listedOpen.Store(p.Open)
+	if s.lastUsed = time.Now().Add(-idleAfter); p.Open {
+		s.lastUsed = time.Now().Add(-time.Duration(p.Idle))
+	}
+	c, _ := parseCursor(p.Cursor, p.Session)
+	if a.memory.inherit(c.forgotten); c.vacant() {
+		return
+	}
+	for i := range stripeLanes {
+		if c.owner.epoch > 0 && c.saw(i) {
+			a.reach(c.owner, int(c.owner.stripe)*stripeLanes+i)
+		}
+	}
+	// An owner may have two names, if gateways ran side by side.
+	s.written = c.sessions[0]
+	if other := a.owners[c.owner]; other == nil || !other.taken && other.written < s.written {
+		a.claim(s, c.owner)
+	}
 }
 
 func (a *Appender) slotNamed(name string) *slot {
 	if n := numberOf(name); n < a.maxSlots && name == a.prefix+strconv.Itoa(n) {
 		return a.slot(n)
 	}
-	s := newSlot(name)
-	s.borrowed, a.borrowed = true, append(a.borrowed, s)
-	return s
+	if a.borrowed[name] == nil {
+		a.borrowed[name] = newSlot(name)
+		a.borrowed[name].borrowed = true
+	}
+	return a.borrowed[name]
 }
 
 // numberOf returns N for a name of the form kafka.GATEWAY.N, and otherwise a negative number.

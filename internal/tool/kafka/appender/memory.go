@@ -70,19 +70,23 @@ func (m *memory) recall(b records.Batch) (cursor, error) {
 	if c, ok := m.retired.Get(o); ok {
 		return c, nil
 	}
-	var err error
+	return cursor{owner: o, partial: m.mayLackCursorOf(o.producer)}, m.admitAsFirst(b)
+}
+
+// admitAsFirst refuses a batch for a lane of which no sequence is known, unless it surely is the first there.
+func (m *memory) admitAsFirst(b records.Batch) (err error) {
 	switch {
 	case m.mayHaveForgotten(b):
 		err = errForgotten
 	case b.Sequence != 0:
 		err = fmt.Errorf("sequence %d %w, since this gateway does not know its producer: %w", b.Sequence, ErrGap, kerr.UnknownProducerID)
 	default:
-		return cursor{owner: o}, nil
+		return nil
 	}
-	if !m.refused.Contains(o.producer) {
-		m.refused.Add(o.producer, o.epoch)
+	if !m.refused.Contains(b.ProducerID) {
+		m.refused.Add(b.ProducerID, b.ProducerEpoch)
 	}
-	return cursor{}, err
+	return err
 }
 
 // Told that it is unknown, the client would number the batch afresh and send it again.
@@ -90,9 +94,15 @@ var errForgotten = fmt.Errorf("so many producers have come since this one that t
 	"whether this batch is stored already; look in the topic, and start a new producer: %w", kerr.UnknownServerError)
 
 func (m *memory) mayHaveForgotten(b records.Batch) bool {
-	ours := m.firstID <= b.ProducerID && b.ProducerID < m.nextID
-	return m.dropped.covers(b) || !ours && m.earlier.covers(b)
+	return m.dropped.covers(b) || !m.gaveOut(b.ProducerID) && m.earlier.covers(b)
 }
+
+// mayLackCursorOf is mayHaveForgotten for a batch of any age.
+func (m *memory) mayLackCursorOf(producer int64) bool {
+	return uint64(producer) < m.dropped.producers || !m.gaveOut(producer) && uint64(producer) < m.earlier.producers
+}
+
+func (m *memory) gaveOut(producer int64) bool { return m.firstID <= producer && producer < m.nextID }
 
 // renumbered reports whether a batch may be stored under an earlier epoch. After a refusal,
 // clients give all their unanswered batches the sequences of a new one.

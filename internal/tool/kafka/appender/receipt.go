@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 )
 
 // Receipt is the outcome of one batch, to come.
@@ -14,6 +15,16 @@ type Receipt struct {
 	count   int               // of the batch's records
 	earlier *search           // for those of its first records that were sent before, if any
 	rest    *tallylog.Pending // for the others, if any
+
+	course    *course // nil unless the producer is idempotent
+	numbering records.Numbering
+}
+
+// Told notes that the client is being sent the batch's offset.
+func (r Receipt) Told() {
+	if r.course != nil {
+		r.course.answered(r.numbering)
+	}
 }
 
 // Push sends the batch on. Until then it waits a few milliseconds for the rest
@@ -46,7 +57,7 @@ func (r Receipt) Wait(ctx context.Context) (int64, error) {
 			return -1, err
 		case r.earlier == nil:
 			first = from
-		case from != first+uint64(r.earlier.count):
+		case r.earlier.count < r.count && from != first+uint64(r.earlier.count):
 			placed = false
 		}
 	}
@@ -59,7 +70,7 @@ func (r Receipt) Wait(ctx context.Context) (int64, error) {
 // isStored reports whether a search's outcome says that its records are in the log.
 func isStored(err error) bool { return err == nil || errors.Is(err, errNoOffsets) }
 
-// place returns the first offset of the records that were sent now.
+// place returns the first offset of the records that were sent now, if there are any.
 func (r Receipt) place(ctx context.Context) (uint64, error) {
 	var room [16]tallylog.Position
 	positions, err := r.rest.AppendTo(ctx, room[:0])
@@ -68,6 +79,9 @@ func (r Receipt) place(ctx context.Context) (uint64, error) {
 			r.session.failed.Store(true)
 		}
 		return 0, err
+	}
+	if len(positions) == 0 {
+		return 0, nil
 	}
 	return positions[0].Offset, nil
 }

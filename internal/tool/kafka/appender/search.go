@@ -93,6 +93,14 @@ func (s *search) over() bool {
 	}
 }
 
+// found returns how many records it is for.
+func (s *search) found() int {
+	if s == nil {
+		return 0
+	}
+	return s.count
+}
+
 // gaveUp reports whether the records cannot be found.
 func (s *search) gaveUp() bool { return s != nil && s.over() && s.unread }
 

@@ -77,10 +77,23 @@ func (s *session) resume(c cursor, old *session) {
 }
 
 // appendOnce sends those of a batch's records that were not sent before.
-func (s *session) appendOnce(ctx context.Context, b records.Batch, f *finder) (r Receipt, err error) {
+func (s *session) appendOnce(ctx context.Context, b records.Batch, c *course, f *finder) (Receipt, error) {
+	marks := marksOf(b.Events)
+	r, err := s.appendNew(ctx, b, marks, c, f)
+	if err == nil {
+		r.course, r.numbering = c, b.Numbering
+		c.await(&unanswered{Numbering: b.Numbering, marks: marks, receipt: r})
+	}
+	return r, err
+}
+
+func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest, c *course, f *finder) (r Receipt, err error) {
 	lane := *b.Events[0].Lane
 	stored, ok := s.cursor.stored(lane, b.Sequence)
-	if !ok {
+	switch {
+	case c.passed(b.ProducerEpoch) && (!ok || stored < len(b.Events)):
+		return r, errOldEpoch
+	case !ok:
 		return r, fmt.Errorf("sequence %d %w: %w", b.Sequence, ErrGap, kerr.OutOfOrderSequenceNumber)
 	}
 	if s.lanes[lane] == nil {
@@ -98,10 +111,18 @@ func (s *session) appendOnce(ctx context.Context, b records.Batch, f *finder) (r
 		}
 		earlier = f.start(s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h))
 	}
-	if stored < len(b.Events) {
+	if stored == 0 {
+		repeats := c.match(b.ProducerEpoch, marks)
+		if earlier, err = locate(ctx, repeats); err != nil {
+			return r, err
+		}
+		if r, err = s.send(ctx, b.Events, earlier.found(), h); err == nil {
+			c.strike(b.ProducerEpoch, repeats)
+		}
+	} else if stored < len(b.Events) {
 		// The rest may follow only if the start is what was stored.
 		if err = earlier.wait(ctx); isStored(err) {
-			r, err = s.send(ctx, b.Events[stored:], h)
+			r, err = s.send(ctx, b.Events[stored:], 0, h)
 		}
 	}
 	if r.earlier, r.count = earlier, len(b.Events); err == nil || earlier.gaveUp() {
@@ -132,7 +153,8 @@ func newestOf(events []tallylog.Event) int64 {
 }
 
 // send appends events that fit. If they have a history they are of its lane, and the cursor moves past them in the same step.
-func (s *session) send(ctx context.Context, events []tallylog.Event, h *history) (Receipt, error) {
+// It moves past the first few too that an earlier epoch has stored, which are left out.
+func (s *session) send(ctx context.Context, events []tallylog.Event, repeated int, h *history) (Receipt, error) {
 	next := s.cursor
 	if h != nil {
 		next.sign(s.producer.Session())
@@ -141,7 +163,7 @@ func (s *session) send(ctx context.Context, events []tallylog.Event, h *history)
 		s.encoded = next.appendTo(s.encoded[:0])
 	}
 	blocking.ProducerOf(s.producer).Cork() // until Receipt.Push
-	pending, err := s.producer.Send(ctx, s.encoded, events...)
+	pending, err := s.producer.Send(ctx, s.encoded, events[repeated:]...)
 	if err != nil {
 		// Unless the fault is this send's own, the session has ended.
 		if ctx.Err() == nil && !errors.Is(err, tallylog.ErrDenied) || s.lastFailed() {
@@ -150,7 +172,7 @@ func (s *session) send(ctx context.Context, events []tallylog.Event, h *history)
 		return Receipt{}, err
 	}
 	s.cursor, s.last, s.sent = next, pending, true
-	if h != nil {
+	if h != nil && repeated < len(events) {
 		h.last = &pending
 	}
 	return Receipt{session: s, rest: &pending}, nil

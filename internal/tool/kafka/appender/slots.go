@@ -3,8 +3,10 @@ package appender
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -19,11 +21,14 @@ type slot struct {
 	name string
 	// borrowed is set for another gateway's name, which serves only the owner that it has.
 	borrowed bool
-	// listed is the name's last session when the gateway started.
-	listed uint64
+	// These are the name's last session when it was listed, and the last that this process opened.
+	listed, opened atomic.Uint64
+	listedOpen     atomic.Bool
 
 	// These are under Appender.mu.
 	claims   []owner // the last to open the name, and any who are about to take it over
+	written  uint64  // the session that stored the listed cursor
+	taken    bool    // this process has given it to an owner
 	users    int
 	lastUsed time.Time
 
@@ -34,10 +39,7 @@ type slot struct {
 func newSlot(name string) *slot { return &slot{name: name, turn: semaphore.NewWeighted(1)} }
 
 // use returns the slot that a batch's owner has a claim to. The caller must call done.
-func (a *Appender) use(ctx context.Context, b records.Batch) (*slot, error) {
-	if err := a.load(ctx); err != nil {
-		return nil, err
-	}
+func (a *Appender) use(b records.Batch) (*slot, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.memory.renumbered(b) {
@@ -54,8 +56,20 @@ func (a *Appender) use(ctx context.Context, b records.Batch) (*slot, error) {
 		}
 		a.claim(s, o)
 	}
+	s.taken = true
 	s.users++
 	return s, nil
+}
+
+// usePlain is use for a topic's producers that are not idempotent.
+func (a *Appender) usePlain(topic string) *slot {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.plain[topic] == nil {
+		a.plain[topic] = newSlot("")
+	}
+	a.plain[topic].users++
+	return a.plain[topic]
 }
 
 func (a *Appender) done(s *slot) {
@@ -85,7 +99,7 @@ func (a *Appender) dropClaims(s *slot) {
 // vacate moves another owner's cursor from a name that has just been opened into memory. The new owner may never
 // write, and a cursor that was left behind would pass for the latest once its owner's next one is gone.
 func (a *Appender) vacate(ctx context.Context, s *slot, p *tallylog.Producer, o owner) error {
-	found, _ := parseCursor(p.Cursor(), s.listed)
+	found, _ := parseCursor(p.Cursor(), s.listed.Load())
 	if s.borrowed || found.vacant() || found.owner == o {
 		return nil
 	}
@@ -107,7 +121,7 @@ func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, 
 	defer a.mu.Unlock()
 	a.dropClaims(s)
 	o := ownerOf(b)
-	switch found, ok := parseCursor(stored, s.listed); {
+	switch found, ok := parseCursor(stored, s.listed.Load()); {
 	case ok && found.owner == o:
 		if c, _ = a.memory.retired.Peek(o); !c.after(&found) {
 			c = found
@@ -152,7 +166,7 @@ func (a *Appender) slot(number int) *slot {
 func (a *Appender) closeIf(due func(*slot) bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, s := range slices.Concat(a.slots, a.borrowed) {
+	for _, s := range slices.Concat(a.slots, slices.Collect(maps.Values(a.borrowed)), slices.Collect(maps.Values(a.plain))) {
 		if due(s) {
 			a.close(s.session)
 		}

@@ -46,6 +46,11 @@ type Numbering struct {
 	Sequence      int32
 }
 
+// Precedes reports whether n is earlier than another of its epoch. Sequences wrap at 2^31.
+func (n Numbering) Precedes(other Numbering) bool {
+	return n.ProducerEpoch == other.ProducerEpoch && (other.Sequence-n.Sequence)<<1 > 0
+}
+
 // NumberingOf reads a batch's numbering, and checks nothing else.
 func NumberingOf(raw []byte) Numbering {
 	var head kmsg.RecordBatch

@@ -1,0 +1,182 @@
+package appender
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
+)
+
+const (
+	// maxCourses is one for each lane of each name.
+	maxCourses = maxSlots * stripeLanes
+	// maxUnanswered is a client's window of batches, and what is left of the last epoch's.
+	maxUnanswered = 2 * remembered
+)
+
+var (
+	errOldEpoch = fmt.Errorf("the producer has gone on in a later epoch, behind whose records these would land: %w", kerr.InvalidProducerEpoch)
+	errUnsure   = fmt.Errorf("these records were sent under an earlier epoch, and the gateway cannot tell "+
+		"whether they were stored; look in the topic: %w", kerr.UnknownServerError)
+)
+
+type courseKey struct {
+	producer int64
+	topic    uint64
+	lane     int
+}
+
+// course is one Kafka producer's writing to one lane, through all its epochs. A client that
+// gives up on some records starts a new epoch, and sends the other unanswered ones again with new
+// sequences. Only their contents and timestamps then show that they are stored already.
+// It is safe for concurrent use.
+type course struct {
+	mu    sync.Mutex
+	epoch int16 // the latest that was seen
+	// unanswered is in the order of the records: the latest epoch's batches, and then what it has yet to repeat.
+	unanswered []*unanswered
+}
+
+// unanswered is a batch that was sent on, and of whose offsets the client has not been told.
+type unanswered struct {
+	records.Numbering
+	marks   []digest
+	from    int // the records before this one have been repeated or given up
+	receipt Receipt
+}
+
+// repeat is the records [from, to) of an earlier epoch's batch.
+type repeat struct {
+	batch    *unanswered
+	from, to int
+}
+
+// marksOf tells records apart by all that a client repeats of them.
+func marksOf(events []tallylog.Event) []digest {
+	marks := make([]digest, len(events))
+	for i := range events {
+		e := &events[i]
+		marks[i] = digestOfOne(e.Key, e.Value).then(digest(e.Timestamp.UnixMilli()))
+		for _, h := range e.Headers {
+			marks[i] = marks[i].then(digestOfOne([]byte(h.Name), h.Value))
+		}
+	}
+	return marks
+}
+
+func (c *course) reach(epoch int16) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.epoch = max(c.epoch, epoch)
+}
+
+func (c *course) passed(epoch int16) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return epoch < c.epoch
+}
+
+// match returns the unanswered records of earlier epochs with which a batch begins. It can lose
+// nothing to take one for its equal, since the client was never told that the first is stored.
+func (c *course) match(epoch int16, marks []digest) (repeats []repeat) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, u := range c.unanswered {
+		if u.ProducerEpoch >= epoch || len(marks) == 0 {
+			continue
+		}
+		from := u.from
+		if repeats == nil {
+			skipped := slices.Index(u.marks[from:], marks[0])
+			if skipped < 0 {
+				continue
+			}
+			from += skipped
+		}
+		to := from
+		for ; to < len(u.marks) && len(marks) > 0 && u.marks[to] == marks[0]; to++ {
+			marks = marks[1:]
+		}
+		if to > from {
+			repeats = append(repeats, repeat{u, from, to})
+		}
+		if to < len(u.marks) {
+			break
+		}
+	}
+	return repeats
+}
+
+// locate returns, as a search that has ended, those of the repeated records that are stored. It is nil for none.
+func locate(ctx context.Context, repeats []repeat) (*search, error) {
+	found := &search{done: make(chan struct{})}
+	close(found.done)
+	for _, r := range repeats {
+		first, err := r.batch.receipt.Wait(ctx)
+		if errors.Is(err, tallylog.ErrRefused) || errors.Is(err, errOtherRecords) {
+			break
+		} else if err != nil {
+			return nil, cmp.Or(ctx.Err(), errUnsure)
+		}
+		offset := uint64(first) + uint64(r.from)
+		if found.count == 0 {
+			found.offset = offset
+		}
+		if first < 0 || offset != found.offset+uint64(found.count) {
+			found.err = errNoOffsets
+		}
+		found.count += r.to - r.from
+	}
+	if found.count == 0 {
+		return nil, nil
+	}
+	return found, nil
+}
+
+// strike drops the earlier epochs' records that a batch has repeated or passed over.
+func (c *course) strike(epoch int16, repeats []repeat) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var last repeat
+	if len(repeats) > 0 {
+		last = repeats[len(repeats)-1]
+		last.batch.from = last.to
+	}
+	reached := false
+	c.unanswered = slices.DeleteFunc(c.unanswered, func(u *unanswered) bool {
+		reached = reached || u == last.batch
+		return u.ProducerEpoch < epoch && (!reached || u.from == len(u.marks))
+	})
+}
+
+// await notes a batch whose client is waiting for its offsets.
+func (c *course) await(u *unanswered) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unanswered = slices.DeleteFunc(c.unanswered, func(other *unanswered) bool { return other.Numbering == u.Numbering })
+	at := slices.IndexFunc(c.unanswered, func(other *unanswered) bool {
+		return other.ProducerEpoch < u.ProducerEpoch || u.Precedes(other.Numbering)
+	})
+	if at < 0 {
+		at = len(c.unanswered)
+	}
+	if c.unanswered = slices.Insert(c.unanswered, at, u); len(c.unanswered) > maxUnanswered {
+		c.unanswered = slices.Delete(c.unanswered, 0, 1)
+	}
+}
+
+// answered notes that the client knows a batch to be stored, and so all before it.
+func (c *course) answered(n records.Numbering) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.ProducerEpoch == c.epoch {
+		c.unanswered = slices.DeleteFunc(c.unanswered, func(u *unanswered) bool { return u.Numbering == n || u.Precedes(n) })
+	}
+}

@@ -1,0 +1,43 @@
+package kafka
+
+import (
+	"context"
+	"net"
+	"syscall"
+	"time"
+)
+
+// hangUpPoll is the time between looks at a client whose request is held up.
+const hangUpPoll = 50 * time.Millisecond
+
+// hungUp reports whether the client has closed the connection. Reading would show
+// that only after every request that it had sent before.
+func (c *conn) hungUp() bool {
+	socket := c.socket
+	if secure, ok := socket.(interface{ NetConn() net.Conn }); ok {
+		socket = secure.NetConn()
+	}
+	closed := false
+	if tcp, ok := socket.(syscall.Conn); ok {
+		raw, err := tcp.SyscallConn()
+		if err != nil || raw.Control(func(fd uintptr) { closed = peerClosed(int(fd)) }) != nil {
+			return true
+		}
+	}
+	return closed || c.link.Err() != nil
+}
+
+// whileConnected returns a context that also ends if the client hangs up.
+func (c *conn) whileConnected(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	var look func()
+	look = func() {
+		if ctx.Err() != nil || c.hungUp() {
+			cancel()
+		} else {
+			time.AfterFunc(hangUpPoll, look)
+		}
+	}
+	look()
+	return ctx, cancel
+}

@@ -1,0 +1,68 @@
+//go:build kafkaclients
+
+package kafka_test
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// Once its oldest records expire, librdkafka hangs up every second, and sends the others again in a new epoch.
+func TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tallytest.Config{Lanes: 8}, quietly)
+	payments, acknowledged, expired := make(chan payment), []string{}, 0
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		send := librdkafkaSender("enable.idempotence=true", "partitioner=murmur2_random", "message.timeout.ms=5000", "log_level=0")
+		send(r, payments, func(p payment, _ int32, _ int64, err error) {
+			if err == nil {
+				acknowledged = append(acknowledged, p.Value)
+			} else {
+				expired++
+			}
+		})
+	})
+	sent := 0
+	pay := func(count int) {
+		for end := sent + count; sent < end; sent++ {
+			payments <- payment{fmt.Sprint("acct-", sent%20), strconv.Itoa(sent)}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	payUntilStored := func() {
+		before := len(r.stored())
+		eventually(t, "more are stored", func() bool {
+			pay(100)
+			return len(r.stored()) > before
+		})
+	}
+	payUntilStored()
+	r.duringOutage(func() { pay(1000) })
+	pay(300)
+	payUntilStored()
+	close(payments)
+	sending.Wait()
+
+	copies, latest := map[string]int{}, map[int]int{}
+	for _, e := range r.stored() {
+		number := must(strconv.Atoi(string(e.Value)))(t)
+		if copies[string(e.Value)]++; copies[string(e.Value)] > 1 || number < latest[e.Lane] {
+			t.Fatalf("payment %d is stored behind payment %d, as copy %d", number, latest[e.Lane], copies[string(e.Value)])
+		}
+		latest[e.Lane] = number
+	}
+	for _, value := range acknowledged {
+		if copies[value] == 0 {
+			t.Fatalf("payment %s was acknowledged, and is not stored", value)
+		}
+	}
+	if t.Logf("%d were acknowledged, and %d expired", len(acknowledged), expired); expired == 0 {
+		t.Error("the outage outlasted no record's timeout")
+	}
+}

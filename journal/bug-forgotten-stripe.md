@@ -1,0 +1,13 @@
+# A forgotten Kafka producer was killed, or acknowledged with nothing stored
+
+**How it showed.** A producer had lost its name, and outlived the gateway. After it wrote to a new lane, its next batch in an old lane got `OUT_OF_ORDER_SEQUENCE_NUMBER`, at which librdkafka stops for good. For a quarter of all sequences the batch was taken for a retry instead, and acknowledged.
+
+**The cause.** The first batch in the new lane made a fresh cursor, whose zeros were believed of all 57 lanes of the stripe.
+
+**The fix.** A cursor says which lanes it has seen, and whether its owner may have had an earlier one. No batch is a retry in a lane that it never saw. If there may have been an earlier cursor, such a batch is judged as if there were no cursor: it gets `UNKNOWN_PRODUCER_ID`, or `UNKNOWN_SERVER_ERROR` if it may be a retry.
+
+**Negative offsets.** A stored retry gets them when the gateway may not read the lane, which `TestRetryWhoseOffsetCannotBeReadSucceedsWithNone` shows. That stays: the record is stored once, no answer can hold the true offset, and every error makes clients store others twice, as [the gateway's journal](kafka.md#the-offset-of-such-a-retry) has measured.
+
+**Tests.** `TestForgottenProducerIsNotBlamedForAGapOnceItHasUsedANewLane` and `TestForgottenProducersNewBatchIsNeverTakenForARetry`.
+
+**Cost.** Cursors are of version 3, whose sequences have 23 bits. Versions 1 and 2 are still read. An older gateway cannot read the new ones, so going back to one while producers are retrying can store a batch twice.
