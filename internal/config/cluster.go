@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,8 @@ import (
 // ClusterFormat is the version of the cluster file.
 const ClusterFormat = 1
 
+const nonceSize = 16
+
 // DomainFounding is for a CA's signature of a cluster's fingerprint. It has no
 // body, since every signature names the fingerprint.
 const DomainFounding identity.Domain = "tallylog/founding/1"
@@ -22,6 +25,8 @@ type ClusterFile struct {
 	Format int `toml:"format"`
 	// Rules are those that the cluster was founded with. A file that names none has the first.
 	Rules identity.Rules `toml:"rules,omitempty"`
+	// Nonce tells this founding from others with the same terms and cards. Files of earlier releases have none.
+	Nonce Base64 `toml:"nonce,omitempty"`
 	Terms
 	Members    []Card      `toml:"member"`
 	Signatures []Signature `toml:"signature,omitempty"`
@@ -42,7 +47,8 @@ type Signature struct {
 // NewClusterFile checks the terms and spells out their defaults, so that the
 // fingerprint does not hang on those of one release. Members keep their order.
 func NewClusterFile(terms Terms, members []Card) (*ClusterFile, *identity.Cluster, error) {
-	file := &ClusterFile{Format: ClusterFormat, Rules: identity.NewestRules, Terms: terms, Members: members}
+	file := &ClusterFile{Format: ClusterFormat, Rules: identity.NewestRules, Nonce: make([]byte, nonceSize), Terms: terms, Members: members}
+	_, _ = rand.Read(file.Nonce) // never fails
 	c, err := file.Draft()
 	if err != nil {
 		return nil, nil, err
@@ -61,7 +67,11 @@ func (f *ClusterFile) Draft() (*identity.Cluster, error) {
 		return nil, err
 	}
 	genesis.Rules = uint32(f.Rules)
-	return identity.NewCluster(genesis)
+	c, err := identity.NewCluster(genesis)
+	if err != nil {
+		return nil, err
+	}
+	return c.Founded(f.Nonce), nil
 }
 
 // Sealed returns the cluster if every member has signed its fingerprint.
@@ -103,6 +113,8 @@ type Known struct {
 	Earlier []*identity.Cluster
 
 	path string
+	// filed is set if Cluster is later than the file itself proves, and is the latest that it does.
+	filed *identity.Cluster
 }
 
 // LoadCluster reads a cluster file that every member has signed.

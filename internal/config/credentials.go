@@ -13,6 +13,8 @@ import (
 type Credentials struct {
 	// ClusterFile is the text of cluster.toml.
 	ClusterFile []byte
+	// Fingerprint is the cluster's. It is needed only if the member's CA does not name it.
+	Fingerprint string
 	// Member is the name of the member whose CA issued the certificate.
 	Member string
 	// Certificate is in PEM or DER.
@@ -43,7 +45,10 @@ func (c Credentials) Profile() (*Profile, error) {
 	}
 	profile := &Profile{Identity: Identity{Known: known, Credential: credential}}
 	profile.readingKeys.Store(&keys)
-	return profile, err
+	if err != nil {
+		return nil, err
+	}
+	return profile, profile.checkOwn(c.Fingerprint)
 }
 
 // Renew takes up later credentials for the same key.

@@ -31,6 +31,8 @@ type CredentialFile struct {
 // IdentityFile is the part that the files of brokers, relays and clients share.
 type IdentityFile struct {
 	Cluster string `toml:"cluster"`
+	// Fingerprint is the cluster's. It is needed only if the member's CA does not name it.
+	Fingerprint string `toml:"fingerprint,omitempty"`
 	CredentialFile
 }
 
@@ -55,7 +57,11 @@ func (f IdentityFile) load(path string, role identity.Roles) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	return f.identity(path, known, role)
+	id, err := f.identity(path, known, role)
+	if err != nil || role == identity.Broker { // whose data folder has a say
+		return id, err
+	}
+	return id, in(path, id.checkOwn(f.Fingerprint))
 }
 
 func (f CredentialFile) identity(path string, known Known, role identity.Roles) (Identity, error) {
@@ -139,7 +145,7 @@ func (id Identity) renew() (bool, error) {
 	if err != nil || bytes.Equal(certificate, id.Credential.Current().Certificate) {
 		return false, err
 	}
-	cluster := id.Cluster
+	cluster := cmp.Or(id.filed, id.Cluster)
 	peer, err := cluster.Authenticate(id.Credential.Member, certificate)
 	// A new CA counts only once the cluster file has it, so that the process could also start again.
 	if errors.Is(err, identity.ErrOtherCA) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/ecdh"
 	"fmt"
+	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -54,6 +56,7 @@ func LoadProfile(path string) (*Profile, error) {
 		}
 		profile.Approvers = append(profile.Approvers, other)
 	}
+	profile.Known = id.newest()
 	return profile, nil
 }
 
@@ -114,6 +117,12 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	if key, _ := id.Cluster.BrokerKey(id.Credential.Member); key != id.Credential.Peer.Key {
 		return nil, fmt.Errorf("%s: the key is not the broker key that the cluster file lists for %s: if its keys were replaced, use a file from tallylog cluster export", path, member.Name)
 	}
+	// A data folder that is in use names its cluster, and opens for no other.
+	if file.Fingerprint != "" || !InUse(Beside(path, file.Data)) {
+		if err := id.checkOwn(file.Fingerprint); err != nil {
+			return nil, in(path, err)
+		}
+	}
 	cache := cmp.Or(file.CacheBytes, defaultCache)
 	if int64(cache) < minCache {
 		return nil, fmt.Errorf("%s: cache_bytes must be at least %s", path, Size(minCache))
@@ -125,6 +134,12 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 		Identity: id, Data: Beside(path, file.Data), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
 		Listen: listen, Advertise: advertise, Metrics: metrics,
 	}, in(path, cmp.Or(required("data", file.Data), err))
+}
+
+// InUse reports whether a data folder has anything in it that the file system did not put there.
+func InUse(data string) bool {
+	entries, _ := os.ReadDir(data)
+	return slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" })
 }
 
 // RelayFile is a standalone relay's settings.

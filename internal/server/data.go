@@ -19,6 +19,9 @@ func CreateData(cfg *config.Broker) error {
 // MarkRestored records that a stopped broker's data may be old, so that it will not
 // vote until the others have ordered its rejoin.
 func MarkRestored(cfg *config.Broker) error {
+	if !config.InUse(cfg.Data) {
+		return fmt.Errorf("%s is missing or empty, so nothing was marked: restore or mount it first", cfg.Data)
+	}
 	return withData(cfg, func(dir *disk.Dir) error {
 		s, err := datadir.Open(dir, cfg.Cluster.ID, cfg.Credential.Member)
 		if err != nil {

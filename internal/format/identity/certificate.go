@@ -11,6 +11,7 @@ import (
 	"math/big"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -28,8 +29,8 @@ type Authority struct {
 }
 
 // NewAuthority makes a self-signed CA. It never expires, since the configuration
-// says which CA is a member's.
-func NewAuthority(name string, signer crypto.Signer) (Authority, error) {
+// says which CA is a member's. One that is made after the founding names the clusters that it is for.
+func NewAuthority(name string, signer crypto.Signer, clusters ...proof.Hash) (Authority, error) {
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: name},
@@ -37,6 +38,9 @@ func NewAuthority(name string, signer crypto.Signer) (Authority, error) {
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
 		KeyUsage:     x509.KeyUsageCertSign,
 		IsCA:         true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
+	for _, id := range clusters {
+		template.URIs = append(template.URIs, clusterURI(id))
 	}
 	der, err := x509.CreateCertificate(nil, template, template, signer.Public(), signer)
 	return Authority{der, signer}, err

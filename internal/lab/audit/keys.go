@@ -98,8 +98,12 @@ func (r *run) replaceKeys(ctx context.Context) error {
 		}
 		return errors.Join(err, r.handToStores(n.Member, "broker.key"), r.handToStores(n.Member, "broker.crt"))
 	}
+	known, err := config.LoadCluster(clusterDir(r.Dir).Cluster())
+	if err != nil {
+		return err
+	}
 	return inTurn(ctx, r.awaitWhole,
-		r.command("setup", "init", "--dir", fresh, "--name", devnet.MemberName(n.Member), "--address", n.address),
+		r.command("setup", "init", "--fingerprint", known.Cluster.ID.String(), "--dir", fresh, "--name", devnet.MemberName(n.Member), "--address", n.address),
 		r.command("cert", "issue", "client", "--dir", fresh, "--roles", "producer,worker,reader,admin"),
 		r.exportWith(n.Member, card, []string{"member", "replace", card}),
 		toEach(servers, (*node).kill), install, toEach(servers, (*node).start), r.awaitWhole,

@@ -3,7 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"regexp"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/internal/tool/member"
 )
 
@@ -33,6 +37,11 @@ any earlier or later renewal of it.`,
 			serials, err := a.serialsOf(args[0])
 			if err != nil {
 				return badInput(err)
+			}
+			if serialPattern.MatchString(args[0]) {
+				if err := sparesBroker(ctx, blocking.Of(c), args[0]); err != nil {
+					return err
+				}
 			}
 			if err := c.Admin().Revoke(ctx, serials...); err != nil {
 				return err
@@ -57,9 +66,36 @@ func (a *app) serialsOf(arg string) ([]string, error) {
 	}
 	peer, err := profile.Cluster.Authenticate(profile.Credential.Member, der)
 	if err == nil && peer.Roles.Has(identity.Broker) {
-		err = errors.New("brokers' votes count by the key in the configuration: end that with member replace")
+		err = identity.ErrBrokersKey
 	}
 	return []string{peer.Serial.String(), peer.Key.Serial().String()}, err
+}
+
+// sparesBroker asks the member's broker for its certificate, and refuses a serial number that would end it.
+func sparesBroker(ctx context.Context, conn *blocking.Conn, number string) error {
+	var serial identity.Serial
+	if _, err := hex.Decode(serial[:], []byte(number)); err != nil {
+		return err
+	}
+	broker, err := blocking.Await(ctx, conn, func(done func(identity.Peer, error)) func() {
+		conn.Network.Dial(conn.Loop, channel.Request, conn.Core.Target(conn.Core.Credential.Member), func(c transport.Conn) transport.Handler {
+			c.Close()
+			done(c.Peer(), nil)
+			return transport.Handler{}
+		}, func(err error) { done(identity.Peer{}, err) })
+		return func() {}
+	})
+	if err == nil {
+		if serial.Ends(broker) {
+			return badInput(identity.ErrBrokersKey)
+		}
+		return nil
+	}
+	// From the fourth rules no revocation ends a broker, so one that is down need not hold this up.
+	if _, err := conn.Describe(ctx); err != nil || conn.Cluster().Rules() >= identity.FourthRules {
+		return client.Unasked(err)
+	}
+	return badInput(fmt.Errorf("the member's broker does not answer, so this number could be its own: give the certificate's file instead: %w", err))
 }
 
 // revocationsTimeout is short, because the rest of a list needs no cluster.

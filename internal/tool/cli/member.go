@@ -72,7 +72,7 @@ safe-to-stop" says yes.`,
 func (a *app) memberReplace() *cobra.Command {
 	return a.proposing(&cobra.Command{
 		Use: "replace CARD", Short: "Propose a member's new card, with new keys",
-		Long: `Propose a member's new card, which it has made with setup init in a new folder.
+		Long: `Propose a member's new card, which it has made with setup init --fingerprint in a new folder.
 
 Approvers must compare the proposal with a card that they got from that member itself.
 Once it is applied, the old CA's certificates stop working. Give the member the output

@@ -60,13 +60,17 @@ func (a *app) memberRetireCA() *cobra.Command {
 		Long: `Propose to end the certificates of a member's former CA.
 
 First renew all that the member still uses: cert list marks those that are left. The command
-refuses while the member's broker says that its own certificate is one of them.`,
+refuses unless the member's broker says that its own certificate is not one of them.`,
 		Example: "  tallylog member retire-ca bank-6",
 		Args:    arguments(1), ValidArgsFunction: members.complete(a),
 	}, func(ctx context.Context, c *tallylog.Client, args []string) (tallylog.Change, error) {
 		status, err := c.Status(ctx)
 		for _, b := range status.Brokers {
-			if b.Member == args[0] && b.FormerCA {
+			switch {
+			case b.Member != args[0]:
+			case b.State == tallylog.Unreachable:
+				err = badInput(fmt.Errorf("the broker of %s does not answer, and could be shut out: start it with a renewed certificate first", b.Member))
+			case b.FormerCA:
 				err = badInput(fmt.Errorf("the broker of %s would be shut out: give it the exported cluster file, and renew its certificate", b.Member))
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/member"
 )
@@ -47,13 +48,20 @@ func (a *app) inFolder(cmd *cobra.Command, do func(*member.Folder, []string) err
 func (a *app) setupInit() *cobra.Command {
 	var dir, name, address, sshKey string
 	var stores []string
+	var fingerprint []byte
 	cmd := &cobra.Command{
 		Use:     "init --dir FOLDER --name NAME --address HOST:PORT",
 		Short:   "Make a member's keys, and the public card to send to the others",
 		Example: "  tallylog setup init --dir bank-a --name bank-a --address a.example:7400",
 		Args:    arguments(0),
 		RunE: a.local(func([]string) error {
-			f, err := member.Create(dir, name, address, sshKey, stores...)
+			var founded []proof.Hash
+			if len(fingerprint) == proof.Size {
+				founded = append(founded, proof.Hash(fingerprint))
+			} else if fingerprint != nil {
+				return fmt.Errorf("a fingerprint has %d hexadecimal digits", 2*proof.Size)
+			}
+			f, err := member.Create(dir, config.Card{Name: name, Address: address, Stores: stores}, sshKey, founded...)
 			if err != nil {
 				return err
 			}
@@ -64,6 +72,7 @@ func (a *app) setupInit() *cobra.Command {
 	requiredFlag(cmd, &name, "name", "the member's `NAME`")
 	requiredFlag(cmd, &address, "address", "the `HOST:PORT` at which others reach its broker")
 	sshKeyFlag(cmd, &sshKey, "the CA's")
+	cmd.Flags().BytesHexVar(&fingerprint, "fingerprint", nil, "the cluster's fingerprint in `HEX`, if these keys are to replace a member's")
 	cmd.Flags().StringSliceVar(&stores, "stores", nil, "the `HOST:PORT,...` of its stores, if it starts with any")
 	return cmd
 }
@@ -72,7 +81,7 @@ func (a *app) setupAssemble() *cobra.Command {
 	var out string
 	cmd := &cobra.Command{
 		Use:     "assemble TERMS CARD... --out DRAFT",
-		Short:   "Join the agreed terms and all cards into a draft, the same for anyone",
+		Short:   "Join the agreed terms and all cards into a draft, with a fingerprint of its own",
 		Example: "  tallylog setup assemble terms.toml cards/*.toml --out draft.toml",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: a.local(func(args []string) error {

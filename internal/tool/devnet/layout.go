@@ -146,7 +146,7 @@ func (d Dir) layMember(m int, broker Server, spec Spec) (*member.Folder, error) 
 	for _, store := range stores {
 		addresses = append(addresses, store.Address)
 	}
-	f, err := member.Create(d.Member(m), MemberName(m), broker.Address, "", addresses...)
+	f, err := member.Create(d.Member(m), config.Card{Name: MemberName(m), Address: broker.Address, Stores: addresses}, "")
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +172,9 @@ func (d Dir) layCluster(spec Spec, folders []*member.Folder) error {
 	}
 	file, cluster, err := config.NewClusterFile(spec.Terms, cards)
 	if err == nil && spec.Rules != 0 {
-		file.Rules = spec.Rules
+		if file.Rules = spec.Rules; spec.Rules < identity.FourthRules {
+			file.Nonce = nil // which those rules' programs cannot read
+		}
 		cluster, err = file.Draft()
 	}
 	if err != nil {

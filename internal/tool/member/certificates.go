@@ -23,10 +23,12 @@ const (
 )
 
 // Identity names the files of a certificate's holder, as seen from the folder.
-func (f *Folder) Identity(name string) config.IdentityFile { return holderFiles(f.Card.Name, name) }
+func (f *Folder) Identity(name string) config.IdentityFile {
+	return holderFiles(f.Card.Name, name, f.fingerprint)
+}
 
-func holderFiles(member, name string) config.IdentityFile {
-	return config.IdentityFile{Cluster: ClusterFile, CredentialFile: config.CredentialFile{
+func holderFiles(member, name, fingerprint string) config.IdentityFile {
+	return config.IdentityFile{Cluster: ClusterFile, Fingerprint: fingerprint, CredentialFile: config.CredentialFile{
 		Member: member, Certificate: name + ".crt", Key: name + ".key",
 	}}
 }
@@ -70,12 +72,16 @@ func (f *Folder) checkFree(name string) error {
 	return nil
 }
 
-// Renew replaces a certificate of this CA, or of the former one, by one for the same key, name, roles and limits.
+// Renew replaces a certificate of this CA, or of the former one until its key is destroyed, by one for the same key, name, roles and limits.
 // It needs no secret of the holder's.
 func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, error) {
 	peer, err := f.read(path)
 	if err := cmp.Or(err, checkValidity(validity)); err != nil {
 		return identity.Peer{}, err
+	}
+	// The folder's cluster file may be older than the retirement.
+	if f.FromFormerCA(peer) && !f.changingCA() {
+		return identity.Peer{}, fmt.Errorf("%s is from a retired CA: issue a new certificate", path)
 	}
 	return f.certify(path, peer, validity)
 }

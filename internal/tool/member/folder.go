@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 )
 
 // Names of the files in a member's folder.
@@ -36,12 +37,15 @@ type Folder struct {
 	Card config.Card
 
 	authority identity.Authority
+	// fingerprint is the broker's setting, which the member's other holders then need too.
+	fingerprint string
 }
 
 // Create makes a member's CA, its broker's key, certificate and settings, its reading key, and its card.
-// For sshKey, which is the CA's, see config.CreateKey.
-func Create(dir, name, address, sshKey string, stores ...string) (*Folder, error) {
-	f := &Folder{Dir: dir, Card: config.Card{Name: name, Address: address, Stores: stores}}
+// For sshKey, which is the CA's, see config.CreateKey. Of the card it takes the name, address and stores.
+// A member of a cluster that is already founded gives its fingerprint.
+func Create(dir string, card config.Card, sshKey string, founded ...proof.Hash) (*Folder, error) {
+	f, name, address := &Folder{Dir: dir, Card: card}, card.Name, card.Address
 	if err := cmp.Or(identity.CheckName("member", name), identity.CheckAddress(address), identity.CheckStores(f.Card.Wire())); err != nil {
 		return nil, err
 	}
@@ -52,7 +56,7 @@ func Create(dir, name, address, sshKey string, stores ...string) (*Folder, error
 	if err != nil {
 		return nil, err
 	}
-	if f.authority, err = identity.NewAuthority(name, key); err != nil {
+	if f.authority, err = identity.NewAuthority(name, key, founded...); err != nil {
 		return nil, errors.Join(err, os.Remove(f.Path(caKeyFile)))
 	}
 	broker, err := f.Issue(identity.Peer{Name: brokerName, Roles: identity.Broker | identity.Relay}, DefaultValidity,
@@ -72,6 +76,10 @@ func Open(dir string) (*Folder, error) {
 	f := &Folder{Dir: dir}
 	if err := config.Read(f.Path(CardFile), &f.Card); err != nil {
 		return nil, fmt.Errorf("%s is not a member's folder: %w", dir, err)
+	}
+	var broker config.BrokerFile
+	if config.Read(f.Path(BrokerFile), &broker) == nil { // the CA's machine need not have it
+		f.fingerprint = broker.Fingerprint
 	}
 	return f, f.loadAuthority()
 }

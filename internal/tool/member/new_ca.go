@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -20,36 +22,58 @@ const (
 
 // NewCA puts a new CA on the card. The old one goes on signing until the folder's cluster
 // file has the new one in force. For sshKey, see config.CreateKey.
+// It leaves the folder as it was if it fails, and goes on where it stopped if it was killed.
 func (f *Folder) NewCA(sshKey string) error {
-	if f.changingCA() {
+	resumes := f.has(nextKeyFile)
+	if f.changingCA() && !resumes {
 		return fmt.Errorf("a change of CA has begun: finish it with member change-ca and member retire-ca, and then destroy %s", f.Path(formerKeyFile))
 	}
-	if _, _, err := f.cluster(); err != nil {
-		return err
-	}
-	key, err := config.CreateKey(f.Path(nextKeyFile), sshKey)
+	known, self, err := f.cluster()
 	if err != nil {
 		return err
 	}
-	next, err := identity.NewAuthority(f.Card.Name, key)
-	if err == nil && bytes.Equal(next.Certificate, f.Card.CA) {
-		err = errors.New("that is the key of the present CA")
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(f.Path(nextKeyFile)))
-	}
-	if err := os.Rename(f.Path(caKeyFile), f.Path(formerKeyFile)); err != nil {
+	present, err := identity.KeyOf(f.authority.Signer)
+	if err := cmp.Or(err, known.CheckOwn(self, present, f.fingerprint)); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Path(nextKeyFile), f.Path(caKeyFile)); err != nil {
+	if !resumes {
+		if _, err := config.CreateKey(f.Path(nextKeyFile), sshKey); err != nil {
+			return err
+		}
+	}
+	if err := f.putOnCard(present, known.Cluster.ID); err != nil {
+		if !resumes {
+			_, _ = os.Remove(f.Path(formerKeyFile)), os.Remove(f.Path(nextKeyFile)) // if these stay, the next run resumes
+		}
+		return err
+	}
+	return os.Rename(f.Path(nextKeyFile), f.Path(caKeyFile))
+}
+
+// putOnCard does all of a change of CA that needs room on the disk, and leaves the present key where it is.
+func (f *Folder) putOnCard(present identity.PublicKey, cluster proof.Hash) error {
+	signer, err := config.ReadKey(f.Path(nextKeyFile))
+	if err != nil {
+		return err
+	}
+	if key, err := identity.KeyOf(signer); err != nil || key == present {
+		return cmp.Or(err, errors.New("that is the key of the present CA"))
+	}
+	next, err := identity.NewAuthority(f.Card.Name, signer, cluster)
+	if err != nil {
+		return err
+	}
+	if err := os.Link(f.Path(caKeyFile), f.Path(formerKeyFile)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	f.Card.CA = next.Certificate
 	return config.Replace(f.Path(CardFile), config.Encode(f.Card), config.Public)
 }
 
-func (f *Folder) changingCA() bool {
-	_, err := os.Lstat(f.Path(formerKeyFile))
+func (f *Folder) changingCA() bool { return f.has(formerKeyFile) }
+
+func (f *Folder) has(name string) bool {
+	_, err := os.Lstat(f.Path(name))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -57,11 +81,11 @@ func (f *Folder) changingCA() bool {
 func (f *Folder) loadAuthority() (err error) {
 	certificate, keyFile := []byte(f.Card.CA), caKeyFile
 	if f.changingCA() {
-		c, self, err := f.cluster()
+		known, self, err := f.cluster()
 		if err != nil {
 			return err
 		}
-		if inForce := c.Member(self).Ca; !bytes.Equal(inForce, certificate) {
+		if inForce := known.Cluster.Member(self).Ca; !bytes.Equal(inForce, certificate) {
 			certificate, keyFile = inForce, formerKeyFile
 		}
 	}
@@ -71,24 +95,24 @@ func (f *Folder) loadAuthority() (err error) {
 }
 
 // cluster reads the folder's cluster file, and finds the member in it.
-func (f *Folder) cluster() (*identity.Cluster, wire.MemberID, error) {
+func (f *Folder) cluster() (config.Known, wire.MemberID, error) {
 	known, err := config.LoadCluster(f.Path(ClusterFile))
 	if err != nil {
-		return nil, 0, err
+		return known, 0, err
 	}
 	self, ok := known.Cluster.MemberNamed(f.Card.Name)
 	if !ok {
-		return nil, 0, fmt.Errorf("%s has no member %s", f.Path(ClusterFile), f.Card.Name)
+		return known, 0, fmt.Errorf("%s has no member %s", f.Path(ClusterFile), f.Card.Name)
 	}
-	return known.Cluster, self, nil
+	return known, self, nil
 }
 
 // issued reads a certificate of the member's CA or, during an overlap, of its former one.
 func (f *Folder) issued(der []byte) (identity.Peer, error) {
 	peer, err := f.authority.Issued(der)
 	if errors.Is(err, identity.ErrOtherCA) {
-		if c, self, unread := f.cluster(); unread == nil && len(c.Member(self).FormerCa) > 0 {
-			return c.Authenticate(self, der)
+		if known, self, unread := f.cluster(); unread == nil && len(known.Cluster.Member(self).FormerCa) > 0 {
+			return known.Cluster.Authenticate(self, der)
 		}
 	}
 	return peer, err

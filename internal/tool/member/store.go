@@ -34,7 +34,7 @@ func ExportStore(brokerFile, address, dir string) (string, error) {
 	if err := cmp.Or(config.Read(brokerFile, &from), broker.CheckStoreAddress(address)); err != nil {
 		return "", err
 	}
-	to := holderFiles(from.Member, brokerName)
+	to := holderFiles(from.Member, brokerName, from.Fingerprint)
 	if err := createStore(dir, config.StoreFile{BrokerFile: config.BrokerFile{IdentityFile: to}, Advertise: address}); err != nil {
 		return "", err
 	}

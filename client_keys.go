@@ -1,0 +1,43 @@
+package tallylog
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
+)
+
+// rememberEvery is how often a client looks for new keys, and how long Close waits for their proofs.
+const rememberEvery = time.Second
+
+// rememberKeys keeps each change of keys that the client learns of beside its cluster file. It looks
+// once more when ctx ends, since most commands are over at once.
+func (c *Client) rememberKeys(ctx context.Context) {
+	kept := c.conn.Profile.Cluster
+	for tick, ended := time.Tick(rememberEvery), false; !ended; {
+		asking, patience := ctx, blocking.TimeLeft(ctx)
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			asking, patience, ended = context.WithoutCancel(ctx), rememberEvery, true
+		}
+		if len(replacedSince(kept, c.conn.Cluster())) == 0 {
+			continue
+		}
+		changes, err := c.changesOfKeys(asking, patience)
+		if err != nil {
+			continue
+		}
+		kept = changes.Cluster
+		if err := c.conn.Profile.Remember(changes.Proofs); err != nil {
+			c.log.Warn("members have replaced keys that the cluster file names: give this client a file from tallylog cluster export", "error", err)
+		}
+	}
+}
+
+func (c *Client) changesOfKeys(ctx context.Context, patience time.Duration) (client.Changes, error) {
+	return blocking.Await(ctx, c.conn, func(done func(client.Changes, error)) func() {
+		return c.conn.Core.Export(c.conn.Profile.Cluster, patience, done)
+	})
+}
