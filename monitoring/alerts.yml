@@ -31,11 +31,11 @@ groups:
           summary: "The clock of {{ $labels.instance }}, or block time, is {{ $value | humanizeDuration }} off"
           runbook: docs/monitoring.md#tallylogclockwrong
       - alert: TallylogNoSpareFaults
-        expr: tallylog_voters <= tallylog_quorum
+        expr: tallylog_voters_with_room <= tallylog_quorum
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} hears only {{ $value }} brokers vote"
+          summary: "{{ $labels.instance }} hears only {{ $value }} brokers that vote and have room"
           runbook: docs/monitoring.md#tallylognosparefaults
       - alert: TallylogPeerDown
         expr: tallylog_peer_voting == 0

@@ -938,6 +938,7 @@ type BrokerLink struct {
 	Voting        bool                   `protobuf:"varint,2,opt,name=voting,proto3" json:"voting,omitempty"`
 	RoundTrip     int64                  `protobuf:"varint,3,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	Late          bool                   `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"` // its votes or reports do not come in time
+	Full          bool                   `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"` // by its last report, it takes no new bundles
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +997,13 @@ func (x *BrokerLink) GetRoundTrip() int64 {
 func (x *BrokerLink) GetLate() bool {
 	if x != nil {
 		return x.Late
+	}
+	return false
+}
+
+func (x *BrokerLink) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -1102,14 +1110,15 @@ const file_front_proto_rawDesc = "" +
 	"\tLateGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05lanes\x18\x02 \x01(\rR\x05lanes\x12\x14\n" +
-	"\x05owned\x18\x03 \x01(\rR\x05owned\"o\n" +
+	"\x05owned\x18\x03 \x01(\rR\x05owned\"\x83\x01\n" +
 	"\n" +
 	"BrokerLink\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
 	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x03 \x01(\x03R\troundTrip\x12\x12\n" +
-	"\x04late\x18\x04 \x01(\bR\x04lateB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
+	"\x04late\x18\x04 \x01(\bR\x04late\x12\x12\n" +
+	"\x04full\x18\x05 \x01(\bR\x04fullB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
 var (
 	file_front_proto_rawDescOnce sync.Once

@@ -120,6 +120,7 @@ func (s scrape) space(b *wire.BrokerStatus) {
 
 func (s scrape) peers(b *wire.BrokerStatus, members []*wire.Member) {
 	voters := measure.Flag(b.State == wire.BrokerStatus_VOTING)
+	withRoom := measure.Flag(b.State == wire.BrokerStatus_VOTING && !b.DiskLow)
 	for id, member := range members {
 		if id == int(b.Broker) {
 			continue
@@ -133,8 +134,10 @@ func (s scrape) peers(b *wire.BrokerStatus, members []*wire.Member) {
 			peer.add("peer_round_trip_seconds", seconds(b.Links[i].RoundTrip), "The latest round trip to the peer.")
 		}
 		voters += measure.Flag(voting)
+		withRoom += measure.Flag(voting && !b.Links[i].Full)
 	}
 	s.add("voters", voters, "Brokers that vote, as far as this one hears.")
+	s.add("voters_with_room", withRoom, "Those of them that have room for new events.")
 }
 
 func (s scrape) state(f *state.Figures) {

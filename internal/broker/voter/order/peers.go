@@ -43,6 +43,7 @@ type peer struct {
 	height     uint64 // the one that it is deciding
 	checkpoint uint64
 	voting     bool
+	full       bool        // by its last report
 	wasIdle    bool        // it has said in this run that it does not vote
 	answered   bool        // it has said hello in this run
 	newest     *agree.Vote // its own, perhaps unchecked

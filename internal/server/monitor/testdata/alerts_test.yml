@@ -17,8 +17,8 @@ tests:
       - {series: 'tallylog_ready{instance="sick"}', values: 1x40}
       - {series: 'tallylog_ready{instance="starting"}', values: 0x40}
       - {series: 'tallylog_ready{instance="well"}', values: 1x40}
-      - {series: 'tallylog_voters{instance="sick"}', values: 5x40}
-      - {series: 'tallylog_voters{instance="well"}', values: 6x40}
+      - {series: 'tallylog_voters_with_room{instance="sick"}', values: 5x40}
+      - {series: 'tallylog_voters_with_room{instance="well"}', values: 6x40}
       - {series: 'tallylog_quorum{instance="sick"}', values: 5x40}
       - {series: 'tallylog_quorum{instance="well"}', values: 5x40}
       - {series: 'tallylog_stores_connected{instance="sick"}', values: 0x40}
