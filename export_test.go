@@ -32,3 +32,12 @@ func (c *Client) Open(ctx context.Context, e lane.Fields, origin lane.Origin) ([
 func (c *Client) HearOldAnswer() {
 	c.conn.Core.Trust.Confirm(&wire.ClusterInfo{Cluster: &wire.Cluster{Version: 1}})
 }
+
+// RejectionRecords counts the records that brokers keep for a group's rejected events.
+func (c *Client) RejectionRecords(ctx context.Context, group string) (count int, err error) {
+	err = c.scanRecords(ctx, HistoryFilter{Group: group}, wire.GroupRecord_REJECTION, func(*wire.GroupRecord) bool {
+		count++
+		return true
+	})
+	return count, err
+}

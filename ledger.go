@@ -80,7 +80,19 @@ func (c *Client) Ledger(ctx context.Context, filter HistoryFilter) iter.Seq2[Led
 
 // Rejected yields the events that a group's handlers rejected, as Ledger does commits.
 func (c *Client) Rejected(ctx context.Context, filter HistoryFilter) iter.Seq2[RejectedEvent, error] {
-	return history(ctx, c, filter, wire.GroupRecord_REJECTION, newRejectedEvent)
+	return func(yield func(RejectedEvent, error) bool) {
+		err := c.scanRecords(ctx, filter, wire.GroupRecord_REJECTION, func(r *wire.GroupRecord) bool {
+			for offset := range r.Rejection().Offsets() { // events with one reason share a record
+				if (filter.Offset == nil || offset == *filter.Offset) && !yield(newRejectedEvent(c.conn.Cluster(), r, offset), nil) {
+					return false
+				}
+			}
+			return true
+		})
+		if err != nil {
+			yield(RejectedEvent{}, err)
+		}
+	}
 }
 
 // Moves yields a group's changes of owner, as Ledger does commits. A filter's Worker
@@ -101,8 +113,8 @@ func newLedgerEntry(cluster *identity.Cluster, r *wire.GroupRecord) LedgerEntry 
 	return LedgerEntry{newHistoryEntry(cluster, r), r.From, r.To, r.Request, r.Signature}
 }
 
-func newRejectedEvent(cluster *identity.Cluster, r *wire.GroupRecord) RejectedEvent {
-	return RejectedEvent{newHistoryEntry(cluster, r), r.From, r.Reason}
+func newRejectedEvent(cluster *identity.Cluster, r *wire.GroupRecord, offset uint64) RejectedEvent {
+	return RejectedEvent{newHistoryEntry(cluster, r), offset, r.Reason}
 }
 
 func newLaneMove(cluster *identity.Cluster, r *wire.GroupRecord) LaneMove {

@@ -177,16 +177,11 @@ func TestAFloodOfUnreadableEventsIsCommittedWithFewRejections(t *testing.T) {
 	c := r.cluster.Client(0)
 	runWorker(t, c, tallylog.WorkerConfig{}, func(context.Context, tallylog.Batch) error { return nil })
 	r.awaitCommitted(c, flood)
-	rejected, err := collect(c.Rejected(t.Context(), tallylog.HistoryFilter{Group: tallytest.Group}))
+	records, err := c.RejectionRecords(t.Context(), tallytest.Group)
 	must(t, err)
-	counted := 0
-	for _, e := range rejected {
-		more := 0
-		_, _ = fmt.Sscanf(e.Reason, "with %d more", &more)
-		counted += 1 + more
-	}
-	if counted != flood || len(rejected) > flood/10 {
-		t.Errorf("%d rejections count %d events", len(rejected), counted)
+	listed := r.rejections(c)
+	if len(listed) != flood || len(slices.Compact(listed)) != flood || records > flood/10 {
+		t.Errorf("%d records list %d events", records, len(listed))
 	}
 }
 

@@ -264,7 +264,7 @@ func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {
 			}
 			p.Commits = append(p.Commits, commit)
 		case wire.GroupRecord_REJECTION:
-			p.Rejections = append(p.Rejections, RejectedEvent{newHistoryEntry(cluster, r), e.Offset, r.Reason})
+			p.Rejections = append(p.Rejections, newRejectedEvent(cluster, r, e.Offset))
 		}
 	}
 	return p

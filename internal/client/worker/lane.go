@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
@@ -24,7 +25,7 @@ type Lane struct {
 	lost    bool
 
 	taken, done, committed uint64
-	rejections             []*wire.Rejection // at or above committed
+	rejections             []Rejection // at or above committed
 	trouble, troubleKnown  string
 	uncommitted            measure.Cohort // the events from committed up to done
 
@@ -88,7 +89,7 @@ func (l *Lane) Hurry() {
 // Reject finishes the event at Next, and has it listed as rejected.
 func (l *Lane) Reject(reason string) {
 	if l.done < l.taken && !l.released {
-		l.rejections = append(l.rejections, &wire.Rejection{Offset: l.done, Reason: clip(reason)})
+		l.rejections = append(l.rejections, Rejection{l.done, clip(reason)})
 		l.Finish(l.done + 1)
 	}
 }
@@ -108,23 +109,38 @@ func (l *Lane) advanced() bool { return l.done != l.committed }
 
 // entry is the lane's part of a commit, with as many rejections as one may carry.
 func (l *Lane) entry() *wire.LaneCommit {
-	c := &wire.LaneCommit{
-		Lane: l.Number, Epoch: l.Epoch, Offset: l.done, Release: l.released,
-		Rejections: slices.Clone(l.rejections[:min(len(l.rejections), group.MaxRejections)]),
-	}
+	c := &wire.LaneCommit{Lane: l.Number, Epoch: l.Epoch, Offset: l.done, Release: l.released}
 	if !l.released { // the group forgets it when the lane moves
 		c.Trouble = l.trouble
 	}
-	if len(l.rejections) > group.MaxRejections {
-		cut(c, l.rejections[group.MaxRejections].Offset)
+	sharing := l.mayShareRejections()
+	for _, r := range l.rejections {
+		n := len(c.Rejections)
+		if sharing && n > 0 && c.Rejections[n-1].Reason == r.Reason && c.Rejections[n-1].Add(r.Offset) {
+			continue
+		}
+		if n == group.MaxRejections {
+			cut(c, r.Offset)
+			break
+		}
+		c.Rejections = append(c.Rejections, &wire.Rejection{Offset: r.Offset, Reason: r.Reason})
 	}
 	return c
+}
+
+// mayShareRejections reports whether events with one reason can share an entry. A writer can
+// make unreadable ones far faster than routine commits can list them one by one.
+func (l *Lane) mayShareRejections() bool {
+	return l.session.holder.Client.Trust.Cluster().Rules() >= identity.FourthRules
 }
 
 // cut leaves all from an offset on, and any release, to a later commit.
 func cut(c *wire.LaneCommit, offset uint64) {
 	c.Offset, c.Release = offset, false
-	c.Rejections = slices.DeleteFunc(c.Rejections, func(r *wire.Rejection) bool { return r.Offset >= offset })
+	for i, r := range c.Rejections {
+		c.Rejections[i] = r.Within(0, offset)
+	}
+	c.Rejections = slices.DeleteFunc(c.Rejections, func(r *wire.Rejection) bool { return r == nil })
 }
 
 func (l *Lane) accepted(c *wire.LaneCommit) {
@@ -133,7 +149,10 @@ func (l *Lane) accepted(c *wire.LaneCommit) {
 	}
 	l.session.holder.Client.Loop.Measures().Observe(measure.Commit, l.uncommitted.TakeAllBut(l.done-c.Offset), l.session.pulse.now())
 	l.committed, l.troubleKnown = c.Offset, c.Trouble
-	l.rejections = slices.DeleteFunc(l.rejections, func(r *wire.Rejection) bool { return r.Offset < c.Offset })
+	l.rejections = slices.DeleteFunc(l.rejections, func(r Rejection) bool { return r.Offset < c.Offset })
+	if len(l.rejections) >= group.MaxRejections && !l.mayShareRejections() {
+		l.Hurry()
+	}
 	if !l.lost {
 		l.session.fetcher.Committed(l.Number, c.Offset)
 	}

@@ -64,7 +64,7 @@ func keptBytes(request *identity.Request, verdicts []*wire.LaneVerdict) (bytes i
 		if credits(verdicts[i]) {
 			bytes += creditBytes
 			for _, r := range c.Rejections {
-				bytes += creditBytes + len(r.Reason)
+				bytes += creditBytes + len(r.Reason) + len(r.More)
 			}
 		}
 	}
@@ -89,9 +89,9 @@ func (g *group) surplus(env Env, s *session, request *identity.Request, verdicts
 			continue
 		}
 		needed += (1+witnesses)*entryBytes + len(c.Trouble)
-		for _, r := range c.Rejections {
-			if r.Offset >= verdict.From {
-				needed += entryBytes + len(r.Reason)
+		for _, r := range rejectionsOf(env, c) {
+			if r = r.Within(verdict.From, verdict.To); r != nil {
+				needed += entryBytes + len(r.Reason) + len(r.More)
 			}
 		}
 	}

@@ -789,10 +789,11 @@ type SessionSnapshot struct {
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Next          uint64                 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
 	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Active        int64                  `protobuf:"varint,6,opt,name=active,proto3" json:"active,omitempty"`        // elapsed time of its last append, or of its end
-	Ended         *Refusal               `protobuf:"bytes,7,opt,name=ended,proto3" json:"ended,omitempty"`           // what its later batches get
-	Results       [][]byte               `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`       // a BatchResult for each sequence just below next
-	Suspended     bool                   `protobuf:"varint,15,opt,name=suspended,proto3" json:"suspended,omitempty"` // by a recovery, until its holder renews it
+	Active        int64                  `protobuf:"varint,6,opt,name=active,proto3" json:"active,omitempty"`                            // elapsed time of its last append, or of its end
+	Ended         *Refusal               `protobuf:"bytes,7,opt,name=ended,proto3" json:"ended,omitempty"`                               // what its later batches get
+	Results       [][]byte               `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`                           // a BatchResult for each sequence just below next
+	Suspended     bool                   `protobuf:"varint,15,opt,name=suspended,proto3" json:"suspended,omitempty"`                     // by a recovery, until its holder renews it
+	TurnedBack    bool                   `protobuf:"varint,16,opt,name=turned_back,json=turnedBack,proto3" json:"turned_back,omitempty"` // its last batch was made for former readers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +887,13 @@ func (x *SessionSnapshot) GetResults() [][]byte {
 func (x *SessionSnapshot) GetSuspended() bool {
 	if x != nil {
 		return x.Suspended
+	}
+	return false
+}
+
+func (x *SessionSnapshot) GetTurnedBack() bool {
+	if x != nil {
+		return x.TurnedBack
 	}
 	return false
 }
@@ -1367,7 +1375,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x11ProducersSnapshot\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x125\n" +
 	"\bsessions\x18\x02 \x03(\v2\x19.tallylog.SessionSnapshotR\bsessions\x12,\n" +
-	"\x05names\x18\x03 \x03(\v2\x16.tallylog.ProducerNameR\x05names\"\x8b\x02\n" +
+	"\x05names\x18\x03 \x03(\v2\x16.tallylog.ProducerNameR\x05names\"\xac\x02\n" +
 	"\x0fSessionSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06holder\x18\x02 \x01(\v2\x17.tallylog.CertifiedPeerR\x06holder\x12\x12\n" +
@@ -1377,7 +1385,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06active\x18\x06 \x01(\x03R\x06active\x12'\n" +
 	"\x05ended\x18\a \x01(\v2\x11.tallylog.RefusalR\x05ended\x12\x18\n" +
 	"\aresults\x18\b \x03(\fR\aresults\x12\x1c\n" +
-	"\tsuspended\x18\x0f \x01(\bR\tsuspended\"l\n" +
+	"\tsuspended\x18\x0f \x01(\bR\tsuspended\x12\x1f\n" +
+	"\vturned_back\x18\x10 \x01(\bR\n" +
+	"turnedBack\"l\n" +
 	"\fProducerName\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
