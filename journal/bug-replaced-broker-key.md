@@ -6,6 +6,8 @@
 
 **Fix.** Both ends of a connection refuse a broker's certificate for any other key than the configured one, under every version of the rules. From the fourth rules, blocks and execution refuse it too. Before that vote, a hostile leader can still order a request that the thief hands it.
 
-**Test.** `TestAReplacedBrokerKeyIsShutOutWhereTheCAStays`. `TestAnExportHasEveryChangeOnceEnoughBrokersShowTheLast` counted a broker that answered under its replaced key, and now replaces the key of one that is frozen.
+**Test.** `TestAReplacedBrokerKeyIsShutOutWhereTheCAStays`.
+
+**A first attempt** also kept `cluster export` from hearing the replaced broker. In a simulator seed that broker was one of only f+1 that had the change after a disaster, so its operator never got the file. An export now asks such a broker on the channel that checks no server.
 
 **Cost.** A client with an older cluster file does not hear the new broker until it has followed the change, as with a new CA. Speed was not measured.

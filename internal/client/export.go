@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
 
@@ -63,7 +65,7 @@ func (e *export) ask() {
 			continue
 		}
 		e.asking[id] = true
-		e.askForChanges(channel.Request, id, e.known, func(shown Changes, err error) {
+		e.askForChanges(e.channelTo(id), id, e.known, func(shown Changes, err error) {
 			e.asking[id] = false
 			// A liar can leave out a change that the later ones do not depend on.
 			if cmp.Or(cmp.Compare(shown.Cluster.Version(), e.latest.Cluster.Version()), len(shown.Proofs)-len(e.latest.Proofs)) > 0 {
@@ -75,6 +77,15 @@ func (e *export) ask() {
 			e.judge()
 		})
 	}
+}
+
+// channelTo does not ask who answers for a broker whose key is replaced. That one cannot show the new key
+// until it has this export, and may be among the only f+1 that have the change.
+func (e *export) channelTo(id wire.MemberID) transport.Channel {
+	if bytes.Equal(e.known.Member(id).GetBrokerKey(), e.Trust.Cluster().Member(id).GetBrokerKey()) {
+		return channel.Request
+	}
+	return channel.Members
 }
 
 func (e *export) witnesses() int {

@@ -32,10 +32,9 @@ func TestAnExportHasEveryChangeOnceEnoughBrokersShowTheLast(t *testing.T) {
 			admins = append(admins, r.keys.Credential(m, identity.Admin))
 		}
 		proofs, cluster := map[rune]*wire.MembersChange{}, r.keys.Cluster
-		replaced := 3 + max(slices.Index(want.shown[3:], "x"), 0) // a broker that answered under a replaced key would not be heard
 		for _, version := range "23" {
 			cluster = identitytest.Changed(cluster, func(c *wire.Cluster) {
-				c.Members[replaced].BrokerKey = identitytest.New(7, uint64(version)).Cluster.Member(6).BrokerKey
+				c.Members[6].BrokerKey = identitytest.New(7, uint64(version)).Cluster.Member(6).BrokerKey
 			})
 			proofs[version] = r.approved(t, cluster, admins...)
 		}
