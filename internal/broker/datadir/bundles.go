@@ -6,6 +6,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 )
@@ -28,6 +29,16 @@ type Bundles struct {
 
 func newBundles(own *Store, catalog *catalog, proven func() uint64) *Bundles {
 	b := &Bundles{Store: own, catalog: catalog, proven: proven}
+	own.census.table = func(k key) (chapter.Table, error) {
+		if !catalog.present().has(k) {
+			return nil, ErrMissing
+		}
+		v, err := catalog.open(k)
+		if err != nil {
+			return nil, err
+		}
+		return v.table, nil
+	}
 	b.searched, _ = lru.New[key, *contents](recentChapters) // fails only for a size below 1
 	return b
 }

@@ -147,7 +147,7 @@ func (in *Inspection) checkPlaces(s *Store, k key) error {
 	}
 	sound := true
 	for i := nextPlace(file.places, 0); i < len(file.places); i = nextPlace(file.places, i+1) {
-		if err := s.log.Check(file.places[i]); IsAbsent(err) {
+		if _, err := s.log.ReadAny(file.places[i]); IsAbsent(err) {
 			sound = false
 		} else if err != nil {
 			return err

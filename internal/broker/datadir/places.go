@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/bundlelog"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
@@ -34,7 +35,8 @@ type placeFiles struct {
 	sound      keys       // with a places file that is not known to be damaged
 	incomplete keys       // that are marked, or have lost a bundle
 	lost       map[bundlelog.Place]key
-	puts       int // so that places read before one are neither cached nor blamed
+	changed    []key // whose files have come or gone since takeChanged
+	puts       int   // so that places read before one are neither cached nor blamed
 }
 
 // placed is one places file. It is immutable.
@@ -49,7 +51,7 @@ func newPlaceFiles(folder disk.FS, names []string, alone bool, damaged func(key)
 	s.sound, s.incomplete = keysNamed(names, kindPlaces), keysNamed(names, kindIncomplete)
 	s.known = slices.Concat(s.sound, s.incomplete)
 	slices.SortFunc(s.known, func(a, b key) int { return cmp.Compare(a.height, b.height) })
-	s.known = slices.Compact(s.known)
+	s.known, s.changed = slices.Compact(s.known), slices.Clone(s.sound)
 	return s
 }
 
@@ -184,7 +186,12 @@ func (s *placeFiles) beforeLoss(limit uint64) uint64 {
 
 // put records where a chapter's bundles are. Calls of put and trim must not overlap.
 func (s *placeFiles) put(c payloads.Chapter, places []bundlelog.Place) error {
-	k, marked := keyOfChapter(c), !s.alone && slices.Contains(places, bundlelog.Place{})
+	return s.write(keyOfChapter(c), &placed{places, c.Hash[:]})
+}
+
+func (s *placeFiles) write(k key, file *placed) error {
+	places := file.places
+	marked := !s.alone && slices.Contains(places, bundlelog.Place{})
 	var rival key // of a history that a recovery gave up
 	s.locked(func() { rival, _ = s.known.at(k.height) })
 	if rival != k && rival != (key{}) {
@@ -197,7 +204,7 @@ func (s *placeFiles) put(c payloads.Chapter, places []bundlelog.Place) error {
 			return err
 		}
 	}
-	if err := disk.WriteChecked(s.fs, k.name(kindPlaces), s.encode(c, places), nil); err != nil {
+	if err := disk.WriteChecked(s.fs, k.name(kindPlaces), s.encode(file), nil); err != nil {
 		return err
 	}
 	if !marked && !s.alone {
@@ -206,7 +213,8 @@ func (s *placeFiles) put(c payloads.Chapter, places []bundlelog.Place) error {
 		}
 	}
 	s.locked(func() {
-		s.cache.Add(k, &placed{places, c.Hash[:]})
+		s.cache.Add(k, file)
+		s.changed = append(s.changed, k)
 		s.puts++
 		maps.DeleteFunc(s.lost, func(lost bundlelog.Place, of key) bool {
 			if of.height != k.height {
@@ -243,18 +251,29 @@ func (s *placeFiles) trim(floor uint64) (err error) {
 	return err
 }
 
+// takeChanged returns a few of the chapters whose places are new or gone, at first all, and whether there are more.
+func (s *placeFiles) takeChanged(most int) (ks []key, more bool) {
+	s.locked(func() {
+		n := min(most, len(s.changed))
+		ks, s.changed = s.changed[:n], s.changed[n:]
+		more = len(s.changed) > 0
+	})
+	return ks, more
+}
+
 func (s *placeFiles) remove(k key) error {
+	s.locked(func() { s.changed = append(s.changed, k) })
 	s.cache.Remove(k)
 	return errors.Join(disk.DiscardSlowly(s.fs, k.name(kindPlaces)), disk.Discard(s.fs, k.name(kindIncomplete)))
 }
 
-func (s *placeFiles) encode(c payloads.Chapter, places []bundlelog.Place) []byte {
-	m := &wire.StoredPlaces{Count: new(uint32(len(places)))}
-	for _, p := range places {
+func (s *placeFiles) encode(file *placed) []byte {
+	m := &wire.StoredPlaces{Count: new(uint32(len(file.places)))}
+	for _, p := range file.places {
 		m.Segments, m.Offsets, m.Sizes = append(m.Segments, p.Segment), append(m.Offsets, p.Offset), append(m.Sizes, p.Size)
 	}
 	if s.alone {
-		m.Chapter = c.Hash[:]
+		m.Chapter = file.chapter
 	} else {
 		m.Sizes = nil
 	}
@@ -263,7 +282,7 @@ func (s *placeFiles) encode(c payloads.Chapter, places []bundlelog.Place) []byte
 
 // bytes returns the pages that some places take, with their bundles.
 func (s *placeFiles) bytes(places []bundlelog.Place) int64 {
-	return disk.RoundUp(int64(len(s.encode(payloads.Chapter{}, places)))) + bundlelog.Occupied(places)
+	return disk.RoundUp(int64(len(s.encode(&placed{places, make([]byte, proof.Size)})))) + bundlelog.Occupied(places)
 }
 
 // decodePlaces returns nil for a malformed section.

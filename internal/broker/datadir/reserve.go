@@ -97,7 +97,7 @@ func (r *reserve) tend(votes, bundles int64) error {
 // Tend makes the next files ready, so that no append waits for one, and keeps the
 // reserve of space. Calls must not overlap. A broker must stop if one fails.
 func (s *Dir) Tend() error {
-	err := errors.Join(s.Bundles.writeLabel(), s.Votes.Tend(), s.Bundles.log.Tend())
+	err := errors.Join(s.Bundles.writeLabel(), s.Votes.Tend(), s.Bundles.compact(), s.Bundles.log.Tend())
 	if s.IsLow() {
 		_, shedErr := s.Votes.Shed()
 		err = errors.Join(err, shedErr)
@@ -107,7 +107,9 @@ func (s *Dir) Tend() error {
 }
 
 // Tend is like that of a Dir.
-func (s *Store) Tend() error { return errors.Join(s.writeLabel(), s.log.Tend(), s.keepReserve(0)) }
+func (s *Store) Tend() error {
+	return errors.Join(s.writeLabel(), s.compact(), s.log.Tend(), s.keepReserve(0))
+}
 
 func (s *Store) keepReserve(votes int64) error {
 	bundles, _ := s.log.Bytes()

@@ -164,7 +164,7 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 			continue
 		}
 		p := file.places[pass.next]
-		if err := s.log.Check(p); IsAbsent(err) {
+		if _, err := s.log.ReadAny(p); IsAbsent(err) {
 			s.places.noteLost(k, pass.next, p)
 		} else if err != nil {
 			return false, err

@@ -29,6 +29,7 @@ type Store struct {
 	places  *placeFiles
 	floor   atomic.Uint64 // of the last Trim
 	scrub   progress
+	census  census
 
 	unwritten *Label // until there is room for it
 

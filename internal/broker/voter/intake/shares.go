@@ -18,7 +18,7 @@ const (
 	wasteBurst = 64 << 20
 	frameCost  = 32 << 10
 	// abandonRate is the bytes a second that a member may have stored and never ordered.
-	// Retention does not count those, yet they stay as long as their segments do.
+	// Retention does not count those, so this bounds the copying that frees their segments.
 	abandonRate = 1 << 20
 )
 

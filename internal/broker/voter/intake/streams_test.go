@@ -12,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
@@ -31,7 +32,7 @@ func TestAMemberPaysOnlyForBundlesThatItAbandoned(t *testing.T) {
 		close        func(*streams, control.Streams)
 		charged      float64
 	}{
-		"it closes a stream that could move": {time.Second, (*streams).follow, size},
+		"it closes a stream that could move": {time.Second, (*streams).follow, size + disk.Align}, // its frame takes one more page
 		"nobody's bundles are being ordered": {control.StreamIdle, (*streams).follow, 0},
 		"a checkpoint is installed":          {time.Second, (*streams).jump, 0},
 	} {
