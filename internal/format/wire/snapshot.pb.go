@@ -1081,11 +1081,13 @@ type RetentionMark struct {
 	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Topics        []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`                                   // topic 1 first
-	Disk          uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                      // that all history, or that of the mark's one topic, had counted for; in a mark of the first rules, what they left uncounted from its start on
-	TopicDisks    []uint64               `protobuf:"varint,7,rep,packed,name=topic_disks,json=topicDisks,proto3" json:"topic_disks,omitempty"` // in a mark of all topics
-	Ends          []uint64               `protobuf:"varint,8,rep,packed,name=ends,proto3" json:"ends,omitempty"`                               // in a mark of one topic
-	BlockTime     int64                  `protobuf:"varint,9,opt,name=block_time,json=blockTime,proto3" json:"block_time,omitempty"`           // likewise
+	Topics        []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`                                       // topic 1 first
+	Disk          uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                          // that all history, or that of the mark's one topic, had counted for; in a mark of the first rules, what they left uncounted from its start on
+	TopicDisks    []uint64               `protobuf:"varint,7,rep,packed,name=topic_disks,json=topicDisks,proto3" json:"topic_disks,omitempty"`     // in a mark of all topics
+	Ends          []uint64               `protobuf:"varint,8,rep,packed,name=ends,proto3" json:"ends,omitempty"`                                   // in a mark of one topic
+	BlockTime     int64                  `protobuf:"varint,9,opt,name=block_time,json=blockTime,proto3" json:"block_time,omitempty"`               // likewise
+	Leaves        uint64                 `protobuf:"varint,10,opt,name=leaves,proto3" json:"leaves,omitempty"`                                     // likewise, as in TopicHistory
+	TopicLeaves   []uint64               `protobuf:"varint,11,rep,packed,name=topic_leaves,json=topicLeaves,proto3" json:"topic_leaves,omitempty"` // in a mark of all topics, unless none has any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,6 +1185,20 @@ func (x *RetentionMark) GetBlockTime() int64 {
 	return 0
 }
 
+func (x *RetentionMark) GetLeaves() uint64 {
+	if x != nil {
+		return x.Leaves
+	}
+	return 0
+}
+
+func (x *RetentionMark) GetTopicLeaves() []uint64 {
+	if x != nil {
+		return x.TopicLeaves
+	}
+	return nil
+}
+
 // TopicHistory is what retention knows of one topic.
 type TopicHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1191,6 +1207,7 @@ type TopicHistory struct {
 	Marks         []*RetentionMark       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	Open          *ExtractSeal           `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"` // of what it has got since the latest checkpoint
 	RemovedBy     RetentionLimit         `protobuf:"varint,5,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"`
+	Leaves        uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"` // bytes that other topics' events in its batches would add to its extracts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,6 +1275,13 @@ func (x *TopicHistory) GetRemovedBy() RetentionLimit {
 		return x.RemovedBy
 	}
 	return RetentionLimit_RETENTION_LIMIT_NONE
+}
+
+func (x *TopicHistory) GetLeaves() uint64 {
+	if x != nil {
+		return x.Leaves
+	}
+	return 0
 }
 
 type TopicEnds struct {
@@ -1403,7 +1427,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"blockBytes\x12\x12\n" +
 	"\x04disk\x18\a \x01(\x04R\x04disk\x12.\n" +
 	"\x06topics\x18\b \x03(\v2\x16.tallylog.TopicHistoryR\x06topics\x12C\n" +
-	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\"\xfe\x01\n" +
+	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\"\xb9\x02\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -1415,14 +1439,18 @@ const file_snapshot_proto_rawDesc = "" +
 	"topicDisks\x12\x12\n" +
 	"\x04ends\x18\b \x03(\x04R\x04ends\x12\x1d\n" +
 	"\n" +
-	"block_time\x18\t \x01(\x03R\tblockTime\"\xe4\x01\n" +
+	"block_time\x18\t \x01(\x03R\tblockTime\x12\x16\n" +
+	"\x06leaves\x18\n" +
+	" \x01(\x04R\x06leaves\x12!\n" +
+	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\"\xfc\x01\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
 	"\x05marks\x18\x03 \x03(\v2\x17.tallylog.RetentionMarkR\x05marks\x12)\n" +
 	"\x04open\x18\x04 \x01(\v2\x15.tallylog.ExtractSealR\x04open\x127\n" +
 	"\n" +
-	"removed_by\x18\x05 \x01(\x0e2\x18.tallylog.RetentionLimitR\tremovedBy\"\x1f\n" +
+	"removed_by\x18\x05 \x01(\x0e2\x18.tallylog.RetentionLimitR\tremovedBy\x12\x16\n" +
+	"\x06leaves\x18\x06 \x01(\x04R\x06leaves\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
