@@ -1,19 +1,16 @@
 package tallylog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
-	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
-	"github.com/tallyway/tallylog/internal/protocol/evidence"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -21,9 +18,11 @@ import (
 type Finding struct {
 	Event *ProvenEvent
 	Lie   *ProvenLie
-	// Replaced names the members whose keys have been replaced since the proof's time, if the
-	// proof holds only with those old keys. Whoever has a replaced key counts beside the f hostile
-	// members for such a proof, so doubt it if one of these keys was replaced because it leaked.
+	// Fingerprint is that of the cluster in which the proof holds. Anyone can found a cluster
+	// with the same names, so compare it with the one that the members signed.
+	Fingerprint string
+	// Replaced names the members that have changed their CAs since the proof's time, if it
+	// needs one of those to check a client's certificate.
 	Replaced []string
 }
 
@@ -177,66 +176,6 @@ func (c *Client) ProveLie(ctx context.Context, broker int) ([]byte, error) {
 		return nil, fmt.Errorf("%w: evidence against broker %d %w", ErrRefused, broker, ErrNotFound)
 	}
 	return dispute.EncodeEvidence(e), nil
-}
-
-// Verify checks a file from Prove or ProveLie against the cluster file at the given
-// path. It uses no network and no secret. An unreadable cluster file is ErrInvalid.
-func Verify(clusterFile string, proof []byte) (Finding, error) {
-	known, err := config.LoadCluster(clusterFile)
-	if err != nil {
-		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
-	}
-	finding, err := verify(known.Cluster, known.Earlier, proof)
-	if err != nil {
-		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
-	}
-	return finding, nil
-}
-
-// Verify is like the function Verify, but starts from the keys that the client trusts.
-func (c *Client) Verify(proof []byte) (Finding, error) {
-	return verify(c.conn.Cluster(), append([]*identity.Cluster{c.conn.Profile.Cluster}, c.conn.Profile.Earlier...), proof)
-}
-
-// verify takes the keys of one version at a time, so that keys which were never in force
-// together do not add up to f+1. Those that were still do, however long ago they were replaced.
-func verify(latest *identity.Cluster, earlier []*identity.Cluster, file []byte) (Finding, error) {
-	p, e, err := dispute.Decode(file)
-	if err != nil {
-		return Finding{}, err
-	}
-	finding, err := verifyUnder(latest, latest, p, e)
-	if err == nil {
-		return finding, nil
-	}
-	for _, then := range earlier {
-		if finding, stale := verifyUnder(then, latest, p, e); stale == nil {
-			finding.Replaced = replacedSince(then, latest)
-			return finding, nil
-		}
-	}
-	return Finding{}, fmt.Errorf("%w; if it was made after members' keys were replaced, use a newer cluster file, from tallylog cluster export", err)
-}
-
-func replacedSince(then, now *identity.Cluster) (members []string) {
-	for id, m := range now.Config.GetMembers() {
-		if old := then.Member(wire.MemberID(id)); !bytes.Equal(old.BrokerKey, m.BrokerKey) || !bytes.Equal(old.Ca, m.Ca) {
-			members = append(members, m.Name)
-		}
-	}
-	return members
-}
-
-func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.Evidence) (Finding, error) {
-	if e != nil {
-		lie, err := evidence.Verify(cluster, e)
-		return Finding{Lie: &ProvenLie{int(e.Broker), cluster.Member(wire.MemberID(e.Broker)).GetName(), lie}}, err
-	}
-	event, err := dispute.VerifyEvent(cluster, p)
-	if err != nil {
-		return Finding{}, err
-	}
-	return Finding{Event: newProvenEvent(latest, event)}, nil
 }
 
 func newProvenEvent(cluster *identity.Cluster, e *dispute.Event) *ProvenEvent {

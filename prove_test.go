@@ -1,7 +1,6 @@
 package tallylog
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -13,7 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/protocol/evidence"
 )
 
-func TestAProofHoldsUnderTheKeysOfOneTime(t *testing.T) {
+func TestAProofHoldsOnlyUnderPresentBrokerKeys(t *testing.T) {
 	keys, others := identitytest.New(4, 1), identitytest.New(4, 2)
 	replace := func(c *identity.Cluster, m int) *identity.Cluster {
 		return identitytest.Changed(c, func(c *wire.Cluster) { c.Members[m].BrokerKey = others.Cluster.Config.Members[m].BrokerKey })
@@ -42,8 +41,14 @@ func TestAProofHoldsUnderTheKeysOfOneTime(t *testing.T) {
 	if f, err := check(newKey(1), oldKey(2)); err != nil || f.Replaced != nil {
 		t.Errorf("under the present keys: %+v, %v", f, err)
 	}
-	if f, err := check(oldKey(0), oldKey(1)); err != nil || !slices.Equal(f.Replaced, []string{"bank-0", "bank-1"}) {
+	if f, err := check(oldKey(0), oldKey(1)); err == nil || !strings.Contains(err.Error(), "bank-0, bank-1") {
 		t.Errorf("under the first keys: %+v, %v", f, err)
+	}
+	if f, err := check(oldKey(0), oldKey(3)); err == nil {
+		t.Errorf("under one leaked key and a liar's: %+v", f)
+	}
+	if f, err := check(oldKey(0), oldKey(2), oldKey(3)); err != nil || f.Fingerprint != keys.Cluster.ID.String() {
+		t.Errorf("with f+1 of its keys still in force: %+v, %v", f, err)
 	}
 	if _, err := check(oldKey(0), newKey(1)); err == nil || !strings.Contains(err.Error(), "cluster export") {
 		t.Errorf("under keys that were never in force together: %v", err)

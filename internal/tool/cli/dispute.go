@@ -66,27 +66,28 @@ func (a *app) verify() *cobra.Command {
 
 func (a *app) printFinding(f tallylog.Finding) error {
 	replaced := append([]string{}, f.Replaced...)
-	caveat := func(t *table) {
+	basis := func(t *table) {
+		t.row("Cluster", "with the fingerprint "+f.Fingerprint)
 		if len(replaced) > 0 {
-			t.row("Keys", "those of its time; "+strings.Join(replaced, ", ")+" replaced theirs since")
-			t.row("", "if one of those old keys has leaked, this proof could be forged")
+			t.row("CAs", "those of its time; "+strings.Join(replaced, ", ")+" changed theirs since")
 		}
 	}
 	if f.Lie != nil {
-		return a.print(lieView{f.Lie, replaced}, func(t *table) {
+		return a.print(lieView{f.Lie, f.Fingerprint, replaced}, func(t *table) {
 			t.row(fmt.Sprintf("Broker %d of member %s %s.", f.Lie.Broker, f.Lie.Member, f.Lie.Lie))
-			caveat(t)
+			basis(t)
 		})
 	}
-	return a.print(newProvenView(f.Event, replaced), func(t *table) {
+	return a.print(newProvenView(f.Event, f.Fingerprint, replaced), func(t *table) {
 		printProven(t, f.Event)
-		caveat(t)
+		basis(t)
 	})
 }
 
 type lieView struct {
 	*tallylog.ProvenLie
-	Replaced []string `json:"keys_replaced_since"`
+	Fingerprint string   `json:"fingerprint"`
+	Replaced    []string `json:"keys_replaced_since"`
 }
 
 type provenView struct {
@@ -99,17 +100,18 @@ type provenView struct {
 	Session     uint64                   `json:"session"`
 	Commits     []tallylog.ProvenCommit  `json:"commits"`
 	Rejections  []tallylog.RejectedEvent `json:"rejections"`
+	Fingerprint string                   `json:"fingerprint"`
 	Replaced    []string                 `json:"keys_replaced_since"`
 }
 
-func newProvenView(e *tallylog.ProvenEvent, replaced []string) provenView {
+func newProvenView(e *tallylog.ProvenEvent, fingerprint string, replaced []string) provenView {
 	var claimed *recordLine
 	if e.Claimed != nil {
 		claimed = newRecordLine(e.Claimed, nil)
 	}
 	return provenView{
 		DisclosedBy: e.DisclosedBy, Claimed: claimed,
-		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height, Replaced: replaced,
+		Topic: e.Topic, recordLine: newRecordLine(&e.Record, nil), Height: e.Height, Fingerprint: fingerprint, Replaced: replaced,
 		ProducerKey: hex.EncodeToString(e.ProducerKey), Session: e.Session,
 		Commits: append([]tallylog.ProvenCommit{}, e.Commits...), Rejections: append([]tallylog.RejectedEvent{}, e.Rejections...),
 	}

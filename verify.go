@@ -1,0 +1,103 @@
+package tallylog
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/protocol/dispute"
+	"github.com/tallyway/tallylog/internal/protocol/evidence"
+)
+
+// Verify checks a file from Prove or ProveLie against the cluster file at the given
+// path. It uses no network and no secret. An unreadable cluster file is ErrInvalid.
+func Verify(clusterFile string, proof []byte) (Finding, error) {
+	known, err := config.LoadCluster(clusterFile)
+	if err != nil {
+		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
+	}
+	finding, err := verify(known.Cluster, known.Earlier, proof)
+	if err != nil {
+		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
+	}
+	return finding, nil
+}
+
+// Verify is like the function Verify, but starts from the keys that the client trusts.
+func (c *Client) Verify(proof []byte) (Finding, error) {
+	return verify(c.conn.Cluster(), append([]*identity.Cluster{c.conn.Profile.Cluster}, c.conn.Profile.Earlier...), proof)
+}
+
+// verify counts only the brokers' present keys, since one that was replaced may have leaked, and would count beside the
+// f hostile members. An earlier CA may stand behind a worker's request, which those brokers name by its hash.
+func verify(latest *identity.Cluster, earlier []*identity.Cluster, file []byte) (Finding, error) {
+	p, e, err := dispute.Decode(file)
+	if err != nil {
+		return Finding{}, err
+	}
+	finding, err := verifyUnder(latest, latest, p, e)
+	if err == nil {
+		return finding, nil
+	}
+	for _, then := range earlier {
+		if mixed, invalid := withBrokersOf(latest, then); invalid == nil {
+			if finding, unsound := verifyUnder(mixed, latest, p, e); unsound == nil {
+				// No broker stands behind a disclosure, so one under a replaced CA is a mere claim.
+				if d := p.GetDisclosure(); d != nil && !certified(latest, d) {
+					p.Disclosure = nil
+					finding, unsound = verifyUnder(mixed, latest, p, e)
+				}
+				finding.Replaced = replacedSince(mixed, latest)
+				return finding, unsound
+			}
+		}
+	}
+	for _, then := range earlier {
+		if _, unsound := verifyUnder(then, latest, p, e); unsound == nil {
+			return Finding{}, fmt.Errorf("it rests on keys that have since been replaced, and whoever has one of those could have forged it: the members with new keys are %s",
+				strings.Join(replacedSince(then, latest), ", "))
+		}
+	}
+	return Finding{}, fmt.Errorf("%w; if it was made after members' keys were replaced, use a newer cluster file, from tallylog cluster export", err)
+}
+
+func certified(c *identity.Cluster, d *wire.Disclosure) bool {
+	_, err := c.Authenticate(wire.MemberID(d.Member), d.Certificate)
+	return err == nil
+}
+
+// withBrokersOf returns an earlier configuration with the latest one's broker keys.
+func withBrokersOf(latest, then *identity.Cluster) (*identity.Cluster, error) {
+	mixed := proto.CloneOf(then.Config)
+	mixed.Version++
+	for id, m := range latest.Config.GetMembers() {
+		mixed.Members[id].BrokerKey = m.BrokerKey
+	}
+	return then.Next(mixed)
+}
+
+func replacedSince(then, now *identity.Cluster) (members []string) {
+	for id, m := range now.Config.GetMembers() {
+		if old := then.Member(wire.MemberID(id)); !bytes.Equal(old.BrokerKey, m.BrokerKey) || !bytes.Equal(old.Ca, m.Ca) {
+			members = append(members, m.Name)
+		}
+	}
+	return members
+}
+
+func verifyUnder(cluster, latest *identity.Cluster, p *wire.EventProof, e *wire.Evidence) (Finding, error) {
+	if e != nil {
+		lie, err := evidence.Verify(cluster, e)
+		return Finding{Fingerprint: cluster.ID.String(), Lie: &ProvenLie{int(e.Broker), cluster.Member(wire.MemberID(e.Broker)).GetName(), lie}}, err
+	}
+	event, err := dispute.VerifyEvent(cluster, p)
+	if err != nil {
+		return Finding{}, err
+	}
+	return Finding{Fingerprint: cluster.ID.String(), Event: newProvenEvent(latest, event)}, nil
+}
