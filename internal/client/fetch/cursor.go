@@ -31,6 +31,7 @@ type cursor struct {
 	ready     []Event
 	readyCost uint64
 	unhandled measure.Cohort // the verified events that the consumer has not begun on
+	wasFull   bool           // it had ready events when credit was last granted
 	awaited   bool           // the last Take found nothing
 	loan      *lender        // that it has a loan from, if any
 	inLine    *lender        // that it waits for, if any

@@ -20,5 +20,5 @@ func (c *cursor) excuse(cost uint64, since, now time.Time) {
 
 // waitedSince is how much of the time since then is not excused.
 func (c *cursor) waitedSince(since, now time.Time) time.Duration {
-	return min(now.Sub(since), now.Sub(c.excusedUntil))
+	return now.Sub(c.fetcher.unexcused(later(since, c.excusedUntil)))
 }

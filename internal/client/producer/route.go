@@ -30,6 +30,8 @@ type route struct {
 	conn    transport.Conn
 	// The relay has been sent the first so many batches in flight, of so many bytes, and grants so many.
 	sent, bytes, grant int
+	// The connection had taken base bytes when it opened, and has been sent total since.
+	base, total uint64
 	// attempt counts connections, so that an old one's callbacks do nothing.
 	attempt int
 	redial  time.Duration
@@ -70,7 +72,7 @@ func (r *route) dial(to *wire.StreamInfo) {
 			c.Close()
 			return transport.Handler{}
 		}
-		r.conn = c
+		r.conn, r.base, r.total = c, c.Taken(), 0
 		r.send()
 		r.p.flow()
 		return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
@@ -132,9 +134,18 @@ func (r *route) send() {
 	for ; r.conn != nil && r.sent < len(r.p.inFlight) && r.bytes < r.grant; r.sent++ {
 		b := r.p.inFlight[r.sent].sealed.Bytes
 		r.conn.Send(nil, b)
-		r.bytes += len(b)
+		r.bytes, r.total = r.bytes+len(b), r.total+uint64(len(b))
 	}
 	r.watch.arm()
+}
+
+// takenOfOldest returns how many bytes the relay has taken, and whether those hold all of the oldest batch.
+func (r *route) takenOfOldest() (taken uint64, all bool) {
+	if r.conn == nil || r.sent == 0 {
+		return 0, true
+	}
+	taken = max(r.conn.Taken(), r.base) - r.base
+	return taken, taken >= r.total-uint64(r.bytes-len(r.p.inFlight[0].sealed.Bytes))
 }
 
 // hasCredit reports whether a new batch could go at once, or be the first on a connection that is being made.

@@ -10,7 +10,9 @@ import (
 
 const (
 	minPatience, maxPatience = 100 * time.Millisecond, 5 * time.Second
-	minGrace, maxGrace       = 50 * time.Millisecond, time.Second
+	// lastPatience is how far maxPatience grows while one relay after another fails.
+	lastPatience       = 5 * time.Minute
+	minGrace, maxGrace = 50 * time.Millisecond, time.Second
 )
 
 // watch tells a bad relay from a stalled or full cluster. When a relay has been silent for
@@ -27,6 +29,15 @@ type watch struct {
 	heard   time.Time                      // when the relay last answered, or was dialled
 	allowed time.Duration                  // the silence that the relay has asked for
 
+	// longest bounds the patience. It doubles once f+1 relays have been left for silence, since f may be liars.
+	longest time.Duration
+	left    int
+	// The oldest batch has been the relay's to answer since began. taken is what
+	// the relay had taken at the last look, if that was not yet all of the batch.
+	began   time.Time
+	taken   uint64
+	sending bool
+
 	asked  time.Time
 	cancel func() // nil unless the brokers owe an answer
 	// By their last answer, a result should take expected, and a relay that was silent
@@ -36,7 +47,7 @@ type watch struct {
 }
 
 func newWatch(r *route) *watch {
-	w := &watch{p: r.p, route: r}
+	w := &watch{p: r.p, route: r, longest: maxPatience}
 	w.alarm = loop.NewAlarm(r.p.loop, w.check)
 	return w
 }
@@ -44,6 +55,7 @@ func newWatch(r *route) *watch {
 // restart gives a new relay its full time.
 func (w *watch) restart() {
 	w.heard, w.allowed, w.expected, w.due = w.p.loop.Now(), 0, 0, time.Time{}
+	w.began, w.taken, w.sending = w.heard, 0, false
 	w.arm()
 }
 
@@ -57,6 +69,8 @@ func (w *watch) close() {
 func (w *watch) answered(b *Batch) {
 	w.heard = w.p.loop.Now()
 	took := w.heard.Sub(b.sentAt)
+	w.longest, w.left = min(max(2*took, maxPatience), w.longest), 0
+	w.began, w.sending = w.heard, false
 	// One stall must not make the relay look slow after it.
 	w.typical.Add(min(took, 2*w.typical.Mean+minPatience), 8)
 	w.worst = max(w.worst-w.worst/64, min(took, maxGrace))
@@ -67,7 +81,18 @@ func (w *watch) answered(b *Batch) {
 }
 
 func (w *watch) patience() time.Duration {
-	return min(max(2*w.typical.Mean, w.allowed, minPatience), maxPatience)
+	return min(max(2*w.typical.Mean, w.allowed, minPatience), w.longest)
+}
+
+// noteSending takes it for an answer that more of the oldest batch has reached the relay. Another
+// member's relay could read ever so slowly, so it gains no more by that than the longest patience.
+func (w *watch) noteSending(now time.Time) {
+	taken, all := w.route.takenOfOldest()
+	bounded := w.route.guest() && min(now.Sub(w.began), now.Sub(w.p.inFlight[0].sentAt)) >= w.longest
+	if taken > w.taken && (!all || w.sending) && !bounded {
+		w.heard = now
+	}
+	w.taken, w.sending = taken, !all
 }
 
 // allow takes word from the member's own relay, the only one that may ask for time. It speaks
@@ -104,13 +129,19 @@ func (w *watch) arm() {
 	}
 }
 
+func (w *watch) silence(now time.Time) time.Duration {
+	return min(now.Sub(w.p.inFlight[0].sentAt), now.Sub(w.heard))
+}
+
 func (w *watch) check() {
 	if len(w.p.inFlight) == 0 || w.route.current == nil {
 		return
 	}
 	now := w.p.loop.Now()
-	silence := min(now.Sub(w.p.inFlight[0].sentAt), now.Sub(w.heard))
-	switch {
+	if w.silence(now) >= w.patience() {
+		w.noteSending(now)
+	}
+	switch silence := w.silence(now); {
 	case silence < w.patience():
 		w.alarm.Within(w.patience() - silence)
 	case w.due.IsZero() || silence < now.Sub(w.asked):
@@ -120,6 +151,9 @@ func (w *watch) check() {
 	default:
 		// If no relay can answer, as when disks are full, each is given longer than the last.
 		w.typical.Mean = w.patience()
+		if w.left++; w.left >= w.p.cfg.Client.Trust.Cluster().Witnesses() && now.Sub(w.began) >= w.longest {
+			w.longest, w.left = min(2*w.longest, lastPatience), 0
+		}
 		w.route.noteLeaving(silent)
 		w.route.leave()
 	}

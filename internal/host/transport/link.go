@@ -20,8 +20,8 @@ const (
 	settledAfter = time.Second
 	// An open link looks this often whether its server has moved.
 	retargetEvery = time.Second
-	// Patience is how long a link that has a choice waits for a handshake or a frame. It doubles
-	// each time that it runs out, so that a large frame gets through a slow network in the end.
+	// Patience is how long a link that has a choice waits for a handshake, or for any part of a frame.
+	// It doubles each time that it runs out, so that a slow network is waited for in the end.
 	Patience, maxPatience = 1500 * time.Millisecond, 24 * time.Second
 	// silentLooks in a row use up the patience. Counting them keeps a pause of this process from passing for silence.
 	silentLooks = 6
@@ -190,7 +190,12 @@ func (k *Link) watch(c Conn, h Handler) Handler {
 		next    loop.Timer
 	)
 	server, calm := k.choice.current, k.loop.Now().Add(maxPatience)
+	strained := c.Strained()
 	look = func() {
+		if at := c.Strained(); at.After(strained) { // a frame is on its way
+			strained = at
+			silent.Store(0)
+		}
 		if silent.Add(1) > silentLooks {
 			silence = k.losePatience(server)
 			c.Close()

@@ -5,3 +5,6 @@ import "golang.org/x/sys/unix"
 func limitRetransmission(fd int) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(DeadAfter.Seconds()))
 }
+
+// acknowledged is zero, since this kernel does not say.
+func acknowledged(int) uint64 { return 0 }

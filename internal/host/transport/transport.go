@@ -4,6 +4,8 @@
 package transport
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -38,6 +40,9 @@ type Limits struct {
 // into one. The receiver may keep both, and must not change them.
 type Frame struct{ Head, Body []byte }
 
+// SlowArrival is longer than a frame takes from its first bytes to its last on a link with room to spare.
+const SlowArrival = 100 * time.Millisecond
+
 // Conn is one connection. Its methods are safe from any goroutine and never block.
 type Conn interface {
 	Peer() identity.Peer
@@ -45,6 +50,12 @@ type Conn interface {
 	Send(head []byte, body ...[]byte)
 	// Queued is the number of bytes sent and not yet written.
 	Queued() int
+	// Taken counts the bytes that the peer's machine has taken, even of a frame that is not yet whole.
+	// It may count framing, and bytes that have only left this process.
+	Taken() uint64
+	// Strained is the last time at which more came of a frame that had been arriving for SlowArrival.
+	// It is zero if that never was.
+	Strained() time.Time
 	// Hold stops reading frames, or starts again, to push back on the peer.
 	// A peer that is kept from writing for DeadAfter gives up the connection.
 	Hold(held bool)

@@ -38,6 +38,8 @@ type conn struct {
 	backlog  backlog
 	inbox    []packet
 	unread   int    // bytes in backlog and inbox
+	taken    uint64 // bytes that have passed the links
+	strained time.Time
 	next     *event // the pending call of deliver
 	watchdog *event // pending while the peer gets nothing through
 
@@ -88,6 +90,10 @@ func (c *conn) start(open transport.Opener) {
 func (c *conn) Peer() identity.Peer { return c.peer }
 
 func (c *conn) Queued() int { return max(c.other.unread-socketBuffer, 0) }
+
+func (c *conn) Taken() uint64 { return c.other.taken }
+
+func (c *conn) Strained() time.Time { return c.strained }
 
 func (c *conn) Hold(held bool) {
 	c.held = held
@@ -191,6 +197,7 @@ func (c *conn) push(p packet) {
 	if b := &c.backlog; len(b.packets) > 0 || c.other.machine().Link != c.machine().Link {
 		b.packets, b.bytes = append(b.packets, p), b.bytes+p.size()
 	} else {
+		c.taken += uint64(p.size())
 		c.propagate(p, time.Duration(p.size())*timePerByte)
 	}
 	c.wake()

@@ -1,0 +1,60 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/simhost"
+)
+
+// Their bytes are arriving all the while, but only f sources bear out that the link is full.
+func TestSourcesThatDripTheirFramesBuyNoPatience(t *testing.T) {
+	for name, lanes := range map[string]uint32{"within the lane's share": 1, "on loan": 128} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, setup{lanes: lanes})
+			c := r.consume(1, lanesUpTo(lanes)...)
+			r.flow(time.Second, 0)
+			for _, id := range []wire.MemberID{1, 2} {
+				r.brokers[id].process.Machine.Link = &simhost.Link{BytesPerSecond: 100 << 10}
+			}
+			for range 10 {
+				r.append(1, 900<<10, 0)
+				r.idle(time.Second)
+			}
+			c.mustCatchUp(time.Second)
+			c.mustHaveWaitedAtMost(time.Second)
+			c.mustAvoid(1, 2)
+		})
+	}
+}
+
+// The backlog's f+1 copies take 12 s to pass the link.
+func TestABacklogPassesAFullLinkAboutOnce(t *testing.T) {
+	const lanes, events, size = 16, 64, 4 << 10
+	for name, lies := range map[string]map[wire.MemberID]string{"from honest sources": nil, "beside two that withhold": {1: "withhold", 2: "withhold"}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, setup{lies: lies})
+			for range events {
+				r.append(1, size, lanesUpTo(lanes)...)
+			}
+			c := r.consume(1, lanesUpTo(lanes)...)
+			link := &simhost.Link{BytesPerSecond: 1 << 20}
+			r.clients[0].Machine.Link, c.paced = link, true
+			handled := func() (all uint64) {
+				for _, next := range c.next {
+					all += next
+				}
+				return all
+			}
+			for began := r.world.Now(); handled() < lanes*events; r.idle(time.Second) {
+				if r.world.Now().Sub(began) > 24*time.Second {
+					t.Fatalf("%d events came, from the sources %v", handled(), c.sourceIDs())
+				}
+			}
+			if copies := float64(link.Received) / (lanes * events * size); copies > 5 {
+				t.Errorf("it was sent %.1f copies", copies)
+			}
+		})
+	}
+}
