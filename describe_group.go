@@ -3,6 +3,8 @@ package tallylog
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -72,7 +74,11 @@ func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, er
 			Lag: time.Duration(l.Lag), Moving: causeOf(l.Moving), Trouble: l.Trouble,
 		})
 	}
-	for _, w := range info.GetWorkers() {
+	workers, err := c.allWorkers(ctx, name, info)
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range workers {
 		g.Workers = append(g.Workers, GroupWorker{ID: w.Id, Member: memberName(w.Member), Name: w.Name, Leaving: w.Leaving, Unheard: w.Unheard})
 	}
 	for _, p := range info.GetPenalties() {
@@ -93,8 +99,28 @@ func (c *Client) describeGroup(ctx context.Context, name string) (*wire.Result, 
 	if _, err := c.conn.Group(ctx, name); err != nil {
 		return nil, err
 	}
-	describe := &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: &wire.DescribeGroup{Group: name}}}
-	return c.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: describe}})
+	return c.submitDescribe(ctx, &wire.DescribeGroup{Group: name})
+}
+
+func (c *Client) submitDescribe(ctx context.Context, op *wire.DescribeGroup) (*wire.Result, error) {
+	return c.conn.Submit(ctx, &wire.Request{Op: &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Describe{Describe: op}}}})
+}
+
+// allWorkers adds to a description's workers those on later pages, which owned no lane in it.
+func (c *Client) allWorkers(ctx context.Context, name string, first *wire.GroupInfo) ([]*wire.GroupWorkerInfo, error) {
+	workers := first.GetWorkers()
+	for page := first; page.GetMoreWorkersFrom() > 0; {
+		result, err := c.submitDescribe(ctx, &wire.DescribeGroup{Group: name, WorkersFrom: page.GetMoreWorkersFrom()})
+		if err != nil {
+			return nil, err
+		}
+		if page = result.GetGroup().GetInfo(); page.GetIdentity().GetId() != first.GetIdentity().GetId() {
+			return nil, fmt.Errorf("%w: %w: group %q was made again while it was being described", ErrRefused, ErrConflict, name)
+		}
+		workers = append(workers, page.GetWorkers()...)
+	}
+	slices.SortStableFunc(workers, func(a, b *wire.GroupWorkerInfo) int { return cmp.Compare(a.Id, b.Id) })
+	return slices.CompactFunc(workers, func(a, b *wire.GroupWorkerInfo) bool { return a.Id == b.Id }), nil
 }
 
 // expectedTopic returns 0 for no name.

@@ -25,7 +25,7 @@ func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, do
 	for _, id := range without {
 		unheard[id] = errors.New("it was left out")
 	}
-	askAll(c, &wire.RecoveryAsk{}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
+	askAccounts(c, from, &wire.RecoveryAsk{}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
 		_, latest := recovery.FollowChanges(known, answers)
 		if c.Trust.Set(latest); latest != known {
 			Gather(c, from, patience, done, without...) // some brokers may be at other addresses
@@ -35,7 +35,7 @@ func Gather(c *client.Client, from *identity.Cluster, patience time.Duration, do
 		for id, account := range signedAccounts(known, answers, unheard) {
 			copy(challenge[id*identity.NonceSize:][:identity.NonceSize], account.GetNonce())
 		}
-		askAll(c, &wire.RecoveryAsk{Challenge: challenge}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
+		askAccounts(c, from, &wire.RecoveryAsk{Challenge: challenge}, patience, unheard, func(answers []*wire.RecoveryAnswer) {
 			var heard []*wire.RecoveryAnswer
 			for id, account := range signedAccounts(known, answers, unheard) {
 				switch _, proven := recovery.FollowChanges(from, answers[id:id+1]); {
@@ -75,6 +75,30 @@ func Deliver(c *client.Client, plan *recovery.Plan, patience time.Duration, done
 	c.Trust.Set(plan.Cluster)
 	refusals := make([]error, plan.Cluster.Size())
 	askAll(c, &wire.RecoveryAsk{Recovery: plan.Signed(c.Loop.Wall())}, patience, refusals, func([]*wire.RecoveryAnswer) { done(refusals) })
+}
+
+// askAccounts is askAll, and then fetches the proofs of changes that did not fit in the answers.
+func askAccounts(c *client.Client, from *identity.Cluster, ask *wire.RecoveryAsk, patience time.Duration, failures []error, done func([]*wire.RecoveryAnswer)) {
+	askAll(c, ask, patience, failures, func(answers []*wire.RecoveryAnswer) {
+		left := len(answers)
+		next := func() {
+			if left--; left == 0 {
+				done(answers)
+			}
+		}
+		for id, answer := range answers {
+			var account wire.RecoveryAccount
+			_, proven := recovery.FollowChanges(from, answers[id:id+1])
+			if wire.Decode(answer.GetAccount().GetBody(), &account) != nil || account.GetMembersVersion() <= proven.Version() {
+				next()
+				continue
+			}
+			c.ChangesOf(wire.MemberID(id), proven, func(rest client.Changes, _ error) {
+				answer.Changes = append(answer.Changes, rest.Proofs...) // Gather says if they are still too few
+				next()
+			})
+		}
+	})
 }
 
 // askAll asks the brokers that have not failed yet, and adds those that fail now.

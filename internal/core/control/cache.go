@@ -32,7 +32,7 @@ func (o *Opener) Report(c *identity.Cluster, signed *wire.Signed) (*Report, erro
 	k := o.Cache
 	if k != nil {
 		r := k.reports.get(signed.GetSignature())
-		if r != nil && r.Signed.GetBroker() == signed.GetBroker() && bytes.Equal(r.Signed.GetBody(), signed.GetBody()) && r.current(c) {
+		if r != nil && r.Signed.GetBroker() == signed.GetBroker() && bytes.Equal(r.Signed.GetBody(), signed.GetBody()) && r.Current(c) {
 			return r, nil
 		}
 	}

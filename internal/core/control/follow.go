@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -27,14 +29,25 @@ func Follow(c *identity.Cluster, changes ...*wire.MembersChange) (*identity.Clus
 	return c, nil
 }
 
+// PageOfChanges returns as many of the first proofs as fit in so many bytes.
+func PageOfChanges(changes []*wire.MembersChange, room int) []*wire.MembersChange {
+	for i, change := range changes {
+		if room -= proto.Size(change) + framing; room < 0 {
+			return changes[:i:i]
+		}
+	}
+	return changes
+}
+
 func follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster, error) {
 	p, err := openProposal(c, change)
 	if err != nil {
 		return nil, err
 	}
+	// An approver may have been revoked since the lock. The confirmations show that it counted then.
 	members := map[wire.MemberID]bool{}
 	for _, r := range append(p.approvals, p.Request) {
-		if r.Peer.Roles.Has(identity.Admin) && !c.Revoked(r.Peer) {
+		if r.Peer.Roles.Has(identity.Admin) {
 			members[r.Peer.Member] = true
 		}
 	}

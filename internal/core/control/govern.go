@@ -18,6 +18,8 @@ const (
 	MaxProposals = 3
 	// MaxNote bounds the bytes of a proposal's note.
 	MaxNote = 1024
+	// maxPadding bounds the bytes that say nothing in a proposal or approval, which may be kept for ever.
+	maxPadding = 256
 
 	// Proposing and revoking check a whole configuration on the agreement loop, so a
 	// member may do so this often, after a burst.
@@ -53,6 +55,9 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 	if refusal := authorise(s.cluster, r, s.time); refusal != nil {
 		return &wire.Result{Refusal: refusal}
 	}
+	if s.cluster.Rules() >= identity.FourthRules && r.Body.GetWithdraw() == nil && r.Body.GetRevoke() == nil && padding(r) > maxPadding {
+		return &wire.Result{Refusal: wire.Refuse(wire.Refusal_LIMIT, "a proposal or approval may have %d bytes of nonce and padding", maxPadding)}
+	}
 	s.lapse()
 	var p *proposal
 	var refusal *wire.Refusal
@@ -75,6 +80,10 @@ func (s *State) govern(r *identity.Request) *wire.Result {
 		s.carry(p)
 	}
 	return &wire.Result{Value: &wire.Result_Proposal{Proposal: info}}
+}
+
+func padding(r *identity.Request) int {
+	return len(r.Signed.GetBody()) - proto.Size(r.Body) + len(r.Body.GetNonce())
 }
 
 // lapse drops the proposals and approvals whose certificates are no longer admitted.
@@ -249,7 +258,7 @@ func (s *State) listProposals(wanted []byte) []*wire.ProposalInfo {
 	for _, p := range s.proposals {
 		info, size := p.info(), len(p.Signed.GetBody())+proto.Size(p.rebased)
 		if size <= room || bytes.Equal(p.ID[:], wanted) || s.cluster.Rules() < identity.ThirdRules {
-			info.Next, info.Note = p.next(), p.Body.GetPropose().GetNote()
+			info.Next, info.Note = s.cluster.Rules().Read(p.next()), p.Body.GetPropose().GetNote()
 			room -= size
 		}
 		infos = append(infos, info)

@@ -78,8 +78,8 @@ func newReport(c *identity.Cluster, signed *wire.Signed, body *wire.Report) *Rep
 // Broker returns who made the report.
 func (r *Report) Broker() wire.MemberID { return wire.MemberID(r.Signed.GetBroker()) }
 
-// current reports whether the key that signed the report is still its broker's.
-func (r *Report) current(c *identity.Cluster) bool {
+// Current reports whether the key that signed the report is still its broker's.
+func (r *Report) Current(c *identity.Cluster) bool {
 	key, _ := c.BrokerKey(r.Broker())
 	return r.key == key
 }

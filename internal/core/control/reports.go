@@ -17,7 +17,7 @@ func (s *State) Counts(r *Report) bool {
 	height := r.Body.GetHeight()
 	fresh := height >= s.reportsFrom[r.Broker()] && s.height-min(height, s.height) < ReportLife
 	fresh = fresh && (s.recoveries.steady() == 0 || r.Body.GetSteady() >= s.recoveries.steady())
-	return r.current(s.cluster) && !r.padded && (fresh || s.firstRules())
+	return r.Current(s.cluster) && !r.padded && (fresh || s.firstRules())
 }
 
 // counting returns those of some reports that count.

@@ -1,8 +1,18 @@
 package group
 
 import (
+	"math"
+
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A description weighs by its group's lanes, and a member can add thousands of workers that own none.
+// So those come in pages, for each of which the asker pays. The first shares its answer with the lanes.
+const (
+	firstPageBytes, laterPageBytes = 24 << 10, 48 << 10
+	// workerBytes is about what a worker takes beside its name.
+	workerBytes = 16
 )
 
 func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGroup) (*wire.GroupResult, *wire.Refusal) {
@@ -16,6 +26,11 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 	if denial := env.Cluster.TopicDenial(peer, wire.TopicID(g.Topic)); denial != nil {
 		return nil, denial
 	}
+	if from := request.GetWorkersFrom(); from > 0 && env.Cluster.Rules() >= identity.FourthRules {
+		info := &wire.GroupInfo{Version: g.Version, Identity: g.Identity}
+		g.listWorkers(info, from, laterPageBytes)
+		return &wire.GroupResult{Info: info}, nil
+	}
 	// Earlier requests of the block may have begun a change, and a version names a whole one.
 	if g.unsettled && !env.firstRules() {
 		g.settle(env)
@@ -27,9 +42,32 @@ func (gs *Groups) describe(env Env, peer identity.Peer, request *wire.DescribeGr
 			Moving: l.Moving, Trouble: l.Trouble, Lag: lag(env, l),
 		})
 	}
-	for _, w := range g.Workers {
-		info.Workers = append(info.Workers, &wire.GroupWorkerInfo{Id: w.Id, Member: w.Peer.Member, Name: w.Name, Leaving: w.Leaving, Unheard: w.Unheard})
+	room := math.MaxInt
+	if env.Cluster.Rules() >= identity.FourthRules {
+		room = firstPageBytes
 	}
+	g.listWorkers(info, 0, room)
 	info.Penalties = g.penalties(env)
 	return &wire.GroupResult{Info: info}, nil
+}
+
+// listWorkers adds the owners of a description's lanes, and others from an id on until room is used up. Workers are in the order of their ids.
+func (g *group) listWorkers(info *wire.GroupInfo, from uint64, room int) {
+	owns := map[uint64]bool{}
+	for _, l := range info.Lanes {
+		owns[l.Owner] = true
+	}
+	for _, w := range g.Workers {
+		switch {
+		case owns[w.Id]:
+		case w.Id < from || info.MoreWorkersFrom > 0:
+			continue
+		case room <= 0:
+			info.MoreWorkersFrom = w.Id
+			continue
+		default:
+			room -= workerBytes + len(w.Name)
+		}
+		info.Workers = append(info.Workers, &wire.GroupWorkerInfo{Id: w.Id, Member: w.Peer.Member, Name: w.Name, Leaving: w.Leaving, Unheard: w.Unheard})
+	}
 }

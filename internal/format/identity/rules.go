@@ -37,7 +37,8 @@ var thirdRulesFields = map[protoreflect.FullName]bool{
 
 // fourthRulesFields are those that requests gained with the fourth rules.
 var fourthRulesFields = map[protoreflect.FullName]bool{
-	"tallylog.RenewProducer.acked": true, "tallylog.CloseProducer.acked": true,
+	"tallylog.DescribeGroup.workers_from": true,
+	"tallylog.RenewProducer.acked":        true, "tallylog.CloseProducer.acked": true,
 	"tallylog.Rejection.more": true,
 }
 

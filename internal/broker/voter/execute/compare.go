@@ -59,12 +59,15 @@ func (c *comparison) peer(peer wire.MemberID, height uint64, hash []byte) error 
 	case peer == c.self || len(hash) == 0:
 	case height <= c.height():
 		c.compare(peer, claim{height, hash})
-	case c.ahead[peer].height == 0:
-		// The oldest is kept, or a broker that always lags would compare nothing.
+	case c.ahead[peer].height == 0 || height < c.ahead[peer].height:
+		// The lowest is kept, or a broker that always lags would compare nothing.
 		c.ahead[peer] = claim{height, hash}
 	}
 	return c.verdict()
 }
+
+// forget drops what a peer has claimed and this broker has not matched.
+func (c *comparison) forget(peer wire.MemberID) { c.ahead[peer], c.differs[peer] = claim{}, false }
 
 func (c *comparison) compare(peer wire.MemberID, theirs claim) {
 	i, found := slices.BinarySearchFunc(c.recent, theirs.height, func(own claim, height uint64) int { return cmp.Compare(own.height, height) })

@@ -4,6 +4,8 @@ package resume
 import (
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -74,7 +76,10 @@ func (cfg *Config) account(conn transport.Conn, held *holdings, challenge []byte
 			status := cfg.Status()
 			account.Challenge, account.Clock, account.Executed, account.MissingBlocks = challenge, status.Clock, status.Executed, status.MissingBlocks
 			cfg.Loop.Go(func() { held.addTo(account, cfg.Trust.Cluster()) }, func() {
-				transport.Send(conn, &wire.RecoveryAnswer{Account: cfg.Notary.Sign(recovery.DomainAccount, account), Changes: changes})
+				answer := &wire.RecoveryAnswer{Account: cfg.Notary.Sign(recovery.DomainAccount, account)}
+				// The account names the last change, so the caller knows to ask for any that do not fit.
+				answer.Changes = control.PageOfChanges(changes, channel.Recovery.Down.Head-proto.Size(answer))
+				transport.Send(conn, answer)
 			})
 		})
 	})
