@@ -60,6 +60,7 @@ type plan struct {
 	topics                     *topicsPlan // nil for most
 	vandal, secrets, strand    bool
 	contest                    *contest // nil for most
+	ordeal                     *ordeal  // likewise
 	rowGap                     time.Duration
 	rowsAtOnce, sizeBits       int // the most
 }
@@ -122,6 +123,8 @@ func (p *plan) drawEndings(r *rand.Rand) {
 	p.strand = !p.has("store-fails-for-good") && r.IntN(strandOneIn) == 0
 	if r.IntN(contestOneIn) == 0 {
 		p.contest = &contests[r.IntN(len(contests))]
+	} else if r.IntN(ordealOneIn) == 0 {
+		p.ordeal = &ordeals[r.IntN(len(ordeals))]
 	}
 }
 
@@ -180,6 +183,9 @@ func (p *plan) String() string {
 	}
 	if p.contest != nil {
 		names = append(names, p.contest.name)
+	}
+	if p.ordeal != nil {
+		names = append(names, p.ordeal.name)
 	}
 	return fmt.Sprintf("rules %d, brokers %v, stores %v, lies %v, faults %v for %v, latency %v, %d lanes, %v, checkpoints %d B, retention %d B",
 		p.rules, p.characters, p.stores, p.lies, names, p.storm.Round(time.Millisecond), p.latency.Max.Round(time.Microsecond),

@@ -156,6 +156,7 @@ func (r *run) weatherStorm() {
 	r.judge()
 	r.strand()
 	r.contest()
+	r.ordeal()
 }
 
 func (r *run) buildServers(keys *identitytest.Keys) {
