@@ -38,6 +38,8 @@ type Env struct {
 
 func (env Env) thirdRules() bool { return env.Cluster.Rules() >= identity.ThirdRules }
 
+func (env Env) fourthRules() bool { return env.Cluster.Rules() >= identity.FourthRules }
+
 // Lanes gives each lane's oldest kept offset and its end.
 type Lanes interface {
 	Start(lane.ID) uint64
