@@ -72,7 +72,7 @@ func (p *Producer) encrypt(out, events []lane.Fields, buffer *[]byte) (_ []lane.
 	*buffer = (*buffer)[:0]
 	for _, e := range events {
 		if size := e.Size(); cluster.Private(e.Lane.Topic) {
-			if e, *buffer, err = p.writer.Encrypt(*buffer, cluster, e); err != nil {
+			if e, *buffer, err = p.core.Writer.Encrypt(*buffer, cluster, e); err != nil {
 				return nil, err
 			}
 			if e.Size() > MaxEventSize {

@@ -129,17 +129,35 @@ func TestAnEventThatIsSpoiltForOneReaderOpensForNone(t *testing.T) {
 	r.wantRead(r.cluster.Client(1), "? ? c")
 }
 
-// An honest producer may be late in the same way, so nobody can refuse it.
-func TestAnAddedReaderThatAWriterLeftOutIsToldAndAnotherCanShowItTheEvent(t *testing.T) {
+// Each send was encrypted before the change, and reaches the cluster after it.
+func TestSendsForFormerReadersAreEncryptedAgainInOrder(t *testing.T) {
 	r := newPrivateRig(t)
-	early := r.sendAltered(r.producer, "a", unaltered)
-	r.setReaders("bank-0", "bank-1", "bank-2")
-	r.sendAltered(r.producer, "", func(f *lane.Fields) { *f = early })
-	r.wantRead(r.cluster.Client(2), "? ?")
-	r.wantRead(r.cluster.Client(0), "a a")
-	if e := r.proven(1, 1); string(e.Value) != "a" || e.Member != "bank-3" {
-		t.Errorf("the proof shows %+v", e)
+	var early []lane.Fields
+	var want []string
+	for i := range 20 {
+		want = append(want, fmt.Sprint(i, strings.Repeat("x", 100<<10))) // so that many batches are in flight
+		early = append(early, r.sendAltered(r.producer, want[i], unaltered))
 	}
+	r.setReaders("bank-0", "bank-2")
+	var pending []tallylog.Pending
+	for _, e := range early {
+		p, err := r.producer.SendAltered(t.Context(), tallylog.Event{Topic: tallytest.Topic}, func(f *lane.Fields) { *f = e })
+		must(t, err)
+		pending = append(pending, p)
+	}
+	r.sendAltered(r.producer, "", func(f *lane.Fields) { f.Key, f.Value = nil, []byte("clear") })
+	for i, p := range pending {
+		if at, err := p.Wait(t.Context()); err != nil || at[0].Offset != uint64(len(early)+i) {
+			t.Errorf("send %d is at %v, %v", i, at, err)
+		}
+	}
+	if e := r.proven(2, 40); e.DisclosedBy != "bank-2" {
+		t.Errorf("the proof of what was sent in the clear shows %+v", e)
+	}
+	r.setReaders("*")
+	all, none := strings.Join(want, " "), strings.TrimSpace(strings.Repeat("? ", len(want)))
+	r.wantRead(r.cluster.Client(1), all+" "+none+" ?")
+	r.wantRead(r.cluster.Client(2), none+" "+all+" clear")
 }
 
 func TestAStreamPassesEventsForVersionsThatNeverWere(t *testing.T) {

@@ -2,6 +2,7 @@ package producer
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -187,6 +188,13 @@ func (bf *buffer) take(due bool) *Batch {
 	bf.batches[0], bf.batches = nil, bf.batches[1:]
 	bf.lastBytes, bf.lastEvents = b.size, len(b.lanes)
 	return b
+}
+
+// putBack returns unsealed batches to the front.
+func (bf *buffer) putBack(batches ...*Batch) {
+	bf.mu.Lock()
+	defer bf.mu.Unlock()
+	bf.batches = slices.Concat(batches, bf.batches)
 }
 
 func (bf *buffer) cork(corked bool) {

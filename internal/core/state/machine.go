@@ -29,6 +29,7 @@ type Machine struct {
 	groups    *group.Groups
 	retention retention
 
+	readers  readersSince
 	appender appender
 	offsets  []uint64 // of the batch in hand
 }

@@ -41,6 +41,8 @@ type session struct {
 	active  int64         // elapsed time of its last append, or of its end
 	ended   *wire.Refusal // what its later batches get
 	results [][]byte      // of the sequences just below next
+	// turnedBack says that its last batch was made for former readers.
+	turnedBack bool
 }
 
 type nameKey struct {
@@ -184,7 +186,7 @@ func (p *producers) end(env group.Env, s *session, why *wire.Refusal) {
 
 // appended moves a session past its next batch.
 func (p *producers) appended(env group.Env, s *session, b *batch.Batch, result []byte) {
-	s.next, s.active = s.next+1, env.Elapsed
+	s.next, s.active, s.turnedBack = s.next+1, env.Elapsed, false
 	if s.name != "" {
 		s.cursor = bytes.Clone(b.Cursor) // or it would keep the whole bundle alive
 	}

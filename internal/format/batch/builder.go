@@ -2,9 +2,11 @@ package batch
 
 import (
 	"crypto"
+	"iter"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 )
 
 // MaxEventBytes is the room for encoded events in one batch.
@@ -13,8 +15,9 @@ const MaxEventBytes = MaxBytes - headerSize - MaxCursor
 // Builder encodes events straight into a batch's bytes. Its caller keeps within
 // MaxEvents, MaxEventBytes and MaxCursor.
 type Builder struct {
-	bytes  []byte
-	events int
+	bytes     []byte
+	events    int
+	encrypted bool // some event claims to be
 }
 
 // NewBuilder starts a batch with room for about size bytes of events.
@@ -26,6 +29,20 @@ func NewBuilder(size int) *Builder {
 func (b *Builder) Add(event *lane.Fields) {
 	b.bytes = event.Append(b.bytes)
 	b.events++
+	b.encrypted = b.encrypted || private.Marked(event.Key)
+}
+
+// Events yields those that were added, even once the batch is sealed.
+func (b *Builder) Events() iter.Seq[lane.Event] {
+	return func(yield func(lane.Event) bool) {
+		rest := b.bytes[headerSize:]
+		for range b.events {
+			var e lane.Event
+			if e, rest, _ = lane.CutEvent(rest); !yield(e) { // Add encoded it
+				return
+			}
+		}
+	}
 }
 
 // Seal hashes and signs the batch. The builder must not be used again.

@@ -11,8 +11,12 @@ import (
 
 // Private reports whether producers encrypt a topic's events: whether its readers are not all the members.
 func (c *Cluster) Private(topic wire.TopicID) bool {
-	t := c.Topic(topic)
-	return t != nil && len(t.Readers) < c.Size() && c.Rules() >= ThirdRules
+	return PrivateUnder(c.Rules(), c.Topic(topic), c.Size())
+}
+
+// PrivateUnder is Private for a configuration of any time.
+func PrivateUnder(rules Rules, t *wire.Topic, members int) bool {
+	return t != nil && len(t.Readers) < members && rules >= ThirdRules
 }
 
 // Readers lists the members that may read a topic.

@@ -69,6 +69,14 @@ func Encrypted(e lane.Event) bool {
 // Marked reports whether a plain event with this key would pass for an encrypted one.
 func Marked(key []byte) bool { return bytes.HasPrefix(key, []byte(mark)) }
 
+// Version returns that of the configuration whose readers an event names, or 0 for none.
+func Version(e lane.Event) uint32 {
+	if key, _ := e.KeyValue(); Marked(key) && len(key) >= encapsulatedAt {
+		return le.Uint32(key[len(mark):])
+	}
+	return 0
+}
+
 // EventKey opens one event, and says nothing of any other.
 type EventKey [32]byte
 

@@ -29,6 +29,8 @@ type Writer struct {
 
 	mu     sync.Mutex
 	topics map[wire.TopicID]*current
+	drawn  []*envelope // all that it has used
+	floor  uint64      // envelopes of earlier versions are replaced
 }
 
 // current is the envelope in use for a topic. It lasts while the readers and their keys do, so a
@@ -36,6 +38,7 @@ type Writer struct {
 type current struct {
 	*envelope
 	keys    [][]byte
+	version uint64 // that it names
 	checked uint64 // the latest version that had those keys
 	used    uint32
 }
@@ -59,6 +62,33 @@ func (w *Writer) Encrypt(buffer []byte, c *identity.Cluster, f lane.Fields) (lan
 	return lane.Fields{Lane: f.Lane, Timestamp: f.Timestamp, Key: e.bytes, Value: buffer[start:]}, buffer, nil
 }
 
+// Renew has later events name no earlier version than this one, even where the readers are the same.
+func (w *Writer) Renew(version uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.floor = version
+}
+
+// Plain opens an event that this writer encrypted, and returns any that is in the clear as it is.
+func (w *Writer) Plain(e lane.Event) (lane.Event, error) {
+	if !Encrypted(e) {
+		return e, nil
+	}
+	p, err := split(e)
+	if err != nil {
+		return nil, err
+	}
+	w.mu.Lock()
+	drawn := w.drawn
+	w.mu.Unlock()
+	for _, own := range slices.Backward(drawn) {
+		if bytes.Equal(own.bytes, p.envelope) {
+			return p.open(own.eventKey(e.Lane().Number, e.Timestamp(), p.number))
+		}
+	}
+	return nil, errMalformed
+}
+
 // next returns a topic's envelope, and a number that is new under it.
 func (w *Writer) next(c *identity.Cluster, topic wire.TopicID) (*envelope, uint32, error) {
 	w.mu.Lock()
@@ -67,7 +97,7 @@ func (w *Writer) next(c *identity.Cluster, topic wire.TopicID) (*envelope, uint3
 	if e != nil && e.checked < c.Version() && slices.EqualFunc(e.keys, identity.ReadingKeys(c.Topic(topic), c.Config.Members), bytes.Equal) {
 		e.checked = c.Version()
 	}
-	if e == nil || e.checked < c.Version() || e.used == math.MaxUint32 {
+	if e == nil || e.checked < c.Version() || e.version < min(w.floor, c.Version()) || e.used == math.MaxUint32 {
 		var err error
 		if e, err = w.draw(c, topic); err != nil {
 			return nil, 0, err
@@ -75,7 +105,7 @@ func (w *Writer) next(c *identity.Cluster, topic wire.TopicID) (*envelope, uint3
 		if w.topics == nil {
 			w.topics = map[wire.TopicID]*current{}
 		}
-		w.topics[topic] = e
+		w.topics[topic], w.drawn = e, append(w.drawn, e.envelope)
 	}
 	e.used++
 	return e.envelope, e.used, nil
@@ -97,7 +127,7 @@ func (w *Writer) draw(c *identity.Cluster, topic wire.TopicID) (*current, error)
 	if err != nil {
 		return nil, fmt.Errorf("a reading key for topic %s: %w", c.Topic(topic).GetName(), err)
 	}
-	return &current{envelope: e, keys: readers.Keys, checked: c.Version()}, nil
+	return &current{envelope: e, keys: readers.Keys, version: c.Version(), checked: c.Version()}, nil
 }
 
 // CheckReaders fails if a private topic's events would be lost to everyone, or with

@@ -66,6 +66,10 @@ type secrets struct {
 type secret struct {
 	plain   lane.Event
 	readers []wire.MemberID
+	// envelope is as it was first written. An honest producer makes another if the readers change meanwhile.
+	envelope []byte
+	// stale says that its writer knew of later readers or keys, under rules that refuse such an event.
+	stale bool
 }
 
 func (r *run) addSecrets() {
@@ -154,7 +158,8 @@ func (s *secrets) write(c *client.Client, hostile bool) {
 		newWriter := func() *private.Writer {
 			return &private.Writer{Member: c.Credential.Member, Session: p.Session(), Rand: random}
 		}
-		writer, known := newWriter(), []*identity.Cluster{}
+		p.Writer.Rand = random
+		writer, known := &p.Writer, []*identity.Cluster{}
 		var ticker loop.Timer
 		ticker = loop.Every(c.Loop, r.plan.rowGap/2, func() {
 			if r.calm {
@@ -172,6 +177,7 @@ func (s *secrets) write(c *client.Client, hostile bool) {
 			if err != nil {
 				return
 			}
+			s.sent[event.Timestamp].stale = how.name == honestly.name && superseded(cluster, c.Trust.Cluster())
 			if ticket, full, err := p.Add(nil, []lane.Fields{event}); err != nil {
 				ticker.Stop()
 				again()
@@ -180,6 +186,12 @@ func (s *secrets) write(c *client.Client, hostile bool) {
 			}
 		})
 	})
+}
+
+// superseded reports whether a later configuration, which is known to be in force, refuses what is encrypted under c.
+func superseded(c, later *identity.Cluster) bool {
+	present := later.Readership(secretsTopic)
+	return later.Rules() >= identity.FourthRules && present != nil && !slices.EqualFunc(c.Readership(secretsTopic).GetKeys(), present.Keys, bytes.Equal)
 }
 
 // forgery is a way to encrypt. Any but the honest one makes an event that must open for nobody.
@@ -233,7 +245,7 @@ func (s *secrets) encrypt(w *private.Writer, c *identity.Cluster, how forgery) (
 		readers = nil
 	}
 	r.result.Fired["private event: "+how.name]++
-	s.sent = append(s.sent, secret{plain.Append(nil), readers})
+	s.sent = append(s.sent, secret{plain: plain.Append(nil), readers: readers, envelope: slices.Clone(event.Key)})
 	return event, nil
 }
 
@@ -274,7 +286,7 @@ func (s *secrets) read(n *node, c *client.Client, member wire.MemberID) {
 			if errors.Is(err, errMustAsk) {
 				return
 			}
-			s.judge(member, next, s.sent[e.Event.Timestamp()], plain, err)
+			s.judge(member, next, e.Event, plain, err)
 			next++
 			reach(next)
 		}
@@ -304,9 +316,16 @@ func (s *secrets) read(n *node, c *client.Client, member wire.MemberID) {
 	})
 }
 
-func (s *secrets) judge(member wire.MemberID, offset uint64, want secret, got lane.Event, err error) {
-	r := s.run
-	switch reads := slices.Contains(want.readers, member); {
+func (s *secrets) judge(member wire.MemberID, offset uint64, stored, got lane.Event, err error) {
+	r, want := s.run, s.sent[stored.Timestamp()]
+	reads := slices.Contains(want.readers, member)
+	if envelope, _ := stored.KeyValue(); !bytes.Equal(envelope, want.envelope) {
+		r.result.Fired["private event encrypted again"]++
+		reads = member == 0 || !errors.Is(err, private.ErrForOthers) // member 0 always reads
+	}
+	switch {
+	case want.stale && r.result.Fired["disaster"] == 0: // which may give up the change
+		r.violate(ReadersAgree, "offset %d was appended for the former readers %v", offset, want.readers)
 	case err != nil && !errors.Is(err, private.ErrUnreadable):
 		r.violate(Progress, "member %d is held up at offset %d: %v", member, offset, err)
 	case reads && !bytes.Equal(got, want.plain):

@@ -223,9 +223,9 @@ func says(request *identity.Request, r *wire.GroupRecord) bool {
 
 // producerSigned needs no broker's word: not even all of them could forge it.
 func producerSigned(c *identity.Cluster, event lane.Event, facts *wire.EventFacts) bool {
-	terms := batch.Terms{Session: wire.SessionID(facts.Session), Sequence: facts.Sequence, Acked: facts.Acked, Cursor: facts.Cursor}
+	terms := batch.Terms{Session: wire.SessionID(facts.Session), Sequence: facts.Sequence, Acked: facts.Acked, Cursor: facts.Cursor, Readership: facts.Readership}
 	copy(terms.Key[:], facts.Key)
-	if len(facts.Leaves)%proof.Size != 0 || len(facts.Cursor) > batch.MaxCursor {
+	if len(facts.Leaves)%proof.Size != 0 || len(facts.Cursor) > batch.MaxCursor || facts.Readership > batch.MaxReadership {
 		return false
 	}
 	leaf := lane.Leaf(new(event.Digest()))
