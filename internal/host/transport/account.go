@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // maxMemberQueue bounds the unwritten bytes of one account. Past it, the
@@ -18,13 +21,46 @@ type account struct {
 	queued atomic.Int64
 	// reading covers each frame from its allocation until its step has run.
 	reading *semaphore.Weighted
+	// A connection keeps a large buffer for as long as it is held, or its peer is slow. Those that get none make more system calls.
+	readBuffers, writeBuffers *semaphore.Weighted
 }
 
+// So many of an account's connections may have a large buffer at once.
+const maxReadBuffers, maxWriteBuffers = 8, 32
+
 func newAccount(in Limits) *account {
-	return &account{reading: semaphore.NewWeighted(int64(in.ReadBudget()))}
+	return &account{
+		reading:     semaphore.NewWeighted(int64(in.ReadBudget())),
+		readBuffers: semaphore.NewWeighted(maxReadBuffers), writeBuffers: semaphore.NewWeighted(maxWriteBuffers),
+	}
 }
 
 // overdrawn reports whether a connection with so many bytes queued must go.
 func (a *account) overdrawn(queued int) bool {
 	return a.queued.Load() > maxMemberQueue && int64(queued)*a.conns.Load() >= maxMemberQueue
+}
+
+// party is the callers whose connections are counted together on all channels, since TLS keeps
+// some tens of KiB for each. A member's clients cannot use up those of its admins or its broker.
+type party struct {
+	Account
+	broker bool
+}
+
+func (ch Channel) partyOf(peer identity.Peer) party {
+	return party{ch.AccountOf(peer), peer.Roles.Has(identity.Broker)}
+}
+
+func (p party) checkConns(open int) error {
+	limit := 3 * DefaultConns // a worker has one each for requests, heartbeats and events
+	switch {
+	case p.broker:
+		limit = DefaultConns / 4
+	case p.Admins:
+		limit = DefaultConns
+	}
+	if open >= limit {
+		return fmt.Errorf("a member's callers of this kind may have %d connections to this server", limit)
+	}
+	return nil
 }

@@ -8,16 +8,46 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // Until a handshake ends nobody knows the caller's member, so these go by its host.
 const (
 	maxHandshakes       = 2048 // at once, from all hosts
-	handshakesPerSecond = 1000 // from one host
+	handshakesPerSecond = 1000 // from one host, for each errand
 	rememberedHosts     = 4096
 	// An honest caller has ended its handshake by now, even if it had to wait for its host's rate.
 	stalledAfter = 2 * time.Second
 )
+
+// errand is what a caller says that it has come for. Agreement and heartbeats have deadlines,
+// so they do not wait behind a host's thousands of producers.
+type errand uint8
+
+const (
+	unheard errand = iota // its hello has yet to come, so it has cost nothing
+	ordinary
+	heartbeats
+	agreement
+)
+
+func (ch Channel) errand() errand {
+	switch ch.Callers {
+	case identity.Broker:
+		return agreement
+	case identity.Worker:
+		return heartbeats
+	}
+	return ordinary
+}
+
+// line names the handshakes that share a rate.
+type line struct {
+	host     string
+	errand   errand
+	stranger bool // no caller from the host had been admitted
+}
 
 // arrival is a socket whose handshake has not ended.
 type arrival struct {
@@ -27,68 +57,94 @@ type arrival struct {
 
 // handshakeQueue holds the sockets whose handshakes have not ended.
 type handshakeQueue struct {
-	mu      sync.Mutex
-	size    int
-	waiting map[string][]arrival // by host, oldest first
-	rates   *simplelru.LRU[string, *rate.Limiter]
+	mu              sync.Mutex
+	size, strangers int
+	waiting         map[line][]arrival // oldest first
+	rates           *simplelru.LRU[line, *rate.Limiter]
+	known           *simplelru.LRU[string, struct{}] // hosts
 }
 
 func newHandshakeQueue() *handshakeQueue {
-	rates, _ := simplelru.NewLRU[string, *rate.Limiter](rememberedHosts, nil) // fails only for a size below 1
-	return &handshakeQueue{waiting: map[string][]arrival{}, rates: rates}
+	// These fail only for a size below 1.
+	rates, _ := simplelru.NewLRU[line, *rate.Limiter](rememberedHosts, nil)
+	known, _ := simplelru.NewLRU[string, struct{}](rememberedHosts, nil)
+	return &handshakeQueue{waiting: map[line][]arrival{}, rates: rates, known: known}
+}
+
+func hostOf(s *socket) string {
+	host, _, _ := net.SplitHostPort(s.RemoteAddr().String()) // addresses with no host share one line
+	return host
 }
 
 // enter returns how long the handshake must wait, and what to call when it ends.
 // That is nil if the host is too far past its rate.
-func (l *handshakeQueue) enter(s *socket) (delay time.Duration, leave func()) {
-	host, _, _ := net.SplitHostPort(s.RemoteAddr().String()) // addresses with no host share one line
+func (l *handshakeQueue) enter(s *socket, e errand) (delay time.Duration, leave func()) {
+	at := line{host: hostOf(s), errand: e}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	limiter, ok := l.rates.Get(host)
-	if !ok {
-		limiter = rate.NewLimiter(handshakesPerSecond, handshakesPerSecond)
-		l.rates.Add(host, limiter)
-	}
-	if limiter.Tokens() < -handshakesPerSecond {
-		return 0, nil
+	if e != unheard {
+		limiter, ok := l.rates.Get(at)
+		if !ok {
+			limiter = rate.NewLimiter(handshakesPerSecond, handshakesPerSecond)
+			l.rates.Add(at, limiter)
+		}
+		if limiter.Tokens() < -handshakesPerSecond {
+			return 0, nil
+		}
+		delay = limiter.Reserve().Delay()
 	}
 	if l.size == maxHandshakes {
 		l.evict()
 	}
-	l.waiting[host] = append(l.waiting[host], arrival{s, time.Now()})
-	l.size++
-	return limiter.Reserve().Delay(), func() {
+	at.stranger = !l.known.Contains(at.host)
+	l.waiting[at] = append(l.waiting[at], arrival{s, time.Now()})
+	l.count(at, 1)
+	return delay, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.remove(host, s)
+		l.remove(at, s)
 	}
 }
 
-// evict drops a socket of the host that has the most, so that callers who never finish cannot
-// keep others out. It spares the oldest until that has stalled, or a busy host would finish none.
+// admitted notes that the socket's host has a key of the cluster.
+func (l *handshakeQueue) admitted(s *socket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.known.Add(hostOf(s), struct{}{})
+}
+
+// evict drops a socket of the longest line, so that callers who never finish cannot keep others out. Strangers and
+// known hosts are each sure of half the places, so an outsider with many addresses cannot crowd out the latter.
+// It spares the oldest until that has stalled, or a busy host would finish none.
 func (l *handshakeQueue) evict() {
-	var most string
-	for host, line := range l.waiting {
-		if len(line) > len(l.waiting[most]) {
-			most = host
+	var most line
+	longest, strangers := 0, l.strangers > maxHandshakes/2
+	for at, sockets := range l.waiting {
+		if at.stranger == strangers && len(sockets) > longest {
+			most, longest = at, len(sockets)
 		}
 	}
-	line := l.waiting[most]
-	evicted := line[0]
+	evicted := l.waiting[most][0]
 	if time.Since(evicted.at) < stalledAfter {
-		evicted = line[len(line)-1]
+		evicted = l.waiting[most][longest-1]
 	}
 	l.remove(most, evicted.socket)
 	evicted.close()
 }
 
-func (l *handshakeQueue) remove(host string, s *socket) {
-	i := slices.IndexFunc(l.waiting[host], func(a arrival) bool { return a.socket == s })
+func (l *handshakeQueue) remove(at line, s *socket) {
+	i := slices.IndexFunc(l.waiting[at], func(a arrival) bool { return a.socket == s })
 	if i < 0 {
 		return
 	}
-	l.size--
-	if l.waiting[host] = slices.Delete(l.waiting[host], i, i+1); len(l.waiting[host]) == 0 {
-		delete(l.waiting, host)
+	l.count(at, -1)
+	if l.waiting[at] = slices.Delete(l.waiting[at], i, i+1); len(l.waiting[at]) == 0 {
+		delete(l.waiting, at)
+	}
+}
+
+func (l *handshakeQueue) count(at line, sockets int) {
+	if l.size += sockets; at.stranger {
+		l.strangers += sockets
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,11 +32,11 @@ func (c *fakeConn) Close() error {
 func TestUnfinishedHandshakesCrowdOutOnlyTheirOwnHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, honest, first := newHandshakeQueue(), &fakeConn{host: 1}, &fakeConn{host: 2}
-		l.enter(&socket{Conn: honest})
-		l.enter(&socket{Conn: first})
+		l.enter(&socket{Conn: honest}, ordinary)
+		l.enter(&socket{Conn: first}, ordinary)
 		for range 2 * maxHandshakes {
 			time.Sleep(time.Second / handshakesPerSecond)
-			l.enter(&socket{Conn: &fakeConn{host: 2}})
+			l.enter(&socket{Conn: &fakeConn{host: 2}}, ordinary)
 		}
 		if honest.closed || !first.closed || l.size != maxHandshakes {
 			t.Errorf("closed: honest %v, flooder %v; %d waiting", honest.closed, first.closed, l.size)
@@ -48,15 +49,33 @@ func TestABusyHostEndsHandshakesThoughManyHostsFillTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, first := newHandshakeQueue(), &fakeConn{host: 0}
 		for i := range maxHandshakes {
-			l.enter(&socket{Conn: &fakeConn{host: byte(1 + i%255)}})
+			l.enter(&socket{Conn: &fakeConn{host: byte(1 + i%255)}}, ordinary)
 		}
-		l.enter(&socket{Conn: first})
+		l.enter(&socket{Conn: first}, ordinary)
 		for range 50 {
 			time.Sleep(2 * time.Millisecond)
-			l.enter(&socket{Conn: &fakeConn{host: 0}})
+			l.enter(&socket{Conn: &fakeConn{host: 0}}, ordinary)
 		}
 		if first.closed {
 			t.Error("the host's first handshake was not given 100 ms")
+		}
+	})
+}
+
+func TestAnOutsiderWithManyAddressesCrowdsOutNoKnownHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newHandshakeQueue()
+		l.admitted(&socket{Conn: &fakeConn{host: 0}})
+		var honest []*fakeConn
+		for range 100 {
+			honest = append(honest, &fakeConn{host: 0})
+			l.enter(&socket{Conn: honest[len(honest)-1]}, ordinary)
+		}
+		for i := range 2 * maxHandshakes {
+			l.enter(&socket{Conn: &fakeConn{host: byte(1 + i%255)}}, unheard)
+		}
+		if slices.ContainsFunc(honest, func(c *fakeConn) bool { return c.closed }) || l.size != maxHandshakes {
+			t.Errorf("the known host lost a handshake, or %d are waiting", l.size)
 		}
 	})
 }
@@ -66,12 +85,12 @@ func TestHostPastItsHandshakeRateWaitsAndIsThenTurnedAway(t *testing.T) {
 		l := newHandshakeQueue()
 		admitted, longest := 0, time.Duration(0)
 		for range 5 * handshakesPerSecond {
-			if delay, leave := l.enter(&socket{Conn: &fakeConn{host: 2}}); leave != nil {
+			if delay, leave := l.enter(&socket{Conn: &fakeConn{host: 2}}, ordinary); leave != nil {
 				admitted, longest = admitted+1, delay
 				leave()
 			}
 		}
-		delay, leave := l.enter(&socket{Conn: &fakeConn{host: 1}})
+		delay, leave := l.enter(&socket{Conn: &fakeConn{host: 1}}, ordinary)
 		if admitted > 2*handshakesPerSecond+1 || longest < time.Second || delay > 0 || leave == nil {
 			t.Errorf("admitted %d, the last after %v; another host waits %v", admitted, longest, delay)
 		}
@@ -99,7 +118,7 @@ func TestHeadOfCountlessEmptyEntriesIsRefused(t *testing.T) {
 func FuzzSocketRead(f *testing.F) {
 	f.Add(bytes.Repeat([]byte("abc"), 1000), uint16(700))
 	f.Fuzz(func(t *testing.T, data []byte, burst uint16) {
-		s := &socket{Conn: &fakeConn{data: bytes.NewReader(data), burst: int(burst) + 1}}
+		s := &socket{lender: newAccount(Limits{}), Conn: &fakeConn{data: bytes.NewReader(data), burst: int(burst) + 1}}
 		if got, err := io.ReadAll(s); err != nil || !bytes.Equal(got, data) || s.buffer != nil {
 			t.Errorf("read %d of %d bytes: %v", len(got), len(data), err)
 		}

@@ -20,8 +20,8 @@ func TestAFrameWhoseBytesKeepComingIsWaitedForAndShowsStrain(t *testing.T) {
 		sender, receiver := &tlsConn{socket: &socket{Conn: near}}, &tlsConn{socket: &socket{Conn: far}}
 		defer sender.socket.close()
 		certificate := tls.Certificate{Certificate: [][]byte{broker.Certificate}, PrivateKey: broker.Signer}
-		sender.tls = tls.Server(sender.socket, &tls.Config{Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true})
-		receiver.tls = tls.Client(receiver.socket, &tls.Config{InsecureSkipVerify: true})
+		sender.tls = secure(sender.socket, tls.Server, &tls.Config{Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true})
+		receiver.tls = secure(receiver.socket, tls.Client, &tls.Config{InsecureSkipVerify: true})
 		go func() {
 			_, _ = sender.tls.Write(make([]byte, pieces*recordSize))
 			for range pieces {

@@ -1,0 +1,11 @@
+# A stranger could exhaust a server's memory
+
+**How it showed.** A certificate of 250 KB parsed into 13 MB, in each of 2,048 handshakes, and a member could keep such a chain for a connection's life. Each held connection also kept a read buffer of 256 KiB that no account covered, and a member could have 8,192 connections in each of nine accounts.
+
+**Cause.** TLS takes handshake messages of up to 256 KiB. Buffers were lent to every connection that asked, and connections were counted by channel only.
+
+**Fix.** TLS may read 8 KiB for a caller's hello or a server's whole handshake, 4 KiB for the rest of a caller's, and 32 KiB for each read afterwards. A chain of more than two certificates is refused. An account lends 8 large read buffers and 32 write buffers, and other connections go without. On all channels of a server together, a member's clients may have 24,576 connections, its admins 8,192 and its broker 2,048. None of this needs a vote.
+
+**Tests.** `TestAStrangersLongCertificateChainTakesLittleMemory`, `TestAMembersLongCertificateChainIsNotKept`, `TestAServersLongCertificateChainIsRefusedUnread`, `TestAHeldConnectionKeepsNoLargeBuffer` and `TestAMembersConnectionsAreCountedAcrossChannels`. No test covers the ration after the handshake, or the write buffers.
+
+**Cost.** Past those buffers, a connection makes a system call for each record of 16 KiB. Speed was not measured. TLS still keeps some tens of KiB for each connection, so a hostile member can hold gigabytes at its limits.
