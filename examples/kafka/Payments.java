@@ -5,12 +5,15 @@
 //   java Payments.java 127.0.0.1:9092 settle
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -37,22 +40,23 @@ public class Payments {
                 Thread.currentThread().interrupt();
             }
         }));
-        // An automatic commit would also cover a payment whose settling threw.
+        // An automatic commit would also cover a payment that was skipped, or whose settling threw.
         var settings = Map.<String, Object>of("bootstrap.servers", gateway, "group.id", GROUP, "enable.auto.commit", false);
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(TOPIC));
             while (!stopping) {
-                var records = consumer.poll(Duration.ofMillis(200));
-                for (var record : records) {
+                var settled = new HashMap<TopicPartition, OffsetAndMetadata>();
+                for (var record : consumer.poll(Duration.ofMillis(200))) {
                     var epoch = record.headers().lastHeader("tallylog-epoch." + GROUP);
                     if (epoch == null) {
                         continue; // the lane is no longer ours, and its owner will get this
                     }
                     // A payment can come twice. Store the lane, epoch and offset with its effect, to refuse a repeat.
                     System.out.printf("%d %s %d %s %s%n", record.partition(), new String(epoch.value()), record.offset(), record.key(), record.value());
+                    settled.put(new TopicPartition(TOPIC, record.partition()), new OffsetAndMetadata(record.offset() + 1));
                 }
-                if (!records.isEmpty()) {
-                    consumer.commitAsync(); // if it fails, the payments come again; closing waits for it
+                if (!settled.isEmpty()) {
+                    consumer.commitAsync(settled, null); // if it fails, the payments come again; closing waits for it
                 }
             }
         } finally {

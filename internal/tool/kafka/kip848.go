@@ -53,7 +53,7 @@ func (c call) heartbeater(ctx context.Context, q *kmsg.ConsumerGroupHeartbeatReq
 		spec := consumer.Spec{Group: q.Group, ID: q.MemberID, Timeout: sessionTimeout, Lost: kerr.StaleMemberEpoch}
 		return c.join(ctx, spec, q.SubscribedTopicNames)
 	}
-	member, err := c.consumers.Find(q.Group, q.MemberID)
+	member, err := c.consumers.Find(c.caller, q.Group, q.MemberID)
 	if err == nil && len(q.SubscribedTopicNames) > 0 {
 		err = checkSubscription(member.Spec, q.SubscribedTopicNames)
 	}

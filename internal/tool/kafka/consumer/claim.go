@@ -29,9 +29,9 @@ const (
 	Doubtful
 )
 
-// Claim decides how a lane of the present fetch may be served. One link at a time holds
+// Claim decides how a lane of the present fetch may be served from an offset. One link at a time holds
 // a grant, so only that link sees its epoch.
-func (l *Link) Claim(topic string, lane int) (*Grant, Standing) {
+func (l *Link) Claim(topic string, lane int, offset uint64) (*Grant, Standing) {
 	grants := l.registry.grantsAt(place{*l.caller, topic, lane})
 	for _, g := range grants {
 		if g.holder.Load() != l {
@@ -53,10 +53,16 @@ func (l *Link) Claim(topic string, lane int) (*Grant, Standing) {
 			free = append(free, g)
 		}
 	}
-	switch len(free) {
-	case 0:
-		return nil, l.contest(held)
-	case 1:
+	switch {
+	case len(free) == 0:
+		standing := l.contest(held)
+		if c := l.reader; c != nil && c != l.member && c.Topic == topic && !c.left.Load() {
+			return nil, Doubtful // its consumer has just let go of the lane, and may get it back
+		}
+		return nil, standing
+	case slices.ContainsFunc(free, func(g *Grant) bool { return l.givesWay(g, offset) }):
+		return nil, Doubtful
+	case len(free) == 1:
 		return l.take(free[0])
 	}
 	// Consumers of several groups look alike. All but one must let go, which tells their links apart.
@@ -67,6 +73,26 @@ func (l *Link) Claim(topic string, lane int) (*Grant, Standing) {
 		}
 	}
 	return nil, Doubtful
+}
+
+// givesWay reports whether a link that looks like another program's should still leave a free grant to the
+// consumer's own. Such is one that fetched while the consumer joined, or one that starts ahead of what
+// it was served, as a client does that has yet to hear of a restart.
+func (l *Link) givesWay(g *Grant, offset uint64) bool {
+	c := g.consumer
+	r, ahead := l.recordOf(c), g.skipsTo(offset) && !l.readOutside(g.place, offset)
+	if l.member == c || l.proved.Load() == c || !r.suspect && !ahead {
+		return false
+	}
+	if r.waiting.IsZero() {
+		r.waiting = time.Now()
+		l.note(c, r, l.reader)
+	}
+	if ahead && !c.MaySkip() {
+		// The refusal of a seek stops most programs, so an outdated client gets the time to hear first.
+		return time.Since(r.waiting) < 2*usualBeat
+	}
+	return time.Since(r.waiting) < contestTime
 }
 
 func (l *Link) use(g *Grant) (*Grant, Standing) {
@@ -91,7 +117,9 @@ func (l *Link) take(g *Grant) (*Grant, Standing) {
 	if !g.bind(l) {
 		return nil, Doubtful
 	}
-	l.reader = c
+	r := l.recordOf(c)
+	r.suspect = false
+	l.note(c, r, c)
 	delete(l.contests, g)
 	return l.use(g)
 }
@@ -108,8 +136,12 @@ func (l *Link) contest(grants []*Grant) Standing {
 			holder.nudge()
 		}
 		// A client that has moved to a new connection asks no more on the old one.
-		if holder == c.link.Load() || holder.proved.Load() == c && holder.asked.Load().After(since) {
-			l.ruleOut(c)
+		if holder.proved.Load() == c && holder.asked.Load().After(since) {
+			l.ruleOut(c, nil)
+			continue
+		}
+		if holder == c.link.Load() || l.recordOf(c).suspect {
+			l.ruleOut(c, holder)
 			continue
 		}
 		if standing = Doubtful; time.Since(since) > contestTime {

@@ -12,6 +12,7 @@ type position struct {
 // ServeOutside notes that the link is being sent a lane's events [from, to) with no epoch.
 func (l *Link) ServeOutside(topic string, lane int, from, to uint64) {
 	l.outside[place{*l.caller, topic, lane}] = [2]uint64{from, to}
+	l.registry.unfenced.serve(l, place{*l.caller, topic, lane}, from, to)
 }
 
 // leavePositions keeps where a closed link's client may go on from, with its last answer or without.
@@ -23,9 +24,16 @@ func (l *Link) leavePositions() {
 	}
 }
 
+// readOutside is cameOutside, and forgets nothing.
+func (l *Link) readOutside(p place, offset uint64) bool {
+	_, here := l.outside[p]
+	return here || l.registry.positions.Contains(position{p, offset})
+}
+
 // cameOutside reports, once, that the link's client may have reached an offset by reading with no epoch.
 func (l *Link) cameOutside(p place, offset uint64) bool {
-	_, here := l.outside[p]
+	came := l.readOutside(p, offset)
 	delete(l.outside, p)
-	return l.registry.positions.Remove(position{p, offset}) || here
+	l.registry.positions.Remove(position{p, offset})
+	return came
 }

@@ -1,0 +1,113 @@
+package consumer
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// maxReadings bounds the links that are told apart for one lane of one caller.
+const maxReadings = 16
+
+// reading covers the offsets [from, to) of a lane that a link was sent with no epoch.
+type reading struct {
+	link        *Link // nil if it stands for several
+	from, to    uint64
+	first, last time.Time
+	// repeated lists the groups that have since been made to read the lane again.
+	repeated []string
+}
+
+func (r *reading) extend(other *reading) {
+	r.from, r.to, r.repeated = min(r.from, other.from), max(r.to, other.to), nil
+	if other.last.After(r.last) {
+		r.last = other.last
+	}
+}
+
+type membership struct {
+	caller Caller
+	group  string
+}
+
+// unfenced is what was served with no epoch. A consumer that fences skips such a record, and
+// most clients then commit it, even if they have joined again meanwhile. It is safe for concurrent use.
+type unfenced struct {
+	mu       sync.Mutex
+	readings *simplelru.LRU[place, []*reading] // oldest first
+	// ended is when a consumer last left, or came and was not known, as after a restart.
+	ended *simplelru.LRU[membership, time.Time]
+}
+
+func newUnfenced() *unfenced {
+	u := &unfenced{}
+	u.readings, _ = simplelru.NewLRU[place, []*reading](maxPositions, nil) // they fail only for no size
+	u.ended, _ = simplelru.NewLRU[membership, time.Time](maxPositions, nil)
+	return u
+}
+
+func (u *unfenced) serve(l *Link, p place, from, to uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	now := time.Now()
+	this := &reading{link: l, from: from, to: to, first: now, last: now}
+	all, _ := u.readings.Get(p)
+	if i := slices.IndexFunc(all, func(r *reading) bool { return r.link == l }); i >= 0 {
+		all[i].extend(this)
+		return
+	}
+	// Only closed links are merged, since an open one may yet be ruled out.
+	closed := func(r *reading) bool { return !r.link.isOpen() }
+	if i := slices.IndexFunc(all, closed); len(all) >= maxReadings && i >= 0 {
+		if j := i + 1 + slices.IndexFunc(all[i+1:], closed); j > i {
+			all[i].link = nil
+			all[i].extend(all[j])
+			all = slices.Delete(all, j, j+1)
+		}
+	}
+	u.readings.Add(p, append(all, this))
+}
+
+func (u *unfenced) end(caller Caller, group string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.ended.Add(membership{caller, group}, time.Now())
+}
+
+// suspects returns the readings of a grant's uncommitted events that may have gone to its consumer's client.
+// It must be locked.
+func (u *unfenced) suspects(g *Grant) (found []*reading) {
+	c := g.consumer
+	all, _ := u.readings.Peek(g.place)
+	ended, _ := u.ended.Peek(membership{c.Caller, c.Group})
+	for _, r := range all {
+		// What was read before it joined is another program's, unless it took itself for a member then.
+		member := r.last.After(c.joined) || r.first.Before(ended.Add(usualBeat))
+		if member && r.to > g.lane.Committed() && !slices.Contains(r.repeated, c.Group) && !r.link.cannotBe(c) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// passedBy reports whether a commit may pass an event that the client's program has had only with no epoch.
+// It cannot if the client has since gone back to the committed offset, and read on beyond all such events.
+func (u *unfenced) passedBy(g *Grant, commit uint64, rewound time.Time) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return commit > g.lane.Committed() && slices.ContainsFunc(u.suspects(g), func(r *reading) bool {
+		return r.from < commit && (commit <= r.to || rewound.Before(r.last))
+	})
+}
+
+// repeat ends a grant's epoch if its client may have had some of the lane with none.
+func (u *unfenced) repeat(g *Grant) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, r := range u.suspects(g) {
+		r.repeated = append(r.repeated, g.consumer.Group)
+		g.dispute()
+	}
+}
