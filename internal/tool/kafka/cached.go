@@ -14,6 +14,7 @@ type cached[T any] struct {
 	mu     sync.Mutex
 	value  T
 	asOf   time.Time // when it was asked for; zero if there is no value yet
+	got    time.Time // when it came
 	err    error     // of the last try
 	asking chan struct{}
 }
@@ -39,6 +40,17 @@ func (c *cached[T]) since(ctx context.Context, oldest time.Time) (T, error) {
 	}
 }
 
+// recent returns a value that came within some time. It goes by the arrival, so that a slow cluster's answers will do.
+func (c *cached[T]) recent(ctx context.Context, within time.Duration) (T, error) {
+	c.mu.Lock()
+	value, asOf, got := c.value, c.asOf, c.got
+	c.mu.Unlock()
+	if time.Since(got) < within {
+		return value, nil
+	}
+	return c.since(ctx, asOf)
+}
+
 // latest returns the value at hand. If that is too old it asks again, and asking closes when that ends.
 func (c *cached[T]) latest(oldest time.Time) (value T, asking <-chan struct{}) {
 	c.mu.Lock()
@@ -62,7 +74,7 @@ func (c *cached[T]) refresh() {
 	defer c.mu.Unlock()
 	c.err = err
 	if err == nil {
-		c.value, c.asOf = value, began
+		c.value, c.asOf, c.got = value, began, time.Now()
 	}
 	close(c.asking)
 	c.asking = nil

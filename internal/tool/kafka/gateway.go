@@ -59,9 +59,11 @@ type Gateway struct {
 	appender   *appender.Appender
 	consumers  *consumer.Registry
 	metrics    metrics
+	lobby      transport.Lobby
+	backlogs   *backlogRoom
 
-	requestMemory, producing, decoding *semaphore.Weighted
-	warnings                           *rate.Limiter
+	connections, requestMemory, producing, decoding *semaphore.Weighted
+	warnings                                        *rate.Limiter
 }
 
 // New checks a configuration. It does not need the cluster to be up.
@@ -75,8 +77,9 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{
 		Config: config, catalog: newCatalog(config.Clients.Next(), config.Timeout),
 		appender: appender.New(config.Clients, config.Name), consumers: consumer.NewRegistry(config.Clients),
-		requestMemory: semaphore.NewWeighted(maxRequestMemory),
-		producing:     semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
+		lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
+		connections: semaphore.NewWeighted(maxConnections), requestMemory: semaphore.NewWeighted(maxRequestMemory),
+		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),
 	}
 	g.metrics = newMetrics(g.consumers.Count)
@@ -109,7 +112,6 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 }
 
 func (g *Gateway) accept(ctx context.Context, listener net.Listener, connections *sync.WaitGroup) {
-	room := semaphore.NewWeighted(maxConnections)
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -121,16 +123,8 @@ func (g *Gateway) accept(ctx context.Context, listener net.Listener, connections
 		case transport.CrowdsOutFiles(socket):
 			g.warn("refused a connection: raise the limit on open files")
 			_ = socket.Close()
-		case !room.TryAcquire(1):
-			g.warn("refused a connection", "limit", maxConnections)
-			_ = socket.Close()
 		default:
-			connections.Go(func() {
-				defer room.Release(1)
-				g.metrics.connections.Inc()
-				defer g.metrics.connections.Dec()
-				g.serve(ctx, socket)
-			})
+			connections.Go(func() { g.serve(ctx, socket) })
 		}
 	}
 }

@@ -20,12 +20,17 @@ var errTransactions = fmt.Errorf("this Tallylog gateway has no transactions, so 
 func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.MetadataResponse) error {
 	r.Brokers = []kmsg.MetadataResponseBroker{{NodeID: nodeID, Host: c.self.host, Port: c.self.port}}
 	r.ControllerID = nodeID
+	all := q.Topics == nil || q.Version == 0 && len(q.Topics) == 0
 	info, err := c.catalog.cluster(ctx)
 	if err != nil {
+		if all {
+			// The answer has room for an error only beside a topic, and would say that there are none.
+			c.drop(fmt.Errorf("cannot list the topics: %w", err))
+		}
 		return err
 	}
 	r.ClusterID = &info.Name
-	if q.Topics == nil || q.Version == 0 && len(q.Topics) == 0 {
+	if all {
 		for _, t := range info.Topics {
 			r.Topics = append(r.Topics, c.catalog.known(t.Name).metadata())
 		}

@@ -182,6 +182,10 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 		// since it has split each key's among batches that come in any order.
 		if misplaced != nil {
 			c.warn("stored a key outside its lane, since it was sent with acks=0", "client", c.caller.ClientID, "from", c.origin, "error", misplaced)
+		} else if !c.warned && len(batch.Events) > 0 && batch.Events[0].Key != nil {
+			c.warned = true
+			c.warn("a client sends keys with acks=0, and they have no order if it uses several connections: in kafka-go, set RequiredAcks",
+				"client", c.caller.ClientID, "from", c.origin)
 		}
 		return c.appender.AppendInParts(ctx, batch.Events)
 	}

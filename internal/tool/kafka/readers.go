@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -14,11 +15,17 @@ const streamIdle = 5 * time.Second
 // fetches is what one connection keeps between fetches.
 type fetches struct {
 	clients *pool.Pool
+	room    *backlogRoom
 	wake    func()
 	began   map[*topic]time.Time // of the first fetch
-	readers map[*topic]*reader
 
-	batches []byte // scratch space
+	// mu is held during a fetch, and by idle, which tidies after a client that has stopped fetching.
+	mu      sync.Mutex
+	idle    *time.Timer
+	readers map[*topic]*reader
+	tickets map[*topic]*ticket
+	behind  map[*topic]int64 // how many lanes of the present fetch are
+	batches []byte           // scratch space
 }
 
 // reader serves the lanes that no consumer's worker does.
@@ -33,18 +40,69 @@ type stream struct {
 	lastUsed time.Time
 }
 
-func newFetches(clients *pool.Pool, wake func()) *fetches {
-	return &fetches{clients: clients, wake: wake, began: map[*topic]time.Time{}, readers: map[*topic]*reader{}}
+func newFetches(clients *pool.Pool, room *backlogRoom, wake func()) *fetches {
+	f := &fetches{
+		clients: clients, room: room, wake: wake, began: map[*topic]time.Time{},
+		readers: map[*topic]*reader{}, tickets: map[*topic]*ticket{}, behind: map[*topic]int64{},
+	}
+	f.idle = time.AfterFunc(streamIdle, f.close)
+	return f
 }
 
-// ranges waits only the first time, so that a client that reads to the end gets all
-// that was acknowledged before it began.
+// ranges waits the first time, so that a client that reads to the end gets all that was
+// acknowledged before it began. After that it waits only if nobody has asked for a while.
 func (f *fetches) ranges(ctx context.Context, t *topic) ([]tallylog.LaneRange, error) {
 	if f.began[t].IsZero() {
 		f.began[t] = time.Now()
 	}
-	t.ranges.latest(time.Now().Add(-rangesMaxAge))
-	return t.ranges.since(ctx, f.began[t])
+	t.ranges.latest(time.Now().Add(-rangesRenewal))
+	if _, err := t.ranges.since(ctx, f.began[t]); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rangesPatience)
+	defer cancel()
+	return t.ranges.recent(ctx, rangesMaxAge)
+}
+
+// begin starts a fetch, and returns the function that ends it.
+func (f *fetches) begin(lanes []wanted) (end func()) {
+	f.idle.Stop()
+	f.mu.Lock()
+	clear(f.behind)
+	for _, w := range lanes {
+		if w.behind {
+			f.behind[w.topic] = min(f.behind[w.topic]+1, readerLanes)
+		}
+	}
+	for t, held := range f.tickets {
+		if held.expired() {
+			f.closeReader(t)
+		}
+		// It keeps its place in the line, but room for too few lanes would bound nothing.
+		if held.expired() || f.behind[t] == 0 || held.admitted() && f.behind[t] > held.lanes {
+			held.cancel()
+			delete(f.tickets, t)
+		}
+	}
+	began := time.Now()
+	return func() {
+		f.tidy(began)
+		f.mu.Unlock()
+		f.idle.Reset(streamIdle)
+	}
+}
+
+// hasRoom reports whether a lane may be read now. If not, the fetch is woken in its turn.
+func (f *fetches) hasRoom(w wanted) bool {
+	if !w.behind {
+		return true
+	}
+	if f.tickets[w.topic] == nil {
+		if f.tickets[w.topic] = f.room.ask(f.behind[w.topic], f.wake); !f.tickets[w.topic].admitted() {
+			f.closeReader(w.topic)
+		}
+	}
+	return f.tickets[w.topic].admitted()
 }
 
 // read returns a lane's events at hand, and starts to fetch them if need be.
@@ -92,14 +150,28 @@ func (f *fetches) tidy(began time.Time) {
 			}
 		}
 		if len(r.streams) == 0 {
-			r.Close()
-			delete(f.readers, t)
+			f.closeReader(t)
 		}
 	}
 }
 
-func (f *fetches) close() {
-	for _, r := range f.readers {
+func (f *fetches) closeReader(t *topic) {
+	if r := f.readers[t]; r != nil {
 		r.Close()
+		delete(f.readers, t)
 	}
+}
+
+// close lets go of all events and room. A later fetch starts afresh.
+func (f *fetches) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for t := range f.readers {
+		f.closeReader(t)
+	}
+	for _, held := range f.tickets {
+		held.cancel()
+	}
+	clear(f.tickets)
+	f.batches = nil
 }

@@ -44,7 +44,7 @@ func TestSaramaDefaultPartitionerIsRefusedWithEachClientsSetting(t *testing.T) {
 // saramaIdempotent has the documented settings.
 func saramaIdempotent() *sarama.Config {
 	config := sarama.NewConfig()
-	config.Producer.Partitioner, config.Producer.Retry.Max = sarama.NewMurmur2Partitioner, 1000
+	config.Producer.Partitioner, config.Producer.Retry.Max, config.Metadata.Retry.Max = sarama.NewMurmur2Partitioner, 1000, 1000
 	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
 	return config
 }

@@ -2,9 +2,11 @@ package records
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -21,6 +23,11 @@ const (
 	ErrorHeader = reserved + "error"
 	// EpochHeader is followed by a group's name, and has the lane's epoch in that group, in decimal.
 	EpochHeader = reserved + "epoch."
+	// AlteredHeader says how many of the producer's headers were renamed or left out, if any were unfit for Kafka.
+	AlteredHeader = reserved + "altered"
+
+	// maxHeaders bounds a record's own, since some clients take the square of their number in time, or read none.
+	maxHeaders = 1024
 )
 
 // Stamp returns the header that tells a group's consumer its lane's epoch.
@@ -54,14 +61,31 @@ func Append(b []byte, events []tallylog.Record, stamps []tallylog.Header, limit 
 	return b, count
 }
 
-func appendRecord(b []byte, e *tallylog.Record, index int32, millis int64, stamps []tallylog.Header) []byte {
-	var room [8]tallylog.Header
-	headers := room[:0]
-	for _, h := range e.Headers {
-		if !strings.HasPrefix(h.Name, reserved) {
+// appendFit appends a producer's headers in a form that every client can read. Any writer could otherwise stop them.
+func appendFit(headers, own []tallylog.Header) []tallylog.Header {
+	renamed, omitted := 0, 0
+	for _, h := range own {
+		switch {
+		case strings.HasPrefix(h.Name, reserved):
+		case len(headers) == maxHeaders:
+			omitted++
+		case !utf8.ValidString(h.Name):
+			h.Name = strings.ToValidUTF8(h.Name, "?")
+			renamed++
+			fallthrough
+		default:
 			headers = append(headers, h)
 		}
 	}
+	if renamed+omitted > 0 {
+		headers = append(headers, tallylog.Header{Name: AlteredHeader, Value: fmt.Appendf(nil, "renamed=%d omitted=%d", renamed, omitted)})
+	}
+	return headers
+}
+
+func appendRecord(b []byte, e *tallylog.Record, index int32, millis int64, stamps []tallylog.Header) []byte {
+	var room [8]tallylog.Header
+	headers := appendFit(room[:0], e.Headers)
 	if e.Err != nil {
 		headers = append(headers, tallylog.Header{Name: ErrorHeader, Value: []byte(e.Err.Error())})
 	}

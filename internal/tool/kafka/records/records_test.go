@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/snappy/xerial"
 	"github.com/klauspost/compress/zstd"
@@ -141,6 +142,9 @@ func FuzzDecode(f *testing.F) {
 		var stored []tallylog.Record
 		for i := range sent.Events {
 			e := &sent.Events[i]
+			if len(e.Headers) > maxHeaders || slices.ContainsFunc(e.Headers, func(h tallylog.Header) bool { return !utf8.ValidString(h.Name) }) {
+				return // such headers are altered
+			}
 			if e.Timestamp.IsZero() {
 				e.Timestamp = time.UnixMilli(1)
 			}

@@ -1,5 +1,5 @@
 // A KafkaJS client for the tests, with JSON lines in and out.
-// Usage: node kafkajs.js ADDRESS TOPIC (produce | consume GROUP NAME | lag GROUP)
+// Usage: node kafkajs.js ADDRESS TOPIC (produce | report LANES | consume GROUP NAME | lag GROUP)
 const readline = require('node:readline')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
@@ -14,6 +14,20 @@ async function produce() {
     const { Key, Value } = JSON.parse(line)
     const [sent] = await producer.send({ topic, compression: CompressionTypes.GZIP, messages: [{ key: Key, value: Value }] })
     print({ Key, Value, Lane: sent.partition, Offset: Number(sent.baseOffset) })
+  }
+  await producer.disconnect()
+}
+
+// KafkaJS would give a keyless record another partition when it retries, so the program chooses one.
+async function report() {
+  const lanes = Number(process.argv[5])
+  const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
+  await producer.connect()
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const { Value } = JSON.parse(line)
+    await producer.send({ topic, messages: [{ value: Value, partition: Value % lanes }] }).then(
+      ([sent]) => print({ Value, Lane: sent.partition, Offset: Number(sent.baseOffset) }),
+      error => print({ Value, Error: error.message }))
   }
   await producer.disconnect()
 }
@@ -52,4 +66,4 @@ async function lag() {
   await admin.disconnect()
 }
 
-({ produce, consume, lag })[mode]()
+({ produce, report, consume, lag })[mode]()

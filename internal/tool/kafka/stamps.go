@@ -1,0 +1,123 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
+)
+
+const (
+	// stretchEvents is how many of a lane's events share an entry in the index.
+	stretchEvents = 4096
+	// maxSearchWidth bounds how far a search by time reads past its answer.
+	maxSearchWidth = 4 * stretchEvents
+)
+
+// stamps is what searches by time have learnt of a topic. Producers stamp their events as they like,
+// and brokers know only when each was appended, so all before an answer must have been read once.
+// A search that runs out of time leaves its progress to the retry. It is safe for concurrent use.
+type stamps struct {
+	mu       sync.Mutex
+	recovery uint64 // the height of the last one, since offsets may be used again after it
+	lanes    map[int][]stretch
+}
+
+// stretch is the events [from, to) of a lane, and their latest timestamp. A lane's are in order, with no gaps.
+type stretch struct {
+	from, to uint64
+	newest   int64
+}
+
+type stamped struct{ offset, millis int64 }
+
+// keep drops what is not of the kept events of the present history.
+func (s *stamps) keep(recovery uint64, ranges []tallylog.LaneRange) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lanes == nil || s.recovery != recovery {
+		s.lanes, s.recovery = map[int][]stretch{}, recovery
+	}
+	for lane, all := range s.lanes {
+		s.lanes[lane] = slices.DeleteFunc(all, func(one stretch) bool { return one.to <= ranges[lane].Start })
+	}
+}
+
+func (s *stamps) see(r *tallylog.Record) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all, this := s.lanes[r.Lane], stretch{r.Offset, r.Offset + 1, r.Timestamp.UnixMilli()}
+	switch n := len(all) - 1; {
+	case n >= 0 && all[n].to != r.Offset:
+	case n >= 0 && all[n].to-all[n].from < stretchEvents:
+		all[n].to, all[n].newest = this.to, max(all[n].newest, this.newest)
+	default:
+		s.lanes[r.Lane] = append(all, this)
+	}
+}
+
+// skip returns the first offset, from one on, that is not known to be stamped before a time.
+func (s *stamps) skip(lane int, offset uint64, millis int64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, one := range s.lanes[lane] {
+		if one.from <= offset && offset < one.to && one.newest < millis {
+			offset = one.to
+		}
+	}
+	return offset
+}
+
+// firstStamped returns the first kept record of some lanes that is stamped at or after a time. A lane may have none.
+func (t *topic) firstStamped(ctx context.Context, client *tallylog.Client, lanes []int, millis int64) (map[int]stamped, error) {
+	info, err := blocking.Of(client).Describe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var recovery uint64
+	for _, r := range info.GetRecoveries() {
+		recovery = max(recovery, r.GetHeight())
+	}
+	for {
+		ranges, err := t.ranges.since(ctx, time.Now())
+		if err != nil {
+			return nil, err
+		}
+		t.stamps.keep(recovery, ranges)
+		// Retention may overtake the search.
+		if found, err := t.search(ctx, client, ranges, lanes, millis); !errors.Is(err, tallylog.ErrTrimmed) {
+			return found, err
+		}
+	}
+}
+
+func (t *topic) search(ctx context.Context, client *tallylog.Client, ranges []tallylog.LaneRange, lanes []int, millis int64) (map[int]stamped, error) {
+	found, next := map[int]stamped{}, map[int]uint64{}
+	for width := uint64(16); ; width = min(16*width, maxSearchWidth) {
+		span := tallylog.Span{Topic: t.name, From: map[int]uint64{}, To: map[int]uint64{}}
+		for _, lane := range lanes {
+			from := t.stamps.skip(lane, max(next[lane], ranges[lane].Start), millis)
+			if _, ok := found[lane]; !ok && from < ranges[lane].End {
+				span.From[lane], span.To[lane] = from, min(from+width, ranges[lane].End)
+			}
+		}
+		if span.Lanes = slices.Collect(maps.Keys(span.From)); span.Lanes == nil {
+			return found, nil
+		}
+		for record, err := range client.Read(ctx, span) {
+			if err != nil {
+				return nil, err
+			}
+			t.stamps.see(&record)
+			next[record.Lane] = record.Offset + 1
+			if _, ok := found[record.Lane]; !ok && record.Timestamp.UnixMilli() >= millis {
+				found[record.Lane] = stamped{int64(record.Offset), record.Timestamp.UnixMilli()}
+			}
+		}
+	}
+}
