@@ -18,6 +18,10 @@ const (
 	// cutOffAfter is longer than the voter takes to drop a silent store. So a sibling that has not
 	// answered for so many ticks, and is still connected to the voter, is cut off from this store.
 	cutOffAfter = storelink.StoreSilence + probeAfter + 3
+	// The voter is told of a silent sibling much sooner, since it can tell whether that one still runs.
+	suspectAfter = 5
+	// closeAfter is the ticks of silence that end a connection.
+	closeAfter = 25
 )
 
 // siblings is a store's connections to the other stores that its voter has.
@@ -34,7 +38,7 @@ type sibling struct {
 	*wire.SiblingStore
 	live, bulk storelink.Caller
 	links      []*transport.Link
-	heardAt    atomic.Pointer[time.Time] // its last frame, which is read off the loop
+	heardAt    atomic.Pointer[time.Time] // its last live frame, which is read off the loop
 }
 
 func (ss *siblings) follow(connected []*wire.SiblingStore) {
@@ -66,9 +70,10 @@ func (ss *siblings) keep(ch transport.Channel, s *sibling, c *storelink.Caller) 
 	return transport.Keep(cfg.Loop, cfg.Network, ch, target, pass.Siblings(cfg.Trust, cfg.Self, func(conn transport.Conn) transport.Handler {
 		cfg.Loop.Post(ss.changed)
 		h := c.Open(conn)
-		if c.Pushed != nil {
-			ss.tellExpected(c)
+		if c.Pushed == nil {
+			return h
 		}
+		ss.tellExpected(c)
 		receive := h.Receive
 		h.Receive = func(f transport.Frame) (func(), error) {
 			s.heardAt.Store(new(cfg.Loop.Now()))
@@ -106,10 +111,19 @@ func (ss *siblings) tellExpected(c *storelink.Caller) {
 func (ss *siblings) tick() {
 	for _, s := range ss.all {
 		for _, c := range []*storelink.Caller{&s.live, &s.bulk} {
-			if c.Tick(); c.Quiet() >= probeAfter && c.Idle() {
-				c.Call(storelink.Call{Done: func(*wire.StoreAnswer, []byte) {}})
+			if c.Tick(); c.Quiet() >= probeAfter {
+				c.Probe()
 			}
 		}
+		patience := closeAfter
+		if !s.Listed && s.live.SilentFor(suspectAfter) { // the voter has set it aside, and homes go on without it
+			patience = suspectAfter
+		}
+		// A busy disk may be all that keeps a crowded bulk link quiet.
+		if !s.bulk.Crowded() || s.live.SilentFor(patience) {
+			s.bulk.CloseIfSilent(patience)
+		}
+		s.live.CloseIfSilent(patience)
 	}
 }
 
@@ -117,9 +131,10 @@ func (s *sibling) cutOff() bool {
 	return s.live.Quiet() >= cutOffAfter || s.bulk.Conn == nil && s.bulk.Quiet() >= cutOffAfter
 }
 
-func (ss *siblings) cutOff() (ids []uint32) {
+// unheard returns the siblings that are cut off from this store, or have stopped.
+func (ss *siblings) unheard() (ids []uint32) {
 	for _, s := range ss.all {
-		if s.cutOff() {
+		if s.cutOff() || s.live.SilentFor(suspectAfter) {
 			ids = append(ids, s.Id)
 		}
 	}

@@ -2,6 +2,7 @@ package storelink
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -15,6 +16,8 @@ const (
 	ManifestCost = 1 << 20
 	// CallPatience is the ticks after which one unanswered call shows that the store's disk hangs.
 	CallPatience = 200
+	// slowestLink is the bytes a tick that a long answer is allowed, since nothing is heard until it is whole.
+	slowestLink = 256 << 10
 )
 
 // Call is one call to a store. Done gets a nil answer if the connection is down.
@@ -38,7 +41,10 @@ type Caller struct {
 	cost          int // of sent
 	numbers       uint64
 	ticks         int
-	heardAt       int // the tick of the last answer
+	heardAt       int         // the tick of the last answer
+	heard         atomic.Bool // a frame since the last tick
+	deaf          int         // ticks without one, while one was due
+	probing       bool
 }
 
 // Open takes a new connection.
@@ -46,7 +52,7 @@ func (c *Caller) Open(conn transport.Conn) transport.Handler {
 	c.Conn = conn
 	return transport.Handler{
 		Receive: transport.Decoding(func(m *wire.StoreAnswer, body []byte) (func(), error) {
-			if m.Pushed != nil && c.Pushed != nil {
+			if c.heard.Store(true); m.Pushed != nil && c.Pushed != nil {
 				return nil, c.Pushed(m.Pushed, body)
 			}
 			return func() { c.answered(m, body) }, nil
@@ -105,11 +111,39 @@ func (c *Caller) answered(m *wire.StoreAnswer, body []byte) {
 // Tick must be called every TickEvery. It closes a connection on which a call hangs.
 func (c *Caller) Tick() {
 	c.ticks++
+	if c.heard.Swap(false) {
+		c.deaf = 0
+	} else if c.numbers > 0 && (c.Conn == nil || !c.Idle()) {
+		c.deaf++
+	}
 	c.waiting = slices.DeleteFunc(c.waiting, func(one Call) bool { return one.Moot != nil && one.Moot() })
 	if len(c.sent) > 0 && c.ticks-c.sent[0].sentAt > CallPatience {
 		c.Conn.Close()
 	}
 }
+
+// Probe makes a call that needs no disk, unless the last one is unanswered.
+func (c *Caller) Probe() {
+	if !c.probing {
+		c.probing = true
+		c.Call(Call{Done: func(*wire.StoreAnswer, []byte) { c.probing = false }})
+	}
+}
+
+// SilentFor reports whether the link has owed a frame for so many ticks, beyond the time that the longest may take.
+func (c *Caller) SilentFor(ticks int) bool {
+	return c.deaf >= ticks+min(c.cost, MaxReadBytes)/slowestLink
+}
+
+// CloseIfSilent fails the calls of a link that is SilentFor so many ticks. A new connection has that long again.
+func (c *Caller) CloseIfSilent(ticks int) {
+	if c.SilentFor(ticks) && !c.Idle() && c.ticks-c.sent[0].sentAt >= ticks {
+		c.Conn.Close()
+	}
+}
+
+// Crowded reports whether calls are waiting to be sent, as a probe then may be.
+func (c *Caller) Crowded() bool { return len(c.waiting) > 0 }
 
 // Quiet returns the ticks since the last answer.
 func (c *Caller) Quiet() int { return c.ticks - c.heardAt }

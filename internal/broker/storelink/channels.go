@@ -26,8 +26,11 @@ const (
 	StoreSilence = 10
 )
 
-// maxList is the bytes of a store's loose refs, or of a chapter's table. It holds a million of either.
+// maxList is the bytes of a chapter's table, or of the hello of an earlier release, which had no pages.
 const maxList = 80 << 20
+
+// HelloPage is how many loose bundles a store lists in one frame.
+const HelloPage = 1 << 16
 
 // ControlChannel carries wire.ToVoter up from a store, and wire.ToStore down.
 var ControlChannel = transport.Channel{

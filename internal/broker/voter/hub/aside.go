@@ -24,6 +24,8 @@ func setAside(listed []*remote) (aside []*remote) {
 	return aside
 }
 
+// cannotReach is false of a store that the voter has not heard from either. That one is about to be dropped, or to answer.
 func (r *remote) cannotReach(other *remote) bool {
-	return slices.Contains(r.health.CutOff, uint32(other.id))
+	paused := other.pausedAt > 0 && r.hub.ticks-other.pausedAt <= slowAfter
+	return !paused && slices.Contains(r.health.CutOff, uint32(other.id))
 }
