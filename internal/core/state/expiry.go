@@ -21,6 +21,8 @@ const farShare = 8
 type topicHistory struct {
 	marks
 	disk      uint64            // that all its history so far has counted for
+	leaves    uint64            // that other topics' events in its batches would add to extracts of all that
+	extracted uint64            // those of the leaves that lie at or below the floor of chapters; derived
 	open      *wire.ExtractSeal // of what it has got since the latest checkpoint
 	removedBy wire.RetentionLimit
 }
@@ -32,10 +34,15 @@ type Removal struct {
 	Limit  wire.RetentionLimit
 }
 
-func (t *topicHistory) kept() uint64 { return t.disk - t.floor.GetDisk() }
+func (t *topicHistory) kept() uint64 { return t.after(t.floor, t.disk) }
+
+// after returns what the disks hold of the topic after a mark, of so much history.
+func (t *topicHistory) after(mark *wire.RetentionMark, disk uint64) uint64 {
+	return disk - mark.GetDisk() + t.extracted - min(t.extracted, mark.GetLeaves())
+}
 
 func (t *topicHistory) snapshot() *wire.TopicHistory {
-	return &wire.TopicHistory{Disk: t.disk, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy}
+	return &wire.TopicHistory{Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy}
 }
 
 // addTopics starts the history of each topic that has none.
@@ -80,8 +87,8 @@ func (t *topicHistory) pastSize(env group.Env, disk, limit uint64) bool {
 		return false
 	}
 	share := env.Cluster.Config.GetSettings().GetRetentionBytes() / uint64(len(env.Cluster.Config.GetTopics()))
-	kept := disk - t.floor.GetDisk()
-	return disk-t.above[0].GetDisk() >= limit || env.Room >= wire.Room_ROOM_LOW && kept > limit && kept-limit > max(limit, share)/farShare
+	kept := t.after(t.floor, disk)
+	return t.after(t.above[0], disk) >= limit || env.Room >= wire.Room_ROOM_LOW && kept > limit && kept-limit > max(limit, share)/farShare
 }
 
 // removeExpired moves each topic's floor to its last mark that is past its age or its size,

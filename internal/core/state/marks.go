@@ -34,7 +34,10 @@ func (ms *marks) has(height uint64) bool {
 // raise moves the floor to the mark at an index.
 func (ms *marks) raise(i int) {
 	m := ms.above[i]
-	ms.floor = &wire.RetentionMark{Height: m.GetHeight(), Time: m.GetTime(), BlockTime: m.GetBlockTime(), Disk: m.GetDisk(), TopicDisks: m.GetTopicDisks()}
+	ms.floor = &wire.RetentionMark{
+		Height: m.GetHeight(), Time: m.GetTime(), BlockTime: m.GetBlockTime(), Disk: m.GetDisk(), TopicDisks: m.GetTopicDisks(),
+		Leaves: m.GetLeaves(), TopicLeaves: m.GetTopicLeaves(),
+	}
 	ms.above = slices.Delete(ms.above, 0, i+1)
 }
 

@@ -16,6 +16,9 @@ const (
 	eventFollows
 )
 
+// PrunedLeafSize is what an event that is left out takes in a pruned batch.
+const PrunedLeafSize = 1 + proof.Size
+
 // PrunedSize returns the length of a batch that is pruned to some of its events, given
 // their number and their bytes.
 func (b *Batch) PrunedSize(events, bytes int) int {
