@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -17,9 +18,11 @@ type elsewhere struct {
 	stores   bool            // some are listed or connected
 	draining bool            // none of them is listed
 	low      bool            // none of them has room for new bundles
+	room     *int64          // for new bundles at those that take any, if some do
 	whole    map[uint64]bool // by height, the chapters that all stores together have filed
 	awaiting map[uint64]bool // new chapters, until their first answer
 	doubts   uint64
+	keptTo   *uint64 // the last block of which they synced a bundle, if the voter has said
 }
 
 func (e *elsewhere) locked(f func()) {
@@ -40,8 +43,23 @@ func (s *Dir) NoteStores(stores []*wire.StoreCondition) {
 	}
 	low := in(wire.StoreCondition_FULL) && !in(wire.StoreCondition_SERVING, wire.StoreCondition_SLOW)
 	listed := slices.ContainsFunc(stores, func(c *wire.StoreCondition) bool { return c.State != wire.StoreCondition_UNLISTED })
+	var room *int64
+	for _, c := range stores {
+		if c.State != wire.StoreCondition_UNLISTED && c.State != wire.StoreCondition_UNREACHABLE {
+			room = new(*cmp.Or(room, new(int64)) + c.DiskRoom)
+		}
+	}
 	e := &s.elsewhere
-	e.locked(func() { e.stores, e.draining, e.low = len(stores) > 0, len(stores) > 0 && !listed, low })
+	e.locked(func() { e.stores, e.draining, e.low, e.room = len(stores) > 0, len(stores) > 0 && !listed, low, room })
+}
+
+// NoteKept says that the stores have synced no bundle of any block above a height. It does not block.
+func (s *Dir) NoteKept(height uint64) { s.elsewhere.locked(func() { s.elsewhere.keptTo = &height }) }
+
+// mayHaveAbove reports whether a store may have a bundle of a block above a height.
+func (e *elsewhere) mayHaveAbove(height uint64) (may bool) {
+	e.locked(func() { may = e.stores && (e.keptTo == nil || *e.keptTo > height) })
+	return may
 }
 
 // Filing is a question to the stores about one chapter.

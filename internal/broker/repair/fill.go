@@ -16,6 +16,8 @@ const (
 	// delayedRate is for while new events are late. On a full link, the refill would
 	// otherwise put the broker behind again, and so make the next gap.
 	delayedRate = 8 << 20
+	// A step also waits for new blocks to get their bundles, but for no longer than this, so that gaps always close.
+	maxYield = 5 * time.Second
 )
 
 var errNotSupplied = errors.New("no peer supplied it")
@@ -27,7 +29,18 @@ func (k *keeper) paced(bytes int64, next func()) func() {
 		rate = delayedRate
 	}
 	due := k.cfg.Loop.Now().Add(time.Duration(bytes) * time.Second / rate)
-	return func() { k.cfg.Loop.After(max(due.Sub(k.cfg.Loop.Now()), 0), next) }
+	return func() {
+		k.cfg.Loop.After(max(due.Sub(k.cfg.Loop.Now()), 0), func() { k.yield(due.Add(maxYield), next) })
+	}
+}
+
+// yield calls next once new blocks have their bundles, or at a deadline.
+func (k *keeper) yield(deadline time.Time, next func()) {
+	if k.cfg.Trailing != nil && k.cfg.Trailing() && k.cfg.Loop.Now().Before(deadline) {
+		k.cfg.Loop.After(keepPeriod, func() { k.yield(deadline, next) })
+	} else {
+		next()
+	}
 }
 
 // fillChapter passes on the summary once the chapter is stored.

@@ -59,6 +59,8 @@ type Config struct {
 	Fatal func(error)
 	// Delayed says whether new events are being held up. It is called on Loop.
 	Delayed func() bool
+	// Trailing, if set, says whether new blocks are queueing for their bundles. It is called on Loop.
+	Trailing func() bool
 	// MembersChanges returns the proofs of all changes of keys, from any goroutine.
 	MembersChanges func() []*wire.MembersChange
 	// ProvenSinceLoss, if set, may return a checkpoint at or past a height for which one holder is enough.

@@ -16,6 +16,9 @@ import (
 // maxRefillWait ends a refill well before its call is taken to hang.
 const maxRefillWait = storelink.CallPatience * storelink.TickEvery / 2
 
+// unsuppliedFor is the ticks for which a store is passed over once a member has given it nothing.
+const unsuppliedFor = 600
+
 // Refill implements payloads.Stores.
 func (h *Hub) Refill(l loop.Loop, from wire.MemberID, names []payloads.Name, wait time.Duration, done func(got []bool, err error)) {
 	finish := func(got []bool, err error) { h.deliver(l, func() { done(got, err) }) }
@@ -27,30 +30,44 @@ func (h *Hub) Refill(l loop.Loop, from wire.MemberID, names []payloads.Name, wai
 			})
 			return
 		}
-		r := h.toRefill()
+		r := h.toRefill(from)
 		if r == nil {
 			finish(nil, payloads.ErrGone)
 			return
 		}
 		refill := &wire.Refill{Member: uint32(from), Bundles: storelink.ListParts(parts, true), Wait: int64(min(wait, maxRefillWait))}
 		r.bulk.Call(storelink.Call{Message: &wire.StoreCall{Kind: &wire.StoreCall_Refill{Refill: refill}}, Done: func(a *wire.StoreAnswer, _ []byte) {
+			if delete(r.unsupplied, from); !slices.Contains(a.GetHeld(), true) {
+				r.unsupplied[from] = h.ticks
+			}
 			finish(a.GetHeld(), mendError(a))
 		}})
 	})
 }
 
-// toRefill takes the stores in turn, so that no link carries a whole refill, but for
-// those with under half the room of the roomiest, and slow ones. It may return nil.
-func (h *Hub) toRefill() *remote {
+// toRefill takes the stores in turn, so that no link carries a whole refill. It passes over slow ones and
+// those with under half the room of the roomiest, unless the rest have got nothing from the member, which
+// they may be unable to reach. It may return nil.
+func (h *Hub) toRefill(from wire.MemberID) *remote {
 	best := h.roomiest()
-	fit := slices.DeleteFunc(slices.Clone(h.up), func(r *remote) bool {
-		return !r.listed || r.health.Low || r.health.DiskRoom < best.health.DiskRoom/2 || r.slowUntil > h.ticks
-	})
-	if len(fit) == 0 {
+	able := slices.DeleteFunc(slices.Clone(h.up), func(r *remote) bool { return !r.listed || r.health.Low })
+	if len(able) == 0 {
 		return best
 	}
+	fit := slices.DeleteFunc(slices.Clone(able), func(r *remote) bool {
+		return r.health.DiskRoom < best.health.DiskRoom/2 || r.slowUntil > h.ticks
+	})
 	h.refills++
-	return fit[h.refills%len(fit)]
+	for _, some := range [][]*remote{fit, {best}, able} {
+		some = slices.DeleteFunc(slices.Clone(some), func(r *remote) bool {
+			at, failed := r.unsupplied[from]
+			return failed && h.ticks-at < unsuppliedFor
+		})
+		if len(some) > 0 {
+			return some[h.refills%len(some)]
+		}
+	}
+	return slices.MinFunc(able, func(a, b *remote) int { return a.unsupplied[from] - b.unsupplied[from] })
 }
 
 func mendError(a *wire.StoreAnswer) error {

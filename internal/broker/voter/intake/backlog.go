@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 const (
@@ -55,6 +56,7 @@ type backlog struct {
 	fetching int
 	ahead    int
 	alarm    *loop.Alarm // calls fetch
+	filled   time.Time   // when a wanted bundle last came
 	progress time.Time   // when a wanted bundle last came, or none was wanted
 }
 
@@ -127,6 +129,7 @@ func (bl *backlog) fill(b *batch.Bundle) {
 	w.block.missing--
 	bl.ahead += b.Size()
 	bl.progress = bl.cfg.Loop.Now()
+	bl.filled = bl.progress
 	bl.advance()
 }
 
@@ -176,7 +179,7 @@ func (bl *backlog) fetch() {
 		if bl.wanted[w.ref] != w {
 			continue
 		}
-		if bl.fetching >= maxFetches || bl.ahead >= maxAhead && w.block != bl.blocks[0] {
+		if bl.fetching >= maxFetches || !w.onDisk && bl.fetching >= bl.puller.room || bl.ahead >= maxAhead && w.block != bl.blocks[0] {
 			return
 		}
 		if wait := bl.grace(w); wait > 0 {
@@ -241,6 +244,12 @@ func (bl *backlog) skipTo(height uint64) {
 	}
 	bl.progress = bl.cfg.Loop.Now()
 	bl.advance()
+}
+
+// trailing is false once nothing comes, since only a checkpoint may then help.
+func (bl *backlog) trailing() bool {
+	now := bl.cfg.Loop.Now()
+	return len(bl.blocks) > 0 && now.Sub(bl.blocks[0].decided) > credit.Silence && now.Sub(bl.filled) < stuckAfter
 }
 
 func (bl *backlog) tick() {

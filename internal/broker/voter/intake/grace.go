@@ -29,6 +29,8 @@ type lateness struct {
 	cfg     *Config
 	ordered map[*relayConn][]*want // that each owes, oldest first
 	gaps    map[wire.StreamID]owing
+	// patience is how long any relay is waited for, since this member's own links are that slow.
+	patience time.Duration
 }
 
 // owing is a relay that may still bring an unordered bundle.
@@ -44,6 +46,7 @@ func newLateness(cfg *Config) *lateness {
 
 func (l *lateness) expect(w *want, from *relayConn) {
 	w.relay, w.since = from, l.cfg.Loop.Now()
+	from.trail.lacks(w.ref.Number, w.since)
 	l.ordered[from] = append(l.ordered[from], w)
 }
 
@@ -95,6 +98,9 @@ func (l *lateness) wait(r *relayConn, since time.Time, grace time.Duration) time
 	now := l.cfg.Loop.Now()
 	if wait := grace - now.Sub(since); wait > 0 {
 		return wait
+	}
+	if wait := l.patience - now.Sub(since); r != nil && wait > 0 {
+		return min(wait, tickEvery)
 	}
 	if r != nil && now.Sub(r.heard) < credit.Silence && now.Sub(since) < maxGrace && l.crowded(since) {
 		return l.cfg.graces().ordered

@@ -202,8 +202,7 @@ func TestAFloodWaitsOutsideTheBrokersEvenIfItIsAlone(t *testing.T) {
 	}
 }
 
-// Retention counts only what was ordered, and frees only whole segments. So a second member has a small
-// bundle ordered into each of them.
+// Retention counts only what was ordered, so a second member has a small bundle ordered into each segment.
 func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it sends 420 MiB")
@@ -227,7 +226,7 @@ func TestBundlesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
 		}
 		r.reopen()
 	}
-	if stored := r.Nodes[0].Broker.Status().GetStoredBytes() >> 20; stored < each || stored >= rounds*each {
+	if stored := r.Nodes[0].Broker.Status().GetStoredBytes() >> 20; stored < credit.MinWindow>>20 || stored >= each {
 		t.Errorf("%d MiB were sent, and the segments take %d", rounds*each, stored)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/measure"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	failureDelay = 20 * time.Millisecond
 	// retryRound is the pause after every peer has been tried.
 	retryRound = 50 * time.Millisecond
+	// While even the quickest peer takes longer than slowPull, more pulls at once would only lengthen the queue.
+	slowPull, minPulls = 2 * credit.Silence, 2
 )
 
 // holder is a peer that bundles can be pulled from.
@@ -47,22 +50,50 @@ type search struct {
 
 // puller has stores fetch bundles by hash, from one peer after another.
 type puller struct {
-	cfg     *Config
-	holders []*holder
-	pulls   map[batch.Ref]*search
-	gaps    []int         // pulls of unordered bundles, by member
-	store   func() *store // for the next pull, or nil if there is none to keep what it would bring
-	arrived func(payloads.ID, *batch.Bundle)
+	cfg      *Config
+	holders  []*holder
+	pulls    map[batch.Ref]*search
+	room     int           // for pulls of ordered bundles at once
+	answered time.Time     // when a pull last brought a bundle
+	gaps     []int         // pulls of unordered bundles, by member
+	store    func() *store // for the next pull, or nil if there is none to keep what it would bring
+	arrived  func(payloads.ID, *batch.Bundle)
 }
 
 func newPuller(cfg *Config, store func() *store, arrived func(payloads.ID, *batch.Bundle)) *puller {
-	p := &puller{cfg: cfg, pulls: map[batch.Ref]*search{}, gaps: make([]int, cfg.Trust.Cluster().Size()), store: store, arrived: arrived}
+	p := &puller{cfg: cfg, room: maxPulls, pulls: map[batch.Ref]*search{}, gaps: make([]int, cfg.Trust.Cluster().Size()), store: store, arrived: arrived}
 	for id := range wire.MemberID(cfg.Trust.Cluster().Size()) {
 		if id != cfg.Self {
 			p.holders = append(p.holders, &holder{id: id, delay: measure.Average[time.Duration]{Mean: firstDelay}})
 		}
 	}
 	return p
+}
+
+// quickest returns the least time that any peer takes to answer, which no f of them can raise.
+func (p *puller) quickest() time.Duration {
+	least := maxHedge
+	for _, h := range p.holders {
+		least = min(least, h.delay.Mean)
+	}
+	return least
+}
+
+// lag returns the time that pulls take, if that shows a queue on this member's links, or else zero.
+func (p *puller) lag() time.Duration {
+	if least := p.quickest(); least > credit.Silence && p.cfg.Loop.Now().Sub(p.answered) < maxPatience {
+		return least
+	}
+	return 0
+}
+
+// fitRoom takes the time of a pull that brought its bundle.
+func (p *puller) fitRoom(took time.Duration) {
+	if p.answered = p.cfg.Loop.Now(); took <= slowPull {
+		p.room = min(p.room+1, maxPulls)
+	} else if p.quickest() > slowPull/2 {
+		p.room = max(p.room*3/4, minPulls)
+	}
 }
 
 // need pulls an ordered bundle until it comes.
@@ -143,6 +174,8 @@ func (p *puller) askOf(h *holder, s *search) bool {
 		delay, i := p.cfg.Loop.Now().Sub(since), slices.Index(s.asked, h)
 		if b == nil {
 			delay += failureDelay
+		} else {
+			p.fitRoom(delay)
 		}
 		if i >= 0 {
 			h.observe(min(delay, maxHedge))

@@ -28,6 +28,7 @@ type share struct {
 	checks    *rate.Limiter
 	wasted    *rate.Limiter
 	abandoned *rate.Limiter
+	early     *rate.Limiter          // bytes past both a gap and the window
 	batches   map[wire.SessionID]int // since the last count
 	pace      time.Duration
 }
@@ -42,6 +43,8 @@ func (s *share) spend(b *batch.Bundle) {
 func (s *share) waste(bytes int) { s.valve.Charge(s.wasted, frameCost+bytes) }
 
 func (s *share) abandon(bytes int) { s.valve.Charge(s.abandoned, bytes) }
+
+func (s *share) turnAway(bytes int) { s.valve.Charge(s.early, frameCost+bytes) }
 
 // punish charges for a frame that no honest relay sends.
 func (s *share) punish() { s.waste(batch.MaxBundleBytes) }
@@ -62,6 +65,7 @@ func newShares(cfg *Config) *shares {
 			checks:    rate.NewLimiter(rate.Limit(ss.budget()), int(ss.budget())),
 			wasted:    rate.NewLimiter(wasteRate, wasteBurst),
 			abandoned: rate.NewLimiter(abandonRate, maxUnordered),
+			early:     rate.NewLimiter(wasteRate/2, credit.MinWindow),
 			batches:   map[wire.SessionID]int{},
 		}
 	}

@@ -17,6 +17,7 @@ type unfiled struct {
 	writer  *writer
 	bundles []*whereabouts // in order
 	byRef   map[batch.Ref]*whereabouts
+	keptTo  uint64 // the last block of which a store has synced a bundle
 }
 
 type whereabouts struct {
@@ -37,12 +38,15 @@ func (u *unfiled) add(height uint64, ref batch.Ref, h *held) {
 	if h != nil {
 		w.at, w.synced = h.at, h.synced
 	}
+	if w.synced {
+		u.keptTo = height
+	}
 	u.bundles, u.byRef[ref] = append(u.bundles, w), w
 }
 
 func (u *unfiled) found(at payloads.ID, ref batch.Ref) {
 	if w := u.byRef[ref]; w != nil && !u.kept(w) {
-		w.at, w.synced = at, true
+		w.at, w.synced, u.keptTo = at, true, max(u.keptTo, w.height)
 	}
 }
 
