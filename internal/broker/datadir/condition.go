@@ -14,6 +14,7 @@ type Condition struct {
 	LacksChapters bool
 	Room          wire.Room
 	BundleBytes   uint64 // that segments hold, with their padding
+	RoomBytes     uint64 // that new bundles can still take, and at least 1; 0 until it is known
 }
 
 // Condition does not block.
@@ -25,7 +26,15 @@ func (s *Dir) Condition() Condition {
 		return !absent
 	})
 	var storesLow bool
-	s.elsewhere.locked(func() { storesLow = s.elsewhere.low })
+	room := s.Bundles.roomForNew()
+	s.elsewhere.locked(func() {
+		if storesLow = s.elsewhere.low; s.elsewhere.room != nil {
+			room = min(room, *s.elsewhere.room)
+		}
+	})
+	if s.reserve.lastSeen().total > 0 {
+		c.RoomBytes = uint64(max(room, 1))
+	}
 	if storesLow || s.IsLow() {
 		c.Room = wire.Room_ROOM_LOW
 		if s.reserve.lastSeen().room() < 0 {

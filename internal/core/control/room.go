@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
@@ -12,6 +13,14 @@ import (
 // cannot raise it, and a leader cannot hide what all honest brokers say.
 func (b *Block) Room(c *identity.Cluster) wire.Room {
 	return witnessed(c, b.Reports, (*wire.Report).GetRoom)
+}
+
+// RoomBytes returns the bytes of new bundles that f+1 brokers' disks can take at most, by the block's
+// reports under the fourth rules. It is the highest number there is if too few say.
+func (b *Block) RoomBytes(c *identity.Cluster) uint64 {
+	return math.MaxUint64 - witnessed(c, b.Reports, func(r *wire.Report) uint64 {
+		return math.MaxUint64 - cmp.Or(r.GetBundleBytes(), math.MaxUint64)
+	})
 }
 
 // witnessed returns the highest figure that f+1 brokers' reports reach.
