@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir/votelog"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
 
@@ -12,6 +13,14 @@ type View struct {
 	*Dir         // nil for a store's
 	Store *Store // nil for a broker's
 	Label Label
+}
+
+// Loose returns the bundles that are in no chapter.
+func (v *View) Loose() []batch.Ref {
+	if v.Label.IsStore() {
+		return v.Store.Loose()
+	}
+	return v.Bundles.Loose()
 }
 
 // OpenView changes no file, and nor may its caller.

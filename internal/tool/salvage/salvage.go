@@ -62,6 +62,7 @@ func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic strin
 	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
 	h.replay(machine, ordering, topic)
 	h.ordering = ordering
+	h.doubtLostVotes()
 	for _, f := range h.folders {
 		if height := f.Latest().Height; h.givenUp[f.Latest()] {
 			h.doubtGivenUp(f)
@@ -77,7 +78,7 @@ func (h *History) Readership(topic wire.TopicID, version uint64) (*wire.Readersh
 	return h.ordering.Readership(topic, version), nil
 }
 
-// take gives each broker's folder those of its stores, and then of the stores that came without their broker's.
+// take gives each broker's folder those of its stores, and then all others, whose own broker's may have no index.
 func (h *History) take(folders []*datadir.View) error {
 	for i, f := range folders {
 		switch {
@@ -99,7 +100,7 @@ func (h *History) take(folders []*datadir.View) error {
 		for _, s := range h.stores {
 			if s.Label.Member == f.Label.Member {
 				f.Attach(s.Store)
-			} else if !anyOf(h.folders, s.Label.Member) {
+			} else {
 				others = append(others, s.Store)
 			}
 		}
