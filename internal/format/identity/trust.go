@@ -1,7 +1,11 @@
 package identity
 
 import (
+	"bytes"
+	"errors"
 	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
@@ -34,22 +38,42 @@ func (t *Trust) Set(c *Cluster) {
 	}
 }
 
-// Confirm takes in an ordered answer. One of an earlier version leaves the beacon in doubt, since
-// a recovery may have given up the later one.
+// Confirm takes in an ordered answer, which may have been overtaken. One of an earlier version leaves the
+// beacon in doubt, since a recovery may have given up the later one. One that contradicts what is held shows that it did.
 func (t *Trust) Confirm(info *wire.ClusterInfo) {
 	for {
 		old := t.cluster.Load()
-		next, err := old.Next(info.GetCluster())
+		next, err := old.Instead(info.GetCluster())
 		switch {
-		case err == nil:
-			next = next.WithBeacon(info.GetBeacon())
-		case info.GetCluster().GetVersion() < old.Version():
-			next = old.WithBeacon(nil)
-		default:
+		case err != nil:
 			return
+		case next.Version() < old.Version():
+			next = old.WithBeacon(nil)
+		case old.after(next) && (old.beacon == nil || bytes.Equal(old.beacon, info.GetBeacon())):
+			return // it lacks only a later revocation
+		default:
+			next = next.WithBeacon(info.GetBeacon())
 		}
 		if t.cluster.CompareAndSwap(old, next) {
 			return
 		}
 	}
+}
+
+// Replace moves to a configuration that is known to have been in force since the process held
+// known, even an earlier one. It reports false if the process has moved on meanwhile.
+func (t *Trust) Replace(known, inForce *Cluster) bool {
+	return t.cluster.CompareAndSwap(known, inForce)
+}
+
+// Instead is Next for a configuration that need not follow from c, which a recovery may have given up.
+func (c *Cluster) Instead(config *wire.Cluster) (*Cluster, error) {
+	if proto.Equal(config, c.Config) {
+		return c, nil
+	}
+	next, err := c.WithBeacon(nil).with(config)
+	if err == nil && next.Size() != c.Size() {
+		return nil, errors.New("the cluster's list of members cannot change")
+	}
+	return next, err
 }

@@ -694,8 +694,9 @@ type QueryAnswer struct {
 	Next          *RecordsPlace          `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
 	Event         *EventFacts            `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
 	Evidence      *Evidence              `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	Topic         *Topic                 `protobuf:"bytes,14,opt,name=topic,proto3" json:"topic,omitempty"` // with an outline
-	Lanes         *Result                `protobuf:"bytes,15,opt,name=lanes,proto3" json:"lanes,omitempty"` // as DescribeTopic gives them
+	Topic         *Topic                 `protobuf:"bytes,14,opt,name=topic,proto3" json:"topic,omitempty"`        // with an outline
+	Lanes         *Result                `protobuf:"bytes,15,opt,name=lanes,proto3" json:"lanes,omitempty"`        // as DescribeTopic gives them
+	Recovery      uint64                 `protobuf:"varint,20,opt,name=recovery,proto3" json:"recovery,omitempty"` // as in a Root, if the answer is attested
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +792,13 @@ func (x *QueryAnswer) GetLanes() *Result {
 		return x.Lanes
 	}
 	return nil
+}
+
+func (x *QueryAnswer) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
+	}
+	return 0
 }
 
 // EventFacts is an event, where it came from, and the rest of what its producer signed.
@@ -990,7 +998,7 @@ const file_query_proto_rawDesc = "" +
 	"\vattestation\x18\x03 \x01(\v2\x10.tallylog.SignedR\vattestation\";\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xf6\x02\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\"\x92\x03\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1000,7 +1008,8 @@ const file_query_proto_rawDesc = "" +
 	"\x05event\x18\x06 \x01(\v2\x14.tallylog.EventFactsR\x05event\x12.\n" +
 	"\bevidence\x18\a \x01(\v2\x12.tallylog.EvidenceR\bevidence\x12%\n" +
 	"\x05topic\x18\x0e \x01(\v2\x0f.tallylog.TopicR\x05topic\x12&\n" +
-	"\x05lanes\x18\x0f \x01(\v2\x10.tallylog.ResultR\x05lanes\"\xd1\x02\n" +
+	"\x05lanes\x18\x0f \x01(\v2\x10.tallylog.ResultR\x05lanes\x12\x1a\n" +
+	"\brecovery\x18\x14 \x01(\x04R\brecovery\"\xd1\x02\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +

@@ -36,6 +36,9 @@ type Plan struct {
 	// Accounts is by broker, and nil for one that was not heard.
 	Accounts []*wire.RecoveryAccount
 
+	// Outvoted lists the brokers that were heard, and that the plan takes for unheard.
+	Outvoted []wire.MemberID
+
 	source     *wire.RecoveryPlan
 	former     *identity.Cluster // before the last change of members, which the last block may have made
 	signatures []*wire.RecoverySignature
@@ -45,17 +48,22 @@ type Plan struct {
 func NewPlan(known *identity.Cluster, answers []*wire.RecoveryAnswer) (*Plan, error) {
 	p := &Plan{source: &wire.RecoveryPlan{Answers: answers}, Accounts: make([]*wire.RecoveryAccount, known.Size())}
 	p.former, p.Cluster = FollowChanges(known, answers)
+	// An exported cluster file starts after the last change, and the last block's votes may be from before it.
+	if former, latest := FollowChanges(known.First(), answers); p.Cluster == known && sameBrokers(latest, known) {
+		p.former = former
+	}
 	if err := p.openAccounts(); err != nil {
 		return nil, err
 	}
 	p.Statement = &wire.RecoveryStatement{Term: agree.RecoveryGap}
+	outvoted := p.leaveOutLoneLocks()
 	for _, a := range p.Accounts {
 		p.Statement.Nonces = append(p.Statement.Nonces, a.GetNonce())
 		p.Statement.Whole = append(p.Statement.Whole, a.GetWhole())
 	}
 	p.chooseCheckpoints(p.chooseBlocks())
 	// An earlier recovery may have been lost with the disks, and then only the clocks are past it.
-	p.Statement.Term = max(p.Statement.Term, agree.TermAt(p.Made()))
+	p.Statement.Term = max(p.Statement.Term, outvoted+agree.RecoveryGap, agree.TermAt(p.Made()))
 	return p, nil
 }
 
@@ -73,6 +81,10 @@ func FollowChanges(known *identity.Cluster, answers []*wire.RecoveryAnswer) (for
 		}
 	}
 	return former, latest
+}
+
+func sameBrokers(a, b *identity.Cluster) bool {
+	return slices.EqualFunc(a.Config.GetMembers(), b.Config.GetMembers(), func(x, y *wire.Member) bool { return bytes.Equal(x.GetBrokerKey(), y.GetBrokerKey()) })
 }
 
 func (p *Plan) openAccounts() error {

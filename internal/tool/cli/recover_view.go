@@ -80,7 +80,10 @@ func planRisks(p *recovery.Plan) []string {
 	} else {
 		add("%s, unless %d or more of %s hide later blocks or run on old disks that were not marked.", kept, liars, names(p.Whole()))
 	}
-	if unheard := p.Unheard(); len(unheard) > 0 {
+	if len(p.Outvoted) > 0 {
+		add("Left out: %s. They locked a block under an earlier plan, and a quorum has since gone on from the blocks that it gave up.", names(p.Outvoted))
+	}
+	if unheard := slices.DeleteFunc(p.Unheard(), func(id wire.MemberID) bool { return slices.Contains(p.Outvoted, id) }); len(unheard) > 0 {
 		add("Not heard: %s. Any later block that only they hold is given up, so start them and plan again if you can.", names(unheard))
 	}
 	if ahead := p.Ahead(); len(ahead) > 0 {
