@@ -82,6 +82,7 @@ func (p *Profile) ReadingKeys() []*ecdh.PrivateKey {
 type BrokerFile struct {
 	IdentityFile
 	Data       string `toml:"data"`
+	State      string `toml:"state,omitempty"`
 	Listen     string `toml:"listen,omitempty"`
 	CacheBytes Size   `toml:"cache_bytes,omitempty"`
 	SendBytes  Size   `toml:"send_bytes,omitempty"`
@@ -91,7 +92,9 @@ type BrokerFile struct {
 // Broker is a loaded BrokerFile, with its defaults.
 type Broker struct {
 	Identity
-	Data              string
+	Data string
+	// State is a folder for what must not be restored with Data.
+	State             string
 	Listen, Advertise string
 	CacheBytes        int
 	SendBytes         int64 // 0 for the default
@@ -105,6 +108,11 @@ func LoadBroker(path string) (*Broker, error) {
 		return nil, err
 	}
 	return file.loadAt(path, "")
+}
+
+// stateFolder is by default that of the settings, unless a service's unit names one that it may write.
+func (f BrokerFile) stateFolder(path string) string {
+	return Beside(path, cmp.Or(f.State, os.Getenv("TALLYLOG_STATE"), "."))
 }
 
 // loadAt is for a process with the broker's key at an address, which by default is the broker's.
@@ -131,7 +139,7 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	listen := cmp.Or(file.Listen, advertise)
 	metrics, err := MetricsAt(file.Metrics, listen)
 	return &Broker{
-		Identity: id, Data: Beside(path, file.Data), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
+		Identity: id, Data: Beside(path, file.Data), State: file.stateFolder(path), CacheBytes: int(cache), SendBytes: int64(file.SendBytes),
 		Listen: listen, Advertise: advertise, Metrics: metrics,
 	}, in(path, cmp.Or(required("data", file.Data), err))
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // CreateData makes the data folder of a broker in a cluster that has never run. Used
-// at any later time, it makes a broker that has forgotten its votes and does not know.
+// at any later time, it makes a broker that has forgotten its votes, which only its state folder can tell it.
 func CreateData(cfg *config.Broker) error {
 	return withData(cfg, func(dir *disk.Dir) error { return datadir.Create(dir, cfg.Cluster.ID, cfg.Credential.Member) })
 }

@@ -140,3 +140,6 @@ func (c *Core) Proofs() (lock, skip *Message) {
 func (c *Core) locks(m *Message) bool {
 	return m.certifies(Write, c.height) && m.Certificate.Term >= c.base && (m.Certificate.Term >= c.floor || c.height == c.resumed)
 }
+
+// StopVoting undoes StartVoting, for a broker that has learnt of a vote which it has forgotten.
+func (c *Core) StopVoting() { c.voting = false }

@@ -28,8 +28,15 @@ func Checksum(crc uint32, b []byte) uint32 { return crc32.Update(crc, castagnoli
 
 // WriteChecked publishes a checked file.
 func WriteChecked(folder FS, name string, section, rest []byte) error {
+	return WriteFile(folder, name, headerOf(section), section, rest)
+}
+
+// Checked returns the bytes of a checked file that has only its section.
+func Checked(section []byte) []byte { return append(headerOf(section), section...) }
+
+func headerOf(section []byte) []byte {
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(section)))
-	return WriteFile(folder, name, binary.LittleEndian.AppendUint32(header, Checksum(0, section)), section, rest)
+	return binary.LittleEndian.AppendUint32(header, Checksum(0, section))
 }
 
 // ReadChecked returns the section of a checked file, and the offset of what follows it.

@@ -17,6 +17,7 @@ var ErrLocked = errors.New("is in use by another process")
 type Dir struct {
 	path   string
 	folder *os.File
+	access int // with which files are opened
 }
 
 // OpenDir opens the folder at path, and makes it if it is missing.
@@ -24,6 +25,25 @@ func OpenDir(path string) (*Dir, error) {
 	if err := makeDir(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
+	return openLocked(path, os.O_RDWR)
+}
+
+// ReadDir is OpenDir for a folder that exists, and need not be writable.
+func ReadDir(path string) (*Dir, error) { return openLocked(path, os.O_RDONLY) }
+
+// ShareDir is OpenDir without the lock, for a folder in which each process has files of its own.
+func ShareDir(path string) (*Dir, error) {
+	if err := makeDir(filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Dir{path, folder, os.O_RDWR}, nil
+}
+
+func openLocked(path string, access int) (*Dir, error) {
 	folder, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -34,7 +54,7 @@ func OpenDir(path string) (*Dir, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("data folder %s %w", path, err), folder.Close())
 	}
-	return &Dir{path, folder}, nil
+	return &Dir{path, folder, access}, nil
 }
 
 // makeDir syncs the parent of each folder that it makes, or a power loss could
@@ -65,7 +85,7 @@ func (d *Dir) Create(name string, mode Mode) (File, error) {
 }
 
 // Open implements FS.
-func (d *Dir) Open(name string, mode Mode) (File, error) { return d.open(name, os.O_RDWR, mode) }
+func (d *Dir) Open(name string, mode Mode) (File, error) { return d.open(name, d.access, mode) }
 
 func (d *Dir) open(name string, flags int, mode Mode) (File, error) {
 	path := d.join(name)

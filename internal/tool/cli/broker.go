@@ -49,9 +49,9 @@ func (a *app) brokerMarkRestored() *cobra.Command {
 		Short: "Mark a data folder that came from a backup or snapshot",
 		Long: `Mark a data folder that came from a backup or snapshot, before the broker starts on it.
 
-A broker cannot see that its own disk is old, and one that has forgotten its votes
-counts as one of the faulty. Once marked, it does not vote until the other brokers
-have ordered its return and it has caught up.`,
+A broker does this itself for a copied or rolled-back folder. It cannot if a snapshot took
+its state folder back too, as one of the whole machine does. Once marked, it does not vote
+until the other brokers have ordered its return and it has caught up.`,
 		Example: "  tallylog broker mark-restored --config bank-a/broker.toml",
 	}, func(_ context.Context, cfg *config.Broker) error {
 		if err := server.MarkRestored(cfg); err != nil {

@@ -38,12 +38,12 @@ A broker repairs such problems from its peers once it is started.`,
 	}
 }
 
-// openFolder locks a data folder, and does not make one that is missing.
+// openFolder locks a data folder for reading, and does not make one that is missing.
 func openFolder(path string) (*disk.Dir, error) {
 	if _, err := os.Stat(path + "/."); err != nil {
 		return nil, badInputf("%s: %w", path, errors.Unwrap(err))
 	}
-	return disk.OpenDir(path)
+	return disk.ReadDir(path)
 }
 
 func inspectFolder(ctx context.Context, path string) (found *datadir.Inspection, err error) {

@@ -41,6 +41,8 @@ type Log struct {
 	wholeFrom uint64 // as in the last synced frame
 	topFrom   uint64 // the first frame of the highest height, if this run wrote it
 	failed    error
+	opened    uint64    // next, as Open found it
+	anchor    *anchored // may be nil
 
 	mu        sync.Mutex // never held during a disk call
 	files     []file
@@ -141,7 +143,7 @@ func (l *Log) append(records []Record, body []byte) error {
 	l.files[len(l.files)-1] = tail
 	l.mu.Unlock()
 	l.releaseExpired()
-	return nil
+	return l.anchor.raise(l.next)
 }
 
 // advance removes released files for room, if none is large enough to be used again.
@@ -263,7 +265,7 @@ func (l *Log) Trim(below uint64) {
 }
 
 // Tend makes the next file ready, so that Append need not.
-func (l *Log) Tend() error { return l.series.Tend() }
+func (l *Log) Tend() error { return cmp.Or(l.anchor.tend(), l.series.Tend()) }
 
 // Shed removes one released file, and reports whether there was one.
 func (l *Log) Shed() (bool, error) { return l.series.Shed() }

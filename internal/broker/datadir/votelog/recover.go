@@ -41,7 +41,7 @@ func Open(folder disk.FS, names []string) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	if lost {
+	if l.opened = l.next; lost {
 		if err := l.SetMustRejoin(true); err != nil {
 			return nil, err
 		}

@@ -129,11 +129,19 @@ func (o *Order) takeHello(p *peer, own []*agree.Vote) {
 		o.rejoin.next = 0
 	}
 	for _, v := range own {
-		// A vote from before a recovery may be of a height that the new history has yet to reach.
-		if !o.voting && o.rejoin.past.lacks(v.Claim) && !agree.Supersedes(o.core.Stage().Term, v.Term) {
+		if o.hasForgotten(v.Claim) {
 			o.distrustLog(fmt.Sprintf("broker %d holds a vote of height %d that it lacks", p.id, v.Height))
 		}
 	}
+}
+
+// hasForgotten reports whether a vote of this broker is in no log of its. The peer that
+// holds it may come back only after the broker has begun to vote.
+func (o *Order) hasForgotten(vote agree.Claim) bool {
+	if agree.Supersedes(o.core.Stage().Term, vote.Term) { // the new history may have yet to reach its height
+		return false
+	}
+	return o.rejoin.past.lacks(vote) && (!o.voting || vote.Height >= o.height() && vote.Compare(o.log.newest) > 0)
 }
 
 func (o *Order) distrustLog(why string) {
@@ -141,6 +149,11 @@ func (o *Order) distrustLog(why string) {
 		o.cfg.Log.Warn("the vote log is old or damaged, so this broker votes only once the others have let it rejoin", "because", why)
 		o.rejoin.lost = true
 		o.storeMark()
+		if o.voting {
+			o.voting = false
+			o.core.StopVoting()
+			o.ping(o.pingFrame())
+		}
 	}
 }
 

@@ -1,0 +1,41 @@
+# An old disk that nobody marked
+
+## How it showed
+
+Two liars decide blocks with three honest brokers. One of those three comes back on an old disk, and can reach only the liars and the two that missed the blocks. It trusts its log, since the others cannot decide without it, and the log forks. Running `setup finish` again made an empty log that was trusted in the same way.
+
+## The cause
+
+Nothing inside a folder can show that it is an old copy, and a peer that held a forgotten vote was heeded only before the broker began to vote.
+
+## The fix
+
+The broker now marks its own folder on any of this evidence. None of it needs the vote.
+
+| Evidence | What it catches |
+|---|---|
+| A file in the state folder has a higher sequence number than the log, or another generation | A snapshot of the data disk that was rolled back, files copied over the old ones, and `setup finish` run again |
+| That file is missing | The data disk, or its snapshot, on another machine |
+| A file in the data folder has another time of birth than it had | Any restore file by file, even of the whole machine |
+| A peer shows a vote that is in no log of this broker, even after it has begun to vote | The rest, once one honest holder of such a vote is in reach. The broker stops voting |
+
+The outer file is written after each sync of the log and before the votes are sent. It is synced once a second, since a sync for each vote would put a second disk into every round. So a power loss followed by a rollback to a snapshot from its last second is missed.
+
+## What cannot be closed
+
+A snapshot of the whole machine, block by block, takes all local evidence back with it. So does `setup finish` on a new machine that has only the keys. Take two runs with seven brokers:
+
+1. Brokers 3 and 4 die, and 0, 1 and 2 restart on intact disks. Nobody lies.
+2. Brokers 0 to 4 first decide more blocks, of which 5 and 6 hear nothing. Broker 2's machine is rolled back, liars 0 and 1 act as in the first run, and 3 and 4 are cut off.
+
+Brokers 2, 5 and 6 have the same disks, and get the same messages, in both. Only f brokers are down in the first, so they must go on. Then they go on in the second, and that is a fork. A clock does not help, since an outage can last any time. The only ways out are to give up progress with f down after a restart, or a counter in hardware that no snapshot restores.
+
+There the rolled-back broker is one of the f faults unless its operator marks it. `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing` plays both runs, and stays as an expected failure.
+
+## Tests
+
+`TestAnAnchoredLogMarksItselfOnlyIfItMayBeOld`, `TestALatePeerShowsAVotingBrokerAVoteThatItForgot` and the script `restore-unmarked`.
+
+## Cost
+
+Each sync of the vote log is followed by one small write. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.
