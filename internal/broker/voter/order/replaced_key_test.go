@@ -41,7 +41,7 @@ func (c *cluster) replaceKey(b *broker) {
 	c.RunFor(500 * time.Millisecond)
 
 	state := c.stateAt(uint64(len(c.chain)))
-	trust, credential := identity.NewTrust(state.Cluster()), c.keys.Credential(b.id, identity.Broker)
+	trust, credential := identity.NewTrust(state.Cluster()), c.keys.BrokerCredential(b.id, key)
 	b.process, b.height = b.Start(trust, credential), state.Height()
 	folder, err := datadir.Open(b.process.Disk, c.keys.Cluster.ID, b.id)
 	c.must(err)
