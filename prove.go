@@ -92,7 +92,7 @@ func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, of
 		return nil, err
 	}
 	for _, group := range c.conn.Cluster().Config.Groups {
-		if group.Topic == topic.Id {
+		if group.Topic == topic.Id && c.conn.Core.Credential.Current().Peer.HistoryDenial(group.Name) == nil {
 			if err := c.proveRecords(ctx, p, group.Name); err != nil {
 				return nil, err
 			}

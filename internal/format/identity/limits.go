@@ -86,3 +86,11 @@ func (p Peer) Denial(kind Kind, name string) *wire.Refusal {
 func (c *Cluster) TopicDenial(p Peer, topic wire.TopicID) *wire.Refusal {
 	return p.Denial(KindTopic, c.Topic(topic).GetName())
 }
+
+// HistoryDenial is Denial for a group's history. A certificate that names no group may see that of all its topics' groups.
+func (p Peer) HistoryDenial(group string) *wire.Refusal {
+	if !slices.ContainsFunc(p.Limits.Units(), func(unit string) bool { return strings.HasPrefix(unit, string(KindGroup)) }) {
+		return nil
+	}
+	return p.Denial(KindGroup, group)
+}

@@ -91,6 +91,9 @@ func (s *Server) records(peer identity.Peer, height uint64, q *wire.RecordsQuery
 	if denial := s.deny(peer, topic, historyRoles); denial != nil {
 		return denial, nil
 	}
+	if denial := peer.HistoryDenial(q.Group); denial != nil {
+		return &wire.QueryAnswer{Refusal: denial}, nil
+	}
 	above, err := s.heightBefore(q)
 	if err != nil {
 		return nil, err
