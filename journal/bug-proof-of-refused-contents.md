@@ -1,0 +1,25 @@
+# A writer could prove contents that no reader could open
+
+## How it showed
+
+A writer put a sound envelope around contents under a key of its own. Every reader refused the event, and a proof with that key showed it as any other.
+
+## Cause
+
+A proof shows that a key opens an event. That the key follows from the envelope can be checked only with the secret of the writer's whole session.
+
+## Fix
+
+The prover signs the event's digest, writer and key. `Verify` fills in the contents only if the signer is not the writer's member, is not revoked, and reads the topic. Otherwise they are in `Claimed`, and `Err` is set. The signer is always named.
+
+## Tests
+
+`TestAWriterCannotProveContentsThatNoReaderCouldOpen` and `TestOnlyAnotherReadersWordMakesContentsMoreThanAClaim`.
+
+## Cost
+
+A proof of a private event grows by a certificate and a signature, and older builds ask for an upgrade to read it. Older proofs, and a writer's own, show a claim. It needs no vote.
+
+## Other ways, and what remains
+
+A hostile reader in league with the writer can still sign for such a key, under its own name. So can any member, if the cluster file is older than the topic and so does not list its readers. Closing that would take a proof of how the key was derived that hides the secret.

@@ -1,0 +1,21 @@
+# Anyone could cut the rejection out of a proof
+
+## How it showed
+
+With the page of rejections and the worker's request both taken out, a rejected payment verified as committed.
+
+## Cause
+
+The verifier looked for a missing rejection only in the worker's request, and the request was optional, since it cannot be checked once its CA is replaced.
+
+## Fix
+
+Each commit needs its request, or the brokers' signed answer to exactly the question for that event's rejections in that block. `Prove` always adds that page, even when it is empty. The audit no longer lets an altered proof lose the rejection of a commit that it still shows.
+
+## Tests
+
+`TestAProofCannotShowACommitWithoutItsRejection`, `TestAProofOfARejectedEventCannotBeCutDownToAPlainCommit` and `TestOnlyTheWholeListOfRejectionsStandsInForARequest`.
+
+## Cost
+
+A proof grows by one attested page for each commit. An older proof that has a commit with neither the request nor that page no longer verifies. It needs no vote. A commit can still be left out whole, with its rejection.
