@@ -9,6 +9,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
 )
@@ -20,6 +21,9 @@ const (
 	fullBytes = 128 << 10
 	// maxCorked is the longest that a cork keeps an event back.
 	maxCorked = 5 * time.Millisecond
+	// maxMixed bounds the events of a batch that joins sends to different topics. A topic that outlives
+	// the others keeps a hash of each of their events, and so many take less than a lone event's page.
+	maxMixed = 64
 )
 
 // Batch is events that share one outcome.
@@ -29,6 +33,7 @@ type Batch struct {
 	short   [32]byte // holds a short cursor, so that setting one allocates nothing
 	size    int
 	lanes   []uint32
+	topic   wire.TopicID // of all its events, or 0 if they differ
 	sealed  *batch.Batch
 	added   measure.Cohort
 	filled  time.Time // zero unless it has fullBytes
@@ -131,7 +136,7 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 		}
 		return Ticket{}, bf.room, nil
 	}
-	b, fresh := bf.open(size, len(events))
+	b, fresh := bf.open(size, len(events), topicOf(events))
 	for i := range events {
 		b.builder.Add(&events[i])
 		b.lanes = append(b.lanes, events[i].Lane.Number)
@@ -148,24 +153,41 @@ func (bf *buffer) add(cursor []byte, events []lane.Fields) (Ticket, <-chan struc
 	if b.size >= fullBytes {
 		b.filled = bf.now()
 	}
-	if fresh && !bf.awaited || b.size >= fullBytes {
+	if fresh && (!bf.awaited || len(bf.batches) > 1) || b.size >= fullBytes {
 		bf.wake()
 	}
 	return Ticket{b, len(b.lanes) - len(events), len(b.lanes)}, nil, nil
 }
 
-// open returns a batch with room for so many more bytes and events.
-func (bf *buffer) open(size, events int) (b *Batch, fresh bool) {
+// topicOf returns the topic of all the events, or 0 if there is no one such topic.
+func topicOf(events []lane.Fields) (topic wire.TopicID) {
+	for i := range events {
+		if i > 0 && events[i].Lane.Topic != topic {
+			return 0
+		}
+		topic = events[i].Lane.Topic
+	}
+	return topic
+}
+
+// open returns a batch with room for so many more bytes and events of a topic.
+func (bf *buffer) open(size, events int, topic wire.TopicID) (b *Batch, fresh bool) {
 	if n := len(bf.batches); n > 0 {
 		b = bf.batches[n-1]
 		if b.size < fullBytes && b.size+size <= batch.MaxEventBytes && len(b.lanes)+events <= batch.MaxEvents {
-			return b, false
+			if events == 0 || topic != 0 && topic == b.topic {
+				return b, false
+			} else if len(b.lanes)+events <= maxMixed {
+				b.topic = 0
+				return b, false
+			}
 		}
 		bf.lastBytes, bf.lastEvents = b.size, len(b.lanes)
 	}
 	b = &Batch{
 		builder: batch.NewBuilder(max(size, min(bf.lastBytes, fullBytes)*5/4)),
 		lanes:   make([]uint32, 0, max(events, bf.lastEvents*5/4)),
+		topic:   topic,
 		done:    make(chan struct{}),
 	}
 	bf.batches, bf.newest = append(bf.batches, b), b
