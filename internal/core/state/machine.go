@@ -32,6 +32,7 @@ type Machine struct {
 	readers  readersSince
 	appender appender
 	offsets  []uint64 // of the batch in hand
+	heldBack heldBack
 }
 
 // New returns the state before the first block.
@@ -81,6 +82,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		Height: d.Height, Time: d.Time, Steady: d.Steady,
 		Cluster: d.Cluster, Recoveries: d.Recoveries, Bundles: bundles,
 	}
+	m.heldBack = m.retention.holdBack(env, m.groups, d.Block.RoomBytes(cluster))
 	resultRoots := m.executeBundles(spread, env, out)
 	out.Answers = m.executeRequests(env, d)
 
