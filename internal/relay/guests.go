@@ -42,20 +42,9 @@ func newMember(l loop.Loop, own bool, batches rate.Limit) *member {
 	}
 }
 
-// takesGuests is false inside a voter that has stores, whose link is kept for votes.
-func (r *Relay) takesGuests() bool {
-	return !r.Embedded || len(r.Client.Trust.Cluster().Stores(r.Client.Credential.Member)) == 0
-}
-
-// dropGuests sends away those that came before the host listed stores.
-func (r *Relay) dropGuests() {
-	for _, m := range r.members {
-		for _, p := range m.producers {
-			if !m.own {
-				p.drop()
-			}
-		}
-	}
+// lastResort reports whether the relay is inside a voter that has stores, whose link is kept for votes.
+func (r *Relay) lastResort() bool {
+	return r.Embedded && len(r.Client.Trust.Cluster().Stores(r.Client.Credential.Member)) > 0
 }
 
 // guestBatches returns how many batches a second one member's guests may send, when the host
@@ -72,12 +61,12 @@ func (m *member) charge(batches, bytes int) {
 	}
 }
 
-// windowOf returns a member's window. That of guests is the least while bundles are late.
-func (s *stream) windowOf(m *member) int {
+// windowOf returns a member's window. That of guests is the least while bundles are late, or at a last resort.
+func (s *stream) windowOf(m *member, lastResort bool) int {
 	switch {
 	case m.own:
 		return s.grant
-	case s.late:
+	case s.late || lastResort:
 		return minGuestWindow
 	}
 	return min(s.grant, windowBytes/2)

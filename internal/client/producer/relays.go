@@ -23,6 +23,7 @@ const (
 	otherStandalone
 	otherEmbedded
 	spareEmbedded // its own member runs standalone relays
+	lastResort    // inside another member's voter that has stores, and keeps its link for votes
 	blamed
 )
 
@@ -84,6 +85,8 @@ func (rs *relays) rank(s *wire.StreamInfo) rank {
 		return ownStandalone
 	case !s.Embedded:
 		return otherStandalone
+	case !own && len(rs.p.cfg.Client.Trust.Cluster().Stores(wire.MemberID(s.Member))) > 0:
+		return lastResort
 	case rs.hasStandalone(s.Member):
 		return spareEmbedded
 	case own:
@@ -113,9 +116,6 @@ func (rs *relays) choose() *wire.StreamInfo {
 	for _, s := range rs.streams {
 		if s.Embedded && s.Address != rs.p.cfg.Client.Target(wire.MemberID(s.Member)).Address {
 			continue // the broker has moved, and its old stream has yet to close
-		}
-		if c, host := rs.p.cfg.Client, wire.MemberID(s.Member); s.Embedded && host != c.Credential.Member && len(c.Trust.Cluster().Stores(host)) > 0 {
-			continue // a voter that has stores takes no guests
 		}
 		if r := rs.rank(s); r < bestRank {
 			best, bestRank = append(best[:0], s), r

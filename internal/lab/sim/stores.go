@@ -41,10 +41,6 @@ func (p *plan) drawStores(r *rand.Rand) {
 			p.aimAtStores(r)
 		}
 	}
-	// A voter with stores takes no guests, so a faulty member's producers need another relay.
-	if (slices.Max(p.stores) > 0 || p.has("restock")) && slices.ContainsFunc(p.characters, func(c character) bool { return c != sound }) {
-		p.relays = 1
-	}
 }
 
 func (b *brokerNode) addStore(address string) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 // hoarder takes the place of the last two brokers. It keeps the reports that name a bundle.
@@ -181,20 +182,22 @@ func TestAVoterWithStoresTakesNoStreamItself(t *testing.T) {
 	}
 }
 
-func TestTheRelayInsideAVoterWithStoresTakesNoGuests(t *testing.T) {
+// Member 0 has stores, and member 1 has none.
+func TestTheRelayInsideAVoterWithStoresGivesGuestsTheLeastWindow(t *testing.T) {
 	c := start(t, identitytest.Stores(1, 0))
-	for _, call := range []struct {
-		from, to wire.MemberID
-		refused  bool
-	}{{0, 0, false}, {1, 0, true}, {0, 1, false}} {
-		core, _ := c.Client(call.from, identity.Producer)
-		closed := false
-		core.Network.Dial(core.Loop, channel.Produce, core.Target(call.to), func(transport.Conn) transport.Handler {
-			return transport.Handler{Closed: func(error) { closed = true }}
+	grant := func(from, to wire.MemberID) (bytes int64) {
+		core, _ := c.Client(from, identity.Producer)
+		core.Network.Dial(core.Loop, channel.Produce, core.Target(to), func(transport.Conn) transport.Handler {
+			return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
+				return func() { bytes = int64(m.Grant) }, nil
+			})}
 		}, func(err error) { t.Error(err) })
-		if c.RunFor(200 * time.Millisecond); closed != call.refused {
-			t.Errorf("member %d's producer at member %d's broker: closed is %v", call.from, call.to, closed)
-		}
+		c.RunFor(200 * time.Millisecond)
+		return bytes
+	}
+	c.RunFor(time.Second)
+	if guest, elsewhere := grant(1, 0), grant(0, 1); guest == 0 || guest > 2*credit.MinGrant {
+		t.Errorf("a guest is granted %d bytes, against %d at a voter without stores", guest, elsewhere)
 	}
 }
 
