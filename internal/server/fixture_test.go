@@ -58,7 +58,8 @@ func TestFoldersOfStoresWithAPrivateTopicOpenWhole(t *testing.T) {
 	}
 	c := start(t, dir)
 	finding, err := tallylog.Verify(dir.Cluster(), c.readFile(dir, "proof.pem"))
-	if check(t, err); !strings.HasPrefix(string(finding.Event.Key), "early") {
+	// No reader signed for its key, so its contents are a claim.
+	if check(t, err); finding.Event.Claimed == nil || !strings.HasPrefix(string(finding.Event.Claimed.Key), "early") {
 		t.Errorf("the stored proof discloses %+v", finding.Event)
 	}
 	c.wantToGoOnFrom(dir)
