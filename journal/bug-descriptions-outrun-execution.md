@@ -11,3 +11,5 @@
 **Cost.** A crowded group takes several requests to describe, and its later pages are of later blocks. Speed was not measured.
 
 **Limits.** The brake bounds the wait and charges nobody. A description that follows a release still plans the group anew: a block with eight of those took 6.6 ms. Blocks that each take over 250 ms would still outrun execution.
+
+**An attempt that failed.** The backlog was first the wait of the last block to be executed. The loop takes blocks in batches, after each of which that read nil, so the brake never acted. It is now the age of the oldest block that waits.

@@ -16,6 +16,7 @@ type Trust struct {
 	NewestRules Rules
 
 	cluster atomic.Pointer[Cluster]
+	agreed  atomic.Pointer[Cluster] // nil except in a voter
 }
 
 // NewTrust starts from c.
@@ -76,4 +77,20 @@ func (c *Cluster) Instead(config *wire.Cluster) (*Cluster, error) {
 		return nil, errors.New("the cluster's list of members cannot change")
 	}
 	return next, err
+}
+
+// SetAgreed says which configuration the process's own agreement has reached, and moves to it if it is later.
+func (t *Trust) SetAgreed(c *Cluster) {
+	t.agreed.Store(c)
+	t.Set(c)
+}
+
+// Outgoing returns the configuration that agreement is still under, if a proof has moved Trust just one
+// version past it, and otherwise nil. Liars have such a proof before the block that puts the change in
+// force, and that block may need the vote of the broker whose keys it replaces.
+func (t *Trust) Outgoing() *Cluster {
+	if agreed := t.agreed.Load(); agreed != nil && agreed.Version()+1 == t.Cluster().Version() {
+		return agreed
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package simhost
 
 import (
 	"bytes"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -64,10 +63,8 @@ func (c *conn) authenticate(member wire.MemberID) (err error) {
 	if c.roles == 0 {
 		return nil
 	}
-	if c.peer, err = c.network.trust.Cluster().Authenticate(member, c.other.network.credential.Certificate); err != nil {
-		return fmt.Errorf("%w: %w", transport.ErrDenied, err)
-	}
-	return c.admit()
+	c.peer, err = transport.Welcome(c.network.trust, member, c.other.network.credential.Certificate, c.roles, c.loop.Wall())
+	return err
 }
 
 func (c *conn) admit() error {
@@ -75,8 +72,10 @@ func (c *conn) admit() error {
 	if c.roles == 0 || cluster == c.judgedBy && now.UnixNano() < c.peer.NotAfter {
 		return nil
 	}
-	c.judgedBy = cluster
-	return transport.Admit(cluster, c.peer, c.roles, now)
+	if c.network.trust.Outgoing() == nil { // or the verdict may change though the newest configuration does not
+		c.judgedBy = cluster
+	}
+	return transport.AdmitUnder(c.network.trust, c.peer, c.roles, now)
 }
 
 func (c *conn) start(open transport.Opener) {

@@ -66,9 +66,15 @@ func newPeer(l loop.Loop, id wire.MemberID) *peer {
 }
 
 func (o *Order) connect() {
+	o.cfg.Trust.SetAgreed(o.state.Cluster())
 	o.cfg.Network.Serve(o.cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
 		p := o.peers[c.Peer().Member]
-		if p.id == o.self || p.id < o.self && p.link != nil || p.meter.InDebt() {
+		displaces := p.id > o.self
+		// Whoever has an outgoing key must not keep out the broker that has the new one.
+		if p.link != nil && o.isOutgoing(c) != o.isOutgoing(p.link.conn) {
+			displaces = !o.isOutgoing(c)
+		}
+		if p.id == o.self || p.link != nil && !displaces || p.meter.InDebt() {
 			c.Close()
 			return transport.Handler{}
 		}
@@ -77,6 +83,11 @@ func (o *Order) connect() {
 	for id := range o.self {
 		transport.KeepBroker(o.cfg.Loop, o.cfg.Network, Channel, o.cfg.Trust, id, o.opened)
 	}
+}
+
+// isOutgoing reports whether a peer is admitted only until agreement has passed a change of its keys.
+func (o *Order) isOutgoing(c transport.Conn) bool {
+	return o.cfg.Trust.Outgoing() != nil && transport.Admit(o.cfg.Trust.Cluster(), c.Peer(), identity.Broker, o.cfg.Loop.Wall()) != nil
 }
 
 // dialBack dials the later brokers that have not come. One may not know where this broker has
