@@ -9,11 +9,12 @@
 - A batch that wants an answer is not sent on once its client has hung up. The reading goroutine would see that only behind the requests that are queued, so the gateway asks the kernel for the socket's state. This also spares producers that are not idempotent a copy for each connection that they abandon.
 - A new epoch ends the old one in that lane, and its first batch waits until nothing of an earlier epoch is on its way. It goes by lane, as in Kafka, because Java finishes each partition's batches in the epoch that they began in.
 - The gateway keeps a hash of each record until it has told the client the record's offset. Records with which a new epoch begins, and which match those, are not stored again and get their true offsets. Taking a record for its equal loses nothing, since the first was never acknowledged.
+- A producer that asks the gateway for its new epoch keeps its id, so that the same holds for it.
 - The names are listed again for each producer that has none here. Only sessions since the last listing are asked for.
 
 **Options that lost, on paper.** Refusing at once while the cluster is stalled would use up the few retries of sarama and KafkaJS in any change of leader. It also leaves the batch that is on its way when the outage begins or ends. Matching acknowledged records too would lose one of two equal payments of one millisecond.
 
-**What is left.** The hashes are in memory. A record is still stored twice if the gateway dies between its two epochs, or if the client gives up on a connection just as its answer is written. Kafka stores it twice in all these cases. Two gateways that open their sessions for one batch at the same moment can both store it, if the first never sees its client hang up.
+**What is left.** The hashes are in memory. A record is still stored twice if the gateway dies between its two epochs, if the client starts afresh without naming its old id, or if it gives up on a connection just as its answer is written. Kafka stores it twice in all these cases. Two gateways that open their sessions for one batch at the same moment can both store it, if the first never sees its client hang up.
 
 **Tests.** `TestRecordsSentAgainUnderNewEpochsInAnOutageAreStoredOnce`, `TestBatchOfAnOlderProducerEpochNeverLandsBehindANewerOne`, `TestRetryThroughAGatewayThatWasAlreadyRunningIsStoredOnce`, those of `new_epoch_test.go`, and `TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout`.
 

@@ -4,12 +4,12 @@
 
 **The causes.** A socket counted against the limit from the moment that it was accepted. Each connection had a reader with a budget of its own, which was closed only by a later fetch.
 
-**The fixes.** Unfinished handshakes wait in the same kind of queue as at a broker, and a connection counts once it is admitted. A connection that has not fetched for 5 s gives up its readers. Readers that are behind share room for 128 lanes, of which one takes at most 32, and take turns of 2 s when that is short. One that keeps up needs no room, and neither does a group's consumer.
+**The fixes.** Unfinished handshakes wait in the same kind of queue as at a broker, and a connection counts once it is admitted. A client may send 16 KiB in its handshake, since a long chain of certificates parses into fifty times its size. A connection that has not fetched for 5 s gives up its readers. Readers that are behind share room for 128 lanes, of which one takes at most 32, and take turns of 2 s when that is short. One that keeps up needs no room, and neither does a group's consumer.
 
 **An option that lost, on paper.** Dividing one budget among all readers bounds nothing, since each lane of each holds some events at the least.
 
 **What is left.** A reader that had kept up and then stops can gather up to 5 s of new events outside the room.
 
-**Tests.** `TestConnectionsThatShowNoCertificateDoNotKeepClientsOut`, `TestReadersThatStopFetchingHoldBoundedMemoryAndThenNone` and `TestReadersThatOutnumberTheRoomAllReadEverything`.
+**Tests.** `TestConnectionsThatShowNoCertificateDoNotKeepClientsOut`, `TestHandshakeIsBoundedAndWhatFollowsIsNot`, `TestReadersThatStopFetchingHoldBoundedMemoryAndThenNone` and `TestReadersThatOutnumberTheRoomAllReadEverything`.
 
 **Cost.** More than four readers of wide backlogs wait for each other, and what a reader had fetched ahead is fetched again in its next turn. One host may dial 1,000 times a second. Speed was not measured.

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"net"
 	"syscall"
 	"time"
 )
@@ -14,8 +13,8 @@ const hangUpPoll = 50 * time.Millisecond
 // that only after every request that it had sent before.
 func (c *conn) hungUp() bool {
 	socket := c.socket
-	if secure, ok := socket.(interface{ NetConn() net.Conn }); ok {
-		socket = secure.NetConn()
+	if secure, ok := socket.(secureConn); ok {
+		socket = secure.tcp
 	}
 	closed := false
 	if tcp, ok := socket.(syscall.Conn); ok {

@@ -94,3 +94,13 @@ func TestBatchIsNotSentOnOnceItsClientHasHungUp(t *testing.T) {
 	wantOffset(t, r.dial("p").produce(-1, 0, -1, "pay 10", "pay 20"), 0)
 	r.wantStored("pay 10", "pay 20")
 }
+
+func TestProducerThatAsksForANewEpochKeepsItsID(t *testing.T) {
+	t.Parallel()
+	w := newRig(t, tallytest.Config{}).dial("p")
+	first := ask[*kmsg.InitProducerIDResponse](w, &kmsg.InitProducerIDRequest{Version: 4, ProducerID: -1, ProducerEpoch: -1})
+	next := ask[*kmsg.InitProducerIDResponse](w, &kmsg.InitProducerIDRequest{Version: 4, ProducerID: first.ProducerID})
+	if first.ProducerEpoch != 0 || next.ProducerID != first.ProducerID || next.ProducerEpoch != 1 {
+		t.Errorf("it got %+v, and then %+v", first, next)
+	}
+}

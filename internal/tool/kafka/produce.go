@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -26,6 +27,11 @@ const (
 func (c call) initProducerID(_ context.Context, q *kmsg.InitProducerIDRequest, r *kmsg.InitProducerIDResponse) error {
 	if q.TransactionalID != nil {
 		return errTransactions
+	}
+	if q.ProducerID > 0 && q.ProducerEpoch >= 0 && q.ProducerEpoch < math.MaxInt16 {
+		// Under a new id, the records that it sends again would not be known for its own.
+		r.ProducerID, r.ProducerEpoch = q.ProducerID, q.ProducerEpoch+1
+		return nil
 	}
 	r.ProducerID, r.ProducerEpoch = c.appender.NewProducer(), 0
 	return nil

@@ -99,6 +99,9 @@ func TestZstdOfUnknownSizeIsCapped(t *testing.T) {
 
 func TestBadBatchesGetKafkasErrors(t *testing.T) {
 	good := body(tallylog.Record{Value: []byte("pay")})
+	// Append would leave most of these headers out.
+	crowded := kmsg.Record{Headers: make([]kmsg.Header, maxItems+1)}
+	crowded.Length = int32(len(crowded.AppendTo(nil)) - 1)
 	edit := func(at int, to byte) []byte {
 		raw := seal(0, 1, good)
 		raw[at] = to
@@ -115,7 +118,7 @@ func TestBadBatchesGetKafkasErrors(t *testing.T) {
 		"too few":       {seal(0, 2, good), kerr.InvalidRecord},
 		"too many":      {seal(0, 1, slices.Repeat(good, 2)), kerr.InvalidRecord},
 		"huge count":    {seal(0, 1<<30, good), kerr.MessageTooLarge},
-		"many headers":  {seal(0, 1, body(tallylog.Record{Headers: make([]tallylog.Header, maxItems)})), kerr.MessageTooLarge},
+		"many headers":  {seal(0, 1, crowded.AppendTo(nil)), kerr.MessageTooLarge},
 		"transactional": {seal(0x10, 1, good), kerr.InvalidTxnState},
 		"unknown codec": {seal(5, 1, good), kerr.UnsupportedCompressionType},
 	} {
