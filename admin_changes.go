@@ -2,6 +2,7 @@ package tallylog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,8 @@ type Change struct {
 	createsGroup string
 }
 
+var needsEdit = Change{apply: func(*wire.Cluster) error { return errors.New("an update needs a function that edits") }}
+
 // CreateTopic adds a topic. Its name and number of lanes can never change.
 func CreateTopic(topic TopicConfig) Change {
 	return Change{apply: func(c *wire.Cluster) error {
@@ -28,6 +31,9 @@ func CreateTopic(topic TopicConfig) Change {
 
 // UpdateTopic changes a topic's access lists or retention.
 func UpdateTopic(name string, edit func(*TopicConfig)) Change {
+	if edit == nil {
+		return needsEdit
+	}
 	return changeNamed("topic", name, (*wire.Cluster).GetTopics, func(c *wire.Cluster, i int) (err error) {
 		topic := config.TopicOf(c, c.Topics[i])
 		edit((*TopicConfig)(&topic))
@@ -50,6 +56,9 @@ func CreateGroup(group GroupConfig, start []uint64) Change {
 
 // UpdateGroup changes a group's members, copies or timeouts. Nothing moves its offsets.
 func UpdateGroup(name string, edit func(*GroupConfig)) Change {
+	if edit == nil {
+		return needsEdit
+	}
 	return changeNamed("group", name, (*wire.Cluster).GetGroups, func(c *wire.Cluster, i int) (err error) {
 		group := config.GroupOf(c, c.Groups[i])
 		edit((*GroupConfig)(&group))
@@ -68,6 +77,9 @@ func DeleteGroup(name string) Change {
 
 // UpdateSettings changes those of the whole cluster.
 func UpdateSettings(edit func(*Settings)) Change {
+	if edit == nil {
+		return needsEdit
+	}
 	return Change{apply: func(c *wire.Cluster) error {
 		settings := config.SettingsOf(c.Settings)
 		edit((*Settings)(&settings))

@@ -52,10 +52,7 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	if err := checkWorkerName(config.Name); err != nil {
 		return nil, err
 	}
-	if _, err := c.conn.Group(ctx, config.Group); err != nil {
-		return nil, err
-	}
-	topic, err := c.expectedTopic(ctx, config.Topic)
+	_, topic, err := c.awaitGroup(ctx, config.Group, config.Topic, false)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package tallylog
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -24,6 +25,9 @@ type Reader struct {
 // OpenReader returns a reader with no lane open. It calls onEvents whenever a stream may
 // have more to give, one call at a time.
 func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func()) (*Reader, error) {
+	if onEvents == nil {
+		return nil, fmt.Errorf("%w: a reader needs onEvents", ErrInvalid)
+	}
 	topic, err := c.topicToRead(ctx, topicName)
 	if err != nil {
 		return nil, err

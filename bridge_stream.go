@@ -64,7 +64,7 @@ func (s *Stream) Peek(offset uint64) ([]Record, error) {
 		if s.opening && (s.locked == nil || s.lockedAt < offset && errors.Is(s.locked, ErrNoReadingKey)) {
 			return nil, nil
 		}
-		return nil, cmp.Or(s.err, s.locked)
+		return nil, cmp.Or(s.err, s.locked, s.client.conn.Usable(context.Background()))
 	}
 	return s.records[:len(s.records):len(s.records)], nil
 }

@@ -18,8 +18,8 @@ func (c *Client) outdated() error {
 }
 
 // WatchRules calls outdated, again and again, once the cluster follows rules that this build lacks.
-func (c *Client) WatchRules(outdated func(error)) (cancel func()) {
-	return c.WatchWelcome(func(err error) {
+func (c *Client) WatchRules(outdated func(error)) {
+	c.WatchWelcome(func(err error) {
 		if errors.Is(err, identity.ErrOutdated) {
 			outdated(err)
 		}

@@ -34,7 +34,7 @@ func (c *Client) Unwelcome() error {
 }
 
 // WatchWelcome calls unwelcome again and again for as long as Unwelcome returns an error,
-// unless the brokers' clocks may be to blame.
+// unless the brokers' clocks may be to blame. It also calls it with ErrClosed, when the client closes.
 func (c *Client) WatchWelcome(unwelcome func(error)) (cancel func()) {
 	c.watchers = append(c.watchers, &unwelcome)
 	return func() {
@@ -44,20 +44,24 @@ func (c *Client) WatchWelcome(unwelcome func(error)) (cancel func()) {
 
 func (c *Client) failIfUnwelcome() {
 	err := c.Unwelcome()
-	if err == nil || c.datesDisputed(err) {
+	if err == nil || c.DatesDisputed(err) {
 		return
 	}
 	for _, k := range slices.Clone(c.calls) {
 		c.giveUp(k, err)
 	}
+	c.tellWatchers(err)
+}
+
+func (c *Client) tellWatchers(err error) {
 	for _, watcher := range slices.Clone(c.watchers) {
 		(*watcher)(err)
 	}
 }
 
-// datesDisputed reports whether the brokers refuse the certificate for its dates, which
+// DatesDisputed reports whether the brokers refuse the certificate for its dates, which
 // hold by this machine's clock. A wrong clock can be put right, so the client goes on trying.
-func (c *Client) datesDisputed(refusal error) bool {
+func (c *Client) DatesDisputed(refusal error) bool {
 	own := c.Credential.Current().Peer
 	says := func(at int64) bool {
 		err := own.ValidAt(at)

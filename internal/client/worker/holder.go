@@ -75,7 +75,11 @@ func Hold(config Config, user User) *Holder {
 	h := &Holder{Config: config, user: user}
 	h.links = newLinks(config.Client, h.Stop)
 	h.history.Lost = h.Stop
-	h.unwatch = config.Client.WatchRules(func(err error) { h.Stop(fmt.Errorf("%w: %w", client.ErrRefused, err)) })
+	h.unwatch = config.Client.WatchWelcome(func(err error) {
+		if !errors.Is(err, client.ErrDenied) { // for which its links leave time to renew the certificate
+			h.Stop(fmt.Errorf("%w: %w", client.ErrRefused, err))
+		}
+	})
 	h.join()
 	return h
 }

@@ -56,6 +56,18 @@ func (l *Lane) take() (first uint64, events []fetch.Event) {
 	return first, events
 }
 
+// refetch starts the lane again at Next, and reports whether it could. It cannot until all
+// before that is committed, since the sources' receipts go with the old subscriptions.
+func (l *Lane) refetch() bool {
+	if l.advanced() {
+		l.Hurry()
+		return false
+	}
+	l.taken = l.done
+	l.session.fetcher.Open(l.Number, l.Epoch, l.done)
+	return true
+}
+
 // Leased reports whether work on the lane's events may start now.
 func (l *Lane) Leased() bool { return !l.lost && l.session.pulse.leased() }
 

@@ -45,11 +45,11 @@ func newLinks(c *client.Client, shutOut func(error)) *links {
 	return ls
 }
 
-// denial returns one broker's reason, if 2f+1 turn the worker away.
+// denial returns one broker's reason, if 2f+1 turn the worker away, and no clock may be to blame.
 func (ls *links) denial() error {
 	var reasons []error
 	for _, link := range ls.links {
-		if errors.Is(link.Err(), transport.ErrDenied) {
+		if refusal, refused := errors.AsType[transport.Refusal](link.Err()); refused && !ls.client.DatesDisputed(refusal) {
 			reasons = append(reasons, link.Err())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -116,6 +117,9 @@ func MemberNamed(c *identity.Cluster, name string) (wire.MemberID, error) {
 func lookUp[T any](ctx context.Context, c *Conn, kind, name string, find func(*identity.Cluster, string) *T) (*T, error) {
 	if found := find(c.Cluster(), name); found != nil {
 		return found, nil
+	}
+	if !utf8.ValidString(name) {
+		return nil, fmt.Errorf("%w: %w: the name of a %s must be UTF-8", client.ErrRefused, client.ErrInvalid, kind)
 	}
 	if _, err := c.Describe(ctx); err != nil {
 		return nil, fmt.Errorf("cannot look up %s %q: %w", kind, name, client.Unasked(err))
