@@ -13,6 +13,8 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch"
+	"github.com/tallyway/tallylog/internal/core/group"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/measure"
 )
@@ -127,12 +129,16 @@ func (h *Holder) join() {
 	if h.leaving || h.stopped {
 		return
 	}
-	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: h.Group, Name: h.Name}}}
-	h.cancelJoin = h.submit(join, func(result *wire.GroupResult, err error) {
+	meant := &wire.Join{Group: h.Group, Name: h.Name, Topic: uint32(h.Topic), Again: h.everJoined, GroupId: h.groupID}
+	join := meant
+	if h.Client.Trust.Cluster().Rules() < identity.FourthRules {
+		join = &wire.Join{Group: h.Group, Name: h.Name}
+	}
+	h.cancelJoin = h.submit(&wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: join}}, func(result *wire.GroupResult, err error) {
 		h.cancelJoin = nil
 		switch {
-		case err == nil && !h.sameGroup(result):
-			h.Stop(fmt.Errorf("%w: group %q %w: the group that now has its name is another, or of another topic", client.ErrRefused, h.Group, client.ErrNotFound))
+		case err == nil && !group.Meant(meant, result.Config.Topic, result.GroupId):
+			h.Stop(client.RefusalError(group.NotMeant(h.Group)))
 		case err == nil:
 			h.everJoined, h.Topic, h.groupID = true, wire.TopicID(result.Config.Topic), result.GroupId
 			h.session = newSession(h, result)
@@ -142,11 +148,6 @@ func (h *Holder) join() {
 			h.joinLater()
 		}
 	})
-}
-
-// sameGroup is false if the name has passed to a group that the user did not mean.
-func (h *Holder) sameGroup(joined *wire.GroupResult) bool {
-	return (h.Topic == 0 || h.Topic == wire.TopicID(joined.Config.Topic)) && (!h.everJoined || h.groupID == joined.GroupId)
 }
 
 // final reports whether a join failed for good. A limit is final only for a newcomer:

@@ -45,9 +45,13 @@ func TestAWorkerThatMissesTheDeletionOfItsGroupDoesNotWorkInTheNext(t *testing.T
 			c.change(config)
 			config.Groups, groups[0].Topic = groups, test.topic
 			c.change(config)
+			before := c.describe().Lanes[0].Epoch
 			m.process.Thaw()
 			if c.RunFor(5 * time.Second); !errors.Is(m.err, client.ErrNotFound) || len(m.sessions) != 1 {
 				t.Errorf("it has had the sessions %v, and stopped with %v", m.sessions, m.err)
+			}
+			if epoch := c.describe().Lanes[0].Epoch; test.rules >= identity.FourthRules && epoch != before {
+				t.Errorf("the new group granted it a lane, whose epoch went from %d to %d", before, epoch)
 			}
 		})
 	}
