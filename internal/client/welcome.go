@@ -34,7 +34,7 @@ func (c *Client) Unwelcome() error {
 }
 
 // WatchWelcome calls unwelcome again and again for as long as Unwelcome returns an error,
-// unless the brokers' clocks may be to blame. It also calls it with ErrClosed, when the client closes.
+// unless the brokers' clocks may be to blame.
 func (c *Client) WatchWelcome(unwelcome func(error)) (cancel func()) {
 	c.watchers = append(c.watchers, &unwelcome)
 	return func() {
@@ -50,10 +50,11 @@ func (c *Client) failIfUnwelcome() {
 	for _, k := range slices.Clone(c.calls) {
 		c.giveUp(k, err)
 	}
-	c.tellWatchers(err)
+	c.TellWatchers(err)
 }
 
-func (c *Client) tellWatchers(err error) {
+// TellWatchers gives all who watch a reason to stop.
+func (c *Client) TellWatchers(err error) {
 	for _, watcher := range slices.Clone(c.watchers) {
 		(*watcher)(err)
 	}

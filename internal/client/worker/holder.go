@@ -59,6 +59,9 @@ type User interface {
 // Holder keeps a place in a group, and joins again whenever its session ends.
 type Holder struct {
 	Config
+	// HandoffDeadline is the group's, as of the latest join.
+	HandoffDeadline time.Duration
+
 	user    User
 	links   *links
 	history fetch.History
@@ -141,6 +144,7 @@ func (h *Holder) join() {
 			h.Stop(client.RefusalError(group.NotMeant(h.Group)))
 		case err == nil:
 			h.everJoined, h.Topic, h.groupID = true, wire.TopicID(result.Config.Topic), result.GroupId
+			h.HandoffDeadline = time.Duration(result.Config.HandoffDeadline)
 			h.session = newSession(h, result)
 		case h.final(err):
 			h.Stop(fmt.Errorf("joining group %q: %w", h.Group, err))

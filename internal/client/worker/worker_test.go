@@ -76,16 +76,34 @@ func TestARefusedWorkerStopsWithTheReason(t *testing.T) {
 	}
 }
 
+// Its certificate has expired by every clock, so waiting would not help.
 func TestAWorkerThatTheBrokersTurnAwayStopsWithTheReason(t *testing.T) {
 	c := start(t, 4, time.Second)
-	m := c.settle(1)[0]
-	for _, node := range c.Nodes {
-		node.Machine.Skew = time.Duration(m.Client.Credential.Peer.NotAfter-c.Now().UnixNano()) + time.Hour
+	lasting := c.Keys.Credential(0, identity.Worker)
+	brief := lasting.Peer
+	brief.NotAfter = c.Now().Add(3 * time.Second).UnixNano()
+	certificate, err := c.Keys.Authority(0).Issue(brief)
+	if err != nil {
+		t.Fatal(err)
 	}
-	m.process.Machine.Reset(1)
-	c.Await("it stops", 15*time.Second, func() bool { return m.stopped })
-	if !errors.Is(m.err, client.ErrDenied) || !strings.Contains(m.err.Error(), "expired") || len(m.held) > 0 {
-		t.Errorf("it stopped with %v, holding %d lanes", m.err, len(m.held))
+	credential, err := identity.NewCredential(c.Keys.Cluster, 0, certificate, lasting.Signer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	trust, held := identity.NewTrust(c.Keys.Cluster), 0
+	p := c.Machine("expiring:7400").Start(trust, credential)
+	core := client.New(client.Config{Loop: p.Loop, Network: p.Network, Trust: trust, Credential: credential})
+	observer := worker.Observer{
+		Granted: func(*worker.Lane) { held++ }, Lost: func(*worker.Lane, wire.Cause) { held-- }, Stopped: func(why error) { err = why },
+	}
+	worker.Run(worker.Config{Client: core, Group: identitytest.Group, Observer: observer}, 1, func(worker.Call, func(error)) func(wire.Cause) { return nil })
+	if c.RunFor(3 * time.Second); held != lanes {
+		t.Fatalf("it holds %d lanes, and stopped with %v", held, err)
+	}
+	p.Machine.Reset(1)
+	c.Await("it stops", 15*time.Second, func() bool { return err != nil })
+	if !errors.Is(err, client.ErrDenied) || !strings.Contains(err.Error(), "expired") || held > 0 {
+		t.Errorf("it stopped with %v, holding %d lanes", err, held)
 	}
 }
 

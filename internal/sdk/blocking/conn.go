@@ -3,6 +3,8 @@
 package blocking
 
 import (
+	"fmt"
+
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/client/query"
@@ -54,6 +56,7 @@ func (c *Conn) Done() <-chan struct{} { return c.done }
 func (c *Conn) Close() {
 	c.Loop.Post(func() {
 		c.Core.Close()
+		c.Core.TellWatchers(fmt.Errorf("the client is %w", client.ErrClosed))
 		c.Loop.Post(c.Loop.Stop) // after the failures that Close has posted
 	})
 	c.Loop.Wait()
