@@ -4,12 +4,12 @@
 
 **Cause.** The request channel had one meter for each member. The list and the rate of revoking were shared by all admins. A revocation keeps the configuration's version, and a relay asked for the configuration only when that rose.
 
-**Fix.** Admins have a meter of their own. From the fourth rules, each admin's key has a reserve of 16 numbers that neither a full list nor a spent rate can take, up to 1,024 for a member, and retiring a CA gives room for 4,096 more. Brokers tell relays how many revocations they have, and a relay reads the configuration, at most twice a second, when f+1 have more.
+**Fix.** Up to eight admin keys of a member have a meter each, and divide one rate. Each also has one connection outside the admins' shared limits. One key's first revocation is queued ahead of another's second. From the fourth rules, each admin's key has a reserve of 16 numbers that neither a full list nor a spent rate can take, up to 1,024 for a member, and retiring a CA gives room for 4,096 more. Brokers tell relays how many revocations they have, and a relay reads the configuration, at most twice a second, when f+1 have more.
 
-**Tests.** `TestTheThiefOfAProducersKeyCannotKeepOutItsRevocation`, `TestTheThiefOfAnAdminsKeyCannotKeepOutItsRevocation`, `TestAThiefSpendsOnlyItsOwnKeysReserve`, `TestAMemberCanRevokeAgainOnceItsOldCAIsRetired`, `TestARetiredCALeavesWholeRoomAndItsRevocations` and `TestARelayStopsCarryingARevokedProducersBatches`.
+**Tests.** `TestTheThiefOfAProducersKeyCannotKeepOutItsRevocation`, `TestTheThiefOfAnAdminsKeyCannotKeepOutItsRevocation`, `TestTheDebtOfAStolenAdminKeyCannotKeepOutItsRevocation`, `TestAStolenAdminKeysRevocationsCannotHoldOffItsOwn`, `TestAStolenAdminKeyCannotUseUpAnotherAdminsConnections`, `TestAThiefSpendsOnlyItsOwnKeysReserve`, `TestAMemberCanRevokeAgainOnceItsOldCAIsRetired`, `TestARetiredCALeavesWholeRoomAndItsRevocations` and `TestARelayStopsCarryingARevokedProducersBatches`.
 
 **Cost.** A hostile member can use the request channel's rate twice. A member's list can reach 9,216 entries, and snapshots gain a field. Speed was not measured.
 
 **What was rejected.** Dropping a retired CA's entries. A change of CA renews every certificate in the member's folder, revoked ones included, so dropping the entries would bring a revoked key back. Room is therefore given anew for the first 4,096 old entries only, and `member replace` empties the list.
 
-**What is left.** A member's admins share their meter and their queue, so the thief of an admin's key can still delay another admin by flooding.
+**What is left.** The thief of eight or more admin keys shares a meter with the next admin. A hostile leader that works with the thief of an admin's key could order only the thief's revocations, since what a leader owes is counted by member. That is from reading, and was not tried.

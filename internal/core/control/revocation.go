@@ -25,6 +25,23 @@ func revocationsIn(requests []*identity.Request) []*identity.Request {
 	return requests
 }
 
+// placeOfRevocation puts one key's first ahead of another's second, since the stolen key may be an admin's.
+func placeOfRevocation(queue []*identity.Request, author identity.PublicKey) int {
+	revocations := revocationsIn(queue)
+	front := revocations[:min(len(revocations), RevocationRoom)]
+	by := func(key identity.PublicKey) func(*identity.Request) bool {
+		return func(r *identity.Request) bool { return r.Peer.Key == key }
+	}
+	if !slices.ContainsFunc(front, by(author)) {
+		for place, r := range front {
+			if slices.ContainsFunc(front[:place], by(r.Peer.Key)) {
+				return place
+			}
+		}
+	}
+	return len(revocations)
+}
+
 // adminsRoom is how many more used ids an author may have than others of its member. It also lets
 // admins vote for new rules once block time has jumped under the first, after which no id expires.
 func adminsRoom(author identity.Peer) int {

@@ -46,6 +46,21 @@ func TestAStolenKeyCannotHoldOffItsRevocation(t *testing.T) {
 	}
 }
 
+func TestAStolenAdminKeysRevocationsCannotHoldOffItsOwn(t *testing.T) {
+	c := newChain()
+	stolen, pool := c.Keys.Credential(0, identity.Admin), poolOf(c.Reports()...)
+	junk := &wire.Request_Revoke{Revoke: &wire.Revoke{Serials: [][]byte{make([]byte, 16)}}}
+	for pool.AddRequest(c.State, c.Sign(stolen, &wire.Request{Op: junk})) == nil {
+		continue
+	}
+	if err := pool.AddRequest(c.State, c.Revoke(stolen)); err != nil {
+		t.Fatal(err)
+	}
+	if lead(t, c, pool); !c.State.Cluster().Revoked(stolen.Peer) {
+		t.Error("the next block did not revoke it")
+	}
+}
+
 func TestALeaderOwesARevocationThoughItFillsTheMembersShare(t *testing.T) {
 	c := newChain()
 	stolen, follower := c.Keys.Credential(0, identity.Reader), poolOf(c.Reports()...)

@@ -1,12 +1,9 @@
 package transport
 
 import (
-	"fmt"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/tallyway/tallylog/internal/format/identity"
 )
 
 // maxMemberQueue bounds the unwritten bytes of one account. Past it, the
@@ -38,29 +35,4 @@ func newAccount(in Limits) *account {
 // overdrawn reports whether a connection with so many bytes queued must go.
 func (a *account) overdrawn(queued int) bool {
 	return a.queued.Load() > maxMemberQueue && int64(queued)*a.conns.Load() >= maxMemberQueue
-}
-
-// party is the callers whose connections are counted together on all channels, since TLS keeps
-// some tens of KiB for each. A member's clients cannot use up those of its admins or its broker.
-type party struct {
-	Account
-	broker bool
-}
-
-func (ch Channel) partyOf(peer identity.Peer) party {
-	return party{ch.AccountOf(peer), peer.Roles.Has(identity.Broker)}
-}
-
-func (p party) checkConns(open int) error {
-	limit := 3 * DefaultConns // a worker has one each for requests, heartbeats and events
-	switch {
-	case p.broker:
-		limit = DefaultConns / 4
-	case p.Admins:
-		limit = DefaultConns
-	}
-	if open >= limit {
-		return fmt.Errorf("a member's callers of this kind may have %d connections to this server", limit)
-	}
-	return nil
 }

@@ -5,14 +5,12 @@ package requests
 import (
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/host/fair"
 	"github.com/tallyway/tallylog/internal/host/loop"
 	"github.com/tallyway/tallylog/internal/host/transport"
 	"github.com/tallyway/tallylog/internal/protocol/channel"
@@ -68,17 +66,9 @@ type Server struct {
 }
 
 type member struct {
-	clients, admins fair.Meter // apart, so that a thief's debt cannot keep out its revocation
-	waiting         map[identity.RequestID]waiter
-	recent          recent
-}
-
-func (s *Server) meterOf(c transport.Conn) fair.Meter {
-	m := s.members[c.Peer().Member]
-	if channel.Request.AccountOf(c.Peer()).Admins {
-		return m.admins
-	}
-	return m.clients
+	meters  meters
+	waiting map[identity.RequestID]waiter
+	recent  recent
 }
 
 type waiter struct {
@@ -92,8 +82,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, version: cluster.Version(), revoked: cluster.Revocations(), told: config.Steady(), toldAt: config.Loop.Now()}
 	for range cluster.Size() {
 		s.members = append(s.members, &member{
-			clients: fair.NewMeter(config.Loop, bytesPerSecond, bytesPerSecond/4),
-			admins:  fair.NewMeter(config.Loop, bytesPerSecond, bytesPerSecond/4),
+			meters:  newMeters(config.Loop),
 			waiting: map[identity.RequestID]waiter{},
 			recent:  newRecent(),
 		})
@@ -142,7 +131,7 @@ func (s *Server) announce() {
 
 func (s *Server) tell(roles identity.Roles) {
 	for _, m := range s.members {
-		for _, c := range slices.Concat(m.clients.Conns(), m.admins.Conns()) {
+		for _, c := range m.meters.conns() {
 			if c.Peer().Roles.Has(roles) {
 				s.reply(c, &wire.FrontReply{})
 			}
@@ -158,14 +147,14 @@ func (s *Server) tidy() {
 }
 
 func (s *Server) open(c transport.Conn) transport.Handler {
-	s.reply(c, &wire.FrontReply{})
-	return s.meterOf(c).Handle(c, minCallCost, transport.Handler{Receive: func(frame transport.Frame) (func(), error) {
+	defer s.reply(c, &wire.FrontReply{})
+	return s.members[c.Peer().Member].meters.handle(c, func(frame transport.Frame) (func(), error) {
 		call := new(wire.FrontCall)
 		if err := wire.DecodeAtMost(maxCallFields, frame.Head, call); err != nil {
 			return nil, err
 		}
 		return s.receive(c, call)
-	}})
+	})
 }
 
 func (s *Server) receive(c transport.Conn, call *wire.FrontCall) (func(), error) {
@@ -215,10 +204,20 @@ func (s *Server) submit(c transport.Conn, r *identity.Request) {
 		// It may be stuck because the client's idea of the time is wrong, as after a pause.
 		s.reply(c, &wire.FrontReply{})
 	}
-	if again || len(m.waiting) < maxWaiting || control.IsRevocation(r) && len(m.waiting) < maxWaiting+control.RevocationRoom {
+	if again || len(m.waiting) < maxWaiting || control.IsRevocation(r) && m.makesRoom(c, r) {
 		m.waiting[r.ID] = waiter{c, min(r.Body.Expires, max(s.steady, s.config.Steady())+int64(control.MaxLifetime))}
 		s.config.Submit(r)
 	}
+}
+
+// makesRoom lets one revocation at a time from each admin's key past the bound on waiting requests.
+func (m *member) makesRoom(c transport.Conn, r *identity.Request) bool {
+	own := m.meters.pick(c.Peer())
+	if _, taken := m.waiting[own.urgent]; taken {
+		return false
+	}
+	own.urgent = r.ID
+	return true
 }
 
 func (s *Server) reply(c transport.Conn, r *wire.FrontReply) {
@@ -229,5 +228,5 @@ func (s *Server) reply(c transport.Conn, r *wire.FrontReply) {
 	}
 	head := wire.Marshal(r)
 	c.Send(head)
-	s.meterOf(c).Charge(len(head))
+	s.members[c.Peer().Member].meters.charge(c, len(head))
 }
