@@ -7,11 +7,11 @@
 **The fixes.**
 
 - A look-up reads the lane from its start. The gateway keeps the latest timestamp of each 4,096 events, so it reads each event once, and a look-up that times out gets a retriable error and goes on at the retry. It forgets this at a recovery that the cluster lists, which it does from the fourth rules on.
-- A fetch waits for the ends if those at hand came over a second ago, and after 2 s gets a retriable error. It goes by their arrival, since a slow cluster's answers would otherwise all be too old.
+- A fetch waits for the ends if those at hand came over a second ago, and if its time runs out it gets no events, and -1 for the end. A retriable error was tried first, but kafka-go handed it to its program in every outage. It goes by their arrival, since a slow cluster's answers would otherwise all be too old.
 - The gateway hangs up when it cannot list the topics. It had the same fault for groups: one that the last known configuration lacks is now called unknown only on a recent answer.
 
 **An option that lost, on paper.** Looking back a fixed time before the answer is quick, and wrong for any clock that is further ahead.
 
-**Tests.** `TestLookUpByTimeFindsARecordOfAProducerWhoseClockIsAhead`, `TestHighWatermarkAfterAPauseCoversWhatWasAcknowledgedLongBefore`, `TestGatewayThatStartsInAnOutageDoesNotSayThatThereAreNoTopics` and those of `stamps_test.go`.
+**Tests.** `TestLookUpByTimeFindsARecordOfAProducerWhoseClockIsAhead`, `TestHighWatermarkAfterAPauseCoversWhatWasAcknowledgedLongBefore`, `TestGatewayThatStartsInAnOutageDoesNotSayThatThereAreNoTopics` and those of `stamps_test.go`. The tests named `OutlastsAnOutage` run sarama, kafka-go, kcat and KafkaJS through that answer.
 
 **Cost.** The first look-up by time after a gateway starts reads all that the topic keeps before that time, which is slow for a large topic. An index in the brokers would remove that. While the cluster orders nothing, Kafka readers no longer get the events that are already stored. Not measured.

@@ -66,3 +66,15 @@ func TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout(t *testing
 		t.Error("the outage outlasted no record's timeout")
 	}
 }
+
+func TestKcatConsumerOutlastsAnOutage(t *testing.T) {
+	outlastsOutage(t, func(r *rig, got func(int64)) {
+		launch(r, r.kcat("-q", "-u", "-J", "-G", group, topic), func(l kcatLine) { got(int64(l.Offset)) })
+	})
+}
+
+func TestKafkaJSConsumerOutlastsAnOutage(t *testing.T) {
+	outlastsOutage(t, func(r *rig, got func(int64)) {
+		launch(r, r.kafkaJS("consume", group, "c"), func(d delivery) { got(int64(d.Offset)) })
+	})
+}

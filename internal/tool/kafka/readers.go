@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 // streamIdle is how long a lane stays open once a connection has stopped reading it.
 const streamIdle = 5 * time.Second
+
+var errEndsUnknown = errors.New("the cluster has not said lately where the lanes end")
 
 // fetches is what one connection keeps between fetches.
 type fetches struct {
@@ -51,7 +54,7 @@ func newFetches(clients *pool.Pool, room *backlogRoom, wake func()) *fetches {
 
 // ranges waits the first time, so that a client that reads to the end gets all that was
 // acknowledged before it began. After that it waits only if nobody has asked for a while.
-func (f *fetches) ranges(ctx context.Context, t *topic) ([]tallylog.LaneRange, error) {
+func (f *fetches) ranges(ctx context.Context, t *topic, patience time.Duration) ([]tallylog.LaneRange, error) {
 	if f.began[t].IsZero() {
 		f.began[t] = time.Now()
 	}
@@ -59,9 +62,13 @@ func (f *fetches) ranges(ctx context.Context, t *topic) ([]tallylog.LaneRange, e
 	if _, err := t.ranges.since(ctx, f.began[t]); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rangesPatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return t.ranges.recent(ctx, rangesMaxAge)
+	ranges, err := t.ranges.recent(ctx, rangesMaxAge)
+	if err != nil && ofTopics.of(err) == ofTopics.trouble {
+		return nil, errEndsUnknown
+	}
+	return ranges, err
 }
 
 // begin starts a fetch, and returns the function that ends it.
