@@ -77,13 +77,14 @@ func (p *Producer) address(b *Batch) (readership uint32, ok bool) {
 	}
 	again, err := p.remake(c, b)
 	switch {
-	case errors.Is(err, private.ErrUnconfirmed), errors.Is(err, private.ErrNoReadingKey):
+	// To fail with batches in flight would leave their outcomes unknown.
+	case errors.Is(err, private.ErrUnconfirmed), errors.Is(err, private.ErrNoReadingKey), err != nil && len(p.inFlight) > 0:
 		p.buffer.putBack(b)
 		p.askReaders(readersPoll)
 		return 0, false
 	case err != nil:
 		err = fmt.Errorf("a topic's readers changed, and a send cannot be made again for them: %w", err)
-		p.fail(unknown(err), err, b)
+		p.fail(err, err, b)
 		return 0, false
 	}
 	b.builder = again
