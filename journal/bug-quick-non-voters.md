@@ -11,3 +11,5 @@
 **Cost.** After a run of failed terms, a leader that hangs is replaced later. While such liars stay, the leader changes about once in 20 s, when the shorter limit is tried again. Speed was not measured.
 
 **Rejected, by reasoning.** To rank only brokers that were lately seen to vote would let a hostile leader starve f honest followers of blocks, and so hand the rank, and with it the limit, to the liars. To forget all failures at each decision would make every block cost f+1 terms.
+
+**In the simulator.** Some seeds end with a slow disk beside f brokers whose votes are lost. One of them failed with the planted bug `patience-never-grows`, and passed without it.

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// DuePerMember and BacklogPerMember bound one member's Requests and Backlog in a Due, and so in evidence.
-	DuePerMember     = 4
+	// DuePerMember bounds one member's Requests in a Due, and so in evidence.
+	DuePerMember = 4
+	// BacklogPerMember bounds its Backlog.
 	BacklogPerMember = shareRequests - DuePerMember
 
 	// smallRequest is the largest body that is always worth forwarding.

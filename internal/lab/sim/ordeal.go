@@ -11,8 +11,8 @@ import (
 
 const (
 	ordealOneIn = 8
-	// ordealLimit allows for patience to grow over several terms.
-	ordealLimit = 5 * time.Minute
+	// ordealDeadlines is for how many of its requests' deadlines a client may go unanswered.
+	ordealDeadlines = 12
 )
 
 // ordeal follows the calm of some seeds. Unlike a storm's faults it outlasts every timeout,
@@ -36,13 +36,13 @@ func (r *run) ordeal() {
 func (r *run) pauseWithRequestOut() {
 	c, process := r.steadyProcess("sleeper", r.exported.Cluster(), r.keys.Credential(0, identity.Clients))
 	defer process.Kill()
-	r.awaitRequest(c, "a new client")
+	r.awaitRequest(c, requestDeadline, "a new client")
 	c.Submit(pingRequest(), requestDeadline, func(*wire.Result, error) {})
 	process.Freeze()
 	r.runUntil(between(r.rand, 12*time.Second, 20*time.Second), func() bool { return false })
 	process.Thaw()
 	r.runUntil(time.Second, func() bool { return false })
-	r.awaitRequest(c, "a client that was paused")
+	r.awaitRequest(c, requestDeadline, "a client that was paused")
 }
 
 // slowQuorum has f brokers answer pings and complain but cast no other vote, while one of the rest syncs slowly.
@@ -61,25 +61,25 @@ func (r *run) slowQuorum() {
 	extra := between(r.rand, 300*time.Millisecond, time.Second)
 	voters[0].SyncTime += extra
 	r.runUntil(time.Second, func() bool { return false })
-	r.awaitRequest(c, "a client beside a slow disk and brokers that do not vote")
+	r.awaitRequest(c, 6*requestDeadline, "a client beside a slow disk and brokers that do not vote")
 	voters[0].SyncTime -= extra
 	w.abstaining = 0
 }
 
 // awaitRequest has a client make one request after another, until one is executed.
-func (r *run) awaitRequest(c *client.Client, who string) {
+func (r *run) awaitRequest(c *client.Client, deadline time.Duration, who string) {
 	var try func()
 	var last error
 	executed := false
 	try = func() {
-		c.Submit(pingRequest(), 6*requestDeadline, func(_ *wire.Result, err error) {
+		c.Submit(pingRequest(), deadline, func(_ *wire.Result, err error) {
 			if last, executed = err, err == nil; !executed {
 				c.Loop.After(observeCalmEvery, try)
 			}
 		})
 	}
 	c.Loop.Post(try)
-	if !r.runUntil(ordealLimit, func() bool { return executed }) && !r.failed() {
+	if !r.runUntil(ordealDeadlines*deadline, func() bool { return executed }) && !r.failed() {
 		r.violate(Progress, "%s has no request executed: %v", who, last)
 	}
 }
