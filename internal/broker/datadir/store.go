@@ -29,6 +29,7 @@ type Store struct {
 	places  *placeFiles
 	floor   atomic.Uint64 // of the last Trim
 	scrub   progress
+	ahead   ahead
 	census  census
 
 	unwritten *Label // until there is room for it
@@ -163,7 +164,7 @@ func (s *Store) Discard(refs ...batch.Ref) { s.log.Discard(refs...) }
 // now filed here. The chapter's checkpoint must be durable. With a nil table it only asks, and the
 // answer is empty if none is here. The answer holds even with ErrFull.
 func (s *Store) File(c payloads.Chapter, table chapter.Table) (held []bool, err error) {
-	if table != nil {
+	if s.ahead.passed(c.Height); table != nil {
 		var adopted []batch.Ref
 		if adopted, err = s.place(c, table); err == nil && len(adopted) > 0 {
 			s.log.Discard(adopted...)

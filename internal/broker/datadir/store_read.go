@@ -58,12 +58,17 @@ func (f *finder) inChapter(c payloads.Chapter, index int, size uint32) location 
 }
 
 // ReadBundle returns one checked bundle, or ErrMissing or ErrDamaged. A name needs only its ref
-// if the bundle is loose, or in the newest chapter that was filed since the start.
+// if the bundle is loose, in the newest chapter that was filed since the start, or in one that its voter has forgotten.
 func (s *Store) ReadBundle(n payloads.Name) ([]byte, error) {
 	var tried location
 	for failure := ErrMissing; ; {
 		f := finder{Store: s}
 		at := f.find(&n)
+		if !at.Exists() && n.Chapter.Height == 0 {
+			if filed, found := s.nameAhead(n.Ref); found {
+				n, at = filed, f.find(&filed)
+			}
+		}
 		// A second place means that it was mended or carried forward meanwhile.
 		if !at.Exists() || at == tried || s.places.isLost(at.Place) {
 			return nil, cmp.Or(f.err, failure)

@@ -27,6 +27,7 @@ type Disk interface {
 	TakeDamaged() []payloads.Chapter
 	Usage() datadir.Usage
 	IsLow() bool
+	VoterAt(checkpoint uint64)
 }
 
 // IsBroken reports whether an error of the disk must stop the process.
