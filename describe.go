@@ -135,7 +135,7 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 }
 
 // ClusterFile returns the profile's cluster file with proof of every change of keys and
-// addresses since. Any member can check it, so it may travel by any route. A member
+// addresses since, and with its recoveries. Any member can check it, so it may travel by any route. A member
 // whose keys were replaced needs it in order to start. It takes f+1 brokers, and no quorum.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 	changes, err := blocking.Await(ctx, c.conn, func(done func(client.Changes, error)) func() {
@@ -144,5 +144,5 @@ func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return config.Encode(c.conn.Profile.ClusterFile.With(changes.Proofs)), nil
+	return config.Encode(c.conn.Profile.ClusterFile.After(c.conn.Core.KnownRecoveries()).With(changes.Proofs)), nil
 }

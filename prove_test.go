@@ -35,7 +35,7 @@ func TestAProofHoldsOnlyUnderPresentBrokerKeys(t *testing.T) {
 		for _, signer := range signers {
 			a.Attestations = append(a.Attestations, signer.Sign(evidence.DomainAttestation, evidence.Attestation(a.Query, a.Answer)))
 		}
-		return verify(third, []*identity.Cluster{second, keys.Cluster}, dispute.EncodeEvent(&wire.EventProof{Event: a}))
+		return verify(third, []*identity.Cluster{second, keys.Cluster}, nil, dispute.EncodeEvent(&wire.EventProof{Event: a}))
 	}
 
 	if f, err := check(newKey(1), oldKey(2)); err != nil || f.Replaced != nil {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/dispute"
@@ -21,22 +22,26 @@ func Verify(clusterFile string, proof []byte) (Finding, error) {
 	if err != nil {
 		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
 	}
-	finding, err := verify(known.Cluster, known.Earlier, proof)
+	finding, err := verify(known.Cluster, known.Earlier, known.ClusterFile.Recovered(), proof)
 	if err != nil {
 		return Finding{}, fmt.Errorf("the proof does not hold: %w", err)
 	}
 	return finding, nil
 }
 
-// Verify is like the function Verify, but starts from the keys that the client trusts.
+// Verify is like the function Verify, but starts from the keys that the client trusts, and the recoveries that it has heard of.
 func (c *Client) Verify(proof []byte) (Finding, error) {
-	return verify(c.conn.Cluster(), append([]*identity.Cluster{c.conn.Profile.Cluster}, c.conn.Profile.Earlier...), proof)
+	recoveries := c.conn.Profile.ClusterFile.After(c.conn.Core.KnownRecoveries()).Recovered()
+	return verify(c.conn.Cluster(), append([]*identity.Cluster{c.conn.Profile.Cluster}, c.conn.Profile.Earlier...), recoveries, proof)
 }
 
 // verify counts only the brokers' present keys, since one that was replaced may have leaked, and would count beside the
 // f hostile members. An earlier CA may stand behind a worker's request, which those brokers name by its hash.
-func verify(latest *identity.Cluster, earlier []*identity.Cluster, file []byte) (Finding, error) {
+func verify(latest *identity.Cluster, earlier []*identity.Cluster, recoveries control.Recoveries, file []byte) (Finding, error) {
 	p, e, err := dispute.Decode(file)
+	if err == nil && p != nil {
+		err = dispute.Stands(p, recoveries)
+	}
 	if err != nil {
 		return Finding{}, err
 	}

@@ -31,6 +31,7 @@ type ClusterFile struct {
 	Members    []Card      `toml:"member"`
 	Signatures []Signature `toml:"signature,omitempty"`
 	Changes    []Change    `toml:"change,omitempty"`
+	Recoveries []Recovery  `toml:"recovery,omitempty"`
 }
 
 // Change proves that 2f+1 members approved new keys or addresses. It is no part of the fingerprint.

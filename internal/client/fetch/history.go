@@ -4,12 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/quorum"
-	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // History is how much of the log a consumer has seen, so that it can tell when a recovery gave
@@ -18,10 +15,11 @@ type History struct {
 	// Lost, if set, is told of that once, even while no lane is open.
 	Lost func(error)
 
-	term   uint64 // of the last recovery that f+1 sources have named
-	height uint64 // that f+1 sources have executed since
-	time   int64  // of the latest event that it has verified, which no source can understate
-	err    error
+	term    uint64 // of the last recovery that f+1 sources have named
+	height  uint64 // that f+1 sources have executed since
+	claimed uint64 // the highest that any source has said
+	time    int64  // of the latest event that it has verified, which no source can understate
+	err     error
 }
 
 func (s *source) recoveries() control.Recoveries { return s.status.GetRecoveries() }
@@ -34,6 +32,9 @@ func (f *Fetcher) noteHeights() {
 	h := f.cfg.History
 	for _, s := range f.sources {
 		reached := func(other *source) bool { return other.height >= s.height && other.inHistory() }
+		if s.inHistory() {
+			h.claimed = max(h.claimed, s.height)
+		}
 		if s.height > h.height && quorum.Count(f.sources, reached) >= f.witnesses() {
 			h.height = s.height
 		}
@@ -43,9 +44,7 @@ func (f *Fetcher) noteHeights() {
 // followRecoveries goes on to a later history that f+1 sources name, if that has all that the consumer has seen.
 func (f *Fetcher) followRecoveries(named control.Recoveries) {
 	h := f.cfg.History
-	agrees := func(s *source) bool {
-		return slices.EqualFunc(s.recoveries(), named, func(a, b *wire.Recovery) bool { return proto.Equal(a, b) })
-	}
+	agrees := func(s *source) bool { return s.recoveries().Equal(named) }
 	if named.Term() <= h.term || quorum.Count(f.sources, agrees) < f.witnesses() {
 		return
 	}
@@ -53,7 +52,7 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 		f.loseHistory(how)
 		return
 	}
-	h.term = named.Term()
+	h.term, h.claimed = named.Term(), 0
 	for _, s := range slices.Clone(f.active) {
 		if !s.inHistory() {
 			f.deactivate(s, refused)
@@ -64,16 +63,31 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 
 // lostBy says what a later history lacks, or is empty.
 func (h *History) lostBy(later control.Recoveries) string {
-	i := slices.IndexFunc(later, func(r *wire.Recovery) bool { return r.GetTerm() > h.term })
-	switch first := later[i]; {
-	case later[:i].Term() != h.term:
+	switch first, descends := later.After(h.term); {
+	case first == nil:
+	case !descends:
 		return "the cluster went back to before an earlier recovery"
 	case first.GetHeight() <= h.height:
 		return fmt.Sprintf("it had seen block %d, and the cluster went on from block %d", h.height, first.GetHeight()-1)
 	case first.GetKeptUntil() < h.time:
 		return fmt.Sprintf("it had verified an event from after block %d, which the cluster went on from", first.GetHeight()-1)
+	case first.GetKeptUntil() == h.time && first.GetHeight() <= h.claimed:
+		// Block time may have stood still, and only the honest source said how far it was.
+		return fmt.Sprintf("its last event may be from after block %d, which the cluster went on from", first.GetHeight()-1)
 	}
 	return ""
+}
+
+// Check returns ErrHistoryLost if a history that the cluster has proved lacks what the consumer has seen.
+func (h *History) Check(later control.Recoveries) error {
+	if how := h.lostBy(later); how != "" {
+		return historyLost(how)
+	}
+	return nil
+}
+
+func historyLost(how string) error {
+	return fmt.Errorf("%w: %s. Compare the last events that it handled with the log before you start it again", client.ErrHistoryLost, how)
 }
 
 // doubtHistory is for a loss that no status told of, as under the first two versions of the rules. No more than f brokers lie.
@@ -88,7 +102,7 @@ func (f *Fetcher) loseHistory(how string) {
 	if h.err != nil {
 		return
 	}
-	h.err = fmt.Errorf("%w: %s. Compare the last events that it handled with the log before you start it again", client.ErrHistoryLost, how)
+	h.err = historyLost(how)
 	if h.Lost != nil {
 		f.loop.Post(func() { h.Lost(h.err) })
 	}

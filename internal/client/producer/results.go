@@ -10,17 +10,23 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-var errUnlinked = errors.New("the relay sent a result that its proof does not cover")
+var (
+	errUnlinked = errors.New("the relay sent a result that its proof does not cover")
+	errGivenUp  = errors.New("the relay sent a result from before a recovery")
+)
 
 // openResults returns a message's results, oldest first. Brokers signed for the last,
 // and each proves the one before it.
-func openResults(c *identity.Cluster, m *wire.ToProducer) ([]*wire.BatchResult, error) {
+// One from before the latest recovery may have been given up, so the batch must be answered again.
+func openResults(c *identity.Cluster, recovery uint64, m *wire.ToProducer) ([]*wire.BatchResult, error) {
 	if m.Result == nil {
 		return nil, nil
 	}
 	later := new(wire.BatchResult)
-	if _, err := c.OpenProven(proof.KindBatchResult, m.Result, later); err != nil {
+	if root, err := c.OpenProven(proof.KindBatchResult, m.Result, later); err != nil {
 		return nil, err
+	} else if root.Recovery < recovery {
+		return nil, errGivenUp
 	}
 	results := []*wire.BatchResult{later}
 	for _, leaf := range slices.Backward(m.Earlier) {

@@ -82,7 +82,7 @@ func (r *route) dial(to *wire.StreamInfo) {
 }
 
 func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error) {
-	results, err := openResults(r.p.cfg.Client.Trust.Cluster(), m)
+	results, err := openResults(r.p.cfg.Client.Trust.Cluster(), r.p.cfg.Client.KnownRecoveries().Signed(), m)
 	if err != nil {
 		return nil, err
 	}

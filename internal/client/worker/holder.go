@@ -71,7 +71,7 @@ type Holder struct {
 	everJoined       bool
 	groupID          uint64 // of the group that it first joined
 	leaving, stopped bool
-	cancelJoin       func() // set while a join is on its way
+	cancelJoin       func() // set while a join, or the read before one, is on its way
 	commitsOnTheWay  int
 }
 
@@ -170,6 +170,22 @@ func (h *Holder) joinLater() {
 func (h *Holder) ended(cause wire.Cause) {
 	h.session.close(cause)
 	h.session = nil
+	if cause != wire.Cause_CAUSE_RECOVERY {
+		h.goOnAfter(cause)
+		return
+	}
+	// Its sources may not have told it yet what was lost, and one that is leaving will have no others.
+	h.cancelJoin = h.Client.Describe(requestDeadline, func(*wire.ClusterInfo, error) {
+		h.cancelJoin = nil
+		if err := h.history.Check(h.Client.Recoveries()); err != nil {
+			h.Stop(err)
+		} else {
+			h.goOnAfter(cause)
+		}
+	})
+}
+
+func (h *Holder) goOnAfter(cause wire.Cause) {
 	if h.leaving && cause != wire.Cause_CAUSE_LEAVE {
 		h.Stop(fmt.Errorf("the session ended before its lanes were handed over: %w", client.ErrFenced))
 		return

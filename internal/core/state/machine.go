@@ -128,5 +128,5 @@ func (m *Machine) seal(block *control.Block, resultRoots []proof.Hash, out *Outc
 	root, lanes := top.Root(), m.lanes
 	lanes.above = top.Path(0)
 	m.root, out.Lanes = root, &lanes
-	out.Root = &wire.Root{Height: out.Height, Time: out.Time, Tree: root[:]}
+	out.Root = &wire.Root{Height: out.Height, Time: out.Time, Tree: root[:], Recovery: out.Recoveries.Signed()}
 }

@@ -41,6 +41,9 @@ type session struct {
 	active  int64         // elapsed time of its last append, or of its end
 	ended   *wire.Refusal // what its later batches get
 	results [][]byte      // of the sequences just below next
+	// suspended is set by a recovery, until the holder says how far it had come. Anyone may
+	// have a copy of a batch that was given up, and whose events have since been sent again.
+	suspended bool
 	// turnedBack says that its last batch was made for former readers.
 	turnedBack bool
 }
@@ -134,21 +137,48 @@ func (p *producers) held(id uint64, peer identity.Peer) (*session, *wire.Refusal
 	return s, peer.Denial(identity.KindProducer, s.name)
 }
 
-// renew puts an open session under a newer certificate for the same key.
+// heldWhole is held for a request that may say how many batches were acknowledged. It ends a session that has fewer.
+func (p *producers) heldWhole(env group.Env, id uint64, peer identity.Peer, acked *uint64) (*session, *wire.Refusal) {
+	s, refusal := p.held(id, peer)
+	switch {
+	case acked == nil || id > env.IDFloor:
+	case refusal.GetCode() == wire.Refusal_NOT_FOUND:
+		return nil, wire.Refuse(wire.Refusal_HISTORY_LOST, "the cluster no longer knows the producer's session")
+	case refusal == nil && *acked > s.next:
+		if s.ended == nil {
+			p.end(env, s, lostSends())
+		}
+		return nil, lostSends()
+	}
+	return s, refusal
+}
+
+func lostSends() *wire.Refusal {
+	return wire.Refuse(wire.Refusal_HISTORY_LOST, "a recovery gave up sends that were acknowledged to this producer")
+}
+
+// suspend follows a recovery.
+func (p *producers) suspend() {
+	for _, s := range p.sessions {
+		s.suspended = s.ended == nil
+	}
+}
+
+// renew puts an open session under a newer certificate for the same key, and may end its suspension.
 func (p *producers) renew(env group.Env, peer identity.Peer, op *wire.RenewProducer) *wire.Refusal {
-	s, refusal := p.held(op.GetSession(), peer)
+	s, refusal := p.heldWhole(env, op.GetSession(), peer, op.Acked)
 	if refusal != nil {
 		return refusal
 	}
 	if s.ended == nil {
-		s.holder, s.active = &peer, env.Elapsed
+		s.holder, s.active, s.suspended = &peer, env.Elapsed, s.suspended && op.Acked == nil
 	}
 	return s.ended
 }
 
 // close ends a session at its holder's wish.
 func (p *producers) close(env group.Env, peer identity.Peer, op *wire.CloseProducer) *wire.Refusal {
-	s, refusal := p.held(op.GetSession(), peer)
+	s, refusal := p.heldWhole(env, op.GetSession(), peer, op.Acked)
 	if refusal != nil {
 		return refusal
 	}

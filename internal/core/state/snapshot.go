@@ -66,7 +66,7 @@ func (s *Snapshot) producers() *wire.ProducersSnapshot {
 	for _, p := range s.sessions {
 		message.Sessions = append(message.Sessions, &wire.SessionSnapshot{
 			Id: uint64(p.id), Holder: p.holder.Wire(), Name: p.name, Next: p.next, Cursor: p.cursor,
-			Active: p.active, Ended: recorded(s.rules, p.ended), Results: p.results, TurnedBack: p.turnedBack,
+			Active: p.active, Ended: recorded(s.rules, p.ended), Results: p.results, Suspended: p.suspended, TurnedBack: p.turnedBack,
 		})
 	}
 	for key, n := range s.names {
@@ -149,7 +149,7 @@ func restoreProducers(c *identity.Cluster, saved *wire.ProducersSnapshot) (produ
 		if c.Member(holder.Member) == nil || uint64(len(w.Results)) > w.Next {
 			return p, errMalformed
 		}
-		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.TurnedBack}
+		s := &session{wire.SessionID(w.Id), &holder, w.Name, w.Next, w.Cursor, w.Active, w.Ended, w.Results, w.Suspended, w.TurnedBack}
 		p.sessions[s.id] = s
 		use := &p.members[holder.Member]
 		for _, result := range s.results {

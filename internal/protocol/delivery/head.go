@@ -13,13 +13,13 @@ import (
 const DomainHeads identity.Domain = "tallylog/heads/1"
 
 // maxRootSize stops a source from padding a statement that consumers keep.
-const maxRootSize = 64
+const maxRootSize = 80
 
 // ErrUnproven means that a head is not under the root that came with it.
 var ErrUnproven = errors.New("a lane's head is not under its signed root")
 
 // SignHeads proves a delivery's heads under one new signature.
-func SignHeads(notary *identity.Notary, topic wire.TopicID, down *wire.FeedDown) {
+func SignHeads(notary *identity.Notary, recovery uint64, topic wire.TopicID, down *wire.FeedDown) {
 	leaves := make([]proof.Hash, len(down.Parts))
 	for i, p := range down.Parts {
 		leaves[i] = lane.Head{End: p.End, Chain: proof.Hash(p.Chain)}.Leaf(lane.ID{Topic: topic, Number: p.Lane})
@@ -28,13 +28,13 @@ func SignHeads(notary *identity.Notary, topic wire.TopicID, down *wire.FeedDown)
 	for i, p := range down.Parts {
 		p.Path = tree.Path(i)
 	}
-	down.Root, down.OnDemand = SignTree(notary, tree), true
+	down.Root, down.OnDemand = SignTree(notary, recovery, tree), true
 }
 
-// SignTree signs a tree over the leaves of heads.
-func SignTree(notary *identity.Notary, tree proof.Tree) *wire.Signed {
+// SignTree signs a tree over the leaves of heads, in the history that a recovery's term names.
+func SignTree(notary *identity.Notary, recovery uint64, tree proof.Tree) *wire.Signed {
 	root := tree.Root()
-	return notary.Sign(DomainHeads, &wire.Root{Tree: root[:]})
+	return notary.Sign(DomainHeads, &wire.Root{Tree: root[:], Recovery: recovery})
 }
 
 // Root is the hash of a tree that a broker signed.
@@ -65,4 +65,11 @@ func (r Root) Head(id lane.ID, end uint64, chain []byte, path *wire.Path) (lane.
 		return lane.Head{}, ErrUnproven
 	}
 	return head, nil
+}
+
+// RecoveryOf returns the term by which a root, whose signature it does not check, names its history.
+func RecoveryOf(signed *wire.Signed) uint64 {
+	var root wire.Root
+	_ = wire.Decode(signed.GetBody(), &root) // a malformed one fails its check
+	return root.Recovery
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/proof"
@@ -41,6 +42,9 @@ func Verify(c *identity.Cluster, e *wire.Evidence) (lie string, err error) {
 	if proto.Size(e) > MaxSize {
 		return "", fmt.Errorf("evidence may have %d bytes at most", MaxSize)
 	}
+	if slices.ContainsFunc(roots(e), func(s *wire.Signed) bool { return delivery.RecoveryOf(s) != delivery.RecoveryOf(roots(e)[0]) }) {
+		return "", errors.New("a recovery lies between the statements, so each may have been true in its time")
+	}
 	switch l := e.GetLie().(type) {
 	case *wire.Evidence_Votes:
 		if l.Votes.GetFirst().GetBroker() != e.Broker {
@@ -55,6 +59,25 @@ func Verify(c *identity.Cluster, e *wire.Evidence) (lie string, err error) {
 			l.Head.GetLane(), l.Head.GetTopic(), l.Head.GetOffset()), verifyHead(c, e.Broker, l.Head)
 	}
 	return "", errors.New("evidence of no known kind")
+}
+
+// roots lists the signed roots in evidence. Votes have none, since no term is used again.
+func roots(e *wire.Evidence) (all []*wire.Signed) {
+	if lie := e.GetRoot(); lie != nil {
+		return append([]*wire.Signed{lie.GetAccused()}, lie.GetWitnesses()...)
+	}
+	if lie := e.GetHead(); lie != nil {
+		for _, claim := range append([]*wire.HeadClaim{lie.GetAccused()}, lie.GetWitnesses()...) {
+			all = append(all, claim.GetRoot())
+		}
+	}
+	return all
+}
+
+// ofUnnamedHistory reports whether evidence has roots that may be from both sides of a recovery under the third rules.
+func ofUnnamedHistory(e *wire.Evidence, recoveries control.Recoveries) bool {
+	unnamed := slices.ContainsFunc(recoveries, func(r *wire.Recovery) bool { return r.GetSteady() == 0 })
+	return unnamed && len(roots(e)) > 0 && delivery.RecoveryOf(roots(e)[0]) == 0
 }
 
 // signers lists the accused and its witnesses.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/disk"
@@ -23,6 +24,8 @@ type Config struct {
 	Trust *identity.Trust
 	Disk  disk.FS
 	Log   *slog.Logger
+	// Recoveries, if set, returns those that the broker has been through, from any goroutine.
+	Recoveries func() control.Recoveries
 }
 
 // Keeper is a broker's evidence: one piece against each liar, in a file of its own.
@@ -140,7 +143,7 @@ func (k *Keeper) checkNext() {
 func (k *Keeper) check(e *wire.Evidence) {
 	cluster, broker := k.cfg.Trust.Cluster(), wire.MemberID(e.Broker)
 	lie, err := Verify(cluster, e)
-	if err != nil {
+	if err != nil || k.cfg.Recoveries != nil && ofUnnamedHistory(e, k.cfg.Recoveries()) {
 		return
 	}
 	k.cfg.Log.Error("a broker was caught lying", "peer", broker, "member", cluster.Member(broker).GetName(), "lie", lie)

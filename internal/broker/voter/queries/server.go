@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -49,6 +50,8 @@ type Config struct {
 	History  History
 	Stores   payloads.Reader
 	Evidence *evidence.Keeper
+	// Recoveries, if set, returns those of the last executed block, from any goroutine.
+	Recoveries func() control.Recoveries
 }
 
 // Server answers queries. Members take turns at it.
@@ -152,6 +155,9 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 	}
 	reply := &wire.QueryReply{Id: j.call.Id, Answer: answer}
 	if q.GetAttest() {
+		if s.cfg.Recoveries != nil {
+			answer.Recovery = s.cfg.Recoveries().Signed()
+		}
 		reply.Attestation = s.cfg.Notary.Sign(evidence.DomainAttestation, evidence.Attestation(q, answer))
 	}
 	return reply

@@ -32,7 +32,7 @@ func (o offer) part(t *testing.T, keys *identitytest.Keys) *verify.Part {
 		Lane: o.lane, Before: before.Chain[:], End: head.End, Chain: head.Chain[:],
 		Cost: delivery.Cost(body), Origins: delivery.AppendOrigin(nil, lane.Origin{}),
 	}}}
-	delivery.SignHeads(keys.Notary(o.signer), identitytest.TopicID, down)
+	delivery.SignHeads(keys.Notary(o.signer), 0, identitytest.TopicID, down)
 	parts, err := verify.OpenParts(keys.Cluster, identitytest.TopicID, o.signer, down, body)
 	if err != nil {
 		t.Fatal(err)

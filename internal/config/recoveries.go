@@ -1,0 +1,33 @@
+package config
+
+import (
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Recovery is one that the cluster had been through when its file was exported. Nothing
+// proves it, so it serves only to refuse the proofs of blocks that it gave up.
+type Recovery struct {
+	Height uint64 `toml:"height"`
+	Term   uint64 `toml:"term"`
+	Steady int64  `toml:"steady"`
+}
+
+// After returns the file with the recoveries that proofs name, unless it knows of a later one.
+func (f ClusterFile) After(recoveries control.Recoveries) ClusterFile {
+	if named := recoveries.Named(); named.Term() > f.Recovered().Term() {
+		f.Recoveries = nil
+		for _, r := range named {
+			f.Recoveries = append(f.Recoveries, Recovery{r.GetHeight(), r.GetTerm(), r.GetSteady()})
+		}
+	}
+	return f
+}
+
+// Recovered returns the recoveries in the file.
+func (f ClusterFile) Recovered() (recoveries control.Recoveries) {
+	for _, r := range f.Recoveries {
+		recoveries = append(recoveries, &wire.Recovery{Height: r.Height, Term: r.Term, Steady: r.Steady})
+	}
+	return recoveries
+}

@@ -1,0 +1,45 @@
+package control
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Equal reports whether two lists name one history.
+func (rs Recoveries) Equal(other Recoveries) bool {
+	return slices.EqualFunc(rs, other, func(a, b *wire.Recovery) bool { return proto.Equal(a, b) })
+}
+
+// After returns the recovery that ended the history which an earlier one's term names, or nil if none has.
+// It reports false if this history does not pass through that one at all.
+func (rs Recoveries) After(term uint64) (_ *wire.Recovery, descends bool) {
+	i := slices.IndexFunc(rs, func(r *wire.Recovery) bool { return r.GetTerm() > term })
+	if i < 0 {
+		return nil, true
+	}
+	return rs[i], rs[:i].Term() == term
+}
+
+// GaveUpVersion reports whether a configuration from the history that a term names may be lost.
+// Only the fourth rules record which was kept.
+func (rs Recoveries) GaveUpVersion(term, version uint64) bool {
+	next, descends := rs.After(term)
+	return version > 0 && next.GetVersion() > 0 && (!descends || next.GetVersion() < version)
+}
+
+// Signed returns the term by which roots, heads and proofs name this history. It is 0 unless the
+// latest recovery came under the fourth rules, since earlier builds sign none.
+func (rs Recoveries) Signed() uint64 {
+	if rs.steady() == 0 {
+		return 0
+	}
+	return rs.Term()
+}
+
+// Named returns those that signed statements name.
+func (rs Recoveries) Named() Recoveries {
+	return slices.DeleteFunc(slices.Clone(rs), func(r *wire.Recovery) bool { return r.GetSteady() == 0 })
+}
