@@ -82,8 +82,9 @@ func (c *Client) confirm(asked reading, info *wire.ClusterInfo) {
 		return
 	}
 	recovered := recoveries.Term() > h.recoveries.Term()
-	lost := asked.described == h.described && contradicts(info, h.described) ||
-		recovered && recoveries.GaveUpVersion(h.recoveries.Term(), h.described.GetCluster().GetVersion())
+	version, before := info.GetCluster().GetVersion(), h.described.GetCluster().GetVersion()
+	lost := (recovered || asked.described == h.described) && contradicts(info, h.described) ||
+		recovered && version > before && recoveries.GaveUpVersion(h.recoveries.Term(), before)
 	if recoveries.Term() == 0 && !lost {
 		c.Trust.Confirm(info)
 	} else if inForce, err := asked.cluster.Instead(info.GetCluster()); err == nil {
@@ -93,9 +94,9 @@ func (c *Client) confirm(asked reading, info *wire.ClusterInfo) {
 	}
 	var err error
 	if lost {
-		err = fmt.Errorf("%w: version %d of the configuration", ErrHistoryLost, h.described.GetCluster().GetVersion())
+		err = fmt.Errorf("%w: version %d of the configuration", ErrHistoryLost, before)
 	}
-	if version := info.GetCluster().GetVersion(); lost || version > h.described.GetCluster().GetVersion() {
+	if lost || version > before {
 		h.described = &wire.ClusterInfo{Cluster: &wire.Cluster{Version: version}, Beacon: info.GetBeacon()}
 	}
 	h.recoveries = recoveries

@@ -70,7 +70,7 @@ func inTurn(n int, piece func(int)) {
 
 // ExecuteWith is Execute, with the hashing spread out. The outcome is the same.
 func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*batch.Bundle) *Outcome {
-	cluster, elapsed := m.control.Cluster(), m.control.Elapsed()
+	cluster, elapsed, recovery := m.control.Cluster(), m.control.Elapsed(), m.control.Recoveries().Term()
 	d := m.control.Apply(block)
 	if !slices.EqualFunc(d.Bundles, bundles, func(ref batch.Ref, b *batch.Bundle) bool { return ref == b.Ref }) {
 		panic("state: Execute was given other bundles than its block orders")
@@ -78,6 +78,9 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 	env := group.Env{Cluster: cluster, Height: d.Height, Time: d.Time, Settled: d.Settled, Elapsed: d.Elapsed, Steady: d.Steady, Lanes: &m.lanes}
 	env.Room, env.IDFloor, env.Checkpoints = d.Block.Room(cluster), d.Recoveries.IDFloor(), m.retention.checkpointsOf
 	m.producers.last = max(m.producers.last, wire.SessionID(env.IDFloor))
+	if env.IDFloor != recovery && cluster.Rules() >= identity.FourthRules {
+		m.producers.suspend()
+	}
 	out := &Outcome{
 		Height: d.Height, Time: d.Time, Steady: d.Steady,
 		Cluster: d.Cluster, Recoveries: d.Recoveries, Bundles: bundles,

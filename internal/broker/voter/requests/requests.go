@@ -63,6 +63,8 @@ type Server struct {
 	toldAt  time.Time
 	version uint64 // of the configuration, as clients were last told
 	revoked uint64 // revocations in it, as relays were last told
+
+	recoveries control.Recoveries // as of the last executed block
 }
 
 type member struct {
@@ -96,9 +98,12 @@ func New(config Config) *Server {
 // Executed takes each block's results, in order. It is safe from any loop.
 func (s *Server) Executed(e *state.Executed) {
 	// Copied out, so that the queued step does not keep the block's payloads.
-	answers, signed, steady := e.Answers, e.Signed, e.Steady
+	answers, signed, steady, recoveries := e.Answers, e.Signed, e.Steady, e.Recoveries
 	s.config.Loop.Post(func() {
-		s.steady = steady
+		recovered := recoveries.Term() != s.recoveries.Term()
+		if s.steady, s.recoveries = steady, recoveries; recovered {
+			s.tell(identity.Anyone)
+		}
 		for _, a := range answers {
 			m, result := s.members[a.Member], &wire.Proven{Leaf: a.Leaf, Path: a.Path, Roots: []*wire.Signed{signed}, Reason: a.Reason}
 			m.recent.add(a.Request, result)
@@ -221,7 +226,7 @@ func (m *member) makesRoom(c transport.Conn, r *identity.Request) bool {
 }
 
 func (s *Server) reply(c transport.Conn, r *wire.FrontReply) {
-	r.Clock, r.Version = s.config.Steady(), s.version
+	r.Clock, r.Version, r.Recoveries = s.config.Steady(), s.version, s.recoveries
 	r.Rules = uint32(s.config.Trust.Cluster().Rules())
 	if c.Peer().Roles.Has(identity.Relay) {
 		r.Revocations = s.revoked

@@ -1,0 +1,56 @@
+package producer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/client"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// recovered follows a recovery, which has suspended the session. Events that were made under
+// a lost configuration may be for other readers, or for another topic, than the cluster would take them for.
+func (p *Producer) recovered(lost error) {
+	if lost != nil {
+		p.noteLoss(lost)
+		p.Stop(lost)
+	} else if p.ackedField() != nil {
+		p.takeUp()
+	}
+}
+
+// takeUp tells the cluster how many batches were acknowledged, until it answers whether it has them all.
+func (p *Producer) takeUp() {
+	if p.cancelTakeUp != nil {
+		p.cancelTakeUp()
+	}
+	op := &wire.RenewProducer{Session: uint64(p.session), Acked: p.ackedField()}
+	p.cancelTakeUp = p.cfg.Client.Submit(&wire.Request{Op: &wire.Request_RenewProducer{RenewProducer: op}}, upkeepEvery, func(_ *wire.Result, err error) {
+		p.cancelTakeUp = nil
+		switch {
+		case errors.Is(err, client.ErrHistoryLost):
+			p.noteLoss(fmt.Errorf("%w: it lacks this producer's session, or sends that were acknowledged", client.ErrHistoryLost))
+			p.checkDrained() // the cluster refuses any other batch
+		case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrClosed), errors.Is(err, identity.ErrOutdated):
+			p.Stop(err)
+		case err == nil, errors.Is(err, client.ErrFenced), errors.Is(err, client.ErrNotFound):
+			p.checkDrained() // an ended session refuses the next batch
+		default:
+			timer := p.loop.After(maxPace, p.takeUp)
+			p.cancelTakeUp = func() { timer.Stop() }
+		}
+	})
+}
+
+// ackedField is nil under rules that do not know it.
+func (p *Producer) ackedField() *uint64 {
+	if p.cfg.Client.Trust.Cluster().Rules() < identity.FourthRules {
+		return nil
+	}
+	return new(p.acked)
+}
+
+// noteLoss fails Drain, though every batch may have had its outcome.
+func (p *Producer) noteLoss(cause error) { p.lost = cmp.Or(p.lost, unknown(cause)) }

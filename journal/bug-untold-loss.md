@@ -1,0 +1,25 @@
+# Clients that were not told of a loss
+
+## How it showed
+
+A producer whose acknowledged events were given up, and which sent no more, closed with no error. A worker that was leaving ended with `ErrFenced`. And liars could hide the loss of the last blocks from a consumer if block time stood still in them.
+
+## The cause
+
+A producer learnt of a loss only from its next batch, and a worker only from its next session's sources. A consumer that liars kept from knowing its height had only the time of its last event to go by.
+
+## The fix
+
+Brokers name the recoveries in every reply to a request, and a client reads the configuration again when f+1 name a new one.
+
+- A producer then renews its session with the count of its acknowledged batches, and closing sends that count too. Execution ends a session that has fewer. This needs the vote for version 4 of the rules.
+- A worker whose session a recovery ended compares what it saw with that recovery before it leaves or joins.
+- If a consumer's last event has the very time of the last kept block, it goes by the highest height that any source gave.
+
+## Tests
+
+`TestAProducerThatSendsNoMoreLearnsThatItsEventsWereLost`, `TestAWorkerThatIsLeavingLearnsThatItsEventsWereLost` and `TestLiarsCannotHideALossWhileBlockTimeStandsStill`.
+
+## Cost
+
+A hostile source can stop a consumer at a recovery that lost nothing, if the consumer's last event was in the last block. Speed was not measured.
