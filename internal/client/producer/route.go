@@ -16,7 +16,7 @@ const (
 	minRedial, maxRedial  = 5 * time.Millisecond, 250 * time.Millisecond
 	reviewEvery, askEvery = time.Second, 5 * time.Second
 	// A producer whose results take over slowAfter looks for a quicker relay of its own
-	// member. It does so by lot, so that a relay sheds some producers and not all.
+	// member. It does so at one of its next shedOneIn chances, by lot, so that a relay sheds some producers and not all.
 	slowAfter = credit.MaxQueueing
 	shedOneIn = 3
 )
@@ -38,6 +38,7 @@ type route struct {
 	// better is a relay to move to once nothing is in flight.
 	better    *wire.StreamInfo
 	whyBetter reason
+	stayed    int // chances to leave a slow relay that it has passed
 	reviews   loop.Timer
 	reviewed  time.Time // when a review last asked the brokers
 }
@@ -181,6 +182,7 @@ func (r *route) review() {
 	}
 	home := r.relays.rank(r.current) == ownStandalone
 	if home && r.watch.lag.Mean < slowAfter {
+		r.stayed = 0
 		r.reviewed = time.Time{} // what the brokers last said will not explain the next slow spell
 		return
 	}
@@ -216,9 +218,14 @@ func (r *route) reconsider(news client.RelayNews) {
 
 // shed moves from a slow relay of the producer's own member to the next, once nothing is in flight.
 func (r *route) shed() {
-	if r.better != nil || len(r.p.inFlight) == 0 || !r.watch.slow() || r.p.loop.Rand().IntN(shedOneIn) > 0 {
+	if r.better != nil || len(r.p.inFlight) == 0 || !r.watch.slow() {
 		return
 	}
+	if r.p.loop.Rand().IntN(shedOneIn-r.stayed) > 0 {
+		r.stayed++
+		return
+	}
+	r.stayed = 0
 	r.relays.turn++
 	if next := r.relays.choose(); next != nil && next.Id != r.current.Id && r.relays.rank(next) == ownStandalone {
 		r.better, r.whyBetter = next, slowRelay
