@@ -36,8 +36,9 @@ type overload struct {
 	script func(l *load, rate int) []figure
 	rate   int
 	site   site
-	// unmet leaves it to the benchmark, since the product misses one of its goals or it takes minutes.
-	unmet bool
+	// unmet is the unit of a goal of mere speed that the product misses. All else is still checked.
+	unmet string
+	slow  bool // it takes a minute or more
 }
 
 var overloads = []overload{
@@ -52,11 +53,11 @@ var overloads = []overload{
 		site: site{lanes: 32, producers: 16, workers: 8, eventBytes: 4 << 10, lateAfter: 500 * time.Millisecond, slower: 4, heavier: 35, sharedCores: 4},
 	},
 	{
-		name: "GroupFarBehind", script: groupFarBehind, rate: 1000, unmet: true,
+		name: "GroupFarBehind", script: groupFarBehind, rate: 1000, unmet: "s-of-longest-stall",
 		site: site{lanes: 256, producers: 16, workers: 32, eventBytes: 1 << 10, lateAfter: 2 * time.Second, slower: 16, sharedCores: 2},
 	},
 	{
-		name: "ManyClients", script: manyClients, rate: 1250, unmet: true,
+		name: "ManyClients", script: manyClients, rate: 1250, unmet: "p99-ms",
 		site: site{lanes: 128, producers: 52, workers: 76, eventBytes: 1 << 10, lateAfter: 500 * time.Millisecond, slower: 8, sharedCores: 2},
 	},
 	{
@@ -67,8 +68,8 @@ var overloads = []overload{
 		},
 	},
 	// For each event, a store takes in 0.7 of its bytes. So its link can carry four times this rate, and twice the next.
-	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), unmet: true},
-	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), unmet: true},
+	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), slow: true},
+	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true, unmet: "s-to-normal"},
 }
 
 // measure plays one seed, logs its figures, and fails for a broken promise.
@@ -86,13 +87,13 @@ func (o overload) measure(t testing.TB, seed uint64) (figures []figure) {
 
 func TestOverloadPasses(t *testing.T) {
 	for _, o := range overloads {
-		if o.unmet {
-			continue
-		}
 		t.Run(o.name, func(t *testing.T) {
+			if o.slow && testing.Short() {
+				t.Skip("it takes minutes")
+			}
 			t.Parallel()
 			for _, f := range o.measure(t, 1) {
-				if !f.met() {
+				if !f.met() && f.unit != o.unmet {
 					t.Error(f)
 				}
 			}
