@@ -148,13 +148,13 @@ func (s *Store) copyOut(k key, segment uint64, budget int64) (copied int64, err 
 		if p.Segment != segment {
 			continue
 		}
-		b, err := s.log.ReadAny(p)
-		if IsAbsent(err) {
+		switch b, err := s.log.ReadAny(p); {
+		case IsAbsent(err):
 			s.places.noteLost(k, i, p)
 			file.places[i] = bundlelog.Place{}
-		} else if err != nil {
+		case err != nil:
 			return 0, err
-		} else {
+		default:
 			bundles, indexes = append(bundles, b), append(indexes, i)
 		}
 		copied += bundlelog.Padded(int(p.Size))

@@ -204,7 +204,7 @@ func (k *Link) watch(c Conn, h Handler) Handler {
 		if k.loop.Now().After(calm) && silent.Load() == 1 {
 			k.patience = Patience
 		}
-		next = k.loop.After(k.patience/silentLooks, look)
+		next = k.loop.After((k.patience-k.channel.Haste)/silentLooks, look)
 	}
 	look()
 	return Handler{

@@ -28,6 +28,8 @@ type Channel struct {
 	Idles bool
 	// AtStores says that a member's stores answer it, if the member lists any.
 	AtStores bool
+	// Haste is how much sooner than Patience a caller that has a choice leaves a server that has gone silent.
+	Haste time.Duration
 }
 
 // Limits are byte counts for one direction. Passing one closes the connection.

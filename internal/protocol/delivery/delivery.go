@@ -47,6 +47,8 @@ var Channel = transport.Channel{
 	AtStores: true,
 	Up:       transport.Limits{Head: 512 << 10, Queue: 8 << 20},
 	Down:     transport.Limits{Head: 384 << 10, Body: FrameCost + MaxCost, Queue: 8 << 20},
+	// A source speaks at least twice a second, and a frozen store may hold up lanes for only about one.
+	Haste: 600 * time.Millisecond,
 }
 
 var le = binary.LittleEndian

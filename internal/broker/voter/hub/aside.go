@@ -17,15 +17,20 @@ func setAside(listed []*remote) (aside []*remote) {
 		if slices.Contains(cuts, 0) {
 			break
 		}
-		worst := slices.Index(cuts, slices.Max(cuts))
+		// A store that has stopped is the cause, whatever its sibling last said.
+		worst := slices.IndexFunc(rest, (*remote).paused)
+		if worst < 0 {
+			worst = slices.Index(cuts, slices.Max(cuts))
+		}
 		aside = append(aside, rest[worst])
 		rest = slices.Delete(rest, worst, worst+1)
 	}
 	return aside
 }
 
-// cannotReach is false of a store that the voter has not heard from either. That one is about to be dropped, or to answer.
+// paused reports whether the voter itself has lately heard nothing from the store.
+func (r *remote) paused() bool { return r.pausedAt > 0 && r.hub.ticks-r.pausedAt <= slowAfter }
+
 func (r *remote) cannotReach(other *remote) bool {
-	paused := other.pausedAt > 0 && r.hub.ticks-other.pausedAt <= slowAfter
-	return !paused && slices.Contains(r.health.CutOff, uint32(other.id))
+	return slices.Contains(r.health.CutOff, uint32(other.id))
 }

@@ -189,7 +189,7 @@ func TestTheRelayInsideAVoterWithStoresGivesGuestsTheLeastWindow(t *testing.T) {
 		core, _ := c.Client(from, identity.Producer)
 		core.Network.Dial(core.Loop, channel.Produce, core.Target(to), func(transport.Conn) transport.Handler {
 			return transport.Handler{Receive: transport.Decoding(func(m *wire.ToProducer, _ []byte) (func(), error) {
-				return func() { bytes = int64(m.Grant) }, nil
+				return func() { bytes = m.Grant }, nil
 			})}
 		}, func(err error) { t.Error(err) })
 		c.RunFor(200 * time.Millisecond)
