@@ -41,7 +41,7 @@ func (a *app) dev() *cobra.Command {
 The first run makes keys, the topic "payments" with 512 lanes, the group "settlement",
 and FOLDER/client.toml, a profile that may do everything. Later runs reuse them,
 and upgrade the cluster if an older release made it. With --stores, each member also has
-a standalone relay, since a broker that has stores carries only its own member's producers.
+a standalone relay, since a broker that has stores keeps its link for votes.
 A process that dies stays dead. The folder holds every member's secrets, so it is for
 development only. Each server has its metrics 50 ports above its own.`,
 		Example: "  tallylog dev --dir /tmp/tally\n  tallylog status --profile /tmp/tally/client.toml",

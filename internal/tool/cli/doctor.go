@@ -99,7 +99,7 @@ func examineRelays(ctx context.Context, c *tallylog.Client) []checkup {
 	}
 	all := together(dials)
 	for _, member := range lackingRelays(cluster) {
-		all = append(all, checkup{Check: "relay", Subject: member, Found: "it has stores and no standalone relay, so it carries no other member's producers"}.
+		all = append(all, checkup{Check: "relay", Subject: member, Found: "it has stores and no standalone relay, so it can carry little for other members' producers"}.
 			passes(false, "run one, with a certificate from tallylog cert issue --roles relay"))
 	}
 	return all

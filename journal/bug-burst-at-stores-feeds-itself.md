@@ -1,0 +1,25 @@
+# Stores pulled what their relays were still sending
+
+## How it showed
+
+After a burst or a power loss, a group fell further behind for a minute, on links with room for twice the load.
+
+## Cause
+
+A voter had its stores pull a bundle once its relay had been silent for 250 ms, or the bundle was a second late. On a full link both are normal. Each pull then crossed the link beside the relay's own copy, and made the next bundle later still.
+
+## Fix
+
+The voter times each relay, from when other members have a bundle until the relay brings it, even if it has been pulled meanwhile. It waits for twice the lateness that the relays of f+1 members show at most of its stores, up to 8 s. Only a relay's next bundle counts, so a dead one never looks late, and f liars cannot raise the figure past an honest relay's. Pulls that are slow even from the quickest peer count as the same sign.
+
+## Tests
+
+`TestAGroupGainsOnceABurstAtStoresIsOver` and `TestAGroupGainsAfterAPowerLossOnSlowLinks`. All seven cases of `TestOverloadPasses` now run, and none lost a lane. Three still miss a goal of speed: in `PowerLoss`, delays were normal after 16.7 s against a goal of 10.
+
+## Cost
+
+While a member's links are behind, a relay that withholds a bundle delays that member by up to twice an honest relay's lateness. Speed on real machines was not measured.
+
+## What did not work, and what is left
+
+In the burst, the backlog still grew when only the limit of a second was lifted (from 14,053 to 18,611 events), when only the need for over f late members was dropped (15,652 to 21,309), and with both (15,652 to 17,819). It shrank once a second of silence was allowed too, but one liar could then have held a broker for ever.

@@ -1,0 +1,27 @@
+# A silent link between stores stopped lanes for seconds
+
+## How it showed
+
+With each member's two stores cut off from each other, lanes paused for 3 s. With one of them frozen they paused for 1.6 s. A live read on a silent link ended only after 20 s if the bulk link beside it was busy.
+
+## Cause
+
+A sibling counted as heard if either link spoke. A store told its voter of a cut only after 1.6 s, and its calls then hung until the connection closed. A consumer stayed at a frozen store for 1.5 s.
+
+## Fix
+
+Each link is timed by itself, with an allowance for the bytes that it owes. After half a second of silence on the live link, the store tells its voter, which sets one of the two aside. That is the one which the voter has not heard either, if there is one. The other then fails its calls to it at once. Any link between stores that is silent for 2.5 s is closed. A consumer leaves a silent store after 0.9 s, and a feed tries a missing event again after 50 ms, doubling to the former 500.
+
+## Tests
+
+`TestOneBadStoreAtEachMemberCostsAboutASecond`, `TestALiveReadEndsSoonOnADeadLiveLinkBesideABusyBulkOne`, `TestAStoreThatIsCutOffFromItsSiblingFailsItsReadsWithinASecond` and `TestASilentLinkBetweenStoresIsClosedWithinThreeSeconds`.
+
+The first picked its victims by number, and after other changes of timing happened to destroy every copy of some events. It now hits the store that has the producer's events at four members of five, as it did when it was written.
+
+## Cost
+
+A store that pauses for over half a second is set aside, and its member starts to fetch what it had. Speed was not measured.
+
+## What did not work, and what is left
+
+If a third store reaches both ends of a cut, none is set aside, and the two stop serving only after 1.6 s. Outside the links between stores, a middlebox that keeps a connection open and passes nothing on is still noticed only after 10 s.

@@ -1,0 +1,27 @@
+# Withheld empty bundles stalled every append
+
+## How it showed
+
+A hostile member's relays sent 3 MB a second of empty bundles, and left f honest members out of each stream. With six stores each, those could not pull them as fast as they were ordered.
+
+## Cause
+
+The window counted an empty bundle as its 112 bytes, and a supplier counts a pull as 8 KiB at each store. So a member could have tens of thousands in flight.
+
+## Fix
+
+The window counts each bundle as at least 8 KiB. A broker that falls behind then stops reading that member's relays after a few hundred bundles, so no more are ordered than it can soon pull. Grants and the placing of streams still go by real bytes.
+
+## Tests
+
+`TestEmptyBundlesThatRelaysWithholdDelayNobody`.
+
+## Cost
+
+Honest relays' small bundles fill the window sooner. Speed was not measured.
+
+## What did not work, and what is left
+
+Counting the padded size in a stream's rate too kept streams from being evened out over stores.
+
+The brake works through the brokers that a quorum needs. A relay that always leaves out the same f honest members, while f liars report its bundles, is not slowed by them. That case was not tested.
