@@ -303,7 +303,7 @@ I thought that single blocks already had this rule. It held only in a broker tha
 The check runs on agreement's loop, and a broker that passes it takes no votes of a later recovery until it has jumped, or it could lock a block while the checkpoint is being written.
 
 Brokers without the lock may still jump, and are then like any that was left out. Those did not always stop, as the manual said: they compared the first new block with their own, which a jump or a trimmed vote log leaves them without.
-Now one that is two or more blocks past it in the old terms stops too. Nearer than that it may hold the same blocks, so only its differing roots stop it.
+Now one that is at or past it in the old terms [stops too](bug-given-up-chapters-stay.md).
 If some jump and some have the lock, neither side may be a quorum. Those that jumped then refuse the next plan, until their folders are moved aside. A test shows that.
 
 A second reader found six more holes, and each has a test that failed first.
@@ -318,7 +318,7 @@ A second reader found six more holes, and each has a test that failed first.
 | Two plans from one round of accounts share a term, and marked brokers did not wait at the second one's height | They wait at each height that a plan names |
 
 One stall is left. If a single broker locks a new block, and the rest restart and take the given-up blocks from their holders, that broker stays behind. Plans that hear it then name its height, and the rest refuse them.
-A plan without it brought the rest back in a trial. It cannot give up its lock, since it cannot tell that the block was never decided.
+It cannot give up its lock, since it cannot tell that the block was never decided. A plan now [leaves it out by itself](bug-newest-file-plan.md).
 
 ## Clients that outlive a loss
 
