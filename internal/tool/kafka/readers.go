@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 
 // streamIdle is how long a lane stays open once a connection has stopped reading it.
 const streamIdle = 5 * time.Second
-
-var errEndsUnknown = errors.New("the cluster has not said lately where the lanes end")
 
 // fetches is what one connection keeps between fetches.
 type fetches struct {
@@ -54,21 +51,22 @@ func newFetches(clients *pool.Pool, room *backlogRoom, wake func()) *fetches {
 
 // ranges waits the first time, so that a client that reads to the end gets all that was
 // acknowledged before it began. After that it waits only if nobody has asked for a while.
-func (f *fetches) ranges(ctx context.Context, t *topic, patience time.Duration) ([]tallylog.LaneRange, error) {
+// If the cluster does not answer in time, it returns the last that it had, as stale.
+func (f *fetches) ranges(ctx context.Context, t *topic, patience time.Duration) (_ []tallylog.LaneRange, stale bool, err error) {
 	if f.began[t].IsZero() {
 		f.began[t] = time.Now()
 	}
 	t.ranges.latest(time.Now().Add(-rangesRenewal))
 	if _, err := t.ranges.since(ctx, f.began[t]); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	ranges, err := t.ranges.recent(ctx, rangesMaxAge)
 	if err != nil && ofTopics.of(err) == ofTopics.trouble {
-		return nil, errEndsUnknown
+		return ranges, true, nil
 	}
-	return ranges, err
+	return ranges, false, err
 }
 
 // begin starts a fetch, and returns the function that ends it.
