@@ -106,6 +106,25 @@ func askLater(wire.TopicID, uint64) (*wire.Readership, error) { return nil, errM
 
 // open returns an event's plain form and its key.
 func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.EventKey, error) {
+	followed := c.readsAfter.Load()
+	plain, key, err := c.openAsKnown(ctx, e)
+	recovery := c.conn.Core.KnownRecoveries().Term()
+	if recovery == followed || !errors.Is(err, ErrUnreadable) {
+		return plain, key, err
+	}
+	// The event may name a version whose number a lost one had.
+	for _, err := c.conn.Describe(ctx); err != nil; _, err = c.conn.Describe(ctx) {
+		if err := c.conn.Usable(ctx); err != nil {
+			return nil, key, err
+		}
+		time.Sleep(keysPoll)
+	}
+	c.reader.Forget()
+	c.readsAfter.Store(recovery)
+	return c.openAsKnown(ctx, e)
+}
+
+func (c *Client) openAsKnown(ctx context.Context, e fetch.Event) (lane.Event, private.EventKey, error) {
 	plain, key, err := c.reader.Open(c.conn.Cluster(), e.Event, e.Origin, askLater)
 	if !errors.Is(err, errMustAsk) {
 		return plain, key, err

@@ -27,4 +27,4 @@ One case is left. If a recovery is planned less than a minute after another, and
 
 ## Cost
 
-It needs the vote. A request that is on its way during a recovery ends with an unknown outcome, and marked brokers rejoin a block later. Speed was not measured.
+It needs the vote. A request that is on its way during a recovery ends with an unknown outcome, unless it only reads: that is signed again. At first it was not, and `recover apply` waited in vain for its own read. Marked brokers rejoin a block later. Speed was not measured.

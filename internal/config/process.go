@@ -111,8 +111,8 @@ func LoadBroker(path string) (*Broker, error) {
 }
 
 // stateFolder is by default that of the settings, unless a service's unit names one that it may write.
-func (f BrokerFile) stateFolder(path string) string {
-	return Beside(path, cmp.Or(f.State, os.Getenv("TALLYLOG_STATE"), "."))
+func (file BrokerFile) stateFolder(path string) string {
+	return Beside(path, cmp.Or(file.State, os.Getenv("TALLYLOG_STATE"), "."))
 }
 
 // loadAt is for a process with the broker's key at an address, which by default is the broker's.
