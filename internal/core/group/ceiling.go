@@ -17,6 +17,8 @@ const (
 	fewestOfMany = 8
 	// A step of easing is taken back after easingAges stall ages.
 	easingAges = 60
+	// All are taken back once the load has been a third below the one that won them for calmAges.
+	calmAges = 12
 )
 
 // spread returns over how many workers the lanes are spread at least, whatever the ceiling.
@@ -58,17 +60,31 @@ func present(workers []int) int { return quorum.Count(workers, func(n int) bool 
 // reviewCeiling eases the ceiling while it makes the group fall behind, and later tries without.
 func (g *group) reviewCeiling(env Env, c census, advanced []bool) {
 	stallAge := g.config(env).StallAge
+	var load uint64
+	for _, l := range g.Lanes {
+		load += l.Load
+	}
+	if env.fourthRules() && g.Easing > 0 && 3*load >= 2*g.EasedLoad {
+		g.LoadedAt = env.Elapsed
+	}
 	switch since := env.Elapsed - g.EasedAt; {
 	case since >= stallAge && g.spread(env) < len(g.Workers) && g.strained(env, c, advanced):
 		before := ceiling(len(g.Lanes), c.workers, g.spread(env))
-		g.Easing++
+		if g.Easing++; env.fourthRules() {
+			g.EasedLoad, g.LoadedAt = max(g.EasedLoad, load), env.Elapsed
+		}
 		for env.thirdRules() && g.spread(env) < len(g.Workers) && ceiling(len(g.Lanes), c.workers, g.spread(env)) == before {
 			g.Easing++ // a step that changes nothing would only prolong the overload
 		}
+	case env.fourthRules() && g.Easing > 0 && env.Elapsed-g.LoadedAt >= calmAges*stallAge:
+		g.Easing = 0
 	case since >= easingAges*stallAge && g.Easing > 0 && !g.keepsStep(env, c):
 		g.Easing--
 	default:
 		return
+	}
+	if g.Easing == 0 {
+		g.EasedLoad, g.LoadedAt = 0, 0
 	}
 	g.EasedAt, g.unsettled = env.Elapsed, true
 }

@@ -28,7 +28,7 @@ func TestTwoMembersCannotKeepLanesStillThoughTheyAreMostOfTheGroup(t *testing.T)
 			for _, a := range c.of(0) {
 				a.habit = honest
 			}
-		}, []habit{idle}},
+		}, both},
 	} {
 		for _, h := range test.habits {
 			t.Run(name, func(t *testing.T) {

@@ -22,6 +22,7 @@ const (
 
 // verdict is what one review found of a member's lanes.
 type verdict struct {
+	late         bool // by its own fault, if only a little; set from the fourth rules on
 	overdue      int  // lanes past the stall age and getting no younger, wherever they became so
 	lost, blamed bool // a lane is asked back; and by the member's fault
 }
@@ -34,6 +35,9 @@ func (g *group) penalise(env Env, member uint32, v verdict) {
 		s.Overdue = min(s.Overdue+reviewPeriod, config.StallAge)
 	} else {
 		s.Overdue = max(s.Overdue-reviewPeriod/(penaltySteps*stepAges), 0)
+	}
+	if v.late && g.heldBack(env, member) && s.Offence != wire.Offence_OFFENCE_LOST_LANE { // only time without late lanes counts
+		s.HeldSince, s.HeldUntil = min(s.HeldSince+reviewPeriod, env.Elapsed), s.HeldUntil+reviewPeriod
 	}
 	switch {
 	case v.blamed || v.overdue > g.few() && s.Overdue == config.StallAge:

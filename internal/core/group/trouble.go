@@ -1,0 +1,164 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// turnover is what a member's lanes got and committed since the last review.
+type turnover struct{ appended, committed uint64 }
+
+// trouble is what one review finds of the group as a whole. No f members can bend any of it in their favour.
+type trouble struct {
+	census
+	stallAge int64
+	// usualLoad and usualPace are moving sums for a lane of a usual member: of what comes, and what is committed.
+	usualLoad, usualPace uint64
+	working              bool // a usual member has committed since the last review
+
+	slipping    []int           // each member's lanes that slip
+	swamped     map[uint64]bool // the owners of flooded lanes, whose other lanes may suffer too
+	manySwamped bool            // they are of more than f members
+
+	// shared says that lateness is nobody's fault, up to the age of excusedUntil.
+	shared       bool
+	excusedUntil int64
+}
+
+func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
+	n, faulty := len(g.Standings), env.Cluster.Faulty()
+	t := &trouble{census: c, stallAge: g.config(env).StallAge, slipping: make([]int, n), swamped: map[uint64]bool{}}
+	t.usualLoad = g.usualLoad(faulty, c, turnover)
+	t.usualPace, t.working = c.usualPace(faulty, turnover)
+	swampedMembers := map[uint32]bool{}
+	for _, l := range g.Lanes {
+		if l.Owner != 0 && t.flooded(l) && !onTime(env, l, t.stallAge) {
+			t.swamped[l.Owner], swampedMembers[l.Member] = true, true
+		}
+	}
+	t.manySwamped = len(swampedMembers) > faulty
+
+	// Anyone who may write can flood a lane, so that shows no shared trouble.
+	slow, unflooded, oldest := make([]int, n), make([]int, n), make([]int64, n)
+	for _, l := range g.Lanes {
+		if l.Owner == 0 || !t.slips(env, l) {
+			continue
+		}
+		if t.slipping[l.Member]++; !t.flooded(l) {
+			slow[l.Member]++
+			unflooded[l.Member] += oneIf(!t.swamped[l.Owner])
+			oldest[l.Member] = max(oldest[l.Member], age(env, l))
+		}
+	}
+	var behind, keepingUp, spare int
+	var ages []int64
+	for member, lanes := range c.lanes {
+		many := func(late []int) bool { return late[member] > g.few() || 2*late[member] > lanes }
+		switch {
+		case many(slow):
+			behind, ages = behind+oneIf(many(unflooded)), append(ages, oldest[member])
+		case g.heldBack(env, uint32(member)) && many(c.late): // it is only trying again
+		case lanes > 0:
+			keepingUp++
+		case c.workers[member] > 0 && !c.benched[member]:
+			spare++
+		}
+	}
+	// Trouble is shared if an honest member has it and no honest one is known to be free of it, or if nobody is.
+	if t.shared = behind > faulty && keepingUp <= faulty || keepingUp+spare == 0 && len(ages) > 0; t.shared {
+		slices.Sort(ages)
+		t.excusedUntil = 2*ages[max(0, len(ages)-1-faulty)] + t.stallAge
+	}
+	return t
+}
+
+// usualLoad is that of a member's middle lane. Hostile members can raise loads by writing,
+// so it goes by a member that has f others above it, and no more than f below.
+func (g *group) usualLoad(faulty int, c census, turnover []turnover) uint64 {
+	byMember := make([][]uint64, len(g.Standings))
+	for _, l := range g.Lanes {
+		if l.Owner != 0 && l.Load > 0 {
+			byMember[l.Member] = append(byMember[l.Member], l.Load)
+		}
+	}
+	var loads []uint64
+	for member, own := range byMember {
+		// A burst stays in the moving sums for as long as it takes to work it off, so they count only as far as events still come.
+		if lately := sumDecay * sumScale * turnover[member].appended; lately > 0 && len(own) > 0 {
+			loads = append(loads, lowerMedian(own)*min(sumScale*lately/c.load[member], sumScale)/sumScale)
+		}
+	}
+	if len(loads) == 0 {
+		return 0
+	}
+	slices.Sort(loads)
+	return loads[max(0, min(faulty, len(loads)-1-faulty))]
+}
+
+// usualPace goes by the member that has f others below it, or else the highest, since hostile ones can stop.
+func (c census) usualPace(faulty int, turnover []turnover) (pace uint64, working bool) {
+	var paces []uint64
+	stopped := 0
+	for member, lanes := range c.lanes {
+		if lanes == 0 {
+			continue
+		}
+		stopped += oneIf(turnover[member].committed == 0)
+		if c.progress[member] < c.load[member]/slowPace {
+			paces = append(paces, 0) // it has all but stopped
+		} else {
+			paces = append(paces, c.progress[member]/uint64(lanes))
+		}
+	}
+	if len(paces) == 0 {
+		return 0, false
+	}
+	slices.Sort(paces)
+	usual := min(faulty, len(paces)-1)
+	return paces[usual], stopped <= usual
+}
+
+// slips reports whether a lane is late and getting no younger, though its member has had a moment with it.
+func (t *trouble) slips(env Env, l *wire.GroupLaneState) bool {
+	younger := catchingUp(env, l) && age(env, l) < l.BaselineAge+l.BaselineAge/markError+t.stallAge/2
+	return !onTime(env, l, t.stallAge) && !younger && env.Elapsed-l.MemberSince >= t.stallAge/2
+}
+
+func (t *trouble) flooded(l *wire.GroupLaneState) bool { return t.busy(l) && l.Progress < l.Load }
+
+// busy reports whether a lane's owner would keep up with a usual lane. If no events come
+// at all, it is enough to get a fair part of what the others do of their backlogs.
+func (t *trouble) busy(l *wire.GroupLaneState) bool {
+	return l.Progress > cmp.Or(t.usualLoad, t.usualPace/slowPace)
+}
+
+// outrun reports whether a lane gets over twice what its owner commits, though that is about what
+// others do. When most lanes are flooded, none stands out as busy.
+func (t *trouble) outrun(l *wire.GroupLaneState) bool {
+	return t.usualPace > 0 && l.Progress > t.usualPace-t.usualPace/slowPace && l.Progress < l.Load/2
+}
+
+// toils reports whether an owner is busy or outrun, and has been since the baseline: a large moving sum is slow to fade.
+func (t *trouble) toils(env Env, l *wire.GroupLaneState) bool {
+	pace := sumDecay * sumScale * (l.ReviewedCommitted - l.BaselineCommitted) / uint64(reviewsSince(env, l.BaselineAt))
+	return (t.busy(l) || t.outrun(l)) && pace >= min(t.usualLoad, t.usualPace)/2
+}
+
+// neglected reports whether a lane gets next to no work, beside both its own events and a usual lane's pace.
+func (t *trouble) neglected(l *wire.GroupLaneState) bool {
+	return l.Progress == 0 && t.usualPace > 0 || l.Progress < min(l.Load/2, t.usualPace)/slowPace
+}
+
+// excuse reports whether a lane is late only by trouble that all share. That is no cover for one
+// that is neglected while the others work, or that is twice as late as theirs.
+func (t *trouble) excuse(env Env, l *wire.GroupLaneState) bool {
+	if !t.shared || age(env, l) > t.excusedUntil {
+		return false
+	}
+	if t.neglected(l) && !t.working { // the pace shows an outage only seconds later, so the clock stands still
+		l.BaselineAt, l.BaselineAge = min(l.BaselineAt+reviewPeriod, env.Elapsed), l.BaselineAge+reviewPeriod
+	}
+	return !t.neglected(l)
+}
