@@ -495,3 +495,39 @@ Outages and backlogs that two, three or four members share move nothing in the t
   lanes would go to a single neighbour, and age alone would put every lane of a backlog in turn.
 - **A lot drawn from the block's hash.** A member chooses the block in which it lets go.
 - **A penalty for leaving a late lane.** An honest deploy during a slow call does that, and a penalty does not decide who is next.
+
+## One measure of lateness
+
+The fourth rules replace the excuses of the sections above. Turns, the ceiling and penalties stay. The three bugs that led to this have files of their own: [ties](bug-tied-members.md), [hostile writers](bug-hostile-writer.md) and [catching up](bug-catching-up.md).
+
+### The choice
+
+Each lane has a baseline: its age and its backlog when it came from another member, was last on time, or was last excused. An owner answers for how much older the lane gets from there. A lane that is catching up has no other clock, and one that is not may stay as late as it came for eight stall ages.
+
+One test of shared trouble replaces four: the margins by lanes and by members, the count of widely behind members, and the exception for few stopped ones. Trouble is shared if more than f members are behind and at most f keep up, or if none keeps up. Every excuse now ends, at twice the age that some honest member has reached.
+
+The logic is not shorter. It has about 300 lines, and the earlier rules' 180 stay so that their blocks execute as recorded. It adds five numbers to the state.
+
+### The model
+
+`stall_model_test.go` drives the real core with one to five honest members and one or two hostile ones, which change their pace, pad or quieten their lanes, and pass them on at random. It times events by its own record. I ran it with `-model-seeds 150`, and its floods with 200:
+
+| What it checks | Seeds that fail under the third rules' judging | Now |
+|---|---|---|
+| The manual's delays hold, and no honest worker loses a lane or is blamed | 2 of 20 | 0 of 150 |
+| A flood of up to a quarter of the lanes has nobody honest blamed, and takes nothing for eight stall ages | 2 of 10 | 0 of 200 |
+| Beside honest members that are behind, hostile ones are at most twice as late | 8 of 10 | 0 of 150 |
+
+Its first form found nothing even under the third rules, since random schemes kept giving lanes away. Each run now opens with two minutes of one trick. It is a random search and no proof.
+
+### What failed
+
+- **A member's mean load as the usual one.** Flooding a quarter of the lanes raised it past what any owner could do, and 9 seeds of 24 blamed honest members. It is now a member's middle lane.
+- **Asking a busy lane for an eighth of the usual pace.** In a group of three, one very fast member set that pace. It now applies only while no events come.
+- **Counting every shrinking backlog as keeping up.** A shared backlog with no new events shrinks and ages, and up to 288 lanes moved.
+- **Counting a member that had only just been given late lanes as keeping up.** Two that were held back so ended an honest member's excuse with each lane that they were let try.
+- **Penalties that run out by the clock.** Two members passed their few lanes on before any stalled, and their limits grew. A penalty now stands still while its member has a late lane.
+
+### What remains
+
+With 12 draws of 16 lanes flooded, 3 seeds of 200 blamed an honest member. The flood is then the usual load, and I found no rule that tells its victim from a slow member. Two overloaded honest members beside one with room look just like two hostile ones, and lose lanes to it.

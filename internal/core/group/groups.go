@@ -6,7 +6,7 @@
 // and in order, and then calls EndBlock, all with that block's Env. Execute checks
 // roles and access lists itself.
 //
-// Who gets which lane is in ceiling.go, share.go and assign.go, when a lane is taken in stall.go,
+// Who gets which lane is in ceiling.go, share.go and assign.go, when a lane is taken in stall.go and trouble.go,
 // who has it next in turns.go and silence.go, and what that costs its member in penalty.go.
 package group
 

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-var modelSeeds = flag.Uint64("model-seeds", 10, "how many seeds each test of the stalling model plays")
+var modelSeeds = flag.Uint64("model-seeds", 20, "how many seeds each test of the stalling model plays")
 
 // contest is a crowd in which members 5 and 6 may be hostile. It keeps its own record of when events
 // came, so that delays are judged by nothing that the rules measure.
@@ -52,9 +52,10 @@ func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choi
 func (c *contest) advance() (longest time.Duration) {
 	c.step()
 	for number, l := range c.lanes() {
-		ends := append(c.history[number], c.ends[number])
+		c.history[number] = append(c.history[number], c.ends[number])
+		ends := c.history[number]
 		came := sort.Search(len(ends), func(block int) bool { return ends[block] > l.Committed })
-		c.history[number], longest = ends, max(longest, time.Duration(len(ends)-came)*blockPeriod)
+		longest = max(longest, time.Duration(len(ends)-came)*blockPeriod)
 	}
 	return longest
 }
@@ -135,14 +136,15 @@ func TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes(t *testing
 						return min(end, committed+max(8*c.rates[lane], 8*usualRate, (end-committed)/10)), true
 					}
 				}
-				first, period := c.trick(), oneOf(c.rand, 10, 40, 300, 1000)
+				// They open with two minutes of one trick, since most of their schemes give lanes away.
+				first, period := oneOf(c.rand, c.trick(), atMost(usualRate/2), atMost(usualRate)), oneOf(c.rand, 10, 40, 300, 1000)
 				c.setRates(oneOf(c.rand, test.rates...))
 				for _, a := range c.of(c.hostile...) {
 					a.habit = first
 				}
 				var longest time.Duration
-				for range 5 * time.Minute / blockPeriod {
-					if c.rand.IntN(period) == 0 {
+				for since := time.Duration(0); since < 6*time.Minute; since += blockPeriod {
+					if since >= 2*time.Minute && c.rand.IntN(period) == 0 {
 						c.scheme(test.rates...)
 					}
 					if longest = max(longest, c.advance()); c.blamesAnHonestMember() {
