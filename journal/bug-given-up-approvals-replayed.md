@@ -21,9 +21,9 @@ Under version 4 of the rules, a recovery's first block holds no request, and end
 
 One case is left. If a recovery is planned less than a minute after another, and gives that one up, requests from the blocks between them may not have expired.
 
-## Test
+## Tests
 
-`TestApprovalsOfAGivenUpHistoryCannotUndoALaterBan`.
+`TestApprovalsOfAGivenUpHistoryCannotUndoALaterBan` and `TestNoReportOrRequestOfAGivenUpHistoryFitsABlock`.
 
 ## Cost
 

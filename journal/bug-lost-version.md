@@ -14,13 +14,14 @@ A process's configuration only ever moved forward, and was named by its version 
 - Once a cluster has had a recovery, a client takes each ordered read as it is, unless it has learnt something else since it asked. It reads again after each recovery, and after each proof of changed keys, which may be from the lost history. Brokers and relays do so through their own clients.
 - A producer that had read a lost version stops with `ErrHistoryLost`, before its session is [taken up again](bug-lost-batch-replayed.md).
 - A client that cannot open an event after a recovery first reads the configuration again, and forgets the readers that it had looked up.
+- Clients and brokers refuse the proof of a change of keys whose version the recovery did not keep, unless an approval in it is dated after the recovery.
 - A store takes its voter's configuration, even an earlier one, once that voter has caught up.
 
-Only two parts need version 4 of the rules: holding back a producer's batches, and noticing a lost version when later ones have passed its number.
+Three parts need version 4 of the rules: refusing such a proof, holding back a producer's batches, and noticing a lost version when later ones have passed its number.
 
 ## Tests
 
-`TestAProducerFollowsTheVersionThatReplacedALostOne`, `TestStoresFollowTheConfigurationThatARecoveryKept`, `TestAReaderThatForgetsALostVersionOpensItsNamesakesEvents` and `TestAClientLeavesAConfigurationThatARecoveryGaveUp`.
+`TestAProducerFollowsTheVersionThatReplacedALostOne`, `TestStoresFollowTheConfigurationThatARecoveryKept`, `TestOnlyAChangeOfKeysThatARecoveryGaveUpIsNotFollowed`, `TestAReaderThatForgetsALostVersionOpensItsNamesakesEvents` and `TestAClientLeavesAConfigurationThatARecoveryGaveUp`.
 
 ## Cost
 

@@ -63,6 +63,8 @@ type Config struct {
 	Trailing func() bool
 	// MembersChanges returns the proofs of all changes of keys, from any goroutine.
 	MembersChanges func() []*wire.MembersChange
+	// Recoveries, if set, returns those that the broker has been through, from any goroutine.
+	Recoveries func() control.Recoveries
 	// ProvenSinceLoss, if set, may return a checkpoint at or past a height for which one holder is enough.
 	ProvenSinceLoss func(height uint64) control.Checkpoint
 	// Fetched gets a proven checkpoint. No other is fetched until done is called, from any loop.

@@ -98,7 +98,11 @@ func (t *transfer) askOffer(from *peer, done func(*wire.Signed)) {
 			done(a.head.GetOffer())
 			return
 		}
-		next, err := control.Follow(known, a.head.Change)
+		var recoveries control.Recoveries
+		if t.cfg.Recoveries != nil {
+			recoveries = t.cfg.Recoveries()
+		}
+		next, err := recoveries.Follow(known, a.head.Change)
 		if err != nil || next == known {
 			done(nil)
 			return

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -42,4 +44,26 @@ func (rs Recoveries) Signed() uint64 {
 // Named returns those that signed statements name.
 func (rs Recoveries) Named() Recoveries {
 	return slices.DeleteFunc(slices.Clone(rs), func(r *wire.Recovery) bool { return r.GetSteady() == 0 })
+}
+
+// Follow is the function Follow, but refuses a change that a recovery gave up, which still proves itself.
+// A version past those that a recovery kept takes an approval that is dated after it.
+func (rs Recoveries) Follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster, error) {
+	next, err := Follow(c, change)
+	if err != nil || next == c {
+		return next, err
+	}
+	var approved int64
+	for _, signed := range slices.Concat(change.GetApprovals(), []*wire.SignedRequest{change.GetProposal()}) {
+		var request wire.Request
+		_ = wire.Decode(signed.GetBody(), &request) // which Follow has checked
+		approved = max(approved, request.GetExpires())
+	}
+	for _, r := range rs.Named() {
+		kept := change.GetVersion() <= r.GetVersion() || r.GetLocked() && change.GetVersion() == r.GetVersion()+1
+		if !kept && approved < r.GetSteady() {
+			return nil, errors.New("the change of members is of a history that a recovery gave up")
+		}
+	}
+	return next, nil
 }

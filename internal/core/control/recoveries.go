@@ -100,7 +100,7 @@ func (s *State) noteRecovery(b *Block) {
 		recovery.KeptUntil = max(recovery.KeptUntil, step.GetFrom())
 	}
 	if s.opensRecovery(b.Term) {
-		recovery.Steady, recovery.Version = s.steadyAfterRecovery(b.Term), s.cluster.Version()
+		recovery.Steady, recovery.Version, recovery.Locked = s.steadyAfterRecovery(b.Term), s.cluster.Version(), s.locked != nil
 	}
 	kept := s.recoveries[max(len(s.recoveries)+1-keptRecoveries, 0):]
 	s.recoveries = append(slices.Clip(kept), recovery)

@@ -1,0 +1,79 @@
+package control_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/core/control/controltest"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// recoveredFrom returns the chain that a recovery makes of an earlier state of c, an hour later.
+func recoveredFrom(t *testing.T, c *controltest.Chain, state *control.State) *controltest.Chain {
+	next := &controltest.Chain{Keys: c.Keys, State: state, Now: c.Now + int64(time.Hour)}
+	first := control.NewBlock(state.Cluster(), state.Height()+1, agree.TermAt(time.Unix(0, next.Now)), next.Reports(), nil)
+	if err := state.Check(first); err != nil {
+		t.Fatal(err)
+	}
+	state.Apply(first)
+	return next
+}
+
+func TestOnlyAChangeOfKeysThatARecoveryGaveUpIsNotFollowed(t *testing.T) {
+	keys := identitytest.New(7, 1).Cheap()
+	replace := func(c *controltest.Chain, name string) {
+		c.Decide(nil, c.Change(func(next *wire.Cluster) { next.Members[6].BrokerKey = keys.Key(name).Public().(ed25519.PublicKey) })...)
+	}
+	c := controltest.New(keys)
+	c.Decide(nil)
+	before := c.State.Clone()
+	replace(c, "first")
+	locked := c.State.Clone()
+	first := c.Decide(nil).MembersChanges[0]
+
+	for name, kept := range map[string]*control.State{"locked": locked, "in force": c.State.Clone()} {
+		if _, err := recoveredFrom(t, c, kept).State.Recoveries().Follow(keys.Cluster, first); err != nil {
+			t.Errorf("a change that was %s: %v", name, err)
+		}
+	}
+	c = recoveredFrom(t, c, before)
+	if _, err := c.State.Recoveries().Follow(keys.Cluster, first); err == nil {
+		t.Error("the lost change is followed")
+	}
+	replace(c, "second")
+	if _, err := c.State.Recoveries().Follow(keys.Cluster, c.Decide(nil).MembersChanges[0]); err != nil {
+		t.Errorf("a change after the recovery: %v", err)
+	}
+}
+
+// Each recovery starts from the same backup, so neither knows how far the history before it ran.
+func TestNoReportOrRequestOfAGivenUpHistoryFitsABlock(t *testing.T) {
+	c := controltest.New(identitytest.New(7, 1).Cheap())
+	c.Decide(nil)
+	backup := c.State.Clone()
+	for range 2 {
+		for range 3 {
+			c.Advance(time.Second)
+			c.Decide(nil)
+		}
+		reports, ping := c.Reports(), c.Ping(c.Keys.Credential(0, identity.Admin))
+		term := agree.TermAt(time.Unix(0, c.Now).Add(time.Hour))
+		fresh := (&controltest.Chain{Keys: c.Keys, State: backup, Now: c.Now}).Reports()
+		if backup.Check(control.NewBlock(backup.Cluster(), backup.Height()+1, term, reports, nil)) == nil ||
+			backup.Check(control.NewBlock(backup.Cluster(), backup.Height()+1, term, fresh, []*identity.Request{ping})) == nil {
+			t.Error("the first block may hold a lost report or request")
+		}
+		c = recoveredFrom(t, c, backup.Clone())
+		for range 10 {
+			if c.Advance(time.Second); c.State.Check(c.Block(reports)) == nil || c.State.Check(c.Block(c.Reports(), ping)) == nil {
+				t.Fatal("a later block may hold a lost report or request")
+			}
+			c.Decide(nil)
+		}
+	}
+}
