@@ -10,7 +10,7 @@ A voter had its stores pull a bundle once its relay had been silent for 250 ms, 
 
 ## Fix
 
-The voter times each relay, from when other members have a bundle until the relay brings it, even if it has been pulled meanwhile. It waits for twice the lateness that the relays of f+1 members show at most of its stores, up to 8 s. Only a relay's next bundle counts, so a dead one never looks late, and f liars cannot raise the figure past an honest relay's. Pulls that are slow even from the quickest peer count as the same sign.
+The voter times each relay, from when other members have a bundle until the relay brings it, even if it has been pulled meanwhile. It waits for twice the lateness that the relays of f+1 members show at most of its stores, up to 8 s. Only a relay's next bundle counts, so a dead one never looks late, and f liars cannot raise the figure past an honest relay's. Pulls that are slow even from the quickest peer count as the same sign. A pull is not put to a second peer before that lateness has passed either.
 
 ## Tests
 

@@ -12,6 +12,8 @@ The window counted an empty bundle as its 112 bytes, and a supplier counts a pul
 
 The window counts each bundle as at least 8 KiB. A broker that falls behind then stops reading that member's relays after a few hundred bundles, so no more are ordered than it can soon pull. Grants and the placing of streams still go by real bytes.
 
+A member's bundles of under 64 KiB are also read no faster than its `max_streams` honest relays would send them, which is 2,667 a second by default.
+
 ## Tests
 
 `TestEmptyBundlesThatRelaysWithholdDelayNobody`.
@@ -24,4 +26,4 @@ Honest relays' small bundles fill the window sooner. Speed was not measured.
 
 Counting the padded size in a stream's rate too kept streams from being evened out over stores.
 
-The brake works through the brokers that a quorum needs. A relay that always leaves out the same f honest members, while f liars report its bundles, is not slowed by them. That case was not tested.
+The window alone works only through the brokers that a quorum needs. When relays always left out the same honest member, it lacked 1,121 of 1,305 blocks after five seconds, which is why there is a rate too. With many more stores or streams than the tests have, that rate can still exceed what suppliers give.

@@ -67,5 +67,6 @@ func (rs *relays) lag() time.Duration {
 
 // reviewPatience takes the time of a pull for a sign too, which serves while few members send.
 func (in *Intake) reviewPatience() {
-	in.backlog.late.patience = min(2*max(in.relays.lag(), in.puller.lag()), maxPatience)
+	in.puller.queueing = in.relays.lag()
+	in.backlog.late.patience = min(2*max(in.puller.queueing, in.puller.lag()), maxPatience)
 }

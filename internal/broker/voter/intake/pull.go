@@ -54,6 +54,7 @@ type puller struct {
 	holders  []*holder
 	pulls    map[batch.Ref]*search
 	room     int           // for pulls of ordered bundles at once
+	queueing time.Duration // on this member's own links, which any answer must wait for
 	answered time.Time     // when a pull last brought a bundle
 	gaps     []int         // pulls of unordered bundles, by member
 	store    func() *store // for the next pull, or nil if there is none to keep what it would bring
@@ -149,7 +150,7 @@ func (p *puller) ask(s *search, peers int) {
 		return
 	}
 	least := 2 * p.cfg.graces().ordered
-	hedge := min(max(3*s.asked[0].delay.Mean, least), maxHedge)
+	hedge := min(max(3*s.asked[0].delay.Mean, least, p.queueing), maxHedge)
 	s.timer = p.cfg.Loop.After(hedge, func() {
 		for _, h := range s.asked {
 			h.observe(hedge)

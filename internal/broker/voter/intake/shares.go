@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyway/tallylog/internal/broker/pass"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/fair"
@@ -20,12 +21,15 @@ const (
 	// abandonRate is the bytes a second that a member may have stored and never ordered.
 	// Retention does not count those, so this bounds the copying that frees their segments.
 	abandonRate = 1 << 20
+	// smallBundle is well under the size at which a relay sends one without waiting for its pace.
+	smallBundle = credit.MinGrant / 4
 )
 
 // share is one member's part of the signature budget, spent by its relays and by pulls of their bundles.
 type share struct {
 	valve     *fair.Valve
 	checks    *rate.Limiter
+	small     *rate.Limiter // bundles
 	wasted    *rate.Limiter
 	abandoned *rate.Limiter
 	early     *rate.Limiter          // bytes past both a gap and the window
@@ -38,6 +42,9 @@ func (s *share) spend(b *batch.Bundle) {
 		s.batches[b.Batches[i].Session]++
 	}
 	s.valve.Charge(s.checks, pass.ChargedChecks(b))
+	if b.Size() < smallBundle {
+		s.valve.Charge(s.small, 1)
+	}
 }
 
 func (s *share) waste(bytes int) { s.valve.Charge(s.wasted, frameCost+bytes) }
@@ -63,6 +70,7 @@ func newShares(cfg *Config) *shares {
 		ss.of[i] = &share{
 			valve:     fair.NewValve(cfg.Loop),
 			checks:    rate.NewLimiter(rate.Limit(ss.budget()), int(ss.budget())),
+			small:     rate.NewLimiter(rate.Inf, control.Window*ss.streams()),
 			wasted:    rate.NewLimiter(wasteRate, wasteBurst),
 			abandoned: rate.NewLimiter(abandonRate, maxUnordered),
 			early:     rate.NewLimiter(wasteRate/2, credit.MinWindow),
@@ -75,6 +83,10 @@ func newShares(cfg *Config) *shares {
 
 func (ss *shares) budget() float64 {
 	return float64(ss.cfg.Trust.Cluster().BatchBudget())
+}
+
+func (ss *shares) streams() int {
+	return int(ss.cfg.Trust.Cluster().Config.GetSettings().GetMaxStreams())
 }
 
 func (ss *shares) tick() {
@@ -90,6 +102,8 @@ func (ss *shares) tick() {
 	}
 	for i, pace := range credit.BudgetPaces(ss.budget(), busy) {
 		ss.of[i].pace = pace
+		// No honest relays send more, and the brokers that a hostile one leaves out must pull each.
+		ss.of[i].small.SetLimitAt(now, rate.Limit(ss.streams())*rate.Every(credit.MinGap))
 		// The spare part covers bundles' own signatures, guests, and producers that have just come.
 		ss.of[i].checks.SetLimitAt(now, rate.Limit(busy[i]/pace.Seconds()+ss.budget()/credit.SpareParts))
 	}
