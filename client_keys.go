@@ -26,18 +26,20 @@ func (c *Client) rememberKeys(ctx context.Context) {
 			continue
 		}
 		changes, err := c.changesOfKeys(asking, patience)
-		if err != nil {
+		// Brokers may be a step behind what this client has heard from others.
+		if err != nil || len(replacedSince(changes.Cluster, c.conn.Cluster())) > 0 {
 			continue
 		}
 		kept = changes.Cluster
-		if err := c.conn.Profile.Remember(changes.Proofs); err != nil {
+		if err := c.conn.Profile.Remember(changes.Proofs, changes.Cluster.Version(), c.conn.Core.KnownRecoveries()); err != nil {
 			c.log.Warn("members have replaced keys that the cluster file names: give this client a file from tallylog cluster export", "error", err)
 		}
 	}
 }
 
+// changesOfKeys starts from the cluster file itself, since a recovery may have given up what was kept beside it.
 func (c *Client) changesOfKeys(ctx context.Context, patience time.Duration) (client.Changes, error) {
 	return blocking.Await(ctx, c.conn, func(done func(client.Changes, error)) func() {
-		return c.conn.Core.Export(c.conn.Profile.Cluster, patience, done)
+		return c.conn.Core.Export(c.conn.Profile.Filed().Cluster, patience, done)
 	})
 }

@@ -138,11 +138,20 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 // addresses since, and with its recoveries. Any member can check it, so it may travel by any route. A member
 // whose keys were replaced needs it in order to start. It takes f+1 brokers, and no quorum.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
-	changes, err := blocking.Await(ctx, c.conn, func(done func(client.Changes, error)) func() {
-		return c.conn.Core.Export(c.conn.Profile.Cluster, blocking.TimeLeft(ctx), done)
-	})
+	known := c.conn.Profile.Known
+	changes, err := c.changesOfKeys(ctx, blocking.TimeLeft(ctx))
 	if err != nil {
 		return nil, err
 	}
-	return config.Encode(c.conn.Profile.ClusterFile.After(c.conn.Core.KnownRecoveries()).With(changes.Proofs)), nil
+	// Either a recovery gave up changes that were kept, or these brokers are behind. An ordered read tells which.
+	if changes.Cluster.Version() < known.Cluster.Version() {
+		if _, err := c.conn.Describe(ctx); err != nil {
+			return nil, client.Unasked(err)
+		}
+	}
+	recoveries := c.conn.Core.KnownRecoveries()
+	if known.Outranks(changes.Cluster.Version(), recoveries) {
+		return config.Encode(known.ClusterFile.After(recoveries)), nil
+	}
+	return config.Encode(known.Filed().ClusterFile.After(recoveries).With(changes.Proofs)), nil
 }

@@ -16,9 +16,12 @@ import (
 )
 
 // Verify checks a file from Prove or ProveLie against the cluster file at the given
-// path. It uses no network and no secret. An unreadable cluster file is ErrInvalid.
+// path, and the changes of keys that clients have kept beside it. It uses no network and no secret. An unreadable cluster file is ErrInvalid.
 func Verify(clusterFile string, proof []byte) (Finding, error) {
 	known, err := config.LoadCluster(clusterFile)
+	if err == nil {
+		known, err = known.Newest()
+	}
 	if err != nil {
 		return Finding{}, fmt.Errorf("%w cluster file: %w", ErrInvalid, err)
 	}
@@ -88,7 +91,8 @@ func withBrokersOf(latest, then *identity.Cluster) (*identity.Cluster, error) {
 
 func replacedSince(then, now *identity.Cluster) (members []string) {
 	for id, m := range now.Config.GetMembers() {
-		if old := then.Member(wire.MemberID(id)); !bytes.Equal(old.BrokerKey, m.BrokerKey) || !bytes.Equal(old.Ca, m.Ca) {
+		old := then.Member(wire.MemberID(id))
+		if retired := len(old.FormerCa) > 0 && !bytes.Equal(old.FormerCa, m.FormerCa); retired || !bytes.Equal(old.BrokerKey, m.BrokerKey) || !bytes.Equal(old.Ca, m.Ca) {
 			members = append(members, m.Name)
 		}
 	}

@@ -11,3 +11,7 @@
 **Cost.** `setup init` needs `--fingerprint` when it replaces a member's keys. Clients and relays of a member that changed its CA under an earlier release need the setting once.
 
 **What was rejected.** Pinning on first use would trust whichever file is there at the upgrade. A fingerprint in every profile is unknown when a profile is made before the founding or by `cert request`, and earlier releases refuse the setting.
+
+**A second try** founded a cluster with 4f05465, changed one member's CA and replaced another's keys under that release, and then upgraded each broker. All four started unchanged, and so did the founding members' profiles, one of them in a read-only folder. The other two members' profiles were refused with the error that names the setting. That cannot be avoided: such a profile holds a key, a certificate and a file, and a forger can make a file that fits the first two just as the true one does.
+
+It also found that any stray file in a data folder exempted a broker from the check, though such a folder names no cluster and takes the label of whichever file it is given. Now only a readable label exempts it. The script `replaced-keys` shows it.

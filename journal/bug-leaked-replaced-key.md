@@ -14,4 +14,8 @@ None of this needs a vote.
 
 **Cost.** An honest proof of an event stops holding once fewer than f+1 of its signers keep their keys, and evidence of a lie once any of its signers changes. `Close` can wait a second, once after each change of keys.
 
-**What is left.** A client that has never seen the change cannot know of it. One that cannot write beside its file logs a warning, and one from `DialWith` keeps no files. Certificates that an earlier release or another tool first issued must be revoked by file to end the whole key.
+**What no fix can change.** A client that has never seen the change cannot know of it. Whoever has f+1 of the keys in its file, and cuts it off from the rest, can send exactly what an unchanged cluster with only f+1 brokers up would send, and reads are promised to go on in such a cluster. Asking more brokers would break that promise, and fail in turn once more of the old keys had leaked. A client that keeps nothing is in that position at each start.
+
+**What is left.** A client that cannot write beside its file logs a warning, and one from `DialWith` keeps no files. Certificates that an earlier release or another tool first issued must be revoked by file to end the whole key.
+
+**A second try** found [three faults around the kept copy](bug-kept-keys.md). It also made a retired CA count as a change that clients keep and `verify` names, which no test covers.

@@ -114,8 +114,10 @@ type Known struct {
 	Earlier []*identity.Cluster
 
 	path string
-	// filed is set if Cluster is later than the file itself proves, and is the latest that it does.
-	filed *identity.Cluster
+	// filed is the cluster file itself, if the rest is from the copy that clients keep beside it.
+	filed *Known
+	// keptInTerm is that of the last recovery before the copy was written.
+	keptInTerm uint64
 }
 
 // LoadCluster reads a cluster file that every member has signed.

@@ -22,6 +22,7 @@ func (k Known) CheckOwn(m wire.MemberID, ca identity.PublicKey, fingerprint stri
 		"get your cluster's fingerprint from a source that you trust, and give it as the setting \"fingerprint\"", k.path, k.Cluster.Member(m).Name)
 }
 
-func (id Identity) checkOwn(fingerprint string) error {
-	return id.CheckOwn(id.Credential.Member, id.Credential.Peer.Issuer, fingerprint)
+// CheckCluster is CheckOwn for the holder's own CA and setting.
+func (id Identity) CheckCluster() error {
+	return id.CheckOwn(id.Credential.Member, id.Credential.Peer.Issuer, id.fingerprint)
 }

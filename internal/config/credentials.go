@@ -43,12 +43,12 @@ func (c Credentials) Profile() (*Profile, error) {
 	if len(keys) == 0 && len(c.ReadingKeys) > 0 {
 		err = cmp.Or(err, errors.New("ReadingKeys holds no X25519 key in PEM form"))
 	}
-	profile := &Profile{Identity: Identity{Known: known, Credential: credential}}
+	profile := &Profile{Identity: Identity{Known: known, Credential: credential, fingerprint: c.Fingerprint}}
 	profile.readingKeys.Store(&keys)
 	if err != nil {
 		return nil, err
 	}
-	return profile, profile.checkOwn(c.Fingerprint)
+	return profile, profile.CheckCluster()
 }
 
 // Renew takes up later credentials for the same key.

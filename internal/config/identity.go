@@ -47,6 +47,8 @@ type Identity struct {
 	Credential *identity.Credential
 	// CertificatePath is where a renewed certificate will appear. It is empty for one from memory.
 	CertificatePath string
+
+	fingerprint string // the setting
 }
 
 func (f IdentityFile) load(path string, role identity.Roles) (Identity, error) {
@@ -58,15 +60,16 @@ func (f IdentityFile) load(path string, role identity.Roles) (Identity, error) {
 		return Identity{}, err
 	}
 	id, err := f.identity(path, known, role)
+	id.fingerprint = f.Fingerprint
 	if err != nil || role == identity.Broker { // whose data folder has a say
 		return id, err
 	}
-	return id, in(path, id.checkOwn(f.Fingerprint))
+	return id, in(path, id.CheckCluster())
 }
 
 func (f CredentialFile) identity(path string, known Known, role identity.Roles) (Identity, error) {
 	credential, err := f.credential(path, known.Cluster, role)
-	return Identity{known, credential, Beside(path, f.Certificate)}, err
+	return Identity{Known: known, Credential: credential, CertificatePath: Beside(path, f.Certificate)}, err
 }
 
 func (f CredentialFile) credential(path string, c *identity.Cluster, role identity.Roles) (*identity.Credential, error) {
@@ -145,7 +148,7 @@ func (id Identity) renew() (bool, error) {
 	if err != nil || bytes.Equal(certificate, id.Credential.Current().Certificate) {
 		return false, err
 	}
-	cluster := cmp.Or(id.filed, id.Cluster)
+	cluster := id.Filed().Cluster
 	peer, err := cluster.Authenticate(id.Credential.Member, certificate)
 	// A new CA counts only once the cluster file has it, so that the process could also start again.
 	if errors.Is(err, identity.ErrOtherCA) {

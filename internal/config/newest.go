@@ -1,25 +1,55 @@
 package config
 
-import "github.com/tallyway/tallylog/internal/format/wire"
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
 
 // newestSuffix names the copy of a cluster file in which clients keep the changes of keys that they
 // have seen. They would otherwise trust replaced keys again at each start.
 const newestSuffix = ".newest"
 
-// newest returns that copy, if it is of the same cluster and proves more. It is checked like any cluster file.
-func (k Known) newest() Known {
+// Newest returns that copy, if it is of the same cluster and proves more. It is checked like any cluster file.
+// The file's recoveries cannot unseat it, since nothing proves them.
+func (k Known) Newest() (Known, error) {
 	kept, err := LoadCluster(k.path + newestSuffix)
-	if err != nil || kept.Cluster.ID != k.Cluster.ID || kept.Cluster.Version() <= k.Cluster.Version() {
-		return k
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return k, nil
+	case err != nil:
+		return k, fmt.Errorf("%w: it may hold newer keys, so delete it only once you have a file from tallylog cluster export", err)
+	case kept.Cluster.ID != k.Cluster.ID || kept.Cluster.Version() <= k.Cluster.Version():
+		return k, nil
 	}
-	kept.path, kept.filed = k.path, k.Cluster
-	return kept
+	kept.path, kept.filed, kept.keptInTerm = k.path, &k, kept.ClusterFile.Recovered().Term()
+	kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered())
+	return kept, nil
 }
 
-// Remember keeps the proofs of changes after the profile's, for the next client that loads its cluster file.
-func (p *Profile) Remember(changes []*wire.MembersChange) error {
-	if len(changes) == 0 || changes[len(changes)-1].GetVersion() <= p.newest().Cluster.Version() {
-		return nil
+// Filed returns what the cluster file itself proves.
+func (k Known) Filed() Known {
+	if k.filed != nil {
+		return *k.filed
 	}
-	return Replace(p.path+newestSuffix, Encode(p.ClusterFile.With(changes)), Public)
+	return k
+}
+
+// Outranks reports whether the kept copy is later than a version that brokers show, and
+// no recovery that they tell of can have given it up.
+func (k Known) Outranks(version uint64, recoveries control.Recoveries) bool {
+	return k.filed != nil && version < k.Cluster.Version() && recoveries.Term() <= k.keptInTerm
+}
+
+// Remember keeps the proofs of the changes after Filed, which lead to a version, for the next client that loads the cluster file.
+func (k Known) Remember(changes []*wire.MembersChange, version uint64, recoveries control.Recoveries) error {
+	filed := k.Filed()
+	// Another client may have written since.
+	if kept, err := filed.Newest(); err != nil || kept.Outranks(version, recoveries) || kept.filed == nil && len(changes) == 0 {
+		return err
+	}
+	return Replace(k.path+newestSuffix, Encode(filed.ClusterFile.After(recoveries).With(changes)), Public)
 }

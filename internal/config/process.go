@@ -56,7 +56,9 @@ func LoadProfile(path string) (*Profile, error) {
 		}
 		profile.Approvers = append(profile.Approvers, other)
 	}
-	profile.Known = id.newest()
+	if profile.Known, err = id.Newest(); err != nil {
+		return nil, err
+	}
 	return profile, nil
 }
 
@@ -125,9 +127,9 @@ func (file BrokerFile) loadAt(path, advertise string) (*Broker, error) {
 	if key, _ := id.Cluster.BrokerKey(id.Credential.Member); key != id.Credential.Peer.Key {
 		return nil, fmt.Errorf("%s: the key is not the broker key that the cluster file lists for %s: if its keys were replaced, use a file from tallylog cluster export", path, member.Name)
 	}
-	// A data folder that is in use names its cluster, and opens for no other.
+	// A data folder that is in use may name its cluster, so it is judged when it is opened.
 	if file.Fingerprint != "" || !InUse(Beside(path, file.Data)) {
-		if err := id.checkOwn(file.Fingerprint); err != nil {
+		if err := id.CheckCluster(); err != nil {
 			return nil, in(path, err)
 		}
 	}

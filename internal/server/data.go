@@ -37,6 +37,11 @@ func withData(cfg *config.Broker, use func(*disk.Dir) error) error {
 	if err != nil {
 		return err
 	}
+	if !datadir.Labelled(dir) {
+		if err := cfg.CheckCluster(); err != nil {
+			return errors.Join(err, dir.Close())
+		}
+	}
 	if err = use(dir); errors.Is(err, datadir.ErrForeign) {
 		err = fmt.Errorf("%s: %w", cfg.Data, err)
 	}

@@ -85,6 +85,13 @@ func checkLabel(folder disk.FS, want Label) (readable, exact bool, err error) {
 	return false, false, err
 }
 
+// Labelled reports whether a folder names its cluster, and so opens for no other.
+func Labelled(folder disk.FS) bool {
+	data, _ := disk.ReadFile(folder, labelName) // Open reports a failure
+	_, readable := parseLabel(data)
+	return readable
+}
+
 // IsStore reports whether the folder is a store's.
 func (l Label) IsStore() bool { return l.Format == StoreFormat }
 

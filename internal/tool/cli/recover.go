@@ -128,7 +128,7 @@ func (a *app) readPlan(path string) (*config.Profile, *recovery.Plan, error) {
 	if err != nil {
 		return nil, nil, badInput(err)
 	}
-	plan, err := recovery.ParseFile(profile.Cluster, file)
+	plan, err := recovery.ParseFile(profile.Filed().Cluster, file)
 	if err != nil {
 		return nil, nil, badInputf("%s: %w", path, err)
 	}

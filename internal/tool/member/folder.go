@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -27,6 +28,8 @@ const (
 
 	brokerName = "broker"
 	caKeyFile  = "ca.key"
+	// signedFolder has the CA's signature of each draft.
+	signedFolder = "signed"
 	// readingKeyFile has every reading key that the member has had.
 	readingKeyFile = "reading.key"
 )
@@ -98,5 +101,24 @@ func (f *Folder) Sign(c *identity.Cluster) (config.Signature, error) {
 		return config.Signature{}, fmt.Errorf("the cluster file does not list %s as %s describes it", f.Card.Name, f.Path(CardFile))
 	}
 	signature, err := c.Sign(f.authority.Signer, config.DomainFounding, nil)
-	return config.Signature{Member: f.Card.Name, Signature: signature}, err
+	if err != nil {
+		return config.Signature{}, err
+	}
+	signed := config.Signature{Member: f.Card.Name, Signature: signature}
+	return signed, f.keepSignature(c.ID, signed)
+}
+
+// keepSignature refuses a second one of a fingerprint, which would let an earlier founding's folders and proofs count in a new one.
+func (f *Folder) keepSignature(fingerprint proof.Hash, signed config.Signature) error {
+	path := filepath.Join(f.Path(signedFolder), fingerprint.String()+".toml")
+	var last config.Signature // all that earlier releases kept
+	again := config.Read(f.Path(SignatureFile), &last) == nil && bytes.Equal(last.Signature, signed.Signature)
+	err := os.MkdirAll(filepath.Dir(path), 0o700)
+	if err == nil {
+		err = config.Create(path, config.Encode(signed), config.Public)
+	}
+	if again || errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s has signed this draft before, and the signature is in %s. If the cluster was founded then, never found it again from this draft: get a new one from setup assemble", f.Card.Name, path)
+	}
+	return err
 }

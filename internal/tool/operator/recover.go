@@ -29,6 +29,7 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	if err := mayRecover(c); err != nil {
 		return nil, nil, err
 	}
+	from := fromFile(c)
 	var leftOut []wire.MemberID
 	for _, name := range without {
 		id := slices.IndexFunc(c.Profile.Cluster.Config.GetMembers(), func(m *wire.Member) bool { return m.GetName() == name })
@@ -42,7 +43,7 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 		unheard []error
 	}
 	g, err := blocking.Await(ctx, c, func(done func(gathered, error)) func() {
-		survey.Gather(c.Core, c.Profile.Cluster, brokerPatience(ctx), func(plan *recovery.Plan, unheard []error, err error) {
+		survey.Gather(c.Core, from, brokerPatience(ctx), func(plan *recovery.Plan, unheard []error, err error) {
 			done(gathered{plan, unheard}, err)
 		}, leftOut...)
 		return nil
@@ -59,7 +60,7 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 // ApplyRecovery hands a signed plan to every broker, and waits until the cluster executes requests again.
 func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (Unheard, error) {
 	c := blocking.Of(client)
-	plan, err := recovery.ParseFile(c.Profile.Cluster, file)
+	plan, err := recovery.ParseFile(fromFile(c), file)
 	if err != nil {
 		return nil, fmt.Errorf("%w plan: %w", tallylog.ErrInvalid, err)
 	}
@@ -85,6 +86,14 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (U
 		return unheard, fmt.Errorf("%w: %d brokers took the plan, and the cluster does not answer yet", tallylog.ErrUnknown, len(refusals)-len(unheard))
 	}
 	return unheard, nil
+}
+
+// fromFile goes back to the keys of the cluster file itself. No disk may have the later changes
+// that clients kept, and brokers show those that they do have.
+func fromFile(c *blocking.Conn) *identity.Cluster {
+	filed := c.Profile.Filed().Cluster
+	c.Core.Trust.Replace(c.Profile.Cluster, filed)
+	return filed
 }
 
 func mayRecover(c *blocking.Conn) error {
