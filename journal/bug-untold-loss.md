@@ -14,12 +14,14 @@ Brokers name the recoveries in every reply to a request, and a client reads the 
 
 - A producer then renews its session with the count of its acknowledged batches, and closing sends that count too. Execution ends a session that has fewer. This needs the vote for version 4 of the rules.
 - A worker whose session a recovery ended compares what it saw with that recovery before it leaves or joins.
-- If a consumer's last event has the very time of the last kept block, it goes by the highest height that any source gave.
+- Under version 4, a block with bundles is dated at least a nanosecond after the block before it, unless block time steps back. So a lost event's time gives it away.
+
+For that last case I first had a consumer believe the highest height that any source gave, if its last event had the very time of the last kept block. That stopped readers at recoveries that lost nothing, in 2 of 156 simulator seeds.
 
 ## Tests
 
-`TestAProducerThatSendsNoMoreLearnsThatItsEventsWereLost`, `TestAWorkerThatIsLeavingLearnsThatItsEventsWereLost` and `TestLiarsCannotHideALossWhileBlockTimeStandsStill`.
+`TestAProducerThatSendsNoMoreLearnsThatItsEventsWereLost`, `TestAWorkerThatIsLeavingLearnsThatItsEventsWereLost` and `TestLostEventsAreDatedPastAllThatWasKeptThoughTheClocksStandStill`.
 
 ## Cost
 
-A hostile source can stop a consumer at a recovery that lost nothing, if the consumer's last event was in the last block. Speed was not measured.
+Hostile sources can still hide a loss if block time had stepped back, and not yet made that up. Speed was not measured.

@@ -15,11 +15,10 @@ type History struct {
 	// Lost, if set, is told of that once, even while no lane is open.
 	Lost func(error)
 
-	term    uint64 // of the last recovery that f+1 sources have named
-	height  uint64 // that f+1 sources have executed since
-	claimed uint64 // the highest that any source has said
-	time    int64  // of the latest event that it has verified, which no source can understate
-	err     error
+	term   uint64 // of the last recovery that f+1 sources have named
+	height uint64 // that f+1 sources have executed since
+	time   int64  // of the latest event that it has verified, which no source can understate
+	err    error
 }
 
 func (s *source) recoveries() control.Recoveries { return s.status.GetRecoveries() }
@@ -32,9 +31,6 @@ func (f *Fetcher) noteHeights() {
 	h := f.cfg.History
 	for _, s := range f.sources {
 		reached := func(other *source) bool { return other.height >= s.height && other.inHistory() }
-		if s.inHistory() {
-			h.claimed = max(h.claimed, s.height)
-		}
 		if s.height > h.height && quorum.Count(f.sources, reached) >= f.witnesses() {
 			h.height = s.height
 		}
@@ -52,7 +48,7 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 		f.loseHistory(how)
 		return
 	}
-	h.term, h.claimed = named.Term(), 0
+	h.term = named.Term()
 	for _, s := range slices.Clone(f.active) {
 		if !s.inHistory() {
 			f.deactivate(s, refused)
@@ -71,9 +67,6 @@ func (h *History) lostBy(later control.Recoveries) string {
 		return fmt.Sprintf("it had seen block %d, and the cluster went on from block %d", h.height, first.GetHeight()-1)
 	case first.GetKeptUntil() < h.time:
 		return fmt.Sprintf("it had verified an event from after block %d, which the cluster went on from", first.GetHeight()-1)
-	case first.GetKeptUntil() == h.time && first.GetHeight() <= h.claimed:
-		// Block time may have stood still, and only the honest source said how far it was.
-		return fmt.Sprintf("its last event may be from after block %d, which the cluster went on from", first.GetHeight()-1)
 	}
 	return ""
 }

@@ -104,26 +104,3 @@ func TestASourceThatUnderstatesItsHeightCannotHideALoss(t *testing.T) {
 		t.Errorf("the lane failed with %v", c.failures[0])
 	}
 }
-
-func TestLiarsCannotHideALossWhileBlockTimeStandsStill(t *testing.T) {
-	r := newRig(t, setup{seed: 1})
-	c := r.consume(0, 0)
-	r.flow(time.Second, 0)
-	r.world.RunFor(2 * time.Second)
-	kept := r.brokers[0].latest
-	for id, b := range r.brokers {
-		b.cutOff = !slices.Contains(c.sourceIDs(), wire.MemberID(id))
-	}
-	r.brokers[c.sourceIDs()[0]].understated = kept.Height
-	r.append(2, 10, 0)
-	c.mustCatchUp(time.Second)
-	lost := r.brokers[c.sourceIDs()[0]].latest
-	for _, b := range r.brokers {
-		b.misstate = func(s *wire.FeedStatus) {
-			s.Recoveries = []*wire.Recovery{{Height: kept.Height + 1, Term: agree.RecoveryGap, KeptUntil: lost.Time}}
-		}
-	}
-	if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], client.ErrHistoryLost) {
-		t.Errorf("the lane failed with %v", c.failures[0])
-	}
-}

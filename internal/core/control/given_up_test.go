@@ -8,6 +8,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
+	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -75,5 +76,17 @@ func TestNoReportOrRequestOfAGivenUpHistoryFitsABlock(t *testing.T) {
 			}
 			c.Decide(nil)
 		}
+	}
+}
+
+// A consumer whose sources understate their heights has only these times to go by.
+func TestLostEventsAreDatedPastAllThatWasKeptThoughTheClocksStandStill(t *testing.T) {
+	c := controltest.New(identitytest.New(7, 1).Cheap())
+	stream := c.Decide(nil, c.OpenStream(c.Keys.Credential(0, identity.Relay), "relay:7400")).Results[0].GetStream()
+	c.Decide(nil)
+	backup := c.State.Clone()
+	lost := c.Decide([]batch.Ref{{Stream: wire.StreamID(stream.GetId())}})
+	if kept := recoveredFrom(t, c, backup).State.Recoveries()[0].GetKeptUntil(); len(lost.Bundles) != 1 || lost.Time <= kept {
+		t.Errorf("%d lost bundles are dated %d, and the recovery kept blocks until %d", len(lost.Bundles), lost.Time, kept)
 	}
 }
