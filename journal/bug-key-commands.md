@@ -11,3 +11,5 @@
 **Tests.** The scripts `key-commands`, `slip-retire-ca` and `slip-mark-restored`, and `TestAnAdminCannotRevokeItsMembersBroker`.
 
 **Cost.** Revoking by number makes one more connection. Between the vote to retire a CA and the destruction of its key, a folder with an older cluster file can still renew its certificates.
+
+**A second try** read these commands and ran their scripts again, and found nothing.

@@ -11,3 +11,5 @@
 **A first attempt** also kept `cluster export` from hearing the replaced broker. In a simulator seed that broker was one of only f+1 that had the change after a disaster, so its operator never got the file. An export now asks such a broker on the channel that checks no server.
 
 **Cost.** A client with an older cluster file does not hear the new broker until it has followed the change, as with a new CA. Speed was not measured.
+
+**A second try** read the paths by which a broker's key is admitted, as a relay and at a store too, and upgraded a cluster in which 4f05465 had replaced one. It found nothing.

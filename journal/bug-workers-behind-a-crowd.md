@@ -10,4 +10,15 @@
 
 **Cost.** One host can make a server do three times as many handshakes, and a refused one now costs the parsing of its hello. Speed was not measured.
 
-**What is left.** A worker's connections for requests and events still wait among the producers'. An outsider with many addresses can delay a host that the server has not admitted since it started, and can keep its processors busy.
+**A second try** gave each remaining case a test, saw it fail, and fixed it.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| 67 of 300 workers' connections for requests waited behind producers for longer than the session timeout | A process that has a worker says so in its hello, and its requests and events get a rate of their own | `TestWorkersRequestsGetThroughACrowdOfProducers` |
+| An outsider with many addresses could make a server sign on every processor | Strangers' handshakes take turns on half of them, and hold no turn while they wait for the caller | `TestAnOutsiderWithManyAddressesLeavesHalfTheProcessors` |
+| One IPv6 link had addresses enough to evict a new host | A stranger's /64 is one host | `TestTheAddressesOfOneLinkCrowdOutNoNewHost` |
+| A server that had just started took its peers for strangers | A server that it has dialled and checked is a known host | `TestAServerThatWasDialledIsNoStranger` |
+
+One host can now have four rates, and a new host's first handshake has only half the processors. Speed was not measured, and the scenario `crowd-without-quorum` was not run. The Kafka gateway shares the queue, but not the turns.
+
+**What no fix can change.** An outsider with many networks can delay a new host's first connection. Until a caller has sent something, only its address tells it from the outsider's, and a server has room for only so many sockets. So whichever it drops may be the honest one. A full queue drops from the longest line, and among equals by chance, so a caller that dials again gets through in the end, and its host is known from then on.

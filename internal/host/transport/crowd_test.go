@@ -155,3 +155,46 @@ func TestAMembersConnectionsAreCountedAcrossChannels(t *testing.T) {
 		}
 	})
 }
+
+// A worker that is heard still loses its lanes if it can neither fetch nor commit, and producers dial the channel of requests too.
+func TestWorkersRequestsGetThroughACrowdOfProducers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes thousands of handshakes")
+	}
+	const producers, workers, sessionTimeout = 5000, 300, 3 * time.Second
+	shared := transport.Channel{Name: "shared/1", Callers: identity.Anyone, Server: identity.Broker, Up: limits, Down: limits}
+	synctest.Test(t, func(t *testing.T) {
+		keys, listener := identitytest.New(4, 1), &pipes{accepted: make(chan net.Conn), closed: make(chan struct{})}
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		call := func(count int, channels ...transport.Channel) *atomic.Int64 {
+			credential, l, opened := keys.Credential(2, identity.Producer|identity.Worker), startLoop(t), new(atomic.Int64)
+			network := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: credential.Current, Dial: listener.dialFrom("127.0.0.1")})
+			t.Cleanup(network.Close)
+			l.Post(func() {
+				for i := range count * len(channels) {
+					transport.Keep(l, network, channels[i%len(channels)], func() transport.Target { return transport.Target{Address: "127.0.0.3:1"} }, func(transport.Conn) transport.Handler {
+						opened.Add(1)
+						return transport.Handler{}
+					})
+				}
+			})
+			return opened
+		}
+		call(producers, shared)
+		opened := call(workers, shared, channel)
+		time.Sleep(2 * time.Second)
+
+		broker := transport.NewTLS(transport.TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener})
+		t.Cleanup(broker.Close)
+		for _, ch := range []transport.Channel{channel, shared} {
+			broker.Serve(startLoop(t), ch, func(transport.Conn) transport.Handler { return transport.Handler{} })
+		}
+		listener.up.Store(true)
+		for back := time.Now(); opened.Load() < 2*workers && time.Since(back) < sessionTimeout; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if late := 2*workers - opened.Load(); late > 0 {
+			t.Errorf("%d of the workers' connections waited for longer than the session timeout", late)
+		}
+	})
+}

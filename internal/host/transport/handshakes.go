@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -21,23 +22,31 @@ const (
 	stalledAfter = 2 * time.Second
 )
 
-// errand is what a caller says that it has come for. Agreement and heartbeats have deadlines,
+// errand is what a caller says that it has come for. Agreement and workers have deadlines,
 // so they do not wait behind a host's thousands of producers.
 type errand uint8
 
 const (
 	unheard errand = iota // its hello has yet to come, so it has cost nothing
 	ordinary
+	work // a worker's requests and events
 	heartbeats
 	agreement
 )
 
-func (ch Channel) errand() errand {
+// workProtocol follows a channel's name in the hello of a process that has a worker, since producers
+// dial some of the same channels. Like the name, it needs no proof: it moves a caller only among its own host's lines.
+const workProtocol = "tallylog/work/1"
+
+func (ch Channel) errand(works bool) errand {
 	switch ch.Callers {
 	case identity.Broker:
 		return agreement
 	case identity.Worker:
 		return heartbeats
+	}
+	if works && ch.Callers.Has(identity.Worker) {
+		return work
 	}
 	return ordinary
 }
@@ -46,7 +55,7 @@ func (ch Channel) errand() errand {
 type line struct {
 	host     string
 	errand   errand
-	stranger bool // no caller from the host had been admitted
+	stranger bool // no caller or server at the host had been admitted
 }
 
 // arrival is a socket whose handshake has not ended.
@@ -62,17 +71,26 @@ type handshakeQueue struct {
 	waiting         map[line][]arrival // oldest first
 	rates           *simplelru.LRU[line, *rate.Limiter]
 	known           *simplelru.LRU[string, struct{}] // hosts
+	turns           turns
 }
 
 func newHandshakeQueue() *handshakeQueue {
 	// These fail only for a size below 1.
 	rates, _ := simplelru.NewLRU[line, *rate.Limiter](rememberedHosts, nil)
 	known, _ := simplelru.NewLRU[string, struct{}](rememberedHosts, nil)
-	return &handshakeQueue{waiting: map[line][]arrival{}, rates: rates, known: known}
+	return &handshakeQueue{waiting: map[line][]arrival{}, rates: rates, known: known, turns: newTurns()}
 }
 
 func hostOf(s *socket) string {
 	host, _, _ := net.SplitHostPort(s.RemoteAddr().String()) // addresses with no host share one line
+	return host
+}
+
+// linkOf takes the addresses of one IPv6 link for one host, since any machine there can use them all.
+func linkOf(host string) string {
+	if address, err := netip.ParseAddr(host); err == nil && address.Is6() {
+		return netip.PrefixFrom(address, 64).Masked().String()
+	}
 	return host
 }
 
@@ -82,6 +100,10 @@ func (l *handshakeQueue) enter(s *socket, e errand) (delay time.Duration, leave 
 	at := line{host: hostOf(s), errand: e}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	stranger := !l.known.Contains(at.host)
+	if stranger {
+		at.host = linkOf(at.host)
+	}
 	if e != unheard {
 		limiter, ok := l.rates.Get(at)
 		if !ok {
@@ -96,7 +118,7 @@ func (l *handshakeQueue) enter(s *socket, e errand) (delay time.Duration, leave 
 	if l.size == maxHandshakes {
 		l.evict()
 	}
-	at.stranger = !l.known.Contains(at.host)
+	at.stranger = stranger
 	l.waiting[at] = append(l.waiting[at], arrival{s, time.Now()})
 	l.count(at, 1)
 	return delay, func() {
@@ -111,6 +133,12 @@ func (l *handshakeQueue) admitted(s *socket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.known.Add(hostOf(s), struct{}{})
+}
+
+func (l *handshakeQueue) knows(s *socket) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.known.Contains(hostOf(s))
 }
 
 // evict drops a socket of the longest line, so that callers who never finish cannot keep others out. Strangers and

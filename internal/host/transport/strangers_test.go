@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/host/loop"
+)
+
+// connFrom is a fakeConn at any address.
+type connFrom struct {
+	fakeConn
+	from netip.Addr
+}
+
+func (c *connFrom) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(c.from, 1))
+}
+
+// Whoever has one IPv6 link has more addresses than any queue has places.
+func TestTheAddressesOfOneLinkCrowdOutNoNewHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newHandshakeQueue()
+		var honest []*connFrom
+		for range 20 {
+			honest = append(honest, &connFrom{from: netip.MustParseAddr("2001:db8:1::1")})
+			l.enter(&socket{Conn: honest[len(honest)-1]}, ordinary)
+		}
+		for i, from := 0, netip.MustParseAddr("2001:db8:2::"); i < 2*maxHandshakes; i, from = i+1, from.Next() {
+			l.enter(&socket{Conn: &connFrom{from: from}}, unheard)
+		}
+		if slices.ContainsFunc(honest, func(c *connFrom) bool { return c.closed }) {
+			t.Error("the new host lost a handshake")
+		}
+	})
+}
+
+// A server that has just started has admitted nobody, and its peers must not wait among an outsider's sockets.
+func TestAServerThatWasDialledIsNoStranger(t *testing.T) {
+	keys, l := identitytest.New(4, 1), loop.New()
+	defer l.Stop()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	peer := NewTLS(TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(0, identity.Broker).Current, Listener: listener})
+	defer peer.Close()
+	started := NewTLS(TLSConfig{Trust: identity.NewTrust(keys.Cluster), Credential: keys.Credential(1, identity.Broker).Current})
+	defer started.Close()
+	for _, server := range []identity.Roles{0, identity.Broker} {
+		ch := Channel{Name: "peers/1", Callers: identity.Broker, Server: server}
+		peer.Serve(l, ch, func(Conn) Handler { return Handler{} })
+		c, err := started.dial(ch, Target{Address: listener.Addr().String()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.socket.close()
+		if known := started.waiting.known.Contains("127.0.0.1"); known != (server != 0) {
+			t.Errorf("its host is known: %v, where its certificate had to show the roles %v", known, server)
+		}
+	}
+}
