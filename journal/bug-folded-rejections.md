@@ -19,3 +19,7 @@ Under the fourth rules a rejection has a bitmap of up to 2,048 later offsets, an
 ## Cost
 
 Requests and records gain a field. Before the vote, a flood is committed at 256 events for each trip to the cluster, and adds a record for each. Speed was not measured.
+
+## A second try at breaking it
+
+It read how bitmaps are checked, cut at an earlier commit and proved, and found [one fault under the first rules](bug-stripped-rejection.md#a-second-try-at-breaking-it).

@@ -23,3 +23,7 @@ A proof of a private event grows by a certificate and a signature, and older bui
 ## Other ways, and what remains
 
 A hostile reader in league with the writer can still sign for such a key, under its own name. So can any member, if the cluster file is older than the topic and so does not list its readers. Closing that would take a proof of how the key was derived that hides the secret.
+
+## A second try at breaking it
+
+It found that any certificate of a reading member could sign for a key, such as a producer's or a relay's, which has no reading key. A writer that had stolen one could pass off its contents as opened by that member. The certificate must now have the reader's role and be allowed the topic, as `Prove` itself requires. `TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader` shows it. This needs no vote.

@@ -19,3 +19,7 @@ Each commit needs its request, or the brokers' signed answer to exactly the ques
 ## Cost
 
 A proof grows by one attested page for each commit. An older proof that has a commit with neither the request nor that page no longer verifies. It needs no vote. A commit can still be left out whole, with its rejection.
+
+## A second try at breaking it
+
+It found the opposite fault. The first rules execute a request whose rejection has the later bitmap, and ignore the bitmap. The verifier read it, so a hostile worker could make honest proofs of its commit fail. The brokers' whole list of rejections now decides, and the request is the test only where that list is missing. `TestAWorkerCannotSpoilTheProofOfItsCommitWithBitsThatTheRulesIgnore` shows it. This needs no vote and changes no format.

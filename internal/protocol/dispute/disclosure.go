@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,8 +54,10 @@ func (e *Event) open(c *identity.Cluster, p *wire.EventProof) error {
 	}
 	e.Discloser = c.Member(signer.Member).GetName()
 	// A cluster file knows only the topics of its time.
-	reads := c.Topic(e.Lane.Topic) == nil || c.MayRead(signer.Member, e.Lane.Topic)
-	if reads && signer.Member != e.Origin.Member && !c.Revoked(signer) {
+	topic := c.Topic(e.Lane.Topic)
+	reads := topic == nil || c.MayRead(signer.Member, e.Lane.Topic)
+	entitled := signer.Roles.Has(identity.Reader) && signer.Denial(identity.KindTopic, cmp.Or(topic.GetName(), e.Facts.GetTopicName())) == nil
+	if reads && entitled && signer.Member != e.Origin.Member && !c.Revoked(signer) {
 		e.Plain, e.Claimed = e.Claimed, nil
 	}
 	return nil

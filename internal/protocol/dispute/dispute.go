@@ -126,7 +126,7 @@ func VerifyEvent(c *identity.Cluster, p *wire.EventProof) (*Event, error) {
 			}
 		}
 	}
-	if err := e.verifyRequests(c, p.Requests); err != nil {
+	if err := e.verifyRequests(c, p.Requests, p.Records); err != nil {
 		return nil, err
 	}
 	if err := e.checkWhole(p.Records); err != nil {
@@ -141,7 +141,7 @@ func (e *Event) checkWhole(pages []*wire.Attested) error {
 		if _, signed := e.WorkerKeys[commit]; signed || commit.Kind != wire.GroupRecord_COMMIT {
 			continue
 		}
-		if !slices.ContainsFunc(pages, func(page *wire.Attested) bool { return listsAllRejections(page, commit) }) {
+		if !listed(pages, commit) {
 			return fmt.Errorf("it has neither the worker's request nor the brokers' list of rejections for the commit in group %s, so a rejection may be left out", commit.Group)
 		}
 	}
@@ -156,6 +156,10 @@ func RejectionsQuery(event *wire.EventQuery, commit *wire.GroupRecord) *wire.Que
 	}}}
 }
 
+func listed(pages []*wire.Attested, commit *wire.GroupRecord) bool {
+	return slices.ContainsFunc(pages, func(page *wire.Attested) bool { return listsAllRejections(page, commit) })
+}
+
 // listsAllRejections takes a page that is known to be about the event.
 func listsAllRejections(page *wire.Attested, commit *wire.GroupRecord) bool {
 	q, answer := page.Query.GetRecords(), page.Answer
@@ -164,7 +168,7 @@ func listsAllRejections(page *wire.Attested, commit *wire.GroupRecord) bool {
 }
 
 // verifyRequests finds each request's records, and requires that it says what they do.
-func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte) error {
+func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte, pages []*wire.Attested) error {
 	e.WorkerKeys = map[*wire.GroupRecord]identity.PublicKey{}
 	for _, encoded := range requests {
 		request, err := OpenRequest(c, encoded)
@@ -184,8 +188,11 @@ func (e *Event) verifyRequests(c *identity.Cluster, requests [][]byte) error {
 			}
 			e.WorkerKeys[r] = request.Peer.Key
 		}
-		rejection := func(r *wire.GroupRecord) bool { return named(r) && r.Kind == wire.GroupRecord_REJECTION }
-		if e.rejectedIn(request) && !slices.ContainsFunc(e.Records, rejection) {
+		// The brokers' list decides, since a request may have bits that the first rules ignored.
+		settles := func(r *wire.GroupRecord) bool {
+			return named(r) && (r.Kind == wire.GroupRecord_REJECTION || listed(pages, r))
+		}
+		if e.rejectedIn(request) && !slices.ContainsFunc(e.Records, settles) {
 			return errors.New("the worker rejected the event, and that record is left out")
 		}
 	}
@@ -215,7 +222,8 @@ func says(request *identity.Request, r *wire.GroupRecord) bool {
 	}
 	if r.Kind == wire.GroupRecord_REJECTION {
 		return slices.ContainsFunc(commit.Lanes[i].Rejections, func(x *wire.Rejection) bool {
-			return proto.Equal(x.Within(r.From, r.To), r.Rejection())
+			alone := &wire.Rejection{Offset: x.Offset, Reason: x.Reason} // as the first rules read it
+			return proto.Equal(alone, r.Rejection()) || proto.Equal(x.Within(r.From, r.To), r.Rejection())
 		})
 	}
 	return commit.Lanes[i].Offset == r.To
