@@ -2,7 +2,7 @@
 
 ## How it showed
 
-This is open. A holder that was limited to one topic opened another topic's event from a copy of a broker's folder.
+This is open. A holder that was limited to one topic opened another topic's event from a copy of a broker's folder. A revoked holder likewise opened an event that was sent after its revocation.
 
 ## Cause
 
@@ -10,10 +10,16 @@ A member has one reading key for all its topics, and every reader's key file has
 
 ## Tests
 
-`reading-key-beyond-limits.txtar` shows the first half, and is marked as a known bug.
+`reading-key-beyond-limits.txtar` and `reading-key-after-revocation.txtar` show the two halves, and are marked as known bugs. `limited-private-reader.txtar` shows what any fix must keep working.
 
 ## Other ways, and what remains
 
-No fix was built. A writer must find a topic's key from public facts, and with X25519 that means multiplying the member's key by a public number. Whoever has the secret of such a key divides by that number and has the member's. So each reader would have to put a key for each topic in the configuration, which changes proposals, cards and the making of a topic.
+One fix was tried: to give a limited certificate no reading key. The first test then passed, but `limited-private-reader.txtar` failed, since the holder could not open its own topic. `cert issue` works offline, and a limit may name topics that are yet to be made, so it cannot tell who will need the key.
+
+A holder that can open one topic's events must lack the key to another's, so there must be a key for each topic. A writer must find a topic's key from public facts, and with X25519 that means multiplying the member's key by a public number. Whoever has the secret of such a key divides by that number and has the member's. So each reader would have to put a key for each topic in the configuration, which changes proposals, cards and the making of a topic.
 
 No scheme can close earlier events to a holder that has had their key. Replacing the reading key closes later ones, and under the fourth rules the cluster then turns back whatever is still encrypted for the old key.
+
+A writer knows only the configuration, and all of a member's holders have the same secret. So no writer can shut out one holder until the configuration has a key that only the others were given. `cert revoke` cannot make that change by itself, because the other holders' key files are on other machines, and all their lanes would wait.
+
+Fixes do exist, and none was built. Identity-based encryption would give a key for each topic's name from one public key, at the price of a new kind of key, card and envelope. It would not help with revocation. Or a member could keep its key in a server that opens envelopes for certificates that it has checked. That would close both halves, but the member could then read only while that server is up, and the key would be online.
