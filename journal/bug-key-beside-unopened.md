@@ -19,3 +19,7 @@ An unreadable record has no key, so the comparison dropped it.
 ## Cost
 
 `consume --key --json` can now print lines that have `error` and no key. It needs no vote.
+
+## A second try at breaking it
+
+It read the fix afresh, checked that the test is as strict as when it failed, and found nothing.

@@ -23,3 +23,7 @@ None. It needs no vote.
 ## Other ways, and what remains
 
 The first fix kept the file's contents instead. The simulator, whose readers do not work in batches, then missed a key that had just been added.
+
+## A second try at breaking it
+
+It read the fix afresh, checked that the test is as strict as when it failed, and found nothing.

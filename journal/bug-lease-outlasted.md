@@ -19,3 +19,7 @@ A call asks for the present lease. Opening also stops once the lane is lost.
 ## Cost
 
 None. It needs no vote.
+
+## A second try at breaking it
+
+It read the fix afresh, checked that the test is as strict as when it failed, and found nothing.

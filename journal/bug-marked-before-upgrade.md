@@ -19,3 +19,7 @@ A client that knows only earlier rules first describes the cluster. If those are
 ## Cost
 
 Under those rules, each event that names a version still to come costs a description and half a second of its lane's time. It needs no vote.
+
+## A second try at breaking it
+
+It read the fix afresh, checked that the test is as strict as when it failed, and found nothing.

@@ -26,4 +26,8 @@ The batch format, a session's snapshot and the facts in a proof each gain a fiel
 
 Three other designs were weighed and not built. Readers could compare an event's time with the change's, but a prompt reader has not heard of the change, so readers would disagree. Manifests could carry each event's version, but those from before an upgrade would make voters with and without stores disagree. Ending the session at each change would show through `Producer.Session` and fence named producers.
 
-A hostile writer can still append in the clear, since parsing does not know which topics are private. All readers then see the same, and that writer could publish the contents anyway. The bytes of a batch that was turned back stay on the disks until retention removes them.
+Events in the clear took [a fix of their own](bug-clear-event-in-private-topic.md). The bytes of a batch that was turned back stay on the disks until retention removes them.
+
+## A second try at breaking it
+
+It covered sends to two topics at once with cursors, a relay killed at five points of the turning back, with and without stores (`TestSendsThatAreTurnedBackKeepTheirOrderAndCursorAcrossRelays`), sends under way at the vote (`TestAPrivateSendThatIsUnderWayAtTheVoteIsAppendedOnce`), and a restarted broker in a block that changes the readers again (`TestBrokersAgreeOnAStaleBatchInTheBlockThatChangesItsReadersAgain`). Those held. It found that [a recovery could hang the producer](bug-turned-back-and-given-up.md).

@@ -19,3 +19,7 @@ Brokers refuse it if the certificate names groups, and not that one. `Prove` lea
 ## Cost
 
 It needs no vote, but holds only once at most f brokers answer such a query. Descriptions of groups are still limited by topic alone.
+
+## A second try at breaking it
+
+It took the check out, and the test then failed.

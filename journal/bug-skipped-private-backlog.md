@@ -23,3 +23,7 @@ Such a lane waits for at least the group's `stall_age`, and the member that wait
 ## Other ways, and what remains
 
 The gateway falls back on a plain reader when a held lane gives an error. So it would not have been enough for held lanes to wait, and all streams do.
+
+## A second try at breaking it
+
+It read the paths of workers, holders and streams for a way to commit past an unopened event, and for a way in which a writer could make an open topic's lane wait. It found none: a version under which a topic is open has no keys, so an event that names it opens for nobody.

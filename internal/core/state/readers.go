@@ -4,13 +4,20 @@ import (
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
-// readersSince caches control.State.ReadersSince for one version of the configuration.
+// readersSince caches what each topic asks of its events, for one version of the configuration.
 type readersSince struct {
 	version uint64
-	topics  map[wire.TopicID]uint64
+	topics  map[wire.TopicID]topicReaders
+}
+
+type topicReaders struct {
+	since uint64 // as control.State.ReadersSince gives it
+	// encrypted is false for a private topic only while members have yet to give their keys, after an upgrade.
+	encrypted bool
 }
 
 // mustTurnBack reports whether a session's next batch must be made again for the present readers.
@@ -24,23 +31,28 @@ func (m *Machine) mustTurnBack(env group.Env, s *session, b *batch.Batch) bool {
 		return true
 	}
 	if m.readers.version != version {
-		m.readers = readersSince{version, map[wire.TopicID]uint64{}}
+		m.readers = readersSince{version, map[wire.TopicID]topicReaders{}}
 	}
+	var readers topicReaders
 	for i := range b.Events {
-		topic := b.Events[i].Lane.Topic
-		if i > 0 && topic == b.Events[i-1].Lane.Topic {
-			continue
+		if topic := b.Events[i].Lane.Topic; i == 0 || topic != b.Events[i-1].Lane.Topic {
+			readers = m.readersOf(env.Cluster, topic)
 		}
-		since, known := m.readers.topics[topic]
-		if !known {
-			since = m.control.ReadersSince(topic, version)
-			m.readers.topics[topic] = since
-		}
-		if named < since {
+		if named < readers.since || readers.encrypted && !b.Events[i].Encrypted {
 			return true
 		}
 	}
 	return false
+}
+
+func (m *Machine) readersOf(c *identity.Cluster, topic wire.TopicID) topicReaders {
+	readers, known := m.readers.topics[topic]
+	if !known {
+		keyed := identity.NamesReadingKeys(c.Config) && len(private.Keyless(c, topic)) == 0
+		readers = topicReaders{m.control.ReadersSince(topic, c.Version()), c.Private(topic) && keyed}
+		m.readers.topics[topic] = readers
+	}
+	return readers
 }
 
 // turnBack refuses a batch and uses up its sequence, so that no relay can bring it in beside its successor.
