@@ -88,7 +88,7 @@ func judgeAudit(dir string) error {
 	}
 	printCounts(record)
 	for _, verdict := range audit.Judge(record) {
-		fmt.Printf("  %-24s%9d judged\n", verdict.Check, verdict.Judged)
+		fmt.Printf("  %-26s%9d judged\n", verdict.Check, verdict.Judged)
 		for _, violation := range verdict.Violations {
 			fmt.Println("    VIOLATION:", violation)
 			err = fmt.Errorf("a promise was broken; the record and logs are in %s", dir)
@@ -101,6 +101,9 @@ func judgeAudit(dir string) error {
 func printCounts(record []audit.Entry) {
 	entries, events, lies, losses := map[audit.Kind]int{}, map[audit.Kind]int{}, map[string]bool{}, map[string]int{}
 	for _, e := range record {
+		if e.Errand != "" {
+			continue
+		}
 		entries[e.Kind]++
 		events[e.Kind] += len(e.Events)
 		took := time.Duration(e.At - e.Began).Round(time.Millisecond)

@@ -15,10 +15,16 @@ const (
 	mute = ".mute"
 )
 
+// A process that has a file with this suffix is cut off from the one address in it, on the connections that it dials.
+const apart = ".apart"
+
 var errCut = errors.New("the connection lost bytes while its cable was cut")
 
 // cable carries all of one process's sockets. While cut, it swallows bytes in silence.
-type cable struct{ deaf, mute atomic.Bool }
+type cable struct {
+	deaf, mute atomic.Bool
+	apart      atomic.Value // a string
+}
 
 func (p part) plugIn(ctx context.Context) *cable {
 	exists := func(suffix string) bool {
@@ -30,6 +36,8 @@ func (p part) plugIn(ctx context.Context) *cable {
 		for pause(ctx, 25*time.Millisecond) {
 			c.deaf.Store(exists(deaf))
 			c.mute.Store(exists(mute))
+			address, _ := os.ReadFile(p.flag(apart)) // without it there is none
+			c.apart.Store(string(address))
 		}
 	}()
 	return c
@@ -43,7 +51,7 @@ func (c *cable) carry(conn net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &cabledConn{Conn: conn, cable: c}, nil
+	return &cabledConn{Conn: conn, cable: c, peer: conn.RemoteAddr().String()}, nil
 }
 
 type cabledListener struct {
@@ -57,14 +65,17 @@ func (l cabledListener) Accept() (net.Conn, error) { return l.cable.carry(l.List
 type cabledConn struct {
 	net.Conn
 	cable           *cable
+	peer            string
 	lostIn, lostOut atomic.Bool
 }
+
+func (c *cabledConn) parted() bool { return c.cable.apart.Load() == c.peer }
 
 func (c *cabledConn) Read(b []byte) (int, error) {
 	for {
 		n, err := c.Conn.Read(b)
 		switch {
-		case err == nil && c.cable.deaf.Load():
+		case err == nil && (c.cable.deaf.Load() || c.parted()):
 			c.lostIn.Store(true)
 		case c.lostIn.Load():
 			return 0, errCut
@@ -76,7 +87,7 @@ func (c *cabledConn) Read(b []byte) (int, error) {
 
 func (c *cabledConn) Write(b []byte) (int, error) {
 	switch {
-	case c.cable.mute.Load():
+	case c.cable.mute.Load() || c.parted():
 		c.lostOut.Store(true)
 		return len(b), nil
 	case c.lostOut.Load():

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -123,9 +122,7 @@ func (s saboteur) restart(ctx context.Context) error {
 }
 
 func (s saboteur) freeze(ctx context.Context) error {
-	return s.during(ctx, "freeze", s.victims(),
-		func(n *node) error { return n.process.Signal(syscall.SIGSTOP) },
-		func(n *node) error { return n.process.Signal(syscall.SIGCONT) })
+	return s.during(ctx, "freeze", s.victims(), (*node).freeze, (*node).thaw)
 }
 
 func (s saboteur) cut(ctx context.Context) error {
@@ -196,11 +193,8 @@ func (s saboteur) standstill(ctx context.Context) error {
 
 // catchUp starts the workers, and waits for them to commit what was appended before.
 func (r *run) catchUp(ctx context.Context) error {
-	var before *tallylog.GroupInfo
-	if err := await(ctx, "the group to be described", func(ctx context.Context) bool {
-		before = r.describe(ctx)
-		return before != nil
-	}); err != nil {
+	before, err := r.awaitDescription(ctx)
+	if err != nil {
 		return err
 	}
 	behind := Entry{Kind: Behind, Began: now()}
@@ -240,19 +234,25 @@ func removeData(cfg *config.Broker) error { return os.RemoveAll(cfg.Data) }
 // rollBack puts back an older copy of a data folder, and marks only half of the voters'.
 func (s saboteur) rollBack(ctx context.Context) error {
 	victim, marked := s.honestVictim(), s.random.IntN(2) == 0 && s.role == broker
-	backUp := func(cfg *config.Broker) error { // a new store may be yet to make its folder
-		return errors.Join(os.MkdirAll(cfg.Data, 0o700), os.CopyFS(cfg.Data+".old", os.DirFS(cfg.Data)))
-	}
 	if err := errors.Join(each(victim, func(n *node) error { return errors.Join(n.kill(), n.withConfig(backUp), n.start()) }), s.awaitFlow(ctx)); err != nil {
 		return err
 	}
 	pause(ctx, s.while())
-	return s.replaceDisks(ctx, fmt.Sprint("roll back, marked: ", marked, ","), victim, func(cfg *config.Broker) error {
+	return s.replaceDisks(ctx, fmt.Sprint("roll back, marked: ", marked, ","), victim, restore(marked))
+}
+
+// backUp makes the folder first, since a new store may be yet to.
+func backUp(cfg *config.Broker) error {
+	return errors.Join(os.MkdirAll(cfg.Data, 0o700), os.CopyFS(cfg.Data+".old", os.DirFS(cfg.Data)))
+}
+
+func restore(marked bool) func(*config.Broker) error {
+	return func(cfg *config.Broker) error {
 		if err := errors.Join(os.RemoveAll(cfg.Data), os.Rename(cfg.Data+".old", cfg.Data)); err != nil || !marked {
 			return err
 		}
 		return server.MarkRestored(cfg)
-	})
+	}
 }
 
 // replaceDisks loses disks of one honest member while the others are whole, and waits for the first node to be back at work.
@@ -270,9 +270,7 @@ func (s saboteur) replaceDisks(ctx context.Context, what string, nodes []*node, 
 	lose := func(n *node) error { return errors.Join(n.kill(), n.withConfig(replace)) }
 	err := s.during(ctx, what, nodes, lose, func(n *node) error {
 		if n == first && n.Role == broker {
-			for _, b := range s.honestStatus(ctx) {
-				returned.Height = max(returned.Height, b.Height)
-			}
+			returned.Height = s.height(ctx)
 		}
 		return n.start()
 	})

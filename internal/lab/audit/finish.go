@@ -21,7 +21,7 @@ const tooFewWait = 2 * time.Second
 // finish demands progress with the liars still at work. It then kills every broker and store,
 // brings back only the honest ones, and notes what they hold.
 func (r *run) finish(ctx context.Context) error {
-	return inTurn(ctx, r.windDown, r.proveLies, r.keepHonest, r.readStored, r.noteRules, r.noteRetention, r.searchDisks, r.readHistory)
+	return inTurn(ctx, r.windDown, r.proveRejections, r.proveLies, r.keepHonest, r.readStored, r.noteRules, r.noteRetention, r.searchDisks, r.readHistory)
 }
 
 // windDown stops the clients, once the group has committed every event.
@@ -112,12 +112,17 @@ func (c noFeed) Write(b []byte) (int, error) {
 func (r *run) readHistory(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	all := tallylog.HistoryFilter{Group: devnet.Group}
-	ledger, noLedger := collect(r.client.Ledger(ctx, all))
-	moves, noMoves := collect(r.client.Moves(ctx, all))
-	rejections, noRejections := collect(r.client.Rejected(ctx, all))
-	r.note(Entry{Kind: History, Ledger: ledger, Moves: moves, Rejections: rejections})
-	return errors.Join(noLedger, noMoves, noRejections)
+	history, err := historyOf(ctx, r.client, devnet.Group)
+	r.note(history)
+	return err
+}
+
+func historyOf(ctx context.Context, client *tallylog.Client, group string) (Entry, error) {
+	all := tallylog.HistoryFilter{Group: group}
+	ledger, noLedger := collect(client.Ledger(ctx, all))
+	moves, noMoves := collect(client.Moves(ctx, all))
+	rejections, noRejections := collect(client.Rejected(ctx, all))
+	return Entry{Kind: History, Ledger: ledger, Moves: moves, Rejections: rejections}, errors.Join(noLedger, noMoves, noRejections)
 }
 
 func collect[T any](items iter.Seq2[T, error]) (list []T, _ error) {

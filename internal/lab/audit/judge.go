@@ -34,12 +34,18 @@ const (
 	closed
 	rekeyed
 	bridged
+	stripped
+	paused
+	awaitedWork
+	flowed
+	weathered
 )
 
 // signs are the entries that show an operation to have been done.
 var signs = map[Kind]runs{
 	Upgraded: upgraded, Recovered: recovered, Retained: retained, Revoked: revoked, Made: remade,
 	Forged: forged, Stepped: clocksStepped, Closed: closed, Rekeyed: rekeyed, Bridged: bridged,
+	Stripped: stripped, Paused: paused, Awaited: awaitedWork, Flowed: flowed, Weathered: weathered,
 }
 
 var checks = []struct {
@@ -76,6 +82,30 @@ var checks = []struct {
 	{"only-readers-read", (*judge).onlyReadersRead, closed},
 	{"old-keys-are-shut-out", (*judge).oldKeysAreShutOut, rekeyed},
 	{"kafka-gets-the-log", (*judge).kafkaGetsTheLog, bridged},
+	{"clients-go-on", (*judge).clientsGoOn, ordinary | fullDisks},
+	{"lane-by-key", (*judge).laneByKey, ordinary | fullDisks},
+	{"one-map", (*judge).oneMap, ordinary | fullDisks},
+	{"rejections-stay-proved", (*judge).rejectionsStayProved, stripped},
+	{"silent-owners-lose-lanes", (*judge).silentOwnersLoseLanes, paused},
+	{"clients-come-back", (*judge).clientsComeBack, awaitedWork},
+	{"lanes-keep-flowing", (*judge).lanesKeepFlowing, flowed},
+	{"outages-cost-no-lane", (*judge).outagesCostNoLane, weathered},
+}
+
+// errandChecks need only the entries of their errand.
+var errandChecks = []struct {
+	name   string
+	run    func(*judge)
+	errand Operation
+}{
+	{"readers-skip-nothing", (*judge).readersSkipNothing, Readers},
+	{"sends-span-topics", (*judge).sendsSpanTopics, Topics},
+	{"groups-begin-as-approved", (*judge).groupsBeginAsApproved, Ledgers},
+	{"ledger-hides-nothing", (*judge).ledgerHidesNothing, Ledgers},
+	{"loss-is-told", (*judge).lossIsTold, Loss},
+	{"commands-keep-lines-whole", (*judge).commandsKeepLinesWhole, Commands},
+	{"kafka-stores-once", (*judge).kafkaStoresOnce, Kcat},
+	{"narrow-links-pass", (*judge).narrowLinksPass, Narrow},
 }
 
 type position struct {
@@ -90,10 +120,10 @@ type send struct {
 
 // judge is a record, indexed.
 type judge struct {
-	verdict *Verdict
-	record  []Entry
-	of      map[Kind][]Entry
-	sends   map[send]Entry
+	verdict        *Verdict
+	record         []Entry
+	of             map[Kind][]Entry
+	sends, answers map[send]Entry
 	// log is what the honest brokers held at the end or, after full disks, what the
 	// group was first given. places is where each sum is in it.
 	log     map[position]uint64
@@ -106,9 +136,13 @@ type judge struct {
 }
 
 // Judge runs every check on a record that is in order of time. If the run did not get
-// to its end, there is nothing to compare with, and only the first check runs.
+// to its end, there is nothing to compare with, and only the first check and those of errands run.
 func Judge(record []Entry) []Verdict {
-	j := index(record)
+	parts := map[Operation][]Entry{}
+	for _, e := range record {
+		parts[e.Errand] = append(parts[e.Errand], e)
+	}
+	j := index(parts[""])
 	kind := ordinary
 	if len(j.of[Filled]) > 0 {
 		kind = fullDisks
@@ -130,12 +164,23 @@ func Judge(record []Entry) []Verdict {
 			break
 		}
 	}
+	for _, check := range errandChecks {
+		if len(parts[check.errand]) == 0 {
+			continue
+		}
+		j := index(parts[check.errand])
+		j.verdict = &Verdict{Check: check.name}
+		if j.require(len(j.of[Stored]) > 0, "%s did not get to its end", check.errand); len(j.of[Stored]) > 0 {
+			check.run(j)
+		}
+		verdicts = append(verdicts, *j.verdict)
+	}
 	return verdicts
 }
 
 func index(record []Entry) *judge {
 	j := &judge{
-		record: record, of: map[Kind][]Entry{}, sends: map[send]Entry{}, grants: map[tenure]tallylog.LaneMove{},
+		record: record, of: map[Kind][]Entry{}, sends: map[send]Entry{}, answers: map[send]Entry{}, grants: map[tenure]tallylog.LaneMove{},
 		log: map[position]uint64{}, places: map[uint64][]position{}, ends: map[int]uint64{}, next: map[tenure]tallylog.LaneMove{},
 	}
 	for _, e := range record {
@@ -143,6 +188,8 @@ func index(record []Entry) *judge {
 		switch {
 		case e.Kind == Sent:
 			j.sends[send{e.Session, e.Number}] = e
+		case e.Kind == Answered:
+			j.answers[send{e.Session, e.Number}] = e
 		case e.Kind == History:
 			j.history = e
 		case e.Kind == Stored && len(j.of[Stored]) == 1, e.Kind == Handled && len(j.of[Filled]) > 0:

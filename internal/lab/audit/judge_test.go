@@ -47,7 +47,7 @@ func at(height uint64, lane int, epoch, worker uint64) tallylog.HistoryEntry {
 func newStory() *story {
 	s := &story{entries: map[string]*Entry{}}
 	s.add("open", Entry{Kind: Opened, Producer: "p", Session: "s"})
-	s.add("send 1", Entry{Kind: Sent, Producer: "p", Session: "s", Number: 1, Events: []Event{{Sum: 11}, {Sum: 12}}})
+	s.add("send 1", Entry{Kind: Sent, Producer: "p", Session: "s", Number: 1, Events: []Event{{Sum: 11}, {Lane: 1, Sum: 12}}})
 	s.add("answer 1", Entry{Kind: Answered, Session: "s", Number: 1, Outcome: Done, Events: []Event{{0, 0, 0}, {1, 0, 0}}})
 	s.add("join a", Entry{Kind: Joined, Who: "a", Worker: 1})
 	s.add("grant a0", Entry{Kind: Granted, Who: "a", Fence: fence(0, 1, 0)})
@@ -85,6 +85,7 @@ func newStory() *story {
 		Kind: Proved, Fence: fence(0, 0, 0), Number: 2, Outcome: Done, Events: []Event{{0, 0, 11}}, Appended: 25,
 		Ledger: []tallylog.LedgerEntry{{HistoryEntry: at(5, 0, 1, 1), To: 2}}, Rejections: []tallylog.RejectedEvent{{HistoryEntry: at(5, 0, 1, 1)}},
 	})
+	s.add("end", Entry{Kind: Ended, Producer: string(worker), Outcome: Refused})
 	s.add("return", Entry{Kind: Returned, Height: 8, Number: 9})
 	s.add("stored", Entry{Kind: Stored, Brokers: []int{0, 1, 2}, Events: []Event{{0, 0, 11}, {1, 0, 12}, {0, 1, 13}}})
 	s.add("stored too", Entry{Kind: Stored, Brokers: []int{2, 3, 4}, Events: []Event{{0, 0, 11}, {1, 0, 12}, {0, 1, 13}}})
@@ -125,6 +126,7 @@ func newOperatedStory() *story {
 		}
 	}
 	s.add("upgrade", Entry{Kind: Upgraded, Number: 1, Height: 4})
+	s.entries["upgrade"].At = s.entries["both"].Began
 	s.add("rules", Entry{Kind: Ruled, Number: 2})
 	s.add("recovery", Entry{Kind: Recovered, Status: &tallylog.Status{Problems: []tallylog.Problem{{Kind: tallylog.ProblemRecovery}}}})
 	s.entries["recovery"].At = s.entries["send 2"].At - 1
@@ -140,6 +142,8 @@ func newOperatedStory() *story {
 	s.add("new CA", Entry{Kind: Rekeyed, Brokers: []int{1}, Outcome: Refused})
 	s.add("fetch", Entry{Kind: Fetched, Events: []Event{{0, 0, 11}, {0, 1, 13}}})
 	s.add("Kafka's ledger", Entry{Kind: Bridged, Ledger: []tallylog.LedgerEntry{{To: 2}}})
+	s.add("cut proof", Entry{Kind: Stripped})
+	s.addCalm()
 	for i, name := range []string{"deleted", "remade"} {
 		id := uint64(i + 1)
 		s.add(name, Entry{
@@ -285,8 +289,23 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"the ledgers are mixed":     func(r record) { r["remade"].Ledger[0].GroupID = 1 },
 			"the old ledger disappears": func(r record) { r["deleted"].Ledger = nil },
 		},
-		"forgeries-fail":        {"one is accepted": func(r record) { r["forgery"].Outcome = Done }},
-		"clocks-remove-nothing": {"an event goes": func(r record) { r["step"].Number = 1 }},
+		"clients-go-on": {
+			"a worker gives up":             func(r record) { r["end"].Outcome = Failed },
+			"a bystander is told of a loss": func(r record) { r["end"].Producer, r["end"].Outcome = string(reader), Bereft },
+			"a loss with no grant":          func(r record) { delete(r, "grant a1") },
+		},
+		"lane-by-key": {"a key strays": func(r record) { r["send 2"].Events[0].Lane = 1 }},
+		"one-map": {
+			"a version has two owners": func(r record) { r["still both"].Group.Lanes[1].Owner = 1 },
+			"a version falls":          func(r record) { r["still both"].Group.Version = 1 },
+		},
+		"rejections-stay-proved":   {"the commit is left": func(r record) { r["cut proof"].Ledger = r["history"].Ledger }},
+		"silent-owners-lose-lanes": {"one keeps a lane": func(r record) { r["pause"].Group.Lanes[0].Owner = 2 }},
+		"clients-come-back":        {"one never does": func(r record) { r["wait"].Producer = "b" }},
+		"lanes-keep-flowing":       {"one waits": func(r record) { r["call a0"].Began, r["reject a0"].Began = int64(time.Minute), int64(time.Minute) }},
+		"outages-cost-no-lane":     {"a worker is called silent": func(r record) { r["history"].Moves[2].Cause = tallylog.CauseSilence }},
+		"forgeries-fail":           {"one is accepted": func(r record) { r["forgery"].Outcome = Done }},
+		"clocks-remove-nothing":    {"an event goes": func(r record) { r["step"].Number = 1 }},
 		"only-readers-read": {
 			"a stranger reads":     func(r record) { r["closing"].Outcome = Done },
 			"a disk shows a value": func(r record) { r["find"].Began = r["reopen"].Began },
@@ -332,7 +351,7 @@ func TestEpochsMustJumpAtARecoveryThatFoundNoOwner(t *testing.T) {
 
 func TestOperationsThatCannotBePlayedAreRefused(t *testing.T) {
 	for names, valid := range map[string]bool{
-		"recovery,revocation,upgrade,remake,retention": true, "party": false, "remake,remake": false, "remake,upgrade": false, "retention,upgrade": false,
+		"recovery,revocation,upgrade,remake,retention": true, "party": false, "remake,remake": false, "remake,upgrade": false, "retention,upgrade": false, "recovery,loss": false,
 	} {
 		if _, err := ParseOperations(strings.Split(names, ",")); (err == nil) != valid {
 			t.Errorf("%s: %v", names, err)
@@ -346,9 +365,16 @@ func TestTheGuaranteesNameEveryCheckAndOnlyTestsThatExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	var names []string
 	for _, check := range checks {
-		if !strings.Contains(string(page), "`"+check.name+"`") {
-			t.Errorf("the page does not name the check %s", check.name)
+		names = append(names, check.name)
+	}
+	for _, check := range errandChecks {
+		names = append(names, check.name)
+	}
+	for _, name := range names {
+		if !strings.Contains(string(page), "`"+name+"`") {
+			t.Errorf("the page does not name the check %s", name)
 		}
 	}
 	var rows int

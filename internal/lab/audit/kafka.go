@@ -24,10 +24,7 @@ const (
 
 // useKafka has an idempotent producer and a group of two consumers, one for each protocol, work through a gateway that is killed again and again.
 func (r *run) useKafka(ctx context.Context) (err error) {
-	m := r.honest[0].Member
-	gateway := &node{command: r.Command, part: part{Dir: r.Dir, Role: admin, Index: 1, Args: []string{
-		"kafka", "--listen", r.gateway, "--metrics", "off", "--profile", clusterDir(r.Dir).MemberProfile(m),
-	}}}
+	m, gateway := r.honest[0].Member, r.newGateway()
 	if err := errors.Join(r.createGroup(ctx, kafkaName, devnet.Topic), gateway.start()); err != nil {
 		return err
 	}
@@ -73,6 +70,12 @@ func (r *run) useKafka(ctx context.Context) (err error) {
 	return err
 }
 
+func (r *run) newGateway() *node {
+	return &node{command: r.Command, part: part{Dir: r.Dir, Role: admin, Index: 1, Args: []string{
+		"kafka", "--listen", r.gateway, "--metrics", "off", "--profile", clusterDir(r.Dir).MemberProfile(r.honest[0].Member),
+	}}}
+}
+
 // produceWith notes each record as a row of an outbox, so that the checks of appends judge it.
 func (r *run) produceWith(ctx context.Context, client *kgo.Client, member string) {
 	opened := Entry{Kind: Opened, Began: now(), Producer: kafkaName}
@@ -80,7 +83,7 @@ func (r *run) produceWith(ctx context.Context, client *kgo.Client, member string
 	r.note(opened)
 	for number := uint64(1); pause(ctx, kafkaPause); number++ {
 		record := &kgo.Record{Topic: devnet.Topic, Key: fmt.Append(nil, "account-", number%1000), Value: fmt.Append(nil, opened.Session, "#", number), Timestamp: time.Now().Truncate(time.Millisecond)}
-		r.note(Entry{Kind: Sent, Producer: kafkaName, Session: opened.Session, Number: number, Events: []Event{{Sum: sum(member, record.Key, record.Value, nil, record.Timestamp)}}})
+		r.note(Entry{Kind: Sent, Producer: kafkaName, Session: opened.Session, Number: number, Events: []Event{{Lane: laneOf(record.Key), Sum: sum(member, record.Key, record.Value, nil, record.Timestamp)}}})
 		client.Produce(context.WithoutCancel(ctx), record, func(record *kgo.Record, err error) {
 			user{diary: r.diary}.answer(opened.Session, number, []tallylog.Position{{Lane: int(record.Partition), Offset: uint64(record.Offset)}}, err)
 		})

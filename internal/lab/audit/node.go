@@ -31,6 +31,7 @@ const (
 	worker   role = "worker"
 	reader   role = "reader"
 	admin    role = "admin" // runs one command, and is spared the faults
+	piped    role = "piped" // is an admin whose input and output are the command's own
 )
 
 var everyRole = []role{broker, relay, producer, worker, reader, store}
@@ -93,8 +94,12 @@ func Play(ctx context.Context, encoded string) error {
 	if err := json.Unmarshal([]byte(encoded), &p); err != nil {
 		return err
 	}
+	if p.Role == piped {
+		runCommand(p.Args)
+	}
 	context.AfterFunc(devnet.Tied(context.Background()), func() { os.Exit(1) })
 	if p.Role == admin {
+		fmt.Println(time.Now().Format(time.TimeOnly), p.Args)
 		runCommand(p.Args)
 	}
 	d, err := openDiary(p.Dir, fmt.Sprint(p.name(), ".", os.Getpid()))
@@ -167,10 +172,11 @@ func (p part) use(ctx context.Context, cable *cable, d diary) error {
 	if err != nil {
 		return err
 	}
-	u := user{p, d, client, devnet.MemberName(p.Member)}
+	u := user{part: p, diary: d, client: client, member: devnet.MemberName(p.Member)}
 	attempt := map[role]func(context.Context) error{producer: u.produce, worker: u.work, reader: u.read}[p.Role]
 	for ctx.Err() == nil {
-		if err := attempt(ctx); err != nil {
+		err := attempt(ctx)
+		if u.noteEnd(ctx, err); err != nil {
 			slog.Warn("starting again", "error", err)
 			pause(ctx, retryPause)
 		}

@@ -27,14 +27,31 @@ const (
 	Privacy    Operation = "privacy"
 	Keys       Operation = "keys"
 	Kafka      Operation = "kafka"
+	Readers    Operation = "readers"
+	Topics     Operation = "topics"
+	Ledgers    Operation = "ledgers"
+	Pauses     Operation = "pauses"
+	Loss       Operation = "loss"
+	Outages    Operation = "outages"
+	Commands   Operation = "commands"
+	Kcat       Operation = "kcat"
+	Siblings   Operation = "siblings"
+	Narrow     Operation = "narrow"
 )
 
 var operations = map[Operation]func(*run, context.Context) error{
 	Upgrade: (*run).upgrade, Recovery: (*run).loseAndRecover, Retention: (*run).overflow, Revocation: (*run).revoke, Remake: (*run).remake,
 	Forgery: (*run).forge, Clocks: (*run).stepClocks, Privacy: (*run).makePrivate, Keys: (*run).changeKeys, Kafka: (*run).useKafka,
+	Readers: asErrand(Readers, (*errand).changeReaders), Topics: asErrand(Topics, (*errand).spanTopics),
+	Ledgers: asErrand(Ledgers, (*errand).searchLedgers), Commands: asErrand(Commands, (*errand).interruptCommands),
+	Pauses: inCalm((*run).pauseClients), Outages: inCalm((*run).weatherOutages), Siblings: inCalm((*run).partSiblings),
+	Loss: inCalm(asErrand(Loss, (*errand).loseHistory)), Kcat: inCalm(asErrand(Kcat, (*errand).outlastKcat)), Narrow: inCalm(asErrand(Narrow, (*errand).useNarrowLinks)),
 }
 
-var needLaterRules = []Operation{Retention, Remake, Clocks, Privacy, Keys}
+var needLaterRules = []Operation{Retention, Remake, Clocks, Privacy, Keys, Readers, Topics, Ledgers, Loss}
+
+// apartFrom has the operations that cannot share a run with some others, since one undoes what the other needs.
+var apartFrom = map[Operation][]Operation{Loss: {Recovery}, Siblings: {Upgrade}, Readers: {Keys, Privacy}}
 
 // Operations lists them all.
 func Operations() []Operation { return slices.Sorted(maps.Keys(operations)) }
@@ -50,6 +67,11 @@ func ParseOperations(names []string) (list []Operation, _ error) {
 			return nil, fmt.Errorf("%s is named twice", o)
 		case o == Upgrade && slices.ContainsFunc(list, func(o Operation) bool { return slices.Contains(needLaterRules, o) }):
 			return nil, fmt.Errorf("%s must come before any of %v, which the first rules lack", Upgrade, needLaterRules)
+		}
+		for _, other := range apartFrom[o] {
+			if slices.Contains(names, string(other)) {
+				return nil, fmt.Errorf("%s cannot be in one run with %s", o, other)
+			}
 		}
 		list = append(list, o)
 	}
@@ -82,7 +104,6 @@ func (r *run) tallylog(args ...string) error {
 
 func runCommand(args []string) {
 	os.Args = append([]string{"tallylog"}, args...)
-	fmt.Println(time.Now().Format(time.TimeOnly), os.Args)
 	os.Exit(cli.Main())
 }
 
@@ -100,9 +121,15 @@ func (r *run) configure(ctx context.Context, wanted func(*tallylog.ClusterInfo) 
 }
 
 func (r *run) createTopic(ctx context.Context, name string, flags ...string) error {
-	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool {
-		return slices.ContainsFunc(c.Topics, func(t tallylog.TopicConfig) bool { return t.Name == name })
-	}, append([]string{"topic", "create", name, "--lanes", "1", "--writers", "*", "--readers", "*"}, flags...)...)
+	return r.configure(ctx, func(c *tallylog.ClusterInfo) bool { return topicOf(c, name) != nil }, append([]string{"topic", "create", name, "--lanes", "1", "--writers", "*", "--readers", "*"}, flags...)...)
+}
+
+// topicOf returns nil if there is none of the name.
+func topicOf(c *tallylog.ClusterInfo, name string) *tallylog.TopicConfig {
+	if i := slices.IndexFunc(c.Topics, func(t tallylog.TopicConfig) bool { return t.Name == name }); i >= 0 {
+		return &c.Topics[i]
+	}
+	return nil
 }
 
 func hasGroup(c *tallylog.ClusterInfo, name string) bool {

@@ -33,7 +33,11 @@ func (r *run) proveAny(ctx context.Context) {
 	if err != nil {
 		return // as in an outage
 	}
-	e := Entry{Kind: Proved, Fence: tallylog.Fence{Lane: l.Lane, Offset: offset}, Number: l.Committed, Outcome: Done}
+	r.noteProof(proof, l.Lane, offset, l.Committed)
+}
+
+func (r *run) noteProof(proof []byte, lane int, offset, committed uint64) {
+	e := Entry{Kind: Proved, Fence: tallylog.Fence{Lane: lane, Offset: offset}, Number: committed, Outcome: Done}
 	if err := r.verify(proof, &e); err != nil {
 		e.Outcome, e.Note = Failed, err.Error()
 	}

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyway/tallylog"
@@ -27,46 +28,58 @@ type Kind string
 
 // The kinds of entry.
 const (
-	Opened    Kind = "opened"    // Producer, Session, and the cursor as Number
-	Sent      Kind = "sent"      // Producer, Session, Number, Events; written before the call
-	Answered  Kind = "answered"  // Session, Number, Outcome and, if Done, the positions as Events
-	Joined    Kind = "joined"    // Worker
-	Granted   Kind = "granted"   // Fence
-	Handled   Kind = "handled"   // Fence, Events, Outcome and, if Rejected, that offset as Number
-	Lost      Kind = "lost"      // Fence, and the cause as Note
-	Committed Kind = "committed" // Worker, Fence, and the end as Number
-	Described Kind = "described" // Group
-	Read      Kind = "read"      // Events, from a reader that began at offset 0
-	Stored    Kind = "stored"    // Events: all that Brokers alone served at the end
-	History   Kind = "history"   // Ledger, Moves, Rejections, at the end
-	Fault     Kind = "fault"     // Note
-	Lied      Kind = "lied"      // a liar told the lie in Note
-	Outage    Kind = "outage"    // more than f brokers were dead from Began to At
-	Returned  Kind = "returned"  // a broker with a lost disk voted at height Number; others had Height before it started
-	Proved    Kind = "proved"    // Fence was asked for, with Number committed; Outcome, and if Done, Events, Appended, Ledger, Unsigned, Rejections
-	Accused   Kind = "accused"   // a client or the cluster's status called Brokers liars; Outcome is Failed if the evidence did not hold
-	Cast      Kind = "cast"      // Brokers are the liars, and Note has how many stores each member starts with
-	Behind    Kind = "behind"    // from Began to At the group caught up with Number events
-	Filled    Kind = "filled"    // appends had stopped, Brokers had no room, and Number had gaps
-	Kept      Kind = "kept"      // Events: all that retention had left and Brokers alone served
-	Trimmed   Kind = "trimmed"   // a read from offset 0, after retention, gave Events; Outcome is Refused for ErrTrimmed
-	Upgraded  Kind = "upgraded"  // the rules that were version Number changed at Height
-	Ruled     Kind = "ruled"     // the rules were version Number, at the end
-	Recovered Kind = "recovered" // Brokers had lost their disks from Began to At, and Status is from then
-	Retained  Kind = "retained"  // Retention of the topic in Note, its first event as Events, and a broker's extracts as Number
-	Revoked   Kind = "revoked"   // the stolen key's revocation was acknowledged
-	Made      Kind = "made"      // Group and Ledger of one of a name's groups; Outcome is Refused if its worker ended with ErrNotFound
-	Forged    Kind = "forged"    // the trick in Note was Refused, or Done
-	Stepped   Kind = "stepped"   // 2f clocks were behind from Began, then all were ahead until At, and Number events had then been removed
-	Closed    Kind = "closed"    // the topic was private from Began, and Outcome is that of a read by a member that is no reader
-	Found     Kind = "found"     // a value of the session that Began to open then can be read in the file in Note
-	Rekeyed   Kind = "rekeyed"   // Brokers got a new CA after Began and by Height, and Outcome is that of a call under the old
-	Fetched   Kind = "fetched"   // Events, from a Kafka consumer
-	Bridged   Kind = "bridged"   // Ledger of the Kafka consumers' group
-	Added     Kind = "added"     // the store in Note was listed
-	Drained   Kind = "drained"   // the store in Note was unlisted after Began, and was safe to stop by At
-	Examined  Kind = "examined"  // Status, after a wait in vain
-	Hung      Kind = "hung"      // Note says what never happened
+	Opened      Kind = "opened"      // Producer, Session, and the cursor as Number
+	Sent        Kind = "sent"        // Producer, Session, Number, Events; written before the call
+	Answered    Kind = "answered"    // Session, Number, Outcome and, if Done, the positions as Events
+	Joined      Kind = "joined"      // Worker
+	Granted     Kind = "granted"     // Fence
+	Handled     Kind = "handled"     // Fence, Events, Outcome and, if Rejected, that offset as Number
+	Lost        Kind = "lost"        // Fence, and the cause as Note
+	Committed   Kind = "committed"   // Worker, Fence, and the end as Number
+	Described   Kind = "described"   // Group
+	Read        Kind = "read"        // Events, from a reader that began at offset 0
+	Stored      Kind = "stored"      // Events: all that Brokers alone served at the end
+	History     Kind = "history"     // Ledger, Moves, Rejections, at the end
+	Fault       Kind = "fault"       // Note
+	Lied        Kind = "lied"        // a liar told the lie in Note
+	Outage      Kind = "outage"      // more than f brokers were dead from Began to At
+	Returned    Kind = "returned"    // a broker with a lost disk voted at height Number; others had Height before it started
+	Proved      Kind = "proved"      // Fence was asked for, with Number committed; Outcome, and if Done, Events, Appended, Ledger, Unsigned, Rejections
+	Accused     Kind = "accused"     // a client or the cluster's status called Brokers liars; Outcome is Failed if the evidence did not hold
+	Cast        Kind = "cast"        // Brokers are the liars, and Note has how many stores each member starts with
+	Behind      Kind = "behind"      // from Began to At the group caught up with Number events
+	Filled      Kind = "filled"      // appends had stopped, Brokers had no room, and Number had gaps
+	Kept        Kind = "kept"        // Events: all that retention had left and Brokers alone served
+	Trimmed     Kind = "trimmed"     // a read from offset 0, after retention, gave Events; Outcome is Refused for ErrTrimmed
+	Upgraded    Kind = "upgraded"    // the rules that were version Number changed at Height
+	Ruled       Kind = "ruled"       // the rules were version Number, at the end
+	Recovered   Kind = "recovered"   // Brokers had lost their disks from Began to At, and Status is from then
+	Retained    Kind = "retained"    // Retention of the topic in Note, its first event as Events, and a broker's extracts as Number
+	Revoked     Kind = "revoked"     // the stolen key's revocation was acknowledged
+	Made        Kind = "made"        // Group and Ledger of one of a name's groups; Outcome is Refused if its worker ended with ErrNotFound
+	Forged      Kind = "forged"      // the trick in Note was Refused, or Done
+	Stepped     Kind = "stepped"     // 2f clocks were behind from Began, then all were ahead until At, and Number events had then been removed
+	Closed      Kind = "closed"      // the topic was private from Began, and Outcome is that of a read by a member that is no reader
+	Found       Kind = "found"       // a value of the session that Began to open then can be read in the file in Note
+	Rekeyed     Kind = "rekeyed"     // Brokers got a new CA after Began and by Height, and Outcome is that of a call under the old
+	Fetched     Kind = "fetched"     // Events, from a Kafka consumer
+	Bridged     Kind = "bridged"     // Ledger of the Kafka consumers' group
+	Added       Kind = "added"       // the store in Note was listed
+	Drained     Kind = "drained"     // the store in Note was unlisted after Began, and was safe to stop by At
+	Ended       Kind = "ended"       // a client of the role in Producer stopped unasked, with Outcome and the error as Note
+	Stripped    Kind = "stripped"    // Ledger and Rejections that the proof of the rejected event at Fence still showed, once it was cut down
+	Viewed      Kind = "viewed"      // Events that a reading key opened, which was replaced at Began
+	Overstepped Kind = "overstepped" // Outcome of the send in Note, which is past a limit
+	Begun       Kind = "begun"       // the group in Note was to start at Number, and is Group if it began
+	Recalled    Kind = "recalled"    // Ledger from the search in Note, Refused for ErrTrimmed; the lane then started at Number
+	Paused      Kind = "paused"      // Group, after every worker but the one in Note had long been frozen
+	Awaited     Kind = "awaited"     // the process in Producer had from Began to At to work again, after Note
+	Flowed      Kind = "flowed"      // Lanes should not have waited from Began to At, while Note
+	Weathered   Kind = "weathered"   // the outage in Note came after Height, and the group was at rest again by the height Number
+	GivenUp     Kind = "given up"    // what was decided from Began to At is lost; Outcome is Done if the plan warned
+	Exited      Kind = "exited"      // the command in Note exited with 0, having been asked for Number lines; of kcat, Number had failed
+	Examined    Kind = "examined"    // Status, after a wait in vain
+	Hung        Kind = "hung"        // Note says what never happened
 )
 
 // Outcome is how a send or a handler call ended.
@@ -79,6 +92,7 @@ const (
 	Unknown  Outcome = "unknown"
 	Failed   Outcome = "failed" // for a send, neither refused nor unknown, or both
 	Rejected Outcome = "rejected"
+	Bereft   Outcome = "bereft" // ErrHistoryLost
 )
 
 // Event is a position, a sum of all that an event carries, or both.
@@ -95,6 +109,9 @@ type Entry struct {
 	// Began and At are when the call began and ended, in Unix nanoseconds.
 	Began, At int64
 
+	// Errand is the operation on whose own topic it happened, if any.
+	Errand Operation `json:",omitzero"`
+
 	Producer   string                   `json:",omitzero"`
 	Session    string                   `json:",omitzero"`
 	Number     uint64                   `json:",omitzero"`
@@ -106,6 +123,7 @@ type Entry struct {
 	Status     *tallylog.Status         `json:",omitzero"`
 	Retention  *operator.TopicRetention `json:",omitzero"`
 	Brokers    []int                    `json:",omitzero"`
+	Lanes      []int                    `json:",omitzero"`
 	Appended   int64                    `json:",omitzero"`
 	Height     uint64                   `json:",omitzero"`
 	Ledger     []tallylog.LedgerEntry   `json:",omitzero"`
@@ -113,6 +131,12 @@ type Entry struct {
 	Moves      []tallylog.LaneMove      `json:",omitzero"`
 	Rejections []tallylog.RejectedEvent `json:",omitzero"`
 	Note       string                   `json:",omitzero"`
+}
+
+// process is Who, without the part that tells one read from the next.
+func (e Entry) process() string {
+	who, _, _ := strings.Cut(e.Who, "@")
+	return who
 }
 
 func now() int64 { return time.Now().UnixNano() }
@@ -135,15 +159,17 @@ func received(records []tallylog.Record) []Event {
 type diary struct {
 	who  string
 	file *os.File
+	// topic is an errand's, and empty for the audit's own.
+	topic string
 }
 
 func openDiary(dir, who string) (diary, error) {
 	file, err := os.OpenFile(filepath.Join(dir, who+recordSuffix), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	return diary{who, file}, err
+	return diary{who: who, file: file}, err
 }
 
 func (d diary) note(e Entry) {
-	e.Who, e.At = d.who, now()
+	e.Who, e.At, e.Errand = d.who, now(), Operation(d.topic)
 	if err := json.NewEncoder(d.file).Encode(e); err != nil {
 		panic(err) // an audit with holes in its record must not pass
 	}
@@ -160,22 +186,35 @@ func Load(dir string) ([]Entry, error) {
 		if filepath.Ext(file.Name()) != recordSuffix {
 			continue
 		}
-		text, err := os.ReadFile(filepath.Join(dir, file.Name()))
+		entries, err := loadDiary(filepath.Join(dir, file.Name()))
 		if err != nil {
 			return nil, err
 		}
-		whole := text[:bytes.LastIndexByte(text, '\n')+1] // a kill may cut the last line short
-		for line := range bytes.Lines(whole) {
-			var e Entry
-			if err := json.Unmarshal(line, &e); err != nil {
-				return nil, fmt.Errorf("%s: %w", file.Name(), err)
-			}
-			record = append(record, e)
-		}
+		record = append(record, entries...)
 	}
 	if len(record) == 0 {
 		return nil, errors.New(dir + " holds no record")
 	}
 	slices.SortStableFunc(record, func(a, b Entry) int { return cmp.Compare(a.At, b.At) })
 	return record, nil
+}
+
+// loadDiary returns a file's entries, but for those in lines that lack any of some words.
+func loadDiary(path string, words ...string) (entries []Entry, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	whole := text[:bytes.LastIndexByte(text, '\n')+1] // a kill may cut the last line short
+	for line := range bytes.Lines(whole) {
+		if slices.ContainsFunc(words, func(word string) bool { return !bytes.Contains(line, []byte(word)) }) {
+			continue
+		}
+		var e Entry
+		if err := json.Unmarshal(line, &e); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
 }

@@ -21,16 +21,24 @@ func (r *run) loseAndRecover(ctx context.Context) error {
 	if err := inTurn(ctx, r.awaitWhole, toEach(wiped, (*node).kill)); err != nil {
 		return err
 	}
-	outage := Entry{Kind: Outage, Began: now(), Note: "lost disks"}
+	began := now()
 	if err := each(wiped, func(n *node) error { return errors.Join(n.withConfig(removeData), n.start()) }); err != nil {
 		return err
 	}
+	if err := r.recoverFrom(ctx, lost, began); err != nil {
+		return err
+	}
+	return inTurn(ctx, r.awaitWhole, r.awaitFlow)
+}
+
+// recoverFrom brings back a cluster that has been stopped since some brokers lost their disks.
+func (r *run) recoverFrom(ctx context.Context, lost []*node, began int64) error {
 	pause(ctx, longestFault)
 	status, err := obtain(ctx, "the status", r.client.Status)
 	if err != nil {
 		return err
 	}
-	r.note(outage)
+	r.note(Entry{Kind: Outage, Began: began, Note: "lost disks"})
 	plan := filepath.Join(r.Dir, "recovery.plan")
 	if err := await(ctx, "the cluster to be recovered", func(ctx context.Context) bool {
 		// A plan may take effect after its command has given up.
@@ -39,8 +47,8 @@ func (r *run) loseAndRecover(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	r.note(Entry{Kind: Recovered, Began: outage.Began, Brokers: indexes(lost), Status: &status})
-	return inTurn(ctx, r.awaitWhole, r.awaitFlow)
+	r.note(Entry{Kind: Recovered, Began: began, Brokers: indexes(lost), Status: &status})
+	return nil
 }
 
 // recoveryIsCalledFor: with more than f disks lost, the status asks for a recovery, and appends are acknowledged

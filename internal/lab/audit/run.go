@@ -176,6 +176,9 @@ func (r *run) lay(port int) error {
 	// A producer starts on a relay of its own member, so this one meets the lying relay at each session.
 	r.nodes[producer][0].Member = order[0]
 	r.nodes[relay][0].Lies = []string{"forge-results", shuffled(random, relayLies)[0]}
+	if r.with(Siblings) {
+		r.nodes[relay] = nil
+	}
 	r.castStores(random, port+members+relays, &spec)
 	r.gateway = devnet.Loopback(port+devnet.ClaimedPorts-1, 1)[0].Address
 	if err := clusterDir(r.Dir).Lay(spec); err != nil {

@@ -21,6 +21,9 @@ func (r *run) castStores(random *rand.Rand, port int, spec *devnet.Spec) {
 	spec.Stores = make([][]devnet.Server, members)
 	for m, voter := range r.nodes[broker] {
 		drawn := random.IntN(r.Stores + 1)
+		if r.with(Siblings) {
+			drawn = 2
+		}
 		for k, server := range devnet.Loopback(port+m*(MaxStores+1), MaxStores+1) {
 			n := &node{part: voter.part, command: r.Command, address: server.Address, vacant: k >= drawn || r.with(Upgrade)}
 			n.Role, n.Index = store, k
@@ -42,7 +45,7 @@ func (r *run) storesOf(brokers ...*node) []*node {
 // addStore gives some member, honest or not, one more store.
 func (s saboteur) addStore(ctx context.Context) error {
 	places := s.pick(slices.DeleteFunc(slices.Clone(s.nodes[store]), func(n *node) bool { return !n.vacant }), 1)
-	if len(places) == 0 || s.Stores == 0 || s.with(Upgrade) && !s.upgraded {
+	if len(places) == 0 || s.Stores == 0 || s.with(Siblings) || s.with(Upgrade) && !s.upgraded {
 		return nil
 	}
 	return s.add(ctx, places[0])
@@ -70,7 +73,7 @@ func (r *run) add(ctx context.Context, n *node) error {
 // drainStore takes a store from an honest member, and deletes it once it is said to be safe to stop.
 func (s saboteur) drainStore(ctx context.Context) error {
 	stores := s.pick(s.storesOf(s.honest...), len(s.nodes[store]))
-	if len(stores) == 0 {
+	if len(stores) == 0 || s.with(Siblings) {
 		return nil
 	}
 	n, began := stores[0], now()

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
@@ -29,6 +32,8 @@ type user struct {
 	diary
 	client *tallylog.Client
 	member string
+	// rows, if set, makes the events of each send in place of row.
+	rows func(random *rand.Rand, id string) []tallylog.Event
 }
 
 type awaited struct {
@@ -70,13 +75,14 @@ func (u user) produce(ctx context.Context) error {
 		}
 	})
 	random := rand.New(rand.NewPCG(u.Seed, number))
+	if u.rows == nil {
+		u.rows = u.row
+	}
 	for due := time.Now(); pause(sending, time.Until(due)); {
 		number++
-		events, sums := u.row(random, fmt.Sprint(session, "#", number))
-		u.note(Entry{Kind: Sent, Producer: u.name(), Session: session, Number: number, Events: sums})
-		pending, err := p.Send(sending, strconv.AppendUint(nil, number, 10), events...)
+		events := u.rows(random, fmt.Sprint(session, "#", number))
+		pending, err := u.sendRow(sending, p, session, number, events)
 		if err != nil {
-			u.answer(session, number, nil, err)
 			break
 		}
 		queue <- awaited{number, pending}
@@ -90,8 +96,34 @@ func (u user) produce(ctx context.Context) error {
 	return errors.Join(context.Cause(sending), err)
 }
 
+// sendRow notes a row, and sends it with its number as the cursor.
+func (u user) sendRow(ctx context.Context, p *tallylog.Producer, session string, number uint64, events []tallylog.Event) (tallylog.Pending, error) {
+	sent := Entry{Kind: Sent, Producer: u.name(), Session: session, Number: number}
+	for _, e := range events {
+		sent.Events = append(sent.Events, Event{Lane: laneOf(e.Key), Sum: sum(u.member, e.Key, e.Value, e.Headers, e.Timestamp)})
+	}
+	u.note(sent)
+	pending, err := p.Send(ctx, strconv.AppendUint(nil, number, 10), events...)
+	if err != nil {
+		u.answer(session, number, nil, err)
+	}
+	return pending, err
+}
+
+// laneOf is where a Kafka client would put a key in the audit's own topic.
+func laneOf(key []byte) int {
+	if key == nil {
+		return 0
+	}
+	return kgo.StickyKeyPartitioner(nil).ForTopic(devnet.Topic).Partition(&kgo.Record{Key: key}, lanes)
+}
+
+func stamped(topic string, key, value []byte) tallylog.Event {
+	return tallylog.Event{Topic: topic, Key: key, Value: value, Timestamp: time.Now()}
+}
+
 // row makes events that no other send has.
-func (u user) row(random *rand.Rand, id string) (events []tallylog.Event, sums []Event) {
+func (u user) row(random *rand.Rand, id string) (events []tallylog.Event) {
 	for i := range 1 + random.IntN(maxSend) {
 		e := tallylog.Event{
 			Topic: devnet.Topic, Timestamp: time.Now(),
@@ -106,9 +138,8 @@ func (u user) row(random *rand.Rand, id string) (events []tallylog.Event, sums [
 			e.Key = []byte(poisonKey)
 		}
 		events = append(events, e)
-		sums = append(sums, Event{Sum: sum(u.member, e.Key, e.Value, e.Headers, e.Timestamp)})
 	}
-	return events, sums
+	return events
 }
 
 // padding is the most that an event's value is lengthened by.
@@ -123,27 +154,32 @@ func (u user) padding(random *rand.Rand) int {
 }
 
 func (u user) answer(session string, number uint64, positions []tallylog.Position, err error) {
-	e := Entry{Kind: Answered, Session: session, Number: number, Outcome: Done}
+	e := Entry{Kind: Answered, Session: session, Number: number, Outcome: outcomeOf(err)}
 	for _, p := range positions {
 		e.Events = append(e.Events, Event{Lane: p.Lane, Offset: p.Offset})
 	}
 	if err != nil {
 		e.Note = err.Error()
-		switch refused := errors.Is(err, tallylog.ErrRefused); {
-		case refused == errors.Is(err, tallylog.ErrUnknown):
-			e.Outcome = Failed
-		case refused:
-			e.Outcome = Refused
-		default:
-			e.Outcome = Unknown
-		}
 	}
 	u.note(e)
 }
 
+// outcomeOf is for a write.
+func outcomeOf(err error) Outcome {
+	switch refused := errors.Is(err, tallylog.ErrRefused); {
+	case err == nil:
+		return Done
+	case refused == errors.Is(err, tallylog.ErrUnknown):
+		return Failed
+	case refused:
+		return Refused
+	}
+	return Unknown
+}
+
 func (u user) work(ctx context.Context) error {
 	w, err := u.client.NewWorker(tallylog.WorkerConfig{
-		Group: devnet.Group, Name: u.who,
+		Group: cmp.Or(u.topic, devnet.Group), Name: u.who,
 		OnJoin:  func(id uint64) { u.note(Entry{Kind: Joined, Worker: id}) },
 		OnGrant: func(f tallylog.Fence) { u.note(Entry{Kind: Granted, Fence: f}) },
 		OnLoss:  func(l tallylog.Loss) { u.note(Entry{Kind: Lost, Fence: l.Fence, Note: string(l.Cause)}) },
@@ -179,7 +215,7 @@ func (u user) handle(_ context.Context, b tallylog.Batch) error {
 
 func (u user) read(ctx context.Context) error {
 	u.who = fmt.Sprint(u.who, "@", now()) // each read starts at offset 0 again
-	for records, err := range u.client.ReadBatches(ctx, tallylog.Span{Topic: devnet.Topic}) {
+	for records, err := range u.client.ReadBatches(ctx, tallylog.Span{Topic: cmp.Or(u.topic, devnet.Topic)}) {
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,146 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/devnet"
+)
+
+// errand is an operation with a topic and a group of its own, both named after it. Its clients
+// run in the conductor, and its entries are kept apart from the rest, so that the same checks can judge them.
+type errand struct {
+	*run
+	diary
+	clients []*tallylog.Client
+	working sync.WaitGroup
+}
+
+func asErrand(o Operation, do func(*errand, context.Context) error) func(*run, context.Context) error {
+	return func(r *run, ctx context.Context) error {
+		e := &errand{run: r, diary: r.diary}
+		e.topic = string(o)
+		ctx, cancel := context.WithCancel(ctx)
+		err := do(e, ctx)
+		cancel()
+		for _, c := range e.clients {
+			_ = c.Close() // it is always nil
+		}
+		e.working.Wait()
+		return err
+	}
+}
+
+// setUp makes the errand's topic, open to all, and its group.
+func (e *errand) setUp(ctx context.Context, lanes int) error {
+	return errors.Join(e.createTopic(ctx, e.topic, "--lanes", strconv.Itoa(lanes)), e.createGroup(ctx, e.topic, e.topic))
+}
+
+// hire gives a name to a new client of a member.
+func (e *errand) hire(ctx context.Context, name string, member int, options ...tallylog.Option) (user, error) {
+	client, err := tallylog.Dial(ctx, clusterDir(e.Dir).MemberProfile(member), append(options, tallylog.OnLie(e.run.accuse))...)
+	if err != nil {
+		return user{}, err
+	}
+	e.clients = append(e.clients, client)
+	u := user{part: part{Role: role(name), Seed: e.Seed}, diary: e.diary, client: client, member: devnet.MemberName(member)}
+	u.who = name
+	return u, nil
+}
+
+// begin runs a user's work or read until it ends or the errand does.
+func (e *errand) begin(ctx context.Context, u user, do func(user, context.Context) error) {
+	e.working.Go(func() { u.noteEnd(ctx, do(u, ctx)) })
+}
+
+// outbox is one session of a producer whose rows are numbered from 1.
+type outbox struct {
+	user
+	producer *tallylog.Producer
+	session  string
+	number   uint64
+}
+
+func (u user) openOutbox(ctx context.Context) (*outbox, error) {
+	return obtain(ctx, u.who+" to open", func(ctx context.Context) (*outbox, error) {
+		p, opened, err := u.open(ctx)
+		return &outbox{u, p, opened.Session, opened.Number}, err
+	})
+}
+
+// send makes rows of one event each, padded by so many bytes, and waits for their outcomes. It returns the last one's.
+func (o *outbox) send(ctx context.Context, rows, padding int) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var queue []awaited
+	for range rows {
+		o.number++
+		value := append(fmt.Append(nil, o.session, "#", o.number), make([]byte, padding)...)
+		pending, err := o.sendRow(ctx, o.producer, o.session, o.number, []tallylog.Event{stamped(o.topic, fmt.Append(nil, "account-", o.number), value)})
+		if err != nil {
+			return err
+		}
+		queue = append(queue, awaited{o.number, pending})
+	}
+	for _, a := range queue {
+		var positions []tallylog.Position
+		positions, err = a.pending.Wait(ctx)
+		o.answer(o.session, a.number, positions, err)
+	}
+	return err
+}
+
+// awaitCommitted waits for a group to have committed all that its topic has.
+func (r *run) awaitCommitted(ctx context.Context, client *tallylog.Client, group string) error {
+	return await(ctx, group+" to commit every event", func(ctx context.Context) bool {
+		info, err := client.DescribeGroup(ctx, group)
+		return err == nil && !slices.ContainsFunc(info.Lanes, func(l tallylog.GroupLane) bool { return l.Committed < l.End })
+	})
+}
+
+// noteLog notes what topics hold, from offset 0 on, as one log. They must use different lanes. What retention has taken is left out.
+func (e *errand) noteLog(ctx context.Context, client *tallylog.Client, sums func([]tallylog.Record) []Event, topics ...string) error {
+	stored := Entry{Kind: Stored, Brokers: indexes(e.nodes[broker])}
+	for _, topic := range topics {
+		records, err := obtain(ctx, topic+" to be read", func(ctx context.Context) ([]tallylog.Record, error) {
+			return collect(client.Read(ctx, tallylog.Span{Topic: topic, UntilEnd: true}))
+		})
+		if err != nil {
+			return err
+		}
+		stored.Events = append(stored.Events, sums(records)...)
+	}
+	e.note(stored)
+	return nil
+}
+
+// noteAll notes the topic's log and the group's history.
+func (e *errand) noteAll(ctx context.Context, client *tallylog.Client, sums func([]tallylog.Record) []Event) error {
+	history, err := obtain(ctx, "the group's history", func(ctx context.Context) (Entry, error) { return historyOf(ctx, client, e.topic) })
+	if err != nil {
+		return err
+	}
+	e.note(history)
+	return e.noteLog(ctx, client, sums, e.topic)
+}
+
+// appendsHold holds an errand's log to the promises on appending.
+func (j *judge) appendsHold() {
+	j.acknowledgedIsStored()
+	j.storedOnceInOrder()
+	j.exactCursor()
+	j.onlyWhatWasSent()
+	j.refusedIsFinal()
+	j.oneOrder()
+}
+
+// hasNoted reports whether one of the errand's clients has noted such an entry.
+func (e *errand) hasNoted(wanted func(Entry) bool) bool {
+	entries, _ := loadDiary(e.file.Name(), fmt.Sprintf(`"Errand":%q`, e.topic)) // then it has not
+	return slices.ContainsFunc(entries, wanted)
+}

@@ -1,0 +1,123 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog"
+)
+
+// newErrandStory is the ordinary story as an errand's, with the entries that only errands have.
+func newErrandStory(o Operation) *story {
+	s := newStory()
+	for _, name := range []string{"stored too", "too few"} {
+		delete(s.entries, name)
+	}
+	switch o {
+	case Readers:
+		s.add("closing", Entry{Kind: Closed, Outcome: Refused})
+		s.add("view", Entry{Kind: Viewed, Events: []Event{{0, 0, 11}}})
+		s.entries["view"].Began = s.entries["send 2"].At - 1
+	case Topics:
+		s.add("too large", Entry{Kind: Overstepped, Outcome: Refused})
+	case Ledgers:
+		s.add("start", Entry{Kind: Begun, Note: laterGroup, Number: 5, Group: &tallylog.GroupInfo{Lanes: []tallylog.GroupLane{{Committed: 5}}}})
+		s.add("found", Entry{Kind: Recalled, Outcome: Done, Ledger: []tallylog.LedgerEntry{{From: 5, To: 9}}})
+		s.add("gone", Entry{Kind: Recalled, Outcome: Refused, Number: 9})
+	case Loss:
+		s.add("lost send", Entry{Kind: Sent, Producer: "p", Session: "t", Number: 3, Events: []Event{{Sum: 15}}})
+		s.add("lost answer", Entry{Kind: Answered, Who: "p", Session: "t", Number: 3, Outcome: Done, Events: []Event{{0, 2, 0}}})
+		s.add("lost read", Entry{Kind: Read, Who: "r@1", Events: []Event{{0, 2, 15}}})
+		s.add("loss", Entry{Kind: GivenUp, Outcome: Done})
+		s.entries["loss"].Began = s.entries["lost send"].At
+		s.add("p is told", Entry{Kind: Ended, Who: "p", Outcome: Bereft})
+		s.add("r is told", Entry{Kind: Ended, Who: "r", Outcome: Bereft})
+	case Commands:
+		s.add("exit", Entry{Kind: Exited, Note: "produce", Number: 3})
+		s.add("taken", Entry{Kind: Fetched, Note: "--group", Events: []Event{{Sum: 11}, {Sum: 12}, {Sum: 13}}})
+	case Kcat:
+		s.add("exit", Entry{Kind: Exited, Number: 1})
+	case Narrow:
+		delete(s.entries, "answer 3")
+	}
+	for _, e := range s.entries {
+		e.Errand = o
+	}
+	return s
+}
+
+func TestEachErrandsCheckPassesASoundRecordAndFailsOnADoctoredOne(t *testing.T) {
+	type record = map[string]*Entry
+	twice := func(r record) { r["stored"].Events = append(r["stored"].Events, Event{0, 2, 13}) }
+	doctorings := map[string]map[string]func(record){
+		"readers-skip-nothing": {
+			"a closed event is committed":  func(r record) { r["call a0"].Events[0].Sum = 99 },
+			"a removed reader reads":       func(r record) { r["closing"].Outcome = Done },
+			"an old key opens a later row": func(r record) { r["view"].Events[0].Sum = 13 },
+		},
+		"sends-span-topics": {
+			"one topic lacks its part":     func(r record) { r["stored"].Events = slices.Delete(r["stored"].Events, 1, 2) },
+			"a send past a limit is taken": func(r record) { r["too large"].Outcome = Done },
+		},
+		"groups-begin-as-approved": {
+			"it begins elsewhere":      func(r record) { r["start"].Group.Lanes[0].Committed = 6 },
+			"a sound start is refused": func(r record) { r["start"].Group = nil },
+		},
+		"ledger-hides-nothing": {
+			"no commit and no error": func(r record) { r["gone"].Outcome = Done },
+			"a kept event's is gone": func(r record) { r["gone"].Number = 5 },
+			"the group is not known": func(r record) { r["found"].Outcome = Failed },
+		},
+		"loss-is-told": {
+			"no warning":             func(r record) { r["loss"].Outcome = "" },
+			"a producer is not told": func(r record) { r["p is told"].Outcome = Done },
+			"a reader is not told":   func(r record) { delete(r, "r is told") },
+			"more is lost":           func(r record) { r["loss"].Began = r["lost answer"].At },
+			"a row is stored twice":  twice,
+			"an id is used again":    func(r record) { r["join b"].Worker = 1 },
+			"an epoch is used again": func(r record) { r["grant b"].Fence.Epoch = 1 },
+		},
+		"commands-keep-lines-whole": {
+			"part of a line is stored":     func(r record) { r["stored"].Events = append(r["stored"].Events, Event{0, 2, 99}) },
+			"part of a line is passed on":  func(r record) { r["taken"].Events = append(r["taken"].Events, Event{Sum: 99}) },
+			"an untaken line is committed": func(r record) { r["taken"].Events = r["taken"].Events[1:] },
+			"exit code 0 with work undone": func(r record) { r["exit"].Number = 4 },
+			"it never finishes":            func(r record) { delete(r, "exit") },
+		},
+		"kafka-stores-once": {
+			"a record is stored twice":    twice,
+			"records change places":       func(r record) { r["stored"].Events = []Event{{0, 0, 13}, {1, 0, 12}, {0, 1, 11}} },
+			"a record is lost in silence": func(r record) { r["exit"].Number = 0 },
+		},
+		"narrow-links-pass": {
+			"a send never ends":      func(r record) { r["answer 2"].Outcome = Unknown },
+			"an event never arrives": func(r record) { r["history"].Ledger = r["history"].Ledger[:1] },
+		},
+	}
+	for _, check := range errandChecks {
+		broken := func(doctor func(record)) bool {
+			s := newErrandStory(check.errand)
+			doctor(s.entries)
+			return slices.ContainsFunc(s.judge(), func(v Verdict) bool { return v.Check == check.name && len(v.Violations) > 0 })
+		}
+		if broken(func(record) {}) || !broken(func(r record) { delete(r, "stored") }) || len(doctorings[check.name]) == 0 {
+			t.Errorf("%s fails on a sound record, passes one with no end, or has no doctored one", check.name)
+		}
+		for name, doctor := range doctorings[check.name] {
+			if !broken(doctor) {
+				t.Errorf("%s passes although: %s", check.name, name)
+			}
+		}
+	}
+}
+
+// addCalm adds the entries of the operations that are done in a calm.
+func (s *story) addCalm() {
+	s.add("pause", Entry{Kind: Paused, Note: "a", Group: &tallylog.GroupInfo{Workers: []tallylog.GroupWorker{{ID: 1, Name: "a"}}, Lanes: []tallylog.GroupLane{{Owner: 1}}}})
+	s.add("wait", Entry{Kind: Awaited, Producer: "r"})
+	s.entries["wait"].Began = -int64(time.Minute)
+	s.add("flow", Entry{Kind: Flowed, Lanes: []int{0}})
+	s.entries["flow"].Began = 0
+	s.add("weather", Entry{Kind: Weathered, Height: 2, Number: 3})
+}
