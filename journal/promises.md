@@ -1,0 +1,195 @@
+# What Tallylog promises at 4f05465
+
+One checkable promise a row, from the brief (the requirements that the project began with), README.md, SECURITY.md, CHANGELOG.md, docs/ and the public package's comments.
+"Audit" names the check of `tallylab audit` (docs/testing.md, `internal/lab/audit`) that would see a breach, or "none".
+"Part" means that the check covers only what follows it. That column is as of 4f05465 too, and [the results](promise-check.md) have today's checks.
+
+Unless a row says otherwise, it holds with default settings, with or without stores, while up to f = 2 of the 7 members are wholly
+hostile (brokers, stores, relays and clients together) and any other process is killed, paused or cut off at any moment. Rows on
+progress or time apply once 2f+1 honest brokers can reach each other. Words in quotes are the brief's own. **Where the docs promise
+less than the brief, the brief's version is the promise,** and a note G1-G12 at the end gives the difference.
+
+## Appending
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P1 | "An append is acknowledged only after 2f+1 brokers have stored it." Stored means synced; with stores, synced by a store of that member | The brief, Promises; guarantees.md 1; protocol.md, Between a voter and its stores; `Pending.Wait` | An acknowledgement of an event that fewer than 2f+1 members, hostile ones included, could have synced | Part, `no-quorum-no-write`: dead voters only. It cannot see a missing sync |
+| P2 | An acknowledged append "survives any f lying brokers plus crashes and restarts of the rest", power loss at all the rest included (G1) | The brief, Promises; guarantees.md 1 | An acknowledged event that a later full read lacks, or has at another lane or offset or with other bytes, before retention may take it | `acknowledged-is-stored`. No power cuts |
+| P3 | Payloads "are stored on every broker": each honest member with room ends up holding every event, unaided | The brief, design; guarantees.md 1 | After healing, f+1 honest members alone cannot serve some kept event; `MissingBlocks` never reaches 0 | `acknowledged-is-stored`, `enough-copies` |
+| P4 | One producer's sends are appended in the order made, with no gap and never twice, through any retry, change of relay, outage or restart. When a send succeeds, all earlier ones have; `Flush` waits for them all | guarantees.md 2; go-client.md, Producing; `Producer` | An event at two offsets; a later send stored without, or ahead of, an earlier one | `stored-once-in-order` |
+| P5 | Each send is appended whole or not at all, even across lanes and topics | guarantees.md 2; go-client.md, Producing | Some but not all of a send's events in the log | `stored-once-in-order` |
+| P6 | An event goes to its `Lane`, or else to its key's murmur2 lane, and the position that `Wait` returns is where every reader finds it | go-client.md, Producing; `LaneOfKey` | One key in two lanes; a wrong position | Part, `acknowledged-is-stored`: the position |
+| P7 | Every failed write matches exactly one of `ErrRefused` and `ErrUnknown`. What was refused was never appended and never will be. An error from `Send` is a refusal. After the cluster refuses a batch, it refuses all later ones | guarantees.md 7; go-client.md, Failures; protocol.md, Execution; doc.go | A refused event in the log; an error that matches both or neither; a stored send after a refused batch | `refused-is-final` |
+| P8 | Opening a name fences its last session (`ErrFenced`) and gives the exact cursor of the last appended send. The old session's sends are settled for good by then. Names are kept until forgotten, and no session id is used twice | go-client.md, Resuming after a crash; `OpenProducer`, `Cursor`, `Session` | Any other cursor; an old session's send appended after the opening returned; a repeated id | `exact-cursor` |
+| P9 | A producer retries by itself, through other members' relays if need be, until the outcome is certain. A frozen or hostile relay or leader can delay an honest producer, but cannot shut it out (G2) | The brief, first paragraph; go-client.md, Failures; protocol.md, Streams, Changing the leader | With a quorum, an honest send that is never answered, or one member's or lane's sends that starve | Part, `progress`: all work ends once faults stop |
+| P10 | Sends within the limits are taken, and those beyond are refused with no harm: 1 MiB an event, 65,536 events and just under 4 MiB a send, 256 bytes a cursor, years 1678 to 2262, `max_producers` (a dead one counts 10 minutes) | go-client.md, Limits | A legal send that fails or hangs; an illegal one that is stored or ends the session | none |
+| P11 | Under overload a backlog waits in the producer's 16 MiB buffer. Servers' memory stays bounded, the cluster keeps its peak rate, grants are fair among members, and all returns to normal afterwards | protocol.md, Flow control; CHANGELOG.md, Changed | A server that grows without bound or dies; throughput that collapses; a starved member; delay that stays after the load has gone | none |
+
+## Order and delivery
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P12 | "Every consumer sees the same order within a lane" | The brief, Promises; guarantees.md 2 | Two consumers, groups, epochs or reads with different events at one lane and offset | `one-order` |
+| P13 | "Nothing is inserted": a delivered event has the member, key, value, headers and timestamp that a producer signed, once | The brief, Promises; guarantees.md 3 | A delivered event that nobody sent, that names another member, or that is a replay | `only-what-was-sent`, `stored-once-in-order` |
+| P14 | Nothing is "dropped or reordered". A handler call has consecutive events of one lane, and follows on from the last. An event that was acknowledged before another was sent to its lane has the lower offset | The brief, Promises; go-client.md, Workers | A gap or step back within an epoch or a read; a delivered event that the log later lacks; an inversion of real time | `one-order`, `resume-at-commit`. Real time across producers: none |
+| P15 | "Consumers trust a message only after f+1 brokers return matching signed copies." Results, descriptions and history need f+1 too. A member's stores count as one broker | The brief, design; guarantees.md 3; doc.go | Anything released or believed on the word of f members | `enough-copies` (events only) |
+| P16 | Reads go on with f+1 brokers, unless they need a group or a lane's present end. A read that has begun waits out any outage | guarantees.md 7; `Client.Read` | f+1 honest members are up and hold the events, and a read with offsets gets nothing or fails | Part, `enough-copies`: f+1 sources, while a quorum runs |
+| P17 | A read never skips. If retention has passed its offset or time, it ends with `ErrTrimmed`; it gets that error only then. `UntilEnd`, `To` and `Since` bound it exactly | go-client.md, Reading without a group; commands.md, consume; `Span`, `OffsetsAt` | A jump; a silent early end; `ErrTrimmed` for a kept event | Part, `one-order`, `full-disks-drain`. `Since`: none |
+| P18 | Liars that forge, withhold or dawdle cost a consumer only time. It adds or replaces sources by itself, and never again uses one that signed a false head | protocol.md, Delivery; disputes.md | A lane that stays still while f+1 honest members have its events | Part, `progress` |
+| P19 | A slow or failing handler stops only its own lane. A consumer holds about 64 MiB. Owners are served before other readers | protocol.md, Delivery; go-client.md, Workers | Other lanes wait; memory grows with the backlog; a replay makes a group late | none |
+| P20 | Descriptions are ordered with all else: `DescribeGroup` shows every commit, and `DescribeTopic` every event, acknowledged before the call | The brief, design; `DescribeGroup`, `DescribeTopic` | An answer older than something that any client had seen before it asked | `never-stale` |
+
+## Ownership and commits
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P21 | "Each lane has at most one owner per epoch" | The brief, Promises; guarantees.md 4 | Grants, descriptions, calls or commits that name two workers for one lane and epoch | `one-owner` |
+| P22 | Each move is fenced "with an epoch number". Epochs only rise: across restarts, upgrades, recoveries, and a group that is made again | The brief, design; `Fence`; go-client.md, Fencing | A new owner with the same or a lower epoch | `one-owner`, `remade-group-is-another` |
+| P23 | The assignment map is "versioned, replicated state": one version has one content, and versions never fall | The brief, design; `GroupInfo.Version` | Two descriptions with one version and different workers, owners, epochs or `Moving`; a falling version | none |
+| P24 | "Commits or claims carrying a stale epoch … are rejected", as from a paused worker that wakes, or one that lost a lane and got it back | The brief, Promises and Failures; guarantees.md 4 | A commit or release of an ended epoch that has any effect | `one-owner`, `forgeries-fail` |
+| P25 | Commits or claims "coming from a non-owner, are rejected", also in another's name or with a future epoch | The brief, Promises; guarantees.md 4 | Any effect of one | `forgeries-fail`, `one-owner` |
+| P26 | "A committed offset never moves backward", even after all lose power. No command or change of a group moves it | The brief, Promises; guarantees.md 5; commands.md, Proposing | A description, grant or ledger entry below an earlier commit; a commit that `OnCommit` reported and the ledger lacks | `never-stale`, `commit-was-handled` |
+| P27 | A committed offset "never passes a message the owner has not received", even if f brokers vouch for the worker (G3) | The brief, Promises and Failures; guarantees.md 5 | A commit of offsets whose bytes that owner never had, or that its handler had not finished | `commit-was-handled`, `forgeries-fail` |
+| P28 | "New owners resume from it": an epoch's first call is at the committed offset | The brief, Promises; go-client.md, Workers | A first call above or below it | `resume-at-commit` |
+| P29 | "Delivery is at least once": every event reaches an owner in every group of its topic | The brief, Promises; guarantees.md 5 | An event that no owner got, though the group has live workers | `commit-was-handled`, `progress` |
+| P30 | The ledger credits each committed offset to exactly one commit, and lists every rejected event. `Ledger`, `Rejected` and `Moves` reach at least the moment of the call, are kept as long as their events, and show a gap as `ErrTrimmed` | guarantees.md 5; `Client.Ledger`, `HistoryFilter` | A gap, overlap or wrong worker; a missing rejection or move | `commit-was-handled` |
+| P31 | Calls for one lane never overlap in a worker. An error or panic commits nothing, and the call is repeated. `Reject` passes only its event, and the rest come again | go-client.md, Workers; `Handler`, `Reject` | Overlapping calls; a failed batch committed; a neighbour of a rejected event passed | `one-owner`, `resume-at-commit`, `commit-was-handled` |
+| P32 | A worker starts no call unless 2f+1 brokers have lately answered a heartbeat. It cancels a call when it learns of a loss, and `OnLoss` comes once for each grant, with the true cause | The brief, Failures; go-client.md, Fencing; `WorkerConfig` | A woken or cut-off worker that starts calls in an ended epoch; a grant with no loss, or two | Part, `clean-handoff`: the offset of an orderly loss |
+| P33 | A database that keeps each lane's highest epoch and next offset, or that finalises by the ledger, settles each event exactly once | README.md, Limits; go-client.md, Fencing | The recipe, followed as written, doubles or misses a payment | none |
+| P34 | `Run` waits out outages and joins again. It returns early only if the group is deleted (`ErrNotFound`) or refuses it, its history was lost, or the client is closed. It returns within `LeaveTimeout` of its context's end | go-client.md, Workers; `Worker.Run` | A worker that stops, never rejoins, or does not return | Part, `progress`, `remade-group-is-another`. The bound: none |
+
+## Moving lanes
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P35 | "Lanes that are not being moved keep flowing during a reassignment" | The brief, Promises; guarantees.md 6 | A lane that keeps a healthy owner, has an event waiting, and gets no call while others move | none |
+| P36 | Reassignment moves "only the lanes that must move": the fewest that keep workers' counts within one of each other (G4) | The brief, design; guarantees.md 6 | More moves than the minimum; a lane that leaves a healthy owner who keeps up, with no join or departure to call for it | Part, `fewest-moves`: single steps, and it allows twice as many after a stall |
+| P37 | An orderly handoff (`vacant`, `balance`, `leave`, `release`, `stall`) repeats no event | guarantees.md 6; go-client.md, How lanes move | The next owner starts below what the last had handled | `clean-handoff` |
+| P38 | The group keeps up while it "grows and shrinks by dozens every minute": 300 workers, 512 lanes, and no stop of the whole group | The brief, first paragraph and Failures | Lag that trends upward under churn; a time with no call in any lane | none |
+| P39 | A dead worker's lanes move after `session_timeout` (3 s), or 400 ms after its connection closed. It gets up to four timeouts while it or the brokers are slow. An owner that will not let go loses the lane at `handoff_deadline` (10 s) | go-client.md, How lanes move; settings.md, Group | A dead or deaf owner that keeps a lane for longer | none |
+| P40 | However many workers have died, a lane that changes hands waits about one timeout at most for a live owner. A worker unheard for half a timeout is chosen for no more lanes | guarantees.md 6; CHANGELOG.md, Fixed | A lane that passes through several dead workers, or stays vacant beside live ones | none |
+| P41 | "An outage costs no worker a lane", and "a slow call does not end a session" (both go-client.md). No f brokers can expire a worker, and a broker's or leader's failure takes no lane (G5) | go-client.md, How lanes move; guarantees.md, Faults cost only time | A move for `silence`, `deadline` or `stall` from a live, connected worker, during or after an outage | none |
+| P42 | A backlog at most members moves no lanes, but one that gets next to no work | go-client.md, Stalling and flapping 3; CHANGELOG.md, Fixed | Moves for `stall`, or penalties, after a burst or an outage that put all behind | none |
+| P43 | No "one bad broker or worker can reorder, drop or skip a payment" or stall the stream. A lane past `stall_age` (5 s) and not catching up goes to another member. One hostile owner delays an event by about the stall age; by 8 if it keeps to one lane in 64; by 16 in a busy lane; two by 12, and over twice that while most are behind (G6) | The brief, first paragraph; go-client.md, Stalling and flapping | A hostile owner, idle or committing just enough, that delays events for longer | none |
+| P44 | In a group of over 8 workers no member gets over twice the others' average of lanes, while theirs can take the rest: a quarter with seven at work, or a third while others are held back | go-client.md, Stalling and flapping 1 | A description with a larger share | none |
+| P45 | Only a member whose lanes fall behind, or whose workers keep ending soon after they join, is held back, and for a minute | go-client.md, Stalling and flapping 4 | A penalty for a member whose workers keep up; one that lasts longer after its cause | none |
+| P46 | A group that is behind, after an outage, a burst or a late start, catches up under live load if its handlers can (G7) | The brief, Failures ("the group never catches up"); guarantees.md, Faults cost only time | Lag that stays or grows after the fault has ended | Part, `progress`: only after the load stops |
+| P47 | A group that is made again is another group: own id, offsets and ledger. The old one's workers stop | go-client.md, Fencing | An old worker that works in the new group | `remade-group-is-another` |
+
+## Quorum and faults
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P48 | "Without a quorum, writes are refused rather than lost." No append, commit, join or move succeeds, and handler calls pause (G8) | The brief, Promises; guarantees.md 7 | A write both begun and acknowledged while fewer than 2f+1 vote | Part, `no-quorum-no-write`: appends |
+| P49 | Callers get an answer. A request with no deadline gives up after 30 s, every call ends with its context, `Status` waits at most 2 s for a broker, and `Dial` succeeds while the cluster is down | doc.go, Errors and deadlines; `Status`, `Dial` | A call that outlasts its bound | Part, `progress` |
+| P50 | Once 2f+1 honest brokers can reach each other, everything goes on unaided, however many clients waited and for however long. No promise of safety depends on a clock or timeout | guarantees.md, opening and Faults cost only time | No acknowledgement or delivery after healing; a restart or an operator is needed | `progress`, with few clients and faults of at most 5 s |
+| P51 | Consumer groups "keep working when some brokers lie". Any f members may be dead or hostile. A leader that is dead, slow, censors or equivocates is replaced, and can at most about triple the wait for agreement. The goal for a failed leader on one site is 500 ms | The brief, first line; guarantees.md, Faults; protocol.md, Changing the leader; performance.md | Service stops or crawls with f bad members | Part, `progress`. The bounds: none |
+| P52 | No process ends by itself but for a failed sync, divergence, rules that it lacks, or a history that a recovery gave up. No member can crash another's process. Honest brokers never diverge | SECURITY.md, What counts; storage.md; operations.md | A panic, exit, deadlock or exhausted memory | `progress` |
+| P53 | A broker with an old or empty disk catches up before it votes or answers, even beside f liars. An empty, damaged or marked one votes only after an ordered rejoin (G9) | guarantees.md, Faults; protocol.md, Rejoining; operations.md, A dead disk | A vote or answer from before catching up; a fork; a broker that never returns | `catch-up-first` |
+| P54 | Damage on disk is found, never served, and mended from peers. A failed sync stops the server. A foreign or later folder is refused and left alone | storage.md | Wrong bytes served; damage that stays; an honest broker shown as a liar | Part, `one-order`, `acknowledged-is-stored`, after its damage |
+| P55 | A full broker votes and serves. With more than f full, appends fail while reads and commits go on. Space comes back within about a minute of the remedy, and the broker fetches what it missed | operations.md, A full disk; storage.md | A crash, a loss, or a cluster that cannot free space | `full-disks-drain`. The minute: none |
+| P56 | A rolling restart by `safe-to-stop` never stops the cluster. On SIGTERM a leader hands over, and a kill loses nothing | operations.md, Stopping a broker; `SafeToStop` | "Safe" for a stop that then halts writes or strands data | none |
+| P57 | A connection whose peer is silent for 3 s is closed and dialled again, and what matters is sent again. One lost packet closes no idle one | protocol.md, Connections; CHANGELOG.md, Fixed | A silent link that holds anything up for longer, or is never replaced | Part, `progress` |
+| P58 | A request executes at most once, however often it is sent or replayed | protocol.md, Blocks | Two joins, sessions or approvals from one request | none |
+
+## Stores
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P59 | Each member chooses 0 to 16 stores. Clients find them by themselves, and every other promise holds in any mix | stores.md, opening | Any breach that needs stores or a mix | All checks, with 0 to 4 stores |
+| P60 | "A dead, frozen or full store that has a sibling costs under a second" (guarantees.md). That includes one cut off from its siblings: clients move within about a second | guarantees.md, Faults; stores.md, Faults | Acknowledgements or deliveries that wait longer for one such store, also where its member is needed for the quorum or as a source | none |
+| P61 | A member that has lost all its stores, or its voter, is just one of the f faults. With no store its voter still votes. All resumes when the process is back | stores.md, Faults; guarantees.md, Faults | Writes, reads or producers held up by at most f such members (G10) | Part, `progress` |
+| P62 | A store may come back on an empty or old folder, and a voter on an empty or marked one beside its stores' folders. The member fetches its history from the others | stores.md, Faults; Restarts, keys and backups | History that never fills; a member that reports or signs what it lacks | `acknowledged-is-stored`, `catch-up-first` |
+| P63 | Adding a store, or changing its address, restarts nothing, and clients go on. Earlier history stays readable | stores.md, Adding stores | A stall, error or lost lane at the change | Part, `progress` |
+| P64 | Draining loses nothing. Once the list is applied and `store safe-to-stop` says yes, the folder may be deleted. With an empty list all goes back to the broker | stores.md, Draining a store | The member lacks events after that; the drain never ends | Part, `acknowledged-is-stored`: repair from peers would hide it |
+| P65 | A store writes only what its voter admits, and deletes only on its word. A damaged store cannot make its member look like a liar. Only the member's broker key gets onto their inner channels | protocol.md, Between a voter and its stores; costs.md | Evidence against an honest member; another member that passes for a store | `only-liars-accused` |
+
+## Recovery
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P66 | With more than f brokers marked, the cluster stops and `status` shows `recovery`. The admins of 2f+1 members can bring it back, and no fewer. Making a plan changes nothing | guarantees.md, More than f lost disks; recovery.md | Writes go on; fewer signers succeed; the documented steps do not bring it back (G11) | Part, `recovery-is-called-for` |
+| P67 | Nothing acknowledged is lost if hostile, lost and unheard brokers number at most 2f. Where more may be lost, the plan warns | guarantees.md, same; recovery.md, Reading a plan | A lost event or commit within that bound; a loss with no warning | `recovery-is-called-for` with the ordinary checks |
+| P68 | A recovery never forks the log, and no second plan, laggard or liar brings back what it gave up. A broker that holds such blocks stops and says so. A restart withdraws a plan | recovery.md; CHANGELOG.md, Fixed | Two histories served; a left-out broker that serves or votes on given-up blocks | none |
+| P69 | Workers and relays that were left running come back by themselves. No worker id or epoch is used again | recovery.md, Clients that were left running | A client that hangs; a repeated id or epoch | Part, `one-owner`, `progress`: with no loss |
+| P70 | A reader, worker or producer that saw anything that was lost stops with `ErrHistoryLost`, and no other does | guarantees.md, same; `ErrHistoryLost` | A client that goes on over offsets that are used again | none |
+| P71 | `recover export` prints the verified events of stopped folders, in a form that `produce` reads | recovery.md, When recovery cannot work | Missing, reordered or false events | none |
+
+## Retention and clocks
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P72 | An event is removed only when it is past its own topic's age or size, and every group of that topic has committed it, even while disks are full | guarantees.md, Each topic has its own retention; sizing.md, Retention | A group misses an event; a kept range starts too late | `topics-kept-apart`, `full-disks-drain` |
+| P73 | A busy topic cannot take a quiet one's share, and a stuck group holds back no other topic | The same | A quiet topic loses events; another topic's space is not freed | `topics-kept-apart` |
+| P74 | History does leave the disks: `retention_bytes`, a quarter more and the stated margin suffice, at voters and stores | sizing.md, Disk | A folder that grows past that while groups keep up | Part, `topics-kept-apart` |
+| P75 | Wrong clocks, however many, remove no event early and hasten no deadline. Neither a leader nor f liars can make elapsed time gain over a second, and an outage counts as one | guarantees.md, A wrong clock removes nothing; protocol.md, Time | An event removed, or a session or lane ended, early after a step | Part, `clocks-remove-nothing`: events |
+| P76 | No f brokers can set an event's date. A machine with a wrong clock is cut off only until it is right | `Record.Appended`; guarantees.md, same | A date outside honest clocks; a lasting lock-out | Part, `proofs-hold` |
+
+## Access, keys and privacy
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P77 | Every link is mutual TLS 1.3. Nobody outside the cluster can break a guarantee. A certificate can do only what its roles, its limits and the access lists allow, and only for its own member | SECURITY.md; protocol.md, Connections; keys.md, Certificates | An append, read, join, history or proposal beyond them | Part, `only-readers-read` |
+| P78 | Once a revocation is acknowledged, nothing begun under that key is appended or committed, its workers lose their lanes, and honest servers close its connections. It is for good, and a thief cannot keep it out | guarantees.md, A revoked key is shut out; keys.md; costs.md | Any later effect under that key | `revoked-is-shut-out` |
+| P79 | A ban shuts out a member's clients and relays, gives its lanes to others, and leaves its broker running. At most f are banned at once | operations.md, A compromised member; setup.md | A banned client that still acts; f+1 bans | none |
+| P80 | A running process takes up a renewed certificate within seconds. An expired one is refused. A member changes its CA while all goes on | keys.md | A stop at renewal; use past expiry | Part, `old-keys-are-shut-out` |
+| P81 | After a CA is retired or keys are replaced, the old certificates open nothing. A client or empty broker with only the first cluster file follows every change, given one honest broker at a known address | setup.md, Replacing a member's keys; protocol.md, Changing the configuration | An old key that works; a client that is stranded or misled by f members | `old-keys-are-shut-out` |
+| P82 | Shared configuration changes only by 2f+1 members' approval of those very changes. Founding takes every member's signature, and no secret passes between members. Hostile members cannot block proposals | setup.md; `Proposal`; CHANGELOG.md, Fixed | A change with fewer approvals, or other than its table showed | none |
+| P83 | A private topic's keys, headers and values are closed to every member that is not a reader: on disks and the wire, and in errors, descriptions and proofs of other events | guarantees.md, Only readers can read; private-topics.md | Such bytes within a non-reader's reach | Part, `only-readers-read`: reads and disks |
+| P84 | All the readers that an event is for find the same contents, or none can open it. An unopenable event keeps its offset, names its writer, holds up no lane beyond half a second, and is listed as rejected | private-topics.md, Events that cannot be opened, Cost | Readers that differ; a silent skip; a stuck lane | none |
+| P85 | A change of readers or reading keys closes later events to the old ones (for certain after `DescribeCluster`), and alters no earlier event. With a key missing, writes and reads wait or fail with `ErrNoReadingKey`, and nothing goes in the clear or is skipped | private-topics.md, Reading keys, When the readers change | A removed key that opens a later event; clear text; a skip | Part, `only-readers-read` |
+| P86 | What a member can make others spend is bounded as listed, and while it is in debt other members do not wait. Its limits on workers, joins, producers and streams hold | costs.md; SECURITY.md; settings.md | A flood that delays, starves or fills honest members, or moves their lanes | none |
+| P87 | Without TLS the gateway, and by default the console, admit only their own user or root, on loopback. So do Go's profiles. The console is read-only, fetches no payload, and is closed to other web sites. A key file that others can read is refused | kafka.md, Running it; console.md; monitoring.md; keys.md | Access by another user or site | none |
+
+## Proofs and status
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P88 | Any kept event can be proved, with its writer, place, time and commit. The proof verifies offline, also after retention or a change of keys, and discloses no other event | disputes.md, Proving an event; `Prove` | A true proof that fails, or cannot be made | `proofs-hold` |
+| P89 | No false proof passes `verify`, and no f members can frame an honest broker (G12) | SECURITY.md; disputes.md, Proving a lie | A forged proof that verifies; `LIED` or `OnLie` for an honest broker | Part, `only-liars-accused` |
+| P90 | A false lane history, a false root or a double vote that is caught leaves evidence, and `status` marks the liar | disputes.md, Proving a lie | A caught lie with no proof | Part, `only-liars-accused` |
+| P91 | `status` works without a quorum, and `--check` exits with 1 at any listed problem. Liars can neither hide an honest broker's problem nor invent one. `/alive`, `/ready`, metrics and alerts mean what the page says | monitoring.md; `Status` | "Healthy", or a spare fault, that is not so | none |
+
+## Upgrades
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P92 | The rules change only by the vote of 2f+1, at one block, and never back. Events, offsets, sessions and ledgers carry over, and the cluster does not stop | guarantees.md, An upgrade keeps everything; CHANGELOG.md, Upgrading | A loss, stall or divergence at the switch | `upgrade-carries-over` |
+| P93 | This release and the last work side by side, and earlier folders, files and proofs are kept. Until the vote one can go back. A program that lacks the rules stops before it signs, and its folder stays whole | CHANGELOG.md; operations.md, An upgrade | A mixed cluster that fails; an unreadable folder | none |
+
+## Commands and Kafka clients
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P94 | Exit code 0 means done, 3 that nothing more was written, and 4 that the outcome is unknown. `produce` appends lines in order, prints one only once it is acknowledged, and sends nothing after a bad line | commands.md; getting-started.md | A wrong code; a line lost, changed or stored after a refusal | none |
+| P95 | `produce --resume` stores each line once across kills, refuses other input, and fences an earlier run. `produce --format json` reads `consume --json` back unchanged | commands.md, produce, consume | A line doubled, skipped or altered | none |
+| P96 | `consume --group` commits only what has left the pipe, or with `--exec` only after exit 0. SIGTERM hands over in good order | commands.md, consume | A commit of lines that were never taken | none |
+| P97 | The documented commands and recipes (set-up, stores, backups, keys, the outbox) work as written | docs/, each page | A step that fails, or that loses data when followed | Part: it follows those for stores, recovery and keys |
+| P98 | Kafka clients get the log's events at their true offsets, and an acknowledged record has P1 and P2 (`acks=1` too). A keyed record outside its lane is refused. The `tallylog-` headers cannot be forged | kafka.md, Client settings, What is supported, Groups | Another event or offset; a lost record; a forged header | `kafka-gets-the-log` |
+| P99 | An idempotent Kafka producer's retry is stored once and in order, even after an outage or a kill of the gateway. If the gateway cannot tell, it stores nothing | kafka.md, Retries; CHANGELOG.md, Fixed | A doubled, lost or reordered record | none |
+| P100 | A Kafka consumer cannot commit past what it fetched, nor skip without `allow_skips`, and skips are listed. No answer makes it reset its offset, and no two consumers get one epoch (G3) | kafka.md, Groups; CHANGELOG.md | A silent skip; a shared epoch | Part, `kafka-gets-the-log` |
+
+## Scale and design
+
+| # | Promise | Source | A record that breaks it | Audit |
+|---|---|---|---|---|
+| P101 | It carries "about 400,000 signed payment events per second, each around 1 KB" through 512 lanes to 300 churning workers. The stated goals are a p99 of 50 ms, or 100 ms with two bad members; stalls and handoffs of 100 ms; takeovers of 1 s | The brief; README.md, Speed; performance.md | A run at that size that falls behind. The docs say that the 50 ms goal was met in one run of three, on an earlier build | none |
+| P102 | Agreement is "used only for the control path". Payloads travel apart, and signatures are batched "per lane range" | The brief, design; architecture.md | Agreement's bytes grow with payloads; f+1 checks for each event | none |
+| P103 | It runs 3f+1 brokers, is written in Go, and is tried with many processes on up to 1,000 machines, with "injected delay, partitions and Byzantine behavior" | The brief, last paragraphs | By inspection. The largest reported run had 376 machines | none |
+
+## Where the docs promise less than the brief, or than their own headline
+
+| # | Row | The difference |
+|---|---|---|
+| G1 | P2 | guarantees.md 1 loses an event if its f+1 honest disks are destroyed, which is beyond the brief's crashes and restarts. stores.md lets the cluster or a lane wait while those f+1 stores are down, though each member may have a quorum's voter and a live sibling |
+| G2 | P9 | guarantees.md 2 lets a leader or relay delay one producer and favour another, with no bound |
+| G3 | P27, P100 | The brief has no exception. The docs make three: `allow_skips`; `copies = digest`; and Kafka consumers, whose commit shows only that the gateway sent the events (on SIGTERM kcat can commit one that it never printed). The last needs no setting. A hostile worker may also fetch, commit and do nothing, or reject; the ledger then names it |
+| G4 | P36 | guarantees.md 6 adds that the rules against stalling also move lanes and can leave counts uneven, that a begun handoff is never called off, and that a worker short of processors counts as gone |
+| G5 | P41 | testing.md says that `crowd-without-quorum` has never passed, as healthy workers lose lanes. performance.md has 103 lanes lost after a power loss, and 11 and 18 under overload |
+| G6 | P43 | The brief says that the network fails if a bad worker can stall or skip. The docs allow delays of 5 s, 40 s, 80 s, 60 s and over 120 s at the default stall age |
+| G7 | P46 | performance.md has deliveries that stayed 6 to 14 s late after a power loss, a simulated group that was still falling behind after 22 s, and 15.1 s to catch up against a goal of 5 |
+| G8 | P48 | The brief says "refused". In the docs, a write that had left the client fails as unknown and may be appended later, and `Wait`, `Flush` and `Close` wait until their context ends |
+| G9 | P53 | An old disk that was not marked as restored may count as one of the f faults |
+| G10 | P61 | stores.md says that a member with stores needs a standalone relay, since the embedded one then carries only its own member's producers. Nothing enforces that, and without such relays a member's producers depend on its own voter, against P9 |
+| G11 | P66 | recovery.md: recovery fails if all 2f+1 disks of an ordered bundle are lost or hostile, or no checkpoint remains. After a loss, later history may stay on the disks until the members act. Hostile sources can hide a loss from a client while block time stands still |
+| G12 | P89 | disputes.md: after a recovery that gave up blocks, proofs that rest on them still verify, and can accuse an honest broker |
