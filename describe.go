@@ -138,6 +138,10 @@ func (c *Client) Producers(ctx context.Context, member string) ([]ProducerInfo, 
 // addresses since, and with its recoveries. Any member can check it, so it may travel by any route. A member
 // whose keys were replaced needs it in order to start. It takes f+1 brokers, and no quorum.
 func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
+	// An ordered read names every recovery. Without a quorum, the brokers have named them by the time it fails.
+	reading, cancel := context.WithTimeout(ctx, min(2*time.Second, blocking.TimeLeft(ctx)/3))
+	_, _ = c.conn.Describe(reading)
+	cancel()
 	known := c.conn.Profile.Known
 	changes, err := c.changesOfKeys(ctx, blocking.TimeLeft(ctx))
 	if err != nil {

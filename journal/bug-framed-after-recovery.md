@@ -16,7 +16,7 @@ No signature can show that its block was given up later. So an exported cluster 
 
 ## Tests
 
-`TestNoHonestBrokerIsCalledALiarAfterARecovery` and `TestAProofStandsOnlyIfItsBlocksWereKept`.
+`TestNoHonestBrokerIsCalledALiarAfterARecovery`, `TestNoBrokerKeepsEvidenceFromBothSidesOfARecoveryUnderTheThirdRules`, `TestAProofStandsOnlyIfItsBlocksWereKept` and the script `recover-lossy`.
 
 ## Cost
 
