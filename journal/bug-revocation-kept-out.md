@@ -12,4 +12,6 @@
 
 **What was rejected.** Dropping a retired CA's entries. A change of CA renews every certificate in the member's folder, revoked ones included, so dropping the entries would bring a revoked key back. Room is therefore given anew for the first 4,096 old entries only, and `member replace` empties the list.
 
-**What is left.** The thief of eight or more admin keys shares a meter with the next admin. A hostile leader that works with the thief of an admin's key could order only the thief's revocations, since what a leader owes is counted by member. That is from reading, and was not tried.
+**What is left.** The thief of eight or more admin keys shares a meter with the next admin.
+
+**A second try** undid the fixes for a stolen admin's debt, queued revocations, connections and reserve, and saw each of those four tests fail. It also found that a hostile leader could order only the revocations of a stolen admin's key, and stay in office, since any revocation of a member let it off the rest. Now a member's last 64 revoking keys take turns. An honest leader orders the one that has waited longest first, and from the fourth rules a leader is let off a revocation only by one whose key's turn came no later. `TestALeaderCannotOrderOnlyTheRevocationsOfAStolenAdminKey` shows it, and `TestAMembersManyAdminsCannotMakeAnHonestLeaderLate` guards the other side. Nothing that is executed or stored changes. A leader that has just restarted has forgotten the turns, so a hostile member with many admins might make it look late for a few blocks, which was not tried.

@@ -33,9 +33,10 @@ type Due struct {
 	// Time is what the block's steady time would be, if at least IdleStep later; otherwise 0.
 	Time int64
 
-	height   uint64 // of the state that it was taken from
-	version  uint64 // that the reports put in force, or 0
-	corrects bool   // block time, by a step
+	height   uint64     // of the state that it was taken from
+	version  uint64     // that the reports put in force, or 0
+	revokers []revokers // at that height
+	corrects bool       // block time, by a step
 }
 
 // Due returns what the leader owes this broker now, or nil if nothing.
@@ -50,9 +51,10 @@ func (p *Pool) DueWithin(s *State, pay func(*identity.Request) bool) *Due {
 	if due == nil {
 		return nil
 	}
+	due.revokers = slices.Clone(s.revokers)
 	for _, q := range inTurn(p.queues, s.height) {
 		taken, broke := 0, false
-		for _, r := range q.requests {
+		for _, r := range s.inOrder(q.requests) {
 			first := taken < DuePerMember
 			if !first && (broke || max(p.queued[r.ID], s.sated[r.Peer.Member])+passedOverAfter > s.height) {
 				break
@@ -111,7 +113,7 @@ func (d *Due) Met(s *State) bool {
 			return true
 		}
 		block.addRequests(requests, len(requests))
-		rest.Requests = block.requests
+		rest.Requests, rest.revokers = block.requests, d.revokers
 		return rest.Met(s)
 	}
 	if s.cluster.Version() < d.version && s.enacts(d.Reports) || d.corrects && s.astray(d.Reports) {
@@ -122,11 +124,11 @@ func (d *Due) Met(s *State) bool {
 		return open && stream.Next <= ref.Number
 	}
 	waiting := func(r *identity.Request) bool {
-		served := s.sated
+		excused := s.sated[r.Peer.Member] > d.height
 		if IsRevocation(r) {
-			served = s.revoked
+			excused = d.excuses(s, r)
 		}
-		return s.owed(r) && served[r.Peer.Member] <= d.height && authentic(s.cluster, r)
+		return s.owed(r) && !excused && authentic(s.cluster, r)
 	}
 	// A block may have crossed the evidence, and left too small a step to be worth another.
 	return d.Time-s.steady < int64(IdleStep) && !slices.ContainsFunc(d.Bundles, unordered) && !slices.ContainsFunc(requests, waiting)

@@ -210,7 +210,7 @@ func (s *State) spend(requests []*identity.Request) {
 	for _, r := range requests {
 		shares[r.Peer.Member].add(s.weight(r))
 		if IsRevocation(r) {
-			s.revoked[r.Peer.Member] = s.height
+			s.revokers[r.Peer.Member] = s.revokers[r.Peer.Member].with(r.Peer.Key, s.height)
 		}
 	}
 	for member, share := range shares {

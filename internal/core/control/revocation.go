@@ -25,10 +25,14 @@ func revocationsIn(requests []*identity.Request) []*identity.Request {
 	return requests
 }
 
+// firstRevocations returns those of them that have room of their own.
+func firstRevocations(queue []*identity.Request) []*identity.Request {
+	return revocationsIn(queue[:min(len(queue), RevocationRoom)])
+}
+
 // placeOfRevocation puts one key's first ahead of another's second, since the stolen key may be an admin's.
 func placeOfRevocation(queue []*identity.Request, author identity.PublicKey) int {
-	revocations := revocationsIn(queue)
-	front := revocations[:min(len(revocations), RevocationRoom)]
+	front := firstRevocations(queue)
 	by := func(key identity.PublicKey) func(*identity.Request) bool {
 		return func(r *identity.Request) bool { return r.Peer.Key == key }
 	}
@@ -39,7 +43,7 @@ func placeOfRevocation(queue []*identity.Request, author identity.PublicKey) int
 			}
 		}
 	}
-	return len(revocations)
+	return len(revocationsIn(queue))
 }
 
 // adminsRoom is how many more used ids an author may have than others of its member. It also lets

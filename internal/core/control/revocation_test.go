@@ -1,8 +1,11 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"pgregory.net/rapid"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/control/controltest"
@@ -78,4 +81,63 @@ func TestALeaderOwesARevocationThoughItFillsTheMembersShare(t *testing.T) {
 
 func wholeShare(c *controltest.Chain, author *identity.Credential) *identity.Request {
 	return c.Sign(author, &wire.Request{Op: &wire.Request_ListProducers{ListProducers: &wire.ListProducers{}}})
+}
+
+// junkRevocation names so many numbers that no certificate has.
+func junkRevocation(c *controltest.Chain, admin *identity.Credential, numbers int) *identity.Request {
+	serials := slices.Repeat([][]byte{make([]byte, 16)}, numbers)
+	return c.Sign(admin, &wire.Request{Op: &wire.Request_Revoke{Revoke: &wire.Revoke{Serials: serials}}})
+}
+
+func TestALeaderCannotOrderOnlyTheRevocationsOfAStolenAdminKey(t *testing.T) {
+	for name, numbers := range map[string]int{"small ones": 1, "each of a whole share": 8000} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain()
+			stolen, follower := c.Keys.Credential(0, identity.Admin), poolOf(c.Reports()...)
+			c.Decide(nil, junkRevocation(c, stolen, numbers))
+			for _, report := range c.Reports() {
+				follower.AddReport(report)
+			}
+			for _, r := range []*identity.Request{junkRevocation(c, stolen, numbers), c.Revoke(stolen)} {
+				if err := follower.AddRequest(c.State, r); err != nil {
+					t.Fatal(err)
+				}
+			}
+			due := follower.Due(c.State)
+			if c.Decide(nil, junkRevocation(c, stolen, numbers)); due.Met(c.State) {
+				t.Error("the stolen key's revocation let the leader off")
+			}
+			wantMet(t, c, poolOf(c.Reports()...), due)
+		})
+	}
+}
+
+// A hostile member has all the admins' keys that it wants, and a liar hands the leader others than the followers have.
+func TestAMembersManyAdminsCannotMakeAnHonestLeaderLate(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newChain()
+		var admins []*identity.Credential
+		for range 6 {
+			admins = append(admins, c.Keys.Credential(0, identity.Admin))
+		}
+		some := func() (requests []*identity.Request) {
+			for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(admins)-1), 1, 6).Draw(t, "admins") {
+				requests = append(requests, junkRevocation(c, admins[i], 1))
+			}
+			return requests
+		}
+		for range 4 {
+			follower, leader := poolOf(c.Reports()...), poolOf(c.Reports()...)
+			for _, r := range some() {
+				_ = follower.AddRequest(c.State, r)
+			}
+			due := follower.Due(c.State)
+			leader.AddEvidence(1, due.Reports, due.Requests)
+			leader.AddEvidence(0, nil, some())
+			leader.AddEvidence(6, nil, some())
+			if lead(t, c, leader); !due.Met(c.State) {
+				t.Fatal("the leader's next block did not meet what was due")
+			}
+		}
+	})
 }

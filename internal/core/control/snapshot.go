@@ -76,6 +76,7 @@ func (s *State) Clone() *State {
 	if err != nil {
 		panic("control: a state's own snapshot does not fit: " + err.Error())
 	}
+	copy(clone.revokers, s.revokers)
 	return clone
 }
 
