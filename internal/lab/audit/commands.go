@@ -128,16 +128,14 @@ func (e *errand) produceLines(ctx context.Context, input []byte, signal os.Signa
 	})
 	_, _ = p.out.Peek(1)
 	close(acknowledged)
-	for answers := json.NewDecoder(p.out); ; {
-		var a struct {
-			Line uint64
-			Event
-		}
-		if answers.Decode(&a) != nil {
-			return p.succeeded(), nil
-		}
+	var a struct {
+		Line uint64
+		Event
+	}
+	for answers := json.NewDecoder(p.out); answers.Decode(&a) == nil; {
 		e.note(Entry{Kind: Answered, Number: a.Line, Outcome: Done, Events: []Event{a.Event}})
 	}
+	return p.succeeded(), nil
 }
 
 // consumeLines takes some lines, lets the pipe fill, sends the signal, and takes what is left.
