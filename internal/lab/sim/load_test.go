@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"time"
@@ -83,8 +82,8 @@ type handling struct {
 }
 
 // playLoad starts a site, runs a case on it, and then makes all the checks of a seed.
-func playLoad(seed uint64, log io.Writer, s site, script func(*load)) Result {
-	return play(seed, log, func(r *run) {
+func playLoad(seed uint64, s site, script func(*load)) Result {
+	return play(seed, nil, func(r *run) {
 		l := &load{run: r, site: s, value: make([]byte, s.eventBytes-keySize), offered: make([][]time.Duration, s.producers)}
 		l.build()
 		script(l)

@@ -74,7 +74,7 @@ var overloads = []overload{
 
 // measure plays one seed, logs its figures, and fails for a broken promise.
 func (o overload) measure(t testing.TB, seed uint64) (figures []figure) {
-	result := playLoad(seed, nil, o.site, func(l *load) {
+	result := playLoad(seed, o.site, func(l *load) {
 		figures = o.script(l, o.rate)
 		figures = append(figures, atMost("lanes-lost", float64(l.lanesLost), 0))
 	})
