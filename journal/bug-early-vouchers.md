@@ -8,8 +8,16 @@
 
 **Tests.** `TestVouchersForOneTopicCommitNothingOfTheTopicOfALaterGroupOfThatName`, `TestASubscriptionWithoutBytesDoesNotOutliveTheChangeToFullCopies` and `TestAWorkerIsSentNothingUntilItsSourceHasExecutedItsJoin`.
 
-**Cost.** A source that lags serves a new worker only once it has reached the join. Speed was not measured. The voucher's format is the same, and the fix needs no vote.
-
-**What is left.** Vouchers that brokers of older releases signed ahead of time cannot be told from sound ones.
+**Cost.** A source that lags serves a new worker only once it has reached the join. Speed was not measured. This part needs no vote.
 
 **Rejected.** Checking the session only when the voucher is asked for is not enough, since the seals can be gathered before the change and shown after it.
+
+## Vouchers of older releases
+
+**How it showed.** A second try at breaking the fix went through a remade group, a change of copies, a recovery and the vote. By reading, the first three hold, because each ends the session and no id returns. The vote did not hold: a voucher that an older broker had signed ahead of time committed 50 unseen events under the fourth rules.
+
+**Fix.** From the fourth rules, a voucher counts only if it names the group's topic. No older release can sign one, and a home signs one only if its voter has told it the session's topic. The worker asks for that form once it knows of the vote, so a source cannot choose a useless one. Under the second and third rules the field spoils a voucher, as it does for the builds that lack it.
+
+**Tests.** `TestVouchersThatOlderReleasesSignedAheadOfTimeCommitNothingAfterTheVote`, `TestAVoucherThatNamesItsTopicCountsForNothingBeforeTheVote` and `TestAWorkerKeepsItsLanesAndCommitsAcrossTheVote`.
+
+**Cost.** This part needs the vote. A voucher has one more field, and a commit that is on its way at the vote is refused once and made again. Speed was not measured.

@@ -24,6 +24,10 @@ func (c *consumer) session() *group.Worker {
 // awaitsJoin reports whether the consumer is a worker whose session this broker has yet to see.
 func (c *consumer) awaitsJoin() bool { return c.hello.Group != "" && c.joined == nil }
 
+// knowsSession reports whether all that the consumer was sent was checked against its session's topic
+// and copies. A home of a voter of the third release has only its configuration, which may be older.
+func (c *consumer) knowsSession() bool { return c.joined != nil && c.joined.Topic != 0 }
+
 // followSession acts on the latest block's sessions.
 func (c *consumer) followSession() {
 	if c.hello.GetGroup() == "" {
@@ -61,7 +65,7 @@ func (c *consumer) own(grants []*wire.Grant) {
 
 // maySkipBytes is false where a voucher must mean that this broker sent the events.
 func (c *consumer) maySkipBytes() bool {
-	if c.joined != nil && c.joined.Topic != 0 { // a home's configuration may be older than its blocks
+	if c.knowsSession() {
 		return c.joined.Copies == wire.Copies_COPIES_DIGEST
 	}
 	return c.hello.Group == "" || c.feed.cfg.Trust.Cluster().Group(c.hello.Group).GetCopies() == wire.Copies_COPIES_DIGEST

@@ -191,7 +191,7 @@ func TestAWorkerThatFetchedNothingCannotCommitEvenWithTwoBrokersHelp(t *testing.
 	core, _ := c.Client(6, identity.Worker)
 	id := c.submit(core, &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group}}}).Worker
 	voucher := &wire.Voucher{
-		Group: identitytest.Group, Worker: id, WorkerKey: core.Credential.Peer.Key[:], Ranges: []*wire.VouchedRange{{Epoch: 1, To: 10}},
+		Group: identitytest.Group, Topic: 1, Worker: id, WorkerKey: core.Credential.Peer.Key[:], Ranges: []*wire.VouchedRange{{Epoch: 1, To: 10}},
 	}
 	commit := &wire.Commit{Worker: id, Lanes: []*wire.LaneCommit{{Epoch: 1, Offset: 10}}}
 	for _, broker := range []wire.MemberID{5, 6, 5} {

@@ -112,6 +112,8 @@ func TestEveryCommittedOffsetNeedsWitnesses(t *testing.T) {
 		"another worker":       edited(func(v *wire.Voucher) { v.Worker = other.id }),
 		"another key":          edited(func(v *wire.Voucher) { v.WorkerKey = other.peer.Key[:] }),
 		"another group":        edited(func(v *wire.Voucher) { v.Group = "audit" }),
+		"another topic":        edited(func(v *wire.Voucher) { v.Topic++ }),
+		"no topic":             edited(func(v *wire.Voucher) { v.Topic = 0 }),
 		"another lane":         edited(func(v *wire.Voucher) { v.Ranges[0].Lane = 1 }),
 		"an unknown field":     edited(func(v *wire.Voucher) { v.Ranges[0].ProtoReflect().SetUnknown([]byte{0xf8, 0x7f, 1}) }),
 		"an earlier epoch":     edited(func(v *wire.Voucher) { v.Ranges[0].Epoch = 1 }),

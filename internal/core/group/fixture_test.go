@@ -111,7 +111,7 @@ func (f *fixture) grants(c *client) []*wire.Grant {
 }
 
 func (f *fixture) voucher(c *client, ranges ...*wire.VouchedRange) *wire.Voucher {
-	return &wire.Voucher{Group: identitytest.Group, Worker: c.id, WorkerKey: c.peer.Key[:], Ranges: ranges}
+	return &wire.Voucher{Group: identitytest.Group, Worker: c.id, WorkerKey: c.peer.Key[:], Ranges: ranges, Topic: f.env.Cluster.VouchedTopic(identitytest.Group)}
 }
 
 func (f *fixture) sign(voucher *wire.Voucher, brokers ...wire.MemberID) (signed []*wire.Signed) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -14,6 +16,8 @@ const DomainVoucher = identity.DomainVoucher
 
 // rangesPerLane bounds the ranges that count from one broker for one lane.
 const rangesPerLane = 8
+
+var fourthRulesVoucherFields = map[protoreflect.FullName]bool{"tallylog.Voucher.topic": true}
 
 // vouchers are the ones that came with one commit. They are decoded only once some lane needs them.
 type vouchers struct {
@@ -32,14 +36,21 @@ func (v *vouchers) open() {
 		v.openUnderFirstRules()
 		return
 	}
-	const ownFields, fieldsPerRange = 3, 5
+	const fieldsPerRange = 5
+	ownFields, lacking := 3, fourthRulesVoucherFields
+	topic := v.env.Cluster.VouchedTopic(v.worker.group.Name)
+	if v.env.Cluster.Rules() >= identity.FourthRules {
+		ownFields, lacking = 4, nil
+	}
 	fields := ownFields + fieldsPerRange*len(v.request.Body.GetGroup().GetCommit().GetLanes())
 	for _, signed := range v.env.Cluster.SoundVouchers(v.request) {
 		var voucher wire.Voucher
-		if wire.DecodeAtMost(fields, signed.Body, &voucher) != nil || wire.Dropped(signed.Body, &voucher) {
+		if wire.DecodeAtMost(fields, signed.Body, &voucher) != nil || wire.DroppedWithout(lacking, signed.Body, &voucher) {
 			return
 		}
-		v.keep(signed.Broker, &voucher)
+		if voucher.Topic == topic {
+			v.keep(signed.Broker, &voucher)
+		}
 	}
 }
 

@@ -28,6 +28,7 @@ type Voucher struct {
 	Worker        uint64                 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
 	WorkerKey     []byte                 `protobuf:"bytes,3,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"` // of the certificate on the worker's connection
 	Ranges        []*VouchedRange        `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Topic         uint32                 `protobuf:"varint,5,opt,name=topic,proto3" json:"topic,omitempty"` // from version 4 of the rules, under which none counts without it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +89,13 @@ func (x *Voucher) GetRanges() []*VouchedRange {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *Voucher) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
 }
 
 type VouchedRange struct {
@@ -162,13 +170,14 @@ var File_voucher_proto protoreflect.FileDescriptor
 
 const file_voucher_proto_rawDesc = "" +
 	"\n" +
-	"\rvoucher.proto\x12\btallylog\"\x86\x01\n" +
+	"\rvoucher.proto\x12\btallylog\"\x9c\x01\n" +
 	"\aVoucher\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x04R\x06worker\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x03 \x01(\fR\tworkerKey\x12.\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x16.tallylog.VouchedRangeR\x06ranges\"\\\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x16.tallylog.VouchedRangeR\x06ranges\x12\x14\n" +
+	"\x05topic\x18\x05 \x01(\rR\x05topic\"\\\n" +
 	"\fVouchedRange\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -86,7 +86,7 @@ func (f forger) tricks(info *tallylog.GroupInfo) map[string]trick {
 		c := &wire.Commit{Worker: worker, Lanes: []*wire.LaneCommit{{Lane: uint32(l.Lane), Epoch: epoch, Offset: offset, Release: true}}}
 		for _, signer := range signers {
 			c.Vouchers = append(c.Vouchers, signer.Sign(group.DomainVoucher, &wire.Voucher{
-				Group: devnet.Group, Worker: worker, WorkerKey: f.conn.Core.Credential.Peer.Key[:],
+				Group: devnet.Group, Worker: worker, WorkerKey: f.conn.Core.Credential.Peer.Key[:], Topic: f.conn.Cluster().VouchedTopic(devnet.Group),
 				Ranges: []*wire.VouchedRange{{Lane: uint32(l.Lane), Epoch: epoch, To: offset}},
 			}))
 		}

@@ -221,6 +221,7 @@ func (a *arena) vouched(s *modelled, lanes ...*wire.LaneCommit) *wire.Commit {
 		voucher.Ranges = append(voucher.Ranges, &wire.VouchedRange{Lane: c.Lane, Epoch: c.Epoch, To: c.Offset})
 	}
 	commit, cluster := &wire.Commit{Worker: s.id, Lanes: lanes, Leaving: s.leaving}, a.exported.Cluster()
+	voucher.Topic = cluster.VouchedTopic(arenaName)
 	for _, b := range a.brokers[:cluster.Size()] {
 		if b.notary.InForce(cluster) && len(commit.Vouchers) < cluster.Witnesses() {
 			commit.Vouchers = append(commit.Vouchers, b.notary.Sign(identity.DomainVoucher, voucher))

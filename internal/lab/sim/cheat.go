@@ -54,6 +54,7 @@ func (w *groupWorker) forgeVouchers(l *worker.Lane, to uint64) (vouchers []*wire
 	voucher := &wire.Voucher{
 		Group: identitytest.Group, Worker: uint64(l.Worker), WorkerKey: w.client.Credential.Peer.Key[:],
 		Ranges: []*wire.VouchedRange{{Lane: l.Number, Epoch: l.Epoch, To: to}},
+		Topic:  w.client.Trust.Cluster().VouchedTopic(identitytest.Group),
 	}
 	for broker := range wire.MemberID(w.run.keys.Cluster.Faulty()) {
 		signed := w.run.keys.Notary(broker).Sign(group.DomainVoucher, voucher)

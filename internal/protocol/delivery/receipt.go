@@ -41,6 +41,9 @@ func (r *Receipt) Sum() proof.Hash { return proof.Hash(r.running.Sum(r.scratch[:
 // Voucher is what a source signs for the worker with that key, if its receipts are right.
 func Voucher(hello *wire.FeedHello, key identity.PublicKey, receipts *wire.FeedReceipts) *wire.Voucher {
 	v := &wire.Voucher{Group: hello.GetGroup(), Worker: hello.GetWorker(), WorkerKey: key[:]}
+	if receipts.GetNameTopic() {
+		v.Topic = hello.GetTopic()
+	}
 	for _, r := range receipts.GetLanes() {
 		v.Ranges = append(v.Ranges, &wire.VouchedRange{Lane: r.Lane, Epoch: r.Epoch, From: r.From, To: r.To})
 	}
