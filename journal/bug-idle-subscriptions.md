@@ -9,3 +9,5 @@
 **Tests.** `TestSubscriptionsThatAreSentNothingDoNotStopOthersEvents` first ran seven real brokers on four cores. With the fix, its worker handled all 1,918 events that were acknowledged in 20 s. Since that timed real processors, a test of the same name in `broker/feed` replaces it, which checks that blocks leave four kinds of idle subscription untouched.
 
 **Cost.** Only owners earn an allowance now, so a throttled reader's reads from disk no longer grow with its lane. Speed was not measured. A block still looks once at each connection.
+
+A second reading compared the new test with the one that it replaced. It is as strict about the cause, since it fails on any visit to an idle subscription, and covers three more kinds. It does not time a block.

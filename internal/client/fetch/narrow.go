@@ -1,46 +1,58 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // On a full link every source is late, and a spare only takes room from the others. The consumer
 // sees that for itself, in frames that are slow to arrive. A liar can drip its own, so it takes f+1
 // sources at once, and even that excuses a wait only for a time.
-const (
-	// strainLasts bridges the pauses between a narrow link's packets, and between its frames.
-	strainLasts = time.Second
-	// fullPatience is how much of one wait a full link excuses.
-	fullPatience = 15 * time.Second
-)
 
-// strainedUntil is the end of the latest spell in which the source's bytes were coming, but slowly.
-func (s *source) strainedUntil() time.Time {
-	if conn := s.link.Conn(); conn != nil && !conn.Strained().IsZero() {
-		return conn.Strained().Add(strainLasts)
+// fullPatience is how much of one wait a full link excuses.
+const fullPatience = 15 * time.Second
+
+// strain has the latest spell in which the source's bytes were coming, but slowly.
+func (s *source) strain() transport.Strain {
+	if conn := s.link.Conn(); conn != nil {
+		return conn.Strain()
 	}
-	return time.Time{}
+	return transport.Strain{}
 }
+
+func (s *source) strainedUntil() time.Time { return s.strain().Until }
 
 // noteFullLink is called before sources are judged.
 func (f *Fetcher) noteFullLink() {
-	ends := make([]time.Time, 0, 16)
+	c, starts, ends := &f.choice, make([]time.Time, 0, 16), make([]time.Time, 0, 16)
 	for _, s := range f.sources {
-		if end := s.strainedUntil(); end.After(f.choice.strainedUntil) {
-			ends = append(ends, end)
+		if spell := s.strain(); spell.Until.After(c.strainedUntil) {
+			starts, ends = append(starts, spell.Since), append(ends, spell.Until)
 		}
 	}
 	if len(ends) < f.witnesses() {
 		return
 	}
+	slices.SortFunc(starts, time.Time.Compare)
 	slices.SortFunc(ends, time.Time.Compare)
-	c, end := &f.choice, ends[len(ends)-f.witnesses()]
-	if end.Sub(c.fullUntil) > strainLasts {
-		c.fullSince = end
-	}
+	start, end := starts[f.witnesses()-1], ends[len(ends)-f.witnesses()]
 	// The longer the spell, the further apart the sources end it, and the last have the link to themselves.
-	c.strainedUntil, c.fullUntil = end, end.Add(min(end.Sub(c.fullSince)/2, lastStretch))
+	c.strainedUntil, c.fullUntil = end, later(c.fullUntil, end.Add(min(end.Sub(start)/2, lastStretch)))
+}
+
+// byHeadway puts first the source that has sent the most. Whoever took over from it would have to send that again.
+func byHeadway(a, b *source) int { return cmp.Compare(b.headway(), a.headway()) }
+
+func (s *source) headway() (events uint64) {
+	for _, c := range s.fetcher.cursors {
+		if t := c.trackOf(s); t != nil {
+			events += t.Known()
+		}
+	}
+	return events
 }
 
 func (f *Fetcher) linkFull(now time.Time) bool { return now.Before(f.choice.fullUntil) }

@@ -190,9 +190,9 @@ func (k *Link) watch(c Conn, h Handler) Handler {
 		next    loop.Timer
 	)
 	server, calm := k.choice.current, k.loop.Now().Add(maxPatience)
-	strained := c.Strained()
+	strained := c.Strain().Until
 	look = func() {
-		if at := c.Strained(); at.After(strained) { // a frame is on its way
+		if at := c.Strain().Until; at.After(strained) { // a frame is on its way
 			strained = at
 			silent.Store(0)
 		}

@@ -29,11 +29,11 @@ func TestAFrameWhoseBytesKeepComingIsWaitedForAndShowsStrain(t *testing.T) {
 				_, _ = sender.tls.Write(make([]byte, recordSize))
 			}
 		}()
-		if _, err := receiver.readFrame(0, pieces*recordSize); err != nil || !receiver.Strained().IsZero() {
-			t.Fatalf("a quick frame gave %v, and strain at %v", err, receiver.Strained())
+		if _, err := receiver.readFrame(0, pieces*recordSize); err != nil || !receiver.Strain().Until.IsZero() {
+			t.Fatalf("a quick frame gave %v, and strain until %v", err, receiver.Strain().Until)
 		}
-		if _, err := receiver.readFrame(0, pieces*recordSize); err != nil || !receiver.Strained().Equal(time.Now()) {
-			t.Errorf("a slow frame gave %v, and strain at %v", err, receiver.Strained())
+		if _, err := receiver.readFrame(0, pieces*recordSize); err != nil || !receiver.Strain().Until.Equal(time.Now().Add(StrainLasts)) {
+			t.Errorf("a slow frame gave %v, and strain until %v", err, receiver.Strain().Until)
 		}
 		if synctest.Wait(); sender.Taken() < 2*pieces*recordSize {
 			t.Errorf("only %d bytes count as taken", sender.Taken())

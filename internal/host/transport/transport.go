@@ -42,9 +42,6 @@ type Limits struct {
 // into one. The receiver may keep both, and must not change them.
 type Frame struct{ Head, Body []byte }
 
-// SlowArrival is longer than a frame takes from its first bytes to its last on a link with room to spare.
-const SlowArrival = 100 * time.Millisecond
-
 // Conn is one connection. Its methods are safe from any goroutine and never block.
 type Conn interface {
 	Peer() identity.Peer
@@ -55,9 +52,10 @@ type Conn interface {
 	// Taken counts the bytes that the peer's machine has taken, even of a frame that is not yet whole.
 	// It may count framing, and bytes that have only left this process.
 	Taken() uint64
-	// Strained is the last time at which more came of a frame that had been arriving for SlowArrival.
-	// It is zero if that never was.
-	Strained() time.Time
+	// Strain says when frames were last slow to arrive.
+	Strain() Strain
+	// KnowsSigns reports whether the peer has signs of life, as builds do from the third release on.
+	KnowsSigns() bool
 	// Hold stops reading frames, or starts again, to push back on the peer.
 	// A peer that is kept from writing for DeadAfter gives up the connection.
 	Hold(held bool)

@@ -38,7 +38,7 @@ type conn struct {
 	inbox    []packet
 	unread   int    // bytes in backlog and inbox
 	taken    uint64 // bytes that have passed the links
-	strained time.Time
+	strain   transport.Strain
 	next     *event // the pending call of deliver
 	watchdog *event // pending while the peer gets nothing through
 
@@ -92,7 +92,9 @@ func (c *conn) Queued() int { return max(c.other.unread-socketBuffer, 0) }
 
 func (c *conn) Taken() uint64 { return c.other.taken }
 
-func (c *conn) Strained() time.Time { return c.strained }
+func (c *conn) Strain() transport.Strain { return c.strain }
+
+func (c *conn) KnowsSigns() bool { return true }
 
 func (c *conn) Hold(held bool) {
 	c.held = held
