@@ -23,3 +23,13 @@ No format changes. After each start, a folder reads every places file once, 16 a
 ## What did not work, and what is left
 
 A lower allowance alone cannot do it, since any rate fills a disk within the retention age.
+
+## A second try at breaking it
+
+The first test of power loss never wrote new bundles, so a segment that had been released too soon still had its bytes. `TestNoFaultBesideCompactionAndNewBundlesLosesHistory` uses the segments again, and cuts the power or fails a sync at every operation. That held. Three other cases did not, and each test failed before its fix. None needs a vote or changes a format.
+
+| What happened | Fix | Test |
+|---|---|---|
+| The sync of the folder failed for want of space, after the new places had got their name. The census still went by the old ones, so the copies' segment was released, and a restart found places that led nowhere | The chapter holds both segments until a write of its places succeeds | `TestCompactionKeepsBothCopiesWhileItsPlacesAreInDoubt` |
+| Bundles were filed after the last manifest, and copied with no new places written. A restart took the copies for those loose bundles, and released the segment that the places named | A restart keeps the segments of the manifest's loose bundles before it scans | `TestARestartKeepsTheSegmentsOfBundlesThatWereFiledSinceItsManifest` |
+| A read that compaction overtook gave nothing, or another bundle's bytes. Its caller's check of the hash then took sound events for damaged | A read counts only if its segment is still in use afterwards, and else follows the bundle | `TestAReadThatCompactionOvertakesFindsItsBytes` |

@@ -58,6 +58,15 @@ func (c *census) set(k key, places []bundlelog.Place) {
 	}
 }
 
+// doubt has a chapter hold the segments of some more places, until it is set again. They count as dead.
+func (c *census) doubt(k key, places []bundlelog.Place) {
+	for _, p := range places {
+		if _, kept := c.chapters[k][p.Segment]; !kept {
+			c.chapters[k][p.Segment], c.users[p.Segment] = bundlelog.Filed{}, append(c.users[p.Segment], k)
+		}
+	}
+}
+
 // sizedPlaces returns a copy of a chapter's places, which is empty if it has none. If the chapter
 // is damaged their sizes cannot be told, and each counts for the most that a bundle can have.
 func (s *Store) sizedPlaces(k key) (file placed, sized bool, err error) {
@@ -166,5 +175,9 @@ func (s *Store) copyOut(k key, segment uint64, budget int64) (copied int64, err 
 	for i, p := range places {
 		file.places[indexes[i]] = p
 	}
-	return copied, s.places.write(k, &file)
+	if err = s.places.write(k, &file); err != nil {
+		// The new file may have its name all the same, so its segments must stay until a write succeeds.
+		s.census.doubt(k, places)
+	}
+	return copied, err
 }

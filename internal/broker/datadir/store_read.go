@@ -123,8 +123,13 @@ func (s *Store) fill(count int, part func(int) (*payloads.Part, *[]byte)) (err e
 			*into = excerpts[next].Into
 		}
 		if IsAbsent(err) && next < len(excerpts) {
-			p, _ := part(int(of[next]))
-			_, err = s.ReadBundle(p.Name) // which notes the loss
+			// This notes the loss, or finds where compaction has moved the bundle.
+			p, into := part(int(of[next]))
+			var bundle []byte
+			if bundle, err = s.ReadBundle(p.Name); uint64(p.At)+uint64(p.Length) <= uint64(len(bundle)) && err == nil {
+				copy(excerpts[next].Into, bundle[p.At:])
+				*into = excerpts[next].Into
+			}
 		}
 		if err != nil && !IsAbsent(err) {
 			return err

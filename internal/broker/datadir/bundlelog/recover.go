@@ -51,6 +51,10 @@ func Open(cfg Config) (*Log, error) {
 		FS: cfg.FS, Kind: "bundles", MinSize: MinSegment, MaxSize: largest, KeptToGrow: keptToGrow, Shape: disk.File.Allocate, Fits: cfg.Fits,
 	}, cfg.Names)
 	l.restore(cfg.Manifest)
+	for _, p := range l.loose {
+		// A chapter may have taken it in since, and the scan may replace it by a copy that no chapter names.
+		l.keep(p.Segment, cfg.Height)
+	}
 	from := l.tail
 	unscanned, _ := l.series.Bytes()
 	for _, seg := range l.series.All() {
