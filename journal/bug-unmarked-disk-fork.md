@@ -36,6 +36,22 @@ There the rolled-back broker is one of the f faults unless its operator marks it
 
 `TestAnAnchoredLogMarksItselfOnlyIfItMayBeOld`, `TestALatePeerShowsAVotingBrokerAVoteThatItForgot` and the script `restore-unmarked`.
 
+## A second try at breaking it
+
+More than f marks stop the cluster, so this looked for false alarms. It found five faults, each with a test that failed first.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A kill or power loss while the outer file was made left a temporary file, and the broker never started again | That file is cleared first | `TestNoPowerLossMarksAnAnchoredLog`, which cuts the power at each change to either disk |
+| To remove the outer file stopped a running broker, and marked it | It is made again within a second | `TestAnOuterFileThatIsRemovedUnderARunningLogIsMadeAgain` |
+| A state folder that was full at the start left the whole run without an anchor, or marked a broker again after its rejoin | The write is tried each second | `TestALogIsAnchoredOnceItsStateFolderHasRoomAgain` |
+| A file's time of birth was compared with its inode, if a new kernel or sandbox changed which of them it tells | Only like is compared with like. Inodes count only on ext4, XFS and Btrfs, since others may number files afresh at each mount | `TestBirthsOfDifferentKindsShowNoCopy`. No such file system was tried |
+| A copied `tallylog dev` folder marked all seven brokers, and never became ready | `dev` takes the files for the originals | The script `dev-copied` |
+
+These held: seven real brokers that were killed and started in turn as 4f05465, this build, 4f05465 and this build; and peers that show a broker any of its last votes (`TestNoVoteThatAPeerCanShowMarksAnIntactLog`). No device number is read.
+
+A state folder that is lost while the broker is stopped still marks it, since that looks just like a snapshot on another machine.
+
 ## Cost
 
 Each sync of the vote log is followed by one small write. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.

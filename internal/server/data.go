@@ -31,6 +31,15 @@ func MarkRestored(cfg *config.Broker) error {
 	})
 }
 
+// AdoptData keeps a stopped broker's data from being marked for being a copy. It is for a
+// cluster that lives in one folder, and so is copied whole.
+func AdoptData(cfg *config.Broker) error {
+	if !config.InUse(cfg.Data) {
+		return nil
+	}
+	return withData(cfg, datadir.Adopt)
+}
+
 // withData holds the data folder's lock while use runs.
 func withData(cfg *config.Broker, use func(*disk.Dir) error) error {
 	dir, err := onceFree(disk.ErrLocked, func() (*disk.Dir, error) { return disk.OpenDir(cfg.Data) })

@@ -12,5 +12,5 @@ func (d *Dir) Birth(name string) (uint64, error) {
 	if err := unix.Stat(d.join(name), &stat); err != nil {
 		return 0, &os.PathError{Op: "stat", Path: d.join(name), Err: err}
 	}
-	return stat.Ino, nil
+	return birthByInode(stat.Ino), nil
 }

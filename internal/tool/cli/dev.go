@@ -148,6 +148,9 @@ func checkDev(dir devnet.Dir, spec devnet.Spec, given func(flag string) bool) er
 		if err := server.CheckListen(cfg.Listen); err != nil {
 			return err
 		}
+		if err := server.AdoptData(cfg); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package votelog
 import (
 	"testing"
 
+	"github.com/tallyway/tallylog/internal/host/disk"
 	"github.com/tallyway/tallylog/internal/lab/simhost"
 )
 
@@ -14,13 +15,17 @@ type anchoredLog struct {
 	log         *Log
 }
 
+func (a *anchoredLog) anchor(data, state disk.FS) Anchor {
+	return Anchor{Folder: state, Name: "voted", Birth: func(name string) (uint64, error) {
+		_, err := data.Open(name, 0)
+		return a.birth, err
+	}}
+}
+
 func (a *anchoredLog) start() (marked bool) {
 	folder := a.data.Mount()
 	a.log = open(a.t, folder)
-	_, err := a.log.Anchor(Anchor{Folder: a.state.Mount(), Name: "voted", Birth: func(name string) (uint64, error) {
-		_, err := folder.Open(name, 0)
-		return a.birth, err
-	}})
+	_, err := a.log.Anchor(a.anchor(folder, a.state.Mount()))
 	must(a.t, err)
 	return a.log.MustRejoin()
 }

@@ -265,7 +265,7 @@ func (l *Log) Trim(below uint64) {
 }
 
 // Tend makes the next file ready, so that Append need not.
-func (l *Log) Tend() error { return cmp.Or(l.anchor.tend(), l.series.Tend()) }
+func (l *Log) Tend() error { return cmp.Or(l.tendAnchor(), l.series.Tend()) }
 
 // Shed removes one released file, and reports whether there was one.
 func (l *Log) Shed() (bool, error) { return l.series.Shed() }
