@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -45,7 +46,20 @@ func stepClocks(r *run, lasts time.Duration) string {
 type stopwatches struct {
 	highest int64
 	least   time.Duration // that it has been, less real time
-	jumps   int           // one is due to each recovery
+	jumped  uint64        // the term of the last recovery that it jumped for
+}
+
+// jumps reports whether a reading is just where the first block of a later plan puts steady time.
+func (s *stopwatches) jumps(reading int64, plannedTerms []uint64) bool {
+	for _, term := range plannedTerms {
+		dated := 2 * int64(term/agree.RecoveryGap) * int64(time.Second)
+		least := int64(control.MaxLifetime + 2*time.Second) // of any jump
+		if term > s.jumped && reading >= dated && reading <= max(dated, s.highest+least)+int64(maxGain) {
+			s.jumped = term
+			return true
+		}
+	}
+	return false
 }
 
 func (w *witness) checkStopwatch(b *brokerNode, report *wire.Report) {
@@ -55,8 +69,8 @@ func (w *witness) checkStopwatch(b *brokerNode, report *wire.Report) {
 		return
 	}
 	first := s.highest == 0
-	if !first && report.Steady-s.highest > int64(control.MaxLifetime) && s.jumps < len(w.plannedTerms) {
-		first, s.jumps = true, s.jumps+1
+	if time.Duration(report.Steady)-r.Elapsed()-s.least > maxGain && report.Steady > s.highest {
+		first = first || s.jumps(report.Steady, w.plannedTerms)
 	}
 	s.highest = max(s.highest, report.Steady)
 	ahead := time.Duration(s.highest) - r.Elapsed()
