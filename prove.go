@@ -123,7 +123,9 @@ func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 func (c *Client) proveRecords(ctx context.Context, p *wire.EventProof, group string) error {
 	event := p.Event.Query.GetEvent()
 	described, err := c.describeGroup(ctx, group)
-	if err != nil {
+	if errors.Is(err, ErrNotFound) {
+		return nil // it never began, or is no longer present
+	} else if err != nil {
 		return err
 	}
 	present := &wire.RecordsQuery{Group: group, Topic: event.Topic, From: &wire.RecordsPlace{Height: p.Event.Answer.Event.Height}}

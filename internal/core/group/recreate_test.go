@@ -87,3 +87,23 @@ func TestAGroupKeepsItsWorkersAndLosesItsStrikesAtTheUpgrade(t *testing.T) {
 		t.Errorf("the staller holds %v, with penalties %v", c.grants(staller.client), c.describe().Penalties)
 	}
 }
+
+// The refusal of a group that never began says to delete it and make another.
+func TestEpochsGoOnRisingPastAGroupThatNeverBegan(t *testing.T) {
+	f := newFixture(t, 1)
+	f.join(0)
+	f.block()
+	old, config := f.describe(), f.config()
+	for _, start := range [][]uint64{{99}, nil} {
+		f.change(func(c *wire.Cluster) { c.Groups = nil })
+		f.change(func(c *wire.Cluster) {
+			c.Groups = []*wire.Group{{Name: config.Name, Topic: config.Topic, Members: config.Members, Start: start}}
+		})
+		f.wait(time.Second)
+	}
+	f.join(1)
+	f.block()
+	if now := f.describe(); now.Lanes[0].Epoch <= old.Lanes[0].Epoch || now.Version <= old.Version {
+		t.Errorf("%v is followed by %v", old, now)
+	}
+}

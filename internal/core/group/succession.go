@@ -28,5 +28,7 @@ func (g *group) succeed(env Env) {
 			l.Epoch = max(l.Epoch, deleted.Epoch)
 		}
 	}
-	state.Deleted = slices.DeleteFunc(state.Deleted, func(deleted *wire.DeletedGroup) bool { return deleted.Name == g.Name })
+	if len(g.Lanes) > 0 { // one that never began has nowhere to carry the epochs
+		state.Deleted = slices.DeleteFunc(state.Deleted, func(deleted *wire.DeletedGroup) bool { return deleted.Name == g.Name })
+	}
 }
