@@ -19,3 +19,7 @@ A lane is judged by its backlog since its baseline, and by how much older it has
 ## The cost
 
 A hostile heir can keep a lane as late as it came for eight stall ages, or for about four times its age while it gains on it. An honest owner that needs longer, or over eight stall ages for a burst in many lanes, still loses them to members that keep up. It needs the vote for the fourth rules. Speed was not measured. [The design](lanes.md#one-measure-of-lateness) lists the attempts that failed.
+
+## A second try at breaking it
+
+It read the rules for a way to pass as catching up while a lane ages, and found none. It ran no new case.

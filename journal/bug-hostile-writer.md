@@ -10,7 +10,7 @@ Every lane that beat the usual pace had sixteen stall ages, at each member in tu
 
 ## The fix
 
-A member has sixteen stall ages for a few busy lanes and eight for more, and the next turns share that. It must have kept up the pace since the lane's baseline. Easing ends a minute after the load has fallen by a third. While more than f members are flooded, their workers' other lanes have patience too. A session is dated again when it first draws a lane from another member.
+A member has sixteen stall ages for a few busy lanes and eight for more, and the next turns share that. It must have kept up the pace since the lane's baseline. Easing ends a minute after the load has fallen by a third. A session is dated again when it first draws a lane from another member.
 
 ## The tests
 
@@ -19,3 +19,10 @@ A member has sixteen stall ages for a few busy lanes and eight for more, and the
 ## The cost
 
 Many flooded lanes of one honest member move after eight stall ages, not sixteen. A flood that lasts still moves lanes, and a flooder keeps what easing gives it while it floods. A member that pads its lanes is not held back, so it can make them late again. It needs the vote for the fourth rules. Speed was not measured. [The design](lanes.md#one-measure-of-lateness) lists the attempts that failed.
+
+## A second try at breaking it
+
+It found that the first form of this fix [raised a bound](bug-beside-a-flood.md), which is mended. Two cases stay open, each with a marked test.
+
+- `TestALastingFloodTakesNoLaneFromAnHonestWorker`: a lane that is flooded for three minutes is taken three times. Up to the first move, this run looks to the cluster just like one in which the owner pads the lane and holds back on purpose. There the manual promises a move after sixteen stall ages, so no rule that sees only offsets can pass both.
+- `TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed` keeps the three seeds of 200 that fail once about half the lanes are flooded. In each, a hostile member that keeps up with the flood has set the usual pace. One honest member beside two such looks just like one slow hostile member beside two honest ones. Only the load from before the flood could tell them apart, and a hostile writer can raise the load to the same end. I did not try such a rule. With three honest members a better rule may exist.

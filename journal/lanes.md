@@ -531,3 +531,5 @@ Its first form found nothing even under the third rules, since random schemes ke
 ### What remains
 
 With 12 draws of 16 lanes flooded, 3 seeds of 200 blamed an honest member. The flood is then the usual load, and I found no rule that tells its victim from a slow member. Two overloaded honest members beside one with room look just like two hostile ones, and lose lanes to it.
+
+[A second try at breaking these rules](bug-hostile-writer.md#a-second-try-at-breaking-it) keeps those seeds as a marked test.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 var modelSeeds = flag.Uint64("model-seeds", 20, "how many seeds each test of the stalling model plays")
@@ -28,22 +29,26 @@ type contest struct {
 func eachSeed(t *testing.T, play func(t *testing.T, c *contest)) {
 	skipIfShort(t)
 	for seed := range *modelSeeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			c := &contest{rand: rand.New(rand.NewPCG(seed, 0)), hostile: []wire.MemberID{5, 6}[seed/5%2:]}
-			sizes := make([]int, 7)
-			for member := range 1 + seed%5 {
-				sizes[member] = 2 + c.rand.IntN(6)
-			}
-			for _, member := range c.hostile {
-				sizes[member] = oneOf(c.rand, 1, 4, 40)
-			}
-			c.crowd = newFleet(t, oneOf(c.rand, 16, 64, 128), sizes...)
-			c.stallAge, c.history, c.records = time.Duration(c.config().StallAge), make([][]uint64, len(c.ends)), nil
-			t.Logf("%d lanes, and the workers %v", len(c.ends), sizes)
-			play(t, c)
-		})
+		playSeed(t, seed, play)
 	}
+}
+
+func playSeed(t *testing.T, seed uint64, play func(t *testing.T, c *contest)) {
+	t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		t.Parallel()
+		c := &contest{rand: rand.New(rand.NewPCG(seed, 0)), hostile: []wire.MemberID{5, 6}[seed/5%2:]}
+		sizes := make([]int, 7)
+		for member := range 1 + seed%5 {
+			sizes[member] = 2 + c.rand.IntN(6)
+		}
+		for _, member := range c.hostile {
+			sizes[member] = oneOf(c.rand, 1, 4, 40)
+		}
+		c.crowd = newFleet(t, oneOf(c.rand, 16, 64, 128), sizes...)
+		c.stallAge, c.history, c.records = time.Duration(c.config().StallAge), make([][]uint64, len(c.ends)), nil
+		t.Logf("%d lanes, and the workers %v", len(c.ends), sizes)
+		play(t, c)
+	})
 }
 
 func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
@@ -160,24 +165,46 @@ func TestNoMixOfMembersLetsHostileOwnersPassTheBoundsOrHarmHonestOnes(t *testing
 	}
 }
 
-// Honest workers have room for three times what comes. Any one of them would fall behind in a flooded lane.
-// Up to a quarter of the lanes are flooded. At about half, a flood is the usual load, and they are merely slow.
+// flood floods one, a few or a quarter of the lanes. Honest workers have room for three times
+// what comes otherwise, and any one of them would fall behind in a flooded lane.
+func (c *contest) flood(t *testing.T, few int) {
+	c.setHabit(atMost(6 * usualRate))
+	for _, a := range c.of(c.hostile...) {
+		a.habit = oneOf(c.rand, honest, a.habit)
+	}
+	for range oneOf(c.rand, 1, few, len(c.rates)/4) {
+		c.rates[c.rand.IntN(len(c.rates))] = 20 * usualRate
+	}
+	for since := time.Duration(0); since < 3*time.Minute; since += blockPeriod {
+		if c.step(); c.blamesAnHonestMember() || since == patience*c.stallAge && c.honestLosses() > 0 {
+			t.Fatalf("after %v, honest workers have lost %d lanes, and the penalties are %v", since, c.honestLosses(), c.describe().Penalties)
+		}
+	}
+	t.Logf("%d lanes moved", len(c.records))
+}
+
+// Up to a quarter of the lanes are flooded. The next test has more.
 func TestNoFloodHasAnHonestMemberBlamedOrTakesALaneWithinItsPatience(t *testing.T) {
-	eachSeed(t, func(t *testing.T, c *contest) {
-		c.setHabit(atMost(6 * usualRate))
-		for _, a := range c.of(c.hostile...) {
-			a.habit = oneOf(c.rand, honest, a.habit)
-		}
-		for range oneOf(c.rand, 1, min(12, len(c.rates)/4), len(c.rates)/4) {
-			c.rates[c.rand.IntN(len(c.rates))] = 20 * usualRate
-		}
-		for since := time.Duration(0); since < 3*time.Minute; since += blockPeriod {
-			if c.step(); c.blamesAnHonestMember() || since == patience*c.stallAge && c.honestLosses() > 0 {
-				t.Fatalf("after %v, honest workers have lost %d lanes, and the penalties are %v", since, c.honestLosses(), c.describe().Penalties)
-			}
-		}
-		t.Logf("%d lanes moved", len(c.records))
-	})
+	eachSeed(t, func(t *testing.T, c *contest) { c.flood(t, min(12, len(c.rates)/4)) })
+}
+
+// In these seeds about half of 16 lanes are flooded, and a hostile member keeps up with any that it gets.
+func TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed(t *testing.T) {
+	known.Bug(t)
+	for _, seed := range []uint64{47, 132, 150} {
+		playSeed(t, seed, func(t *testing.T, c *contest) { c.flood(t, 12) })
+	}
+}
+
+// No member could keep up with the lane, so its moves gain nothing.
+func TestALastingFloodTakesNoLaneFromAnHonestWorker(t *testing.T) {
+	known.Bug(t)
+	c := newFleet(t, 64, 2, 2, 2, 2, 2, 2, 2)
+	c.setHabit(atMost(6 * usualRate))
+	c.rates[3] = 20 * usualRate
+	if c.run(3 * time.Minute); c.moves(wire.Cause_CAUSE_STALL) > 0 {
+		t.Errorf("%d lanes were taken", c.moves(wire.Cause_CAUSE_STALL))
+	}
 }
 
 // The honest members get through nine tenths of what comes, and the hostile ones through a quarter.

@@ -18,9 +18,8 @@ type trouble struct {
 	usualLoad, usualPace uint64
 	working              bool // a usual member has committed since the last review
 
-	slipping    []int           // each member's lanes that slip
-	swamped     map[uint64]bool // the owners of flooded lanes, whose other lanes may suffer too
-	manySwamped bool            // they are of more than f members
+	slipping []int           // each member's lanes that slip
+	swamped  map[uint64]bool // the owners of flooded lanes, whose other lanes may suffer too
 
 	// shared says that lateness is nobody's fault, up to the age of excusedUntil.
 	shared       bool
@@ -32,13 +31,11 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 	t := &trouble{census: c, stallAge: g.config(env).StallAge, slipping: make([]int, n), swamped: map[uint64]bool{}}
 	t.usualLoad = g.usualLoad(faulty, c, turnover)
 	t.usualPace, t.working = c.usualPace(faulty, turnover)
-	swampedMembers := map[uint32]bool{}
 	for _, l := range g.Lanes {
 		if l.Owner != 0 && t.flooded(l) && !onTime(env, l, t.stallAge) {
-			t.swamped[l.Owner], swampedMembers[l.Member] = true, true
+			t.swamped[l.Owner] = true
 		}
 	}
-	t.manySwamped = len(swampedMembers) > faulty
 
 	// Anyone who may write can flood a lane, so that shows no shared trouble.
 	slow, unflooded, oldest := make([]int, n), make([]int, n), make([]int64, n)

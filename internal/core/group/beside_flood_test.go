@@ -1,0 +1,47 @@
+package group
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Member 6 floods one lane of each of its own workers, and one of each worker of some other members, which keep up with
+// the rest. docs/go-client.md gives it one stall age in lanes that are no busier than most, and one for the handoff.
+func TestFloodsBuyAHostileOwnerNoTimeInItsOtherLanes(t *testing.T) {
+	for _, rules := range []identity.Rules{identity.ThirdRules, identity.NewestRules} {
+		for _, victims := range [][]wire.MemberID{{0, 1}, {0, 1, 2, 3, 4, 5}} {
+			t.Run(fmt.Sprint("rules ", rules, ", beside ", len(victims)), func(t *testing.T) {
+				t.Parallel()
+				c := newCrowd(newFixture(t, 128, func(c *wire.Cluster) { c.Rules = uint32(rules) }), 14, 7)
+				c.setHabit(atMost(6 * usualRate))
+				for _, a := range c.of(append(victims, 6)...) {
+					c.rates[c.grants(a.client)[0].Lane] = 20 * usualRate
+				}
+				for _, a := range c.of(6) {
+					a.habit = func(lane uint32, committed, end uint64) (uint64, bool) {
+						if c.rates[lane] > usualRate {
+							return min(end, committed+6*usualRate), false
+						}
+						return min(end, committed+usualRate/2), false
+					}
+				}
+				var longest time.Duration
+				for range time.Minute / blockPeriod {
+					c.step()
+					for number, l := range c.lanes() {
+						if c.rates[number] == usualRate {
+							longest = max(longest, time.Duration((c.ends[number]-l.Committed)/usualRate)*blockPeriod)
+						}
+					}
+				}
+				if t.Logf("the longest delay was %v", longest); longest > 2*time.Duration(c.config().StallAge)+2*time.Second {
+					t.Error("that is more than a stall age and a handoff")
+				}
+			})
+		}
+	}
+}

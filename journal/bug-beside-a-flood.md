@@ -1,0 +1,21 @@
+# A few flooded lanes bought a hostile owner time in all its others
+
+## How it showed
+
+One hostile member flooded one lane of each of its workers, and lanes of two other members. It then kept all its other lanes 44 s late, where the third rules allow 9.5 s. No release had this fault.
+
+## The cause
+
+The first form of the [fourth rules](bug-hostile-writer.md) gave eight stall ages to every lane beside a flooded one, while more than f members were flooded. One writer can bring that about alone.
+
+## The fix
+
+That patience is gone. Such a lane still brings its member no blame, and trouble that all share is still excused. No other test of the package needed it.
+
+## The tests
+
+`TestFloodsBuyAHostileOwnerNoTimeInItsOtherLanes`, under both the third and the fourth rules.
+
+## The cost
+
+If a flood makes an honest worker late in its other lanes, those move after one stall age, as they do under the third rules. Speed was not measured.
