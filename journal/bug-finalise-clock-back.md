@@ -19,3 +19,7 @@ The example compares each lane's first staged offset with the committed one, fin
 ## The cost
 
 Finalising takes two searches or more where it took one. While misdated events of the first rules are kept, a look-up of a time before their dates starts at them. Only 32 steps of the clock are remembered, so after more, a look-up can still be off by the smallest. Speed was not measured.
+
+## A second try at breaking it
+
+It read the look-ups by time and found nothing new there. The example still [stranded a deleted group's payments](bug-finalise-deleted-group.md), which is mended.

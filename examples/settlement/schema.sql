@@ -25,6 +25,7 @@ CREATE VIEW balances AS
 CREATE TABLE fences (lane integer PRIMARY KEY, epoch bigint NOT NULL, next bigint NOT NULL);
 
 -- For separate databases.
+CREATE TABLE ledgers (id bigint PRIMARY KEY); -- of the groups whose commits may credit staged payments
 CREATE TABLE staged (
 	lane integer, epoch bigint, at bigint, appended bigint NOT NULL,
 	id text NOT NULL, payer text NOT NULL, payee text NOT NULL, cents bigint NOT NULL,

@@ -18,13 +18,22 @@ const (
 	lastFinalise   = 10 * time.Second
 )
 
+var errStartedPast = errors.New("the group started past it")
+
 // workSeparate is the recipe for banks that each have their own database, and so no
 // fence in common. A payment may be staged at several of them, but the commit ledger
 // credits each offset to one epoch, and only the bank that staged it in that epoch
 // applies it.
 func workSeparate(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) error {
 	worked := make(chan error, 1)
-	go func() { worked <- work(ctx, client, db, stage) }()
+	go func() {
+		for { // what the worker cannot get past either, it reports
+			if _, err := noteGroup(ctx, client, db); err == nil || errors.Is(err, tallylog.ErrRefused) || sleep(ctx, finalisePeriod) != nil {
+				break
+			}
+		}
+		worked <- work(ctx, client, db, stage)
+	}()
 	for {
 		select {
 		case <-time.After(finalisePeriod):
@@ -60,12 +69,22 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 		Offset uint64
 	}
 	// Dates can fall, so they only choose the order that is likely to take the fewest searches.
-	lanes, err := collect[oldest](ctx, db, `SELECT lane, min(at) FROM staged GROUP BY lane ORDER BY min(appended)`)
+	const oldestStaged = `SELECT lane, min(at) FROM staged GROUP BY lane ORDER BY min(appended)`
+	lanes, err := collect[oldest](ctx, db, oldestStaged)
 	if err != nil || len(lanes) == 0 {
 		return err
 	}
-	info, err := client.DescribeGroup(ctx, group)
-	if err != nil {
+	info, err := noteGroup(ctx, client, db)
+	if errors.Is(err, tallylog.ErrNotFound) {
+		return resolveDeleted(ctx, client, db, nil)
+	} else if err != nil {
+		return err
+	}
+	if err := resolveDeleted(ctx, client, db, &info.ID); err != nil {
+		return err
+	}
+	// Those of deleted groups may have been the oldest.
+	if lanes, err = collect[oldest](ctx, db, oldestStaged); err != nil {
 		return err
 	}
 	var failures []error
@@ -81,14 +100,50 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 	return errors.Join(failures...)
 }
 
+// noteGroup describes the group and keeps its id, by which its ledger is found once it is deleted.
+func noteGroup(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) (*tallylog.GroupInfo, error) {
+	info, err := client.DescribeGroup(ctx, group)
+	if err == nil {
+		_, err = db.Exec(ctx, `INSERT INTO ledgers VALUES ($1) ON CONFLICT DO NOTHING`, info.ID)
+	}
+	return info, err
+}
+
+// resolveDeleted resolves all commits of the groups before the present one, if there is one, and then forgets
+// them. They go first, since a later group's commit of the same offsets would drop what they credit.
+func resolveDeleted(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, present *uint64) error {
+	type ledger struct{ ID uint64 }
+	ledgers, err := collect[ledger](ctx, db, `SELECT id FROM ledgers WHERE (id < $1) IS NOT FALSE ORDER BY id`, present)
+	if err != nil {
+		return err
+	}
+	for _, l := range ledgers {
+		var gone error
+		for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &l.ID}) {
+			if err == nil {
+				err = resolve(ctx, db, entry)
+			}
+			if errors.Is(err, tallylog.ErrTrimmed) || errors.Is(err, tallylog.ErrNotFound) {
+				gone = fmt.Errorf("payments may be staged for the deleted group with id %d: %w", l.ID, err)
+			} else if err != nil {
+				return err
+			}
+		}
+		if _, err := db.Exec(ctx, `DELETE FROM ledgers WHERE id = $1 AND id < $2`, l.ID, present); err != nil || gone != nil {
+			return errors.Join(gone, err)
+		}
+	}
+	return nil
+}
+
 // resolveFrom resolves the commit of one offset, and all commits of any lane that came after it.
-// If retention has removed that one, it resolves all that are kept.
+// If the ledger lacks that one, it resolves all that are kept.
 func resolveFrom(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool, id uint64, lane int, offset uint64, from map[int]uint64) error {
-	height, missing := uint64(0), errors.New("the group started past it")
+	height, missing := uint64(0), errStartedPast
 	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, Lane: &lane, Offset: &offset}) {
 		height, missing = entry.Height, err
 	}
-	if missing != nil && !errors.Is(missing, tallylog.ErrTrimmed) {
+	if missing != nil && !errors.Is(missing, tallylog.ErrTrimmed) && !errors.Is(missing, errStartedPast) {
 		return missing
 	}
 	for entry, err := range client.Ledger(ctx, tallylog.HistoryFilter{Group: group, GroupID: &id, FromHeight: height}) {
@@ -105,11 +160,11 @@ func resolveFrom(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool,
 	return missing
 }
 
-// resolve applies what was staged in a commit's own epoch, and drops every staged copy
-// of its offsets. Only the process that deletes a row applies it.
+// resolve applies what was staged in a commit's own epoch, and drops the earlier copies of its
+// offsets. Later ones are a later group's. Only the process that deletes a row applies it.
 func resolve(ctx context.Context, db *pgxpool.Pool, commit tallylog.LedgerEntry) error {
 	_, err := db.Exec(ctx, `
-		WITH resolved AS (DELETE FROM staged WHERE lane = $1 AND at >= $2 AND at < $3 RETURNING *)
+		WITH resolved AS (DELETE FROM staged WHERE lane = $1 AND at >= $2 AND at < $3 AND epoch <= $4 RETURNING *)
 		INSERT INTO journal (id, payer, payee, cents)
 		SELECT id, payer, payee, cents FROM resolved WHERE epoch = $4 ORDER BY at`, commit.Lane, commit.From, commit.To, commit.Epoch)
 	return err

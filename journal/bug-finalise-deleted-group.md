@@ -1,0 +1,21 @@
+# The settlement example stranded a deleted group's payments
+
+## How it showed
+
+A payment was staged and committed, and its group was deleted before the bank had finalised. It stayed staged for ever. If the group was made again further on, so did the next payment of its lane. If it was made again to repeat the lane, the first commit was dropped unapplied.
+
+## The cause
+
+`finalise` read only the present group's ledger, and gave up on a lane whose first staged offset was not in it. A commit also dropped every staged copy of its offsets, whichever group that was staged for.
+
+## The fix
+
+The example keeps its group's id in a new table, `ledgers`, before it starts to work. It resolves deleted groups' commits first, by those ids, and then forgets them. A commit drops only copies of its own epoch or earlier, since epochs rise from one group to the next. A lane whose first offset has no commit is still reported, but its later ones are resolved.
+
+## The tests
+
+`TestACommittedPaymentIsFinalisedThoughItsGroupWasDeleted`.
+
+## The cost
+
+An existing database needs the table from `schema.sql`. A deleted group's ledger is read once from its start, or at each round while no group has the name. Speed was not measured.
