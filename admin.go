@@ -66,7 +66,7 @@ func (a Admin) Propose(ctx context.Context, note string, changes ...Change) (*Pr
 	if err != nil {
 		return nil, invalid(err)
 	}
-	if err := a.checkStarts(ctx, current, next); err != nil {
+	if err := a.checkStarts(ctx, current, next, false); err != nil {
 		return nil, err
 	}
 	return a.propose(ctx, current, &wire.Propose{Next: next, Note: note})
@@ -226,7 +226,10 @@ func (a Admin) Approve(ctx context.Context, id string) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkStarts(ctx, a.client.conn.Cluster(), p.next); err != nil {
+	current := a.client.conn.Cluster()
+	own := current.Member(a.client.conn.Core.Credential.Peer.Member).GetName()
+	enacts := len(p.Approvers) == p.Needed-1 && !slices.Contains(p.Approvers, own)
+	if err := a.checkStarts(ctx, current, p.next, enacts); err != nil {
 		return nil, err
 	}
 	return p, a.approve(ctx, p)
