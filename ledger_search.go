@@ -83,6 +83,7 @@ type foundGroup struct {
 }
 
 func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGroup, error) {
+	version := c.conn.Cluster().Version()
 	now, err := c.describeGroup(ctx, filter.Group)
 	if filter.GroupID != nil && (err == nil && now.GetGroup().GetInfo().GetIdentity().GetId() != *filter.GroupID ||
 		errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied)) {
@@ -91,11 +92,14 @@ func (c *Client) findGroup(ctx context.Context, filter HistoryFilter) (foundGrou
 	if err != nil {
 		return foundGroup{}, err
 	}
-	// The name may have passed to a group of another topic.
+	// A description names no topic, and the name may pass to a group of another, before it or after.
 	if _, err := c.conn.Describe(ctx); err != nil {
 		return foundGroup{}, err
 	}
-	return foundGroup{topic: wire.TopicID(c.conn.Cluster().Group(filter.Group).GetTopic()), described: now}, nil
+	if cluster := c.conn.Cluster(); cluster.Version() == version {
+		return foundGroup{topic: wire.TopicID(cluster.Group(filter.Group).GetTopic()), described: now}, nil
+	}
+	return c.findGroup(ctx, filter)
 }
 
 // findDeletedGroup goes by the changes of the configuration, since a group's id is the height

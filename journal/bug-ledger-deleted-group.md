@@ -19,3 +19,9 @@ An id is the height of the change that made the group, so the client finds its t
 ## The cost
 
 A search for a deleted group reads the history of changes first. It needs f+1 brokers of this build, and no vote. The first rules kept no history, so a group that was deleted under them cannot be found. Speed was not measured.
+
+## A second try at breaking it
+
+A search learnt the group's id in one request and its topic in the next. If the client was paused between them while the name passed to another topic, the ledger was empty, with no error. The client now asks again unless the configuration had one version before and after (`TestALedgerIsWholeThoughItsGroupGoesWhileTheSearchIsPaused`). That costs two more requests after a change of the configuration.
+
+The settlement example [made no use of the id](bug-finalise-deleted-group.md), which is mended too.

@@ -23,3 +23,7 @@ A disputed query is repeated up to twice a second until its deadline. It works w
 ## What else was weighed
 
 Pages could end at fixed heights. I rejected that on paper: a quiet group's ledger would take a query for every few thousand blocks, and older brokers would still differ.
+
+## A second try at breaking it
+
+It read the change, in which each broker still counts once however often it is asked, and found nothing. It ran no new case.

@@ -19,3 +19,7 @@ The client asks in one ordered request whether retention has passed the filter's
 ## The cost
 
 A search by time or offset takes one more request. A program that gave an early `Since` to mean all that is kept must now leave it out, as the console does. Speed was not measured.
+
+## A second try at breaking it
+
+It read each mix of height, time and offset against the floor, for present and deleted groups, and found no gap that goes untold. It ran no new case.

@@ -19,3 +19,7 @@ A proposal is the configuration that it leads to, and in that the group had neve
 ## The cost
 
 It takes two votes, as it always did when it worked.
+
+## A second try at breaking it
+
+It read what an earlier build can propose. Brokers refuse a change of a group's topic or start, so there only a pair that keeps both is still taken for an update. It ran no new case.

@@ -19,3 +19,7 @@ Under the fourth rules a commit puts the session under the certificate that sign
 ## The cost
 
 An idle worker sends one more request for each renewal. It needs the vote for the fourth rules.
+
+## A second try at breaking it
+
+It read the change, which needs the fourth rules and checks the new certificate's limits, and found nothing. It ran no new case.
