@@ -19,3 +19,7 @@ That patience is gone. Such a lane still brings its member no blame, and trouble
 ## The cost
 
 If a flood makes an honest worker late in its other lanes, those move after one stall age, as they do under the third rules. Speed was not measured.
+
+## What else was compared
+
+I played 150 random mixes under both sets of rules: one slow hostile member beside one to six honest ones, with up to 12 of 64 lanes flooded, and steady or bursty events. In seven, an event of an unflooded lane waited over 3 s longer at the hostile member under the fourth rules, by 17 s at most. In all seven the flood made honest workers late in their other lanes too, so the hostile member may have been excused or left a late lane. I did not trace them.
