@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -61,6 +62,7 @@ type Gateway struct {
 	metrics    metrics
 	lobby      transport.Lobby
 	backlogs   *backlogRoom
+	accepted   atomic.Uint64
 
 	connections, requestMemory, producing, decoding *semaphore.Weighted
 	warnings                                        *rate.Limiter

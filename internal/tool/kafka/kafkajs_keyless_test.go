@@ -5,12 +5,24 @@ package kafka_test
 import (
 	"encoding/json"
 	"testing"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills(t *testing.T) {
+	kafkaJSStoresOnce(t, "report", "8")
+}
+
+// It sends a retry to another partition, with that one's next sequence and a new timestamp.
+func TestKafkaJSThatNamesNoPartitionStoresKeylessRecordsOnceThroughKills(t *testing.T) {
+	known.Bug(t)
+	kafkaJSStoresOnce(t, "report")
+}
+
+func kafkaJSStoresOnce(t *testing.T, args ...string) {
 	throughKills(t, promise{once: true, noErrors: true}, func(r *rig, payments <-chan payment, report report) {
 		reported := make(chan struct{}, 1)
-		p := reporting(r, r.kafkaJS("report", "8"), func(p payment, lane int32, offset int64, err error) {
+		p := reporting(r, r.kafkaJS(args...), func(p payment, lane int32, offset int64, err error) {
 			report(p, lane, offset, err)
 			reported <- struct{}{}
 		})

@@ -14,12 +14,25 @@ import (
 
 // Once its oldest records expire, librdkafka hangs up every second, and sends the others again in a new epoch.
 func TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout(t *testing.T) {
+	librdkafkaStoresOnce(t, 8, func(r *rig, pay func(int)) { r.duringOutage(func() { pay(1000) }) })
+}
+
+// With such lingering, the batch that is stored and unanswered spans 3 s, so only some of its records expire.
+func TestLibrdkafkaStoresOnceWhenTheGatewayRestartsAfterSomeRecordsExpired(t *testing.T) {
+	librdkafkaStoresOnce(t, 1, func(r *rig, pay func(int)) {
+		r.answers.muted.Store(true)
+		pay(560)
+		r.crash()
+	}, "linger.ms=3000")
+}
+
+func librdkafkaStoresOnce(t *testing.T, lanes int, trouble func(r *rig, pay func(count int)), settings ...string) {
 	t.Parallel()
-	r := newRig(t, tallytest.Config{Lanes: 8}, quietly)
+	r := newRig(t, tallytest.Config{Lanes: lanes}, quietly)
 	payments, acknowledged, expired := make(chan payment), []string{}, 0
 	var sending sync.WaitGroup
 	sending.Go(func() {
-		send := librdkafkaSender("enable.idempotence=true", "partitioner=murmur2_random", "message.timeout.ms=5000", "log_level=0")
+		send := librdkafkaSender(append(settings, "enable.idempotence=true", "partitioner=murmur2_random", "message.timeout.ms=5000", "log_level=0")...)
 		send(r, payments, func(p payment, _ int32, _ int64, err error) {
 			if err == nil {
 				acknowledged = append(acknowledged, p.Value)
@@ -43,7 +56,7 @@ func TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout(t *testing
 		})
 	}
 	payUntilStored()
-	r.duringOutage(func() { pay(1000) })
+	trouble(r, pay)
 	pay(300)
 	payUntilStored()
 	close(payments)

@@ -196,7 +196,7 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 		return c.appender.AppendInParts(ctx, batch.Events)
 	}
 	if batch.ProducerID >= 0 {
-		c.producer = batch.ProducerID
+		c.producer, batch.Connection = batch.ProducerID, c.number
 	}
 	if misplaced != nil {
 		return appender.Receipt{}, misplaced

@@ -183,15 +183,20 @@ func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, 
 		// Another of the member's gateways may have taken the first try.
 		err = a.list(ctx)
 	}
-	if err == nil && b.ProducerEpoch > 0 && b.Sequence == 0 {
-		err = a.outwaitEarlierEpochs(ctx, b)
+	var ended []cursor
+	switch {
+	case err != nil:
+	case c.blindTo(b):
+		ended, err = a.outwaitEarlierEpochs(ctx, b)
+	case b.ProducerEpoch > 0 && b.Sequence == 0:
+		_, err = a.outwaitEarlierEpochs(ctx, b)
 	}
 	if err != nil {
 		return r, err
 	}
 	err = a.inSession(ctx, b, func(s *session) (err error) {
 		if err = a.admit(&s.cursor, b); err == nil {
-			r, err = s.appendOnce(ctx, b, c, a.finder)
+			r, err = s.appendOnce(ctx, b, c, ended, a.finder)
 		}
 		return err
 	})
@@ -200,8 +205,12 @@ func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, 
 
 // admit refuses a batch whose lane may have had sequences that the cursor lacks.
 func (a *Appender) admit(c *cursor, b records.Batch) error {
-	if !c.partial || c.saw(*b.Events[0].Lane) {
+	lane := *b.Events[0].Lane
+	if !c.partial || c.saw(lane) {
 		return nil
+	}
+	if behind, ok := c.stored(lane, b.Sequence); ok && behind > 0 && newestOf(b.Events) <= c.newest {
+		return nil // the count may have just wrapped, which only the lane can show
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -42,6 +42,9 @@ type course struct {
 	epoch int16 // the latest that was seen
 	// unanswered is in the order of the records: the latest epoch's batches, and then what it has yet to repeat.
 	unanswered []*unanswered
+	// These are of the last batch that had a new record. Its client had by then repeated all that it would.
+	newOn uint64 // the connection
+	newIn int16  // the epoch
 }
 
 // unanswered is a batch that was sent on, and of whose offsets the client has not been told.
@@ -81,6 +84,21 @@ func (c *course) passed(epoch int16) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return epoch < c.epoch
+}
+
+// goOn notes that a batch had a new record.
+func (c *course) goOn(b records.Batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.newOn, c.newIn = b.Connection, b.ProducerEpoch
+}
+
+// blindTo reports whether a batch may repeat records that are not listed as unanswered: an answer
+// may have been lost with another connection, or another process may have taken them.
+func (c *course) blindTo(b records.Batch) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return b.ProducerEpoch > c.newIn && (c.newOn == 0 || c.newOn != b.Connection)
 }
 
 // match returns the unanswered records of earlier epochs with which a batch begins. It can lose

@@ -12,19 +12,18 @@ import (
 
 // A cursor is big-endian:
 //
-//	u8 version, u64 producer id, u16 producer epoch, u64 hash of the topic's name, u1 partial, u15 stripe
+//	u8 version, u64 producer id, u16 producer epoch, u64 hash of the topic's name, u16 stripe
 //	u64 session, five times; i64 newest timestamp; u64 and i64 of the horizon
-//	u1 seen, u23 next sequence, for each lane of the stripe
+//	u24 next sequence, for each lane of the stripe
 //
-// Version 2 lacks the two flags. Version 1 also lacks the second line, and its sequences are u32.
+// Version 1 lacks the second line, and its sequences are u32. Released gateways take any other
+// version for no cursor, and would store a retry again.
 const (
-	cursorVersion = 3
+	cursorVersion = 2
 	// stripeLanes is how many lanes' sequences share a cursor of at most 256 bytes.
 	stripeLanes = 57
 	// Kafka's sequences count records, and wrap at 2^31. Their low bits are enough to tell a retry.
-	sequenceMask = seenBit - 1
-	seenBit      = 1 << 23
-	partialBit   = 1 << 15
+	sequenceMask = 1<<24 - 1
 )
 
 // owner is one Kafka producer's stripe of one topic. The epoch is part of it, since
@@ -52,9 +51,9 @@ type cursor struct {
 	newest   int64 // of its records' timestamps, in milliseconds
 	// forgotten covers the owners whose names had gone to others when this was written.
 	forgotten horizon
-	// partial says that the owner may have had an earlier cursor, which is lost.
+	// partial says that the owner may have had an earlier cursor, which is lost. It is not stored.
 	partial bool
-	next    [stripeLanes]uint32 // 0 for a lane that it never saw
+	next    [stripeLanes]uint32
 }
 
 // parseCursor is not ok for bytes that are no cursor. It needs the name's last session
@@ -67,9 +66,9 @@ func parseCursor(b []byte, last uint64) (c cursor, ok bool) {
 	case 1:
 		c.sessions[0], c.newest = last, time.Now().UnixMilli()
 		for i := range c.next {
-			c.next[i] = r.Uint32()
+			c.next[i] = r.Uint32() & sequenceMask
 		}
-	case 2, cursorVersion:
+	case cursorVersion:
 		for i := range c.sessions {
 			c.sessions[i] = uint64(r.Int64())
 		}
@@ -83,27 +82,15 @@ func parseCursor(b []byte, last uint64) (c cursor, ok bool) {
 	if !r.Ok() || len(r.Src) > 0 {
 		return cursor{}, false
 	}
-	c.partial, c.owner.stripe = c.owner.stripe&partialBit != 0, c.owner.stripe&^partialBit
-	if version < cursorVersion {
-		// Nothing says that it is whole, if anyone had been forgotten by then.
-		c.partial = uint64(c.owner.producer) < c.forgotten.producers
-		for i, next := range c.next {
-			if next != 0 {
-				c.next[i] = next&sequenceMask | seenBit
-			}
-		}
-	}
+	// Nothing says that it is whole, if a producer of its age had lost its name by then.
+	c.partial = uint64(c.owner.producer) < c.forgotten.producers
 	return c, true
 }
 
 func (c *cursor) appendTo(b []byte) []byte {
 	be := binary.BigEndian
 	b = be.AppendUint16(be.AppendUint64(append(b, cursorVersion), uint64(c.owner.producer)), uint16(c.owner.epoch))
-	stripe := c.owner.stripe
-	if c.partial {
-		stripe |= partialBit
-	}
-	b = be.AppendUint16(be.AppendUint64(b, c.owner.topic), stripe)
+	b = be.AppendUint16(be.AppendUint64(b, c.owner.topic), c.owner.stripe)
 	for _, id := range c.sessions {
 		b = be.AppendUint64(b, id)
 	}
@@ -130,18 +117,15 @@ func (c *cursor) sign(session uint64) {
 
 func (c *cursor) advance(lane, events int) {
 	next := &c.next[lane%stripeLanes]
-	*next = (*next+uint32(events))&sequenceMask | seenBit
+	*next = (*next + uint32(events)) & sequenceMask
 }
 
-// saw reports whether the cursor has counted any record of a lane.
+// saw reports whether the cursor has surely counted records of a lane. A count that has just wrapped looks like none.
 func (c *cursor) saw(lane int) bool { return c.next[lane%stripeLanes] != 0 }
 
 // stored returns how many records from a sequence on were sent before. It is not ok if
 // the sequence leaves a gap.
 func (c *cursor) stored(lane int, sequence int32) (count int, ok bool) {
-	if !c.saw(lane) {
-		return 0, sequence == 0
-	}
 	behind := (c.next[lane%stripeLanes] - uint32(sequence)) & sequenceMask
 	// A retry is at most five batches behind, so a long way behind is really ahead.
 	const mostBehind = 1 << 20

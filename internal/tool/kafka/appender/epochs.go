@@ -21,34 +21,61 @@ func (a *Appender) reach(o owner, lane int) *course {
 	return c
 }
 
-// outwaitEarlierEpochs returns once nothing that the producer sent to a batch's stripe in an earlier
-// epoch is on its way. Each epoch has a session of its own, and sessions keep no order among them.
-func (a *Appender) outwaitEarlierEpochs(ctx context.Context, b records.Batch) error {
-	var earlier []*slot
-	this := ownerOf(b)
-	a.mu.Lock()
-	for o, s := range a.owners {
-		if o.epoch < this.epoch && o == (owner{this.producer, o.epoch, this.topic, this.stripe}) {
-			s.users++
-			earlier = append(earlier, s)
-			defer a.done(s)
+// outwaitEarlierEpochs returns the cursors of the producer's earlier epochs in a batch's stripe, once
+// nothing of those is on its way. Each epoch has a session of its own, and sessions keep no order among them.
+func (a *Appender) outwaitEarlierEpochs(ctx context.Context, b records.Batch) (ended []cursor, err error) {
+	for o := ownerOf(b); o.epoch > 0; {
+		o.epoch--
+		c, err := a.lastCursor(ctx, o)
+		if err != nil {
+			return nil, err
+		}
+		if !c.vacant() {
+			ended = append(ended, c)
 		}
 	}
-	a.mu.Unlock()
-	for _, s := range earlier {
-		if err := a.outwait(ctx, s); err != nil {
-			return err
-		}
-	}
-	return nil
+	return ended, nil
 }
 
-// outwait waits for the outcome of a name's sends, and fences those whose outcome it cannot learn.
-func (a *Appender) outwait(ctx context.Context, s *slot) error {
-	if err := s.turn.Acquire(ctx, 1); err != nil {
-		return err
+// lastCursor outwaits an owner's sends. The cursor is vacant if none is known.
+func (a *Appender) lastCursor(ctx context.Context, o owner) (last cursor, err error) {
+	consider := func(c *cursor) {
+		if c.owner == o && c.after(&last) {
+			last = *c
+		}
 	}
-	defer s.turn.Release(1)
+	a.mu.Lock()
+	s := a.owners[o]
+	if s != nil {
+		s.users++
+		defer a.done(s)
+	}
+	a.mu.Unlock()
+	if s != nil {
+		if err := s.turn.Acquire(ctx, 1); err != nil {
+			return last, err
+		}
+		defer s.turn.Release(1)
+		if err := a.outwait(ctx, s); err != nil {
+			return last, err
+		}
+		if s.session != nil {
+			consider(&s.session.cursor)
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s != nil {
+		consider(&s.found)
+	}
+	if c, ok := a.memory.retired.Peek(o); ok {
+		consider(&c)
+	}
+	return last, nil
+}
+
+// outwait waits for the outcome of a name's sends, and fences those whose outcome it cannot learn. It needs the slot's turn.
+func (a *Appender) outwait(ctx context.Context, s *slot) error {
 	if s.session != nil && s.session.sent {
 		if _, err := s.session.last.Wait(ctx); err == nil || ctx.Err() != nil {
 			return ctx.Err()
@@ -58,11 +85,15 @@ func (a *Appender) outwait(ctx context.Context, s *slot) error {
 	}
 	a.close(s.session)
 	p, err := a.openName(ctx, s)
-	if err == nil {
-		s.session = &session{producer: p}
-		a.close(s.session)
+	if err != nil {
+		return err
 	}
-	return err
+	s.session = &session{producer: p}
+	a.close(s.session)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.found, _ = parseCursor(p.Cursor(), s.listed.Load())
+	return nil
 }
 
 // openName fences whatever was sent under a slot's name.

@@ -95,8 +95,8 @@ func (a *Appender) learn(s *slot, p *wire.ProducerInfo) {
 		}
 	}
 	// An owner may have two names, if gateways ran side by side.
-	s.written = c.sessions[0]
-	if other := a.owners[c.owner]; other == nil || !other.taken && other.written < s.written {
+	s.found = c
+	if other := a.owners[c.owner]; other == nil || !other.taken && c.after(&other.found) {
 		a.claim(s, c.owner)
 	}
 }

@@ -78,7 +78,7 @@ func (m *memory) admitAsFirst(b records.Batch) (err error) {
 	switch {
 	case m.mayHaveForgotten(b):
 		err = errForgotten
-	case b.Sequence != 0:
+	case b.Sequence&sequenceMask != 0:
 		err = fmt.Errorf("sequence %d %w, since this gateway does not know its producer: %w", b.Sequence, ErrGap, kerr.UnknownProducerID)
 	default:
 		return nil

@@ -19,7 +19,7 @@ var (
 	errOtherRecords = fmt.Errorf("other records are stored under these sequences: %w", kerr.OutOfOrderSequenceNumber)
 	// errNoOffsets is never an answer.
 	errNoOffsets = errors.New("the records are stored, but not side by side where the gateway can read them")
-	errUnchecked = fmt.Errorf("records are stored under these sequences, but with earlier timestamps, and the gateway cannot read "+
+	errUnchecked = fmt.Errorf("other records may be stored under these sequences, and the gateway cannot read "+
 		"them to compare; give its profile the role reader, and look in the topic: %w", kerr.UnknownServerError)
 )
 
@@ -52,8 +52,8 @@ type search struct {
 	// send or, without one, of the lane.
 	behind int
 	last   *tallylog.Pending
-	// younger says that a record is dated after all that the owner has stored, so these may be other records.
-	younger bool
+	// doubtful says that these may be other records: one is dated after all that the owner has stored, or the lane's count is 0.
+	doubtful bool
 
 	// These belong to the finder until done closes.
 	from, to uint64    // the offsets to read next
@@ -110,7 +110,7 @@ func (s *search) interrupted() bool {
 }
 
 func (s *search) finish(err error) {
-	if errors.Is(err, tallylog.ErrDenied) || errors.Is(err, tallylog.ErrNoReadingKey) || errors.Is(err, tallylog.ErrTrimmed) {
+	if isUnreadable(err) {
 		s.giveUp()
 		return
 	}
@@ -118,9 +118,9 @@ func (s *search) finish(err error) {
 	close(s.done)
 }
 
-// giveUp goes by the sequences, as Kafka does, unless the timestamps speak against them.
+// giveUp goes by the sequences, as Kafka does, unless they are in doubt.
 func (s *search) giveUp() {
-	if s.unread = true; s.younger {
+	if s.unread = true; s.doubtful {
 		s.finish(errUnchecked)
 	} else {
 		s.finish(errNoOffsets)

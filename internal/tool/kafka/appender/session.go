@@ -76,10 +76,11 @@ func (s *session) resume(c cursor, old *session) {
 	}
 }
 
-// appendOnce sends those of a batch's records that were not sent before.
-func (s *session) appendOnce(ctx context.Context, b records.Batch, c *course, f *finder) (Receipt, error) {
+// appendOnce sends those of a batch's records that were not sent before. Those that the
+// course does not know are looked for among the events of the ended cursors, if there are any.
+func (s *session) appendOnce(ctx context.Context, b records.Batch, c *course, ended []cursor, f *finder) (Receipt, error) {
 	marks := marksOf(b.Events)
-	r, err := s.appendNew(ctx, b, marks, c, f)
+	r, err := s.appendNew(ctx, b, marks, c, ended, f)
 	if err == nil {
 		r.course, r.numbering = c, b.Numbering
 		c.await(&unanswered{Numbering: b.Numbering, marks: marks, receipt: r})
@@ -87,7 +88,7 @@ func (s *session) appendOnce(ctx context.Context, b records.Batch, c *course, f 
 	return r, err
 }
 
-func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest, c *course, f *finder) (r Receipt, err error) {
+func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest, c *course, ended []cursor, f *finder) (r Receipt, err error) {
 	lane := *b.Events[0].Lane
 	stored, ok := s.cursor.stored(lane, b.Sequence)
 	switch {
@@ -116,8 +117,16 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		if earlier, err = locate(ctx, repeats); err != nil {
 			return r, err
 		}
+		fresh := b.Events[earlier.found():]
+		if len(fresh) > 0 && len(ended) > 0 {
+			if err = checkUnstored(ctx, f.clients.Next(), &fresh[0], &s.cursor, ended); err != nil {
+				return r, err
+			}
+		}
 		if r, err = s.send(ctx, b.Events, earlier.found(), h); err == nil {
-			c.strike(b.ProducerEpoch, repeats)
+			if c.strike(b.ProducerEpoch, repeats); len(fresh) > 0 {
+				c.goOn(b)
+			}
 		}
 	} else if stored < len(b.Events) {
 		// The rest may follow only if the start is what was stored.
@@ -140,7 +149,7 @@ func (s *session) searchFor(events []tallylog.Event, behind int, h *history) *se
 	}
 	return &search{
 		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), digest: digestOf(events),
-		behind: behind, sessions: before.sessions, last: h.last, younger: newestOf(events) > before.newest,
+		behind: behind, sessions: before.sessions, last: h.last, doubtful: newestOf(events) > before.newest || !s.cursor.saw(*events[0].Lane),
 	}
 }
 

@@ -27,7 +27,7 @@ type slot struct {
 
 	// These are under Appender.mu.
 	claims   []owner // the last to open the name, and any who are about to take it over
-	written  uint64  // the session that stored the listed cursor
+	found    cursor  // as it was last listed, or fenced
 	taken    bool    // this process has given it to an owner
 	users    int
 	lastUsed time.Time

@@ -64,6 +64,8 @@ func NumberingOf(raw []byte) Numbering {
 type Batch struct {
 	Numbering
 	Events []tallylog.Event
+	// Connection numbers the one that it came on, from 1. Decode leaves it 0.
+	Connection uint64
 }
 
 // Decoder decodes the batches of one request.
@@ -112,7 +114,7 @@ func (d *Decoder) Decode(raw []byte, topic string, number int) (Batch, error) {
 	if len(r.Src) > 0 {
 		return Batch{}, errMalformed
 	}
-	return Batch{NumberingOf(raw), d.events}, nil
+	return Batch{Numbering: NumberingOf(raw), Events: d.events}, nil
 }
 
 var (

@@ -1,5 +1,5 @@
 // A KafkaJS client for the tests, with JSON lines in and out.
-// Usage: node kafkajs.js ADDRESS TOPIC (produce | report LANES | consume GROUP NAME | lag GROUP)
+// Usage: node kafkajs.js ADDRESS TOPIC (produce | report [LANES] | consume GROUP NAME | lag GROUP)
 const readline = require('node:readline')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
@@ -18,14 +18,14 @@ async function produce() {
   await producer.disconnect()
 }
 
-// KafkaJS would give a keyless record another partition when it retries, so the program chooses one.
+// KafkaJS would give a keyless record another partition when it retries, so the program chooses one if it knows the lanes.
 async function report() {
   const lanes = Number(process.argv[5])
   const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
   await producer.connect()
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const { Value } = JSON.parse(line)
-    await producer.send({ topic, messages: [{ value: Value, partition: Value % lanes }] }).then(
+    await producer.send({ topic, messages: [{ value: Value, partition: lanes ? Value % lanes : undefined }] }).then(
       ([sent]) => print({ Value, Lane: sent.partition, Offset: Number(sent.baseOffset) }),
       error => print({ Value, Error: error.message }))
   }

@@ -1,0 +1,18 @@
+package appender
+
+import (
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func TestRetryLearnsItsOffsetAfterItsNameWasReusedAndTheGatewayRestarted(t *testing.T) {
+	known.Bug(t)
+	cluster := tallytest.New(t, tallytest.Config{})
+	a := newAppender(t, cluster, 1, 1)
+	first := a.NewProducer()
+	wantStored(t, a, batchOf(first, 0, 10), 0, nil)
+	wantStored(t, a, batchOf(a.NewProducer(), 0, 11), 1, nil)
+	wantStored(t, newAppender(t, cluster, 1, 1), batchOf(first, 0, 10), 0, nil)
+}
