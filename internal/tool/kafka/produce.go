@@ -56,7 +56,7 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 	}
 	c.spacing.begin()
 	began := time.Now()
-	deadline := began.Add(min(max(time.Duration(q.TimeoutMillis)*time.Millisecond, minProduceWait), c.Timeout))
+	deadline := began.Add(min(produceWait(q), c.Timeout))
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	// A client that hangs up sends its batches again, or has given them up.
@@ -84,6 +84,11 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 		}
 		return r
 	}, nil
+}
+
+// produceWait ends before the request's timeout, at which some clients hang up. kafka-python never recovers if its records expire just then.
+func produceWait(q *kmsg.ProduceRequest) time.Duration {
+	return max(time.Duration(q.TimeoutMillis)*time.Millisecond*9/10, minProduceWait)
 }
 
 // produceUnanswered is produce for acks=0. The client will not try again, so the gateway
