@@ -14,8 +14,10 @@
 
 **Options that lost, on paper.** Refusing at once while the cluster is stalled would use up the few retries of sarama and KafkaJS in any change of leader. It also leaves the batch that is on its way when the outage begins or ends. Matching acknowledged records too would lose one of two equal payments of one millisecond.
 
-**What is left.** The hashes are in memory. A record is still stored twice if the gateway dies between its two epochs, if the client starts afresh without naming its old id, or if it gives up on a connection just as its answer is written. Kafka stores it twice in all these cases. Two gateways that open their sessions for one batch at the same moment can both store it, if the first never sees its client hang up.
+**What is left.** The hashes are in memory, so a restart or a lost answer needs [a look in the lane](bug-renumbered-records.md). A record is still stored twice if the client starts afresh without naming its old id, as it is in Kafka. Two gateways that open their sessions for one batch at the same moment can both store it, if the first never sees its client hang up.
 
 **Tests.** `TestRecordsSentAgainUnderNewEpochsInAnOutageAreStoredOnce`, `TestBatchOfAnOlderProducerEpochNeverLandsBehindANewerOne`, `TestRetryThroughAGatewayThatWasAlreadyRunningIsStoredOnce`, those of `new_epoch_test.go`, and `TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout`.
 
 **Cost.** One more ordered request for a producer's first batch in a stripe, a second hash of each idempotent record, and two system calls for each request. A gateway that lists names can fence a session that another has just opened, whose client then retries. Speed was not measured. The look at the socket is built for macOS, and has not run there.
+
+**A second try at breaking it.** That covered lost connections, restarts and another gateway between two epochs, and a gateway that may not read. Each [stored a copy](bug-renumbered-records.md). From reading, a batch that was matched and is then retried after a restart gets negative offsets, since its events are of another epoch's session.

@@ -4,10 +4,12 @@
 
 **The cause.** The first batch in the new lane made a fresh cursor, whose zeros were believed of all 57 lanes of the stripe.
 
-**The fix.** A cursor says which lanes it has seen, and whether its owner may have had an earlier one. No batch is a retry in a lane that it never saw. If there may have been an earlier cursor, such a batch is judged as if there were no cursor: it gets `UNKNOWN_PRODUCER_ID`, or `UNKNOWN_SERVER_ERROR` if it may be a retry.
+**The fix.** A cursor shows which lanes it has seen, and whether its owner may have had an earlier one. No batch is taken for a retry in a lane that it never saw. If there may have been an earlier cursor, such a batch is judged as if there were no cursor: it gets `UNKNOWN_PRODUCER_ID`, or `UNKNOWN_SERVER_ERROR` if it may be a retry.
 
-**Negative offsets.** A stored retry gets them when the gateway may not read the lane, which `TestRetryWhoseOffsetCannotBeReadSucceedsWithNone` shows. That stays: the record is stored once, no answer can hold the true offset, and every error makes clients store others twice, as [the gateway's journal](kafka.md#the-offset-of-such-a-retry) has measured.
+**Negative offsets.** A stored retry gets them when the gateway may not read the lane, which `TestRetryWhoseOffsetCannotBeReadSucceedsWithNone` shows. That stays: the record is stored once, no answer can hold the true offset, and every error makes clients store others twice, as [the gateway's journal](kafka.md#the-offset-of-such-a-retry) has measured. `TestRetryLearnsItsOffsetThroughAGatewayThatMayNotRead` is marked as a known bug. A cursor cannot hold the offset, since it is signed before the events are ordered.
 
 **Tests.** `TestForgottenProducerIsNotBlamedForAGapOnceItHasUsedANewLane` and `TestForgottenProducersNewBatchIsNeverTakenForARetry`.
 
-**Cost.** Cursors are of version 3, whose sequences have 23 bits. Versions 1 and 2 are still read. An older gateway cannot read the new ones, so going back to one while producers are retrying can store a batch twice.
+**Cost.** None that is known.
+
+**A second try at breaking it.** That covered released gateways before and after this one, and counts that wrap. The first form of the fix [failed at both](bug-gateway-rollback.md).

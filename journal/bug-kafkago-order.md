@@ -12,6 +12,16 @@
 
 **The fix.** The manual gives these settings, and the gateway logs a warning for a connection that sends keys with `acks=0`. Refusing those would lose them in silence.
 
-**Tests.** `TestKafkaGoWriterSetForKeysKeepsEachKeysOrder`, `TestSaramaSetAsDocumentedOutlastsARestartOfFiveSeconds` and `TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills`. The first two had a case each with the settings that the manual gave before. Those cases are gone, and would still fail.
+**Tests.** `TestKafkaGoWriterSetForKeysKeepsEachKeysOrder`, `TestSaramaSetAsDocumentedOutlastsARestartOfFiveSeconds` and `TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills`. The settings that the manual gave before still fail, in the marked tests `TestKafkaGoWriterWithItsDefaultAcksKeepsEachKeysOrder`, `TestSaramaWithItsDefaultMetadataRetriesOutlastsARestartOfFiveSeconds` and `TestKafkaJSThatNamesNoPartitionStoresKeylessRecordsOnceThroughKills`.
 
 **Cost.** kafka-go waits for each batch. Not measured.
+
+## A second try at mending them in the gateway
+
+| Client | Attempt | Why it failed |
+|---|---|---|
+| kafka-go | Order a lane by timestamps | In 8 runs of 50,000 records, 8,600 to 22,500 were overtaken. Sorting the whole stored log by timestamp, which no gateway could better, left 4,700 to 14,600 |
+| kafka-go | Admit one connection of a client | On paper: a lane's writer that has begun to dial waits for that connection and no other, and then fails |
+| kafka-go | Order by the time of arrival | On paper: a write returns once it is in the sender's buffer, so a later batch can arrive first |
+| KafkaJS | Match a retry by its contents, across lanes | On paper: KafkaJS dates a record anew at each try, so the retry has the bytes of a second, equal payment after an answer that did arrive. One of the two would be lost |
+| sarama | Give it an answer that makes it wait | It fails while nothing listens, so no answer of the gateway has a part in it |

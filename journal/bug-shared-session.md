@@ -9,3 +9,5 @@
 **Test.** `TestLosingTheRightToOneTopicCostsNoRecordOfAnother`.
 
 **Cost.** One session for each topic that is being written, and a request for several topics no longer shares one signature. Not measured.
+
+**A second try at breaking it.** That was by reading the two kinds of session, and found nothing.

@@ -9,3 +9,5 @@
 **Tests.** `TestAnotherMembersHeadersCannotStopAKafkaConsumer` and `TestRecordSaysThatItsHeadersWereAltered`.
 
 **Cost.** A Kafka consumer cannot see the headers beyond that. Speed was not measured.
+
+**A second try at breaking it.** That was by reading, for a cleaned name that could pass for one of the gateway's own, and found nothing.

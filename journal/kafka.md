@@ -43,7 +43,7 @@ These ways to the true offset had been turned down, and still are:
 
 What I had missed is that every event carries its producer's session id, under the brokers' signatures. One session serves one Kafka producer, so the record with sequence
 s is the (next - s)th of that producer's events from the lane's end. The cursor now lists its last five sessions; sequences shrank to 24 bits to make room, since a retry is
-never more than five batches behind, and [later to 23](bug-forgotten-stripe.md). The bytes are compared too, but only as a check that a client has not given a used sequence to other records.
+never more than five batches behind. The bytes are compared too, but only as a check that a client has not given a used sequence to other records.
 All searches of a topic share their reads, because after a crash every lane may have some. No offset was wrong in the same tests afterwards.
 
 A gateway that may not read cannot find the offset. At first it answered `UNKNOWN_SERVER_ERROR`, the one error that neither denies that the batch is stored nor asks for a retry.

@@ -38,10 +38,10 @@ func TestCursorIsOneThatReleasedGatewaysRead(t *testing.T) {
 
 func TestReleasedCursorIsResumedAtAnySequence(t *testing.T) {
 	t.Parallel()
+	cluster, end := tallytest.New(t, tallytest.Config{}), int64(0)
 	// The last one's low 24 bits are those of a lane that was never written.
 	for _, next := range []int32{1, 1 << 23, 13_000_000, 1 << 24} {
 		for _, forgotten := range []uint64{0, 8} {
-			cluster := tallytest.New(t, tallytest.Config{})
 			p, err := cluster.Client(0).OpenProducer(t.Context(), "kafka.g.0")
 			if err != nil {
 				t.Fatal(err)
@@ -52,8 +52,9 @@ func TestReleasedCursorIsResumedAtAnySequence(t *testing.T) {
 				t.Fatal(err)
 			}
 			a := newAppender(t, cluster, 1, 1)
-			wantStored(t, a, batchOf(7, next-1, 10), 0, nil)
-			wantStored(t, a, batchOf(7, next, 11), 1, nil)
+			wantStored(t, a, batchOf(7, next-1, 10), end, nil)
+			wantStored(t, a, batchOf(7, next, 11), end+1, nil)
+			end += 2
 		}
 	}
 }

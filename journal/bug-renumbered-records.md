@@ -1,0 +1,15 @@
+# A Kafka record whose answer was lost was stored again in a new epoch
+
+**How it showed.** The gateway's answers were dropped until some of a librdkafka producer's records had expired, and the gateway was then restarted. The other records of the unanswered batch were stored twice, in 3 runs of 3. Written requests showed the same with no restart, if only the connection was lost.
+
+**The cause.** [The fix for abandoned epochs](bug-abandoned-epochs.md) knew only the records that this process had not yet answered. It took an answer that was written for one that had arrived.
+
+**The fix.** The gateway trusts that memory only on the connection on which the producer last sent a new record to the lane. Otherwise it looks for a new epoch's first unknown record among the events that the earlier epochs' sessions stored in the lane. If an event has the same key, value and timestamp, or the lane cannot be read, the batch gets `UNKNOWN_SERVER_ERROR` and nothing is stored. A record that is dated after all that those epochs stored needs no look.
+
+**Why it refuses.** Answering with the equal event's offset would lose a payment. A client that never got the answer for a record sends the same bytes as one that got it, and has a second, equal payment of the same millisecond. Whether an answer arrived is known only to the client.
+
+**What is left.** The look ends at an older event of the producer, if the dates that it has seen rise, so a program that dates its records out of order can still get a copy. A client that takes a new producer id in place of a new epoch looks like another producer, which the marked test `TestUnansweredRecordIsStoredOnceUnderANewProducerID` shows. Giving it the connection's last id would fence another producer wherever two share a connection, as sarama's can.
+
+**Tests.** Those of `renumbered_test.go`, and `TestLibrdkafkaStoresOnceWhenTheGatewayRestartsAfterSomeRecordsExpired`.
+
+**Cost.** The whole batch is refused, with any new records in it. A gateway that may not read also refuses records that were never stored, unless they are dated after the last stored one of their stripe. The look reads up to about a million events of one lane, and refuses if that does not settle it. Speed was not measured.
