@@ -125,7 +125,7 @@ func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.E
 }
 
 func (c *Client) openAsKnown(ctx context.Context, e fetch.Event) (lane.Event, private.EventKey, error) {
-	plain, key, err := c.reader.Open(c.conn.Cluster(), e.Event, e.Origin, askLater)
+	plain, key, err := c.reader.OpenArrived(c.conn.Cluster(), e.Event, e.Origin, e.Arrived, askLater)
 	if !errors.Is(err, errMustAsk) {
 		return plain, key, err
 	}
@@ -136,7 +136,7 @@ func (c *Client) openAsKnown(ctx context.Context, e fetch.Event) (lane.Event, pr
 	case <-ctx.Done():
 		return nil, key, ctx.Err()
 	}
-	return c.reader.Open(c.conn.Cluster(), e.Event, e.Origin, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
+	return c.reader.OpenArrived(c.conn.Cluster(), e.Event, e.Origin, e.Arrived, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
 		time.Sleep(time.Until(notBefore))
 		readers, err := c.readership(ctx, topic, version)
 		if err == nil && version > readers.GetLatestVersion() {

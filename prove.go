@@ -108,7 +108,7 @@ func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 		return err
 	}
 	c.reader.Recheck()
-	_, key, err := c.open(ctx, fetch.Event{Event: e.Event, Origin: e.Origin})
+	_, key, err := c.open(ctx, fetch.Event{Event: e.Event, Origin: e.Origin, Arrived: private.Now()})
 	if errors.Is(err, ErrUnreadable) {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/client/fetch/verify"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/host/measure"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -164,6 +165,9 @@ func (c *cursor) released(count int, cost uint64, live bool) {
 		c.tell(c.announce)
 	}
 	c.readyCost += cost
+	for i, now := len(c.ready)-count, private.Now(); i < len(c.ready); i++ {
+		c.ready[i].Arrived = now
+	}
 	f.cfg.History.time = max(f.cfg.History.time, c.ready[len(c.ready)-1].Origin.Time)
 	f.released.Join(measure.Cohort{Since: first, Events: count})
 	c.unhandled.Join(measure.Cohort{Since: f.loop.Now(), Events: count})

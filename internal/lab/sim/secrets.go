@@ -276,7 +276,7 @@ func (s *secrets) read(n *node, c *client.Client, member wire.MemberID) {
 				next, waiting = first, events
 			}
 			e := waiting[0]
-			plain, _, err := reader.Open(c.Trust.Cluster(), e.Event, e.Origin, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
+			plain, _, err := reader.OpenArrived(c.Trust.Cluster(), e.Event, e.Origin, e.Arrived, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
 				if answer != nil {
 					return answer, nil
 				}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/private"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
 )
@@ -18,6 +19,8 @@ import (
 type Event struct {
 	Event  lane.Event
 	Origin lane.Origin
+	// Arrived is set once the event is verified.
+	Arrived private.Arrival
 }
 
 // Lane compares brokers' copies of one lane.
