@@ -94,6 +94,8 @@ func (s *rescuer) watch() {
 	s.admin.Loop.After(rescueEvery, func() {
 		s.admin.Trust.Set(r.exported.Cluster())
 		switch {
+		case r.witness.abstaining != 0: // blocks are only slow, and a plan each second would void every round
+			s.watch()
 		case r.witness.height == height:
 			survey.Gather(s.admin, r.keys.Cluster, 4*rescueEvery, s.planned, s.without...)
 		case len(s.signed) > 0 && !r.calm:
