@@ -34,6 +34,9 @@ func inCalm(do func(*run, context.Context) error) func(*run, context.Context) er
 
 // awaitRest waits until the group has just the workers that run, and every lane has been with one of them and on time for a while.
 func (r *run) awaitRest(ctx context.Context) error {
+	unsettled := func(w tallylog.GroupWorker) bool {
+		return w.Unheard || w.Leaving || !slices.ContainsFunc(r.nodes[worker], func(n *node) bool { return n.who() == w.Name })
+	}
 	var version uint64
 	since := time.Now()
 	return await(ctx, "the group to be on time and at rest", func(ctx context.Context) bool {
@@ -41,8 +44,7 @@ func (r *run) awaitRest(ctx context.Context) error {
 		if g != nil && g.Version != version {
 			version, since = g.Version, time.Now()
 		}
-		if g == nil || len(g.Workers) != workers ||
-			slices.ContainsFunc(g.Workers, func(w tallylog.GroupWorker) bool { return w.Unheard || w.Leaving }) ||
+		if g == nil || len(g.Workers) < workers || slices.ContainsFunc(g.Workers, unsettled) ||
 			slices.ContainsFunc(g.Lanes, func(l tallylog.GroupLane) bool { return l.Owner == 0 || l.Moving != "" || l.Lag > lateAfter }) {
 			since = time.Now()
 		}

@@ -299,13 +299,18 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			"a version has two owners": func(r record) { r["still both"].Group.Lanes[1].Owner = 1 },
 			"a version falls":          func(r record) { r["still both"].Group.Version = 1 },
 		},
-		"rejections-stay-proved":   {"the commit is left": func(r record) { r["cut proof"].Ledger = r["history"].Ledger }},
-		"silent-owners-lose-lanes": {"one keeps a lane": func(r record) { r["pause"].Group.Lanes[0].Owner = 2 }},
-		"clients-come-back":        {"one never does": func(r record) { r["wait"].Producer = "b" }},
-		"lanes-keep-flowing":       {"one waits": func(r record) { r["call a0"].Began, r["reject a0"].Began = int64(time.Minute), int64(time.Minute) }},
-		"outages-cost-no-lane":     {"a worker is called silent": func(r record) { r["history"].Moves[2].Cause = tallylog.CauseSilence }},
-		"forgeries-fail":           {"one is accepted": func(r record) { r["forgery"].Outcome = Done }},
-		"clocks-remove-nothing":    {"an event goes": func(r record) { r["step"].Number = 1 }},
+		"rejections-stay-proved": {"the commit is left": func(r record) { r["cut proof"].Ledger = r["history"].Ledger }},
+		"silent-owners-lose-lanes": {
+			"one keeps a lane": func(r record) { r["pause"].Group.Lanes[0].Owner = 2 },
+			"one keeps its session": func(r record) {
+				r["pause"].Group.Workers = append(r["pause"].Group.Workers, tallylog.GroupWorker{ID: 2})
+			},
+		},
+		"clients-come-back":     {"one never does": func(r record) { r["wait"].Producer = "b" }},
+		"lanes-keep-flowing":    {"one waits": func(r record) { r["call a0"].Began, r["reject a0"].Began = int64(time.Minute), int64(time.Minute) }},
+		"outages-cost-no-lane":  {"a worker is called silent": func(r record) { r["history"].Moves[2].Cause = tallylog.CauseSilence }},
+		"forgeries-fail":        {"one is accepted": func(r record) { r["forgery"].Outcome = Done }},
+		"clocks-remove-nothing": {"an event goes": func(r record) { r["step"].Number = 1 }},
 		"only-readers-read": {
 			"a stranger reads":     func(r record) { r["closing"].Outcome = Done },
 			"a disk shows a value": func(r record) { r["find"].Began = r["reopen"].Began },

@@ -12,7 +12,7 @@ import (
 const (
 	megabit     = 1_000_000 / 8 // bytes
 	packetBytes = 8 << 10
-	largeEvents = 3
+	largeEvents = 2
 )
 
 // narrowConn shares a link's rate, in each direction, with the other sockets of its client.
@@ -48,12 +48,12 @@ func (c narrowConn) Write(b []byte) (written int, err error) {
 	return written, err
 }
 
-// useNarrowLinks sends events of almost 1 MiB over 2 Mbit/s, to a worker that has 10 Mbit/s.
+// useNarrowLinks sends events of almost 1 MiB over 1 Mbit/s, to a worker that has 10 Mbit/s for 512 lanes.
 func (e *errand) useNarrowLinks(ctx context.Context) error {
-	if err := e.setUp(ctx, 2); err != nil {
+	if err := e.setUp(ctx, 512); err != nil {
 		return err
 	}
-	sender, err := e.hire(ctx, "sender", 0, overLinkOf(2*megabit))
+	sender, err := e.hire(ctx, "sender", 0, overLinkOf(megabit))
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// weatherOutages freezes f+1 honest voters for a long while, and then kills every voter and store. The workers are left alone.
+// weatherOutages freezes f+1 honest voters for a long while, and then freezes and kills every voter and store. The workers are left alone.
 func (r *run) weatherOutages(ctx context.Context) error {
 	for _, o := range []struct {
 		what     string
@@ -16,6 +16,7 @@ func (r *run) weatherOutages(ctx context.Context) error {
 		lasts    time.Duration
 	}{
 		{"frozen voters", r.honest[:faulty+1], (*node).freeze, (*node).thaw, longPause},
+		{"frozen servers", r.all(broker, store), (*node).freeze, (*node).thaw, longestFault},
 		{"dead servers", r.all(broker, store), (*node).kill, (*node).start, longestFault},
 	} {
 		weathered := Entry{Kind: Weathered, Height: r.height(ctx), Note: o.what}

@@ -9,10 +9,16 @@ import (
 )
 
 // pauseClients freezes every client but one producer and one worker for longer than a request lives.
+// Agreement is held up for a moment first, so that they have requests out, and the answers wait in their sockets.
 func (r *run) pauseClients(ctx context.Context) error {
-	paused := slices.Concat(r.nodes[producer][1:producers], r.nodes[worker][1:workers], r.nodes[reader])
+	paused := slices.Concat(r.nodes[producer][1:producers], r.nodes[worker][1:], r.nodes[reader])
+	voters := r.honest[:faulty+1]
 	before, err := r.awaitDescription(ctx)
-	if err := errors.Join(err, each(paused, (*node).freeze)); err != nil {
+	if err := errors.Join(err, each(voters, (*node).freeze)); err != nil {
+		return err
+	}
+	pause(ctx, retryPause)
+	if err := errors.Join(each(paused, (*node).freeze), each(voters, (*node).thaw), r.awaitFlow(ctx)); err != nil {
 		return err
 	}
 	flowed := Entry{Kind: Flowed, Began: now(), Note: "the other workers' lanes moved"}
@@ -31,12 +37,14 @@ func (r *run) pauseClients(ctx context.Context) error {
 	if err := each(paused, (*node).thaw); err != nil {
 		return err
 	}
-	return r.awaitWork(ctx, paused, "its pause")
+	isThief := func(n *node) bool { return n.Profile != "" }
+	return r.awaitWork(ctx, slices.DeleteFunc(paused, isThief), "its pause")
 }
 
-// silentOwnersLoseLanes: after a long pause, the one worker that was spared has every lane.
+// silentOwnersLoseLanes: after a long pause, the one worker that was spared has the only session, and every lane.
 func (j *judge) silentOwnersLoseLanes() {
 	for _, e := range j.of[Paused] {
+		j.require(len(e.Group.Workers) == 1, "after all but one were silent for %v, the workers were %+v", longPause, e.Group.Workers)
 		for _, l := range e.Group.Lanes {
 			j.require(slices.ContainsFunc(e.Group.Workers, func(w tallylog.GroupWorker) bool { return w.ID == l.Owner && w.Name == e.Note }),
 				"%+v is not with the only worker that was heard for %v", l, longPause)
