@@ -124,6 +124,10 @@ func printCounts(record []audit.Entry) {
 			fmt.Printf("  brokers %v lost their disks, and the cluster was back after %v\n", e.Brokers, took)
 		case audit.Retained:
 			fmt.Printf("  %s keeps %d bytes, on a disk with %d extracts\n", e.Note, e.Retention.KeptBytes, e.Number)
+		case audit.Operated:
+			fmt.Printf("  %s took %v\n", e.Note, took)
+		case audit.Awaited:
+			fmt.Printf("  %s was watched for %v after %s\n", e.Producer, took, e.Note)
 		case audit.Behind:
 			fmt.Printf("  %d events behind, for %v\n", e.Number, took)
 		}

@@ -85,9 +85,11 @@ func (r *run) operate(ctx context.Context) error {
 	gap := r.Duration / time.Duration(len(r.Operations)+1)
 	for _, o := range r.Operations {
 		pause(ctx, gap)
+		began := now()
 		if err := operations[o](r, ctx); err != nil {
 			return fmt.Errorf("%s: %w", o, err)
 		}
+		r.note(Entry{Kind: Operated, Began: began, Note: string(o)})
 	}
 	pause(ctx, gap)
 	return nil

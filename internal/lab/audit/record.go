@@ -78,6 +78,7 @@ const (
 	Weathered   Kind = "weathered"   // the outage in Note came after Height, and the group was at rest again by the height Number
 	GivenUp     Kind = "given up"    // what was decided from Began to At is lost; Outcome is Done if the plan warned
 	Exited      Kind = "exited"      // the command in Note exited with 0, having been asked for Number lines; of kcat, Number had failed
+	Operated    Kind = "operated"    // the operation in Note took from Began to At
 	Examined    Kind = "examined"    // Status, after a wait in vain
 	Hung        Kind = "hung"        // Note says what never happened
 )
