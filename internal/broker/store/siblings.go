@@ -86,8 +86,8 @@ func (ss *siblings) keep(ch transport.Channel, s *sibling, c *storelink.Caller) 
 // silentFor reports whether a sibling that owes a live answer has sent nothing for so long.
 func (ss *siblings) silentFor(d time.Duration) bool {
 	return slices.ContainsFunc(ss.all, func(s *sibling) bool {
-		heardAt := s.heardAt.Load()
-		return !s.live.Idle() && (heardAt == nil || ss.cfg.Loop.Now().Sub(*heardAt) >= d)
+		heardAt, now := s.heardAt.Load(), ss.cfg.Loop.Now()
+		return !s.live.Idle() && (heardAt == nil || now.Sub(*heardAt) >= d) && !s.live.Strained(now)
 	})
 }
 
@@ -111,7 +111,7 @@ func (ss *siblings) tellExpected(c *storelink.Caller) {
 func (ss *siblings) tick() {
 	for _, s := range ss.all {
 		for _, c := range []*storelink.Caller{&s.live, &s.bulk} {
-			if c.Tick(); c.Quiet() >= probeAfter {
+			if c.Tick(ss.cfg.Loop.Now()); c.Quiet() >= probeAfter {
 				c.Probe()
 			}
 		}

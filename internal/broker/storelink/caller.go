@@ -3,6 +3,7 @@ package storelink
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
@@ -41,7 +42,7 @@ type Caller struct {
 	cost          int // of sent
 	numbers       uint64
 	ticks         int
-	heardAt       int         // the tick of the last answer
+	heardAt       int         // the tick of the last answer, or of bytes that one may be waiting behind
 	heard         atomic.Bool // a frame since the last tick
 	deaf          int         // ticks without one, while one was due
 	probing       bool
@@ -109,8 +110,12 @@ func (c *Caller) answered(m *wire.StoreAnswer, body []byte) {
 }
 
 // Tick must be called every TickEvery. It closes a connection on which a call hangs.
-func (c *Caller) Tick() {
+func (c *Caller) Tick(now time.Time) {
 	c.ticks++
+	if c.Strained(now) { // a long frame, or one on a crowded link, is on its way
+		c.heardAt = c.ticks
+		c.heard.Store(true)
+	}
 	if c.heard.Swap(false) {
 		c.deaf = 0
 	} else if c.numbers > 0 && (c.Conn == nil || !c.Idle()) {
@@ -120,6 +125,11 @@ func (c *Caller) Tick() {
 	if len(c.sent) > 0 && c.ticks-c.sent[0].sentAt > CallPatience {
 		c.Conn.Close()
 	}
+}
+
+// Strained reports whether bytes have lately come of frames that are slow to arrive.
+func (c *Caller) Strained(now time.Time) bool {
+	return c.Conn != nil && now.Before(c.Conn.Strain().Until)
 }
 
 // Probe makes a call that needs no disk, unless the last one is unanswered.
