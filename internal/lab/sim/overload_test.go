@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"testing"
@@ -39,6 +40,8 @@ type overload struct {
 	// unmet is the unit of a goal of mere speed that the product misses. All else is still checked.
 	unmet string
 	slow  bool // it takes a minute or more
+	// long is set if it takes several. It runs only with a timeout above the default, as in CI.
+	long bool
 }
 
 var overloads = []overload{
@@ -68,7 +71,7 @@ var overloads = []overload{
 		},
 	},
 	// For each event, a store takes in 0.7 of its bytes. So its link can carry four times this rate, and twice the next.
-	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), slow: true},
+	{name: "WorstDay", script: worstDay, rate: 500, site: besideLiars(4<<10, 6<<20), slow: true, long: true},
 	{name: "PowerLoss", script: powerLoss, rate: 700, site: besideLiars(16<<10, 16<<20), slow: true, unmet: "s-to-normal"},
 }
 
@@ -90,6 +93,9 @@ func TestOverloadPasses(t *testing.T) {
 		t.Run(o.name, func(t *testing.T) {
 			if o.slow && testing.Short() {
 				t.Skip("it takes minutes")
+			}
+			if timeout := flag.Lookup("test.timeout").Value.(flag.Getter).Get().(time.Duration); o.long && timeout > 0 && timeout <= 10*time.Minute {
+				t.Skip("it needs a -timeout of over 10m")
 			}
 			t.Parallel()
 			for _, f := range o.measure(t, 1) {
