@@ -88,7 +88,9 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 		return nil, err
 	}
 	return func() {
-		r.p.pace = min(max(time.Duration(m.Pace), 0), maxPace)
+		if r.p.pace = min(max(time.Duration(m.Pace), 0), credit.SlowestPace); r.guest() {
+			r.p.pace = min(r.p.pace, maxPace)
+		}
 		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
 		// Relays of the second release grant guests nothing, which means no limit.
 		r.grant = int(min(max(cmp.Or(m.Grant, maxBuffered), 1), maxBuffered))

@@ -13,6 +13,8 @@ const (
 	CountEvery = 250 * time.Millisecond
 	// SpareParts divides the budget of signatures into what each member may spend beyond its share.
 	SpareParts = 4
+	// SlowestPace is the most that producers leave between batches, on the word of their own member's relay.
+	SlowestPace = 5 * time.Second
 	// minPace is the least time between one producer's small batches.
 	minPace = time.Millisecond
 	// goodPace is what a producer is taken to want when the budget is short.
@@ -20,6 +22,17 @@ const (
 	// A member yields none of its share until its pace is slowPace.
 	slowPace = 2 * goodPace
 )
+
+// Checks returns the signatures a second that a member may have checked, whose producers are paced to
+// so many batches. The spare part covers bundles' own signatures, guests, and producers that have just
+// come. Of a small budget it is too little, since each batch may then have a bundle to itself.
+func Checks(budget, batches float64) float64 {
+	return batches + max(budget/SpareParts, min(batches, 1/MinGap.Seconds()))
+}
+
+// Burst returns the signatures that a member may have checked at once. However small the budget,
+// that covers a producer and its relay at a good pace, until they have been counted and told of it.
+func Burst(budget int) int { return max(budget, 2*int(2*CountEvery/goodPace)) }
 
 // Busy counts the producers that send as often as they may, from their batches since the last count.
 // A quieter one counts in part.
@@ -30,6 +43,13 @@ func Busy(batches map[wire.SessionID]int, pace time.Duration) float64 {
 		total += min(n, full)
 	}
 	return float64(total) / float64(full)
+}
+
+// BusyOver corrects what Busy gave for a longer time than CountEvery. Guests may send from ever new sessions,
+// so they count only for CountEvery. Else a longer count would slow their host's pace, and so lengthen the next.
+func BusyOver(budget, busy float64, over time.Duration) float64 {
+	guests := min(busy, budget/(2*SpareParts)*over.Seconds())
+	return busy - guests*max(1-CountEvery.Seconds()/over.Seconds(), 0)
 }
 
 // BudgetPaces returns the pace of each member's busy producers. It is one for all while it is

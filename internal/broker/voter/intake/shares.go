@@ -34,6 +34,9 @@ type share struct {
 	abandoned *rate.Limiter
 	early     *rate.Limiter          // bytes past both a gap and the window
 	batches   map[wire.SessionID]int // since the last count
+	counted   time.Time
+	busy      float64 // producers, at that count
+	slow      bool    // the next count spans two paces
 	pace      time.Duration
 }
 
@@ -45,6 +48,23 @@ func (s *share) spend(b *batch.Bundle) {
 	if b.Size() < smallBundle {
 		s.valve.Charge(s.small, 1)
 	}
+}
+
+// count returns how many producers are busy. Those that are held, or paced more slowly than
+// the counts, have not gone. Taking them for gone would shorten their pace and cut their allowance.
+func (s *share) count(now time.Time, budget float64) float64 {
+	busy, over := credit.Busy(s.batches, s.pace), now.Sub(s.counted)
+	if s.slow {
+		if busy = credit.BusyOver(budget, busy, over); over < 2*min(s.pace, credit.SlowestPace) {
+			return max(busy, s.busy)
+		}
+	}
+	if s.valve.InDebt() {
+		busy = max(busy, s.busy)
+	}
+	clear(s.batches)
+	s.busy, s.counted, s.slow = busy, now, s.pace > credit.CountEvery/2
+	return busy
 }
 
 func (s *share) waste(bytes int) { s.valve.Charge(s.wasted, frameCost+bytes) }
@@ -69,7 +89,7 @@ func newShares(cfg *Config) *shares {
 	for i := range ss.of {
 		ss.of[i] = &share{
 			valve:     fair.NewValve(cfg.Loop),
-			checks:    rate.NewLimiter(rate.Limit(ss.budget()), int(ss.budget())),
+			checks:    rate.NewLimiter(rate.Limit(ss.budget()), credit.Burst(int(ss.budget()))),
 			small:     rate.NewLimiter(rate.Inf, control.Window*ss.streams()),
 			wasted:    rate.NewLimiter(wasteRate, wasteBurst),
 			abandoned: rate.NewLimiter(abandonRate, maxUnordered),
@@ -97,14 +117,12 @@ func (ss *shares) tick() {
 	ss.counted = now
 	busy := make([]float64, len(ss.of))
 	for i, s := range ss.of {
-		busy[i] = credit.Busy(s.batches, s.pace)
-		clear(s.batches)
+		busy[i] = s.count(now, ss.budget())
 	}
 	for i, pace := range credit.BudgetPaces(ss.budget(), busy) {
 		ss.of[i].pace = pace
 		// No honest relays send more, and the brokers that a hostile one leaves out must pull each.
 		ss.of[i].small.SetLimitAt(now, rate.Limit(ss.streams())*rate.Every(credit.MinGap))
-		// The spare part covers bundles' own signatures, guests, and producers that have just come.
-		ss.of[i].checks.SetLimitAt(now, rate.Limit(busy[i]/pace.Seconds()+ss.budget()/credit.SpareParts))
+		ss.of[i].checks.SetLimitAt(now, rate.Limit(credit.Checks(ss.budget(), busy[i]/pace.Seconds())))
 	}
 }

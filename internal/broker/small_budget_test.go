@@ -1,0 +1,55 @@
+package broker_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Each producer sends ten events a second, and the budget has room for under four batches of each.
+// So batches must grow, and no event need wait for much longer than its producer's turn.
+func TestProducersKeepUpOnABudgetOfFewSignaturesEach(t *testing.T) {
+	for _, c := range []struct{ budget, producers, stores int }{{1, 1, 0}, {1, 1, 1}, {3, 1, 2}, {3, 4, 1}, {100, 60, 0}, {100, 60, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			l := startLoadedWith(t, 4, func(w *wire.Cluster) {
+				w.Settings = keepAll()
+				w.Settings.BatchesPerSecond = uint32(c.budget)
+				identitytest.Stores(c.stores)(w)
+			})
+			all := []*producer.Producer{l.producer}
+			for range c.producers - 1 {
+				core, _ := l.Client(0, identity.Producer)
+				producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { all = append(all, p) })
+			}
+			l.Await("the producers open", 10*time.Second, func() bool { return len(all) == c.producers })
+			const rounds, mayLag = 600, 50
+			tickets := make([][]producer.Ticket, rounds)
+			for round := range rounds {
+				for _, p := range all {
+					ticket, _, err := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 100)}})
+					if err != nil {
+						t.Fatal(err)
+					}
+					tickets[round] = append(tickets[round], ticket)
+				}
+				if l.RunFor(100 * time.Millisecond); round < mayLag {
+					continue
+				}
+				for _, ticket := range tickets[round-mayLag] {
+					select {
+					case <-ticket.Done():
+					default:
+						t.Fatalf("an event of round %d has waited for 5 s", round-mayLag)
+					}
+				}
+			}
+		})
+	}
+}
