@@ -23,3 +23,11 @@ While a member's links are behind, a relay that withholds a bundle delays that m
 ## What did not work, and what is left
 
 In the burst, the backlog still grew when only the limit of a second was lifted (from 14,053 to 18,611 events), when only the need for over f late members was dropped (15,652 to 21,309), and with both (15,652 to 17,819). It shrank once a second of silence was allowed too, but one liar could then have held a broker for ever.
+
+## A second try at breaking it
+
+Eight seeds of the power loss were played. Six lost lanes, and seed 8 lost 95 and was still 3,442 events behind after a minute. Answers between a member's stores waited for seconds behind pushed events, whose bytes were arriving. The stores took that for a cut, one was set aside, and its member fetched its history again over the same full links. A live read also gave up after 100 ms, and its events were then read a second time.
+
+A link between stores now counts as heard while its frames are slow to arrive (`TestSiblingsOutwaitALinkWhoseBytesAreArriving`). So a store that freezes on a crowded link is noticed up to a second later. All of twelve seeds then caught up within 30 s, and eleven lost no lane.
+
+Seed 9 still lost two lanes as stalled. `TestAPowerLossOnSlowLinksCostsNoLane` is marked for that, and I did not trace it. Pushing nothing while the link is 250 ms behind left a smaller backlog in four of five seeds, but seed 9 still lost a lane, so it was not kept.

@@ -25,3 +25,9 @@ A store that pauses for over half a second is set aside, and its member starts t
 ## What did not work, and what is left
 
 If a third store reaches both ends of a cut, none is set aside, and the two stop serving only after 1.6 s. Outside the links between stores, a middlebox that keeps a connection open and passes nothing on is still noticed only after 10 s.
+
+## A second try at breaking it
+
+The shorter times gave up on siblings whose bytes were arriving. That is fixed, and described with [the power loss](bug-burst-at-stores-feeds-itself.md).
+
+The 10 s on other channels stay, and `TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` is marked for them. A caller can tell within 3 s only if a sound server speaks more often than that. Released servers send a sign at most every 3 s, and `TestSoundConnectionsLiveOnFewSigns` allows no more. So it takes a new version of the signs, and about three times as many of them. That was not tried.

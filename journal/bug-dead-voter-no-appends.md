@@ -19,3 +19,7 @@ It takes them, with only the least window for each member. Producers choose it a
 ## Cost
 
 Each other member can have such a voter relay about 2.5 MB a second, which it sends to every member. Both the producer and the voter need this release. Speed was not measured.
+
+## A second try at breaking it
+
+It only compared the tests with their first form, and found them as strict. No new case was played.

@@ -19,3 +19,7 @@ The bundle log's syncs take turns, and each notes its failure before the next be
 ## Cost
 
 A sync of new bundles can wait for one of a refill or a compaction. On a file system that finds out only at a sync that it is full, a broker or store now stops there. Speed was not measured.
+
+## A second try at breaking it
+
+A failed sync at every operation of compaction lost nothing. A sync of the folder that failed for want of space did lose a broker's copy, which is fixed with [compaction](bug-abandoned-bundles-fill-disks.md).

@@ -19,3 +19,7 @@ Stores take no bundles while their voter's disk is low. The intake now tells the
 ## Cost
 
 Such a voter has gaps until it has room again, as one without stores does. No format changes.
+
+## A second try at breaking it
+
+It only compared the tests with their first form, and found them as strict. No new case was played.

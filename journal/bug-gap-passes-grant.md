@@ -19,3 +19,7 @@ A bundle that lies past both a gap and the window is turned away, and the relay 
 ## Cost
 
 An honest relay that is past its window when a store loses one of its bundles sends the later ones twice. Speed was not measured.
+
+## A second try at breaking it
+
+It only compared the tests with their first form, and found them as strict. No new case was played.

@@ -19,3 +19,7 @@ Each step of a refill waits, for up to 5 s, while new blocks are queueing for bu
 ## Cost
 
 History is refilled more slowly on a link that new blocks fill. Speed was not measured.
+
+## A second try at breaking it
+
+It only compared the tests with their first form, and found them as strict. No new case was played.

@@ -25,3 +25,7 @@ Snapshots gain three fields. A producer that alternates between topics signs a b
 The first version also left the hashes out of the seal, which bounds an extract's size, so peers refused such extracts. Three seeds of the simulator caught that.
 
 One send is one batch. If it has events of several topics, one that outlives the rest still pays 33 bytes for each of their events. Leaving that uncounted would let a writer fill the disks.
+
+## A second try at breaking it
+
+It only compared the tests with their first form, and found them as strict. No new case was played.

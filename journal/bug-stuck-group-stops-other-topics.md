@@ -27,3 +27,9 @@ It needs the vote. A producer's sends stay in order, so those to other topics wa
 ## What did not work, and what is left
 
 The reserve lasts longer, but not for ever. A checkpoint still falls every 4,096 blocks, because vote logs are freed only at one. That is about every 27 minutes in an idle cluster, against every minute before. Dropping those chapters would need all older history to be copied into extracts first, for which a full disk may have no room. A cluster of one topic is never held back, so it can still get there.
+
+## A second try at breaking it
+
+The reserve can go much faster than by idle blocks. Whole blocks also cause a checkpoint, so one member's large requests do, even though execution refuses them. With disks of 48 MiB and 4,096 lanes, a hundred requests of 500 KB left the cluster unable to approve a proposal. `TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfCheckpoints` is marked for it.
+
+No fix was attempted, since none is small. Vote logs need checkpoints, and each chapter proves the one before it, so an empty one cannot be left out. A checkpoint would have to replace an empty chapter before it, which changes the chain that repair and recovery rest on.

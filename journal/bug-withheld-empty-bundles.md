@@ -27,3 +27,7 @@ Honest relays' small bundles fill the window sooner. Speed was not measured.
 Counting the padded size in a stream's rate too kept streams from being evened out over stores.
 
 The window alone works only through the brokers that a quorum needs. When relays always left out the same honest member, it lacked 1,121 of 1,305 blocks after five seconds, which is why there is a rate too. With many more stores or streams than the tests have, that rate can still exceed what suppliers give.
+
+## A second try at breaking it
+
+It only compared the tests with their first form, and found them as strict. No new case was played.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // idleWithFull is idle, while so many of the seven brokers report that their disks are full.
@@ -50,6 +52,16 @@ func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
 		if kept := idleWithFull(l, c.full, 2*time.Minute).Lanes.Start(laneID(0)) == 0; kept != c.wantKept {
 			t.Errorf("%s: the events are kept: %v", name, kept)
 		}
+	}
+}
+
+// The test above shows the cut that is made today, and this one the promise that it breaks.
+func TestFullDisksCutNoTopicBelowItsSize(t *testing.T) {
+	known.Bug(t)
+	l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), noGroups)
+	l.Append(slices.Repeat([]lane.Fields{large(1)}, 60)...)
+	if start := idleWithFull(l, 3, 2*time.Minute).Lanes.Start(laneID(0)); start > 20 {
+		t.Errorf("the size has room for 40 of the 60 events, and the lane starts at %d", start)
 	}
 }
 
