@@ -24,6 +24,8 @@ type links struct {
 	links  []*transport.Link
 	pulse  *pulse // of the session, if there is one
 	watch  loop.Timer
+	// silenced says that the last session ended by silence, so the next begins as slow.
+	silenced bool
 }
 
 // newLinks calls shutOut if the brokers will not take the certificate, since no news

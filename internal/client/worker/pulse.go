@@ -30,7 +30,8 @@ type pulse struct {
 	began   time.Time
 	tenth   time.Duration // of the session timeout
 	timer   loop.Timer
-	slowFor int // heartbeats
+	next    time.Time // when a heartbeat is due
+	slowFor int       // heartbeats
 	// assigned gets each newer assignment. resumed says that a lapsed lease is good again.
 	assigned func(*wire.Assignment)
 	resumed  func()
@@ -56,7 +57,9 @@ func (ls *links) startPulse(worker wire.WorkerID, timeout time.Duration, assigne
 		links: ls, worker: worker, began: ls.client.Loop.Now(), tenth: timeout / 10,
 		assigned: assigned, resumed: resumed, brokers: make([]brokerWord, len(ls.links)),
 	}
-	ls.pulse = p
+	if ls.pulse = p; ls.silenced {
+		p.slowFor = slowBeats
+	}
 	p.lease.Store(&Lease{})
 	p.beat(p.began)
 	return p
@@ -85,6 +88,7 @@ func (p *pulse) beat(due time.Time) {
 		p.slowFor = slowBeats
 	}
 	reached := p.send()
+	p.next = sent.Add(periodTenths * p.tenth)
 	p.timer = l.After(slowTenths*p.tenth, func() {
 		need := p.links.client.Trust.Cluster().Quorum()
 		// Brokers that are out of reach are no sign of slowness.
@@ -94,9 +98,16 @@ func (p *pulse) beat(due time.Time) {
 				p.send() // while it still can
 			}
 		}
-		next := sent.Add(periodTenths * p.tenth)
-		p.timer = l.After(next.Sub(p.now()), func() { p.beat(next) })
+		p.timer = l.After(p.next.Sub(p.now()), func() { p.beat(p.next) })
 	})
+}
+
+// beatIfOverdue is for a loop that is working through a backlog of frames, behind which the timer waits.
+func (p *pulse) beatIfOverdue() {
+	if p.links.pulse == p && p.now().Sub(p.next) > slowTenths*p.tenth {
+		p.timer.Stop()
+		p.beat(p.next)
+	}
 }
 
 // send returns how many brokers it has connections to.
@@ -119,7 +130,10 @@ func (p *pulse) receive(broker int, update *wire.PresenceUpdate, hash proof.Hash
 	if a := update.Assignment; wire.WorkerID(a.GetWorker()) == p.worker {
 		word.version, word.hash = a.Version, hash
 		if a.Version > p.version && p.witnessed(hash) {
-			p.version = a.Version
+			p.version, p.links.silenced = a.Version, a.Ended == wire.Cause_CAUSE_SILENCE
+			if p.slowFor > 0 {
+				p.send() // until brokers hear from it, a new lane cuts its longer timeout short
+			}
 			p.assigned(a)
 		}
 	}

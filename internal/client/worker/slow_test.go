@@ -17,3 +17,48 @@ func TestAWorkerOnAMachineThatGrowsEverSlowerKeepsItsLanes(t *testing.T) {
 	c.wantUndisturbed(members...)
 	c.wantEachEventOnce()
 }
+
+// starve stops a worker for longer than its session timeout, though not for as long as a slow one has.
+func (c *cluster) starve(m *member) {
+	m.process.Freeze()
+	c.RunFor(4 * time.Second)
+	m.process.Thaw()
+	c.RunFor(time.Second)
+}
+
+// The backlog of a new lane is just what keeps a slow worker from its next heartbeat.
+func TestASlowWorkerThatHasTakenANewLaneKeepsItsLongerTimeout(t *testing.T) {
+	c := start(t, 4, 50*time.Millisecond)
+	members := c.settle(2)
+	slow := members[0]
+	slow.process.Freeze()
+	c.RunFor(1300 * time.Millisecond)
+	slow.process.Thaw()
+	c.RunFor(10 * time.Millisecond)
+	members[1].Leave()
+	c.Await("it has all lanes", time.Second, func() bool { return len(slow.held) == lanes })
+	c.starve(slow)
+	c.wantUndisturbed(slow)
+	c.wantEachEventOnce()
+}
+
+func TestAWorkerThatWasTooSlowForOneSessionBeginsTheNextAsSlow(t *testing.T) {
+	c := start(t, 4, 50*time.Millisecond)
+	m := c.settle(1)[0]
+	m.process.Freeze()
+	c.RunFor(4 * time.Second)
+	m.process.Thaw()
+	c.Await("it has its lanes again", 5*time.Second, func() bool { return len(m.sessions) == 2 && len(m.held) == lanes })
+	if c.starve(m); len(m.sessions) != 2 {
+		t.Errorf("it had sessions %v", m.sessions)
+	}
+	c.wantNoneSkipped()
+}
+
+func TestAWorkerWhoseTimersWaitBehindItsEventsKeepsItsSession(t *testing.T) {
+	c := start(t, 4, 50*time.Millisecond)
+	members := c.settle(1)
+	members[0].process.Machine.TimerLag = 4 * time.Second
+	c.RunFor(10 * time.Second)
+	c.wantUndisturbed(members...)
+}
