@@ -19,3 +19,7 @@ A voter tells its stores the height of its latest checkpoint. A store that lacks
 ## Cost
 
 After a restore, a store reads up to three chapters once. That was not measured.
+
+## A second try at breaking it
+
+A fresh reading of how a store finds the bundles that a backup orders again found no fault. The test of the bug is as it was before the fix.

@@ -21,3 +21,7 @@ No signature can show that its block was given up later. So an exported cluster 
 ## Cost
 
 A root grows by nine bytes after a recovery. A liar that names a false term leaves no evidence, though it is still not believed. A verifier whose cluster file predates a recovery cannot know of it, and nor can any verifier of a recovery under version 3.
+
+## A second try at breaking it
+
+A fresh reading of the judging of evidence and proofs across one recovery and two found no fault. The test of the bug is as it was before the fix.

@@ -21,3 +21,7 @@ A checkpoint of the old terms at or above a recovery's first height is refused, 
 ## Cost
 
 A checkpoint of one of the last two blocks that a recovery kept is refused too, so a laggard waits for the next. Sound chapters below a break in the chain are fetched again. Speed was not measured.
+
+## A second try at breaking it
+
+A fresh reading of the dropping of strays and the refusal of checkpoints near a seam found no fault. The test of the bug is as it was before the fix.

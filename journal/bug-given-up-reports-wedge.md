@@ -21,3 +21,7 @@ A vote from before the broker's last recovery no longer marks its log. Peers rem
 ## Cost
 
 Until the vote, a hostile leader of the first block can still use old reports. Speed was not measured.
+
+## A second try at breaking it
+
+A fresh reading of the rules for a recovery's first block, with a locked block and a hostile leader found no fault. The test of the bug is as it was before the fix.

@@ -19,3 +19,7 @@ Under version 4 of the rules, a recovery suspends every open session, whose new 
 ## Cost
 
 It needs the vote. After a recovery a producer waits for one read and one renewal, and may try other relays meanwhile. That was not measured.
+
+## A second try at breaking it
+
+A fresh reading of suspension, with sessions that were opened or closed in the lost blocks and with a second recovery found no fault. The test of the bug is as it was before the fix.

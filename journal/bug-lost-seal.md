@@ -17,3 +17,7 @@ The seal after a synced frame is not itself synced. If a power loss takes it, an
 | Mark the log at every torn tail | Not built. One power loss could mark more than f brokers, and stop the cluster |
 | Sync the seal before the vote is sent | Not built. It doubles the syncs in each round |
 | Write each frame twice in one sync | Not built. It changes the format, and damage to a page can take both copies |
+
+## A second try at breaking it
+
+The power was cut at each change to either disk, and no sound log was marked. To sync the outer file beside each vote, at no cost in time, would not do: it could then be ahead of a log that lost only an unsent vote, which is the first option above.

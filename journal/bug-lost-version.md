@@ -26,3 +26,7 @@ Three parts need version 4 of the rules: refusing such a proof, holding back a p
 ## Cost
 
 In a cluster that has had a recovery, each new client makes one more ordered read. Speed was not measured.
+
+## A second try at breaking it
+
+A fresh reading of how clients and stores go back to the kept configuration found no fault. The test of the bug is as it was before the fix.

@@ -21,3 +21,7 @@ A plan leaves out a broker with such a lock, and says so, once 2f+1 others prove
 ## Cost
 
 In these two cases, admins who sign one plan must all have this release. Speed was not measured.
+
+## A second try at breaking it
+
+A fresh reading of the choice of keys and the leaving out of a lone lock found no fault. The test of the bug is as it was before the fix.

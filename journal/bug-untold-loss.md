@@ -25,3 +25,7 @@ For that last case I first had a consumer believe the highest height that any so
 ## Cost
 
 Hostile sources can still hide a loss if block time had stepped back, and not yet made that up. Speed was not measured.
+
+## A second try at breaking it
+
+`TestASourceCannotHideALossAfterBlockTimeSteppedBack` reproduces the case that is left, as an expected failure. An event carries its time and not its height, so a fix needs the height in its hash, or a check of each lane's head against the new history. Neither was built. A reading of the producer's and worker's paths found nothing more.

@@ -283,3 +283,7 @@ Then 93 were caught, all but four within two minutes on three threads of a crowd
 | Only the newest checkpoint is offered | [10,000, earlier](recovery.md#the-checkpoint-that-was-there-all-along) | Its own test |
 
 Seeds caught the first two before marked brokers waited for every whole one. I think that this wait now hides them, since a disaster's survivors are all sound and heard, but I did not test that.
+
+All three are in the list again. Seed 609 caught the votes in old terms. With every inherited lock forgotten, 341 seeds with liars and a disaster passed. So that bug, and the one of the checkpoints, name the tests that must fail with them.
+
+That search also found a fault of the simulator. In seed 507 a liar went on saying that it was marked, so the admins made a plan every second or two beside a slow disk, and no round ended. They now make none during that ordeal.

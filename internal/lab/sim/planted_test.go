@@ -22,6 +22,8 @@ type bug struct {
 	Name, File, Sound, Broken string
 	// Needs matches the plans of the seeds that can catch it, so that no time goes on the others.
 	Needs string
+	// Test, of Package, is a simulation that is aimed at a bug which no seed has caught.
+	Package, Test string
 }
 
 // plant writes the overlay that swaps the bug into a build.
@@ -64,7 +66,9 @@ func plantedBugs(t *testing.T) (bugs []bug) {
 func TestPlantedBugs(t *testing.T) {
 	for _, b := range plantedBugs(t) {
 		t.Run(b.Name, func(t *testing.T) {
-			if overlay := b.plant(t); *planted > 0 {
+			if overlay := b.plant(t); *planted > 0 && b.Test != "" {
+				requireFails(t, overlay, b)
+			} else if *planted > 0 {
 				requireCaught(t, overlay, b.Needs)
 			}
 		})
@@ -83,4 +87,11 @@ func requireCaught(t *testing.T, overlay, needs string) {
 		t.Fatalf("the seed fails without the bug too: %v", result)
 	}
 	t.Logf("seed %d:%.150s", seed, strings.Split(report, "\n")[1])
+}
+
+func requireFails(t *testing.T, overlay string, b bug) {
+	out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", "^"+b.Test+"$", "../../"+b.Package).CombinedOutput() // it fails when all is well
+	if !strings.Contains(string(out), "--- FAIL: "+b.Test) {
+		t.Fatalf("the bug was not caught:\n%s", out)
+	}
 }
