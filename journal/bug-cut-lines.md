@@ -18,3 +18,8 @@ that. The part has no newline, so `produce` refuses it from a pipe, and the even
 
 **Cost.** A pipe takes one system call for each 4 KiB, and a file one sync for each batch. Neither was measured. After a signal, a worker inside a line
 of over 1 MiB waits for its reader, or for a second signal.
+
+**A second try** saw all five scripts fail on 4f05465. Two workers that appended to one file left only whole lines. But **commands that shared a pipe mixed their long lines**: 12 to 20 of 2,400 lines of 40,000 bytes,
+from eight commands. Two could both find the pipe empty, and the second write then waited part of the way through. Each write to a pipe now holds a POSIX lock on it.
+`shared-pipe.txtar` failed in each of three runs without the lock. It costs two system calls a write, which was not measured, and a command that is paused inside a write holds up
+those that share its pipe. It was tried only on Linux.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"time"
 
@@ -17,6 +18,9 @@ type pipe struct {
 
 // Write gives the kernel no more at a time than it takes whole or not at all.
 func (p pipe) Write(lines []byte) (written int, err error) {
+	// Other commands may share the pipe, and their lines must not land inside a long one.
+	p.lock(unix.F_WRLCK)
+	defer p.lock(unix.F_UNLCK)
 	for err == nil && written < len(lines) {
 		rest, n := lines[written:], 0
 		if len(rest) <= atomicWrite {
@@ -30,6 +34,14 @@ func (p pipe) Write(lines []byte) (written int, err error) {
 		written += n
 	}
 	return written, err
+}
+
+// lock takes or frees a lock of the process, since those that share a pipe also share its open file.
+func (p pipe) lock(kind int16) {
+	// It fails only where the system has no locks on pipes.
+	for errors.Is(unix.FcntlFlock(p.file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: kind}), unix.EINTR) {
+		continue
+	}
 }
 
 // writeLong makes room first, since a write that has to wait can be cut short by a kill.
