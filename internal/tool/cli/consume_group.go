@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -90,6 +91,10 @@ func (r *consumption) awaitCommitted(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, r.app.timeout)
 		defer cancel()
 		group, err := r.client.DescribeGroup(ctx, r.group)
+		// Under the first rules a group that is made again has the same id.
+		if err == nil && (group.ID != r.groupID || len(group.Lanes) != len(r.ranges)) {
+			err = fmt.Errorf("%w: group %q %w: it was deleted and made again", tallylog.ErrRefused, r.group, tallylog.ErrNotFound)
+		}
 		return err == nil && !slices.ContainsFunc(group.Lanes, func(l tallylog.GroupLane) bool {
 			return l.Committed < r.ranges[l.Lane].End
 		}), err

@@ -25,6 +25,8 @@ type consumption struct {
 	ranges []tallylog.LaneRange
 	// handoffDeadline is the group's, if there is one.
 	handoffDeadline time.Duration
+	// groupID is that of the group at the start, if the run is to end.
+	groupID uint64
 	// executing is held while the command runs.
 	executing sync.Mutex
 	// failure is the first batch's that was not delivered, even if the worker was leaving by then.
@@ -51,6 +53,14 @@ func (r *consumption) open(ctx context.Context, name string) error {
 			return cmp.Or(err, r.checkLanes(tallylog.TopicConfig{Name: name, Lanes: uint32(len(r.ranges))}))
 		}
 	}
+	// This comes first, so that all that follows is of this group if it is still there at the end.
+	var undescribed error
+	if r.group != "" && r.untilEnd {
+		var group *tallylog.GroupInfo
+		if group, undescribed = r.client.DescribeGroup(ctx, r.group); undescribed == nil {
+			r.groupID = group.ID
+		}
+	}
 	cluster, topic, err := topics.fetch(ctx, r.client, name)
 	if err := cmp.Or(err, r.checkLanes(topic)); err != nil {
 		return err
@@ -66,7 +76,7 @@ func (r *consumption) open(ctx context.Context, name string) error {
 		r.handoffDeadline = group.HandoffDeadline.Duration
 	}
 	r.ranges, err = r.client.DescribeTopic(ctx, name)
-	return err
+	return cmp.Or(err, undescribed)
 }
 
 func (r *consumption) checkLanes(topic tallylog.TopicConfig) error {
