@@ -11,3 +11,6 @@
 **Cost.** A binary line that starts with such bytes needs `--format json`.
 
 **What lost.** Dropping a later mark would change a value in silence, so it was not built.
+
+**A second try** found that UTF-16 with no mark was still appended if its first line was blank or had one character, and so was UTF-32 with a big-endian mark. A short first line is now judged
+together with the bytes that have arrived after it, and that mark is refused. `TestLinesAsPeopleSaveThem` has the cases. UTF-16 that has no mark and starts with few ASCII letters still passes for bytes.

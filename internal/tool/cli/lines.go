@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tallyway/tallylog"
 )
@@ -52,8 +53,8 @@ func (l *lines) next() ([]byte, error) {
 // doubt says why a line may not be what its writer meant.
 func (l *lines) doubt(line []byte, ended bool) error {
 	switch {
-	case bytes.HasPrefix(line, []byte("\xff\xfe")), bytes.HasPrefix(line, []byte("\xfe\xff")), l.number == 1 && hasWideLetters(line):
-		return errors.New("the input is UTF-16: save it as UTF-8, or give bytes that are not text with --format json")
+	case bytes.HasPrefix(line, []byte("\xff\xfe")), bytes.HasPrefix(line, []byte("\xfe\xff")), l.number == 1 && l.startsWide(line):
+		return errors.New("the input is UTF-16 or UTF-32: save it as UTF-8, or give bytes that are not text with --format json")
 	case bytes.HasPrefix(line, []byte(byteOrderMark)):
 		return errors.New("it starts with a second byte-order mark, as when files are joined: give each file by itself")
 	case l.number == 1 && !ended && bytes.Contains(line, []byte("\r")):
@@ -68,6 +69,14 @@ func (l *lines) doubt(line []byte, ended bool) error {
 func (l *lines) ready() bool {
 	buffered, _ := l.in.Peek(l.in.Buffered())
 	return bytes.IndexByte(buffered, '\n') >= 0
+}
+
+// startsWide also looks at what has come after the first line, which may be too short to tell by.
+func (l *lines) startsWide(first []byte) bool {
+	const enough = 16
+	next, _ := l.in.Peek(min(l.in.Buffered(), enough))
+	return bytes.HasPrefix(first, []byte("\x00\x00\xfe\xff")) || hasWideLetters(first) ||
+		len(first) < 4 && hasWideLetters(slices.Concat(first, []byte("\n"), next))
 }
 
 // hasWideLetters tells UTF-16 that has no byte-order mark, where each ASCII character has a NUL beside it.
