@@ -19,3 +19,5 @@ None of this needs a vote.
 **What is left.** A client that cannot write beside its file logs a warning, and one from `DialWith` keeps no files. Certificates that an earlier release or another tool first issued must be revoked by file to end the whole key.
 
 **A second try** found [three faults around the kept copy](bug-kept-keys.md). It also made a retired CA count as a change that clients keep and `verify` names, which no test covers.
+
+`unseen-change-of-keys.txtar` shows the client that has never seen the change, and is marked as a known bug.

@@ -22,3 +22,5 @@
 One host can now have four rates, and a new host's first handshake has only half the processors. Speed was not measured, and the scenario `crowd-without-quorum` was not run. The Kafka gateway shares the queue, but not the turns.
 
 **What no fix can change.** An outsider with many networks can delay a new host's first connection. Until a caller has sent something, only its address tells it from the outsider's, and a server has room for only so many sockets. So whichever it drops may be the honest one. A full queue drops from the longest line, and among equals by chance, so a caller that dials again gets through in the end, and its host is known from then on.
+
+`TestTheAddressesOfManyNetworksCrowdOutNoNewHost` shows that delay, and is marked as a known bug.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/host/loop"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // connFrom is a fakeConn at any address.
@@ -40,6 +42,25 @@ func TestTheAddressesOfOneLinkCrowdOutNoNewHost(t *testing.T) {
 	})
 }
 
+// Only its address tells a host that has never been admitted from an outsider's.
+func TestTheAddressesOfManyNetworksCrowdOutNoNewHost(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		l := newHandshakeQueue()
+		var honest []*connFrom
+		for range 2 { // as for its requests and its events
+			honest = append(honest, &connFrom{from: netip.MustParseAddr("2001:db8:1::1")})
+			l.enter(&socket{Conn: honest[len(honest)-1]}, ordinary)
+		}
+		for i := range maxHandshakes {
+			l.enter(&socket{Conn: &connFrom{from: netip.MustParseAddr(fmt.Sprintf("2001:db8:2:%x::1", i))}}, unheard)
+		}
+		if slices.ContainsFunc(honest, func(c *connFrom) bool { return c.closed }) {
+			t.Error("the new host lost a handshake")
+		}
+	})
+}
+
 // A server that has just started has admitted nobody, and its peers must not wait among an outsider's sockets.
 func TestAServerThatWasDialledIsNoStranger(t *testing.T) {
 	keys, l := identitytest.New(4, 1), loop.New()
@@ -60,8 +81,8 @@ func TestAServerThatWasDialledIsNoStranger(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.socket.close()
-		if known := started.waiting.known.Contains("127.0.0.1"); known != (server != 0) {
-			t.Errorf("its host is known: %v, where its certificate had to show the roles %v", known, server)
+		if got := started.waiting.known.Contains("127.0.0.1"); got != (server != 0) {
+			t.Errorf("its host is known: %v, where its certificate had to show the roles %v", got, server)
 		}
 	}
 }
