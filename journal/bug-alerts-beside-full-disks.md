@@ -10,3 +10,5 @@ With a cluster file from before three changes of CA, it reported that a healthy 
 **Tests.** `TestAPeerWithAFullDiskIsNoSpareFault` stands for the first case, which needed root to mount small disks. Also `TestADeadBrokerIsNotCalledTheLeader` and `status-old-file.txtar`.
 
 **Cost.** A broker's status has one more field for each peer. `status` makes up to one more dial to each broker in an outage.
+
+**A second try** read how `status` judges the answers, and found nothing. It did not fill real disks.

@@ -9,3 +9,5 @@
 **Test.** `TestJSONOutputHasNoControlCharacters`.
 
 **Cost.** One more pass over the output, which was not measured. No attempt failed.
+
+**A second try** looked for JSON that the command prints by another way, and found none.

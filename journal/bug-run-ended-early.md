@@ -9,3 +9,5 @@
 **Tests.** `TestAWorkerThatIsStoppedBeforeItHasFoundItsGroupHasNotFailed`. `commits.txtar` first showed it.
 
 **Cost.** None. No attempt failed.
+
+**A second try** read the ways in which `consume` ends a worker. Each keeps its own cause, so this nil hides no failure.

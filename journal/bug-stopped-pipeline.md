@@ -13,3 +13,5 @@ were pipes with no last newline: one is now a file, and the other has its newlin
 **Cost.** `printf x | tallylog produce` and `cat` of a file with no last newline are refused, with a message that says what to do.
 
 **What lost.** Waiting briefly for a signal after the end would not do, since the writer can be the only one that is killed. That was not built.
+
+**A second try** saw `cut-line-writer.txtar` fail on 4f05465, tried JSON input that is no object, and found nothing. A filter between the writer and `produce` can add the newline to a cut line, and `produce` cannot see that.

@@ -62,6 +62,9 @@ func TestFoldersOfStoresWithAPrivateTopicOpenWhole(t *testing.T) {
 	if check(t, err); finding.Event.Claimed == nil || !strings.HasPrefix(string(finding.Event.Claimed.Key), "early") {
 		t.Errorf("the stored proof discloses %+v", finding.Event)
 	}
+	if finding.Event.Key != nil || finding.Event.Value != nil || !errors.Is(finding.Event.Err, tallylog.ErrUnreadable) {
+		t.Errorf("the claim passes for a fact: %+v", finding.Event)
+	}
 	c.wantToGoOnFrom(dir)
 }
 
