@@ -14,3 +14,5 @@ A zero `Pending` was said to panic. I could not reproduce that: its methods give
 **Tests.** `TestEveryCallRefusesBadArguments`, `TestAProducerNameThatIsNotUTF8IsRefused`, `TestATopicNameThatIsNotUTF8FailsARead`, `TestASecondCloseOfAProducerEndsWithItsOwnContext`, `TestAnOpenEndedGapDoesNotHangTheClient` and `TestAHolderAndAStreamAreToldThatTheirClientClosed`.
 
 **Cost.** Each request is marshalled once more, which was not measured.
+
+A second reading of the fix found no fault in it, and its first tests are as strict as they were. It tried no new case.

@@ -1,6 +1,6 @@
 # With stores, starved workers can lose lanes after an outage
 
-This is still open, and has no test.
+This is partly fixed, as the last section tells.
 
 **How it showed.** With stores, tight retention, and brokers that were killed, wiped and frozen, a healthy worker once got none of a lane's backlog for 7 s and lost 6 lanes. With stores and clients short of processors, outages cost 37 to 239 lanes, and none without stores.
 
@@ -19,4 +19,20 @@ So the first symptom did not come back, and no lane stalled in place for over 51
 
 **Attempts that failed.** I could not reproduce it in the simulator. Up to 70 workers shared one slow core through an outage of 5 s, at six speeds from ample to overloaded, and none lost a lane. I changed nothing for it.
 
-**Next.** Heartbeats share the client's loop with frames. A loop of their own is the first thing to try.
+## A second try
+
+I played the row with 70 workers again, after the rules against stalling had been redesigned. It had two outages of 5 s and no wipes, on three or four cores of a crowded machine. All its processes were starved, and the median event took 3 to 18 s where I noted it. Nine runs lost 2, 0, 7, 0, 0, 21, 178, 0 and 0 lanes. All but the first of those losses came with sessions that ended by silence.
+
+**Cause.** I traced the run that lost 21, in which one worker lost three sessions. Its heartbeats were up to 2.6 s late, as were other workers' that kept theirs.
+
+| Session | Why it had only one timeout, and not four | Fix |
+|---|---|---|
+| First | It had yet to say that it was slow, and its heartbeat was late. The timer may have waited behind frames | A heartbeat that is overdue goes out before the next frame is taken in |
+| Second | It had said so, but was then granted a lane, which cuts the timeout short until the worker is next heard | A slow worker answers each new assignment with a heartbeat |
+| Third | A new session began as not slow | The session after one that ended by silence begins as slow |
+
+**Tests.** In that order, they are `TestAWorkerWhoseTimersWaitBehindItsEventsKeepsItsSession`, `TestASlowWorkerThatHasTakenANewLaneKeepsItsLongerTimeout` and `TestAWorkerThatWasTooSlowForOneSessionBeginsTheNextAsSlow`. Four more runs then lost 0, 0, 0 and 2 lanes, and no session. That is too few runs to show more than a trend.
+
+**Cost.** A slow worker sends one more heartbeat for each assignment. A worker that freezes within about 7 s of rejoining after silence keeps its lanes for up to four timeouts. This needs no vote. Speed was not measured.
+
+**What is left.** The two runs that lost 2 lanes lost no session, and I did not trace them. A starved worker falls behind others that keep up, and the group cannot tell it from one that stalls, so its lanes move. `TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes` shows that, and is marked as a known bug. A worker that gets no processor at all for a timeout is a paused one, and must lose its lanes. In the simulator, six more mixes of stores and starved cores lost no lane.

@@ -12,3 +12,5 @@
 **Tests.** `TestAWorkerWaitsOutClocksThatAreBrieflyOutsideTheDatesOfCertificates`, `TestAWorkerThatWasCutOffForLongerThanRetentionJoinsAgain`, `TestAWorkerThatStartsDuringAnOutageWaitsItOut` and `TestALeavingWorkerHasTheGroupsPresentHandoffDeadline`. `TestAWorkerThatTheBrokersTurnAwayStopsWithTheReason` had put only the brokers' clocks ahead, and so demanded the bug. It now lets a certificate expire by every clock.
 
 **Cost.** A worker that cannot verify the brokers' certificates now waits, as other clients do, and does not stop after 10 s. Speed was not measured.
+
+A second reading of the fix found no fault in it, and its first tests are as strict as they were. It tried no new case.

@@ -3,6 +3,8 @@ package worker_test
 import (
 	"testing"
 	"time"
+
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestAWorkerOnAMachineThatGrowsEverSlowerKeepsItsLanes(t *testing.T) {
@@ -60,5 +62,17 @@ func TestAWorkerWhoseTimersWaitBehindItsEventsKeepsItsSession(t *testing.T) {
 	members := c.settle(1)
 	members[0].process.Machine.TimerLag = 4 * time.Second
 	c.RunFor(10 * time.Second)
+	c.wantUndisturbed(members...)
+}
+
+// For ten seconds, all that it does is late. From outside, that is a worker that stalls its lanes.
+func TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes(t *testing.T) {
+	known.Bug(t)
+	c := start(t, 4, 50*time.Millisecond)
+	members := c.settle(2)
+	members[0].process.Machine.TimerLag = 4 * time.Second
+	c.RunFor(10 * time.Second)
+	members[0].process.Machine.TimerLag = 0
+	c.RunFor(5 * time.Second)
 	c.wantUndisturbed(members...)
 }
