@@ -80,7 +80,7 @@ func TestALargeEventPassesANarrowProxy(t *testing.T) {
 	link := &narrowLink{up: pipe{bytesPerSecond: bytesPerSecond}, down: pipe{bytesPerSecond: bytesPerSecond}}
 	c, err := tallylog.Dial(ctx, cluster.Profile(1), tallylog.WithDialer(link.dial))
 	must(t, err)
-	defer c.Close()
+	defer func() { _ = c.Close() }()
 	p, err := c.OpenProducer(ctx, "")
 	must(t, err)
 	pending, err := p.Send(ctx, nil, tallylog.Event{Topic: tallytest.Topic, Value: make([]byte, 1000<<10)})
