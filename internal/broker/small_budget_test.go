@@ -17,6 +17,9 @@ import (
 func TestProducersKeepUpOnABudgetOfFewSignaturesEach(t *testing.T) {
 	for _, c := range []struct{ budget, producers, stores int }{{1, 1, 0}, {1, 1, 1}, {3, 1, 2}, {3, 4, 1}, {100, 60, 0}, {100, 60, 1}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			if testing.Short() && c.producers > 4 {
+				t.Skip("it takes a minute under the race detector")
+			}
 			t.Parallel()
 			l := startLoadedWith(t, 4, func(w *wire.Cluster) {
 				w.Settings = keepAll()
