@@ -23,3 +23,7 @@ It needs the vote for the fourth rules. A private send that is under way at that
 ## What remains
 
 The check starts once every reader has a key, so a topic that was in the clear under the second rules takes such events until then. A writer can still show its contents to brokers, in a batch that is turned back or in an event that nobody can open, but no reader takes that for a payment.
+
+## A second try at breaking it
+
+It took the check out, and `TestAnEventInTheClearIsNotAppendedToAPrivateTopic` then failed. It read the manifests of older builds, sends to open and private topics at once, and a producer's way back after a refusal, and found nothing.

@@ -24,3 +24,7 @@ One host can now have four rates, and a new host's first handshake has only half
 **What no fix can change.** An outsider with many networks can delay a new host's first connection. Until a caller has sent something, only its address tells it from the outsider's, and a server has room for only so many sockets. So whichever it drops may be the honest one. A full queue drops from the longest line, and among equals by chance, so a caller that dials again gets through in the end, and its host is known from then on.
 
 `TestTheAddressesOfManyNetworksCrowdOutNoNewHost` shows that delay, and is marked as a known bug.
+
+**A third try** found a way around the turns. A stranger whose hello has no key share is asked for another, and the server gave up its turn to write that request. If both hellos
+had come at once, it then signed without reading, and so without a turn. It now takes a turn again after each write. `TestAStrangerThatSendsTwoHellosAtOnceWaitsItsTurn` had 20 signatures
+under way where 2 are allowed. A stranger's handshake now waits for one more turn, which was not measured.

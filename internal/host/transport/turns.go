@@ -42,16 +42,15 @@ func (t *turnTaker) end() {
 	t.queue = nil
 }
 
-func (t *turnTaker) Read(p []byte) (int, error) {
+func (t *turnTaker) Read(p []byte) (int, error)  { return t.outOfTurn(t.socket.Read, p) }
+func (t *turnTaker) Write(p []byte) (int, error) { return t.outOfTurn(t.socket.Write, p) }
+
+// outOfTurn takes a turn again even after a write, since TLS may have read the caller's next message already.
+func (t *turnTaker) outOfTurn(move func([]byte) (int, error), p []byte) (int, error) {
 	t.yield()
-	n, err := t.socket.Read(p)
+	n, err := move(p)
 	if err == nil {
 		err = t.take()
 	}
 	return n, err
-}
-
-func (t *turnTaker) Write(p []byte) (int, error) {
-	t.yield()
-	return t.socket.Write(p)
 }
