@@ -4,7 +4,7 @@
 
 **Cause.** Limits followed the pings of the (2f+1)-th fastest broker, whether or not the faster ones voted, and complaints could stretch them only elevenfold, for two seconds a step.
 
-**Fix.** A broker that says that it does not vote is not ranked. For liars that do not say so, each term that ends while its leader is in reach counts as a failure, and each failure past the f-th doubles all limits, up to a minute. One failure is forgotten for each 20 s in which blocks are decided, or each 2 s if they are quick. So f hostile leaders earn no patience, and one that inherits some cannot keep it. It is outside execution.
+**Fix.** Each term that ends while its leader is in reach counts as a failure, and each failure past the f-th doubles all limits, up to a minute. One failure is forgotten for each 20 s in which blocks are decided, or each 2 s if they are quick. So f hostile leaders earn no patience, and one that inherits some cannot keep it. It is outside execution.
 
 **Tests.** `TestQuickLiarsCannotKeepEveryTermTooShortForASlowBroker`, `TestASlowBrokerMakesUpAQuorumBesideQuickOnesThatDoNotVote` and `TestLeadersSettleBesideQuickBrokersThatDoNotVote`.
 
@@ -13,3 +13,13 @@
 **Rejected, by reasoning.** To rank only brokers that were lately seen to vote would let a hostile leader starve f honest followers of blocks, and so hand the rank, and with it the limit, to the liars. To forget all failures at each decision would make every block cost f+1 terms.
 
 **In the simulator.** Some seeds end with a slow disk beside f brokers whose votes are lost. One of them failed with the planted bug `patience-never-grows`, and passed without it.
+
+## Liars set the limits while an honest broker waited to rejoin
+
+**How it showed.** A second, independent try at breaking the fix restarted one honest broker beside two liars that claimed the slowest disks. The liar that led decided a block every 400 ms, left the rejoin out, and was not replaced. Simulator seed 6282 of an earlier commit, in which three restarted brokers waited 90 s to vote, had the same cause: it passed once they ranked every peer.
+
+**Cause.** The first fix left brokers that say they do not vote out of the ranking. With one honest broker left out, the (2f+1)-th fastest was a liar, who made the limit 30 s. That is longer than a request lives.
+
+**Fix.** Every peer is ranked again, and patience alone makes up for quick brokers that do not vote. The tests above pass unchanged. `TestLiarsCannotSetTheLimitsWhileAnHonestBrokerWaitsToRejoin` failed before.
+
+**What remains, by reasoning.** While an honest broker is down, f liars can fail term after term, and so raise patience to its most. A liar that leads when the outage ends can then be slow for about four minutes, as the failures are forgotten one by one.

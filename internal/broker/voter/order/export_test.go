@@ -1,5 +1,7 @@
 package order
 
+import "time"
+
 // DeadAfter is how long a silent link is kept.
 const DeadAfter = deadAfter
 
@@ -16,3 +18,6 @@ func (o *Order) Early() (n int) {
 
 // SkipPause has a leader propose the next block at once. Call it from the callback Decided.
 func (o *Order) SkipPause() { o.pace.propose = 0 }
+
+// Dawdle has a leader leave that long between its last proposal and its next.
+func (o *Order) Dawdle(gap time.Duration) { o.pace.propose = gap }

@@ -103,14 +103,7 @@ func (o *Order) mayTrustLog() bool {
 	if answered == cluster.Size() && (o.isFirstLeader() || !o.quorumSaysItVotes() && idle >= cluster.Witnesses()) {
 		return true
 	}
-	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.stallTimeout()
-}
-
-// stallTimeout is the timeout, but it also ranks the peers that have yet to vote. If the voters are
-// no quorum without liars, as after several restarts, those could otherwise set the whole wait.
-func (o *Order) stallTimeout() time.Duration {
-	delay := o.rankedAmong(func(*peer) bool { return true }, o.state.Cluster().Quorum(), explained(0, o.voteTime()), (*delays).worst)
-	return o.patient(o.watch.stretch(baseTimeout+delay*3/2) + o.bulkDelay())
+	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.timeout()
 }
 
 // othersSuffice reports whether the brokers that vote could order this one's rejoin.

@@ -47,6 +47,12 @@ type watch struct {
 	moved   int             // the bytes of its evidence, and of the blocks decided since
 	budgets []*rate.Limiter // by member
 
+	// Any member can make large blocks seem likely, so the time for them is only lent. What a wait took beyond
+	// its own blocks' bytes must be explained by the next block, which may have been on the leader's link already.
+	last      int // the bytes of the last block
+	excess    time.Duration
+	overdrawn bool
+
 	bulk     bulk
 	patience patience
 	strain   int
@@ -70,7 +76,7 @@ func newWatch() watch { return watch{} }
 
 // restart gives a new leader a clean slate.
 func (w *watch) restart(now time.Duration) {
-	w.due, w.since = nil, now-probePeriod
+	w.due, w.since, w.excess, w.overdrawn = nil, now-probePeriod, 0, false
 	w.windowStart, w.waited, w.slow = now, 0, 0
 }
 
@@ -79,7 +85,7 @@ func (w *watch) hold(now time.Duration) {
 	if w.due != nil {
 		w.since = now
 	}
-	w.windowStart, w.waited, w.slow = now, 0, 0
+	w.windowStart, w.waited, w.slow, w.excess, w.overdrawn = now, 0, 0, 0, false
 }
 
 func (w *watch) stretch(d time.Duration) time.Duration {
@@ -93,8 +99,11 @@ func (w *watch) stretch(d time.Duration) time.Duration {
 func (o *Order) timeout() time.Duration { return o.patient(o.measuredTimeout()) }
 
 // measuredTimeout is timeout without the patience that failed terms have earned.
-func (o *Order) measuredTimeout() time.Duration {
-	return o.watch.stretch(baseTimeout+o.quorumDelay((*delays).worst)*3/2) + o.bulkDelay()
+func (o *Order) measuredTimeout() time.Duration { return o.smallTimeout() + o.bulkDelay() }
+
+// smallTimeout is measuredTimeout without the time that large blocks may take.
+func (o *Order) smallTimeout() time.Duration {
+	return o.watch.stretch(baseTimeout + o.quorumDelay((*delays).worst)*3/2)
 }
 
 func (o *Order) patient(limit time.Duration) time.Duration {
@@ -121,6 +130,10 @@ func (o *Order) tendWatch() {
 	if !o.quorumSaysItVotes() && (w.due == nil || !w.passed) {
 		w.hold(now)
 		return
+	}
+	if w.overdrawn {
+		w.overdrawn = false
+		o.complain("it took longer than the size of its blocks explains", true)
 	}
 	if w.due != nil {
 		o.judgeWait(now - w.since)
@@ -167,7 +180,7 @@ func (o *Order) sendDue(to wire.MemberID) int {
 // noteBlock takes each decided block.
 func (w *watch) noteBlock(now time.Duration, b *control.Block) {
 	w.bulk.note(now, len(b.Bytes))
-	w.moved += len(b.Bytes)
+	w.moved, w.last = w.moved+len(b.Bytes), len(b.Bytes)
 }
 
 // checkDue ends the sample once blocks have met it.
@@ -176,9 +189,13 @@ func (o *Order) checkDue() {
 	w.passed = true
 	// A leader takes no samples, and so cannot tell that patience is not needed.
 	needed := o.core.Leader() == o.self
+	w.overdrawn, w.excess = w.overdrawn || w.excess > o.carrying(w.last), 0
 	if w.due != nil {
 		wait := max(now-w.since-o.carrying(w.moved), 0)
 		needed = needed || wait > o.usualWait()
+		if o.bulkDelay() > 0 && !o.isBehind() {
+			w.excess = wait - o.patient(o.smallTimeout())
+		}
 		if w.due.Met(o.state) {
 			w.due = nil
 			w.waited += float64(wait) * float64(max(wait, probePeriod))
