@@ -13,3 +13,15 @@
 **Limits.** The brake bounds the wait and charges nobody. A description that follows a release still plans the group anew: a block with eight of those took 6.6 ms. Blocks that each take over 250 ms would still outrun execution.
 
 **An attempt that failed.** The backlog was first the wait of the last block to be executed. The loop takes blocks in batches, after each of which that read nil, so the brake never acted. It is now the age of the oldest block that waits.
+
+## Checkpoints let off the brake
+
+**How it showed.** In a rolling upgrade under an unpaced load on starved processors, five brokers' last executed block was 5 to 13 s old for over 30 s. A simulated cluster with slow execution did the same, and its brake stayed off throughout.
+
+**Cause.** The backlog counted only blocks that the loop had yet to look at. Once three checkpoints are unwritten, blocks wait in a second queue, and a busy loop is slow to hear that a write has ended. Large requests or frequent checkpoints so kept the backlog at nil.
+
+**Fix.** The backlog is the age of the oldest block in either queue, except during a jump or while the disk is full. No vote is needed. More than f brokers whose disks cannot keep up with checkpoints now slow agreement. Speed was not measured.
+
+**Test.** In `TestBlocksThatWaitBehindCheckpointsBrakeAgreementToo` the last executed block was up to 8.4 s old, and is now 1.4 s old at most. `TestTheBrakeHoldsOnceMoreThanFApplyItAndDeposesNobody` shows that a hasty leader and two liars can neither skip the brake nor have a leader blamed for it.
+
+**What the brake cannot bound.** It spaces blocks, and one block orders any number of events. Those are bounded by the window of credit, which is never under 4 MiB. Brokers that take seconds to execute 4 MiB of small events therefore stay seconds behind an unpaced load. The upgrade was not run again, so how much of its lag had each cause is not known.

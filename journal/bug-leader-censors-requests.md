@@ -10,6 +10,8 @@ The change moved the timing of `TestAPeerPaysForTheSignaturesInBlocksAndRequests
 
 **Tests.** The three in `order/sampled_requests_test.go`.
 
-**Cost.** `OrderDue` has a new field, which earlier releases ignore. So a member whose clients withhold a backlog from a leader of an earlier release can have it replaced. Speed was not measured.
+**Cost.** `OrderDue` has a new field, which earlier releases ignore. So a leader whose report names earlier rules is sent the backlog as plain requests. Speed was not measured.
 
 **Limit.** A follower cannot tell a deaf leader from a client that does not send to it, so it can time only what it forwards. Under such a leader a member of seven is sure of about 80 small requests and 146 KiB a second, and no more.
+
+**A second try.** An independent try at breaking the fix gave each follower a flood of its own, of small, large or dear requests, and the leader none, beside liars that backed any complaint. No honest leader of this build was replaced (`TestFloodsThatOnlyFollowersGetDeposeNoHonestLeader`). One that ignored the new field was, which the plain requests mend (`TestABacklogDeposesNoLeaderOfAnEarlierRelease`). That test models the earlier release, and does not run it.

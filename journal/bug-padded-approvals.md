@@ -11,3 +11,5 @@
 **Cost.** What was padded before the vote stays in every checkpoint, and in a plan. Speed was not measured.
 
 **Rejected, by reasoning.** If brokers left padded approvals out of blocks before the vote, followers of earlier releases would take that for censorship.
+
+A second, independent reading of the fix and its tests found no fault.

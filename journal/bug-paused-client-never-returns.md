@@ -11,3 +11,5 @@
 **Cost.** There is one small reply for each expired request, which is charged to its member. A request that was signed between waking and that reply still runs into its deadline, with an unknown outcome. Speed was not measured.
 
 Some simulator seeds end with such a pause, and the planted bug `expired-request-gets-no-clock` takes the fix out.
+
+A second, independent reading of the fix and its tests found no fault.

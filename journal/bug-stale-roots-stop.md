@@ -6,6 +6,16 @@
 
 **Fix.** A broker forgets a peer's claims of roots and checkpoints when that peer's key changes, and all claims when it executes a recovery. It ignores a report whose key was replaced on its way to execution, and a claim for a lower height replaces one for a higher. This is outside execution's results.
 
-**Test.** `TestRootsUnderReplacedKeysStopNoBroker`. Its restarted brokers now have certificates for their new keys, without which they are no longer admitted. No test covers the case of a recovery.
+**Test.** `TestRootsUnderReplacedKeysStopNoBroker`. Its restarted brokers now have certificates for their new keys, without which they are no longer admitted.
 
 **Cost.** None is known. Speed was not measured.
+
+## A root of a given-up history stopped honest brokers
+
+**How it showed.** In a second, independent try at breaking the fix, an honest broker that a recovery had left out started on its old folder. Its first report reached the others before it learnt that it must stop. When two liars later named false roots, honest brokers stopped as diverged.
+
+**Cause.** Claims were dropped when the recovery was executed, but one of the old history that came afterwards counted, and for good.
+
+**Fix.** Execution ignores a report that is dated before the last recovery, as blocks do. Only the fourth rules date a recovery, so this holds for recoveries after the vote. Before it, move the folder of a broker that was left out aside before you start it. Speed was not measured.
+
+**Test.** `TestARootOfAGivenUpHistoryStopsNoBroker`. Its case `after` failed before, and its case `before` covers the first fix.

@@ -37,6 +37,11 @@ func (rs Recoveries) steady() int64 {
 	return rs[len(rs)-1].GetSteady()
 }
 
+// Outdate reports whether a report was signed before its broker came to the latest. Only the fourth rules can tell.
+func (rs Recoveries) Outdate(r *Report) bool {
+	return rs.steady() != 0 && r.Body.GetSteady() < rs.steady()
+}
+
 // Nothing that was signed in a given-up history may count afterwards. Every report and request is
 // dated in steady time, so under the fourth rules a recovery's first block moves that past all
 // their dates. The block itself must be judged by the old time, so it orders nothing.

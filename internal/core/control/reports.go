@@ -16,7 +16,7 @@ const smallReport = 4 << 10
 func (s *State) Counts(r *Report) bool {
 	height := r.Body.GetHeight()
 	fresh := height >= s.reportsFrom[r.Broker()] && s.height-min(height, s.height) < ReportLife
-	fresh = fresh && (s.recoveries.steady() == 0 || r.Body.GetSteady() >= s.recoveries.steady())
+	fresh = fresh && !s.recoveries.Outdate(r)
 	return r.Current(s.cluster) && !r.padded && (fresh || s.firstRules())
 }
 

@@ -98,6 +98,37 @@ func TestLargeRequestsAtOddTimesDeposeNoHonestLeader(t *testing.T) {
 	}
 }
 
+// backComplaints makes liars of brokers 5 and 6, who complain of every leader. One honest complaint then replaces it.
+func (c *cluster) backComplaints() {
+	c.gang = []wire.MemberID{5, 6}
+	c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
+		if from >= 5 && frame.GetPing() != nil && c.Rand().IntN(4) == 0 {
+			complaint := agree.Sign(c.keys.Notary(from), agree.Claim{Kind: agree.Complaint, Term: 1 << 18})
+			frame.Content = &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: complaint.Signed}}
+		}
+	}
+}
+
+// The third release knows no backlog in evidence.
+func TestABacklogDeposesNoLeaderOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 1, func(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) })
+	c.run()
+	c.brokers[0].order.Trust().NewestRules = identity.ThirdRules
+	c.RunFor(time.Second)
+	c.edit = func(_, to wire.MemberID, frame *wire.OrderFrame) {
+		if due := frame.GetDue(); due != nil && to == 0 {
+			due.Backlog = nil
+		}
+	}
+	for range 100 {
+		c.submit(c.request(6), c.brokers[1:]...)
+	}
+	c.RunFor(2 * time.Second)
+	c.wantTerm(c.brokers[3], 0)
+	c.atMost("the longest wait", percentile(c.waits, 100), time.Second)
+}
+
 // Each follower is given other requests, as many as it will forward, and the leader none.
 func TestFloodsThatOnlyFollowersGetDeposeNoHonestLeader(t *testing.T) {
 	t.Parallel()
@@ -107,18 +138,11 @@ func TestFloodsThatOnlyFollowersGetDeposeNoHonestLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := running(t, 7, 1)
-			c.gang = []wire.MemberID{5, 6}
 			commit := &wire.Commit{}
 			for id := range wire.MemberID(flood.vouchers) {
 				commit.Vouchers = append(commit.Vouchers, c.keys.Notary(id).Sign(identity.DomainVoucher, &wire.Voucher{}))
 			}
-			// The liars back any honest complaint.
-			c.edit = func(from, _ wire.MemberID, frame *wire.OrderFrame) {
-				if from >= 5 && frame.GetPing() != nil && c.Rand().IntN(4) == 0 {
-					complaint := agree.Sign(c.keys.Notary(from), agree.Claim{Kind: agree.Complaint, Term: 1 << 18})
-					frame.Content = &wire.OrderFrame_Agreement{Agreement: &wire.Agreement{Vote: complaint.Signed}}
-				}
-			}
+			c.backComplaints()
 			workers := []*identity.Credential{c.keys.Credential(5, identity.Worker), c.keys.Credential(6, identity.Worker)}
 			for round := range 30 {
 				count := flood.count

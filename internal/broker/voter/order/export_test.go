@@ -1,6 +1,10 @@
 package order
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+)
 
 // DeadAfter is how long a silent link is kept.
 const DeadAfter = deadAfter
@@ -21,3 +25,9 @@ func (o *Order) SkipPause() { o.pace.propose = 0 }
 
 // Dawdle has a leader leave that long between its last proposal and its next.
 func (o *Order) Dawdle(gap time.Duration) { o.pace.propose = gap }
+
+// Trust returns the configuration by which the broker admits its peers.
+func (o *Order) Trust() *identity.Trust { return o.cfg.Trust }
+
+// SetBacklog says how long blocks wait to be executed from now on.
+func (o *Order) SetBacklog(wait time.Duration) { o.cfg.Backlog = func() time.Duration { return wait } }

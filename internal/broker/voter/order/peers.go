@@ -40,6 +40,8 @@ type peer struct {
 	dialled  time.Duration // when the last dial back to it ended
 	dialling bool
 
+	newestRules identity.Rules // by its last report
+
 	height     uint64 // the one that it is deciding
 	checkpoint uint64
 	voting     bool
@@ -69,12 +71,9 @@ func (o *Order) connect() {
 	o.cfg.Trust.SetAgreed(o.state.Cluster())
 	o.cfg.Network.Serve(o.cfg.Loop, Channel, func(c transport.Conn) transport.Handler {
 		p := o.peers[c.Peer().Member]
-		displaces := p.id > o.self
 		// Whoever has an outgoing key must not keep out the broker that has the new one.
-		if p.link != nil && o.isOutgoing(c) != o.isOutgoing(p.link.conn) {
-			displaces = !o.isOutgoing(c)
-		}
-		if p.id == o.self || p.link != nil && !displaces || p.meter.InDebt() {
+		succeeds := p.link != nil && o.succeeds(c, p.link.conn)
+		if p.id == o.self || !succeeds && (p.id < o.self && p.link != nil || p.meter.InDebt()) {
 			c.Close()
 			return transport.Handler{}
 		}
@@ -83,6 +82,11 @@ func (o *Order) connect() {
 	for id := range o.self {
 		transport.KeepBroker(o.cfg.Loop, o.cfg.Network, Channel, o.cfg.Trust, id, o.opened)
 	}
+}
+
+// succeeds reports whether one connection has the key that replaces the other's.
+func (o *Order) succeeds(c, other transport.Conn) bool {
+	return o.isOutgoing(other) && !o.isOutgoing(c)
 }
 
 // isOutgoing reports whether a peer is admitted only until agreement has passed a change of its keys.
@@ -110,9 +114,14 @@ func (o *Order) dialBack() {
 }
 
 // opened makes a connection its peer's only one, and sends all that the peer may have missed.
+// An outgoing key never takes the place of the new one, whoever dialled.
 func (o *Order) opened(c transport.Conn) transport.Handler {
 	p := o.peers[c.Peer().Member]
 	if p.link != nil {
+		if o.succeeds(p.link.conn, c) {
+			c.Close()
+			return transport.Handler{}
+		}
 		p.link.conn.Close()
 	}
 	l := &link{order: o, peer: p, conn: c, delays: delays{answered: o.clock.now()}}
