@@ -73,6 +73,7 @@ func TestAProducerEndsIfARecoveryGivesUpTheTurningBackOfItsBatch(t *testing.T) {
 
 	l.wipe(0, 1, 2)
 	l.Restart(3)
+	l.RunFor(time.Second) // it gives no account while it replays its log
 	l.apply(l.plan(3))
 	left = -1
 	l.Await("both sends have an outcome", time.Minute, func() bool { return resolved == 2 })
