@@ -14,6 +14,9 @@ const recoveryJump = 1 << 19
 // lateAfter is half the default stall age.
 const lateAfter = 2500 * time.Millisecond
 
+// afterPenalty is a second's descriptions. One shows a penalty as over at once, and lanes come back at the group's next review.
+const afterPenalty = 10
+
 // tenure is one epoch of one lane.
 type tenure struct {
 	lane  int
@@ -177,7 +180,11 @@ func (j *judge) fewestMoves() {
 	var newest, newestBefore uint64 // worker ids rise by one with each join
 	lateSince, passed := lateEpochs{}, map[int]bool{}
 	unheard := map[uint64]bool{} // workers that were seen so, since before
-	for _, d := range j.of[Described] {
+	heldBack := -afterPenalty    // the latest description that showed a penalty
+	for i, d := range j.of[Described] {
+		if len(d.Group.Penalties) > 0 {
+			heldBack = i
+		}
 		passing := lateSince.follow(d.Group)
 		maps.Copy(passed, passing)
 		for _, w := range d.Group.Workers {
@@ -194,7 +201,7 @@ func (j *judge) fewestMoves() {
 			}
 		}
 		counts := restingCounts(d.Group)
-		if len(counts) == 0 || !steady || len(passing) > 0 {
+		if len(counts) == 0 || !steady || len(passing) > 0 || i < heldBack+afterPenalty {
 			continue
 		}
 		if j.require(even(d.Group.Workers, counts, allHeard), "at rest, workers had %v lanes", counts); !allHeard {
