@@ -46,7 +46,9 @@ func (r *run) planUpgrade() {
 		if t := p.topics; t != nil { // the first rules give a topic no limits of its own
 			t.early, t.ownSizes, t.quietAge = t.batches/2, false, 0
 		}
-		p.faults = slices.DeleteFunc(p.faults, func(f fault) bool { return !slices.Contains(firstRulesFaults, f.name) })
+		if p.rules == identity.FirstRules {
+			p.faults = slices.DeleteFunc(p.faults, func(f fault) bool { return !slices.Contains(firstRulesFaults, f.name) })
+		}
 	}
 }
 
