@@ -38,11 +38,11 @@ func (a *anchoredLog) live(data, state disk.FS) bool {
 }
 
 func TestNoPowerLossMarksAnAnchoredLog(t *testing.T) {
-	for _, first := range []string{"data", "state"} {
+	for _, failing := range []string{"data", "state"} {
 		for n, finished := 1, false; !finished; n++ {
 			for seed := range uint64(4) {
 				a := newAnchored(t, 4*uint64(n)+seed)
-				map[string]*simhost.Disk{"data": a.data, "state": a.state}[first].PowerLossAt(n)
+				map[string]*simhost.Disk{"data": a.data, "state": a.state}[failing].PowerLossAt(n)
 				finished = a.live(a.data.Mount(), a.state.Mount())
 				a.data.PowerLossAt(0)
 				a.state.PowerLossAt(0)
@@ -50,8 +50,8 @@ func TestNoPowerLossMarksAnAnchoredLog(t *testing.T) {
 					a.data.PowerLoss()
 					a.state.PowerLoss()
 				}
-				if a.start() || a.start() {
-					t.Fatalf("marked after the %s disk failed at change %d", first, n)
+				if first := a.start(); first || a.start() {
+					t.Fatalf("marked after the %s disk failed at change %d", failing, n)
 				}
 			}
 		}
