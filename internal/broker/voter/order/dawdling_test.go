@@ -74,6 +74,9 @@ func TestALargeRequestBuysALeaderNoTimeForSmallBlocks(t *testing.T) {
 
 // Every quorum needs the leader's own votes, which wait behind its blocks.
 func TestLargeRequestsAtOddTimesDeposeNoHonestLeader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute under the race detector")
+	}
 	t.Parallel()
 	for name, run := range map[string]func(*cluster){"in one site": (*cluster).run, "across sites": (*cluster).runFar} {
 		t.Run(name, func(t *testing.T) {
@@ -131,6 +134,9 @@ func TestABacklogDeposesNoLeaderOfAnEarlierRelease(t *testing.T) {
 
 // Each follower is given other requests, as many as it will forward, and the leader none.
 func TestFloodsThatOnlyFollowersGetDeposeNoHonestLeader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute under the race detector")
+	}
 	t.Parallel()
 	for name, flood := range map[string]struct{ count, padding, vouchers int }{
 		"small": {60, 0, 0}, "dear to check": {60, 0, 7}, "middling": {10, 4000, 0}, "large": {1, 100_000, 0},
