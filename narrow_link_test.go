@@ -67,6 +67,9 @@ func (l *narrowLink) dial(ctx context.Context, network, address string) (net.Con
 
 // Each of the event's three copies takes longer over the link than a loan's first term.
 func TestALargeEventPassesANarrowProxy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, a crowded machine takes minutes")
+	}
 	t.Parallel()
 	const bytesPerSecond = 5_000_000 / 8
 	all := []string{"*"}
