@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Each producer sends ten events a second, and the budget has room for under four batches of each.
@@ -21,38 +22,48 @@ func TestProducersKeepUpOnABudgetOfFewSignaturesEach(t *testing.T) {
 				t.Skip("it takes a minute under the race detector")
 			}
 			t.Parallel()
-			l := startLoadedWith(t, 4, func(w *wire.Cluster) {
-				w.Settings = keepAll()
-				w.Settings.BatchesPerSecond = uint32(c.budget)
-				identitytest.Stores(c.stores)(w)
-			})
-			all := []*producer.Producer{l.producer}
-			for range c.producers - 1 {
-				core, _ := l.Client(0, identity.Producer)
-				producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { all = append(all, p) })
-			}
-			l.Await("the producers open", 10*time.Second, func() bool { return len(all) == c.producers })
-			const rounds, mayLag = 600, 50
-			tickets := make([][]producer.Ticket, rounds)
-			for round := range rounds {
-				for _, p := range all {
-					ticket, _, err := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 100)}})
-					if err != nil {
-						t.Fatal(err)
-					}
-					tickets[round] = append(tickets[round], ticket)
-				}
-				if l.RunFor(100 * time.Millisecond); round < mayLag {
-					continue
-				}
-				for _, ticket := range tickets[round-mayLag] {
-					select {
-					case <-ticket.Done():
-					default:
-						t.Fatalf("an event of round %d has waited for 5 s", round-mayLag)
-					}
-				}
-			}
+			keepUp(t, c.budget, c.producers, c.stores)
 		})
+	}
+}
+
+// What they send before they have been counted puts their member into a debt that it is slow to pay.
+func TestACrowdThatStartsAtOnceKeepsUpOnASmallBudget(t *testing.T) {
+	known.Bug(t)
+	keepUp(t, 100, 90, 0)
+}
+
+func keepUp(t *testing.T, budget, producers, stores int) {
+	l := startLoadedWith(t, 4, func(w *wire.Cluster) {
+		w.Settings = keepAll()
+		w.Settings.BatchesPerSecond = uint32(budget)
+		identitytest.Stores(stores)(w)
+	})
+	all := []*producer.Producer{l.producer}
+	for range producers - 1 {
+		core, _ := l.Client(0, identity.Producer)
+		producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { all = append(all, p) })
+	}
+	l.Await("the producers open", 10*time.Second, func() bool { return len(all) == producers })
+	const rounds, mayLag = 600, 50
+	tickets := make([][]producer.Ticket, rounds)
+	for round := range rounds {
+		for _, p := range all {
+			ticket, _, err := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 100)}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			tickets[round] = append(tickets[round], ticket)
+		}
+		if l.RunFor(100 * time.Millisecond); round < mayLag {
+			continue
+		}
+		for _, ticket := range tickets[round-mayLag] {
+			select {
+			case <-ticket.Done():
+			default:
+				t.Fatalf("an event of round %d has waited for 5 s", round-mayLag)
+			}
+		}
 	}
 }

@@ -30,9 +30,16 @@ func Checks(budget, batches float64) float64 {
 	return batches + max(budget/SpareParts, min(batches, 1/MinGap.Seconds()))
 }
 
+// Batches returns the batches a second to which producers are paced. Of a small budget, it leaves
+// room for their bundles' signatures, so that Checks never gives more than the budget and its spare part.
+func Batches(budget float64) float64 {
+	most := budget + budget/SpareParts
+	return min(budget, max(most/2, most-1/MinGap.Seconds()))
+}
+
 // Burst returns the signatures that a member may have checked at once. However small the budget,
-// that covers a producer and its relay at a good pace, until they have been counted and told of it.
-func Burst(budget int) int { return max(budget, 2*int(2*CountEvery/goodPace)) }
+// that covers two producers and their relay at a good pace, until they have been counted and told of it.
+func Burst(budget int) int { return max(budget, 4*int(2*CountEvery/goodPace)) }
 
 // Busy counts the producers that send as often as they may, from their batches since the last count.
 // A quieter one counts in part.

@@ -25,3 +25,11 @@ func TestPacesEvenOutAmongCrowdedMembersAndSpareTheRest(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMemberMayHaveMoreCheckedThanTheBudgetAndItsSparePart(t *testing.T) {
+	for _, budget := range []float64{1, 200, 533, 1000, 1334, 40_000} {
+		if got := Checks(budget, Batches(budget)); got > budget*1.25+1e-6 {
+			t.Errorf("a budget of %v allows %v signatures a second", budget, got)
+		}
+	}
+}

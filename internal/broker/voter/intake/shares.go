@@ -119,7 +119,7 @@ func (ss *shares) tick() {
 	for i, s := range ss.of {
 		busy[i] = s.count(now, ss.budget())
 	}
-	for i, pace := range credit.BudgetPaces(ss.budget(), busy) {
+	for i, pace := range credit.BudgetPaces(credit.Batches(ss.budget()), busy) {
 		ss.of[i].pace = pace
 		// No honest relays send more, and the brokers that a hostile one leaves out must pull each.
 		ss.of[i].small.SetLimitAt(now, rate.Limit(ss.streams())*rate.Every(credit.MinGap))
