@@ -18,6 +18,9 @@ const (
 	lastFinalise   = 10 * time.Second
 )
 
+// addLedgers is for a database of an earlier release. IF NOT EXISTS would need the right to create even once it is there.
+const addLedgers = `DO $$ BEGIN IF to_regclass('ledgers') IS NULL THEN CREATE TABLE ledgers (id bigint PRIMARY KEY); END IF; END $$`
+
 var errStartedPast = errors.New("the group started past it")
 
 // workSeparate is the recipe for banks that each have their own database, and so no
@@ -27,10 +30,13 @@ var errStartedPast = errors.New("the group started past it")
 func workSeparate(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) error {
 	worked := make(chan error, 1)
 	go func() {
-		for { // what the worker cannot get past either, it reports
-			if _, err := noteGroup(ctx, client, db); err == nil || errors.Is(err, tallylog.ErrRefused) || sleep(ctx, finalisePeriod) != nil {
+		for {
+			_, err := noteGroup(ctx, client, db)
+			// The worker cannot get past a refusal either, and reports it.
+			if err == nil || errors.Is(err, tallylog.ErrRefused) || sleep(ctx, finalisePeriod) != nil {
 				break
 			}
+			slog.Error("cannot note the group's id; will try again", "error", err)
 		}
 		worked <- work(ctx, client, db, stage)
 	}()
@@ -102,6 +108,9 @@ func finalise(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) er
 
 // noteGroup describes the group and keeps its id, by which its ledger is found once it is deleted.
 func noteGroup(ctx context.Context, client *tallylog.Client, db *pgxpool.Pool) (*tallylog.GroupInfo, error) {
+	if _, err := db.Exec(ctx, addLedgers); err != nil {
+		return nil, err
+	}
 	info, err := client.DescribeGroup(ctx, group)
 	if err == nil {
 		_, err = db.Exec(ctx, `INSERT INTO ledgers VALUES ($1) ON CONFLICT DO NOTHING`, info.ID)
