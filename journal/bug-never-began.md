@@ -19,3 +19,7 @@ The record stays until a group of the name begins. `Prove` passes over a group t
 ## The cost
 
 The state keeps one small record for each such group, until one of its name begins. Speed was not measured.
+
+## A second try
+
+A second reading covered several such groups in a row, `group list`, the console and the gateway's descriptions, and found nothing. The recorded script now makes a group after one that never began.

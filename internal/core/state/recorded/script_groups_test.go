@@ -326,6 +326,10 @@ func (s *script) reconfigurations() {
 	})
 	s.describeGroup(5, "audit")
 	s.vote(func(c *wire.Cluster) { c.Groups = c.Groups[:1] })
+	// The next of its name goes on from the epochs of those before it.
+	s.vote(func(c *wire.Cluster) { c.Groups = append(c.Groups, audit) })
+	s.join(1, "audit", diligent)
+	s.vote(func(c *wire.Cluster) { c.Groups = c.Groups[:1] })
 	for _, w := range s.workers {
 		w.leaving = true
 	}
