@@ -1,3 +1,154 @@
 # The check of the promises
 
-`.ci/promises` judges [the promises](promises.md) on real processes. No full run of it is recorded here yet.
+[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one or two seeds of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
+
+## The last runs
+
+They were made two at a time on 4 cores of a crowded machine, with `JOBS=2 RATE=500`. `upgrade` then included what is now `recovery`, so the seeds of later runs have since risen by one.
+
+| Commit | Command | Result |
+|---|---|---|
+| 98180d6, with the audit of 62ae8eb | `.ci/promises`, 994 s | Twelve runs held. `upgrade` broke `fewest-moves` by [the audit's own mistake](#what-the-check-found), and its record held once that was mended |
+| aec47f6 | `SEED=21 .ci/promises upgrade kcat loss readers`, 563 s | All four held |
+
+
+To bring this file up to date, run `.ci/promises` and rewrite this section from its lines. A row is broken if any of its checks is listed after `broke:`, and not exercised if none is listed after `held:` in any of its runs. A run that hangs breaks `progress` and judges next to nothing else.
+
+## Each promise
+
+A row's command is `.ci/promises` with its runs. "All" means that every run has the check, though `full-disks` lacks those that need the whole history. The last column says what a row that held in part covers or leaves out, or why a row was not exercised. Other tests cover many of those, and are not counted here.
+
+| # | Result | Checks | Runs | Limits |
+|---|---|---|---|---|
+| P1 | held in part | `no-quorum-no-write` | all | Only against dead and frozen voters. A missing sync is not seen |
+| P2 | held in part | `acknowledged-is-stored` | all | Kills, wipes and rollbacks, but no power loss |
+| P3 | held in part | `acknowledged-is-stored`, `enough-copies` | all | Each honest member is read as one of f+1, and all report no missing block |
+| P4 | held in part | `stored-once-in-order` | all | Not `Flush` |
+| P5 | held | `stored-once-in-order`, `sends-span-topics` | all, `commands` |  |
+| P6 | held in part | `lane-by-key`, `acknowledged-is-stored` | all | Keys and positions, but not that a pinned event is in its `Lane` |
+| P7 | held in part | `refused-is-final`, `stored-once-in-order` | all | Sends, and no other write |
+| P8 | held in part | `exact-cursor` | all | The cursor and the fencing, but not forgetting or session ids |
+| P9 | held in part | `progress`, `clients-come-back` | all, `siblings` | That work ends once faults stop, and beside f dead members. No bound under a hostile relay or leader |
+| P10 | held in part | `sends-span-topics` | `commands` | A send past each size and date, and an event of 1 MiB. Not the other largest sends, nor `max_producers` |
+| P11 | not exercised | | | No overload |
+| P12 | held | `one-order` | all |  |
+| P13 | held | `only-what-was-sent`, `stored-once-in-order` | all |  |
+| P14 | held in part | `one-order`, `resume-at-commit` | all | Not the order in real time between producers |
+| P15 | held in part | `enough-copies` | all | Events, but not results, descriptions or history |
+| P16 | held in part | `enough-copies` | all | f+1 sources, but while a quorum runs |
+| P17 | held in part | `one-order`, `full-disks-drain` | all, `full-disks` | Not `Since` |
+| P18 | held in part | `progress` | all | That lanes go on. Not that a convicted source is never used again |
+| P19 | not exercised | | | No handler stays stuck, and memory is not measured |
+| P20 | held in part | `never-stale` | all | `DescribeGroup` only |
+| P21 | held | `one-owner` | all |  |
+| P22 | held | `one-owner`, `remade-group-is-another`, `loss-is-told` | all, `recovery`, `loss` |  |
+| P23 | held in part | `one-map` | all | Under the newest rules |
+| P24 | held | `one-owner`, `forgeries-fail` | all, `keys` |  |
+| P25 | held | `one-owner`, `forgeries-fail` | all, `keys` |  |
+| P26 | held in part | `never-stale`, `commit-was-handled` | all | No power loss |
+| P27 | held in part | `commit-was-handled`, `forgeries-fail` | all, `keys` | Not vouchers that were got early, nor the exceptions of G3 |
+| P28 | held | `resume-at-commit` | all |  |
+| P29 | held | `commit-was-handled`, `readers-skip-nothing`, `groups-begin-as-approved` | all, `readers` |  |
+| P30 | held in part | `commit-was-handled`, `ledger-hides-nothing` | all, `readers` | Across retention, only `Ledger` is searched |
+| P31 | held in part | `one-owner`, `resume-at-commit`, `commit-was-handled` | all | No handler panics |
+| P32 | held in part | `clean-handoff`, `clients-go-on` | all | At most one loss for each grant, and the offset of an orderly one. Not the lease |
+| P33 | not exercised | | | There is no database |
+| P34 | held in part | `clients-go-on`, `clients-come-back`, `remade-group-is-another` | all, `outages`, `recovery` | Not `LeaveTimeout` |
+| P35 | held in part | `lanes-keep-flowing` | `outages` | One worker's lanes wait under 2.5 s while the lanes of three others move |
+| P36 | held in part | `fewest-moves` | all | Single steps, with twice as many allowed after a stall |
+| P37 | held | `clean-handoff` | all |  |
+| P38 | not exercised | | | Four workers and 16 lanes |
+| P39 | held in part | `silent-owners-lose-lanes` | `outages` | Only that frozen workers' lanes have moved after 15 s |
+| P40 | not exercised | | | No bound is judged |
+| P41 | held in part | `outages-cost-no-lane` | `outages` | Outages of 5 and 15 s, with four workers. Not slow calls |
+| P42 | not exercised | | | No burst |
+| P43 | not exercised | | | No owner stalls on purpose |
+| P44 | not exercised | | | Under 9 workers |
+| P45 | not exercised | | | Penalties are not judged |
+| P46 | held in part | `progress`, `outages-cost-no-lane` | all, `outages` | The group is on time again under live load within 90 s, at a light load |
+| P47 | held | `remade-group-is-another` | `recovery` |  |
+| P48 | held in part | `no-quorum-no-write` | all | Appends only |
+| P49 | held in part | `progress` | all | Only that no call hangs |
+| P50 | held in part | `progress`, `clients-come-back`, `narrow-links-pass` | all, `outages`, `kcat` | About ten clients, and faults of at most 15 s |
+| P51 | held in part | `progress` | all | Not the bounds |
+| P52 | held in part | `progress` | all | Only under the audit's lies, and with no flood |
+| P53 | held in part | `catch-up-first` | `stores`, `no-stores` | Not a whole machine that is rolled back |
+| P54 | held in part | `one-order`, `acknowledged-is-stored`, `only-liars-accused` | all | Flipped bits. No failed sync or foreign folder |
+| P55 | held in part | `full-disks-drain` | `full-disks` | The disks' limit is the audit's, and not a file system's. Not the minute |
+| P56 | not exercised | | | No rolling restart |
+| P57 | held in part | `progress` | all | That silent links are replaced, but not how soon |
+| P58 | not exercised | | | No request is replayed on purpose |
+| P59 | held in part | `progress`, `acknowledged-is-stored` | `stores`, `no-stores`, `siblings` | 0 to 4 stores, and only what the other rows judge |
+| P60 | held in part | `lanes-keep-flowing` | `siblings` | Only a store that is cut off from its sibling, and with 2.5 s allowed |
+| P61 | held in part | `clients-come-back`, `progress` | `siblings`, `stores` | That work goes on within 90 s |
+| P62 | held | `acknowledged-is-stored`, `catch-up-first` | `stores` |  |
+| P63 | held in part | `progress`, `acknowledged-is-stored` | `stores` | Adding a store, with no bound on a stall. No change of address |
+| P64 | held in part | `acknowledged-is-stored` | `stores` | Repair from peers would hide a loss |
+| P65 | held in part | `only-liars-accused` | all | Only that no honest member is accused |
+| P66 | held in part | `recovery-is-called-for` | `recovery`, `loss` | Not that fewer signers fail |
+| P67 | held in part | `recovery-is-called-for`, `acknowledged-is-stored`, `loss-is-told` | `recovery`, `loss` | One loss within the bound, and one beyond it |
+| P68 | held in part | `one-order`, `loss-is-told` | `loss` | Only that stores, relays and clients bring back nothing. No broker keeps the given-up blocks |
+| P69 | held | `one-owner`, `progress`, `loss-is-told` | `recovery`, `loss` |  |
+| P70 | held in part | `loss-is-told`, `clients-go-on` | `loss` | Seeing a lost block counts as seeing the loss, so the reader of a topic that lost no event may stop, and does |
+| P71 | not exercised | | | No export |
+| P72 | held | `topics-kept-apart`, `full-disks-drain`, `sends-span-topics` | `retention`, `full-disks`, `commands` |  |
+| P73 | held in part | `topics-kept-apart`, `sends-span-topics` | `retention`, `commands` | The stuck group holds one event, and fills no disk |
+| P74 | held in part | `topics-kept-apart` | `retention` | By the topic's count of kept bytes, and not the folders' sizes |
+| P75 | held in part | `clocks-remove-nothing` | `kafka` | Events, but not deadlines |
+| P76 | held in part | `proofs-hold` | all, `kafka` | Dates. TLS has the true time throughout |
+| P77 | held in part | `only-readers-read`, `readers-skip-nothing` | `keys`, `readers` | Only a topic's list of readers |
+| P78 | held in part | `revoked-is-shut-out` | `upgrade` | The thief does not try to keep the revocation out |
+| P79 | held in part | `readers-skip-nothing` | `readers` | Only that a banned member's producer is refused, and its broker goes on |
+| P80 | held in part | `old-keys-are-shut-out`, `progress` | `keys` | A change of CA with renewals. No expiry |
+| P81 | held in part | `old-keys-are-shut-out` | `keys` | Only that the old certificates open no producer |
+| P82 | not exercised | | | Every member approves every proposal |
+| P83 | held in part | `only-readers-read` | `keys` | Reads, disks and logs. Not the wire |
+| P84 | not exercised | | | No hostile writer |
+| P85 | held in part | `readers-skip-nothing`, `only-readers-read` | `readers`, `keys` | A removed reader is refused, but its key is not tried on a disk. A replaced key is tried |
+| P86 | not exercised | | | No flood |
+| P87 | not exercised | | | No other user or site |
+| P88 | held in part | `proofs-hold`, `rejections-stay-proved` | all | Not after retention, nor what else a proof discloses |
+| P89 | held in part | `proofs-hold`, `rejections-stay-proved`, `only-liars-accused` | all | Proofs with a flipped bit or without their rejection |
+| P90 | held in part | `only-liars-accused` | all | That evidence holds, but not that every caught lie leaves some |
+| P91 | not exercised | | | Only the problem `recovery` is looked for, under P66 |
+| P92 | held in part | `upgrade-carries-over` | `upgrade` | One build, from the first rules to the newest |
+| P93 | not exercised | | | One build only |
+| P94 | held in part | `commands-keep-lines-whole` | `commands` | Exit code 0, order and acknowledgements. Not 3 and 4 |
+| P95 | held in part | `commands-keep-lines-whole` | `commands` | Each line once across kills. Not other input, or JSON |
+| P96 | held in part | `commands-keep-lines-whole` | `commands` | A pipe, but not `--exec` |
+| P97 | held in part | `progress` | `stores`, `keys`, `recovery` | The steps for stores, keys and recovery |
+| P98 | held in part | `kafka-gets-the-log`, `acknowledged-is-stored` | `kafka` | franz-go's offsets and acknowledgements. No stray key or forged header |
+| P99 | held in part | `kafka-stores-once`, `stored-once-in-order` | `kcat`, `kafka` | franz-go and librdkafka, through one gateway |
+| P100 | held in part | `kafka-gets-the-log` | `kafka` | That commits pass only what was fetched. No seeks or epochs |
+| P101 | not exercised | | | At most 9,000 events a second |
+| P102 | not exercised | | | Bytes and signatures are not counted |
+| P103 | not exercised | | | It is a matter of inspection |
+
+## What the check found
+
+- **P99 broke at cd5ca71.** `tallylab audit --with kcat --from 7` stored one record twice. Just after the outage, librdkafka hung up on its requests and sent them again in a new epoch. The likely cause is [an answer that was lost with its connection](bug-renumbered-records.md), which was mended afterwards. It was a race, so later runs that held are weak evidence.
+- **Beside P60, still open.** With f members dead, and the stores of all five others cut from their siblings at once, every lane waited 4.0 s at cd5ca71. The promise is for one such store, so `siblings` cuts one member's at a time, and the wider cut was not tried again.
+- **The audit was wrong once.** `fewest-moves` took the moment after a penalty for rest, though lanes came back within a second. It now waits that long.
+
+## The newer checks can fail
+
+Each has doctored records in the audit's tests, and each failed on real processes. For 4f05465, today's audit was built against that commit.
+
+| Check | Failed on | With |
+|---|---|---|
+| `readers-skip-nothing` | 4f05465 | Payments that another member could open were committed as rejected |
+| `sends-span-topics` | 4f05465 | Acknowledged sends were no longer whole in the log. Its sends past the limits have failed only in doctored records |
+| `rejections-stay-proved` | 4f05465 | A rejected event verified as plainly committed |
+| `groups-begin-as-approved` | 4f05465 | Groups that were to begin at 0 and 40 began at 20 |
+| `ledger-hides-nothing` | 4f05465 | A deleted group's ledger failed, and removed commits gave no error |
+| `loss-is-told` | 4f05465 | Neither producer was told |
+| `commands-keep-lines-whole` | 4f05465 | Part of a line was stored, and an interrupted `consume --count` exited with 0 |
+| `kafka-stores-once` | 4f05465 | Records were stored twice, and out of order |
+| `narrow-links-pass` | 4f05465 | Nothing was acknowledged over 1 Mbit/s, and nothing committed over 10 |
+| `lanes-keep-flowing` | 4f05465 | A cut between siblings held lanes up for 3 s |
+| `clients-come-back` | 4f05465 | Dead members' producers never appended. Paused clients did come back there, so `pauses` does not reproduce [that bug](bug-paused-client-never-returns.md) |
+| `outages-cost-no-lane` | A planted fault | An outage counted twice towards a worker's silence. Merely not excusing it went unseen, since the brokers that were not frozen heard the workers |
+| `silent-owners-lose-lanes` | A planted fault | Six times the session timeout |
+| `clients-go-on` | A planted fault | `Run` gave up once |
+| `lane-by-key` | A planted fault | Another seed for murmur2 |
+| `one-map` | A planted fault | Descriptions gave an eighth of the version |
