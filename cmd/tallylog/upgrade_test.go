@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
@@ -90,7 +89,6 @@ func startPrevious(ts *testscript.TestScript, _ bool, members []string) {
 func install(ts *testscript.TestScript, _ bool, members []string) {
 	for _, m := range members {
 		ts.Check(ts.Exec("tallylog", "broker", "safe-to-stop", "bank-"+m, "--spare", "1", "--wait"))
-		ts.Check(os.RemoveAll(ts.MkAbs("hold")))
 		servers := serversOf(ts, m)
 		stopOld := func(server string) {
 			signal(ts, false, []string{"TERM", "old-" + server + "-" + m})
@@ -116,14 +114,11 @@ func install(ts *testscript.TestScript, _ bool, members []string) {
 		stopOld("broker")
 		ts.Check(ts.Exec("sh", "-c", `echo "down-$0" | tee -a sent.txt | "$`+previousRelease+`" produce payments`, m))
 		for _, sent := range []string{"sent-old.txt", "sent-new.txt"} {
-			// A load gets this far only once workers have handled events that it sent with the broker down.
 			lines := strconv.Itoa(strings.Count(ts.ReadFile(sent), "\n") + 200)
 			eventually(ts, false, []string{".", "sed", "-n", lines + "p", sent})
-		}
-		// Short runs are the race detector's, which slows only this build. The last release's brokers
-		// would set a pace at which it might never catch up, so there the loads wait for it.
-		if testing.Short() {
-			ts.Check(os.Mkdir(ts.MkAbs("hold"), 0o700))
+			// Workers must handle an event that was sent with the broker down.
+			event := strings.Split(ts.ReadFile(sent), "\n")[number(ts, lines)-1]
+			eventually(ts, false, []string{".", "grep", "-hxF", event, "old-worker.log", "new-worker.log"})
 		}
 		startNew("broker")
 		if !storeFirst {
