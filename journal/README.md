@@ -39,3 +39,4 @@ Each file named `bug-NAME.md` tells of one bug: how it showed, its cause, its fi
 | [simulator](simulator.md) | All code runs on loops, so that a seed replays exactly |
 | [lab](lab.md) | Two independent checkers judge real processes |
 | [measurement](measurement.md) | Comparisons give the other side its best configuration |
+| [promises](promises.md), [promise-check](promise-check.md) | Every promise is listed, and judged on real processes under faults |

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
@@ -111,6 +112,7 @@ func install(ts *testscript.TestScript, _ bool, members []string) {
 			others()
 			awaitServing(ts)
 		}
+		ts.Check(os.RemoveAll(ts.MkAbs("hold")))
 		stopOld("broker")
 		ts.Check(ts.Exec("sh", "-c", `echo "down-$0" | tee -a sent.txt | "$`+previousRelease+`" produce payments`, m))
 		for _, sent := range []string{"sent-old.txt", "sent-new.txt"} {
@@ -119,6 +121,11 @@ func install(ts *testscript.TestScript, _ bool, members []string) {
 			// Workers must handle an event that was sent with the broker down.
 			event := strings.Split(ts.ReadFile(sent), "\n")[number(ts, lines)-1]
 			eventually(ts, false, []string{".", "grep", "-hxF", event, "old-worker.log", "new-worker.log"})
+		}
+		// Short runs are the race detector's, which slows only this build. The last release's brokers
+		// would set a pace at which it might never catch up, so there the loads wait for it.
+		if testing.Short() {
+			ts.Check(os.Mkdir(ts.MkAbs("hold"), 0o700))
 		}
 		startNew("broker")
 		if !storeFirst {
