@@ -12,3 +12,4 @@ With a cluster file from before three changes of CA, it reported that a healthy 
 **Cost.** A broker's status has one more field for each peer. `status` makes up to one more dial to each broker in an outage.
 
 **A second try** read how `status` judges the answers, and found nothing. It did not fill real disks.
+Later the first case was run again with three of seven small disks really full, and with the alert's new condition. No append succeeded, and at a sound member the condition held in all twelve samples of that minute, with 4 voters that had room against a quorum of 5.

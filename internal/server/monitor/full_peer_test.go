@@ -39,6 +39,7 @@ func TestAPeerWithAFullDiskIsNoSpareFault(t *testing.T) {
 	for _, broker := range []int{0, 3} {
 		c.await(broker, "/metrics", "\ntallylog_voters 4\n# HELP tallylog_voters_with_room")
 		c.await(broker, "/metrics", "\ntallylog_voters_with_room 3\n")
+		c.await(broker, "/metrics", "\ntallylog_quorum 3\n")
 	}
 	if !strings.Contains(read(t, "monitoring/alerts.yml"), "expr: tallylog_voters_with_room <= tallylog_quorum\n") {
 		t.Error("no alert goes by that count")
