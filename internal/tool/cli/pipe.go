@@ -22,6 +22,7 @@ func (p pipe) Write(lines []byte) (written int, err error) {
 	p.lock(unix.F_WRLCK)
 	defer p.lock(unix.F_UNLCK)
 	for err == nil && written < len(lines) {
+		p.awaitRoom()
 		rest, n := lines[written:], 0
 		if len(rest) <= atomicWrite {
 			n, err = p.file.Write(rest)
@@ -41,6 +42,20 @@ func (p pipe) lock(kind int16) {
 	// It fails only where the system has no locks on pipes.
 	for errors.Is(unix.FcntlFlock(p.file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: kind}), unix.EINTR) {
 		continue
+	}
+}
+
+// awaitRoom frees the lock while it waits, so that a pause of this process there holds up no other.
+// It leaves a socket to the write, since poll calls one full too early, and misses a reader that shuts its half.
+func (p pipe) awaitRoom() {
+	state := []unix.PollFd{{Fd: int32(p.file.Fd()), Events: unix.POLLOUT}}
+	for !p.socket {
+		if ready, err := unix.Poll(state, 0); ready > 0 || err != nil && !errors.Is(err, unix.EINTR) {
+			return // the write reports any fault
+		}
+		p.lock(unix.F_UNLCK)
+		_, _ = unix.Poll(state, -1) // if it is interrupted, the next round asks again
+		p.lock(unix.F_WRLCK)
 	}
 }
 
