@@ -15,7 +15,7 @@ func TestKafkaJSSetAsDocumentedStoresKeylessRecordsOnceThroughKills(t *testing.T
 
 // It sends a retry to another partition, with that one's next sequence and a new timestamp.
 func TestKafkaJSThatNamesNoPartitionStoresKeylessRecordsOnceThroughKills(t *testing.T) {
-	known.Bug(t)
+	known.Race(t)
 	kafkaJSStoresOnce(t, "report")
 }
 

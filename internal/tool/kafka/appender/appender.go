@@ -116,13 +116,14 @@ type Start struct {
 // Prepare opens side by side the sessions that some batches will need, which Append would open
 // one after another. It leaves every failure, and every producer that may be forgotten, to Append.
 func (a *Appender) Prepare(ctx context.Context, starts []Start) {
-	if len(starts) < 2 || len(a.unnamed(starts)) == 0 || a.list(ctx) != nil {
+	came := time.Now()
+	if len(starts) < 2 || len(a.unnamed(starts)) == 0 || a.list(ctx, came) != nil {
 		return
 	}
 	var opening errgroup.Group
 	opening.SetLimit(openAtOnce)
 	for _, b := range a.unnamed(starts) {
-		opening.Go(func() error { return a.inSession(ctx, b, func(*session) error { return nil }) })
+		opening.Go(func() error { return a.inSession(ctx, b, came, func(*session) error { return nil }) })
 	}
 	_ = opening.Wait()
 }
@@ -175,13 +176,13 @@ func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (
 }
 
 func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, err error) {
-	o, lane := ownerOf(b), *b.Events[0].Lane
+	o, lane, came := ownerOf(b), *b.Events[0].Lane, time.Now()
 	a.mu.Lock()
 	c, named := a.reach(o, lane), a.owners[o] != nil
 	a.mu.Unlock()
 	if !named {
 		// Another of the member's gateways may have taken the first try.
-		err = a.list(ctx)
+		err = a.list(ctx, came)
 	}
 	var ended []cursor
 	switch {
@@ -194,7 +195,7 @@ func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, 
 	if err != nil {
 		return r, err
 	}
-	err = a.inSession(ctx, b, func(s *session) (err error) {
+	err = a.inSession(ctx, b, came, func(s *session) (err error) {
 		if err = a.admit(&s.cursor, b); err == nil {
 			r, err = s.appendOnce(ctx, b, c, ended, a.finder)
 		}
@@ -218,7 +219,7 @@ func (a *Appender) admit(c *cursor, b records.Batch) error {
 }
 
 // inSession calls f with sole use of the session of a batch's owner, which it opens if need be.
-func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*session) error) error {
+func (a *Appender) inSession(ctx context.Context, b records.Batch, came time.Time, f func(*session) error) error {
 	s, err := a.use(b)
 	if err != nil {
 		return err
@@ -229,10 +230,17 @@ func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*sessi
 	}
 	defer s.turn.Release(1)
 	o := ownerOf(b)
+	mustOpen := !s.session.working() || s.session.cursor.owner != o
+	if mustOpen {
+		// The client may have been to another gateway since the name was claimed for it.
+		if err := a.list(ctx, came); err != nil {
+			return err
+		}
+	}
 	if !a.claims(s, o) {
 		return errClaimLost
 	}
-	if !s.session.working() || s.session.cursor.owner != o {
+	if mustOpen {
 		if err := a.open(ctx, s, b); err != nil {
 			return err
 		}

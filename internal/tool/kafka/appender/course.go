@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -45,6 +46,18 @@ type course struct {
 	// These are of the last batch that had a new record. Its client had by then repeated all that it would.
 	newOn uint64 // the connection
 	newIn int16  // the epoch
+	// begun has the first sequences of that epoch's last batches with new records.
+	begun []int32
+	// refused is the last batch since then that may have been a copy.
+	refused refusal
+}
+
+// refusal is of a batch that its client drops, if it gets the answer.
+type refusal struct {
+	connection uint64
+	epoch      int16
+	// The client may repeat so many of its last events in the lane, with the batch and without it.
+	with, without int
 }
 
 // unanswered is a batch that was sent on, and of whose offsets the client has not been told.
@@ -66,12 +79,17 @@ func marksOf(events []tallylog.Event) []digest {
 	marks := make([]digest, len(events))
 	for i := range events {
 		e := &events[i]
-		marks[i] = digestOfOne(e.Key, e.Value).then(digest(e.Timestamp.UnixMilli()))
-		for _, h := range e.Headers {
-			marks[i] = marks[i].then(digestOfOne([]byte(h.Name), h.Value))
-		}
+		marks[i] = contentsOf(e.Key, e.Value, e.Headers).then(digest(e.Timestamp.UnixMilli()))
 	}
 	return marks
+}
+
+func contentsOf(key, value []byte, headers []tallylog.Header) digest {
+	d := digestOfOne(key, value)
+	for _, h := range headers {
+		d = d.then(digestOfOne([]byte(h.Name), h.Value))
+	}
+	return d
 }
 
 func (c *course) reach(epoch int16) {
@@ -90,7 +108,55 @@ func (c *course) passed(epoch int16) bool {
 func (c *course) goOn(b records.Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.newOn, c.newIn = b.Connection, b.ProducerEpoch
+	if b.ProducerEpoch != c.newIn {
+		c.begun = nil
+	}
+	// A batch that was not stored comes again, and takes the place of those that were behind it.
+	c.begun = slices.DeleteFunc(c.begun, func(sequence int32) bool { return sequence >= b.Sequence })
+	if c.begun = append(c.begun, b.Sequence); len(c.begun) > maxUnanswered {
+		c.begun = slices.Delete(c.begun, 0, 1)
+	}
+	c.newOn, c.newIn, c.refused = b.Connection, b.ProducerEpoch, refusal{}
+}
+
+// lessHeard takes out of some cursors' counts the records that lie more than a window of batches back.
+func (c *course) lessHeard(lane int, cursors []cursor) (rest []cursor) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.begun) < maxUnanswered {
+		return cursors
+	}
+	for _, ended := range cursors {
+		if behind, ok := ended.stored(lane, c.begun[0]); ok && behind > 0 && ended.owner.epoch == c.newIn {
+			ended.next[lane%stripeLanes] = uint32(behind)
+			return append(rest, ended)
+		}
+		rest = append(rest, ended)
+	}
+	return rest
+}
+
+// refuse notes that a batch's last fresh records get no offsets, since they may repeat what begins so many events back.
+func (c *course) refuse(b records.Batch, fresh, back int) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refused = refusal{b.Connection, b.ProducerEpoch, back, max(back-fresh, 0)}
+	return errUnsure
+}
+
+// repeatable returns how many of the producer's last events in the lane a batch may repeat, at most.
+// A later epoch on the same connection shows that the client has had a refusal, and dropped those records.
+func (c *course) repeatable(b records.Batch) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch r := c.refused; {
+	case r.with == 0 || r.connection != b.Connection || b.ProducerEpoch < r.epoch:
+		return math.MaxInt
+	case b.ProducerEpoch == r.epoch:
+		return r.with
+	default:
+		return r.without
+	}
 }
 
 // blindTo reports whether a batch may repeat records that are not listed as unanswered: an answer

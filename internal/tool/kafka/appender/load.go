@@ -12,10 +12,9 @@ import (
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
-// list learns whose sequences the member's gateways hold under their names, as of now. A name gets a new owner
+// list learns whose sequences the member's gateways hold under their names, as of some time or later. A name gets a new owner
 // only with a new session, so it asks only for those since the last time. Callers that wait together share an answer.
-func (a *Appender) list(ctx context.Context) error {
-	needed := time.Now()
+func (a *Appender) list(ctx context.Context, needed time.Time) error {
 	if err := a.listing.Acquire(ctx, 1); err != nil {
 		return err
 	}

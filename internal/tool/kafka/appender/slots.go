@@ -128,8 +128,13 @@ func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, 
 		}
 	case s.borrowed:
 		a.memory.inherit(found.forgotten)
+		s.found = found
 		return c, errClaimLost
 	default:
+		if other := a.lenderTo(o); other != nil {
+			a.claim(other, o)
+			return c, errClaimLost
+		}
 		if c, err = a.memory.recall(b); err != nil {
 			return c, err
 		}
@@ -137,6 +142,17 @@ func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, 
 	a.claim(s, o)
 	c.forgotten.extend(a.memory.nameless)
 	return c, nil
+}
+
+// lenderTo returns another gateway's name that was listed with an owner's latest cursor, or nil.
+func (a *Appender) lenderTo(o owner) (lender *slot) {
+	latest, _ := a.memory.retired.Peek(o)
+	for _, s := range a.borrowed {
+		if s.found.owner == o && s.found.after(&latest) {
+			lender, latest = s, s.found
+		}
+	}
+	return lender
 }
 
 // quiet reports whether closing the slot's session would cut nothing short.
