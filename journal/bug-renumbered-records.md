@@ -8,8 +8,10 @@
 
 **Why it refuses.** Answering with the equal event's offset would lose a payment. A client that never got the answer for a record sends the same bytes as one that got it, and has a second, equal payment of the same millisecond. Whether an answer arrived is known only to the client.
 
-**What is left.** The look ends at an older event of the producer, if the dates that it has seen rise, so a program that dates its records out of order can still get a copy. A client that takes a new producer id in place of a new epoch looks like another producer, which the marked test `TestUnansweredRecordIsStoredOnceUnderANewProducerID` shows. Giving it the connection's last id would fence another producer wherever two share a connection, as sarama's can.
+**What is left.** A client that takes a new producer id in place of a new epoch looks like another producer, which the marked test `TestUnansweredRecordIsStoredOnceUnderANewProducerID` shows. Giving it the connection's last id would fence another producer wherever two share a connection, as sarama's can.
 
 **Tests.** Those of `renumbered_test.go`, and `TestLibrdkafkaStoresOnceWhenTheGatewayRestartsAfterSomeRecordsExpired`.
 
 **Cost.** The whole batch is refused, with any new records in it. A gateway that may not read also refuses records that were never stored, unless they are dated after the last stored one of their stripe. The look reads up to about a million events of one lane, and refuses if that does not settle it. Speed was not measured.
+
+**A second try at breaking it.** That covered equal payments, headers, dates out of order, a gateway that may not read, and [a hang-up as the answer is written](bug-answer-and-hangup.md). It found [refusals that never ended, and a copy](bug-endless-refusals.md).
