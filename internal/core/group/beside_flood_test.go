@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -21,27 +22,52 @@ func TestFloodsBuyAHostileOwnerNoTimeInItsOtherLanes(t *testing.T) {
 				for _, a := range c.of(append(victims, 6)...) {
 					c.rates[c.grants(a.client)[0].Lane] = 20 * usualRate
 				}
-				for _, a := range c.of(6) {
-					a.habit = func(lane uint32, committed, end uint64) (uint64, bool) {
-						if c.rates[lane] > usualRate {
-							return min(end, committed+6*usualRate), false
-						}
-						return min(end, committed+usualRate/2), false
-					}
-				}
-				var longest time.Duration
-				for range time.Minute / blockPeriod {
-					c.step()
-					for number, l := range c.lanes() {
-						if c.rates[number] == usualRate {
-							longest = max(longest, time.Duration((c.ends[number]-l.Committed)/usualRate)*blockPeriod)
-						}
-					}
-				}
-				if t.Logf("the longest delay was %v", longest); longest > 2*time.Duration(c.config().StallAge)+2*time.Second {
-					t.Error("that is more than a stall age and a handoff")
-				}
+				c.checkDelayBesideFloods(t, 6, time.Minute)
 			})
 		}
+	}
+}
+
+// Flooded lanes pass from one member to the next, and each is held back for a moment as it loses one.
+// The two honest members keep up with all their other lanes, so the third has no trouble to share.
+func TestALastingFloodIsNoExcuseForAHostileOwnerAmongFewMembers(t *testing.T) {
+	skipIfShort(t)
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c, r := newCrowd(newFixture(t, 64), 6, 3), rand.New(rand.NewPCG(seed, 0))
+			c.setHabit(atMost(6 * usualRate))
+			for range 16 {
+				c.rates[r.IntN(len(c.rates))] = 20 * usualRate
+			}
+			for _, a := range c.of(2) {
+				c.rates[c.grants(a.client)[0].Lane] = 20 * usualRate
+			}
+			c.checkDelayBesideFloods(t, 2, 2*time.Minute)
+		})
+	}
+}
+
+// checkDelayBesideFloods has a member toil in flooded lanes, and get through a quarter of what comes to its others.
+func (c *crowd) checkDelayBesideFloods(t *testing.T, hostile wire.MemberID, lasts time.Duration) {
+	for _, a := range c.of(hostile) {
+		a.habit = func(lane uint32, committed, end uint64) (uint64, bool) {
+			if c.rates[lane] > usualRate {
+				return min(end, committed+6*usualRate), false
+			}
+			return min(end, committed+usualRate/2), false
+		}
+	}
+	var longest time.Duration
+	for range lasts / blockPeriod {
+		c.step()
+		for number, l := range c.lanes() {
+			if c.rates[number] == usualRate {
+				longest = max(longest, time.Duration((c.ends[number]-l.Committed)/usualRate)*blockPeriod)
+			}
+		}
+	}
+	if t.Logf("the longest delay was %v", longest); longest > 2*time.Duration(c.config().StallAge)+2*time.Second {
+		t.Error("that is more than a stall age and a handoff")
 	}
 }

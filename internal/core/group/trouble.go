@@ -31,9 +31,11 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 	t := &trouble{census: c, stallAge: g.config(env).StallAge, slipping: make([]int, n), swamped: map[uint64]bool{}}
 	t.usualLoad = g.usualLoad(faulty, c, turnover)
 	t.usualPace, t.working = c.usualPace(faulty, turnover)
+	lateUnflooded := slices.Clone(c.late)
 	for _, l := range g.Lanes {
 		if l.Owner != 0 && t.flooded(l) && !onTime(env, l, t.stallAge) {
 			t.swamped[l.Owner] = true
+			lateUnflooded[l.Member]--
 		}
 	}
 
@@ -56,7 +58,7 @@ func (g *group) surveyTrouble(env Env, c census, turnover []turnover) *trouble {
 		switch {
 		case many(slow):
 			behind, ages = behind+oneIf(many(unflooded)), append(ages, oldest[member])
-		case g.heldBack(env, uint32(member)) && many(c.late): // it is only trying again
+		case g.heldBack(env, uint32(member)) && many(lateUnflooded): // it is only trying again
 		case lanes > 0:
 			keepingUp++
 		case c.workers[member] > 0 && !c.benched[member]:
