@@ -33,3 +33,7 @@ The first test of power loss never wrote new bundles, so a segment that had been
 | The sync of the folder failed for want of space, after the new places had got their name. The census still went by the old ones, so the copies' segment was released, and a restart found places that led nowhere | The chapter holds both segments until a write of its places succeeds | `TestCompactionKeepsBothCopiesWhileItsPlacesAreInDoubt` |
 | Bundles were filed after the last manifest, and copied with no new places written. A restart took the copies for those loose bundles, and released the segment that the places named | A restart keeps the segments of the manifest's loose bundles before it scans | `TestARestartKeepsTheSegmentsOfBundlesThatWereFiledSinceItsManifest` |
 | A read that compaction overtook gave nothing, or another bundle's bytes. Its caller's check of the hash then took sound events for damaged | A read counts only if its segment is still in use afterwards, and else follows the bundle | `TestAReadThatCompactionOvertakesFindsItsBytes` |
+
+## A third try
+
+It found no loss. `TestNoMixOfFilingCompactionAndRestartsLosesHistory` mixes filing, compaction, want of space for a name or its sync, kills and power losses at random in a store's folder. `TestCompactionLosesNothingOfAFilingThatIsInDoubt` has a first filing fail as compaction's did. A voter's own folder was only read. There, a chapter that is found damaged while its places are in doubt forgets that doubt, so a restart could then have to fetch its bundles from peers; that was not run.
