@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client/producer"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -39,12 +40,20 @@ func keepUp(t *testing.T, budget, producers, stores int) {
 		w.Settings.BatchesPerSecond = uint32(budget)
 		identitytest.Stores(stores)(w)
 	})
-	all := []*producer.Producer{l.producer}
-	for range producers - 1 {
-		core, _ := l.Client(0, identity.Producer)
+	wantNoLag(t, l.Cluster, append([]*producer.Producer{l.producer}, openProducers(l.Cluster, producers-1)...))
+}
+
+func openProducers(c *brokertest.Cluster, count int) (all []*producer.Producer) {
+	for range count {
+		core, _ := c.Client(0, identity.Producer)
 		producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { all = append(all, p) })
 	}
-	l.Await("the producers open", 10*time.Second, func() bool { return len(all) == producers })
+	c.Await("the producers open", 10*time.Second, func() bool { return len(all) == count })
+	return all
+}
+
+// wantNoLag has each producer send ten events a second for a minute.
+func wantNoLag(t *testing.T, c *brokertest.Cluster, all []*producer.Producer) {
 	const rounds, mayLag = 600, 50
 	tickets := make([][]producer.Ticket, rounds)
 	for round := range rounds {
@@ -55,7 +64,7 @@ func keepUp(t *testing.T, budget, producers, stores int) {
 			}
 			tickets[round] = append(tickets[round], ticket)
 		}
-		if l.RunFor(100 * time.Millisecond); round < mayLag {
+		if c.RunFor(100 * time.Millisecond); round < mayLag {
 			continue
 		}
 		for _, ticket := range tickets[round-mayLag] {

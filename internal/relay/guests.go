@@ -26,6 +26,7 @@ type member struct {
 	own            bool
 	valve          *fair.Valve
 	batches, bytes *rate.Limiter // as guests
+	sends          *rate.Limiter // batches again, as they leave, since a held connection has read many ahead
 	producers      []*producerConn
 	newcomers      int
 	outstanding    int // bytes in the stream
@@ -38,6 +39,7 @@ func newMember(l loop.Loop, own bool, batches rate.Limit) *member {
 	return &member{
 		own: own, valve: fair.NewValve(l), window: minGuestWindow, grant: credit.MinGrant,
 		batches: rate.NewLimiter(batches, 1+int(batches/2)),
+		sends:   rate.NewLimiter(batches, 1+int(batches/2)),
 		bytes:   rate.NewLimiter(windowsPerSecond*minGuestWindow, maxWaiting),
 	}
 }
@@ -75,8 +77,10 @@ func (s *stream) windowOf(m *member, lastResort bool) int {
 func (m *member) adjust(now time.Time, window int, batches rate.Limit) {
 	m.window = window
 	m.bytes.SetLimitAt(now, rate.Limit(windowsPerSecond*m.window))
-	m.batches.SetLimitAt(now, batches)
-	m.batches.SetBurstAt(now, 1+int(batches/2))
+	for _, allowance := range []*rate.Limiter{m.batches, m.sends} {
+		allowance.SetLimitAt(now, batches)
+		allowance.SetBurstAt(now, 1+int(batches/2))
+	}
 }
 
 // guestPace is the time between one guest's batches that leaves half of its member's allowance unused.
@@ -84,12 +88,17 @@ func (m *member) guestPace() time.Duration {
 	return time.Duration(2 * float64(len(m.producers)) / float64(m.batches.Limit()) * float64(time.Second))
 }
 
-// admitGuests pauses the guests whose windows are full, and reports whether any batch may be sent.
+// admitGuests pauses the guests whose windows are full or whose allowance is spent, and reports whether any batch may be sent.
 func (r *Relay) admitGuests() bool {
 	// Half of the grant is kept for the host, whose batches then never wait for guests' results.
 	crowded := r.stream.bytes-r.host().outstanding > r.stream.grant/2
 	for id, m := range r.members {
-		m.paused = !m.own && (crowded || m.outstanding > m.window)
+		if m.own {
+			continue
+		}
+		ration := int(m.sends.TokensAt(r.loop.Now()))
+		m.paused = crowded || m.outstanding > m.window || ration < 1 && r.waiting.Bytes(wire.MemberID(id)) > 0
+		r.waiting.Ration(wire.MemberID(id), max(ration, 1))
 		r.waiting.Pause(wire.MemberID(id), m.paused)
 	}
 	return r.waiting.Len() > 0

@@ -14,6 +14,7 @@ type line[T any] struct {
 	bytes  int
 	served int64
 	paused bool
+	ration int // items until it is paused; 0 for no limit
 }
 
 type sized[T any] struct {
@@ -42,6 +43,9 @@ func (q *Queue[T]) Pause(member wire.MemberID, paused bool) {
 	l.paused = paused
 }
 
+// Ration has Take pause a member once it has taken so many of its items, which must be at least one.
+func (q *Queue[T]) Ration(member wire.MemberID, items int) { q.lines[member].ration = items }
+
 // Len returns how many items can be taken.
 func (q *Queue[T]) Len() (n int) {
 	for i := range q.lines {
@@ -69,6 +73,10 @@ func (q *Queue[T]) Take(count, bytes int) []T {
 		q.level = l.served
 		l.served += int64(first.bytes)
 		taken = append(taken, first.item)
+		if l.ration > 0 {
+			l.ration--
+			l.paused = l.ration == 0
+		}
 	}
 	return taken
 }

@@ -1,0 +1,13 @@
+# Hostile guests held up their host on a small budget
+
+**How it showed.** Two members each kept a connection to a third's relay full of batches. The host's own acknowledgements were then up to 9 s late on a `batches_per_second` of 20, 4 s on 100, and 32 s on 3, in simulated time.
+
+**Cause.** A relay kept guests to their allowance only by holding their connections. A connection reads up to 256 frames ahead, so that many passed whenever a hold ended. Brokers charged them to the host, and held its stream until it had paid.
+
+**Fix.** A relay also meters guests' batches as they leave in bundles, at the same rate, and the rest wait in their own member's line. The delays above fell to 0.3 s, under 0.1 s and 2.2 s, about what they are with no guests. It needs no vote.
+
+**Test.** `TestHostileGuestsCannotHoldUpTheirHostOnASmallBudget`.
+
+**Cost.** An honest guest's burst now waits in the relay, where before its next batches waited. No format changes. Speed was not measured.
+
+**What is left.** On a budget of 1, guests still raise the worst delay from 1.5 s to about 4 s.
