@@ -31,3 +31,9 @@ If a third store reaches both ends of a cut, none is set aside, and the two stop
 The shorter times gave up on siblings whose bytes were arriving. That is fixed, and described with [the power loss](bug-burst-at-stores-feeds-itself.md).
 
 The 10 s on other channels stay, and `TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` is marked for them. A caller can tell within 3 s only if a sound server speaks more often than that. Released servers send a sign at most every 3 s, and `TestSoundConnectionsLiveOnFewSigns` allows no more. So it takes a new version of the signs, and about three times as many of them. That was not tried.
+
+## All siblings cut at once
+
+With two members dead and the stores of all five others cut from each other, lanes still paused for 3 s at most moments of the cut, and 4 s with real processes. The members that had lost the newest events pulled them from peers' stores. A store that had been set aside asked its own sibling first, and waited 2.5 s for it, with later pulls behind that one. The short patience held only at the other store, and a read of unknown size was allowed the time of the largest.
+
+Once either of two stores is set aside or unlisted and their live link is silent, both now close a bulk link on which nothing has arrived for half a second. `TestCuttingAllSiblingsAtOnceCostsAboutASecond` shows it, and the pause is 0.9 s. With 12 ms of latency at every store it was 1.9 s. It needs no vote, and was not run again with real processes.

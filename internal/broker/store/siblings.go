@@ -108,7 +108,8 @@ func (ss *siblings) tellExpected(c *storelink.Caller) {
 	}
 }
 
-func (ss *siblings) tick() {
+// tick is told whether this store itself is unlisted or set aside.
+func (ss *siblings) tick(unlisted bool) {
 	for _, s := range ss.all {
 		for _, c := range []*storelink.Caller{&s.live, &s.bulk} {
 			if c.Tick(ss.cfg.Loop.Now()); c.Quiet() >= probeAfter {
@@ -116,8 +117,10 @@ func (ss *siblings) tick() {
 			}
 		}
 		patience := closeAfter
-		if !s.Listed && s.live.SilentFor(suspectAfter) { // the voter has set it aside, and homes go on without it
+		// The voter has set one of the two aside. Homes go on without it, and peers must not wait behind its reads.
+		if (unlisted || !s.Listed) && s.live.SilentFor(suspectAfter) {
 			patience = suspectAfter
+			s.bulk.CloseIfDeaf(patience)
 		}
 		// A busy disk may be all that keeps a crowded bulk link quiet.
 		if !s.bulk.Crowded() || s.live.SilentFor(patience) {

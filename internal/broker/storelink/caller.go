@@ -147,7 +147,14 @@ func (c *Caller) SilentFor(ticks int) bool {
 
 // CloseIfSilent fails the calls of a link that is SilentFor so many ticks. A new connection has that long again.
 func (c *Caller) CloseIfSilent(ticks int) {
-	if c.SilentFor(ticks) && !c.Idle() && c.ticks-c.sent[0].sentAt >= ticks {
+	if c.SilentFor(ticks) {
+		c.CloseIfDeaf(ticks)
+	}
+}
+
+// CloseIfDeaf is CloseIfSilent with no time allowed for a long answer, unless its bytes are arriving.
+func (c *Caller) CloseIfDeaf(ticks int) {
+	if c.deaf >= ticks && !c.Idle() && c.ticks-c.sent[0].sentAt >= ticks {
 		c.Conn.Close()
 	}
 }
