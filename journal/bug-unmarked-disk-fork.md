@@ -52,6 +52,16 @@ These held: seven real brokers that were killed and started in turn as 4f05465, 
 
 A state folder that is lost while the broker is stopped still marks it, since that looks just like a snapshot on another machine.
 
+## A third try
+
+This asked whether those five fixes let an old disk vote unmarked. It found one older fault. A marked broker whose state folder was full could not replace the outer file, and left it as it was. A later backup then passed unmarked, and the sound log was marked again. The file is now written in place if there is no room (`TestAFullStateFolderLetsNoOldLogPassAfterARejoin`, which failed first).
+
+Reading showed three narrow cases that the fixes gave up, to avoid false marks. None was run.
+
+- Both folders are copied back, to a file system that tells another kind of birth, or none.
+- The state folder is out of reach from some moment until the broker stops. It then comes back, and the data goes back to that moment or later.
+- In a `tallylog dev` folder, one broker's two folders are copied back together.
+
 ## Cost
 
 Each sync of the vote log is followed by one small write. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.
