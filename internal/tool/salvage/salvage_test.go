@@ -283,9 +283,8 @@ func TestAHistoryThatARecoveryGaveUpIsExportedOnlyByItself(t *testing.T) {
 	s.expectAll(old)
 }
 
-func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing.T) {
-	t.Parallel()
-	s := start(t, 2)
+// stopAfterTwoEvents appends two events, the second while broker 3 is down, and lets that catch up.
+func (s *stopped) stopAfterTwoEvents(loseBundle bool) {
 	add := s.produce("a", firstLane)
 	add(1)
 	s.RunFor(300 * time.Millisecond)
@@ -295,6 +294,9 @@ func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing
 	s.Restart(3)
 	s.RunFor(time.Second)
 	s.stop()
+	if !loseBundle {
+		return
+	}
 	// Broker 3 has the block, and had not stored its bundle yet.
 	before := simhost.NewDisk(0)
 	before.Restore(withoutBundle)
@@ -304,11 +306,16 @@ func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing
 		if strings.HasPrefix(name, "bundles") {
 			content, err := disk.ReadFile(from, name)
 			if err != nil || disk.WriteFile(to, name, content) != nil {
-				t.Fatal("cannot copy ", name)
+				s.t.Fatal("cannot copy ", name)
 			}
 		}
 	}
+}
 
+func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing.T) {
+	t.Parallel()
+	s := start(t, 2)
+	s.stopAfterTwoEvents(true)
 	if plan := s.recoverFrom(3); len(plan.Executed()) > 0 {
 		t.Errorf("brokers %v have executed the last block", plan.Executed())
 	}
