@@ -1,6 +1,7 @@
 package tallylog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,16 +86,30 @@ func (p *Producer) encrypt(out, events []lane.Fields, buffer *[]byte) (_ []lane.
 }
 
 // doubts has, for each writing member, a turn to ask the cluster about the version that an event names.
-// Its value is when the next question may go.
-type doubts []chan time.Time
+type doubts []chan refutation
+
+// refutation is what a member's turn keeps of the last answer that showed it to have made a version up.
+type refutation struct {
+	pause     time.Duration
+	heard     time.Time
+	blockTime int64
+}
+
+// wait sits out the pause, unless the event is from a backlog. An answer settles only the events
+// in hand, so a pause for each window of a backlog would let a writer outrun its readers for good.
+func (r refutation) wait(appended int64) {
+	if appended >= r.blockTime-int64(refutedPause) {
+		time.Sleep(time.Until(r.heard.Add(r.pause)))
+	}
+}
 
 // refutedPause follows a question about a version that a writer made up, so that it cannot have readers flood the cluster.
 const refutedPause = 500 * time.Millisecond
 
 func newDoubts(members int) (d doubts) {
 	for range members {
-		turn := make(chan time.Time, 1)
-		turn <- time.Time{}
+		turn := make(chan refutation, 1)
+		turn <- refutation{pause: refutedPause}
 		d = append(d, turn)
 	}
 	return d
@@ -129,18 +144,18 @@ func (c *Client) openAsKnown(ctx context.Context, e fetch.Event) (lane.Event, pr
 	if !errors.Is(err, errMustAsk) {
 		return plain, key, err
 	}
-	var notBefore time.Time
+	var last refutation
 	select {
-	case notBefore = <-c.doubts[e.Origin.Member]:
-		defer func() { c.doubts[e.Origin.Member] <- notBefore }()
+	case last = <-c.doubts[e.Origin.Member]:
+		defer func() { c.doubts[e.Origin.Member] <- last }()
 	case <-ctx.Done():
 		return nil, key, ctx.Err()
 	}
 	return c.reader.OpenArrived(c.conn.Cluster(), e.Event, e.Origin, e.Arrived, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
-		time.Sleep(time.Until(notBefore))
+		last.wait(e.Origin.Time)
 		readers, err := c.readership(ctx, topic, version)
 		if err == nil && version > readers.GetLatestVersion() {
-			notBefore = time.Now().Add(refutedPause)
+			last.heard, last.blockTime = time.Now(), cmp.Or(readers.GetTime(), time.Now().UnixNano()) // earlier rules tell no time
 		}
 		return readers, err
 	})

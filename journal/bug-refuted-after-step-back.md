@@ -16,6 +16,17 @@ An answer settles only the events that the process had in hand when it asked. Ea
 
 `TestASoundEventOpensThoughBlockTimeSteppedBackAfterAMadeUpVersion`. Seed 827 failed before the fix, and passed with it.
 
+## A second try at breaking it
+
+Reading found no way for a sound event to be called spoilt: every path stamps its events, and each question is ordered after the events in hand. But a writer could hold up a lane in two ways. Each has a test that failed first, and neither fix needs the vote.
+
+| Fault | Fix | Test |
+|---|---|---|
+| The fix above made each fetched window of made-up versions cost half a second. A window is 2 MiB at most, so a faster writer left the payments behind it ever later | An event that is over half a second older than the last answer is asked about with no pause | `TestABacklogOfMadeUpVersionsCostsNoPauseForEachWindow` |
+| Under the first two rules an answer has no block time, so it settled nothing, and each such event cost half a second | It settles the events in hand | `TestMadeUpVersionsCostNoPauseEachUnderEarlierRules` and `TestAnUndatedAnswerSettlesTheEventsInHandAndNoOthers` |
+
+Under those rules the reader's own clock dates the answer. A wrong clock can add pauses or questions, but changes no event's result.
+
 ## Cost
 
-A backlog of made-up versions now costs a question, and its pause of half a second, for each window of events that is fetched, and not one in all. Speed was not measured.
+A backlog of made-up versions costs a question for each window of events that is fetched, and not one in all. A client has one such question out at a time for each writing member. Speed was not measured.

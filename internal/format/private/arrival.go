@@ -20,3 +20,8 @@ type refutal struct {
 	*wire.Readership
 	asked Arrival // is above that of every event that was then in hand
 }
+
+// settles reports whether an event came before the answer. Under the first two rules, answers have no time.
+func (r *refutal) settles(appended int64, arrived Arrival) bool {
+	return arrived < r.asked && (r.Time == 0 || appended < r.Time)
+}
