@@ -19,3 +19,5 @@
 **Fix.** Execution ignores a report that is dated before the last recovery, as blocks do. Only the fourth rules date a recovery, so this holds for recoveries after the vote. Before it, move the folder of a broker that was left out aside before you start it. Speed was not measured.
 
 **Test.** `TestARootOfAGivenUpHistoryStopsNoBroker`. Its case `after` failed before, and its case `before` covers the first fix. `TestARootOfAGivenUpHistoryStopsNoBrokerUnderTheThirdRules` is marked as a known bug.
+
+**Limit, by reading only.** A broker learns of past recoveries from the first block that it executes after a start or a jump. Until then it could count a left-out broker's checkpoint, if that has just the height of its own.

@@ -63,7 +63,7 @@ func (c *conn) authenticate(member wire.MemberID) (err error) {
 	if c.roles == 0 {
 		return nil
 	}
-	c.peer, err = transport.Welcome(c.network.trust, member, c.other.network.credential.Certificate, c.roles, c.loop.Wall())
+	c.peer, err = transport.Welcome(c.network.trust, member, c.other.network.credential.Current().Certificate, c.roles, c.loop.Wall())
 	return err
 }
 
