@@ -37,3 +37,7 @@ The 10 s on other channels stay, and `TestACallerLeavesAMiddleboxThatPassesNothi
 With two members dead and the stores of all five others cut from each other, lanes still paused for 3 s at most moments of the cut, and 4 s with real processes. The members that had lost the newest events pulled them from peers' stores. A store that had been set aside asked its own sibling first, and waited 2.5 s for it, with later pulls behind that one. The short patience held only at the other store, and a read of unknown size was allowed the time of the largest.
 
 Once either of two stores is set aside or unlisted and their live link is silent, both now close a bulk link on which nothing has arrived for half a second. `TestCuttingAllSiblingsAtOnceCostsAboutASecond` shows it, and the pause is 0.9 s. With 12 ms of latency at every store it was 1.9 s. It needs no vote, and was not run again with real processes.
+
+## A relay at frozen stores
+
+The frozen case of the first test came to fail too, at 1.5 s. A voter tells a relay to move through the store that the relay is at, so a relay left a frozen one only when its own patience ran out. If fewer than f+1 members then had its bundles, none pulled them either. Under the fourth rules a relay now leaves after 0.9 s, as a consumer does. For that, brokers speak to an idle relay twice a second, not once, and `TestAnIdleRelayGetsAStatusTwiceASecond` replaces the test of the old rate. Before the vote a relay still waits 1.5 s, since earlier releases speak too seldom.

@@ -77,6 +77,9 @@ func (k *Link) Conn() Conn { return k.conn }
 // Err returns why the link is down. It is nil while the link is up, and during the first dial.
 func (k *Link) Err() error { return k.err }
 
+// SetHaste replaces the channel's Haste, for a caller that has learnt how often its servers speak.
+func (k *Link) SetHaste(haste time.Duration) { k.channel.Haste = haste }
+
 // Close ends the link for good. If it was up, the handler's Closed still runs.
 func (k *Link) Close() {
 	k.closed = true

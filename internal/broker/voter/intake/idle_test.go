@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestAnIdleRelayGetsAStatusEverySecond(t *testing.T) {
+func TestAnIdleRelayGetsAStatusTwiceASecond(t *testing.T) {
 	r := newRogue(t, start(t))
 	r.send(everyone, r.bundle(0, r.batch(1)))
 	r.RunFor(3 * time.Second)
@@ -17,7 +17,7 @@ func TestAnIdleRelayGetsAStatusEverySecond(t *testing.T) {
 			statuses++
 		}
 	}
-	if statuses < 3 || statuses > 12 {
+	if statuses < 7 || statuses > 12 {
 		t.Errorf("%d statuses in 4 s", statuses)
 	}
 }
