@@ -144,12 +144,19 @@ func (u user) noteEnd(ctx context.Context, err error) {
 	u.note(e)
 }
 
+// readGivenUpBlocks reports whether a reader that has ended was reading when every voter was taken back. It then
+// saw blocks that were given up, even if they had no event of its topic. One that began later saw none.
+func (j *judge) readGivenUpBlocks(end Entry) bool {
+	return end.Producer == string(reader) && slices.ContainsFunc(j.of[Recovered], func(r Entry) bool {
+		return len(r.Brokers) > 2*faulty && r.Began < end.At &&
+			slices.ContainsFunc(j.of[Read], func(e Entry) bool { return e.process() == end.process() && e.At < r.At })
+	})
+}
+
 // clientsGoOn: a worker stops only if it is refused, and no client is told of a loss that it never saw. No grant is lost twice.
 func (j *judge) clientsGoOn() {
 	for _, e := range j.of[Ended] {
-		// A reader that was left running saw blocks that were given up, even if they had no event of its topic.
-		sawLoss := e.Producer == string(reader) && slices.ContainsFunc(j.of[Recovered], func(r Entry) bool { return len(r.Brokers) > 2*faulty && r.Began < e.At })
-		j.require((e.Outcome != Bereft || sawLoss) && (e.Producer != string(worker) || e.Outcome == Refused), "%s stopped: %s", e.Who, e.Note)
+		j.require((e.Outcome != Bereft || j.readGivenUpBlocks(e)) && (e.Producer != string(worker) || e.Outcome == Refused), "%s stopped: %s", e.Who, e.Note)
 	}
 	held := map[tenure]bool{}
 	for _, e := range j.record {
