@@ -77,3 +77,31 @@ func TestNoCeilingExcusesUnevenWorkersOfOneMember(t *testing.T) {
 		t.Error("only the unheard worker may be short of lanes")
 	}
 }
+
+// Worker 2's member is held back in the second state, and the last state is described many times.
+func TestTheWaitAfterAPenaltyHidesNoMoveAndNoLastingImbalance(t *testing.T) {
+	for name, c := range map[string]struct {
+		last   [2]tallylog.GroupLane
+		broken bool
+	}{
+		"nothing moves":          {[2]tallylog.GroupLane{{Owner: 1, Epoch: 1}, {Lane: 1, Owner: 2, Epoch: 1}}, false},
+		"lanes are swapped":      {[2]tallylog.GroupLane{{Owner: 2, Epoch: 2}, {Lane: 1, Owner: 1, Epoch: 2}}, true},
+		"a lane does not return": {[2]tallylog.GroupLane{{Owner: 1, Epoch: 1}, {Lane: 1, Owner: 1, Epoch: 2}}, true},
+	} {
+		j := &judge{verdict: &Verdict{}, of: map[Kind][]Entry{}}
+		describe := func(times int, g tallylog.GroupInfo) {
+			g.Workers = []tallylog.GroupWorker{{ID: 1}, {ID: 2}}
+			for range times {
+				at := int64(len(j.of[Described]))
+				j.of[Described] = append(j.of[Described], Entry{Began: at, At: at, Group: &g})
+			}
+		}
+		first := []tallylog.GroupLane{{Owner: 1, Epoch: 1}, {Lane: 1, Owner: 2, Epoch: 1}}
+		describe(2, tallylog.GroupInfo{Lanes: first})
+		describe(1, tallylog.GroupInfo{Lanes: first, Penalties: make([]tallylog.Penalty, 1)})
+		describe(10, tallylog.GroupInfo{Version: 1, Lanes: c.last[:]})
+		if j.fewestMoves(); (len(j.verdict.Violations) > 0) != c.broken {
+			t.Errorf("%s: %+v", name, j.verdict.Violations)
+		}
+	}
+}
