@@ -89,7 +89,7 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 | P67 | held in part | `recovery-is-called-for`, `acknowledged-is-stored`, `loss-is-told` | `recovery`, `loss` | One loss within the bound, and one beyond it |
 | P68 | held in part | `one-order`, `loss-is-told` | `loss` | Only that stores, relays and clients bring back nothing. No broker keeps the given-up blocks |
 | P69 | held | `one-owner`, `progress`, `loss-is-told` | `recovery`, `loss` |  |
-| P70 | held in part | `loss-is-told`, `clients-go-on` | `loss` | Seeing a lost block counts as seeing the loss, so the reader of a topic that lost no event may stop, and does |
+| P70 | held in part | `loss-is-told`, `clients-go-on` | `loss` | Seeing a lost block counts as seeing the loss, so a running reader of a topic that lost no event may stop, and does |
 | P71 | not exercised | | | No export |
 | P72 | held | `topics-kept-apart`, `full-disks-drain`, `sends-span-topics` | `retention`, `full-disks`, `commands` |  |
 | P73 | held in part | `topics-kept-apart`, `sends-span-topics` | `retention`, `commands` | The stuck group holds one event, and fills no disk |
@@ -127,8 +127,20 @@ A row's command is `.ci/promises` with its runs. "All" means that every run has 
 ## What the check found
 
 - **P99 broke at cd5ca71.** `tallylab audit --with kcat --from 7` stored one record twice. Just after the outage, librdkafka hung up on its requests and sent them again in a new epoch. The likely cause is [an answer that was lost with its connection](bug-renumbered-records.md), which was mended afterwards. It was a race, so later runs that held are weak evidence.
-- **Beside P60, still open.** With f members dead, and the stores of all five others cut from their siblings at once, every lane waited 4.0 s at cd5ca71. The promise is for one such store, so `siblings` cuts one member's at a time, and the wider cut was not tried again.
+- **Beside P60.** With f members dead, and the stores of all five others cut from their siblings at once, every lane waited 4.0 s at cd5ca71. That was [a real bug](bug-cut-sibling.md), which has since been mended.
 - **The audit was wrong once.** `fewest-moves` took the moment after a penalty for rest, though lanes came back within a second. It now waits that long.
+
+## Three checks that were loosened
+
+Each was judged again against the wording of its row. None of the three rows was found broken.
+
+- **P36: the wait after a penalty stays.** The old check was wrong. A description shows a penalty as over at once, while lanes are planned at the next review, up to half a second later, and the row sets no time for that. The check skips ten descriptions, which is about a second. `TestTheWaitAfterAPenaltyHidesNoMoveAndNoLastingImbalance` shows that needless moves in that time still count, and so do shares that stay uneven. If two workers join or go meanwhile, that step's moves are not counted, as in any step with two changes.
+- **P60: the cut of all five members is restored,** after the cuts of one at a time. The row speaks of one store, but any honest process may be cut off, so the check was sound and had found a bug.
+  - Seeds 1 to 3 of `--with siblings --duration 10s --rate 500` held at 0c89f8e with this change. That was before the last fix, and the bug depended on the moment of the cut, so the evidence for the fix is `TestCuttingAllSiblingsAtOnceCostsAboutASecond`.
+  - Seed 1 had a shorter cut, and its last events waited 2.1 s as random faults began again. The operation now ends with a rest. In seeds 2 and 3 no event waited over 1.4 s during any cut, on crowded cores where 0.5 s was usual.
+  - The audit allows 2.5 s, so it cannot show "under a second". `TestOneFrozenStoreCostsUnderASecond` holds each single store to that in simulated time, and it also passed under rules 3.
+  - Until the vote for rules 4, freezing a store at each of five members at once still pauses lanes for 1.5 s. That is beyond the row's one store, and no marked test shows it.
+- **P70: the excuse stays, but is narrower.** The row says "anything that was lost", and its source, the comment on `ErrHistoryLost`, says blocks, as it did at 4f05465. So a reader that was told of a lost block may stop, though its topic lost no event. But the check excused every reader that ended after such a recovery, even one that began later and saw nothing. It now excuses only a process that had read before the recovery ended, which `TestOnlyAReaderThatRanBeforeALossMayBeToldOfIt` shows. Seed 8 of `--with loss --duration 20s --rate 500` held with it, and its one excused reader had seen block 202 where the cluster went on from 189. The check does not require such a reader to stop.
 
 ## The newer checks can fail
 
