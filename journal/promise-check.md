@@ -136,7 +136,7 @@ Each was judged again against the wording of its row. None of the three rows was
 
 - **P36: the wait after a penalty stays.** The old check was wrong. A description shows a penalty as over at once, while lanes are planned at the next review, up to half a second later, and the row sets no time for that. The check skips ten descriptions, which is about a second. `TestTheWaitAfterAPenaltyHidesNoMoveAndNoLastingImbalance` shows that needless moves in that time still count, and so do shares that stay uneven. If two workers join or go meanwhile, that step's moves are not counted, as in any step with two changes.
 - **P60: the cut of all five members is restored,** after the cuts of one at a time. The row speaks of one store, but any honest process may be cut off, so the check was sound and had found a bug.
-  - Seeds 1 to 3 of `--with siblings --duration 10s --rate 500` held at 0c89f8e with this change. That was before the last fix, and the bug depended on the moment of the cut, so the evidence for the fix is `TestCuttingAllSiblingsAtOnceCostsAboutASecond`.
+  - Seeds 1 to 3 of `--with siblings --duration 10s --rate 500` held at 0c89f8e with this change. That was before the last fix, and the bug depended on the moment of the cut, so the evidence for the fix is `TestCuttingAllSiblingsAtOnceCostsAboutASecond`. Seed 4 held at 779a03f, after the fix.
   - Seed 1 had a shorter cut, and its last events waited 2.1 s as random faults began again. The operation now ends with a rest. In seeds 2 and 3 no event waited over 1.4 s during any cut, on crowded cores where 0.5 s was usual.
   - The audit allows 2.5 s, so it cannot show "under a second". `TestOneFrozenStoreCostsUnderASecond` holds each single store to that in simulated time, and it also passed under rules 3.
   - Until the vote for rules 4, freezing a store at each of five members at once still pauses lanes for 1.5 s. That is beyond the row's one store, and no marked test shows it.
