@@ -103,7 +103,8 @@ func (o *Order) mayTrustLog() bool {
 	if answered == cluster.Size() && (o.isFirstLeader() || !o.quorumSaysItVotes() && idle >= cluster.Witnesses()) {
 		return true
 	}
-	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.timeout()
+	// Terms that fail for want of this broker earn patience as fast as time passes, so that must not count.
+	return o.clock.now()-o.catchUp.moved >= stallTimeouts*o.measuredTimeout()
 }
 
 // othersSuffice reports whether the brokers that vote could order this one's rejoin.
