@@ -1,16 +1,16 @@
 # The check of the promises
 
-[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one or two seeds of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
+[The audit](../docs/testing.md#the-audit) judges [the 103 promises](promises.md) on real processes. In its last runs 14 held, 68 held in the part that a check judges, none broke, and 21 were not exercised. That is one seed of each run at a light load, so a rare race can pass. No run cuts power: only the simulated disk does that.
 
 ## The last runs
 
-They were made two at a time on 4 cores of a crowded machine, with `JOBS=2 RATE=500`. `upgrade` then included what is now `recovery`, so the seeds of later runs have since risen by one.
+They were made five at a time on 32 cores, at the default 1,000 events a second (9,000 for `full-disks`), with seeds 1 to 14. None was repeated.
 
 | Commit | Command | Result |
 |---|---|---|
-| 98180d6, with the audit of 62ae8eb | `.ci/promises`, 994 s | Twelve runs held. `upgrade` broke `fewest-moves` by [the audit's own mistake](#what-the-check-found), and its record held once that was mended |
-| aec47f6 | `SEED=21 .ci/promises upgrade kcat loss readers`, 563 s | All four held |
+| d01a83d | `JOBS=5 .ci/promises`, 292 s | All 14 runs held |
 
+Two checks had nothing to judge in some runs, and held in the others that have them: `only-liars-accused` in `kafka`, `readers`, `commands`, `loss`, `full-disks` and `stores`, and `catch-up-first` in `kcat` and `loss`.
 
 To bring this file up to date, run `.ci/promises` and rewrite this section from its lines. A row is broken if any of its checks is listed after `broke:`, and not exercised if none is listed after `held:` in any of its runs. A run that hangs breaks `progress` and judges next to nothing else.
 
