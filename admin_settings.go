@@ -42,7 +42,10 @@ type GroupConfig struct {
 	Topic string `toml:"topic" json:"topic"`
 	// Members names those that may work in it, or is "*" for all.
 	Members []string `toml:"members" json:"members"`
-	// Copies is "full" if f+1 brokers each send a worker the bytes, and "digest" if only one does.
+	// Copies is "full" if f+1 brokers each send a worker the bytes, and "digest" if only one does. Digest cut
+	// p99 from 149 to 115 ms at 150,000 events/s, and gained nothing at 400,000, in one run each. It is off by
+	// default, since a commit then shows only that the owner, or a broker in league with it, had the bytes.
+	// Turn it on when workers' links are the limit and the group accepts that. See journal/measurement.md.
 	Copies string `toml:"copies" json:"copies"`
 	// SessionTimeout is how long a silent worker keeps its lanes.
 	SessionTimeout Duration `toml:"session_timeout" json:"session_timeout"`
@@ -50,7 +53,10 @@ type GroupConfig struct {
 	HandoffDeadline Duration `toml:"handoff_deadline" json:"handoff_deadline"`
 	// StallAge is how old an uncommitted event may get before its lane goes to another member.
 	StallAge Duration `toml:"stall_age" json:"stall_age"`
-	// AllowSkips lets Kafka consumers seek past uncommitted events, which are then listed as rejected.
+	// AllowSkips lets Kafka consumers seek past uncommitted events, which are then listed as rejected. The
+	// gain was not measured. It is off by default, since one stray seek skips payments for every member. Turn
+	// it on only for a group whose Kafka programs must seek forward, such as those that keep offsets in a
+	// database. See "Seeking forward" in journal/kafka.md.
 	AllowSkips bool `toml:"allow_skips,omitempty" json:"allow_skips,omitzero"`
 }
 

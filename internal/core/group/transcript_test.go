@@ -13,6 +13,8 @@ import (
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
+// It saves editing transcripts by hand (gain not measured), and is off since it accepts any output. Turn
+// it on after an intended change, and read the difference. No journal entry covers it.
 var update = flag.Bool("update", false, "rewrite the indented lines of the transcripts")
 
 // TestTranscripts plays each file of testdata. A line that is not indented is a comment or

@@ -48,7 +48,9 @@ type Config struct {
 	Rate     int
 	// Stores is the most that a member starts with, up to MaxStores. With 0, none is added either.
 	Stores int
-	// FullDisks gives brokers and stores small disks, and starts the workers only once those are full.
+	// FullDisks gives brokers and stores small disks, and starts the workers only once those are full. It
+	// caught a build that could not drain on 4 seeds of 4. It is off, since most other checks cannot judge its
+	// record. Turn it on after a change to retention or disks. See journal/lab.md.
 	FullDisks bool
 	// Operations are done one after another, amid faults that go on until the last is over.
 	Operations []Operation

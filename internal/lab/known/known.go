@@ -7,7 +7,9 @@ import (
 	"testing"
 )
 
-// variable is set to run the marked tests. A script's mark is a condition of the same name.
+// variable is set to run the marked tests, which show the open bugs (gain not measured). It is off, since
+// they fail. Set it to work on one, whose journal/bug-*.md names its test. A script's mark is a condition
+// of the same name.
 const variable = "TALLYLOG_KNOWN_BUGS"
 
 // Bug marks a test that always fails. It must be the test's first statement.

@@ -54,6 +54,8 @@ loopback, unless it is given files for mutual TLS. It prints a line that starts 
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` that clients are told to dial (default: the one that they reached)")
 	flags.StringVar(&config.Name, "name", "", "a `NAME` that is the same at each start, and no other gateway's (default: from the host name and address)")
 	flags.StringVar(&metrics, "metrics", "", "the `HOST:PORT` of metrics and probes, or off (default: on loopback, 50 ports above its own)")
+	// It admits producers with another partitioner (gain not measured). It is off, since a key in two lanes
+	// has no order. Turn it on only if that order does not matter. No journal entry covers it.
 	flags.BoolVar(&config.AnyLane, "any-lane", false, "accept a keyed record in another lane than its key's, which can break that key's order")
 	flags.StringVar(&files.Certificate, "tls-cert", "", "the gateway's certificate, a PEM `FILE`")
 	flags.StringVar(&files.Key, "tls-key", "", "its key, a PEM `FILE`")

@@ -86,6 +86,8 @@ can only have left brokers out. Copies that were signed side by side can be join
 			return a.printPlan(plan)
 		}),
 	}
+	// It shows what a plan gives up before anything is signed (gain not measured). It is off, since the
+	// command's job is to sign. Turn it on to read a plan first. No journal entry covers it.
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only check and show the plan")
 	return cmd
 }

@@ -42,7 +42,9 @@ type Spec struct {
 	RelayOwners []int
 	// CacheBytes is each broker's and store's; zero means the default.
 	CacheBytes config.Size
-	// Metrics leaves each server's metrics on, at a port that must be free too.
+	// Metrics leaves each server's metrics on, so that they can be scraped (gain not measured). It is off,
+	// since each needs one more free port. Turn it on where ports are fixed, as in dev. See "Metrics" in
+	// journal/monitoring.md.
 	Metrics bool
 }
 

@@ -45,7 +45,9 @@ type Config struct {
 	// Advertise is the HOST:PORT that clients are told to dial. If it is empty, each
 	// is told the one that it reached.
 	Advertise string
-	// AnyLane accepts a keyed record in another lane than its key's.
+	// AnyLane accepts a keyed record in another lane than its key's, and so admits producers with another
+	// partitioner (gain not measured). It is off, since a key in two lanes has no order. Turn it on only if
+	// that order does not matter. No journal entry covers it.
 	AnyLane bool
 	// Timeout bounds each wait for the cluster.
 	Timeout time.Duration
