@@ -2,7 +2,7 @@
 
 Each file tells of one decision: the problem, the options with their figures, the wrong guesses, and the choice. Figures and names are those of their time, and a rule that has since gone is marked as replaced. [The manual](../README.md#documentation) describes the product as it is.
 
-Each file named `bug-NAME.md` tells of one bug: how it showed, its cause, its fix or why it is still open, its test and its cost.
+Each file named `bug-NAME.md` tells of one bug: how it showed, who found it, its cause, its fix or why it is still open, its test and its cost.
 
 | File | The decision |
 |---|---|

@@ -37,3 +37,5 @@ The first test of power loss never wrote new bundles, so a segment that had been
 ## A third try
 
 It found no loss. `TestNoMixOfFilingCompactionAndRestartsLosesHistory` mixes filing, compaction, want of space for a name or its sync, kills and power losses at random in a store's folder. It is a broad test and not a sharp one: its 12 seeds still pass with the first fix above taken out. `TestCompactionLosesNothingOfAFilingThatIsInDoubt` has a first filing fail as compaction's did. A voter's own folder was only read. There, a chapter that is found damaged while its places are in doubt forgets that doubt, so a restart could then have to fetch its bundles from peers; that was not run.
+
+**Found by** the models that reviewed the third release.

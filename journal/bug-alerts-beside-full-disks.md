@@ -13,3 +13,5 @@ With a cluster file from before three changes of CA, it reported that a healthy 
 
 **A second try** read how `status` judges the answers, and found nothing. It did not fill real disks.
 Later the first case was run again with three of seven small disks really full, and with the alert's new condition. No append succeeded, and at a sound member the condition held in all twelve samples of that minute, with 4 voters that had room against a quorum of 5.
+
+**Found by** the models that reviewed the third release.

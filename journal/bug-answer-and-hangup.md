@@ -11,3 +11,5 @@
 **Tests.** `TestRecordIsStoredOnceIfItsClientHangsUpAsTheAnswerIsWritten` fails at f21372e, which is from before the look, and passes since. The audit above then held in 5 runs of 5, two of them with all of [the later changes to the look](bug-endless-refusals.md). It is a race, so those runs show less than the test.
 
 **Cost.** The program is told that the batch failed, although its first records are stored, and any new records in that batch fail with them.
+
+**Found by** the audit, run by a model that did not write the code.

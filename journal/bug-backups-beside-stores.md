@@ -23,3 +23,5 @@ After a restore, a store reads up to three chapters once. That was not measured.
 ## A second try at breaking it
 
 A fresh reading of how a store finds the bundles that a backup orders again found no fault. The test of the bug is as it was before the fix.
+
+**Found by** the models that reviewed the third release.

@@ -16,3 +16,5 @@ A zero `Pending` was said to panic. I could not reproduce that: its methods give
 **Cost.** Each request is marshalled once more, which was not measured.
 
 A second reading of the fix found no fault in it, and its first tests are as strict as they were. It tried no new case.
+
+**Found by** the models that reviewed the third release.

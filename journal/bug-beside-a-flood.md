@@ -31,3 +31,5 @@ Another 120 mixes ran for two minutes each, with honest workers that kept up in 
 After a minute, flooded lanes pass from member to member, and each is held back for a moment as it loses one. A member that was held back with many late lanes did not count as keeping up, even if all of those were flooded. So nobody seemed to keep up, and the hostile member's own lateness set the excuse. Flooded lanes now do not count there, under the fourth rules. `TestALastingFloodIsNoExcuseForAHostileOwnerAmongFewMembers` failed without that.
 
 Of the eight worst mixes, seven then stayed within 0.1 s of the third rules. One still waited 13.5 s against 11.1 s, which I did not trace.
+
+**Found by** a model that tried to break an earlier fix.

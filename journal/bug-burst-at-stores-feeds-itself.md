@@ -31,3 +31,5 @@ Eight seeds of the power loss were played. Six lost lanes, and seed 8 lost 95 an
 A link between stores now counts as heard while its frames are slow to arrive (`TestSiblingsOutwaitALinkWhoseBytesAreArriving`). So a store that freezes on a crowded link is noticed up to a second later. All of twelve seeds then caught up within 30 s, and eleven lost no lane.
 
 Seed 9 still lost two lanes as stalled. `TestAPowerLossOnSlowLinksCostsNoLane` is marked for that, and I did not trace it. Pushing nothing while the link is 250 ms behind left a smaller backlog in four of five seeds, but seed 9 still lost a lane, so it was not kept.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ A hostile heir can keep a lane as late as it came for eight stall ages, or for a
 ## A second try at breaking it
 
 It read the rules for a way to pass as catching up while a lane ages, and found none. It ran no new case.
+
+**Found by** the models that reviewed the third release.

@@ -27,3 +27,5 @@ The check starts once every reader has a key, so a topic that was in the clear u
 ## A second try at breaking it
 
 It took the check out, and `TestAnEventInTheClearIsNotAppendedToAPrivateTopic` then failed. It read the manifests of older builds, sends to open and private topics at once, and a producer's way back after a refusal, and found nothing.
+
+**Found by** a model that tried to break an earlier fix.

@@ -19,3 +19,5 @@ The Java example commits only what it has settled.
 **Cost.** After a restart, a consumer that read before it heard of it may have one commit refused, one more rebalance, and those events repeated. Not measured.
 
 **A second try at breaking it.** Both gaps were reproduced, and stay open as the marked tests `TestRecordThatCameWithNoEpochCannotBeCommittedAtASecondTry` and `TestRecordThatCameWithNoEpochCannotBeCommittedAfterAnotherRestart`. Since its last rebalance the client has fetched the record with its epoch, and then commits it. Those are the very requests of a program that has settled it, which `TestCommitThatMayBeOfARecordWithNoEpochCostsOneEpoch` needs to succeed. So no memory, on disk or not, can tell the two apart. Never serving a record with no epoch would end all reading outside groups, since a fetch names no group. The Java example could not be compiled, for want of Kafka's jar. `javac` finds no error of syntax in it.
+
+**Found by** the models that reviewed the third release.

@@ -14,3 +14,5 @@ ask the brokers, a dead one stayed green. With a stall age of 1 s, a late lane "
 **A second try** took screenshots of a held and of a frozen console beside seven brokers. Both were grey and gave the time. The label of a held part covered the name and the clock in the header, so those now only turn grey.
 
 It also checked the claim that the console has no login off loopback. That is so, and the manual says it, but it takes an explicit address. `--listen :PORT` listened on 127.0.0.1 alone, and a request under another host name was refused.
+
+**Found by** the models that reviewed the third release.

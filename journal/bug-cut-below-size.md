@@ -17,3 +17,5 @@ This is still open.
 The first makes the marked test pass. But those disks are larger than the manual asks for, and a vote for a smaller size would not free the newest step, since nothing follows it. The second did worse, probably because a skipped batch is on the disks already and is then sent again. Nor can it split one large batch, which is what the marked test sends.
 
 What is left is a floor inside a chapter. An extract is checked by one running hash over a whole step, so that needs a new seal, a new kind of extract, and repair for both. It was not tried.
+
+**Found by** the models that reviewed the third release.

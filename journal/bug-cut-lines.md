@@ -27,3 +27,5 @@ those that share its pipe. It was tried only on Linux.
 **A third try** found that the lock made a pause spread. Behind a slow reader a command spends nearly all its time inside a write, so one that was stopped there held up all the others for good, even with short lines.
 A command now frees the lock while it waits for room. Without that, the second command of `shared-pipe-pause.txtar` had not ended after a minute. It costs one more system call for each 4 KiB, which was not measured.
 A pause still holds up the others if it comes while the command is really writing, while it waits to write a line of over 4 KiB, or on a socket.
+
+**Found by** the models that reviewed the third release.

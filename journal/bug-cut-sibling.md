@@ -41,3 +41,5 @@ Once either of two stores is set aside or unlisted and their live link is silent
 ## A relay at frozen stores
 
 The frozen case of the first test came to fail too, at 1.5 s. A voter tells a relay to move through the store that the relay is at, so a relay left a frozen one only when its own patience ran out. If fewer than f+1 members then had its bundles, none pulled them either. Under the fourth rules a relay now leaves after 0.9 s, as a consumer does. For that, brokers speak to an idle relay twice a second, not once, and `TestAnIdleRelayGetsAStatusTwiceASecond` replaces the test of the old rate. Before the vote a relay still waits 1.5 s, since earlier releases speak too seldom.
+
+**Found by** the models that reviewed the third release.

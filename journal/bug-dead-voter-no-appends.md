@@ -23,3 +23,5 @@ Each other member can have such a voter relay about 2.5 MB a second, which it se
 ## A second try at breaking it
 
 It only compared the tests with their first form, and found them as strict. No new case was played.
+
+**Found by** the models that reviewed the third release.

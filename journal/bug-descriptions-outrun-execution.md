@@ -25,3 +25,5 @@
 **Test.** In `TestBlocksThatWaitBehindCheckpointsBrakeAgreementToo` the last executed block was up to 8.4 s old, and is now 1.4 s old at most. `TestTheBrakeHoldsOnceMoreThanFApplyItAndDeposesNobody` shows that a hasty leader and two liars can neither skip the brake nor have a leader blamed for it.
 
 **What the brake cannot bound.** It spaces blocks, and one block orders any number of events. Those are bounded by the window of credit, which is never under 4 MiB. Brokers that take seconds to execute 4 MiB of small events therefore stay seconds behind an unpaced load. The upgrade was not run again, so how much of its lag had each cause is not known.
+
+**Found by** the models that reviewed the third release.

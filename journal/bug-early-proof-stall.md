@@ -13,3 +13,5 @@
 **Rejected, by reasoning.** To hold trust back would cut off the same member once it restarts with its new keys, and it may be the only honest holder of the decision.
 
 **A second try.** An independent try at breaking the fix found two ways in which the old key still kept out the new. It could use up the member's allowance, so that the new key's calls were refused, and it could answer a broker's own call, which displaced any link. The new key now displaces the old whatever the allowance, and the old never displaces the new, whoever dialled. `TestANewKeyDisplacesTheOldAndNeverTheReverse` and `TestAnOldKeyThatAnswersACallDisplacesNoNewOne` failed before.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@
 **Cost.** This part needs the vote. A voucher has one more field, and a commit that is on its way at the vote is refused once and made again. Speed was not measured.
 
 A third try had a worker leave at each moment around the vote, with and without stores (`TestAHandoffThatMeetsTheVoteRepeatsNothing`). No event was repeated or skipped. A release that is refused waits for the next routine commit, so in simulated time such a handoff took up to 0.5 s in place of 5 ms. A group whose `handoff_deadline` is shorter than that could repeat those events, which was not tried.
+
+**Found by** the models that reviewed the third release.

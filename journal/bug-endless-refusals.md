@@ -21,3 +21,5 @@
 **Tests.** Those of `appender/renumbered_test.go`, each of which failed without its fix. `TestEqualPaymentsOfOneDateAreNeverRefusedWithinAnEpoch` held before too. The run with librdkafka was made by hand.
 
 **Cost.** The look reads back to the producer's eleventh batch from the end, where it often stopped at the last. Speed was not measured.
+
+**Found by** a model that tried to break an earlier fix.

@@ -25,3 +25,5 @@
 **Test.** `TestSendsThatWaitOutAnOutageAndACertificateLandOnceInOrder`. Its three distant cases failed before. The simulated network now shows a renewed certificate, as the real one does.
 
 **Cost.** Such sends can still wait about five seconds for the renewal. An idle producer whose renewal is denied asks every five seconds. Producers of earlier releases lack this fix. Speed was not measured.
+
+**Found by** the models that reviewed the third release.

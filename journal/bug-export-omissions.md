@@ -19,3 +19,5 @@ Every broker's folder may read from every store's. The export reports a doubt, a
 ## Cost
 
 Bundles that were never ordered can raise that doubt too, since nothing tells them from acknowledged ones. Speed was not measured.
+
+**Found by** the models that reviewed the third release.

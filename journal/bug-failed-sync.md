@@ -23,3 +23,5 @@ A sync of new bundles can wait for one of a refill or a compaction. On a file sy
 ## A second try at breaking it
 
 A failed sync at every operation of compaction lost nothing. A sync of the folder that failed for want of space did lose a broker's copy, which is fixed with [compaction](bug-abandoned-bundles-fill-disks.md).
+
+**Found by** the models that reviewed the third release.

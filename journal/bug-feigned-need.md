@@ -13,3 +13,5 @@
 **The simulator does not catch this.** I tried a lie that overstates a head and then feigns a need. With the fix taken out, none of the 13 seeds among 3,000 that paired it with digests failed, so I did not keep it.
 
 A second reading found no other way to claim this excuse. Dripping sources had a like one, which [the bug of narrow links](bug-large-event-never-delivered.md) records.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ Finalising takes two searches or more where it took one. While misdated events o
 ## A second try at breaking it
 
 It read the look-ups by time and found nothing new there. The example still [stranded a deleted group's payments](bug-finalise-deleted-group.md), which is mended.
+
+**Found by** the models that reviewed the third release.

@@ -25,3 +25,5 @@ A worker adds the table to an existing database, which takes the right to create
 On a database of an earlier release, the first form of this fix waited for the table for ever, and logged nothing unless payments were staged. A worker now adds the table, and logs whatever keeps it from starting. `TestWorkersGoOnWithADatabaseOfAnEarlierRelease` shows that.
 
 By reading, a group's id is still missed if the group is deleted before any worker of this build has seen it, or if it is made just as a worker starts and is deleted before the next round of finalising. Neither case has a test.
+
+**Found by** a model that tried to break an earlier fix.

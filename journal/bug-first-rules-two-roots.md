@@ -11,3 +11,5 @@
 **Cost.** The two releases disagree here, so this build can match only one. It matches the second. Under the first rules, such a proposal and list still part it from brokers of the third release.
 
 A second, independent reading found that the second and later rules refuse such a proposal, so only a cluster that still follows the first is exposed. There any one admin can make it, with stores, a reading key, a former CA or a group that allows skips. Such a cluster should raise its rules with the third release before it installs this one.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ Requests and records gain a field. Before the vote, a flood is committed at 256 
 ## A second try at breaking it
 
 It read how bitmaps are checked, cut at an earlier commit and proved, and found [one fault under the first rules](bug-stripped-rejection.md#a-second-try-at-breaking-it).
+
+**Found by** the models that reviewed the third release.

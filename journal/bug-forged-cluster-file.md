@@ -15,3 +15,5 @@
 **A second try** founded a cluster with 4f05465, changed one member's CA and replaced another's keys under that release, and then upgraded each broker. All four started unchanged, and so did the founding members' profiles, one of them in a read-only folder. The other two members' profiles were refused with the error that names the setting. That cannot be avoided: such a profile holds a key, a certificate and a file, and a forger can make a file that fits the first two just as the true one does.
 
 It also found that any stray file in a data folder exempted a broker from the check, though such a folder names no cluster and takes the label of whichever file it is given. Now only a readable label exempts it. The script `replaced-keys` shows it.
+
+**Found by** the models that reviewed the third release.

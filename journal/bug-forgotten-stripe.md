@@ -13,3 +13,5 @@
 **Cost.** None that is known.
 
 **A second try at breaking it.** That covered released gateways before and after this one, and counts that wrap. The first form of the fix [failed at both](bug-gateway-rollback.md).
+
+**Found by** the models that reviewed the third release.

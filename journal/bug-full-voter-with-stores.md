@@ -23,3 +23,5 @@ Such a voter has gaps until it has room again, as one without stores does. No fo
 ## A second try at breaking it
 
 It only compared the tests with their first form, and found them as strict. No new case was played.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ An honest relay that is past its window when a store loses one of its bundles se
 ## A second try at breaking it
 
 It only compared the tests with their first form, and found them as strict. No new case was played.
+
+**Found by** the models that reviewed the third release.

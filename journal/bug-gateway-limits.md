@@ -17,3 +17,5 @@ The gateway waited for the request's whole timeout, so the client hung up just b
 The gateway now answers after nine tenths of the timeout, which `TestAppendGivesUpBeforeItsClientHangsUp` checks. The producer then came back from outages of 135 s and 325 s, one run each, and nothing was stored twice. No test in the repository runs kafka-python. A gateway that is itself paused or cut off cannot answer in time, and would still stop it.
 
 The cost is that a client with a fixed number of retries uses them up a tenth sooner.
+
+**Found by** the models that reviewed the third release.

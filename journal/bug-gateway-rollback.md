@@ -9,3 +9,5 @@
 **Tests.** Those of `appender/released_cursor_test.go`. With real processes, on a cluster of 9d8c7ae, the gateway was killed and replaced six times, by this build, 4f05465 and 9d8c7ae in turn. Each retry got its true offset.
 
 **Cost.** A gateway that may not read refuses the retry of a batch that ends just at a multiple of 2^24 records.
+
+**Found by** a model that tried to break an earlier fix.

@@ -32,3 +32,5 @@ It needs the vote. A request that is on its way during a recovery ends with an u
 ## A second try at breaking it
 
 `TestASecondRecoveryVoidsTheRequestsSinceTheFirst` shows that a second recovery is sound after 2 s if it keeps the first, and after 30 s if not. The simulator's check of steady time had allowed a jump of any size for each plan. It now allows only the jump that a plan's term dictates.
+
+**Found by** the models that reviewed the third release.

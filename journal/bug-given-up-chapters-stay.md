@@ -25,3 +25,5 @@ A checkpoint of one of the last two blocks that a recovery kept is refused too, 
 ## A second try at breaking it
 
 A fresh reading of the dropping of strays and the refusal of checkpoints near a seam found no fault. The test of the bug is as it was before the fix.
+
+**Found by** the models that reviewed the third release.

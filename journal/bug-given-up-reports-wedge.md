@@ -25,3 +25,5 @@ Until the vote, a hostile leader of the first block can still use old reports. S
 ## A second try at breaking it
 
 A fresh reading of the rules for a recovery's first block, with a locked block and a hostile leader found no fault. The test of the bug is as it was before the fix.
+
+**Found by** the models that reviewed the third release.

@@ -31,3 +31,5 @@ It found that a group which never began [lost its name's epochs and stopped proo
 Under the third rules, a last approver that could not see the topic enacted the start unchecked. `Approve` now refuses that one approval until the vote, and says to leave it to a member that can see (`TestBeforeTheVoteAGroupsStartIsNotEnactedByOneWhoCannotSeeItsLanes`). If only the proposer can see the topic, a group with a start must wait for the vote.
 
 Before the vote, a start can still move if an earlier build approves last, if two approve at once, or if retention passes it just after the check. The third rules must execute as recorded, so only the vote closes that. `TestBeforeTheVoteAGroupBeginsAtItsStartOrNotAtAll` is marked as a known bug.
+
+**Found by** the models that reviewed the third release.

@@ -11,3 +11,5 @@
 **Cost.** An honest guest's burst now waits in the relay, where before its next batches waited. No format changes. Speed was not measured.
 
 **What is left.** On a budget of 1, guests still raise the worst delay from 1.5 s to about 4 s.
+
+**Found by** a model that tried to break an earlier fix.

@@ -19,3 +19,5 @@ The store sends pages of 65,536 as the link takes them, and the last one carries
 ## Cost
 
 A voter of an earlier release learns only of the last page, and has the rest pulled again if it needs them. That pairing was not run.
+
+**Found by** the models that reviewed the third release.

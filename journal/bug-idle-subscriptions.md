@@ -11,3 +11,5 @@
 **Cost.** Only owners earn an allowance now, so a throttled reader's reads from disk no longer grow with its lane. Speed was not measured. A block still looks once at each connection.
 
 A second reading compared the new test with the one that it replaced. It is as strict about the cause, since it fails on any visit to an idle subscription, and covers three more kinds. It does not time a block.
+
+**Found by** the models that reviewed the third release.

@@ -13,3 +13,5 @@
 **A second try** found another way to a false success. If its group was deleted and made again between two looks, as while the command was paused, `--until-end` compared the new group's
 offsets with the old ends. It then took the work for done, or panicked if the new topic had more lanes. It now notes the group's id first, at the cost of one request, and ends with an error if that changes.
 `TestUntilEndIsNotReachedByAGroupThatWasMadeAgain` failed in both ways. Under the first rules, which give no such id, only a change in the number of lanes is seen here.
+
+**Found by** the models that reviewed the third release.

@@ -9,3 +9,5 @@
 **Test.** `TestAWorkerThatMissesTheDeletionOfItsGroupDoesNotWorkInTheNext` now also checks that the new group grants no lane.
 
 **Cost.** A join has three more fields.
+
+**Found by** the models that reviewed the third release.

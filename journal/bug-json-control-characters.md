@@ -11,3 +11,5 @@
 **Cost.** One more pass over the output, which was not measured. No attempt failed.
 
 **A second try** looked for JSON that the command prints by another way, and found none.
+
+**Found by** the models that reviewed the third release.

@@ -25,3 +25,5 @@
 | kafka-go | Order by the time of arrival | On paper: a write returns once it is in the sender's buffer, so a later batch can arrive first |
 | KafkaJS | Match a retry by its contents, across lanes | On paper: KafkaJS dates a record anew at each try, so the retry has the bytes of a second, equal payment after an answer that did arrive. One of the two would be lost |
 | sarama | Give it an answer that makes it wait | It fails while nothing listens, so no answer of the gateway has a part in it |
+
+**Found by** the models that reviewed the third release.

@@ -13,3 +13,5 @@ A recovery that is only written in the cluster file does not unseat the copy, si
 **Tests.** The scripts `lost-keys` and `newest-keys`. Without the fixes, each stops at its first row.
 
 **Cost.** An export that finds the brokers behind the copy makes an ordered read, and so needs a quorum. A client learns of a recovery only from brokers whose keys it trusts, so if a recovery gave up the keys of all but f, its copy must be deleted by hand. Speed was not measured.
+
+**Found by** a model that tried to break an earlier fix.

@@ -23,3 +23,5 @@ An unreadable record has no key, so the comparison dropped it.
 ## A second try at breaking it
 
 It read the fix afresh, checked that the test is as strict as when it failed, and found nothing.
+
+**Found by** the models that reviewed the third release.

@@ -13,3 +13,5 @@
 **Cost.** Revoking by number makes one more connection. Between the vote to retire a CA and the destruction of its key, a folder with an older cluster file can still renew its certificates.
 
 **A second try** read these commands and ran their scripts again, and found nothing. It added the script `killed-new-ca`, which resumes from two of the states that a killed `setup new-ca` leaves.
+
+**Found by** the models that reviewed the third release.

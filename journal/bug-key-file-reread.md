@@ -27,3 +27,5 @@ The first fix kept the file's contents instead. The simulator, whose readers do 
 ## A second try at breaking it
 
 It read the fix afresh, checked that the test is as strict as when it failed, and found nothing.
+
+**Found by** the models that reviewed the third release.

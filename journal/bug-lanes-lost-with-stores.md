@@ -36,3 +36,5 @@ I played the row with 70 workers again, after the rules against stalling had bee
 **Cost.** A slow worker sends one more heartbeat for each assignment. A worker that freezes within about 7 s of rejoining after silence keeps its lanes for up to four timeouts. This needs no vote. Speed was not measured.
 
 **What is left.** The two runs that lost 2 lanes lost no session, and I did not trace them. A starved worker falls behind others that keep up, and the group cannot tell it from one that stalls, so its lanes move. `TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes` shows that, and is marked as a known bug. A worker that gets no processor at all for a timeout is a paused one, and must lose its lanes. In the simulator, six more mixes of stores and starved cores lost no lane.
+
+**Found by** the models that reviewed the third release.

@@ -36,3 +36,5 @@
 | 4 Mbit, 1,000 of 2 KiB | 1.0 | 5.7 to 6.1 |
 
 In the last case, spares were added at the start. With strain counted as before, it took 5.7 to 8.0 copies.
+
+**Found by** the models that reviewed the third release.

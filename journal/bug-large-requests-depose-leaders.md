@@ -21,3 +21,5 @@
 **Fix.** The time for large blocks is only lent. If a wait passes the ordinary limit by more than its own blocks' bytes and those of the next block explain, the follower complains. No vote is needed, and speed was not measured.
 
 **Tests.** `TestALargeRequestBuysALeaderNoTimeForSmallBlocks` failed before. `TestLargeRequestsAtOddTimesDeposeNoHonestLeader` shows that nobody complains of an honest leader whose votes wait behind its blocks.
+
+**Found by** the models that reviewed the third release.

@@ -21,3 +21,5 @@ None of this needs a vote.
 **A second try** found [three faults around the kept copy](bug-kept-keys.md). It also made a retired CA count as a change that clients keep and `verify` names, which no test covers.
 
 `unseen-change-of-keys.txtar` shows the client that has never seen the change, and is marked as a known bug.
+
+**Found by** the models that reviewed the third release.

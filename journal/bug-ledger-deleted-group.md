@@ -25,3 +25,5 @@ A search for a deleted group reads the history of changes first. It needs f+1 br
 A search learnt the group's id in one request and its topic in the next. If the client was paused between them while the name passed to another topic, the ledger was empty, with no error. The client now asks again unless the configuration had one version before and after (`TestALedgerIsWholeThoughItsGroupGoesWhileTheSearchIsPaused`). That costs two more requests after a change of the configuration.
 
 The settlement example [made no use of the id](bug-finalise-deleted-group.md), which is mended too.
+
+**Found by** the models that reviewed the third release.

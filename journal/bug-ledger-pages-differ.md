@@ -27,3 +27,5 @@ Pages could end at fixed heights. I rejected that on paper: a quiet group's ledg
 ## A second try at breaking it
 
 It read the change, in which each broker still counts once however often it is asked, and found nothing. It ran no new case.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ A search by time or offset takes one more request. A program that gave an early 
 ## A second try at breaking it
 
 It read each mix of height, time and offset against the floor, for present and deleted groups, and found no gap that goes untold. It ran no new case.
+
+**Found by** the models that reviewed the third release.

@@ -15,3 +15,5 @@ That wait ranks every peer again, as it did before, and so now do all timeouts. 
 ## Test
 
 `TestALiarCannotSetHowLongRestartedBrokersWaitToVote`.
+
+**Found by** the simulator, run by a model.

@@ -13,3 +13,5 @@ These were found in a check of [the look in the lane](bug-endless-refusals.md). 
 **A client that stays in its epoch.** Only a later epoch tells the gateway that a refused batch was dropped. If a client gives the same sequence to its next payment instead, a gateway that may not read refuses each one that is dated no later than the last stored record. All 50 were refused behind one stored record. The test is `TestRefusalsEndForAClientThatStaysInItsEpoch`.
 
 **What held.** A model client, which is not kept, sent distinct payments with at most five batches unanswered. At random it lost answers, let records expire and had its gateway restarted. Its dates were equal, rising or random, and in a quarter of the runs the gateway could not read. In 36 short runs with one gateway, nothing acknowledged was lost or misplaced, nothing was doubled or reordered, and a gateway that could read refused no batch that began with a new record. With two gateways, 7 of 48 runs stored a copy when the gateways did not see the hang-ups, and none of 24 when they did. The first test above came from those seven, and it fails although the hang-ups are seen.
+
+**Found by** a model that tried to break an earlier fix.

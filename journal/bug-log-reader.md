@@ -11,3 +11,5 @@
 **Cost.** A kill loses the lines that are still queued. An exit waits up to 5 s for a stuck reader. No attempt failed.
 
 **A second try** read each use of standard error by brokers, stores, relays and the gateway, and found none that bypasses the queue.
+
+**Found by** the models that reviewed the third release.

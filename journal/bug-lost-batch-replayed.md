@@ -23,3 +23,5 @@ It needs the vote. After a recovery a producer waits for one read and one renewa
 ## A second try at breaking it
 
 A fresh reading of suspension, with sessions that were opened or closed in the lost blocks and with a second recovery found no fault. The test of the bug is as it was before the fix.
+
+**Found by** the models that reviewed the third release.

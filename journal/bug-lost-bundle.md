@@ -17,3 +17,5 @@ A plan would have to name bundles that every broker executes as empty, or an ear
 ## Tests
 
 `TestAClusterGoesOnAfterEveryCopyOfOneBundleIsLost` is an expected failure. `TestAClusterGoesOnIfOneCopyOfItsLastBundleIsLeft` takes the same steps with the bundle kept, and passes. `TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported` shows the way out.
+
+**Found by** the models that reviewed the third release.

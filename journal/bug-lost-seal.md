@@ -21,3 +21,5 @@ The seal after a synced frame is not itself synced. If a power loss takes it, an
 ## A second try at breaking it
 
 The power was cut at each change to either disk, and no sound log was marked. To sync the outer file beside each vote, at no cost in time, would not do: it could then be ahead of a log that lost only an unsent vote, which is the first option above.
+
+**Found by** the models that reviewed the third release.

@@ -30,3 +30,5 @@ In a cluster that has had a recovery, each new client makes one more ordered rea
 ## A second try at breaking it
 
 A fresh reading of how clients and stores go back to the kept configuration found no fault. The test of the bug is as it was before the fix.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ Under those rules, each event that names a version still to come costs a descrip
 ## A second try at breaking it
 
 It read the fix afresh, checked that the test is as strict as when it failed, and found nothing.
+
+**Found by** the models that reviewed the third release.

@@ -14,3 +14,5 @@
 
 **A second try** found that UTF-16 with no mark was still appended if its first line was blank or had one character, and so was UTF-32 with a big-endian mark. A short first line is now judged
 together with the bytes that have arrived after it, and that mark is refused. `TestLinesAsPeopleSaveThem` has the cases. UTF-16 that has no mark and starts with few ASCII letters still passes for bytes.
+
+**Found by** the models that reviewed the third release.

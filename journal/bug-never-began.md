@@ -23,3 +23,5 @@ The state keeps one small record for each such group, until one of its name begi
 ## A second try
 
 A second reading covered several such groups in a row, `group list`, the console and the gateway's descriptions, and found nothing. The recorded script now makes a group after one that never began.
+
+**Found by** a model that tried to break an earlier fix.

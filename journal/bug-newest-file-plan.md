@@ -25,3 +25,5 @@ In these two cases, admins who sign one plan must all have this release. Speed w
 ## A second try at breaking it
 
 A fresh reading of the choice of keys and the leaving out of a lone lock found no fault. The test of the bug is as it was before the fix.
+
+**Found by** the models that reviewed the third release.

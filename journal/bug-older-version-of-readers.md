@@ -31,3 +31,5 @@ Events in the clear took [a fix of their own](bug-clear-event-in-private-topic.m
 ## A second try at breaking it
 
 It covered sends to two topics at once with cursors, a relay killed at five points of the turning back, with and without stores (`TestSendsThatAreTurnedBackKeepTheirOrderAndCursorAcrossRelays`), sends under way at the vote (`TestAPrivateSendThatIsUnderWayAtTheVoteIsAppendedOnce`), and a restarted broker in a block that changes the readers again (`TestBrokersAgreeOnAStaleBatchInTheBlockThatChangesItsReadersAgain`). Those held. It found that [a recovery could hang the producer](bug-turned-back-and-given-up.md).
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ It needs no vote, but holds only once at most f brokers answer such a query. Des
 ## A second try at breaking it
 
 It took the check out, and the test then failed.
+
+**Found by** the models that reviewed the third release.

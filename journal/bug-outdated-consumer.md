@@ -15,3 +15,5 @@
 **Cost.** A consumer's first fetch waits 2 s if it seeks or has fetched while joining, and a refused seek is reported after 6 s.
 
 **A second try at breaking it.** Two aiokafka 0.10.0 consumers with the default client id went through two kills of a real gateway, on 512 lanes. Neither stopped, and all 900 records came with an epoch.
+
+**Found by** the models that reviewed the third release.

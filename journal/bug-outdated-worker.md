@@ -17,3 +17,5 @@ A second try at breaking the fix found such a worker still served, since both re
 `TestAWorkerOfAnOlderReleaseIsServedOnlyUnderRulesThatItHas` checks each pair of release and rules. I also left real workers of 9d8c7ae and 4f05465 running through the vote for the third rules, and then started this build's brokers. The first stopped with `upgrade tallylog`, and the second went on.
 
 A third try, by reading, looked for a client that this could stop wrongly, and found none. The third release offers signs on every connection that it dials, whatever its dialer. The offer is inside TLS, so no proxy can strip it, and this build names its rules in every hello.
+
+**Found by** the models that reviewed the third release.

@@ -12,3 +12,5 @@ others set a pace which it cannot keep. That was not traced further.
 **Test.** `rolling-upgrade.txtar`.
 
 **Cost.** None in the product.
+
+**Found by** the models that reviewed the third release.

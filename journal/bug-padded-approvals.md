@@ -13,3 +13,5 @@
 **Rejected, by reasoning.** If brokers left padded approvals out of blocks before the vote, followers of earlier releases would take that for censorship.
 
 A second, independent reading of the fix and its tests found no fault.
+
+**Found by** the models that reviewed the third release.

@@ -19,3 +19,5 @@ The wait is three measured timeouts, without the patience that failed terms earn
 ## Cost
 
 Beside leaders that really are slow, a restarted broker may trust its log sooner than it would have had its rejoin ordered. That matters only for an old disk that nothing has marked.
+
+**Found by** the simulator, run by a model.

@@ -13,3 +13,5 @@
 Some simulator seeds end with such a pause, and the planted bug `expired-request-gets-no-clock` takes the fix out.
 
 A second, independent reading of the fix and its tests found no fault.
+
+**Found by** the models that reviewed the third release.

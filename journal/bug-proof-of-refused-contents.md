@@ -27,3 +27,5 @@ A hostile reader in league with the writer can still sign for such a key, under 
 ## A second try at breaking it
 
 It found that any certificate of a reading member could sign for a key, such as a producer's or a relay's, which has no reading key. A writer that had stolen one could pass off its contents as opened by that member. The certificate must now have the reader's role and be allowed the topic, as `Prove` itself requires. `TestOnlyACertificateThatMayReadTheTopicSpeaksForAReader` shows it. This needs no vote.
+
+**Found by** the models that reviewed the third release.

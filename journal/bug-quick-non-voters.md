@@ -23,3 +23,5 @@
 **Fix.** Every peer is ranked again, and patience alone makes up for quick brokers that do not vote. The tests above pass unchanged. `TestLiarsCannotSetTheLimitsWhileAnHonestBrokerWaitsToRejoin` failed before.
 
 **What remains.** While an honest broker is down, f liars can fail term after term, and so raise patience to its most. A liar that leads when the outage ends can then be slow for minutes, as the failures are forgotten one by one. `TestALeaderInheritsNoSlownessFromAnOutage` is marked as a known bug: after an outage of 139 s, a leader that left a second between blocks stayed for 142 s. No fix was tried. To forget sooner would change the leader more often beside a slow honest broker, which pings cannot tell from this case.
+
+**Found by** the models that reviewed the third release.

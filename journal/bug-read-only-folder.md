@@ -15,3 +15,5 @@ Both commands open files for reading alone, which also enforces their promise to
 ## Test
 
 `TestAFolderForReadingOpensNoFileForWriting`. Tests may run as root, so it checks how files are opened.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ No scheme can close earlier events to a holder that has had their key. Replacing
 A writer knows only the configuration, and all of a member's holders have the same secret. So no writer can shut out one holder until the configuration has a key that only the others were given. `cert revoke` cannot make that change by itself, because the other holders' key files are on other machines, and all their lanes would wait.
 
 Fixes do exist, and none was built. Identity-based encryption would give a key for each topic's name from one public key, at the price of a new kind of key, card and envelope. It would not help with revocation. Or a member could keep its key in a server that opens envelopes for certificates that it has checked. That would close both halves, but the member could then read only while that server is up, and the key would be online.
+
+**Found by** the models that reviewed the third release.

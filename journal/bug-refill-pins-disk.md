@@ -23,3 +23,5 @@ New bundles that arrived during a refill are copied once more. Speed was not mea
 ## A second try at breaking it
 
 It covered [compaction](bug-abandoned-bundles-fill-disks.md), and found three faults there. The code of 4f05465 opened a voter's and a store's compacted folders, and read every bundle. The script `going-back` runs that release on folders that this build wrote before the vote.
+
+**Found by** the models that reviewed the third release.

@@ -30,3 +30,5 @@ Under those rules the reader's own clock dates the answer. A wrong clock can add
 ## Cost
 
 A backlog of made-up versions costs a question for each window of events that is fetched, and not one in all. A client has one such question out at a time for each writing member. Speed was not measured.
+
+**Found by** the simulator, run by a model.

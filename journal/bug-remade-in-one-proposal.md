@@ -23,3 +23,5 @@ It takes two votes, as it always did when it worked.
 ## A second try at breaking it
 
 It read what an earlier build can propose. Brokers refuse a change of a group's topic or start, so there only a pair that keeps both is still taken for an update. It ran no new case.
+
+**Found by** the models that reviewed the third release.

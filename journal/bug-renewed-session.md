@@ -23,3 +23,5 @@ An idle worker sends one more request for each renewal. It needs the vote for th
 ## A second try at breaking it
 
 It read the change, which needs the fourth rules and checks the new certificate's limits, and found nothing. It ran no new case.
+
+**Found by** the models that reviewed the third release.

@@ -15,3 +15,5 @@
 **Cost.** The whole batch is refused, with any new records in it. A gateway that may not read also refuses records that were never stored, unless they are dated after the last stored one of their stripe. The look reads up to about a million events of one lane, and refuses if that does not settle it. Speed was not measured.
 
 **A second try at breaking it.** That covered equal payments, headers, dates out of order, a gateway that may not read, and [a hang-up as the answer is written](bug-answer-and-hangup.md). It found [refusals that never ended, and a copy](bug-endless-refusals.md).
+
+**Found by** a model that tried to break an earlier fix.

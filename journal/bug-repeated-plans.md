@@ -19,3 +19,5 @@ A term that a recovery ends earns no patience. It needs no vote.
 ## The cost
 
 None is known. Speed was not measured. Patience that was earned before a plan stays, so admins who plan again sooner than a leader can be timed out still start each round afresh.
+
+**Found by** the simulator, run by a model.

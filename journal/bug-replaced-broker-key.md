@@ -13,3 +13,5 @@
 **Cost.** A client with an older cluster file does not hear the new broker until it has followed the change, as with a new CA. Speed was not measured.
 
 **A second try** read the paths by which a broker's key is admitted, as a relay and at a store too, and upgraded a cluster in which 4f05465 had replaced one. It found nothing.
+
+**Found by** the models that reviewed the third release.

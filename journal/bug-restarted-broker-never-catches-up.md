@@ -23,3 +23,5 @@ History is refilled more slowly on a link that new blocks fill. Speed was not me
 ## A second try at breaking it
 
 It only compared the tests with their first form, and found them as strict. No new case was played.
+
+**Found by** the models that reviewed the third release.

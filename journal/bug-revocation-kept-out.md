@@ -17,3 +17,5 @@
 **A second try** undid the fixes for a stolen admin's debt, queued revocations, connections and reserve, and saw each of those four tests fail. It also found that a hostile leader could order only the revocations of a stolen admin's key, and stay in office, since any revocation of a member let it off the rest. Now a member's last 64 revoking keys take turns. An honest leader orders the one that has waited longest first, and from the fourth rules a leader is let off a revocation only by one whose key's turn came no later. `TestALeaderCannotOrderOnlyTheRevocationsOfAStolenAdminKey` shows it, and `TestAMembersManyAdminsCannotMakeAnHonestLeaderLate` guards the other side. Nothing that is executed or stored changes. A leader that has just restarted has forgotten the turns, so a hostile member with many admins might make it look late for a few blocks, which was not tried.
 
 **A third try** read the turns afresh, and found no way for the thief of one admin key to keep another from its turn. Sixteen stolen keys can fill the front of a broker's queue, where the turns are taken. A leader that has forgotten the turns still takes each broker's evidence first once in as many blocks as there are brokers. None of this was run.
+
+**Found by** the models that reviewed the third release.

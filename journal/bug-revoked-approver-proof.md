@@ -11,3 +11,5 @@
 **Cost.** A forger who has f+1 broker keys can now use revoked admin keys too. That is outside the fault model.
 
 A second, independent reading of the fix and its tests found no fault.
+
+**Found by** the models that reviewed the third release.

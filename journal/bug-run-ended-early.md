@@ -11,3 +11,5 @@
 **Cost.** None. No attempt failed.
 
 **A second try** read the ways in which `consume` ends a worker. Each keeps its own cause, so this nil hides no failure.
+
+**Found by** a model that was fixing other bugs.

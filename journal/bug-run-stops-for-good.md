@@ -14,3 +14,5 @@
 **Cost.** A worker that cannot verify the brokers' certificates now waits, as other clients do, and does not stop after 10 s. Speed was not measured.
 
 A second reading of the fix found no fault in it, and its first tests are as strict as they were. It tried no new case.
+
+**Found by** the models that reviewed the third release.

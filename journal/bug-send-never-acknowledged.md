@@ -13,3 +13,5 @@
 **What is left.** Behind a proxy that buffers, and on macOS, bytes count as taken too early. Only the growing ceiling helps then.
 
 A second try ran producers on real sockets, through a proxy that hides their progress. Every send was acknowledged, at 1 to 10 Mbit, after at most 3.1 copies. [The figures](bug-large-event-never-delivered.md#on-real-sockets) are with those of consumers.
+
+**Found by** the models that reviewed the third release.

@@ -29,3 +29,5 @@ One send is one batch. If it has events of several topics, one that outlives the
 ## A second try at breaking it
 
 It only compared the tests with their first form, and found them as strict. No new case was played.
+
+**Found by** the models that reviewed the third release.

@@ -11,3 +11,5 @@
 **Cost.** One session for each topic that is being written, and a request for several topics no longer shares one signature. Not measured.
 
 **A second try at breaking it.** That was by reading the two kinds of session, and found nothing.
+
+**Found by** the models that reviewed the third release.

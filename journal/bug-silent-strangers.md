@@ -15,3 +15,5 @@
 **Cost.** More than four readers of wide backlogs wait for each other, and what a reader had fetched ahead is fetched again in its next turn. One host may dial 1,000 times a second. Speed was not measured.
 
 **A second try at breaking it.** That was by reading the readers' turns. While others wait, a reader whose turn begins and ends between two of its fetches goes to the back of the line with nothing. That was not reproduced.
+
+**Found by** the models that reviewed the third release.

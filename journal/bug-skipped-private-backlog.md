@@ -27,3 +27,5 @@ The gateway falls back on a plain reader when a held lane gives an error. So it 
 ## A second try at breaking it
 
 It read the paths of workers, holders and streams for a way to commit past an unopened event, and for a way in which a writer could make an open topic's lane wait. It found none: a version under which a topic is open has no keys, so an event that names it opens for nobody.
+
+**Found by** the models that reviewed the third release.

@@ -7,3 +7,5 @@
 **Fix.** It leaves at one of its next three chances, by lot. The same eight seeds take 5 to 7 s.
 
 **Cost.** A relay that stays slow for three seconds sheds all its producers, where it shed about 70%. That was not measured under load.
+
+**Found by** a model that was fixing other bugs.

@@ -21,3 +21,5 @@
 **Test.** `TestARootOfAGivenUpHistoryStopsNoBroker`. Its case `after` failed before, and its case `before` covers the first fix. `TestARootOfAGivenUpHistoryStopsNoBrokerUnderTheThirdRules` is marked as a known bug.
 
 **Limit, by reading only.** A broker learns of past recoveries from the first block that it executes after a start or a jump. Until then it could count a left-out broker's checkpoint, if that has just the height of its own.
+
+**Found by** the models that reviewed the third release.

@@ -17,3 +17,5 @@
 **Cost.** The first look-up by time after a gateway starts reads all that the topic keeps before that time, which is slow for a large topic. An index in the brokers would remove that. While the cluster orders nothing, Kafka readers no longer get the events that are already stored. Not measured.
 
 **A second try at breaking it.** That was by reading the index, with retention and searches side by side in mind, and found nothing.
+
+**Found by** the models that reviewed the third release.

@@ -15,3 +15,5 @@ A store that hangs while nothing is being written cannot be seen until the next 
 **Cost.** `store safe-to-stop` makes one more request. Under a load that keeps all of a member's stores a second behind, `status` does not count that member.
 
 **A second try** saw `drain-not-applied.txtar` fail on 4f05465, checked that a profile with only the `reader` role still gets an answer, and found nothing. It did not try a hung disk without stores, or an overload.
+
+**Found by** the models that reviewed the third release.

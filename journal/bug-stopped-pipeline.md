@@ -15,3 +15,5 @@ were pipes with no last newline: one is now a file, and the other has its newlin
 **What lost.** Waiting briefly for a signal after the end would not do, since the writer can be the only one that is killed. That was not built.
 
 **A second try** saw `cut-line-writer.txtar` fail on 4f05465, tried JSON input that is no object, and found nothing. A filter between the writer and `produce` can add the newline to a cut line, and `produce` cannot see that.
+
+**Found by** the models that reviewed the third release.

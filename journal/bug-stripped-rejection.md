@@ -23,3 +23,5 @@ A proof grows by one attested page for each commit. An older proof that has a co
 ## A second try at breaking it
 
 It found the opposite fault. The first rules execute a request whose rejection has the later bitmap, and ignore the bitmap. The verifier read it, so a hostile worker could make honest proofs of its commit fail. The brokers' whole list of rejections now decides, and the request is the test only where that list is missing. `TestAWorkerCannotSpoilTheProofOfItsCommitWithBitsThatTheRulesIgnore` shows it. This needs no vote and changes no format.
+
+**Found by** the models that reviewed the third release.

@@ -33,3 +33,5 @@ The reserve lasts longer, but not for ever. A checkpoint still falls every 4,096
 The reserve can go much faster than by idle blocks. Whole blocks also cause a checkpoint, so one member's large requests do, even though execution refuses them. With disks of 48 MiB and 4,096 lanes, a hundred requests of 500 KB left the cluster unable to approve a proposal. `TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfCheckpoints` is marked for it.
 
 No fix was attempted, since none is small. Vote logs need checkpoints, and each chapter proves the one before it, so an empty one cannot be left out. A checkpoint would have to replace an empty chapter before it, which changes the chain that repair and recovery rest on.
+
+**Found by** the models that reviewed the third release.

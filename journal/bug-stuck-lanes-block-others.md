@@ -13,3 +13,5 @@
 **What is left.** Calls that never return still hold their slots, since the handler has their events.
 
 A second reading of the fix found no fault in it, and its first tests are as strict as they were. It tried no new case.
+
+**Found by** the models that reviewed the third release.

@@ -23,3 +23,5 @@ Up to f honest members that are overloaded or down, beside one that keeps up, no
 ## A second try at breaking it
 
 It compared the manual's delays for two hostile members under both sets of rules. One passed a lane, or all its lanes, to the other at seven different moments, in a group of 64 lanes with a stall age of 5 s. The longest delay in a usual lane was 58 s under both. In a padded lane it was 153 s under the third rules and 87 s under the fourth, so the new figure of 20 stall ages is no rise.
+
+**Found by** the models that reviewed the third release.

@@ -19,3 +19,5 @@ The count includes batches that were turned back, since they use up a sequence t
 ## Cost
 
 Such a producer must be opened again, though none of its acknowledged events was lost. The fix is in the client alone.
+
+**Found by** a model that tried to break an earlier fix.

@@ -11,3 +11,5 @@
 **Test.** `TestRetryThatComesBackToAGatewayThatHadGivenItUpIsStoredOnce`.
 
 **Cost.** One more ordered request when a producer's session is opened again, as after a lost connection. Speed was not measured.
+
+**Found by** a model that tried to break an earlier fix.

@@ -11,3 +11,5 @@
 **Cost.** A Kafka consumer cannot see the headers beyond that. Speed was not measured.
 
 **A second try at breaking it.** That was by reading, for a cleaned name that could pass for one of the gateway's own, and found nothing.
+
+**Found by** the models that reviewed the third release.

@@ -65,3 +65,5 @@ Reading showed three narrow cases that the fixes gave up, to avoid false marks. 
 ## Cost
 
 Each sync of the vote log is followed by one small write. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.
+
+**Found by** the models that reviewed the third release.

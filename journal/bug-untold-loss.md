@@ -29,3 +29,5 @@ Hostile sources can still hide a loss if block time had stepped back, and not ye
 ## A second try at breaking it
 
 `TestASourceCannotHideALossAfterBlockTimeSteppedBack` reproduces the case that is left, as an expected failure. An event carries its time and not its height, so a fix needs the height in its hash, or a check of each lane's head against the new history. Neither was built. A reading of the producer's and worker's paths found nothing more.
+
+**Found by** the models that reviewed the third release.

@@ -31,3 +31,5 @@ The window alone works only through the brokers that a quorum needs. When relays
 ## A second try at breaking it
 
 It only compared the tests with their first form, and found them as strict. No new case was played.
+
+**Found by** the models that reviewed the third release.

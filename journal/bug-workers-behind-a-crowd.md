@@ -28,3 +28,5 @@ One host can now have four rates, and a new host's first handshake has only half
 **A third try** found a way around the turns. A stranger whose hello has no key share is asked for another, and the server gave up its turn to write that request. If both hellos
 had come at once, it then signed without reading, and so without a turn. It now takes a turn again after each write. `TestAStrangerThatSendsTwoHellosAtOnceWaitsItsTurn` had 20 signatures
 under way where 2 are allowed. A stranger's handshake now waits for one more turn, which was not measured.
+
+**Found by** the models that reviewed the third release.
