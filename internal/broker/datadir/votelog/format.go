@@ -14,9 +14,9 @@ import (
 //	u8  1 for a seal, else 0
 //	records to the end, each: u64 height, u32 length, data
 //
-// Once a frame is synced, a seal is written after it, unsynced, for the next frame
-// to overwrite. Any frame or seal thus proves that all lower numbers were synced:
-// a bad frame before one is damage, and a bad frame before none is a torn tail.
+// Once a frame is synced, a seal is written after it, for the next frame to overwrite. It is
+// synced only if the anchor lacks its outer file. Any frame or seal thus proves that all lower numbers were
+// synced: a bad frame before one is damage, and a bad frame before none is a torn tail.
 //
 // Frames may be missing up to the one with the latest decision, or a vote above it. Blocks lost there can be
 // had from peers, and the broker never votes at those heights again.

@@ -1,5 +1,5 @@
-// Package votelog keeps agreement's votes and blocks. A vote may be sent only after
-// Append has returned, and the log may be trusted only while MustRejoin is false.
+// Package votelog keeps agreement's votes and blocks. A vote may be sent only after Anchor and
+// Append have returned, and the log may be trusted only while MustRejoin is false.
 // After any error from Append but disk.ErrFull, the broker must stop.
 package votelog
 
@@ -84,7 +84,7 @@ func (f *file) note(sequence uint64, records []Record, end int64) {
 	}
 }
 
-// Append writes the records with one sync. A crash keeps all of them or none.
+// Append syncs the records, and then a witness of that. A crash keeps all of them or none.
 func (l *Log) Append(records []Record) error {
 	body := encodeRecords(records)
 	if len(body) > segment.MaxBody-headerSize {
@@ -208,8 +208,10 @@ func (l *Log) write(tail file, frame []byte, h header) error {
 			return err
 		}
 		h.sequence, h.seal = h.sequence+1, true
-		_, err := f.WriteAt(tail.AppendFrame(nil, h.encode()), tail.end+int64(len(frame)))
-		return err
+		if _, err := f.WriteAt(tail.AppendFrame(nil, h.encode()), tail.end+int64(len(frame))); err != nil || !l.anchor.lacksOuter() {
+			return err
+		}
+		return f.Sync()
 	})
 }
 

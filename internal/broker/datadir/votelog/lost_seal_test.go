@@ -1,48 +1,44 @@
 package votelog
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/tallyway/tallylog/internal/host/disk"
-	"github.com/tallyway/tallylog/internal/lab/known"
-	"github.com/tallyway/tallylog/internal/lab/simhost"
-)
-
-// loseSeal has a power loss take all that was not synced, which is the last seal and any
-// later word of the outer file, and then damages the last vote. It reports whether the log is marked.
-func loseSeal(t *testing.T, tends int) bool {
-	a := &anchoredLog{t: t, data: simhost.NewDisk(1), state: simhost.NewDisk(2)}
-	create(t, a.data)
-	a.start()
-	a.vote(2)
-	synced, last := a.state.Snapshot(), a.log.files[0].end
-	a.vote(1)
-	for range tends {
-		must(t, a.log.Tend())
-	}
-	if a.log.anchor.unsynced.Load() {
-		a.state.Restore(synced)
-	}
-	tail := a.log.files[0]
-	must(t, disk.With(a.data.Mount(), tail.Name(), disk.Cached, func(f disk.File) error {
-		if _, err := f.WriteAt(make([]byte, sealSize), tail.end); err != nil {
-			return err
+// loseSeal has a power loss take what was not synced, and then damages the last vote. A power loss keeps
+// a random part, so it tries several.
+func loseSeal(t *testing.T, tends int, stateRoom int64) {
+	for seed := range uint64(32) {
+		a := newAnchored(t, seed)
+		a.state.SetCapacity(stateRoom)
+		a.start()
+		a.vote(2)
+		last := a.log.files[0].end
+		a.vote(1)
+		for range tends {
+			must(t, a.log.Tend())
 		}
-		return f.Sync()
-	}))
-	a.data.FlipBit(tail.Name(), last+sealSize)
-	return a.start()
-}
-
-func TestADamagedLastVoteWithoutItsSealMarksTheLog(t *testing.T) {
-	if !loseSeal(t, syncEvery) {
-		t.Error("the log has forgotten a vote, and is not marked")
+		a.data.PowerLoss()
+		a.state.PowerLoss()
+		if a.data.FlipBit(a.log.files[0].Name(), last+sealSize); !a.start() {
+			t.Fatalf("seed %d: the log has forgotten a vote, and is not marked", seed)
+		}
 	}
 }
 
-func TestADamagedVoteFromTheSecondBeforeAPowerLossMarksTheLog(t *testing.T) {
-	known.Bug(t)
-	if !loseSeal(t, 0) {
-		t.Error("the log has forgotten a vote, and is not marked")
+func TestADamagedLastVoteWithoutItsSealMarksTheLog(t *testing.T) { loseSeal(t, syncEvery, 1<<30) }
+
+func TestADamagedVoteFromTheSecondBeforeAPowerLossMarksTheLog(t *testing.T) { loseSeal(t, 0, 1<<30) }
+
+func TestADamagedLastVoteMarksALogWhoseStateFolderWasAlwaysFull(t *testing.T) { loseSeal(t, 0, 1) }
+
+func TestASnapshotFromJustBeforeAPowerLossIsMarked(t *testing.T) {
+	for seed := range uint64(32) {
+		a := newAnchored(t, seed)
+		a.start()
+		a.tend()
+		backup := a.data.Snapshot()
+		a.vote(1)
+		a.state.PowerLoss()
+		if a.data.Restore(backup); !a.start() {
+			t.Fatalf("seed %d: not marked", seed)
+		}
 	}
 }
