@@ -8,7 +8,6 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // loadBySteadyTime is load with requests that are dated as a client would, since an outage leaves steady time behind the calendar.
@@ -26,7 +25,6 @@ func (c *cluster) loadBySteadyTime() {
 // While honest broker 6 is down, liars 0 and 1 cast no vote, so term after term fails. When it is back
 // liar 0 leads, and leaves a second between blocks. Without the outage it is replaced in seconds.
 func TestALeaderInheritsNoSlownessFromAnOutage(t *testing.T) {
-	known.Bug(t)
 	for name, term := range map[string]uint64{"with no outage": 0, "after an outage": 14} {
 		t.Run(name, func(t *testing.T) {
 			c := running(t, 7, 1)

@@ -1,6 +1,11 @@
 package order
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
 
 const (
 	// A failure is forgotten after patienceDecay in which blocks were decided, or after
@@ -9,6 +14,8 @@ const (
 	// Patience adds at most maxDoublings, and takes no limit past maxPatience.
 	maxDoublings = 9
 	maxPatience  = time.Minute
+	// pardonEvery bounds how often one liar can take patience away, by leaving and coming back.
+	pardonEvery = time.Minute
 )
 
 // patience makes limits grow until one term is long enough. Pings cannot promise that, since
@@ -18,9 +25,35 @@ type patience struct {
 	failures int           // terms that ended lately, though their leaders were in reach
 	changed  time.Duration // when that last rose or fell
 	needed   time.Duration // when a block last took longer than pings explain
+	absences [identity.MaxMembers]absence
+}
+
+// absence is the failures that may have been for want of one broker.
+type absence struct {
+	failures   int
+	pardonFrom time.Duration
 }
 
 func (p *patience) fail(now time.Duration) { p.failures, p.changed = p.failures+1, now }
+
+// miss says that a broker was not voting at the last failure.
+func (p *patience) miss(id wire.MemberID) { p.absences[id].failures++ }
+
+// pardon forgets the failures that a broker missed, now that it votes again. While it was away liars could fail
+// any term, however long, so those say nothing of the limits that are needed with it.
+func (p *patience) pardon(now time.Duration, id wire.MemberID) {
+	if a := &p.absences[id]; a.failures > 0 && now >= a.pardonFrom {
+		a.pardonFrom = now + pardonEvery
+		p.forget(now, a.failures)
+	}
+}
+
+func (p *patience) forget(now time.Duration, failures int) {
+	p.failures, p.changed = p.failures-failures, now
+	for id := range p.absences {
+		p.absences[id].failures = max(p.absences[id].failures-failures, 0)
+	}
+}
 
 // decided follows each block.
 func (p *patience) decided(now time.Duration, needed bool, faulty int) {
@@ -28,7 +61,7 @@ func (p *patience) decided(now time.Duration, needed bool, faulty int) {
 		p.needed = now
 	}
 	if p.failures > 0 && (now-p.changed >= patienceDecay || now-max(p.changed, p.needed) >= strainDecay) {
-		p.failures, p.changed = min(p.failures, faulty+maxDoublings)-1, now
+		p.forget(now, max(p.failures-faulty-maxDoublings, 0)+1)
 	}
 }
 

@@ -209,7 +209,22 @@ func (o *Order) checkDue() {
 			w.waited += float64(wait) * float64(max(wait, probePeriod))
 		}
 	}
+	for _, p := range o.peers {
+		if o.isVoting(p) {
+			w.patience.pardon(now, p.id)
+		}
+	}
 	w.patience.decided(now, needed, o.state.Cluster().Faulty())
+}
+
+// noteFailedTerm earns patience, and remembers who was away.
+func (o *Order) noteFailedTerm() {
+	o.watch.patience.fail(o.clock.now())
+	for _, p := range o.peers {
+		if !o.isVoting(p) {
+			o.watch.patience.miss(p.id)
+		}
+	}
 }
 
 // usualWait bounds the mean wait under a leader that is not slow.
