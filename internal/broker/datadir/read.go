@@ -152,12 +152,23 @@ func (h *History) spanOf(id lane.ID, offset uint64) (laneSpan, error) {
 // OffsetAt returns a lane's first kept offset that was appended at or after a block
 // time, or the lane's end if there is none.
 func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
-	since := h.Since(time)
-	p, err := h.find(id, reaching(since))
+	offset, err := h.firstOffset(id, h.Since(time))
 	if errors.Is(err, ErrTrimmed) {
-		return p.Start.End, nil
-	} else if err != nil {
-		return 0, err
+		return offset, nil
+	}
+	return offset, err
+}
+
+// EndAt returns where a lane ended at a height. It gives ErrTrimmed if the lane now starts past that.
+func (h *History) EndAt(id lane.ID, height uint64) (uint64, error) {
+	return h.firstOffset(id, func(at uint64, _ int64) bool { return at > height })
+}
+
+// firstOffset returns the first offset of the blocks that pass a test, or the lane's start with ErrTrimmed.
+func (h *History) firstOffset(id lane.ID, since func(height uint64, time int64) bool) (uint64, error) {
+	p, err := h.find(id, reaching(since))
+	if err != nil {
+		return p.Start.End, err
 	}
 	skipped := sort.Search(int(p.End.End-p.Start.End), func(i int) bool {
 		_, b, rowErr := p.checkedRow(p.Start.End + uint64(i))

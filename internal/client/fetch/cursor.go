@@ -168,7 +168,7 @@ func (c *cursor) released(count int, cost uint64, live bool) {
 	for i, now := len(c.ready)-count, private.Now(); i < len(c.ready); i++ {
 		c.ready[i].Arrived = now
 	}
-	f.cfg.History.time = max(f.cfg.History.time, c.ready[len(c.ready)-1].Origin.Time)
+	f.cfg.History.noteVerified(c)
 	f.released.Join(measure.Cohort{Since: first, Events: count})
 	c.unhandled.Join(measure.Cohort{Since: f.loop.Now(), Events: count})
 	c.grade(cost, first, live)

@@ -6,15 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/broker/voter/queries"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/agree"
+	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // The clocks were an hour ahead for a while, so a kept block is dated past the lost events.
 func TestASourceCannotHideALossAfterBlockTimeSteppedBack(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t, setup{seed: 1})
 	c := r.consume(0, 0)
 	r.flow(time.Second, 0)
@@ -35,4 +35,31 @@ func TestASourceCannotHideALossAfterBlockTimeSteppedBack(t *testing.T) {
 	if r.world.RunFor(2 * time.Second); !errors.Is(c.failures[0], client.ErrHistoryLost) {
 		t.Errorf("the lane failed with %v", c.failures[0])
 	}
+}
+
+func TestASourceThatOverstatesItsHeightStopsNoConsumerAtARecoveryThatLostNothing(t *testing.T) {
+	r := newRig(t, setup{seed: 1})
+	c := r.consume(0, 0)
+	r.flow(time.Second, 0)
+	r.brokers[c.sourceIDs()[0]].understated = 1 << 40
+	r.flow(time.Second, 0)
+	r.world.RunFor(2 * time.Second)
+	nameRecovery(r.brokers[0].latest.Height+1, r.brokers...)
+	r.world.RunFor(2 * time.Second)
+	r.flow(time.Second, 0)
+	if r.world.RunFor(time.Second); c.failures[0] != nil || !c.caughtUp() || r.asked == 0 {
+		t.Errorf("after %d queries the lane failed with %v, at offset %d of %d", r.asked, c.failures[0], c.next[0], len(r.truth[0]))
+	}
+}
+
+// endsOf is a history that knows only where lanes ended.
+type endsOf struct {
+	queries.History
+	rig *rig
+}
+
+func (h endsOf) EndAt(id lane.ID, height uint64) (uint64, error) {
+	h.rig.asked++
+	end, _ := slices.BinarySearch(h.rig.heights[id.Number], height+1)
+	return uint64(end), nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/quorum"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 // History is how much of the log a consumer has seen, so that it can tell when a recovery gave
@@ -18,6 +19,8 @@ type History struct {
 	term   uint64 // of the last recovery that f+1 sources have named
 	height uint64 // that f+1 sources have executed since
 	time   int64  // of the latest event that it has verified, which no source can understate
+	topic  wire.TopicID
+	lanes  map[uint32]reach
 	err    error
 }
 
@@ -48,6 +51,10 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 		f.loseHistory(how)
 		return
 	}
+	if first, _ := named.After(h.term); len(h.doubted(first)) > 0 {
+		f.askBeforeFollowing(named, first)
+		return
+	}
 	h.term = named.Term()
 	for _, s := range slices.Clone(f.active) {
 		if !s.inHistory() {
@@ -55,6 +62,22 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 		}
 	}
 	f.fill()
+}
+
+// askBeforeFollowing leaves the consumer in its old history, and so waiting, until the brokers have answered.
+func (f *Fetcher) askBeforeFollowing(named control.Recoveries, first *wire.Recovery) {
+	if f.stopAsking != nil || f.cfg.History.err != nil {
+		return
+	}
+	f.stopAsking = f.cfg.History.settleDoubts(f.cfg.Client, first, func(how string) {
+		if f.stopAsking = nil; how != "" {
+			f.loseHistory(how)
+			return
+		}
+		for _, s := range f.sources {
+			f.followRecoveries(s.recoveries())
+		}
+	})
 }
 
 // lostBy says what a later history lacks, or is empty.
@@ -71,15 +94,22 @@ func (h *History) lostBy(later control.Recoveries) string {
 	return ""
 }
 
-// Check returns ErrHistoryLost if a history that the cluster has proved lacks what the consumer has seen.
-func (h *History) Check(later control.Recoveries) error {
-	if how := h.lostBy(later); how != "" {
-		return historyLost(how)
+// Check gives done ErrHistoryLost if the history that the client knows of lacks what the consumer has seen.
+// If the brokers do not say in time it gives nil, and the next Fetcher asks again.
+func (h *History) Check(c *client.Client, done func(error)) (cancel func()) {
+	later := c.Recoveries()
+	how := h.lostBy(later)
+	if first, _ := later.After(h.term); how == "" && len(h.doubted(first)) > 0 {
+		return h.settleDoubts(c, first, func(how string) { done(historyLost(how)) })
 	}
-	return nil
+	return c.Loop.After(0, func() { done(historyLost(how)) }).Stop
 }
 
+// historyLost returns nil if nothing was lost.
 func historyLost(how string) error {
+	if how == "" {
+		return nil
+	}
 	return fmt.Errorf("%w: %s. Compare the last events that it handled with the log before you start it again", client.ErrHistoryLost, how)
 }
 

@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/feed"
+	"github.com/tallyway/tallylog/internal/broker/voter/queries"
 	"github.com/tallyway/tallylog/internal/broker/voter/requests"
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/core/control"
@@ -52,6 +54,8 @@ type rig struct {
 	consumers []*consumer
 	truth     map[uint32][]lane.Entry
 	appended  map[uint32][]time.Time
+	heights   map[uint32][]uint64 // of each event
+	asked     int                 // where a lane ended
 	lying     bool
 	tally     liar.Tally
 	accused   map[wire.MemberID]int // evidence handed in
@@ -86,6 +90,7 @@ func newRig(t testing.TB, s setup) *rig {
 	r := &rig{
 		setup: s, t: t, world: simhost.New(s.seed), keys: keys, log: statetest.New(keys), lying: true,
 		truth: map[uint32][]lane.Entry{}, appended: map[uint32][]time.Time{}, accused: map[wire.MemberID]int{},
+		heights: map[uint32][]uint64{},
 	}
 	r.credential = keys.Credential(0, identity.Reader|identity.Worker)
 	sessions := &wire.WorkerChanges{}
@@ -121,6 +126,7 @@ func (r *rig) startBroker(id wire.MemberID) *broker {
 		Delayed: func() bool { return b.delayed },
 	})
 	b.feed.SetServing(true)
+	queries.New(queries.Config{Loop: p.Loop, Network: p.Network, Trust: b.trust, History: endsOf{rig: r}}).Executed(math.MaxUint64)
 	requests.New(requests.Config{
 		Loop: p.Loop, Network: p.Network, Trust: b.trust, Steady: func() int64 { return 0 }, Accused: r.judge,
 		MembersChanges: func() []*wire.MembersChange { return nil },
@@ -140,6 +146,7 @@ func (r *rig) executed(_ *control.Decided, o *state.Outcome) {
 	for _, run := range o.Runs {
 		n := run.Lane.Number
 		r.truth[n] = append(r.truth[n], run.Entries...)
+		r.heights[n] = append(r.heights[n], slices.Repeat([]uint64{o.Height}, len(run.Entries))...)
 		r.appended[n] = append(r.appended[n], slices.Repeat([]time.Time{r.world.Now()}, len(run.Entries))...)
 	}
 	for id, b := range r.brokers {

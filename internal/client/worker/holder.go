@@ -176,12 +176,13 @@ func (h *Holder) ended(cause wire.Cause) {
 	}
 	// Its sources may not have told it yet what was lost, and one that is leaving will have no others.
 	h.cancelJoin = h.Client.Describe(requestDeadline, func(*wire.ClusterInfo, error) {
-		h.cancelJoin = nil
-		if err := h.history.Check(h.Client.Recoveries()); err != nil {
-			h.Stop(err)
-		} else {
-			h.goOnAfter(cause)
-		}
+		h.cancelJoin = h.history.Check(h.Client, func(err error) {
+			if h.cancelJoin = nil; err != nil {
+				h.Stop(err)
+			} else {
+				h.goOnAfter(cause)
+			}
+		})
 	})
 }
 

@@ -85,6 +85,7 @@ type Query struct {
 	//	*Query_Records
 	//	*Query_Event
 	//	*Query_EvidenceAgainst
+	//	*Query_Ends
 	//	*Query_Outline
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
@@ -178,6 +179,15 @@ func (x *Query) GetEvidenceAgainst() uint32 {
 	return 0
 }
 
+func (x *Query) GetEnds() *OffsetsQuery {
+	if x != nil {
+		if x, ok := x.Question.(*Query_Ends); ok {
+			return x.Ends
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetOutline() string {
 	if x != nil {
 		if x, ok := x.Question.(*Query_Outline); ok {
@@ -207,6 +217,10 @@ type Query_EvidenceAgainst struct {
 	EvidenceAgainst uint32 `protobuf:"varint,6,opt,name=evidence_against,json=evidenceAgainst,proto3,oneof"` // a broker
 }
 
+type Query_Ends struct {
+	Ends *OffsetsQuery `protobuf:"bytes,16,opt,name=ends,proto3,oneof"` // where the lanes ended at the height, whatever the time
+}
+
 type Query_Outline struct {
 	Outline string `protobuf:"bytes,15,opt,name=outline,proto3,oneof"` // of a topic, as of the last executed block
 }
@@ -218,6 +232,8 @@ func (*Query_Records) isQuery_Question() {}
 func (*Query_Event) isQuery_Question() {}
 
 func (*Query_EvidenceAgainst) isQuery_Question() {}
+
+func (*Query_Ends) isQuery_Question() {}
 
 func (*Query_Outline) isQuery_Question() {}
 
@@ -949,14 +965,15 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xa2\x02\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xd0\x02\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
 	"\aoffsets\x18\x03 \x01(\v2\x16.tallylog.OffsetsQueryH\x00R\aoffsets\x122\n" +
 	"\arecords\x18\x04 \x01(\v2\x16.tallylog.RecordsQueryH\x00R\arecords\x12,\n" +
 	"\x05event\x18\x05 \x01(\v2\x14.tallylog.EventQueryH\x00R\x05event\x12+\n" +
-	"\x10evidence_against\x18\x06 \x01(\rH\x00R\x0fevidenceAgainst\x12\x1a\n" +
+	"\x10evidence_against\x18\x06 \x01(\rH\x00R\x0fevidenceAgainst\x12,\n" +
+	"\x04ends\x18\x10 \x01(\v2\x16.tallylog.OffsetsQueryH\x00R\x04ends\x12\x1a\n" +
 	"\aoutline\x18\x0f \x01(\tH\x00R\aoutlineB\n" +
 	"\n" +
 	"\bquestion\"N\n" +
@@ -1068,23 +1085,24 @@ var file_query_proto_depIdxs = []int32{
 	3,  // 1: tallylog.Query.offsets:type_name -> tallylog.OffsetsQuery
 	5,  // 2: tallylog.Query.records:type_name -> tallylog.RecordsQuery
 	2,  // 3: tallylog.Query.event:type_name -> tallylog.EventQuery
-	4,  // 4: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
-	11, // 5: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
-	6,  // 6: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
-	9,  // 7: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
-	12, // 8: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
-	13, // 9: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
-	14, // 10: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
-	6,  // 11: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
-	10, // 12: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
-	15, // 13: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
-	16, // 14: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
-	17, // 15: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 4: tallylog.Query.ends:type_name -> tallylog.OffsetsQuery
+	4,  // 5: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
+	11, // 6: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
+	6,  // 7: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
+	9,  // 8: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
+	12, // 9: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
+	13, // 10: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
+	14, // 11: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
+	6,  // 12: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
+	10, // 13: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
+	15, // 14: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
+	16, // 15: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
+	17, // 16: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1102,6 +1120,7 @@ func file_query_proto_init() {
 		(*Query_Records)(nil),
 		(*Query_Event)(nil),
 		(*Query_EvidenceAgainst)(nil),
+		(*Query_Ends)(nil),
 		(*Query_Outline)(nil),
 	}
 	file_query_proto_msgTypes[5].OneofWrappers = []any{}

@@ -40,7 +40,7 @@ func (s *Server) deny(peer identity.Peer, topic wire.TopicID, roles identity.Rol
 
 const historyRoles = identity.Reader | identity.Worker | identity.Admin
 
-func (s *Server) offsets(peer identity.Peer, q *wire.OffsetsQuery) (*wire.QueryAnswer, error) {
+func (s *Server) offsets(peer identity.Peer, q *wire.OffsetsQuery, lookUp func(lane.ID) (uint64, error)) (*wire.QueryAnswer, error) {
 	topic := wire.TopicID(q.Topic)
 	if denial := s.deny(peer, topic, historyRoles); denial != nil {
 		return denial, nil
@@ -51,7 +51,7 @@ func (s *Server) offsets(peer identity.Peer, q *wire.OffsetsQuery) (*wire.QueryA
 		if r.Lane >= lanes || i > 0 && r.Lane <= q.Lanes[i-1].Lane {
 			return refuse(wire.Refusal_INVALID, "the lanes must be the topic's, in rising order"), nil
 		}
-		offset, err := s.cfg.History.OffsetAt(lane.ID{Topic: topic, Number: r.Lane}, q.Time)
+		offset, err := lookUp(lane.ID{Topic: topic, Number: r.Lane})
 		if err != nil {
 			return nil, err
 		}

@@ -39,6 +39,7 @@ func (h *history) Records(_ wire.TopicID, above uint64) ([]*wire.GroupRecord, ui
 
 func (*history) HeightBefore(wire.TopicID, int64) (uint64, error)  { return 0, nil }
 func (*history) HeightBeforeEvent(lane.ID, uint64) (uint64, error) { return 0, nil }
+func (*history) EndAt(lane.ID, uint64) (uint64, error)             { return 7, nil }
 func (*history) OffsetAt(lane.ID, int64) (uint64, error)           { return 7, nil }
 
 func (*history) Since(time int64) func(uint64, int64) bool { return control.Steps{}.Since(time) }

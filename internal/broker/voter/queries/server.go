@@ -38,6 +38,7 @@ type History interface {
 	Since(time int64) func(height uint64, time int64) bool
 	Records(topic wire.TopicID, above uint64) (records []*wire.GroupRecord, through uint64, err error)
 	OffsetAt(id lane.ID, time int64) (uint64, error)
+	EndAt(id lane.ID, height uint64) (uint64, error)
 	SourceOf(id lane.ID, offset uint64) (datadir.Source, error)
 }
 
@@ -166,7 +167,9 @@ func (s *Server) reply(j *job) *wire.QueryReply {
 func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*wire.QueryAnswer, error) {
 	switch q := query.GetQuestion().(type) {
 	case *wire.Query_Offsets:
-		return s.offsets(peer, q.Offsets)
+		return s.offsets(peer, q.Offsets, func(id lane.ID) (uint64, error) { return s.cfg.History.OffsetAt(id, q.Offsets.Time) })
+	case *wire.Query_Ends:
+		return s.offsets(peer, q.Ends, func(id lane.ID) (uint64, error) { return s.cfg.History.EndAt(id, query.Height) })
 	case *wire.Query_Records:
 		return s.records(peer, query.Height, q.Records)
 	case *wire.Query_Event:
