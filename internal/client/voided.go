@@ -8,14 +8,22 @@ import (
 
 var errVoided = errors.New("the cluster went through a recovery before it answered")
 
-// voided reports whether a recovery has moved steady time past a request's expiry, and the client knows the new time.
+// voided reports whether a recovery has ruled a request out, and the client knows the new time.
 func (c *Client) voided(k *call) bool {
 	named := c.KnownRecoveries().Named()
 	if k.request == nil || len(named) == 0 {
 		return false
 	}
 	now, ok := c.steadyTime()
-	return ok && k.body.Expires < named[len(named)-1].GetSteady() && k.body.Expires < now
+	jumped := named[len(named)-1].GetSteady()
+	return ok && (k.body.Recovery < named.Term() && now >= jumped || k.body.Expires < min(jumped, now))
+}
+
+// neverFitted reports whether a request names the history before a recovery, and is dated too late for any block that
+// it kept. Brokers tell the new time before they have executed the recovery, and so before they name it.
+func (c *Client) neverFitted(k *call) bool {
+	next, descends := c.KnownRecoveries().Named().After(k.body.Recovery)
+	return next != nil && descends && k.body.Expires >= next.GetSteady()
 }
 
 // onlyReads reports whether a request may be made again, whatever became of the first.

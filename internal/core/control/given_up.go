@@ -32,7 +32,7 @@ func (rs Recoveries) GaveUpVersion(term, version uint64) bool {
 	return version > 0 && next.GetVersion() > 0 && (!descends || next.GetVersion() < version)
 }
 
-// Signed returns the term by which roots, heads and proofs name this history. It is 0 unless the
+// Signed returns the term by which requests, roots, heads and proofs name this history. It is 0 unless the
 // latest recovery came under the fourth rules, since earlier builds sign none.
 func (rs Recoveries) Signed() uint64 {
 	if rs.steady() == 0 {
@@ -47,21 +47,21 @@ func (rs Recoveries) Named() Recoveries {
 }
 
 // Follow is the function Follow, but refuses a change that a recovery gave up, which still proves itself.
-// A version past those that a recovery kept takes an approval that is dated after it.
+// A version past those that a recovery kept takes an approval that names it or a later one.
 func (rs Recoveries) Follow(c *identity.Cluster, change *wire.MembersChange) (*identity.Cluster, error) {
 	next, err := Follow(c, change)
 	if err != nil || next == c {
 		return next, err
 	}
-	var approved int64
+	var approved uint64
 	for _, signed := range slices.Concat(change.GetApprovals(), []*wire.SignedRequest{change.GetProposal()}) {
 		var request wire.Request
 		_ = wire.Decode(signed.GetBody(), &request) // which Follow has checked
-		approved = max(approved, request.GetExpires())
+		approved = max(approved, request.GetRecovery())
 	}
 	for _, r := range rs.Named() {
 		kept := change.GetVersion() <= r.GetVersion() || r.GetLocked() && change.GetVersion() == r.GetVersion()+1
-		if !kept && approved < r.GetSteady() {
+		if !kept && approved < r.GetTerm() {
 			return nil, errors.New("the change of members is of a history that a recovery gave up")
 		}
 	}

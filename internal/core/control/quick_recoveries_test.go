@@ -10,7 +10,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // replaysAfter recovers twice, some time apart, and reports whether a request from just before the second fits a
@@ -26,12 +25,9 @@ func replaysAfter(t *testing.T, apart time.Duration, keepsFirst bool) bool {
 		c.Advance(time.Second)
 		c.Decide(nil)
 	}
-	lost, err := c.Keys.Credential(0, identity.Admin).SignRequest(c.Keys.Cluster, &wire.Request{
+	lost := c.Sign(c.Keys.Credential(0, identity.Admin), &wire.Request{
 		Expires: c.State.Steady() + int64(control.MaxLifetime/2), Op: &wire.Request_Ping{Ping: &wire.Ping{}},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 	c.Decide(nil, lost)
 	c = &controltest.Chain{Keys: c.Keys, State: backup, Now: c.Now + int64(time.Second)}
 	backup.Apply(control.NewBlock(backup.Cluster(), backup.Height()+1, agree.TermAt(time.Unix(0, c.Now)), c.Reports(), nil))
@@ -47,7 +43,6 @@ func TestASecondRecoveryVoidsTheRequestsSinceTheFirst(t *testing.T) {
 }
 
 func TestARecoveryThatGivesUpOneOfSecondsBeforeVoidsItsRequests(t *testing.T) {
-	known.Bug(t)
 	if replaysAfter(t, 10*time.Second, false) {
 		t.Error("a lost request fits a block")
 	}

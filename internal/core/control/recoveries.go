@@ -42,16 +42,21 @@ func (rs Recoveries) Outdate(r *Report) bool {
 	return rs.steady() != 0 && r.Body.GetSteady() < rs.steady()
 }
 
-// Nothing that was signed in a given-up history may count afterwards. Every report and request is
-// dated in steady time, so under the fourth rules a recovery's first block moves that past all
-// their dates. The block itself must be judged by the old time, so it orders nothing.
+// Nothing that was signed in a given-up history may count afterwards. Under the fourth rules a request
+// names the latest recovery. A report is dated in steady time, so a recovery's first block moves that past
+// all their dates. The block itself must be judged by the old time, so it orders nothing.
+
+// ofOtherHistory reports whether a request was signed for another history than this one.
+func (s *State) ofOtherHistory(r *identity.Request) bool {
+	return s.cluster.Rules() >= identity.FourthRules && r.Body.GetRecovery() != s.recoveries.Signed()
+}
 
 // opensRecovery reports whether a next block of that term would be such a block.
 func (s *State) opensRecovery(term uint64) bool {
 	return s.cluster.Rules() >= identity.FourthRules && agree.Supersedes(term, s.term)
 }
 
-// steadyAfterRecovery is past the expiry of any request that a given-up history could order. Nobody
+// steadyAfterRecovery is past any report of a given-up history, and any kept request's expiry. Nobody
 // knows how long that ran, but the term dates the plan. Twice that date gains on every earlier
 // history: even on one that was itself given up, or whose first calendars were years ahead.
 func (s *State) steadyAfterRecovery(term uint64) int64 {

@@ -33,6 +33,8 @@ var (
 	ErrTooBig  = fmt.Errorf("request is over the limit of %d bytes", MaxRequestBytes)
 	ErrBusy    = errors.New("member has used its share of requests")
 
+	ErrOtherHistory = errors.New("request does not name the latest recovery")
+
 	ErrUnwelcome = errors.New("request's author is not admitted")
 )
 
@@ -141,6 +143,8 @@ func (s *State) pending(r *identity.Request, now clock) error {
 		return ErrExpired
 	case expires-now.steady > int64(MaxLifetime):
 		return ErrTooLate
+	case s.ofOtherHistory(r):
+		return ErrOtherHistory
 	case s.used.has(r):
 		return ErrUsed
 	}
@@ -223,7 +227,7 @@ func (s *State) spend(requests []*identity.Request) {
 	}
 }
 
-// spent reports whether a request has executed or expired, or its author is not admitted.
+// spent reports whether a request has executed, expired or missed a recovery, or its author is not admitted.
 func (s *State) spent(r *identity.Request) bool {
-	return r.Body.GetExpires() <= s.steady || s.used.has(r) || s.unwelcome(r, s.time) != nil
+	return r.Body.GetExpires() <= s.steady || s.ofOtherHistory(r) || s.used.has(r) || s.unwelcome(r, s.time) != nil
 }

@@ -207,9 +207,10 @@ func (x *SignedRequest) GetSignature() []byte {
 }
 
 type Request struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Nonce   []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Expires int64                  `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"` // steady time
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Nonce    []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Expires  int64                  `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"`    // steady time
+	Recovery uint64                 `protobuf:"varint,30,opt,name=recovery,proto3" json:"recovery,omitempty"` // as in a Root: the history in which it may be ordered
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_OpenStream
@@ -271,6 +272,13 @@ func (x *Request) GetNonce() []byte {
 func (x *Request) GetExpires() int64 {
 	if x != nil {
 		return x.Expires
+	}
+	return 0
+}
+
+func (x *Request) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
 	}
 	return 0
 }
@@ -2315,10 +2323,11 @@ const file_request_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xc5\x06\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xe1\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
-	"\aexpires\x18\x02 \x01(\x03R\aexpires\x127\n" +
+	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x1a\n" +
+	"\brecovery\x18\x1e \x01(\x04R\brecovery\x127\n" +
 	"\vopen_stream\x18\x03 \x01(\v2\x14.tallylog.OpenStreamH\x00R\n" +
 	"openStream\x12*\n" +
 	"\x06rejoin\x18\x04 \x01(\v2\x10.tallylog.RejoinH\x00R\x06rejoin\x12=\n" +

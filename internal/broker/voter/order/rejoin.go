@@ -68,7 +68,8 @@ func (o *Order) hearsQuorum() bool {
 func (o *Order) askToRejoin(nonce []byte) {
 	now := o.pool.Steady(o.state)
 	request, err := o.cfg.Credential.SignRequest(o.state.Cluster(), &wire.Request{
-		Nonce: nonce, Expires: now + int64(control.Lifetime), Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
+		Nonce: nonce, Expires: now + int64(control.Lifetime), Recovery: o.state.Recoveries().Signed(),
+		Op: &wire.Request_Rejoin{Rejoin: &wire.Rejoin{}},
 	})
 	if err != nil {
 		o.cfg.Log.Error("cannot sign a request to rejoin", "error", err)

@@ -72,7 +72,7 @@ func New(config Config) *Presence {
 // Executed takes the next block. It is safe from any loop.
 func (p *Presence) Executed(block *state.Executed) {
 	// Only these are kept, so that a waiting step holds on to no payloads.
-	workers, cluster, steady := block.Workers, block.Cluster, block.Steady
+	workers, cluster, steady, recovery := block.Workers, block.Cluster, block.Steady, block.Recoveries.Signed()
 	p.config.Loop.Post(func() {
 		p.silence.tick(p.config.Loop.Now(), steady, p.config.Delayed != nil && p.config.Delayed())
 		changed := !workers.Same(p.workers)
@@ -81,7 +81,7 @@ func (p *Presence) Executed(block *state.Executed) {
 			p.refresh()
 		}
 		if silent, unheard := p.silence.accuse(cluster, workers); len(silent)+len(unheard) > 0 {
-			p.submit(cluster, &wire.Silence{Time: steady, Workers: silent, Unheard: wire.PackIDs(unheard...)})
+			p.submit(cluster, recovery, &wire.Silence{Time: steady, Workers: silent, Unheard: wire.PackIDs(unheard...)})
 		}
 	})
 }
@@ -145,11 +145,12 @@ func (p *Presence) update(c *caller) (cost int) {
 }
 
 // submit signs a statement of silence, and hands it to agreement.
-func (p *Presence) submit(cluster *identity.Cluster, statement *wire.Silence) {
+func (p *Presence) submit(cluster *identity.Cluster, recovery uint64, statement *wire.Silence) {
 	request, err := p.config.Credential.SignRequest(cluster, &wire.Request{
-		Nonce:   loop.Random(p.config.Loop, identity.NonceSize),
-		Expires: statement.Time + int64(2*group.SilenceLifetime),
-		Op:      &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}}},
+		Nonce:    loop.Random(p.config.Loop, identity.NonceSize),
+		Expires:  statement.Time + int64(2*group.SilenceLifetime),
+		Recovery: recovery,
+		Op:       &wire.Request_Group{Group: &wire.GroupRequest{Op: &wire.GroupRequest_Silence{Silence: statement}}},
 	})
 	if err != nil {
 		p.config.Log.Error("cannot sign a statement of silence", "error", err)

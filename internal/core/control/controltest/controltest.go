@@ -52,10 +52,11 @@ func (c *Chain) Steady() int64 {
 	return c.stopwatch.Read(time.Duration(c.Now), c.Now+c.Skew)
 }
 
-// Sign fills in a nonce and, if there is none, an expiry, and signs the request.
+// Sign fills in a nonce, the latest recovery and, if there is none, an expiry, and signs the request.
 func (c *Chain) Sign(author *identity.Credential, body *wire.Request) *identity.Request {
 	c.nonce++
 	body.Nonce = binary.AppendUvarint(nil, c.nonce)
+	body.Recovery = c.State.Recoveries().Signed()
 	if body.Expires == 0 {
 		body.Expires = c.Steady() + int64(control.Lifetime)
 	}
