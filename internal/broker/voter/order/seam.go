@@ -154,8 +154,12 @@ func (o *Order) followSeam(s seam) {
 	past := s.givesUp(o.state) // for a broker that has jumped or trimmed
 	o.readDecision(s.Height, func(own *wire.Agreement) {
 		if claim, err := agree.Peek(own); err != nil && past || err == nil && claim.Block != s.Block && agree.Supersedes(s.Term, claim.Term) {
-			o.cfg.Fatal(fmt.Errorf("%w, from height %d on: move it aside, since tallylog recover export can read their events there, "+
-				"and start the broker on an empty one", ErrGivenUp, s.Height))
+			o.stopAsGivenUp(s.Height)
 		}
 	})
+}
+
+func (o *Order) stopAsGivenUp(from uint64) {
+	o.cfg.Fatal(fmt.Errorf("%w, from height %d on: move it aside, since tallylog recover export can read their events there, "+
+		"and start the broker on an empty one", ErrGivenUp, from))
 }
