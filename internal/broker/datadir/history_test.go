@@ -35,6 +35,11 @@ func TestEveryOffsetCanBeReadAndFoundByTime(t *testing.T) {
 			if err != nil || source.Batch.Events[source.Index].Digest != want.Digest || script.Blocks[source.Height-1].Time != want.Origin.Time {
 				t.Fatalf("lane %d, offset %d: wrong source, %v", number, offset, err)
 			}
+			before, beforeErr := st.History.EndAt(id, source.Height-1)
+			after, err := st.History.EndAt(id, source.Height)
+			if err != nil || beforeErr != nil || before > uint64(offset) || after <= uint64(offset) {
+				t.Fatalf("lane %d, offset %d: its block runs from %d to %d, %v, %v", number, offset, before, after, beforeErr, err)
+			}
 		}
 		end := uint64(len(events))
 		if run, err := st.History.ReadLane(id, end, 1); err != nil || len(run.Entries) > 0 || run.Before.Chain != events[end-1].Chain {
