@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/config"
@@ -31,13 +32,26 @@ func MarkRestored(cfg *config.Broker) error {
 	})
 }
 
-// AdoptData keeps a stopped broker's data from being marked for being a copy. It is for a
-// cluster that lives in one folder, and so is copied whole.
-func AdoptData(cfg *config.Broker) error {
-	if !config.InUse(cfg.Data) {
-		return nil
+// AdoptData keeps stopped brokers' data from being marked if all of it is a copy. It is for a cluster
+// that lives in one folder. A copy beside an original was not made with it, and may be older.
+func AdoptData(brokers []*config.Broker) error {
+	brokers = slices.DeleteFunc(slices.Clone(brokers), func(cfg *config.Broker) bool { return !config.InUse(cfg.Data) })
+	for _, cfg := range brokers {
+		var original bool
+		err := withData(cfg, func(dir *disk.Dir) (err error) {
+			original, err = datadir.IsOriginal(dir)
+			return err
+		})
+		if err != nil || original {
+			return err
+		}
 	}
-	return withData(cfg, datadir.Adopt)
+	for _, cfg := range brokers {
+		if err := withData(cfg, datadir.Adopt); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withData holds the data folder's lock while use runs.

@@ -7,10 +7,4 @@ const (
 	BirthUnknown = 1 << 62
 )
 
-// ShowsCopy reports whether two births are of different files. Which kind a file gives can change
-// with the kernel or the sandbox, so two kinds show nothing.
-func ShowsCopy(before, now uint64) bool {
-	return before != now && (before^now)&(BirthByInode|BirthUnknown) == 0
-}
-
 func birthByInode(inode uint64) uint64 { return inode&^BirthUnknown | BirthByInode }

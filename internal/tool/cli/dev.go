@@ -137,6 +137,7 @@ func checkDev(dir devnet.Dir, spec devnet.Spec, given func(flag string) bool) er
 	if n := devStores(dir, 0); given("stores") && n != len(spec.Stores[0]) {
 		return fmt.Errorf("the cluster in %s has %d stores for each broker: leave out --stores, or use a new folder", dir, n)
 	}
+	var brokers []*config.Broker
 	for m, broker := range spec.Brokers {
 		cfg, err := config.LoadBroker(dir.Broker(m))
 		if err != nil {
@@ -148,11 +149,9 @@ func checkDev(dir devnet.Dir, spec devnet.Spec, given func(flag string) bool) er
 		if err := server.CheckListen(cfg.Listen); err != nil {
 			return err
 		}
-		if err := server.AdoptData(cfg); err != nil {
-			return err
-		}
+		brokers = append(brokers, cfg)
 	}
-	return nil
+	return server.AdoptData(brokers)
 }
 
 func (a *app) runDev(ctx context.Context, dir devnet.Dir) error {

@@ -110,15 +110,18 @@ func TestALogIsAnchoredOnceItsStateFolderHasRoomAgain(t *testing.T) {
 	}
 }
 
-// A new kernel or sandbox may tell a file's time of birth where the last did not, or the other way round.
-func TestBirthsOfDifferentKindsShowNoCopy(t *testing.T) {
+// A new kernel or sandbox may tell another kind of birth, but so may the file system that a backup was copied to.
+func TestABirthOfAnotherKindMarksTheLogOnce(t *testing.T) {
 	const time, inode = 1_800_000_000e9, disk.BirthByInode | 12
 	for _, births := range [][2]uint64{{time, inode}, {inode, time}, {time, disk.BirthUnknown}, {disk.BirthUnknown, inode}} {
 		a := newAnchored(t, 1)
 		a.birth = births[0]
 		a.start()
-		if a.birth = births[1]; a.start() {
-			t.Errorf("%x: marked", births)
+		if a.birth = births[1]; !a.start() {
+			t.Errorf("%x: not marked", births)
+		}
+		if must(t, a.log.SetMustRejoin(false)); a.start() {
+			t.Errorf("%x: marked again after its rejoin", births)
 		}
 		if a.birth++; births[1] != disk.BirthUnknown && !a.start() {
 			t.Errorf("%x: a later copy is not marked", births)
