@@ -27,3 +27,9 @@ A checkpoint of one of the last two blocks that a recovery kept is refused too, 
 A fresh reading of the dropping of strays and the refusal of checkpoints near a seam found no fault. The test of the bug is as it was before the fix.
 
 **Found by** the models that reviewed the third release.
+
+## A laggard at the recovery's own height
+
+A broker that had the last kept block could admit a given-up checkpoint, and be shown the votes for the first new block while it wrote that. It used those votes for the height that it was deciding, and dropped them. After the jump nothing stopped it, and it applied new blocks on top of the old history. It now tries those votes on the checkpoint again as it jumps, and stops. Votes that came before the checkpoint already had it refused. `TestALaggardAtARecoverysOwnHeightGoesOnFromNoGivenUpCheckpoint` has both orders. The broker must then be started on an empty folder.
+
+**Found by** a model that read the code, and reproduced by the model that fixed it.

@@ -2,24 +2,24 @@
 
 ## How it showed
 
-The seal after a synced frame is not itself synced. If a power loss takes it, and the frame is then damaged, the log takes that frame for a torn write. The broker has forgotten a vote that it sent, and is not marked.
+The seal after a synced frame was not itself synced. If a power loss took it, and the frame was then damaged, the log took that frame for a torn write. The broker had forgotten a vote that it sent, and was not marked.
 
-## The fix, in part
+## The fix
 
-[The file in the state folder](bug-unmarked-disk-fork.md) says how many frames were synced, and is synced itself each second. So the log is now marked unless the vote is from the last second before the power loss. `TestADamagedLastVoteWithoutItsSealMarksTheLog` shows that.
-
-## What is left
-
-`TestADamagedVoteFromTheSecondBeforeAPowerLossMarksTheLog` is an expected failure. A busy broker always has a vote in that second, so there the fault still takes only a power loss and damage to that one frame. The disk then holds what a torn write could have left.
+[The file in the state folder](bug-unmarked-disk-fork.md) says how many frames were synced. It is now synced after the log and before each vote is sent, where at first it was synced once a second. If the state folder has had no room for that file since the start, the seal is synced instead. This needs no vote, and changes no format.
 
 | Option | Result |
 |---|---|
 | Mark the log at every torn tail | Not built. One power loss could mark more than f brokers, and stop the cluster |
-| Sync the seal before the vote is sent | Not built. It doubles the syncs in each round |
-| Write each frame twice in one sync | Not built. It changes the format, and damage to a page can take both copies |
+| Always sync the seal | It costs as much, and damage to a page can take both frame and seal |
+| Write each frame twice in one sync | Not built. It changes the format, and has the same weakness |
+| Sync the outer file at the same time as the log | Not built. It could then be ahead of a log that lost only an unsent vote, which is the first option |
+| Sync the outer file after the log | Chosen. It also catches a rollback to a snapshot from just before a power loss |
 
-## A second try at breaking it
+## Tests
 
-The power was cut at each change to either disk, and no sound log was marked. To sync the outer file beside each vote, at no cost in time, would not do: it could then be ahead of a log that lost only an unsent vote, which is the first option above.
+`TestADamagedVoteFromTheSecondBeforeAPowerLossMarksTheLog`, `TestADamagedLastVoteMarksALogWhoseStateFolderWasAlwaysFull` and `TestASnapshotFromJustBeforeAPowerLossIsMarked`. The first used to erase the seal by hand, whether or not it was synced. It now cuts the power of both disks, with 32 seeds.
 
-**Found by** the models that reviewed the third release.
+## Cost
+
+Each vote waits for two syncs in turn, one of them on the state folder's disk. The time was not measured. Simulated brokers have no state folder, so their timings leave the second out.

@@ -22,6 +22,12 @@
 
 **Fix.** Every peer is ranked again, and patience alone makes up for quick brokers that do not vote. The tests above pass unchanged. `TestLiarsCannotSetTheLimitsWhileAnHonestBrokerWaitsToRejoin` failed before.
 
-**What remains.** While an honest broker is down, f liars can fail term after term, and so raise patience to its most. A liar that leads when the outage ends can then be slow for minutes, as the failures are forgotten one by one. `TestALeaderInheritsNoSlownessFromAnOutage` is marked as a known bug: after an outage of 139 s, a leader that left a second between blocks stayed for 142 s. No fix was tried. To forget sooner would change the leader more often beside a slow honest broker, which pings cannot tell from this case.
+## A hostile leader inherited the patience of an outage
 
-**Found by** the models that reviewed the third release.
+**How it showed.** While an honest broker was down, f liars failed term after term, and so raised patience to its most. After an outage of 139 s, a liar that left a second between blocks led for 142 s.
+
+**Fix.** A broker remembers who was not voting at each failure. When a block is decided and one of those votes again, the failures that it missed are forgotten. A slow honest broker that never left keeps its patience. Each broker's return counts at most once a minute, so liars that come and go cannot keep every term too short.
+
+**Test.** `TestALeaderInheritsNoSlownessFromAnOutage`.
+
+**Cost.** Beside a slow honest broker, each liar can make patience grow afresh once a minute. If one broker's outages end less than a minute apart, the second is forgotten only when that minute is over.

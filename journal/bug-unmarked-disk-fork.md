@@ -16,21 +16,39 @@ The broker now marks its own folder on any of this evidence. None of it needs th
 |---|---|
 | A file in the state folder has a higher sequence number than the log, or another generation | A snapshot of the data disk that was rolled back, files copied over the old ones, and `setup finish` run again |
 | That file is missing | The data disk, or its snapshot, on another machine |
-| A file in the data folder has another time of birth than it had | Any restore file by file, even of the whole machine |
+| A file in the data folder has another time of birth than it had | A restore into new files, even of the whole machine |
 | A peer shows a vote that is in no log of this broker, even after it has begun to vote | The rest, once one honest holder of such a vote is in reach. The broker stops voting |
 
-The outer file is written after each sync of the log and before the votes are sent. It is synced once a second, since a sync for each vote would put a second disk into every round. So a power loss followed by a rollback to a snapshot from its last second is missed.
+The outer file is [synced](bug-lost-seal.md) after each sync of the log, and before the votes are sent.
 
 ## What cannot be closed
 
-A snapshot of the whole machine, block by block, takes all local evidence back with it. So does `setup finish` on a new machine that has only the keys. Take two runs with seven brokers:
+A snapshot of the whole machine, block by block, takes all local evidence back with it. So does `setup finish` on a new machine that has only the keys, and a copy of both folders that leaves the files' births as they were, or on a file system that tells none. No protocol is safe against that and also keeps the promise that all brokers can restart together beside f liars.
 
-1. Brokers 3 and 4 die, and 0, 1 and 2 restart on intact disks. Nobody lies.
-2. Brokers 0 to 4 first decide more blocks, of which 5 and 6 hear nothing. Broker 2's machine is rolled back, liars 0 and 1 act as in the first run, and 3 and 4 are cut off.
+**The model.** There are n = 3f+1 brokers, and f is at least 1. A broker's acts depend only on its disks, its keys, its clocks, fresh random numbers and the messages that it gets. A message between honest brokers may take any finite time. The protocol is any one at all, with any number of rounds and any rule for a start. Suppose that it keeps both of these:
 
-Brokers 2, 5 and 6 have the same disks, and get the same messages, in both. Only f brokers are down in the first, so they must go on. Then they go on in the second, and that is a fork. A clock does not help, since an outage can last any time. The only ways out are to give up progress with f down after a restart, or a counter in hardware that no snapshot restores.
+- *Progress.* If at most f brokers are silent and the rest are honest and in reach of each other, a request is decided. This holds even after all have restarted on intact disks.
+- *Safety.* With at most f liars, no two honest brokers decide different blocks for one height, even if one honest broker starts on an earlier state of its machine.
 
-There the rolled-back broker is one of the f faults unless its operator marks it. `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing` plays both runs, and stays as an expected failure.
+**The proof.** Split the brokers into L, A and B, of f each, and one more, r. Take any moment T at which all have decided the same blocks, up to height h.
+
+1. In the first run B is silent from T on, and a client sends request x to the rest. By progress L, A and r decide x at some height above h. They have done so by some time U.
+2. In the second run all brokers stop at T, and start again after U on intact disks. A is silent, and x is never sent. Clients send other requests to L, B and r. By progress these decide blocks up to that height and beyond, none of which holds x, by some time V.
+3. In the third run L lies. From T to U, B is down and L acts as in the first run. A and r get just what they got there, so A decides x. Then r's machine goes back to T, and r and B start when they did in the second run. L goes back to its own state of T, and acts as it did there. All messages of A, and all from before U, are delayed past V.
+
+From U to V, B and r have the same disks, keys, clocks and messages in the third run as in the second. So they decide the same blocks, and B and A, all honest, differ at one height. There were only f liars and one old disk, so safety fails. Random numbers change nothing: those drawn after U are distributed alike in both runs, so the fork is as likely as progress is.
+
+**What it leaves.** A fix must break an assumption.
+
+| Assumption broken | What that takes |
+|---|---|
+| Progress after a restart | r waits for a word from A. Then f silent brokers stop any cluster in which another restarts |
+| Progress in the first run | A block needs more than 2f+1 brokers. Then f silent ones stop any cluster |
+| n = 3f+1 | 3f+3 brokers, for f liars and one old disk |
+| r's acts depend only on what a snapshot restores | A counter in hardware, or a trusted service outside the cluster |
+| Delays have no bound | A broker that is cut off for too long counts as a fault, which is no better |
+
+So the rolled-back broker is one of the f faults unless its operator marks it. `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing` plays the second and third runs, and stays as an expected failure.
 
 ## Tests
 
@@ -56,14 +74,20 @@ A state folder that is lost while the broker is stopped still marks it, since th
 
 This asked whether those five fixes let an old disk vote unmarked. It found one older fault. A marked broker whose state folder was full could not replace the outer file, and left it as it was. A later backup then passed unmarked, and the sound log was marked again. The file is now written in place if there is no room (`TestAFullStateFolderLetsNoOldLogPassAfterARejoin`, which failed first).
 
-Reading showed three narrow cases that the fixes gave up, to avoid false marks. None was run.
+## Three narrow cases
 
-- Both folders are copied back, to a file system that tells another kind of birth, or none.
-- The state folder is out of reach from some moment until the broker stops. It then comes back, and the data goes back to that moment or later.
-- In a `tallylog dev` folder, one broker's two folders are copied back together.
+Those fixes had given these up, to avoid false marks.
+
+| Case | Now | Test |
+|---|---|---|
+| Both folders are copied back, to a file system that tells another kind of birth | Any change of birth marks the log, which undoes the fourth fix above. A new kernel or sandbox can thus cost a broker one rejoin | `TestABirthOfAnotherKindMarksTheLogOnce` |
+| The state folder is out of reach from some moment until the broker stops. It then comes back, and the data goes back to that moment or later | A broker that cannot write the outer file, or make it again, sends no more votes, and stops with that cause | `TestNoVoteIsSentWhileTheStateFolderIsOutOfReach` |
+| In a `tallylog dev` folder, one broker's two folders are copied back together | Copies are taken for originals only if no broker's folder is an original | The script `dev-copied` |
+
+A file's time of change would show more copies, such as one made over the old files. It was not used, since a container that sets its volumes' owner at each start would then mark every broker.
 
 ## Cost
 
-Each sync of the vote log is followed by one small write. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.
+Each sync of the vote log is followed by one small write and its sync. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.
 
 **Found by** the models that reviewed the third release.

@@ -24,10 +24,16 @@ For that last case I first had a consumer believe the highest height that any so
 
 ## Cost
 
-Hostile sources can still hide a loss if block time had stepped back, and not yet made that up. Speed was not measured.
+Speed was not measured.
 
-## A second try at breaking it
+## After block time has stepped back
 
-`TestASourceCannotHideALossAfterBlockTimeSteppedBack` reproduces the case that is left, as an expected failure. An event carries its time and not its height, so a fix needs the height in its hash, or a check of each lane's head against the new history. Neither was built. A reading of the producer's and worker's paths found nothing more.
+A lost event can then be dated before a kept block, so one source that understated its height hid the loss.
 
-**Found by** the models that reviewed the third release.
+One of the f+1 sources that vouch for an event is honest, so the event is no higher than the highest of them said. A consumer now keeps that height for each lane. If a recovery went on from below it, the consumer waits, and asks the brokers where those lanes ended at the last kept block. It stops if f+1 say that one ended short of what it verified. So a liar that overstates its height costs one query, and stops nobody. This needs no vote.
+
+If the brokers cannot say, because they are of an earlier release or have trimmed that history, the consumer stops with `ErrHistoryLost` and says so. To put the height in each event's hash would have changed every proof.
+
+The tests are `TestASourceCannotHideALossAfterBlockTimeSteppedBack` and `TestASourceThatOverstatesItsHeightStopsNoConsumerAtARecoveryThatLostNothing`.
+
+**Found by** a model that tried to break the first fix.
