@@ -52,7 +52,7 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 		return
 	}
 	if first, _ := named.After(h.term); len(h.doubted(first)) > 0 {
-		f.askBeforeFollowing(named, first)
+		f.askBeforeFollowing(first)
 		return
 	}
 	h.term = named.Term()
@@ -65,7 +65,7 @@ func (f *Fetcher) followRecoveries(named control.Recoveries) {
 }
 
 // askBeforeFollowing leaves the consumer in its old history, and so waiting, until the brokers have answered.
-func (f *Fetcher) askBeforeFollowing(named control.Recoveries, first *wire.Recovery) {
+func (f *Fetcher) askBeforeFollowing(first *wire.Recovery) {
 	if f.stopAsking != nil || f.cfg.History.err != nil {
 		return
 	}
