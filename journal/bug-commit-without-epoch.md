@@ -12,12 +12,28 @@ The Java example commits only what it has settled.
 
 **Options that lost, on paper.** Ending the epoch at the first fetch does not help, since kafka-go's program can commit after any number of rebalances. Refusing such commits for good would keep an idle lane's last event from ever being committed.
 
-**What is left.** The refusal comes once, and the memory dies with the gateway. A program that commits the skipped record again in a later epoch, or after another restart, succeeds. Its request is then the same as that of a program that has settled it.
-
 **Tests.** `TestRecordThatCameWithNoEpochCannotBeCommitted`, `TestKafkaGoCannotCommitARecordThatARestartedGatewayGaveItWithNoEpoch`, `TestSaramaThatFencesLosesNoPaymentToAResetConnection` and those of `unfenced_test.go`.
 
 **Cost.** After a restart, a consumer that read before it heard of it may have one commit refused, one more rebalance, and those events repeated. Not measured.
 
-**A second try at breaking it.** Both gaps were reproduced, and stay open as the marked tests `TestRecordThatCameWithNoEpochCannotBeCommittedAtASecondTry` and `TestRecordThatCameWithNoEpochCannotBeCommittedAfterAnotherRestart`. Since its last rebalance the client has fetched the record with its epoch, and then commits it. Those are the very requests of a program that has settled it, which `TestCommitThatMayBeOfARecordWithNoEpochCostsOneEpoch` needs to succeed. So no memory, on disk or not, can tell the two apart. Never serving a record with no epoch would end all reading outside groups, since a fetch names no group. The Java example could not be compiled, for want of Kafka's jar. `javac` finds no error of syntax in it.
+## A commit that is tried again
 
-**Found by** the models that reviewed the third release.
+**How it showed.** The refusal comes once, and its memory dies with the gateway. A kafka-go program that skipped a record after a restart, and tried its commit until that succeeded, lost the payment.
+
+**The cause.** The gateway served a consumer that had yet to hear of the restart as it would any reader. No later check can mend that, as the argument below shows.
+
+**The fix.** It does not serve that record. A connection that reads outside groups is on probation for its first 6 s of fetching, which is two heartbeats. Meanwhile it gets only events that every group of the member has committed, or those of lanes that no group has ever granted. The gateway asks the cluster for that, so a restart loses nothing. The time starts again when a member with the same client id leaves or turns out to be unknown, and after the connection has held a lane. A reader that dials anew for each fetch carries its time over. The refusal stays, for whatever gets past.
+
+**An attempt that failed.** At first the fetch that was waiting got the events as the 6 s ended. kafka-go had heard by then, but still handed that answer to its program. So only a fetch that begins afterwards is served.
+
+**Tests.** `TestKafkaGoThatRetriesItsCommitsLosesNoPaymentToARestart`, `TestConsumerThatHasNotHeardOfARestartGetsOnlyWhatIsCommitted` and `TestReadersGetWhatAStoppedGroupHasNotCommitted`.
+
+**Cost.** On a topic that the member's groups consume, a plain reader's connection sees uncommitted events only after 6 s and the end of the fetch that is then waiting. Meanwhile the gateway describes those groups up to twice a second, and once more for each new connection.
+
+## What no fix can change
+
+A client that fetches for 6 s and gets no heartbeat through is still served with no epoch, and its commit is then refused only once. Its requests until then are those of a plain reader, which must be served in the end, so any finite wait has such a client. Once it has fetched the record again with its epoch, its commit is that of a program that has settled the record, which must succeed or an idle lane's last event could never be committed. The two programs send the same bytes, so no memory, on disk or not, tells them apart. `TestRecordThatCameWithNoEpochCannotBeCommittedAtASecondTry` and `TestRecordThatCameWithNoEpochCannotBeCommittedAfterAnotherRestart` show that, and stay marked.
+
+Nor can the gateway keep an epoch from a program with the owner's client id and host that asks first, for just the owner's lanes, from the committed offset. Those are the owner's own bytes. To tell them apart, the owner's fetch would have to repeat something that only the owner was told. Answers to a member carry only its lanes, its offsets and their leader epochs. Any program may ask for the first two, and kafka-go and KafkaJS do not repeat the third. `TestProgramWithTheOwnersClientIDThatFetchesFirstGetsNoEpoch` stays marked.
+
+The Java example could not be compiled, for want of Kafka's jar. `javac` finds no error of syntax in it.

@@ -110,7 +110,7 @@ func TestCommitNeverPassesWhatWasServed(t *testing.T) {
 	wantEpoch(t, c.one(0), "1")
 	wantEpoch(t, c.one(1), "1")
 
-	wantEpoch(t, r.dial("someone else").one(2))
+	wantEpoch(t, r.dial("someone else").soon(2))
 	for _, offset := range []int64{3, 6, 10, 1 << 40, -1} {
 		wantCode(t, c.commit(offset), kerr.PolicyViolation)
 	}

@@ -90,12 +90,13 @@ func (l *Link) givesWay(g *Grant, offset uint64) bool {
 	}
 	if ahead && !c.MaySkip() {
 		// The refusal of a seek stops most programs, so an outdated client gets the time to hear first.
-		return time.Since(r.waiting) < 2*usualBeat
+		return time.Since(r.waiting) < hearingTime
 	}
 	return time.Since(r.waiting) < contestTime
 }
 
 func (l *Link) use(g *Grant) (*Grant, Standing) {
+	delete(l.probations, g.place.topic)
 	g.consumer.bell.notify(l.Wake) // first, so that no change is missed
 	if !g.live() {
 		return nil, Lapsed
@@ -142,6 +143,7 @@ func (l *Link) contest(grants []*Grant) Standing {
 		}
 		if holder == c.link.Load() || l.recordOf(c).suspect {
 			l.ruleOut(c, holder)
+			delete(l.contests, g) // if that proves wrong, the holder gets its time to close
 			continue
 		}
 		if standing = Doubtful; time.Since(since) > contestTime {

@@ -39,12 +39,15 @@ type unfenced struct {
 	readings *simplelru.LRU[place, []*reading] // oldest first
 	// ended is when a consumer last left, or came and was not known, as after a restart.
 	ended *simplelru.LRU[membership, time.Time]
+	// endedAny is the latest of those times for a caller, in any group.
+	endedAny *simplelru.LRU[Caller, time.Time]
 }
 
 func newUnfenced() *unfenced {
 	u := &unfenced{}
 	u.readings, _ = simplelru.NewLRU[place, []*reading](maxPositions, nil) // they fail only for no size
 	u.ended, _ = simplelru.NewLRU[membership, time.Time](maxPositions, nil)
+	u.endedAny, _ = simplelru.NewLRU[Caller, time.Time](maxPositions, nil)
 	return u
 }
 
@@ -74,6 +77,14 @@ func (u *unfenced) end(caller Caller, group string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.ended.Add(membership{caller, group}, time.Now())
+	u.endedAny.Add(caller, time.Now())
+}
+
+func (u *unfenced) endedSince(caller Caller, since time.Time) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	ended, _ := u.endedAny.Peek(caller)
+	return ended.After(since)
 }
 
 // suspects returns the readings of a grant's uncommitted events that may have gone to its consumer's client.
