@@ -61,7 +61,7 @@ type Penalty struct {
 // DescribeGroup returns a group's lanes, workers and penalties. The answer is ordered
 // with all other requests, so it shows every commit accepted before the call.
 func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, error) {
-	result, err := c.describeGroup(ctx, name)
+	result, err := c.describeBegunGroup(ctx, name)
 	if err != nil {
 		return nil, err
 	}

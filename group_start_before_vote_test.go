@@ -3,10 +3,13 @@ package tallylog_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/lab/known"
+	sdk "github.com/tallyway/tallylog/internal/sdk/blocking"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -39,7 +42,6 @@ func TestBeforeTheVoteAGroupsStartIsNotEnactedByOneWhoCannotSeeItsLanes(t *testi
 
 // Earlier builds approve without looking, and retention can move just after this one has looked.
 func TestBeforeTheVoteAGroupBeginsAtItsStartOrNotAtAll(t *testing.T) {
-	known.Bug(t)
 	c, ctx := foundedWith(t, identity.ThirdRules), t.Context()
 	appendPayments(t, c, 2, 0, 5)
 	group := tallylog.GroupConfig{Name: "successor", Topic: tallytest.Topic, Members: []string{"*"}}
@@ -47,5 +49,80 @@ func TestBeforeTheVoteAGroupBeginsAtItsStartOrNotAtAll(t *testing.T) {
 	must(t, err)
 	if info, err := c.DescribeGroup(ctx, group.Name); err == nil && info.Lanes[0].Committed != 8 {
 		t.Errorf("the group was approved to start at offset 8, and began at %d", info.Lanes[0].Committed)
+	}
+}
+
+// remakeAt deletes the usual group, and makes it again with a start that nobody has checked.
+func remakeAt(t *testing.T, c *tallylog.Client, start uint64) {
+	_, err := c.Admin().Propose(t.Context(), "", tallylog.DeleteGroup(tallytest.Group))
+	must(t, err)
+	group := tallylog.GroupConfig{Name: tallytest.Group, Topic: tallytest.Topic, Members: []string{"*"}}
+	_, err = c.Admin().ProposeAnyStart(t.Context(), tallylog.CreateGroup(group, []uint64{start, start}))
+	must(t, err)
+}
+
+func joinAndLeave(t *testing.T, c *tallylog.Client) error {
+	h, err := c.Hold(t.Context(), tallylog.HolderConfig{Group: tallytest.Group, OnChange: func() {}, OnEvents: func() {}})
+	if err != nil {
+		return err
+	}
+	return h.Close(t.Context())
+}
+
+func TestNoWorkerJoinsAGroupWhoseStartWasMoved(t *testing.T) {
+	t.Parallel()
+	dir := runFounded(t, identity.ThirdRules)
+	c := dialAll(t, dir)
+	appendPayments(t, c, 2, 0, 3)
+	settle(t, c, 3) // so that later groups of the name start with epochs
+	remakeAt(t, c, 8)
+	// A new client knows only the group of the cluster file, which has no start.
+	if err := joinAndLeave(t, dialAll(t, dir)); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Errorf("joining gave %v", err)
+	}
+	_, err := c.Admin().Upgrade(t.Context(), "", int(identity.FourthRules))
+	must(t, err)
+	if err := joinAndLeave(t, c); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Errorf("after the vote, joining gave %v", err)
+	}
+}
+
+func TestNoWorkerJoinsAGroupWhoseStartRetentionHadPassed(t *testing.T) {
+	t.Parallel()
+	c, ctx := foundedWith(t, identity.ThirdRules), t.Context()
+	_, err := c.Admin().Propose(ctx, "", tallylog.UpdateTopic(tallytest.Topic, func(topic *tallylog.TopicConfig) { topic.RetentionAge.Duration = time.Second }))
+	must(t, err)
+	appendPayments(t, c, 2, 0, 3)
+	settle(t, c, 3)
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		lanes, err := c.DescribeTopic(ctx, tallytest.Topic)
+		if must(t, err); lanes[0].Start > 0 {
+			break
+		}
+	}
+	remakeAt(t, c, 0)
+	if err := joinAndLeave(t, c); !errors.Is(err, tallylog.ErrNotFound) {
+		t.Errorf("joining gave %v", err)
+	}
+}
+
+func TestAGroupThatHasWorkedPastItsStartCanBeJoinedAgain(t *testing.T) {
+	t.Parallel()
+	c := foundedWith(t, identity.ThirdRules)
+	appendPayments(t, c, 2, 0, 3)
+	settle(t, c, 3)
+	remakeAt(t, c, 0)
+	settle(t, c, 3)
+	must(t, joinAndLeave(t, c))
+}
+
+// A worker of an earlier release joins without looking, and the offsets then look like its progress.
+func TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved(t *testing.T) {
+	known.Bug(t)
+	c := foundedWith(t, identity.ThirdRules)
+	remakeAt(t, c, 8)
+	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: tallytest.Group}}}
+	if _, err := sdk.Of(c).Submit(t.Context(), &wire.Request{Op: &wire.Request_Group{Group: join}}); err == nil {
+		t.Error("it has joined")
 	}
 }

@@ -30,6 +30,18 @@ It found that a group which never began [lost its name's epochs and stopped proo
 
 Under the third rules, a last approver that could not see the topic enacted the start unchecked. `Approve` now refuses that one approval until the vote, and says to leave it to a member that can see (`TestBeforeTheVoteAGroupsStartIsNotEnactedByOneWhoCannotSeeItsLanes`). If only the proposer can see the topic, a group with a start must wait for the vote.
 
-Before the vote, a start can still move if an earlier build approves last, if two approve at once, or if retention passes it just after the check. The third rules must execute as recorded, so only the vote closes that. `TestBeforeTheVoteAGroupBeginsAtItsStartOrNotAtAll` is marked as a known bug.
+## Before the vote
 
-**Found by** the models that reviewed the third release.
+A start can still move if an earlier build approves last, if two approve at once, or if retention passes it just after the check. The third rules must execute as recorded, so clients now find that out. Until a group has had a worker, its offsets are where it began. So a worker looks before it joins, and refuses a group whose offsets are not its start, with both in the error. It does not join, so the evidence stays, also past the vote. `DescribeGroup` gives the same error, and with it the commands and the Kafka gateway.
+
+A group of a new name has had no worker while its epochs are 0. One that follows another inherits epochs, so there the client looks for a move in its ledger.
+
+The tests are `TestBeforeTheVoteAGroupBeginsAtItsStartOrNotAtAll`, `TestNoWorkerJoinsAGroupWhoseStartWasMoved`, `TestNoWorkerJoinsAGroupWhoseStartRetentionHadPassed` and `TestAGroupThatHasWorkedPastItsStartCanBeJoinedAgain`.
+
+The cost is one more ordered read as a worker starts, unless it knows that the fourth rules are in force, and a description of the group if that has a start. Describing a group with no workers can take another read and a search of its ledger.
+
+## What is left
+
+A worker of an earlier release joins without looking. The third rules must accept that join, and any broker of that release or any liar can have it ordered, so this build's brokers cannot keep it out. The group then counts as begun, since stopping it would also stop every group that an earlier release started at a lane's end on purpose. `TestBeforeTheVoteAnEarlierReleaseCannotJoinAGroupWhoseStartWasMoved` is marked as a known bug.
+
+Two narrow cases pass for the same reason, that nothing shows them. A group that follows another of its name counts as begun once retention has removed the start of its ledger. And a group can be deleted and made again between a worker's look and its first join.

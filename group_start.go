@@ -1,0 +1,86 @@
+package tallylog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Before the fourth rules, execution moves a new group's start into each lane's range. Until a worker
+// joins, the group's offsets show that. So clients look before they join, and take such a group for one that never began.
+
+// mayHaveMoved reports whether a group's start may have been moved, given a configuration that may be old.
+func mayHaveMoved(known *identity.Cluster, name string) bool {
+	g := known.Group(name)
+	return known.Rules() < identity.FourthRules || g == nil || len(g.Start) > 0
+}
+
+// checkJoinable refuses a group that a worker must not join, since its start was moved.
+func (c *Client) checkJoinable(ctx context.Context, g *wire.Group) error {
+	if len(g.Start) == 0 {
+		return nil
+	}
+	if _, err := c.describeBegunGroup(ctx, g.Name); !errors.Is(err, ErrDenied) { // a join says better why
+		return err
+	}
+	return nil
+}
+
+// describeBegunGroup is describeGroup, but refuses a group whose start was moved.
+func (c *Client) describeBegunGroup(ctx context.Context, name string) (*wire.Result, error) {
+	for {
+		known := c.conn.Cluster()
+		described, err := c.describeGroup(ctx, name)
+		info := described.GetGroup().GetInfo()
+		if err != nil || !mayHaveMoved(known, name) || showsWork(info) {
+			return described, err
+		}
+		// The name may pass to a group with another start, before the description or after.
+		if _, err := c.conn.Describe(ctx); err != nil {
+			return nil, err
+		}
+		if c.conn.Cluster().Version() == known.Version() {
+			return described, c.checkStart(ctx, known.Group(name), info)
+		}
+	}
+}
+
+// showsWork reports whether a description alone shows that its group has had a worker.
+// One that follows another of its name starts with that one's highest epoch in every lane.
+func showsWork(info *wire.GroupInfo) bool {
+	return len(info.GetWorkers()) > 0 || slices.ContainsFunc(info.GetLanes(), func(l *wire.GroupLaneInfo) bool {
+		return l.Epoch != info.Lanes[0].Epoch || l.Epoch > 0 && info.GetIdentity().GetFollows() == 0
+	})
+}
+
+func (c *Client) checkStart(ctx context.Context, g *wire.Group, info *wire.GroupInfo) error {
+	for lane, start := range g.GetStart() {
+		l := info.Lanes[lane]
+		if l.Committed == start {
+			continue
+		}
+		if l.Epoch > 0 {
+			if worked, err := c.mayHaveWorked(ctx, g.Name, info.GetIdentity().GetId()); worked || err != nil {
+				return err
+			}
+		}
+		return fmt.Errorf("%w: the start of group %q was %w: it was to begin at offset %d of lane %d, and would at %d: delete it, and create it with another",
+			ErrRefused, g.Name, ErrNotFound, start, lane, l.Committed)
+	}
+	return nil
+}
+
+// mayHaveWorked is false only if the group's whole history can be seen, and has no move.
+func (c *Client) mayHaveWorked(ctx context.Context, name string, id uint64) (bool, error) {
+	for _, err := range c.Moves(ctx, HistoryFilter{Group: name, GroupID: &id, FromHeight: id + 1}) {
+		if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrDenied) {
+			return true, nil
+		}
+		return true, err
+	}
+	return false, nil
+}
