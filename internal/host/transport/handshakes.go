@@ -141,20 +141,39 @@ func (l *handshakeQueue) knows(s *socket) bool {
 	return l.known.Contains(hostOf(s))
 }
 
-// evict drops a socket of the longest line, so that callers who never finish cannot keep others out. Strangers and
-// known hosts are each sure of half the places, so an outsider with many addresses cannot crowd out the latter.
+// evict drops a socket of the line that has held most places for longest, so that callers who never finish cannot keep
+// others out. Strangers and known hosts are each sure of half the places, so an outsider with many addresses cannot crowd
+// out the latter. Sockets with a hello and without share each half in the same way, so silent ones cannot crowd out a handshake.
 // It spares the oldest until that has stalled, or a busy host would finish none.
 func (l *handshakeQueue) evict() {
-	var most line
-	longest, strangers := 0, l.strangers > maxHandshakes/2
+	type crowd struct {
+		sockets  int
+		heaviest line
+		weight   time.Duration
+	}
+	var silent, heard crowd
+	now, strangers := time.Now(), l.strangers > maxHandshakes/2
 	for at, sockets := range l.waiting {
-		if at.stranger == strangers && len(sockets) > longest {
-			most, longest = at, len(sockets)
+		if at.stranger != strangers {
+			continue
+		}
+		c := &heard
+		if at.errand == unheard {
+			c = &silent
+		}
+		c.sockets += len(sockets)
+		if weight := time.Duration(len(sockets)) * max(now.Sub(sockets[0].at), 1); weight > c.weight {
+			c.heaviest, c.weight = at, weight
 		}
 	}
-	evicted := l.waiting[most][0]
-	if time.Since(evicted.at) < stalledAfter {
-		evicted = l.waiting[most][longest-1]
+	most := heard.heaviest
+	if silent.sockets >= heard.sockets {
+		most = silent.heaviest
+	}
+	sockets := l.waiting[most]
+	evicted := sockets[0]
+	if now.Sub(evicted.at) < stalledAfter {
+		evicted = sockets[len(sockets)-1]
 	}
 	l.remove(most, evicted.socket)
 	evicted.close()

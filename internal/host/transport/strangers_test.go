@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -42,9 +43,7 @@ func TestTheAddressesOfOneLinkCrowdOutNoNewHost(t *testing.T) {
 	})
 }
 
-// Only its address tells a host that has never been admitted from an outsider's.
 func TestTheAddressesOfManyNetworksCrowdOutNoNewHost(t *testing.T) {
-	known.Bug(t)
 	synctest.Test(t, func(t *testing.T) {
 		l := newHandshakeQueue()
 		var honest []*connFrom
@@ -59,6 +58,44 @@ func TestTheAddressesOfManyNetworksCrowdOutNoNewHost(t *testing.T) {
 			t.Error("the new host lost a handshake")
 		}
 	})
+}
+
+// newHostBesideHellos reports whether a host that has never been admitted loses a handshake of 200 ms,
+// beside an outsider that sends a hello from another network at every interval.
+func newHostBesideHellos(t *testing.T, interval time.Duration) (lost bool) {
+	synctest.Test(t, func(*testing.T) {
+		l, network := newHandshakeQueue(), 0
+		flood := func(hellos int) {
+			for range hellos {
+				network++
+				l.enter(&socket{Conn: &connFrom{from: netip.MustParseAddr(fmt.Sprintf("2001:db8:2:%x::1", network))}}, ordinary)
+				time.Sleep(interval)
+			}
+		}
+		flood(maxHandshakes)
+		var honest []*connFrom
+		for range 2 {
+			honest = append(honest, &connFrom{from: netip.MustParseAddr("2001:db8:1::1")})
+			l.enter(&socket{Conn: honest[len(honest)-1]}, ordinary)
+		}
+		flood(int(200 * time.Millisecond / interval))
+		lost = slices.ContainsFunc(honest, func(c *connFrom) bool { return c.closed })
+	})
+	return lost
+}
+
+func TestHellosThatKeepEveryPlaceTakenCrowdOutNoNewHost(t *testing.T) {
+	if newHostBesideHellos(t, time.Millisecond) {
+		t.Error("the new host lost a handshake")
+	}
+}
+
+// Until a handshake ends, nothing tells it from those of a flood that takes every place meanwhile.
+func TestHellosThatTakeEveryPlaceWithinAHandshakeCrowdOutNoNewHost(t *testing.T) {
+	known.Bug(t)
+	if newHostBesideHellos(t, 50*time.Microsecond) {
+		t.Error("the new host lost a handshake")
+	}
 }
 
 // A server that has just started has admitted nobody, and its peers must not wait among an outsider's sockets.
