@@ -11,7 +11,7 @@ import (
 // rememberEvery is how often a client looks for new keys, and how long Close waits for their proofs.
 const rememberEvery = time.Second
 
-// rememberKeys keeps each change of keys that the client learns of beside its cluster file. It looks
+// rememberKeys keeps each change of keys that the client learns of, for its next start. It looks
 // once more when ctx ends, since most commands are over at once.
 func (c *Client) rememberKeys(ctx context.Context) {
 	kept := c.conn.Profile.Cluster

@@ -29,10 +29,11 @@ type export struct {
 	done     func(Changes, error) // nil once ended
 }
 
-// Export gets the proofs of all changes of keys and addresses after known, with no quorum.
+// Export gets the proofs of all changes of keys and addresses after known. If there are any, that takes no quorum.
 //
 // One proof shows that a change is final, but a liar has it before the change is in force, when
-// the old key may still be needed to vote. So f+1 brokers must show the last one.
+// the old key may still be needed to vote. So f+1 brokers must show the last one. That there is
+// none takes the word of 2f+1, since f+1 may be liars and one that has a key which was replaced.
 func (c *Client) Export(known *identity.Cluster, deadline time.Duration, done func(Changes, error)) (cancel func()) {
 	c.Connect()
 	e := &export{
@@ -47,7 +48,7 @@ func (c *Client) Export(known *identity.Cluster, deadline time.Duration, done fu
 		}),
 		c.Loop.After(deadline, func() {
 			e.end(fmt.Errorf("%w: it takes %d brokers that have every change of keys and addresses in force, and %d said so in time%s",
-				ErrRefused, known.Witnesses(), e.witnesses(), c.brokersDown()))
+				ErrRefused, e.needed(), e.witnesses(), c.brokersDown()))
 		}),
 	}
 	c.Loop.Post(e.ask)
@@ -92,9 +93,17 @@ func (e *export) witnesses() int {
 	return quorum.Count(e.versions, func(v uint64) bool { return v == e.latest.Cluster.Version() })
 }
 
+// needed is the fewest witnesses that will do.
+func (e *export) needed() int {
+	if len(e.latest.Proofs) == 0 {
+		return e.known.Quorum()
+	}
+	return e.known.Witnesses()
+}
+
 // judge waits a while for 2f+1 brokers, since any f+1 may be liars and one that is behind.
 func (e *export) judge() {
-	if n := e.witnesses(); n >= e.known.Quorum() || e.settled && n >= e.known.Witnesses() {
+	if n := e.witnesses(); n >= e.known.Quorum() || e.settled && n >= e.needed() {
 		e.end(nil)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -13,21 +15,38 @@ import (
 // have seen. They would otherwise trust replaced keys again at each start.
 const newestSuffix = ".newest"
 
-// Newest returns that copy, if it is of the same cluster and proves more. It is checked like any cluster file.
+// spareCopy returns where the user's clients keep that copy if they cannot write beside their file, and whether it is there.
+func (k Known) spareCopy() (path string, exists bool, err error) {
+	folder, err := os.UserConfigDir()
+	if err != nil {
+		return "", false, err
+	}
+	path = filepath.Join(folder, "tallylog", k.Cluster.ID.String()+newestSuffix)
+	_, err = os.Stat(path)
+	return path, err == nil, nil
+}
+
+// Newest returns the copy that proves most, if it is of the same cluster and proves more. It is checked like any cluster file.
 // The file's recoveries cannot unseat it, since nothing proves them.
 func (k Known) Newest() (Known, error) {
-	kept, err := LoadCluster(k.path + newestSuffix)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return k, nil
-	case err != nil:
-		return k, fmt.Errorf("%w: it may hold newer keys, so delete it only once you have a file from tallylog cluster export", err)
-	case kept.Cluster.ID != k.Cluster.ID || kept.Cluster.Version() <= k.Cluster.Version():
-		return k, nil
+	paths := []string{k.path + newestSuffix}
+	if spare, exists, _ := k.spareCopy(); exists { // a user with no such folder has kept nothing there
+		paths = append(paths, spare)
 	}
-	kept.path, kept.filed, kept.keptInTerm = k.path, &k, kept.ClusterFile.Recovered().Term()
-	kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered())
-	return kept, nil
+	newest := k
+	for _, path := range paths {
+		kept, err := LoadCluster(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return k, fmt.Errorf("%w: it may hold newer keys, so delete it only once you have a file from tallylog cluster export", err)
+		case kept.Cluster.ID == k.Cluster.ID && kept.Cluster.Version() > newest.Cluster.Version():
+			kept.path, kept.filed, kept.keptInTerm = k.path, &k, kept.ClusterFile.Recovered().Term()
+			kept.ClusterFile = kept.ClusterFile.After(k.ClusterFile.Recovered())
+			newest = kept
+		}
+	}
+	return newest, nil
 }
 
 // Filed returns what the cluster file itself proves.
@@ -51,5 +70,20 @@ func (k Known) Remember(changes []*wire.MembersChange, version uint64, recoverie
 	if kept, err := filed.Newest(); err != nil || kept.Outranks(version, recoveries) || kept.filed == nil && len(changes) == 0 {
 		return err
 	}
-	return Replace(k.path+newestSuffix, Encode(filed.ClusterFile.After(recoveries).With(changes)), Public)
+	text := Encode(filed.ClusterFile.After(recoveries).With(changes))
+	beside := Replace(k.path+newestSuffix, text, Public)
+	spare, exists, err := k.spareCopy()
+	if beside == nil && !exists { // one that exists must follow, or it could outlast a recovery
+		return nil
+	}
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(spare), 0o700)
+	}
+	if err == nil {
+		err = Replace(spare, text, Public)
+	}
+	if err != nil {
+		return errors.Join(beside, err)
+	}
+	return nil
 }
