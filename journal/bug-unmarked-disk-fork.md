@@ -23,7 +23,7 @@ The outer file is [synced](bug-lost-seal.md) after each sync of the log, and bef
 
 ## What cannot be closed
 
-A snapshot of the whole machine, block by block, takes all local evidence back with it. So does `setup finish` on a new machine that has only the keys, and a copy of both folders that leaves the files' births as they were, or on a file system that tells none. No protocol is safe against that and also keeps the promise that all brokers can restart together beside f liars.
+A snapshot of the whole machine, block by block, takes all local evidence back with it. So does a copy of both folders that leaves the files' births as they were, or on a file system that tells none. No protocol is safe against that and also keeps the promise that all brokers can restart together beside f liars.
 
 **The model.** There are n = 3f+1 brokers, and f is at least 1. A broker's acts depend only on its disks, its keys, its clocks, fresh random numbers and the messages that it gets. A message between honest brokers may take any finite time. The protocol is any one at all, with any number of rounds and any rule for a start. Suppose that it keeps both of these:
 
@@ -49,6 +49,18 @@ From U to V, B and r have the same disks, keys, clocks and messages in the third
 | Delays have no bound | A broker that is cut off for too long counts as a fault, which is no better |
 
 So the rolled-back broker is one of the f faults unless its operator marks it. `TestAnUnmarkedOldDiskBesideTwoLiarsForksNothing` plays the second and third runs, and stays as an expected failure.
+
+## Setup run again on a new machine
+
+With only the keys, `setup finish` makes an empty log with no evidence beside it. Such a log is now marked if a block that it fetches holds a report which the broker signed before this run, by its calendar, and after the first block. A first try counted reports from before that block too, and marked four brokers after a power loss at the founding, in simulator seed 46. It is marked too if the broker jumps to a checkpoint before a block has shown it a report of this run. So a first start that comes after peers have let the first blocks go cannot make up a quorum until it has rejoined.
+
+To mark it as soon as any block is known was not built. Liars could decide one block with the first honest brokers to start, and fall silent, and a new cluster would be stuck with no disk lost.
+
+It is still missed if no block that it is shown has its report, if the new machine's calendar is behind that report, or if it is killed between storing its first blocks and its mark. The first is the proof above, with T at the founding. The tests are `TestALogThatIsFoundedAgainIsNotTrusted` and `TestALateFirstStartMakesUpAQuorum`.
+
+## One lost disk beside f silent members
+
+That stops the cluster, and the same runs show that it must. Let r start on an empty disk in the second and third runs. If L, B and r go on in the second, where A is silent, they go on in the third, and fork. That r knows of its loss does not help it, since it cannot tell the two apart. So it waits until 2f+1 others order its rejoin, or the members sign a recovery.
 
 ## Tests
 

@@ -31,6 +31,7 @@ type rejoin struct {
 	lost    bool          // the log may lack votes that were sent
 	marking bool          // a write of the must-rejoin mark is under way
 
+	first        firstRun
 	resumption   *Resumption // that waits for this broker to catch up
 	storingSeams bool        // a write of them is under way
 }
@@ -88,7 +89,7 @@ func (o *Order) noteRejoins(decided *control.Decided) {
 			o.startVoting("its rejoin was ordered")
 		}
 		// The log is whole again once it shows that all its lost heights are decided.
-		o.rejoin.lost = false
+		o.rejoin.lost, o.rejoin.first.doubted = false, false
 		o.log.afterSync(o.storeMark)
 	}
 }

@@ -154,6 +154,7 @@ func (o *Order) resume(before *past) {
 		}
 	}
 	o.rejoin.past = before
+	o.beginFirstRun(before)
 	o.core.Jump(o.state.Height(), o.state.Term())
 	o.enterHeight()
 }

@@ -1,0 +1,44 @@
+package order
+
+import (
+	"math"
+
+	"github.com/tallyway/tallylog/internal/core/control"
+)
+
+// firstRun is the doubt about a log that holds nothing. It is a new member's, or setup was run again on a
+// new machine. Blocks carry every broker's reports, so those that it fetches show which.
+type firstRun struct {
+	doubted  bool
+	earliest int64 // of the calendar readings in this run's reports
+}
+
+func (o *Order) beginFirstRun(before *past) {
+	o.rejoin.first = firstRun{doubted: before.reached == 1 && len(before.records) == 0, earliest: math.MaxInt64}
+}
+
+// checkFirstRun follows each block. A report of this run ends the doubt, since no earlier run has later blocks.
+func (o *Order) checkFirstRun(b *control.Block) {
+	first := &o.rejoin.first
+	if !first.doubted {
+		return
+	}
+	for _, r := range b.Reports {
+		switch {
+		case r.Broker() != o.self:
+		case r.Body.GetClock() >= first.earliest:
+			first.doubted = false
+		case r.Body.GetHeight() > 0: // a run that saw no block may have left this very log empty
+			first.doubted = false
+			o.distrustLog("it is empty, and a block holds a report that this broker signed before")
+		}
+	}
+}
+
+// skipFirstRun follows a jump, which passes over the blocks that could tell.
+func (o *Order) skipFirstRun() {
+	if first := &o.rejoin.first; first.doubted {
+		first.doubted = false
+		o.distrustLog("it is empty, and the cluster is too far on to show whether this broker has voted before")
+	}
+}
