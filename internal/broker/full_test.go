@@ -11,6 +11,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/brokertest"
 	"github.com/tallyway/tallylog/internal/client/fetch"
 	"github.com/tallyway/tallylog/internal/client/producer"
+	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/group"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
@@ -81,38 +82,68 @@ func TestAWorkerCannotFillTheReserveWithValidCommits(t *testing.T) {
 	}
 }
 
-// After a stall, one block orders all that was waiting. Less than retention_bytes then
-// follows it, and on a full disk no more can.
+// afterBurst sends 14 MB at once into a size of 4 MiB.
+func afterBurst(t *testing.T, capacity int64) *loaded {
+	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 4 << 20, CheckpointBytes: 1 << 20})
+	for _, n := range l.Nodes {
+		n.Machine.Disk.SetCapacity(capacity)
+	}
+	var producers []*producer.Producer
+	for member := range wire.MemberID(4) {
+		core, _ := l.Client(member, identity.Producer)
+		producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { producers = append(producers, p) })
+	}
+	l.Await("the producers open", 5*time.Second, func() bool { return len(producers) == 4 })
+	for _, n := range l.Nodes {
+		n.Machine.Latency = 50 * time.Millisecond // so that all is stored before any is ordered
+	}
+	for _, p := range slices.Repeat(producers, 4) {
+		if _, _, err := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 900_000)}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.RunFor(10 * time.Second)
+	return l
+}
+
+func (l *loaded) expectSizeKept() {
+	l.t.Helper()
+	admin, _ := l.Client(0, identity.Admin)
+	topic := l.request(admin, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: 1}}}, 5*time.Second).GetTopic()
+	if kept := topic.GetRetention().GetKeptBytes(); kept < 4<<20 {
+		l.t.Errorf("the disks keep only %d bytes", kept)
+	}
+}
+
+// After a stall, one block can order several times checkpoint_bytes.
 func TestDisksThatOneBlockHasFilledGetTheirRoomBack(t *testing.T) {
-	for capacity, freed := range map[int64]bool{24 << 20: true, 1 << 30: false} {
-		l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(time.Hour), RetentionBytes: 4 << 20, CheckpointBytes: 1 << 20})
-		for _, n := range l.Nodes {
-			n.Machine.Disk.SetCapacity(capacity)
-		}
-		var producers []*producer.Producer
-		for member := range wire.MemberID(4) {
-			core, _ := l.Client(member, identity.Producer)
-			producer.Open(producer.Config{Client: core}, time.Minute, func(p *producer.Producer, _ error) { producers = append(producers, p) })
-		}
-		l.Await("the producers open", 5*time.Second, func() bool { return len(producers) == 4 })
-		for _, n := range l.Nodes {
-			n.Machine.Latency = 50 * time.Millisecond // so that all is stored before any is ordered
-		}
-		for _, p := range slices.Repeat(producers, 4) {
-			if _, _, err := p.Add(nil, []lane.Fields{{Lane: lane.ID{Topic: 1}, Value: make([]byte, 900_000)}}); err != nil {
-				t.Fatal(err)
-			}
-		}
-		l.RunFor(10 * time.Second)
+	for _, capacity := range []int64{24 << 20, 1 << 30} {
+		l := afterBurst(t, capacity)
 		for range 3 {
 			if !l.append(900_000, 20*time.Second) {
 				t.Fatalf("appends still wait: %v", l.status(0))
 			}
 		}
-		admin, _ := l.Client(0, identity.Admin)
-		topic := l.request(admin, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: 1}}}, 5*time.Second).GetTopic()
-		if kept := topic.GetRetention().GetKeptBytes(); !freed && kept < 4<<20 {
-			t.Errorf("disks with room keep only %d bytes", kept)
+		l.expectSizeKept()
+	}
+}
+
+// These disks cannot hold the size beside one bundle of every relay.
+func TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem(t *testing.T) {
+	for name, shorten := range map[string]func(*wire.Settings){
+		"size": func(s *wire.Settings) { s.RetentionBytes /= 4 },
+		"age":  func(s *wire.Settings) { s.RetentionAge = int64(10 * time.Second) },
+	} {
+		l := afterBurst(t, 12<<20)
+		l.expectSizeKept()
+		if l.append(100, 10*time.Second) {
+			t.Fatal("the disks are not full")
+		}
+		next := control.Unchanged(l.Keys.Cluster)
+		shorten(next.Settings)
+		l.Carry(next, 0, 1, 2)
+		if !l.append(100, time.Minute) {
+			t.Errorf("the %s is less, and nothing is appended: %v", name, l.status(0))
 		}
 	}
 }

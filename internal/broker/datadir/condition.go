@@ -26,15 +26,8 @@ func (s *Dir) Condition() Condition {
 		return !absent
 	})
 	var storesLow bool
-	room := s.Bundles.roomForNew()
-	s.elsewhere.locked(func() {
-		if storesLow = s.elsewhere.low; s.elsewhere.room != nil {
-			room = min(room, *s.elsewhere.room)
-		}
-	})
-	if s.reserve.lastSeen().total > 0 {
-		c.RoomBytes = uint64(max(room, 1))
-	}
+	s.elsewhere.locked(func() { storesLow = s.elsewhere.low })
+	c.RoomBytes = s.RoomBytes()
 	if storesLow || s.IsLow() {
 		c.Room = wire.Room_ROOM_LOW
 		if s.reserve.lastSeen().room() < 0 {
@@ -42,6 +35,20 @@ func (s *Dir) Condition() Condition {
 		}
 	}
 	return c
+}
+
+// RoomBytes is that of Condition. It does not block.
+func (s *Dir) RoomBytes() uint64 {
+	if s.reserve.lastSeen().total == 0 {
+		return 0
+	}
+	room := s.Bundles.roomForNew()
+	s.elsewhere.locked(func() {
+		if s.elsewhere.room != nil {
+			room = min(room, *s.elsewhere.room)
+		}
+	})
+	return uint64(max(room, 1))
 }
 
 // Stable returns the highest of this broker's checkpoints that is known to be stable, or to

@@ -79,16 +79,18 @@ func (t *topicHistory) pastAge(env group.Env, id wire.TopicID) bool {
 	return len(t.above) > 0 && env.Elapsed-t.above[0].GetTime() >= env.Cluster.RetentionAge(id)
 }
 
-// pastSize reports whether the oldest mark has the limit after it, of so much history. Full
-// disks take no more, so then it is enough to be far past the limit. Just past it is not
-// enough, since f liars and one full disk can say that disks are full.
+// pastSize reports whether the oldest mark has the limit after it, of so much history. Before
+// the fourth rules it is enough, while disks are full, to be far past the limit.
 func (t *topicHistory) pastSize(env group.Env, disk, limit uint64) bool {
 	if len(t.above) == 0 {
 		return false
 	}
+	if past := t.after(t.above[0], disk) >= limit; past || env.Cluster.Rules() >= identity.FourthRules {
+		return past
+	}
 	share := env.Cluster.Config.GetSettings().GetRetentionBytes() / uint64(len(env.Cluster.Config.GetTopics()))
 	kept := t.after(t.floor, disk)
-	return t.after(t.above[0], disk) >= limit || env.Room >= wire.Room_ROOM_LOW && kept > limit && kept-limit > max(limit, share)/farShare
+	return env.Room >= wire.Room_ROOM_LOW && kept > limit && kept-limit > max(limit, share)/farShare
 }
 
 // removeExpired moves each topic's floor to its last mark that is past its age or its size,
@@ -110,7 +112,7 @@ func (m *Machine) removeExpired(env group.Env, out *Outcome) {
 			remove(i, wire.RetentionLimit_RETENTION_LIMIT_SIZE, func(t *topicHistory) bool { return t.pastSize(env, t.disk, limit) })
 		}
 	}
-	// Full disks cut below a size only if nothing else goes, which may give them room.
+	// Before the fourth rules, full disks cut below a size, but only if nothing else goes, which may give them room.
 	ample := env
 	ample.Room = wire.Room_ROOM_AMPLE
 	if bySize(ample); len(out.Removed) == 0 && env.Room >= wire.Room_ROOM_LOW {

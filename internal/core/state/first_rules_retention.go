@@ -154,8 +154,19 @@ func (r *retention) oldestFirstRulesMark(env group.Env) (*wire.RetentionMark, wi
 // crowdedByFirstRules reports whether disks are full, and history is past the size once all that
 // it takes is counted. With room to spare that waits, so that an upgrade by itself removes nothing.
 func (r *retention) crowdedByFirstRules(env group.Env) bool {
-	return len(r.firstRulesMarks) > 0 && env.Room >= wire.Room_ROOM_LOW &&
-		r.disk-r.chapters.floor.GetDisk()+r.firstRulesMarks[0].GetDisk() > env.Cluster.Config.GetSettings().GetRetentionBytes()
+	all, size := r.firstRulesMarks, env.Cluster.Config.GetSettings().GetRetentionBytes()
+	if len(all) == 0 || env.Room < wire.Room_ROOM_LOW {
+		return false
+	}
+	if env.Cluster.Rules() < identity.FourthRules {
+		return r.disk-r.chapters.floor.GetDisk()+all[0].GetDisk() > size
+	}
+	// The whole size must follow the oldest mark.
+	after := r.disk - all[0].GetBytes()
+	if len(all) > 1 {
+		after += all[1].GetDisk()
+	}
+	return after >= size
 }
 
 // expiredByFirstRules returns each topic's ends in that mark.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,9 +11,9 @@ import (
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/core/state/statetest"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // idleWithFull is idle, while so many of the seven brokers report that their disks are full.
@@ -30,7 +31,9 @@ func idleWithFull(l *statetest.Log, full int, d time.Duration) (last *state.Outc
 	return last
 }
 
-// Two liars and one honest disk that another program has filled are enough to say so.
+func thirdRules(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) }
+
+// That is the third rules' way. Two liars and one honest disk that another program has filled are enough to say so.
 func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
 	for name, c := range map[string]struct {
 		events, full int // of 50 kB, in one block
@@ -43,7 +46,7 @@ func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
 		"within what disks are for":  {44, 3, noGroups, true},
 		"a topic too small to count": {1, 3, func(c *wire.Cluster) { c.Groups, c.Topics[0].RetentionBytes = nil, 16<<10 }, true},
 	} {
-		l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), c.edit)
+		l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), c.edit, thirdRules)
 		events := make([]lane.Fields, c.events)
 		for i := range events {
 			events[i] = large(1)
@@ -55,13 +58,35 @@ func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
 	}
 }
 
-// The test above shows the cut that is made today, and this one the promise that it breaks.
 func TestFullDisksCutNoTopicBelowItsSize(t *testing.T) {
-	known.Bug(t)
 	l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), noGroups)
 	l.Append(slices.Repeat([]lane.Fields{large(1)}, 60)...)
 	if start := idleWithFull(l, 3, 2*time.Minute).Lanes.Start(laneID(0)); start > 20 {
 		t.Errorf("the size has room for 40 of the 60 events, and the lane starts at %d", start)
+	}
+}
+
+// Each topic keeps a step beyond its size, and checkpoint_bytes for each would be more than the disks have to spare.
+func TestTopicsThatAreBusyInTurnTogetherStayWithinAQuarterMoreThanTheSize(t *testing.T) {
+	const topics, size = 12, 24 * megabyte
+	l := newLog(retain(time.Hour, size, size/8), noGroups, func(c *wire.Cluster) {
+		for id := uint32(2); id <= topics; id++ {
+			c.Topics = append(c.Topics, &wire.Topic{Id: id, Name: fmt.Sprint("topic-", id), Lanes: 1, Writers: []uint32{0}, Readers: []uint32{0}})
+		}
+		for _, topic := range c.Topics {
+			topic.RetentionBytes = size / topics
+		}
+	})
+	var kept uint64
+	for topic := wire.TopicID(1); topic <= topics; topic++ {
+		for range 15 {
+			l.Append(slices.Repeat([]lane.Fields{large(topic)}, 6)...)
+		}
+		idle(l, time.Minute)
+		kept += describeTopic(l, topic).GetTopic().GetRetention().GetKeptBytes()
+	}
+	if kept < size || kept > size+size/4+2*size/8 {
+		t.Errorf("the topics keep %d bytes, with a size of %d", kept, size)
 	}
 }
 
