@@ -36,6 +36,12 @@ The first test of power loss never wrote new bundles, so a segment that had been
 
 ## A third try
 
-It found no loss. `TestNoMixOfFilingCompactionAndRestartsLosesHistory` mixes filing, compaction, want of space for a name or its sync, kills and power losses at random in a store's folder. It is a broad test and not a sharp one: its 12 seeds still pass with the first fix above taken out. `TestCompactionLosesNothingOfAFilingThatIsInDoubt` has a first filing fail as compaction's did. A voter's own folder was only read. There, a chapter that is found damaged while its places are in doubt forgets that doubt, so a restart could then have to fetch its bundles from peers; that was not run.
+It found no loss. `TestNoMixOfFilingCompactionAndRestartsLosesHistory` mixes filing, compaction, want of space for a name or its sync, kills and power losses at random in a store's folder. It is a broad test and not a sharp one: its 12 seeds still pass with the first fix above taken out. `TestCompactionLosesNothingOfAFilingThatIsInDoubt` has a first filing fail as compaction's did.
+
+## A damaged chapter ended the doubt
+
+In a voter's own folder, compaction cannot size the bundles of a damaged chapter, and counted that chapter again from its old places. If new places were in doubt, the copies' segment was then released, and after a restart the broker lacked those events. Such a chapter now keeps every segment that it holds, and the one in hand counts as full until the chapter's places are next written. `TestCompactionKeepsBothCopiesWhenTheChapterIsThenFoundDamaged` failed before that.
+
+**Found by** a model that read the code, and reproduced by the model that fixed it.
 
 **Found by** the models that reviewed the third release.

@@ -1,7 +1,6 @@
 package datadir
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -65,6 +64,15 @@ func (c *census) doubt(k key, places []bundlelog.Place) {
 			c.chapters[k][p.Segment], c.users[p.Segment] = bundlelog.Filed{}, append(c.users[p.Segment], k)
 		}
 	}
+}
+
+// pin has a segment count as full until a chapter that holds it is set again. The chapter keeps all
+// that it holds, since its places may be in doubt.
+func (c *census) pin(k key, segment uint64) {
+	const full = 1 << 40
+	own, all := c.chapters[k][segment], c.segments[segment]
+	all.Bytes, own.Bytes = all.Bytes-own.Bytes+full, full
+	c.chapters[k][segment], c.segments[segment] = own, all
 }
 
 // sizedPlaces returns a copy of a chapter's places, which is empty if it has none. If the chapter
@@ -144,11 +152,15 @@ func (s *Store) compact() error {
 // stay readable until the new places are durable.
 func (s *Store) copyOut(k key, segment uint64, budget int64) (copied int64, err error) {
 	file, sized, err := s.sizedPlaces(k)
-	if err != nil || !sized || len(file.places) == 0 {
-		if err == nil {
-			s.census.set(k, file.places)
-		}
-		return 0, cmp.Or(err, ErrMissing)
+	switch {
+	case err != nil:
+		return 0, err
+	case !sized:
+		s.census.pin(k, segment)
+		return 0, ErrMissing
+	case len(file.places) == 0:
+		s.census.set(k, nil)
+		return 0, ErrMissing
 	}
 	var bundles []*batch.Bundle
 	var indexes []int

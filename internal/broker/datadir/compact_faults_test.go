@@ -233,3 +233,36 @@ func TestReadsBesideCompactionMissNothing(t *testing.T) {
 		must(t, <-done)
 	}
 }
+
+// A damaged chapter is not compacted, which must not end the doubt about which places a restart will find.
+func TestCompactionKeepsBothCopiesWhenTheChapterIsThenFoundDamaged(t *testing.T) {
+	script := newScript(litteredBlocks, 1000)
+	l := newLittered(t, script, false)
+	voter := open(t, &cramped{FS: l.disk.Mount(), unsynced: "places"})
+	tend := func() { must(t, errors.Join(voter.Tend(), voter.Trim(0, voter.Latest().Height))) }
+	for i := range uint64(20) { // so that the copies share a segment with no other chapter
+		litter(t, voter.Bundles.Store, 50+i)
+	}
+	tend()
+	folder, chapters := l.disk.Mount(), named(t, l.disk.Mount(), "chapter")
+	for _, name := range chapters {
+		must(t, folder.Rename(name, "sound-"+name))
+		must(t, disk.WriteFile(folder, name, []byte("damaged")))
+	}
+	for _, o := range script.Blocks {
+		_, _ = voter.ReadPiece(0, o.Height, 0) // which notes the damage
+	}
+	if voter.WholeThrough() > 0 {
+		t.Fatal("no chapter was found damaged")
+	}
+	for i := range uint64(200) {
+		if litter(t, voter.Bundles.Store, 100+i); i%10 == 0 {
+			tend()
+		}
+	}
+	for _, name := range chapters { // as if peers had supplied them
+		must(t, folder.Rename("sound-"+name, name))
+	}
+	_, _, verify := l.restart(t, l.disk)
+	must(t, verify(script))
+}
