@@ -65,8 +65,9 @@ func (e *elsewhere) mayHaveAbove(height uint64) (may bool) {
 // Filing is a question to the stores about one chapter.
 type Filing struct {
 	payloads.Chapter
-	Table  chapter.Table
-	doubts uint64 // when it was put
+	Table      chapter.Table
+	doubts     uint64 // when it was put
+	unfinished bool   // so it is of no chapter yet
 }
 
 // Filing returns the question about the chapter at a height. Give its answer to NoteFiled.
@@ -80,7 +81,7 @@ func (s *Dir) Filing(height uint64) (Filing, error) {
 
 // FilingOf is Filing for the chapter of the latest checkpoint. It does not block.
 func (s *Dir) FilingOf(c *Chapter) Filing {
-	return s.Again(Filing{Chapter: payloads.Chapter{After: c.After, Height: c.Height, Hash: s.latest().chapter}, Table: c.Table})
+	return s.Again(Filing{Chapter: payloads.Chapter{After: c.After, Height: c.Height, Hash: s.latest().chapter.Hash}, Table: c.Table, unfinished: c.Unfinished})
 }
 
 // Again returns the same question, to be put now. It does not block.
@@ -106,7 +107,7 @@ func (s *Dir) NoteFiled(f Filing, held []bool) (whole bool) {
 	e.locked(func() {
 		// Answers may pass each other, and intake takes this one for all before it.
 		maps.DeleteFunc(e.awaiting, func(height uint64, _ bool) bool { return height <= f.Height })
-		if whole = all && f.doubts == e.doubts; whole {
+		if whole = all && f.doubts == e.doubts; whole && !f.unfinished {
 			e.whole[f.Height] = true
 		}
 	})

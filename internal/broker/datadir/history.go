@@ -36,7 +36,7 @@ type History struct {
 func (h *History) Add(o *state.Outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors})
+	h.added = append(h.added, chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Seals: o.Seals, Floors: o.Floors, Unfinished: o.Unfinished})
 	h.steps = o.Steps
 	h.follow(o.Floor, o.Floors)
 }
@@ -74,11 +74,14 @@ func (h *History) raiseFloor(height uint64) bool {
 	return below
 }
 
-// Cut ends the chapter at the last block added. The chapter stays in memory until it
-// is given to WriteCheckpoint. Cut does not block.
+// Cut ends the chapter at the last block added, unless that leaves it unfinished. The chapter
+// stays in memory until it is given to WriteCheckpoint. Cut does not block.
 func (h *History) Cut() *Chapter {
 	defer h.lockDrafts().Unlock()
 	c := h.open
+	if c.Unfinished {
+		return c.SoFar()
+	}
 	h.cut, h.open = append(h.cut, c), c.Next()
 	return c
 }

@@ -76,7 +76,7 @@ func Inspect(folder disk.FS, progress func(done, total int) error) (*Inspection,
 	if s.elsewhere.any() { // whose folders may have what this one never had
 		lacks = s.Bundles.places.hasLost
 	}
-	s.catalog.visitGaps(in.Floor, in.Checkpoint.Height, lacks, func(top, bottom uint64, absent bool, _ *key) bool {
+	s.catalog.visitGaps(in.Floor, s.latest().chapter.Height, lacks, func(top, bottom uint64, absent bool, _ *key) bool {
 		if absent {
 			in.problem("the index of blocks %d to %d is missing or damaged", bottom+1, top)
 		} else {
@@ -183,7 +183,8 @@ func (in *Inspection) checkLoose(s *Store) error {
 func (in *Inspection) checkChapters(s *Dir, progress func(done, total int) error) error {
 	present := s.catalog.present()
 	kept := present[present.above(in.Floor):present.above(max(in.Checkpoint.Height, in.Floor))]
-	newer := &chapter.Summary{Bounds: chapter.Bounds{After: in.Checkpoint.Height}, Previous: s.latest().chapter}
+	last := s.latest().chapter
+	newer := &chapter.Summary{Bounds: chapter.Bounds{After: last.Height}, Previous: last.Hash}
 	for i, k := range slices.Backward(kept) {
 		if err := progress(len(kept)-1-i, len(kept)); err != nil {
 			return err

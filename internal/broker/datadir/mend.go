@@ -23,7 +23,7 @@ type Gap struct {
 // false. Consecutive absent chapters are one gap, from top down to bottom, and newer
 // is the chapter that follows them, if there is one.
 func (s *Dir) visitGaps(visit func(top, bottom uint64, absent bool, newer *key) bool) {
-	s.catalog.visitGaps(s.History.Floor(), s.Latest().Height, s.lacking(false), visit)
+	s.catalog.visitGaps(s.History.Floor(), s.latest().chapter.Height, s.lacking(false), visit)
 }
 
 func (s *catalog) visitGaps(floor, top uint64, lacks func(key) bool, visit func(top, bottom uint64, absent bool, newer *key) bool) {
@@ -47,8 +47,7 @@ func (s *catalog) visitGaps(floor, top uint64, lacks func(key) bool, visit func(
 // NextGap returns the newest gap below a height. Only the newest of several absent
 // chapters can be named, since each is proved by the one after it.
 func (s *Dir) NextGap(below uint64) (gap Gap, found bool, err error) {
-	latest := s.latest()
-	return s.catalog.nextGap(s.History.Floor(), Gap{Height: latest.Height, Hash: latest.chapter}, s.lacking(false), below)
+	return s.catalog.nextGap(s.History.Floor(), s.latest().chapter, s.lacking(false), below)
 }
 
 // nextGap is given the height and hash of the newest that the catalog should have.
@@ -77,8 +76,9 @@ func (s *catalog) nextGap(floor uint64, latest Gap, lacks func(key) bool, below 
 // WholeThrough returns the height at and below which no kept chapter lacks anything.
 // It does not block.
 func (s *Dir) WholeThrough() uint64 {
-	height := s.Latest().Height
-	s.catalog.visitGaps(s.History.Floor(), height, s.lacking(true), func(_, bottom uint64, _ bool, _ *key) bool {
+	latest := s.latest()
+	height := latest.Height
+	s.catalog.visitGaps(s.History.Floor(), latest.chapter.Height, s.lacking(true), func(_, bottom uint64, _ bool, _ *key) bool {
 		height = min(height, bottom)
 		return true
 	})

@@ -12,11 +12,11 @@ import (
 // a history that a recovery gave up. So a checkpoint keeps only those that its own hash proves.
 
 // PutChapterAhead is PutChapter for one that only a checkpoint yet to be installed proves.
-// It stores nothing once the broker has a checkpoint past the chapter's start.
+// It stores nothing once the broker has a checkpoint of a chapter that ends past this one's start.
 func (s *Dir) PutChapterAhead(summary *chapter.Summary, body []byte) error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
-	if summary.After < s.Latest().Height {
+	if summary.After < s.latest().chapter.Height {
 		return nil
 	}
 	if k, ok := s.catalog.all().at(summary.Height); ok {
@@ -31,7 +31,7 @@ func (s *Dir) PutChapterAhead(summary *chapter.Summary, body []byte) error {
 func (s *Dir) dropStrays(next *chapter.Summary) error {
 	all, latest := s.catalog.all(), s.Latest().Height
 	strays := slices.Clone(all[all.above(latest):all.above(next.Height)])
-	for height, hash := next.Height, next.Hash; height > latest; {
+	for height, hash := next.LastFinished(); height > latest; {
 		k, ok := strays.at(height)
 		if !ok {
 			break

@@ -35,10 +35,12 @@ type ChapterSummary struct {
 	Pieces   []byte                 `protobuf:"bytes,8,opt,name=pieces,proto3" json:"pieces,omitempty"` // a hash for each MiB of the body
 	Since    int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`  // time of the previous checkpoint
 	// A chapter has a seal for every topic, and an extract has its own.
-	Seals         []*ExtractSeal `protobuf:"bytes,10,rep,name=seals,proto3" json:"seals,omitempty"`
-	Floors        *Floors        `protobuf:"bytes,11,opt,name=floors,proto3" json:"floors,omitempty"`    // as of the last block; not in an extract
-	Batches       uint64         `protobuf:"varint,12,opt,name=batches,proto3" json:"batches,omitempty"` // bytes with which an extract's body starts
-	Topic         uint32         `protobuf:"varint,13,opt,name=topic,proto3" json:"topic,omitempty"`     // of an extract
+	Seals   []*ExtractSeal `protobuf:"bytes,10,rep,name=seals,proto3" json:"seals,omitempty"`
+	Floors  *Floors        `protobuf:"bytes,11,opt,name=floors,proto3" json:"floors,omitempty"`    // as of the last block; not in an extract
+	Batches uint64         `protobuf:"varint,12,opt,name=batches,proto3" json:"batches,omitempty"` // bytes with which an extract's body starts
+	Topic   uint32         `protobuf:"varint,13,opt,name=topic,proto3" json:"topic,omitempty"`     // of an extract
+	// From the fourth rules. The chapter has no body so far, and goes on. Only its checkpoint holds this summary.
+	Unfinished    bool `protobuf:"varint,14,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *ChapterSummary) GetTopic() uint32 {
 		return x.Topic
 	}
 	return 0
+}
+
+func (x *ChapterSummary) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
 }
 
 // ChapterRecords is the group records of some whole blocks.
@@ -736,7 +745,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\btallylog\x1a\x0fretention.proto\"\x9e\x03\n" +
+	"\vstore.proto\x12\btallylog\x1a\x0fretention.proto\"\xbe\x03\n" +
 	"\x0eChapterSummary\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -751,7 +760,10 @@ const file_store_proto_rawDesc = "" +
 	" \x03(\v2\x15.tallylog.ExtractSealR\x05seals\x12(\n" +
 	"\x06floors\x18\v \x01(\v2\x10.tallylog.FloorsR\x06floors\x12\x18\n" +
 	"\abatches\x18\f \x01(\x04R\abatches\x12\x14\n" +
-	"\x05topic\x18\r \x01(\rR\x05topic\">\n" +
+	"\x05topic\x18\r \x01(\rR\x05topic\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x0e \x01(\bR\n" +
+	"unfinished\">\n" +
 	"\x0eChapterRecords\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"\xa2\x01\n" +

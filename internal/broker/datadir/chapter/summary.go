@@ -50,6 +50,8 @@ type Summary struct {
 	Topic  wire.TopicID
 	Seals  []*wire.ExtractSeal
 	Floors *wire.Floors
+	// Unfinished is set if the chapter has nothing in it so far, and goes on. It is not on the chain.
+	Unfinished bool
 
 	lanes  []laneSummary
 	pieces []byte
@@ -72,6 +74,7 @@ func ParseSummary(b []byte) (*Summary, error) {
 	}
 	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), pieces: m.Pieces}
 	s.Topic, s.Seals, s.Floors, s.BodySize = wire.TopicID(m.Topic), m.Seals, m.Floors, int64(m.Batches)
+	s.Unfinished = m.Unfinished
 	copy(s.Previous[:], m.Previous)
 	s.Table = s.extend(int64(m.Bundles) * bundleSize)
 	for _, r := range m.Records {
@@ -102,6 +105,14 @@ func parseLane(m *wire.ChapterLane, rowsAt int64) laneSummary {
 func (s *Summary) extend(length int64) Span {
 	s.BodySize += length
 	return Span{s.BodySize - length, length}
+}
+
+// LastFinished returns the height and hash of this chapter, or if it is unfinished, of the one before.
+func (s *Summary) LastFinished() (uint64, proof.Hash) {
+	if s.Unfinished {
+		return s.After, s.Previous
+	}
+	return s.Height, s.Hash
 }
 
 // Bundles returns the number of bundles in the table.

@@ -93,12 +93,14 @@ func (r *replica) run(s step) hashes {
 	}
 	r.control.Apply(block)
 	o := r.machine.Execute(block, bundles)
-	r.draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records})
+	r.draft.Add(chapter.Block{Height: o.Height, Time: o.Time, Bundles: o.Bundles, Runs: o.Runs, Records: o.Records, Unfinished: o.Unfinished})
 
 	h := hashes{Root: short(wire.Encode(o.Root)), Assignments: short(assignments(o.Workers)), Floor: o.Floor}
 	if o.Checkpoint {
 		summary, _ := r.draft.Encode(r.previous)
-		h.Chapter, r.previous, r.draft = short(summary), chapter.Hash(summary), r.draft.Next()
+		if h.Chapter = short(summary); !o.Unfinished {
+			r.previous, r.draft = chapter.Hash(summary), r.draft.Next()
+		}
 	}
 	if o.Checkpoint || o.Height%snapshotEvery == 0 {
 		snapshot := r.machine.Snapshot().Encode()
