@@ -1,21 +1,25 @@
-# Full disks can cut a topic below its size
+# Full disks could cut a topic below its size
 
-This is still open.
+**How it showed.** A topic of 2 MB took 3 MB in one block, and more than f brokers reported full disks. The topic then lost all of those events, except any that a group had not committed.
 
-**How it showed.** It was read, and `TestFullDisksCutNoTopicBelowItsSize` reproduces it. A topic of 2 MB takes 3 MB in one block, and more than f brokers report full disks. The topic then loses all of those events. Events that a group has not committed stay.
+**Cause.** History goes only in whole steps between checkpoints. If the oldest step is large, the topic is far past its size with it, and below its size without it. [Retention](retention.md) let it go, since full disks take nothing more.
 
-**Cause.** History goes only in whole steps between checkpoints. If the oldest step is large, the topic is far past its size with it, and below its size without it. [Retention](retention.md) lets it go, since full disks take nothing more, and appends would otherwise stay stopped until a vote.
+**Fix.** Under the fourth rules, a step goes for size only when the whole size follows it. That holds for history from the first rules too. The disks must then hold the size and one step, so steps are kept small in two ways:
 
-**Why it stays.** Two fixes were tried under the fourth rules, and each leaves a full cluster unable to drain. Both were run on the scenario of `TestDisksThatOneBlockHasFilledGetTheirRoomBack`: a burst of 14 MB into a size of 4 MiB, on disks of 12, 16, 18, 20, 22 and 24 MiB. That test itself has only the last of those, on which it passes without the cut.
+- A checkpoint also falls when one topic has taken its proportion of `checkpoint_bytes`, or a sixteenth of its size if that is more, and at least 1 MiB. Without that, twelve topics that were busy in turn kept twice `retention_bytes`.
+- A broker that has no room for `retention_bytes` beside a backlog reports it in portions of `checkpoint_bytes`, with at least one bundle of each stream. Checkpoints then fall between them. This needs no vote.
 
-| Change | Appends stayed stopped on disks of |
+**Tests.** `TestFullDisksCutNoTopicBelowItsSize`, `TestTopicsThatAreBusyInTurnTogetherStayWithinAQuarterMoreThanTheSize` and `TestABacklogThatFillsTheDisksDrainsAndTheTopicKeepsItsSize` each fail without their part. `TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem` shows the cost.
+
+**Cost.** The earlier rules still make the cut. A step can still hold one bundle of every relay, of up to 4 MiB each, and portions do not tell topics apart. Disks that cannot hold such a step beside the size stop taking appends until the step passes its age, or members vote for a shorter retention. A burst of 14 MB from four relays into a size of 4 MiB does that on disks of 12, 14 and 16 MiB, and not on 18 MiB or more. While steps go whole, no design avoids it: such a disk must either stop or cut. Speed was not measured.
+
+**What did not work.**
+
+| Attempt | Result |
 |---|---|
-| None | No size |
-| Never cut below a size | 12 and 16 MiB |
-| That, and a block skips its batches once it has taken `checkpoint_bytes` | 12, 16 and 18 MiB |
+| A block skips its batches once a topic has taken a step | Appends stopped on disks of 12, 16 and 18 MiB |
+| That, and full disks copy kept events out of the chapters with skipped batches | They stopped on 12, 14 and 24 MiB. Skipped batches are on the disks already, and the copy needs room that they have taken |
+| A block orders only so many bytes | Not built. Adding a report could then lower what a block orders, and leaders are timed on all that reports prove |
+| A floor inside a chapter | Not built. An extract is checked by one running hash over a whole step, so it needs a new seal, a new kind of extract, and repair for both |
 
-The first makes the marked test pass. But those disks are larger than the manual asks for, and a vote for a smaller size would not free the newest step, since nothing follows it. The second did worse, probably because a skipped batch is on the disks already and is then sent again. Nor can it split one large batch, which is what the marked test sends.
-
-What is left is a floor inside a chapter. An extract is checked by one running hash over a whole step, so that needs a new seal, a new kind of extract, and repair for both. It was not tried.
-
-**Found by** the models that reviewed the third release.
+**Found by** a model that read the code.

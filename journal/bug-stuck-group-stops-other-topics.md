@@ -24,14 +24,18 @@ Once f+1 disks are down to their reserve, no checkpoint falls by time unless it 
 
 It needs the vote. A producer's sends stay in order, so those to other topics wait behind a held-back one. Producers of earlier releases try again up to four times a second. A group's outage can be ridden out for less long where there are several topics. The room travels in the report's `bundle_bytes`, since a report with a new field would count for this build and not for older ones. Speed was not measured.
 
-## What did not work, and what is left
+## Checkpoints that had nothing to file
 
-The reserve lasts longer, but not for ever. A checkpoint still falls every 4,096 blocks, because vote logs are freed only at one. That is about every 27 minutes in an idle cluster, against every minute before. Dropping those chapters would need all older history to be copied into extracts first, for which a full disk may have no room. A cluster of one topic is never held back, so it can still get there.
+A checkpoint still fell every 4,096 blocks, and after enough bytes of whole blocks, because vote logs are freed only at one. Each left a chapter that named every lane. With disks of 48 MiB and 4,096 lanes, a hundred refused requests of 500 KB left the cluster unable to approve a proposal.
 
-## A second try at breaking it
+Under the fourth rules, once f+1 disks are down to their reserve, a checkpoint that would neither file nor free anything ends no chapter. It holds the summary of the empty chapter so far, marked as unfinished, and that chapter goes on. So the chain that repair and recovery rest on has no new kind of link, and such checkpoints leave nothing behind. To replace an empty chapter by the next was weighed and not built, since a recovery can go back to a checkpoint whose chapter would be gone.
 
-The reserve can go much faster than by idle blocks. Whole blocks also cause a checkpoint, so one member's large requests do, even though execution refuses them. With disks of 48 MiB and 4,096 lanes, a hundred requests of 500 KB left the cluster unable to approve a proposal. `TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfCheckpoints` is marked for it.
+`TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfCheckpoints` failed before that. `TestBrokersRestartAndRefillFromACheckpointThatEndsNoChapter` restarts one broker and empties another at such a checkpoint, with and without stores.
 
-No fix was attempted, since none is small. Vote logs need checkpoints, and each chapter proves the one before it, so an empty one cannot be left out. A checkpoint would have to replace an empty chapter before it, which changes the chain that repair and recovery rest on.
+## What is left
 
-**Found by** the models that reviewed the third release.
+Joins, moves and commits leave records, and a checkpoint after any record must end its chapter. So a member that joins a group between large requests can still use up the reserve, and `TestAFullClusterCanVoteToFreeItsDisksAfterAnyNumberOfJoins` is marked for it. Workers that keep coming and going do so far more slowly.
+
+No fix keeps every promise. The ledger must keep each record while the stuck group holds the floor, a full cluster must take the joins and commits by which a group frees it, and a disk is finite. Smaller chapters would only put the end off. What remains is to refuse joins and commits near the end of the reserve, which leaves a vote as the only remedy. That was not built.
+
+**Found by** a model that read the code, for the reserve.

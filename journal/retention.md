@@ -178,7 +178,7 @@ to fill a reserve of 1 GiB, with every disk reported low all that time.
 
 History went only if `retention_bytes` followed it, and a full disk takes nothing more. I considered dropping a step whenever the total is far past the limit, but that
 removes events just acknowledged from disks with room to spare. With the same reports, it happens only when f+1 brokers say that their disks are full.
-[Another section](#small-things-must-not-hold-a-whole-disk) narrows it further.
+[Another section](#small-things-must-not-hold-a-whole-disk) narrows it further, and the fourth rules [make no such cut](bug-cut-below-size.md).
 
 ## Small things must not hold a whole disk
 
@@ -216,5 +216,5 @@ cluster stopped.
 
 ### Left undone
 
-A reserve can still be used up within days, by commits within their allowance and by the chapters of idle checkpoints. Execution then waits until the disks get more
+A reserve can still be used up within days, by joins and commits within their allowance. Execution then waits until the disks get more
 space. Refusing all commits before that point would also refuse those that let history go.
