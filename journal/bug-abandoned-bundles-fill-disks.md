@@ -42,6 +42,4 @@ It found no loss. `TestNoMixOfFilingCompactionAndRestartsLosesHistory` mixes fil
 
 In a voter's own folder, compaction cannot size the bundles of a damaged chapter, and counted that chapter again from its old places. If new places were in doubt, the copies' segment was then released, and after a restart the broker lacked those events. Such a chapter now keeps every segment that it holds, and the one in hand counts as full until the chapter's places are next written. `TestCompactionKeepsBothCopiesWhenTheChapterIsThenFoundDamaged` failed before that.
 
-**Found by** a model that read the code, and reproduced by the model that fixed it.
-
-**Found by** the models that reviewed the third release.
+**Found by** the models that reviewed the third release. The last case was first read by a model that tried to break the fix.

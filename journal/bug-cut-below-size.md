@@ -22,4 +22,4 @@
 | A block orders only so many bytes | Not built. Adding a report could then lower what a block orders, and leaders are timed on all that reports prove |
 | A floor inside a chapter | Not built. An extract is checked by one running hash over a whole step, so it needs a new seal, a new kind of extract, and repair for both |
 
-**Found by** a model that read the code.
+**Found by** the models that reviewed the third release.

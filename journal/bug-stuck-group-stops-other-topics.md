@@ -38,4 +38,4 @@ Joins, moves and commits leave records, and a checkpoint after any record must e
 
 No fix keeps every promise. The ledger must keep each record while the stuck group holds the floor, a full cluster must take the joins and commits by which a group frees it, and a disk is finite. Smaller chapters would only put the end off. What remains is to refuse joins and commits near the end of the reserve, which leaves a vote as the only remedy. That was not built.
 
-**Found by** a model that read the code, for the reserve.
+**Found by** the models that reviewed the third release.
