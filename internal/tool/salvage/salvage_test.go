@@ -230,8 +230,14 @@ func TestAForgedFolderIsNotBelieved(t *testing.T) {
 	}
 }
 
-// recoverFrom starts the other brokers on empty disks, and applies a plan.
-func (s *stopped) recoverFrom(survivor wire.MemberID) *recovery.Plan {
+// recoverFromLast starts the other brokers on empty disks, and applies a plan.
+func (s *stopped) recoverFromLast() *recovery.Plan {
+	s.restartAroundLast()
+	return s.apply(s.plan())
+}
+
+func (s *stopped) restartAroundLast() {
+	const survivor = 3
 	for id := range wire.MemberID(len(s.Nodes)) {
 		if id != survivor {
 			s.disk(int(id)).Wipe()
@@ -239,8 +245,11 @@ func (s *stopped) recoverFrom(survivor wire.MemberID) *recovery.Plan {
 		s.Restart(id)
 	}
 	s.RunFor(2 * time.Second)
+}
+
+// plan returns one that is signed.
+func (s *stopped) plan() (plan *recovery.Plan) {
 	admin, _ := s.Client(0, identity.Admin)
-	var plan *recovery.Plan
 	survey.Gather(admin, s.Keys.Cluster, time.Second, func(p *recovery.Plan, _ []error, err error) {
 		for member := wire.MemberID(0); member < 3 && err == nil; member++ {
 			err = p.Sign(s.Keys.Credential(member, identity.Admin), s.Now())
@@ -248,8 +257,15 @@ func (s *stopped) recoverFrom(survivor wire.MemberID) *recovery.Plan {
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		survey.Deliver(admin, p, time.Second, func([]error) { plan = p })
+		plan = p
 	})
+	s.Await("the plan is made", 5*time.Second, func() bool { return plan != nil })
+	return plan
+}
+
+func (s *stopped) apply(p *recovery.Plan) (plan *recovery.Plan) {
+	admin, _ := s.Client(0, identity.Admin)
+	survey.Deliver(admin, p, time.Second, func([]error) { plan = p })
 	s.Await("the plan is applied", 5*time.Second, func() bool { return plan != nil })
 	return plan
 }
@@ -269,7 +285,7 @@ func TestAHistoryThatARecoveryGaveUpIsExportedOnlyByItself(t *testing.T) {
 	old, givenUp := simhost.NewDisk(0), slices.Clone(s.values)
 	old.Restore(s.disk(0).Snapshot())
 
-	s.recoverFrom(3)
+	s.recoverFromLast()
 	s.Await("every broker votes", 10*time.Second, s.AllVoting)
 	s.values = s.values[:1]
 	s.produce("b", firstLane)(1)
@@ -316,7 +332,7 @@ func TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported(t *testing
 	t.Parallel()
 	s := start(t, 2)
 	s.stopAfterTwoEvents(true)
-	if plan := s.recoverFrom(3); len(plan.Executed()) > 0 {
+	if plan := s.recoverFromLast(); len(plan.Executed()) > 0 {
 		t.Errorf("brokers %v have executed the last block", plan.Executed())
 	}
 	s.stop()
