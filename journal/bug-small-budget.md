@@ -26,6 +26,10 @@ Keeping the count alone helped 25 producers on a budget of 100, but not 60. On p
 
 The first form of the fix paced producers to the whole budget, and so let one member have twice a small budget checked. The simulator's bound is one and a quarter, and 12 of 54 seeds with a flood of stray or withheld bundles broke it. `TestAFloodGetsNoMoreOfASmallBudgetThanOfALargeOne` plays three such seeds. Going back to that bound has a price: when 150 producers started at once on a budget of 300, the longest wait rose from 2.7 s to 21 s.
 
-A larger crowd that starts at once is still open, in either form. What it sends before it has been counted puts its member into a debt that the allowance is slow to pay. With 90 producers on a budget of 100, an event waited 19 s under the first form and 22 s under this one, and with 140 nearly the whole run of 30 s. `TestACrowdThatStartsAtOnceKeepsUpOnASmallBudget` is marked. Slower paces that left more room to pay did not cure it.
+## A crowd that starts at once
+
+What a crowd sent before it had been counted put its member into a debt that the allowance was slow to pay. With 90 producers on a budget of 100, an event waited 22 s. Slower paces that left more room to pay did not cure it.
+
+The cause was that a relay spaced newcomers by 350 µs each, whatever the budget. It now spaces them by at least what the budget allows. `TestACrowdThatStartsAtOnceKeepsUpOnASmallBudget` failed before that. In the same test, no event waited 5 s with 140 producers on a budget of 100, 150 on 300, or 30 on 20. Budgets of about 2,900 or more are not affected. On a smaller one, a producer's second batch may wait for as long as all that are connected would take.
 
 **Found by** the models that reviewed the third release.

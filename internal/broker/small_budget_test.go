@@ -11,7 +11,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Each producer sends ten events a second, and the budget has room for under four batches of each.
@@ -28,9 +27,8 @@ func TestProducersKeepUpOnABudgetOfFewSignaturesEach(t *testing.T) {
 	}
 }
 
-// What they send before they have been counted puts their member into a debt that it is slow to pay.
+// What they send before they have been counted must not put their member into a debt, which it is slow to pay.
 func TestACrowdThatStartsAtOnceKeepsUpOnASmallBudget(t *testing.T) {
-	known.Bug(t)
 	keepUp(t, 100, 90, 0)
 }
 

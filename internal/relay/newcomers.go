@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyway/tallylog/internal/protocol/credit"
+)
 
 // Brokers take a while to count producers that start at once, and one-event batches
 // meanwhile would leave a backlog of seconds. So a relay spaces newcomers by their number.
@@ -16,14 +20,20 @@ func (r *Relay) paceOf(p *producerConn) time.Duration {
 	pace := r.paces.Batches
 	switch {
 	case p.heard.IsZero(): // all that are connected may be about to start
-		pace = max(pace, time.Duration(len(p.member.producers))*pacePerNewcomer)
+		pace = max(pace, r.spacing(len(p.member.producers)))
 	case r.isNewcomer(p):
-		pace = max(pace, time.Duration(p.member.newcomers)*pacePerNewcomer)
+		pace = max(pace, r.spacing(p.member.newcomers))
 	}
 	if !p.member.own {
 		pace = max(pace, p.member.guestPace())
 	}
 	return pace
+}
+
+// spacing keeps so many newcomers within the budget of signatures too, since their member is slow to pay a debt.
+func (r *Relay) spacing(newcomers int) time.Duration {
+	batches := credit.Batches(float64(r.Client.Trust.Cluster().BatchBudget()))
+	return time.Duration(newcomers) * max(pacePerNewcomer, time.Duration(float64(time.Second)/batches))
 }
 
 func (r *Relay) isNewcomer(p *producerConn) bool { return r.loop.Now().Sub(p.began) < newcomerFor }
