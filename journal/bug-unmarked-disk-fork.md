@@ -16,14 +16,15 @@ The broker now marks its own folder on any of this evidence. None of it needs th
 |---|---|
 | A file in the state folder has a higher sequence number than the log, or another generation | A snapshot of the data disk that was rolled back, files copied over the old ones, and `setup finish` run again |
 | That file is missing | The data disk, or its snapshot, on another machine |
-| A file in the data folder has another time of birth than it had | A restore into new files, even of the whole machine |
+| A file in the data folder, which is renamed with each vote, has another birth than it had or a later name than the log | Any restore file by file, even of the whole machine |
+| In a folder of an earlier release, the file with the last block was born after that block's time | A copy of such a folder |
 | A peer shows a vote that is in no log of this broker, even after it has begun to vote | The rest, once one honest holder of such a vote is in reach. The broker stops voting |
 
 The outer file is [synced](bug-lost-seal.md) after each sync of the log, and before the votes are sent.
 
 ## What cannot be closed
 
-A snapshot of the whole machine, block by block, takes all local evidence back with it. So does a copy of both folders that leaves the files' births as they were, or on a file system that tells none. No protocol is safe against that and also keeps the promise that all brokers can restart together beside f liars.
+A snapshot of the whole machine, block by block, takes all local evidence back with it. So does a copy of both folders on a file system that tells no births, if it deletes the other files. No protocol is safe against that and also keeps the promise that all brokers can restart together beside f liars.
 
 **The model.** There are n = 3f+1 brokers, and f is at least 1. A broker's acts depend only on its disks, its keys, its clocks, fresh random numbers and the messages that it gets. A message between honest brokers may take any finite time. The protocol is any one at all, with any number of rounds and any rule for a start. Suppose that it keeps both of these:
 
@@ -96,10 +97,24 @@ Those fixes had given these up, to avoid false marks.
 | The state folder is out of reach from some moment until the broker stops. It then comes back, and the data goes back to that moment or later | A broker that cannot write the outer file, or make it again, sends no more votes, and stops with that cause | `TestNoVoteIsSentWhileTheStateFolderIsOutOfReach` |
 | In a `tallylog dev` folder, one broker's two folders are copied back together | Copies are taken for originals only if no broker's folder is an original | The script `dev-copied` |
 
-A file's time of change would show more copies, such as one made over the old files. It was not used, since a container that sets its volumes' owner at each start would then mark every broker.
+## Three restores that passed on real processes
+
+Each gave an acknowledged event's offset to another event.
+
+| Restore | Cause | Fix | Test |
+|---|---|---|---|
+| The data alone, beside a state folder that had always been full | The inner anchor waited for the outer file, so the log stayed unanchored | It no longer waits. Such a broker is marked at each start until there is room | `TestAnOldLogIsMarkedThoughItsStateFolderNeverHadRoom` |
+| Both folders, by `rsync` | The file whose birth counts never changed, and so was left alone | It is renamed with each vote, so any restore must make it anew | `TestBothFoldersRestoredOverTheOldFilesAreMarked` |
+| A copy of an earlier release's folder, with no state file | It looked like the first start after an upgrade | An original's last block is in a file that is older than the block | `TestAFolderOfAnEarlierReleaseIsMarkedOnlyIfItIsACopy` |
+
+To mark every unanchored log would stop a cluster that upgrades all at once, as one of the first release must. A file's time of change would also show a copy, but a container that sets its volumes' owner at each start would then mark every broker.
+
+An earlier release's folder still passes if its state file is lost and its files keep their births, as in a snapshot of the disk, or tell none. It is then just what an upgrade finds. A broker that was far behind when it stopped for its upgrade may be marked needlessly.
+
+**Found by** testers, models that did not write the code, on real processes.
 
 ## Cost
 
-Each sync of the vote log is followed by one small write and its sync. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.
+Each sync of the vote log is followed by one small write, its sync and a rename. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.
 
 **Found by** the models that reviewed the third release.

@@ -1,13 +1,19 @@
 package broker
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
+)
 
 // anchorVotes marks a data folder that may be an old copy.
 func (b *Broker) anchorVotes() error {
 	if b.cfg.Anchor.Folder == nil {
 		return nil
 	}
-	suspicion, err := b.store.Votes.Anchor(b.cfg.Anchor)
+	anchor := b.cfg.Anchor
+	anchor.Date = order.DateOf
+	suspicion, err := b.store.Votes.Anchor(anchor)
 	if err != nil {
 		return fmt.Errorf("%w: the setting state must name a folder that the broker may write, apart from its data", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -20,4 +21,20 @@ func Certified(votes *datadir.Votes, from uint64) iter.Seq2[*wire.Agreement, err
 			}
 		}
 	}
+}
+
+// DateOf returns the middle of the calendars in the block of a vote log's record, or 0 if it has none.
+func DateOf(r datadir.VoteRecord) int64 {
+	var record wire.Agreement
+	var block wire.Block
+	if wire.Decode(r.Data, &record) != nil || wire.Decode(record.Block, &block) != nil || len(block.Reports) == 0 {
+		return 0
+	}
+	clocks := make([]int64, len(block.Reports))
+	for i, signed := range block.Reports {
+		var report wire.Report
+		_ = wire.Decode(signed.GetBody(), &report) // the block was checked before it was stored
+		clocks[i] = report.Clock
+	}
+	return quorum.Median(clocks)
 }
