@@ -16,10 +16,8 @@
 
 **Cause.** Claims were dropped when the recovery was executed, but one of the old history that came afterwards counted, and for good.
 
-**Fix.** Execution ignores a report that is dated before the last recovery, as blocks do. Only the fourth rules date a recovery, so this holds for recoveries after the vote. Before it, move the folder of a broker that was left out aside before you start it. Speed was not measured.
+**Fix.** Execution ignores a report that is dated before the last recovery, as blocks do. Only the fourth rules date a recovery, so this holds for recoveries after the vote. Under any rules, each ping now names the term of its sender's last block, and a hash that differs counts only from a peer that has passed this broker's last recovery. After a start or a jump, none counts until a block has been executed. An earlier release names no term, so after a recovery its hashes can make a checkpoint stable, but cannot show that a broker has diverged. Speed was not measured.
 
-**Test.** `TestARootOfAGivenUpHistoryStopsNoBroker`. Its case `after` failed before, and its case `before` covers the first fix. `TestARootOfAGivenUpHistoryStopsNoBrokerUnderTheThirdRules` is marked as a known bug.
-
-**Limit, by reading only.** A broker learns of past recoveries from the first block that it executes after a start or a jump. Until then it could count a left-out broker's checkpoint, if that has just the height of its own.
+**Test.** `TestARootOfAGivenUpHistoryStopsNoBroker`. Its case `after` failed before, and its case `before` covers the first fix. `TestARootOfAGivenUpHistoryStopsNoBrokerUnderTheThirdRules` covers the earlier rules.
 
 **Found by** the models that reviewed the third release.

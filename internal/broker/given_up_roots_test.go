@@ -8,7 +8,6 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/proof"
 	"github.com/tallyway/tallylog/internal/format/wire"
-	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 func TestARootOfAGivenUpHistoryStopsNoBroker(t *testing.T) {
@@ -21,9 +20,8 @@ func TestARootOfAGivenUpHistoryStopsNoBroker(t *testing.T) {
 	}
 }
 
-// The third rules do not date a recovery, so nothing shows which history a report is of.
+// The third rules do not date a recovery, so only its sender can say which history a report is of.
 func TestARootOfAGivenUpHistoryStopsNoBrokerUnderTheThirdRules(t *testing.T) {
-	known.Bug(t)
 	reportGivenUpRoot(t, identity.ThirdRules, "after")
 }
 
@@ -54,6 +52,6 @@ func reportGivenUpRoot(t *testing.T, rules identity.Rules, when string) {
 	for _, liar := range []wire.MemberID{5, 6} {
 		l.Nodes[liar].Kill()
 		l.RunFor(100 * time.Millisecond)
-		l.reportOnce(liar, &wire.Report{Steady: math.MaxInt64, Executed: l.status(0).Executed, Root: make([]byte, proof.Size)})
+		l.reportOnceIn(math.MaxUint64, liar, &wire.Report{Steady: math.MaxInt64, Executed: l.status(0).Executed, Root: make([]byte, proof.Size)})
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/quorum"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -17,6 +19,9 @@ var ErrDiverged = errors.New("this broker's state has diverged")
 
 // hashesKept is how far back a peer's hash can still be compared.
 const hashesKept = 1024
+
+// unplaced is this broker's term from a start or a jump until its next block. It supersedes all.
+const unplaced = math.MaxUint64
 
 // claim is a hash that every honest broker computes at a height.
 type claim struct {
@@ -32,12 +37,13 @@ type comparison struct {
 	recent  []claim  // this broker's, by rising height
 	ahead   []claim  // by peer: one for a height not yet reached here
 	differs []bool   // by peer: at the last height compared
+	terms   []uint64 // by broker: of its last block
 	matched []uint64 // by broker: the highest height at which it had the same hash
 }
 
 func newComparison(what string, c *identity.Cluster, self wire.MemberID) *comparison {
 	n := c.Size()
-	return &comparison{what: what, self: self, cluster: c, ahead: make([]claim, n), differs: make([]bool, n), matched: make([]uint64, n)}
+	return &comparison{what: what, self: self, cluster: c, ahead: make([]claim, n), differs: make([]bool, n), matched: make([]uint64, n), terms: make([]uint64, n)}
 }
 
 func (c *comparison) height() uint64 { return c.matched[c.self] }
@@ -69,6 +75,14 @@ func (c *comparison) peer(peer wire.MemberID, height uint64, hash []byte) error 
 // forget drops what a peer has claimed and this broker has not matched.
 func (c *comparison) forget(peer wire.MemberID) { c.ahead[peer], c.differs[peer] = claim{}, false }
 
+// place notes which history a broker is in. A peer that has come to a later one takes back its claims.
+func (c *comparison) place(broker wire.MemberID, term uint64) {
+	if agree.Supersedes(term, c.terms[broker]) {
+		c.forget(broker)
+	}
+	c.terms[broker] = term
+}
+
 func (c *comparison) compare(peer wire.MemberID, theirs claim) {
 	i, found := slices.BinarySearchFunc(c.recent, theirs.height, func(own claim, height uint64) int { return cmp.Compare(own.height, height) })
 	if !found {
@@ -87,7 +101,8 @@ func (c *comparison) stable() uint64 {
 func (c *comparison) verdict() error {
 	var others []int
 	for peer, differs := range c.differs {
-		if differs {
+		// An honest broker that a recovery left out has the hashes of the history that was given up.
+		if differs && !agree.Supersedes(c.terms[c.self], c.terms[peer]) {
 			others = append(others, peer)
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
+	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
 var ours, theirs = []byte("ours"), []byte("theirs")
@@ -33,5 +35,20 @@ func TestACheckpointIsStableOnlyWithAQuorumOfEqualHashes(t *testing.T) {
 	}
 	if err := c.own(20, ours); err != nil || c.stable() != 10 {
 		t.Errorf("with a fifth broker past it, height %d is stable: %v", c.stable(), err)
+	}
+}
+
+func TestAfterARecoveryOnlyPeersThatHavePassedItShowADivergence(t *testing.T) {
+	c, theirs := newComparison("root", identitytest.New(7, 1).Cluster, 0), []byte("theirs")
+	for _, id := range []wire.MemberID{0, 1, 2, 4} {
+		c.place(id, agree.RecoveryGap)
+	}
+	err := errors.Join(c.own(1, []byte("ours")), c.peer(1, 1, theirs), c.peer(2, 1, theirs), c.peer(3, 1, theirs))
+	c.place(3, agree.RecoveryGap) // on a new folder
+	if err = errors.Join(err, c.verdict()); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.peer(4, 1, theirs); !errors.Is(err, ErrDiverged) {
+		t.Errorf("got %v", err)
 	}
 }

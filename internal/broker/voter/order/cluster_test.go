@@ -118,7 +118,7 @@ func (c *cluster) startFrom(b *broker, state *control.State) {
 		Votes: folder.Votes, State: state, Log: b.process.Log,
 		Fatal:    func(err error) { b.failure = err },
 		Decided:  func(d *control.Decided) { c.decided(b, d) },
-		Reported: func(*control.Report) { b.reports++ },
+		Reported: func(*control.Report, uint64) { b.reports++ },
 		Behind:   func(uint64) { b.behind = true },
 		Rejoined: func() {},
 		Lied:     c.lied,

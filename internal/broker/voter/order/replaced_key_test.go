@@ -49,7 +49,7 @@ func (c *cluster) replaceKey(b *broker) {
 		Loop: b.process.Loop, Network: b.process.Network, Trust: trust, Credential: credential,
 		Notary: identity.NewNotary(c.keys.Cluster, b.id, key), Votes: folder.Votes, State: state, Log: b.process.Log,
 		Fatal: func(err error) { c.t.Error(err) }, Decided: func(d *control.Decided) { c.decided(b, d) },
-		Reported: func(*control.Report) {}, Behind: func(uint64) {}, Rejoined: func() {},
+		Reported: func(*control.Report, uint64) {}, Behind: func(uint64) {}, Rejoined: func() {},
 	})
 	c.must(err)
 	c.awaitVoting(3*time.Second, b)
