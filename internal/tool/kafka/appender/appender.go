@@ -5,11 +5,13 @@
 // It keeps nothing on disk. Each stripe of lanes that a Kafka producer writes has a
 // named Tallylog producer, whose cursor holds the stripe's next sequences. The cluster
 // stores the cursor with the events or not at all, and opening the name again settles both.
+// A gateway that opens a name also fences that stripe at the others, as [Appender.exclude] says.
 //
 // Callers must append one connection's batches in the order that they came.
 package appender
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +44,7 @@ const (
 var (
 	// ErrGap means that a batch was not stored because earlier ones of its lane are missing.
 	ErrGap = errors.New("leaves a gap")
-	// errClaimLost means that the slot went to another owner first.
+	// errClaimLost means that the slot went to another owner or session first.
 	errClaimLost = errors.New("the producer name has another owner")
 	// Kafka's answer has only the first offset, and only one send's offsets are sure to follow it.
 	errTooLarge = fmt.Errorf("a batch may have %d records and just under %d MiB, decompressed and with %d bytes more for each record, and what a private topic adds to each: %w",
@@ -58,11 +60,12 @@ type Appender struct {
 	closing  sync.WaitGroup
 
 	listing *semaphore.Weighted // a lock that can be waited for with a context, over the next two
-	// The member's producers were last listed as of this time, and up to this session.
+	// The member's producers were last listed as of this time, and are settled up to this session.
 	listedAt time.Time
 	listedTo uint64
 
 	mu       sync.Mutex
+	youngest uint64 // the last session that was opened for an owner
 	owners   map[owner]*slot
 	slots    []*slot
 	borrowed map[string]*slot // by name
@@ -116,14 +119,13 @@ type Start struct {
 // Prepare opens side by side the sessions that some batches will need, which Append would open
 // one after another. It leaves every failure, and every producer that may be forgotten, to Append.
 func (a *Appender) Prepare(ctx context.Context, starts []Start) {
-	came := time.Now()
-	if len(starts) < 2 || len(a.unnamed(starts)) == 0 || a.list(ctx, came) != nil {
+	if len(starts) < 2 || len(a.unnamed(starts)) == 0 || a.list(ctx, time.Now()) != nil {
 		return
 	}
 	var opening errgroup.Group
 	opening.SetLimit(openAtOnce)
 	for _, b := range a.unnamed(starts) {
-		opening.Go(func() error { return a.inSession(ctx, b, came, func(*session) error { return nil }) })
+		opening.Go(func() error { return a.inSession(ctx, b, func(*session) error { return nil }) })
 	}
 	_ = opening.Wait()
 }
@@ -176,26 +178,33 @@ func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (
 }
 
 func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, err error) {
-	o, lane, came := ownerOf(b), *b.Events[0].Lane, time.Now()
+	o, lane := ownerOf(b), *b.Events[0].Lane
 	a.mu.Lock()
 	c, named := a.reach(o, lane), a.owners[o] != nil
 	a.mu.Unlock()
 	if !named {
 		// Another of the member's gateways may have taken the first try.
-		err = a.list(ctx, came)
+		if err := a.list(ctx, time.Now()); err != nil {
+			return r, err
+		}
 	}
 	var ended []cursor
-	switch {
-	case err != nil:
-	case c.blindTo(b):
-		ended, err = a.outwaitEarlierEpochs(ctx, b)
-	case b.ProducerEpoch > 0 && b.Sequence == 0:
-		_, err = a.outwaitEarlierEpochs(ctx, b)
+	var endedFor *session
+	if c.mayRepeat(b) {
+		if err = a.inSession(ctx, b, func(s *session) error { endedFor = s; return nil }); err != nil {
+			return r, err
+		}
+		if ended, err = a.outwaitEarlierEpochs(ctx, b); err != nil {
+			return r, err
+		}
+		if !c.blindTo(b) {
+			ended = nil
+		}
 	}
-	if err != nil {
-		return r, err
-	}
-	err = a.inSession(ctx, b, came, func(s *session) (err error) {
+	err = a.inSession(ctx, b, func(s *session) (err error) {
+		if endedFor != nil && endedFor != s {
+			return errClaimLost
+		}
 		if err = a.admit(&s.cursor, b); err == nil {
 			r, err = s.appendOnce(ctx, b, c, ended, a.finder)
 		}
@@ -219,7 +228,7 @@ func (a *Appender) admit(c *cursor, b records.Batch) error {
 }
 
 // inSession calls f with sole use of the session of a batch's owner, which it opens if need be.
-func (a *Appender) inSession(ctx context.Context, b records.Batch, came time.Time, f func(*session) error) error {
+func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*session) error) error {
 	s, err := a.use(b)
 	if err != nil {
 		return err
@@ -230,35 +239,34 @@ func (a *Appender) inSession(ctx context.Context, b records.Batch, came time.Tim
 	}
 	defer s.turn.Release(1)
 	o := ownerOf(b)
-	mustOpen := !s.session.working() || s.session.cursor.owner != o
-	if mustOpen {
-		// The client may have been to another gateway since the name was claimed for it.
-		if err := a.list(ctx, came); err != nil {
-			return err
-		}
-	}
 	if !a.claims(s, o) {
 		return errClaimLost
 	}
-	if mustOpen {
+	if !s.session.working() || s.session.cursor.owner != o {
 		if err := a.open(ctx, s, b); err != nil {
 			return err
 		}
 	}
-	return f(s.session)
+	if err = f(s.session); errors.Is(err, ErrGap) {
+		return cmp.Or(a.checkHeld(ctx, s), err)
+	}
+	return err
 }
 
 // open gives the slot a session for a batch's owner.
 func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
 	a.close(s.session)
-	p, err := a.openName(ctx, s)
+	p, found, err := a.openName(ctx, s)
 	if err != nil {
 		return err
 	}
 	next := &session{producer: p}
 	var c cursor
-	if err = a.vacate(ctx, s, p, ownerOf(b)); err == nil {
-		c, err = a.takeOver(s, p.Cursor(), b)
+	if err = a.vacate(ctx, s, p, found, ownerOf(b)); err == nil {
+		err = a.exclude(ctx, p.Session(), ownerOf(b))
+	}
+	if err == nil {
+		c, err = a.takeOver(s, found, b)
 	}
 	if err != nil {
 		a.close(next)

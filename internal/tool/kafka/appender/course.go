@@ -159,6 +159,20 @@ func (c *course) repeatable(b records.Batch) int {
 	}
 }
 
+// loseTrack notes that the producer has records which the course does not list.
+func (c *course) loseTrack() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.newOn, c.refused = 0, refusal{}
+}
+
+// mayRepeat reports whether a batch's epoch has yet to bring a new record.
+func (c *course) mayRepeat(b records.Batch) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return b.ProducerEpoch > c.newIn
+}
+
 // blindTo reports whether a batch may repeat records that are not listed as unanswered: an answer
 // may have been lost with another connection, or another process may have taken them.
 func (c *course) blindTo(b records.Batch) bool {

@@ -40,6 +40,11 @@ func ownerOf(b records.Batch) owner {
 	return owner{b.ProducerID, b.ProducerEpoch, xxhash.Sum64String(e.Topic), uint16(*e.Lane / stripeLanes)}
 }
 
+func (o owner) sameButForEpoch(other owner) bool {
+	o.epoch = other.epoch
+	return o == other
+}
+
 // sessionIDs are the last sessions that stored an owner's events, newest first. The log
 // says which session each event is of, so they lead to a retry's offset.
 type sessionIDs [5]uint64

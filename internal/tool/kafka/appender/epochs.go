@@ -1,9 +1,11 @@
 package appender
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 
-	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 )
 
@@ -23,84 +25,72 @@ func (a *Appender) reach(o owner, lane int) *course {
 
 // outwaitEarlierEpochs returns the cursors of the producer's earlier epochs in a batch's stripe, once
 // nothing of those is on its way. Each epoch has a session of its own, and sessions keep no order among them.
-func (a *Appender) outwaitEarlierEpochs(ctx context.Context, b records.Batch) (ended []cursor, err error) {
-	for o := ownerOf(b); o.epoch > 0; {
+// The batch's own session must be open, so that other processes are excluded.
+func (a *Appender) outwaitEarlierEpochs(ctx context.Context, b records.Batch) ([]cursor, error) {
+	present, last := ownerOf(b), map[int16]cursor{}
+	consider := func(c *cursor) {
+		if !c.owner.sameButForEpoch(present) || c.owner.epoch >= present.epoch {
+			return
+		}
+		if known := last[c.owner.epoch]; c.after(&known) {
+			last[c.owner.epoch] = *c
+		}
+	}
+	for o := present; o.epoch > 0; {
 		o.epoch--
-		c, err := a.lastCursor(ctx, o)
+		c, err := a.ownCursor(ctx, o)
 		if err != nil {
 			return nil, err
 		}
-		if !c.vacant() {
-			ended = append(ended, c)
-		}
-	}
-	return ended, nil
-}
-
-// lastCursor outwaits an owner's sends. The cursor is vacant if none is known.
-func (a *Appender) lastCursor(ctx context.Context, o owner) (last cursor, err error) {
-	consider := func(c *cursor) {
-		if c.owner == o && c.after(&last) {
-			last = *c
-		}
-	}
-	a.mu.Lock()
-	s := a.owners[o]
-	if s != nil {
-		s.users++
-		defer a.done(s)
-	}
-	a.mu.Unlock()
-	if s != nil {
-		if err := s.turn.Acquire(ctx, 1); err != nil {
-			return last, err
-		}
-		defer s.turn.Release(1)
-		if err := a.outwait(ctx, s); err != nil {
-			return last, err
-		}
-		if s.session != nil {
-			consider(&s.session.cursor)
-		}
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if s != nil {
-		consider(&s.found)
-	}
-	if c, ok := a.memory.retired.Peek(o); ok {
 		consider(&c)
 	}
-	return last, nil
-}
-
-// outwait waits for the outcome of a name's sends, and fences those whose outcome it cannot learn. It needs the slot's turn.
-func (a *Appender) outwait(ctx context.Context, s *slot) error {
-	if s.session != nil && s.session.sent {
-		if _, err := s.session.last.Wait(ctx); err == nil || ctx.Err() != nil {
-			return ctx.Err()
-		}
-	} else if s.session != nil || !s.listedOpen.Load() {
-		return nil
-	}
-	a.close(s.session)
-	p, err := a.openName(ctx, s)
-	if err != nil {
-		return err
-	}
-	s.session = &session{producer: p}
-	a.close(s.session)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s.found, _ = parseCursor(p.Cursor(), s.listed.Load())
-	return nil
+	for _, s := range a.named() {
+		consider(&s.found)
+	}
+	for o := present; o.epoch > 0; {
+		o.epoch--
+		if c, ok := a.memory.retired.Peek(o); ok {
+			consider(&c)
+		}
+	}
+	return slices.SortedFunc(maps.Values(last), func(a, b cursor) int { return cmp.Compare(b.owner.epoch, a.owner.epoch) }), nil
 }
 
-// openName fences whatever was sent under a slot's name.
-func (a *Appender) openName(ctx context.Context, s *slot) (*tallylog.Producer, error) {
-	p, err := a.clients.Next().OpenProducer(ctx, s.name)
-	if err == nil {
-		s.opened.Store(p.Session())
+// ownCursor outwaits this process's sends under an owner's name, and returns the cursor that they led to, if any.
+func (a *Appender) ownCursor(ctx context.Context, o owner) (cursor, error) {
+	a.mu.Lock()
+	s := a.owners[o]
+	if s == nil {
+		a.mu.Unlock()
+		return cursor{}, nil
 	}
-	return p, err
+	s.users++
+	a.mu.Unlock()
+	defer a.done(s)
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return cursor{}, err
+	}
+	defer s.turn.Release(1)
+	if err := a.outwait(ctx, s); err != nil || s.session == nil {
+		return cursor{}, err
+	}
+	return s.session.cursor, nil
+}
+
+// outwait waits for the outcome of this process's sends under a name, and fences those whose outcome it cannot learn. It needs the slot's turn.
+func (a *Appender) outwait(ctx context.Context, s *slot) error {
+	if s.session == nil || !s.session.sent {
+		return nil
+	}
+	if _, err := s.session.last.Wait(ctx); err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	a.close(s.session)
+	err := a.fence(ctx, []*slot{s})
+	if err == nil {
+		s.session = nil
+	}
+	return err
 }

@@ -1,12 +1,11 @@
 package appender
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
@@ -14,6 +13,9 @@ import (
 
 // list learns whose sequences the member's gateways hold under their names, as of some time or later. A name gets a new owner
 // only with a new session, so it asks only for those since the last time. Callers that wait together share an answer.
+//
+// Another process's session that has stored no events could be for any owner. If it is older than one of this
+// process's, it is fenced. A younger one is left to do the fencing, so that the two do not end each other.
 func (a *Appender) list(ctx context.Context, needed time.Time) error {
 	if err := a.listing.Acquire(ctx, 1); err != nil {
 		return err
@@ -23,78 +25,83 @@ func (a *Appender) list(ctx context.Context, needed time.Time) error {
 		return nil
 	}
 	client, asked := a.clients.Next(), time.Now()
+	a.mu.Lock()
+	youngest := a.youngest
+	a.mu.Unlock()
 	all, err := blocking.Of(client).Producers(ctx, client.Member(), a.listedTo)
 	if err != nil {
 		return err
 	}
-	names := a.others(all)
-	if err := a.settle(ctx, names); err != nil {
+	var older []*slot
+	settledTo, open := a.listedTo, false
+	for _, p := range all {
+		s, err := a.learn(ctx, p)
+		switch {
+		case err != nil:
+			return err
+		case s != nil && p.Session < youngest:
+			older = append(older, s)
+		case s != nil:
+			open = true
+		}
+		if !open {
+			settledTo = p.Session
+		}
+	}
+	if err := a.fence(ctx, older); err != nil {
 		return err
 	}
-	if a.listedAt = asked; len(all) > 0 {
-		a.listedTo = all[len(all)-1].Session
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for s, p := range names {
-		a.learn(s, p)
-	}
+	a.listedAt, a.listedTo = asked, settledTo
 	return nil
 }
 
-// others picks out the gateways' names, but for those that this process has taken for its own owners.
-func (a *Appender) others(all []*wire.ProducerInfo) map[*slot]*wire.ProducerInfo {
+// learn takes in a gateway's name, unless this process was the last to open it. It returns its slot if any owner may yet get it.
+func (a *Appender) learn(ctx context.Context, p *wire.ProducerInfo) (unsettled *slot, err error) {
+	if numberOf(p.Name) < 0 {
+		return nil, nil
+	}
+	a.mu.Lock()
+	s := a.slotNamed(p.Name)
+	a.mu.Unlock()
+	// The session may be this process's own, whose answer is still on its way.
+	if err := s.opening.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.opening.Release(1)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	names := map[*slot]*wire.ProducerInfo{}
-	for _, p := range all {
-		if numberOf(p.Name) >= 0 {
-			if s := a.slotNamed(p.Name); s.borrowed || !s.taken {
-				names[s] = p
-			}
-		}
+	if p.Session <= s.opened {
+		return nil, nil
 	}
-	return names
-}
-
-// settle fences others' open sessions that have stored no events, since a batch that is on its way could yet give a name a new owner.
-func (a *Appender) settle(ctx context.Context, names map[*slot]*wire.ProducerInfo) error {
-	var fencing errgroup.Group
-	fencing.SetLimit(openAtOnce)
-	for s, name := range names {
-		c, _ := parseCursor(name.Cursor, name.Session)
-		if name.Open && (name.Batches == 0 || c.vacant()) && name.Session != s.opened.Load() {
-			fencing.Go(func() error {
-				p, err := a.openName(ctx, s)
-				if err == nil {
-					name.Cursor = p.Cursor()
-					a.close(&session{producer: p})
-				}
-				return err
-			})
-		}
-	}
-	return fencing.Wait()
-}
-
-// learn takes in a settled name. The appender must be locked.
-func (a *Appender) learn(s *slot, p *wire.ProducerInfo) {
-	s.listed.CompareAndSwap(0, p.Session)
-	s.listedOpen.Store(p.Open)
+	s.listed = cmp.Or(s.listed, p.Session)
 	if s.lastUsed = time.Now().Add(-idleAfter); p.Open {
 		s.lastUsed = time.Now().Add(-time.Duration(p.Idle))
 	}
-	c, _ := parseCursor(p.Cursor, p.Session)
-	if a.memory.inherit(c.forgotten); c.vacant() {
+	if a.note(s, p.Cursor, p.Open); p.Open && (p.Batches == 0 || s.found.vacant()) {
+		return s, nil
+	}
+	return nil, nil
+}
+
+// note takes in the cursor that the cluster has under a name. The appender must be locked.
+func (a *Appender) note(s *slot, stored []byte, openElsewhere bool) {
+	c, _ := parseCursor(stored, s.listed)
+	if s.found, s.openElsewhere = c, openElsewhere; s.borrowed || !s.taken {
+		a.memory.inherit(c.forgotten)
+	}
+	if c.vacant() {
 		return
 	}
 	for i := range stripeLanes {
-		if c.owner.epoch > 0 && c.saw(i) {
-			a.reach(c.owner, int(c.owner.stripe)*stripeLanes+i)
+		lane := int(c.owner.stripe)*stripeLanes + i
+		if c.owner.epoch > 0 && c.saw(lane) {
+			a.reach(c.owner, lane)
+		}
+		if known, ok := a.courses.Peek(courseKey{c.owner.producer, c.owner.topic, lane}); ok && c.sessions[0] > s.opened {
+			known.loseTrack()
 		}
 	}
-	// An owner may have two names, if gateways ran side by side.
-	s.found = c
+	// An owner may have two names, if released gateways ran side by side.
 	if other := a.owners[c.owner]; other == nil || !other.taken && c.after(&other.found) {
 		a.claim(s, c.owner)
 	}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -21,22 +20,25 @@ type slot struct {
 	name string
 	// borrowed is set for another gateway's name, which serves only the owner that it has.
 	borrowed bool
-	// These are the name's last session when it was listed, and the last that this process opened.
-	listed, opened atomic.Uint64
-	listedOpen     atomic.Bool
+	opening  *semaphore.Weighted // held while this process opens the name
 
 	// These are under Appender.mu.
-	claims   []owner // the last to open the name, and any who are about to take it over
-	found    cursor  // as it was last listed, or fenced
-	taken    bool    // this process has given it to an owner
-	users    int
-	lastUsed time.Time
+	// These are the name's last session when it was first listed, and the last that this process opened.
+	listed, opened uint64
+	openElsewhere  bool    // another process had a later one open
+	claims         []owner // the last to open the name, and any who are about to take it over
+	found          cursor  // as it was last listed or opened
+	taken          bool    // this process has given it to an owner
+	users          int
+	lastUsed       time.Time
 
 	turn    *semaphore.Weighted // guards session while there are users
 	session *session            // nil until it is first opened
 }
 
-func newSlot(name string) *slot { return &slot{name: name, turn: semaphore.NewWeighted(1)} }
+func newSlot(name string) *slot {
+	return &slot{name: name, opening: semaphore.NewWeighted(1), turn: semaphore.NewWeighted(1)}
+}
 
 // use returns the slot that a batch's owner has a claim to. The caller must call done.
 func (a *Appender) use(b records.Batch) (*slot, error) {
@@ -98,14 +100,14 @@ func (a *Appender) dropClaims(s *slot) {
 
 // vacate moves another owner's cursor from a name that has just been opened into memory. The new owner may never
 // write, and a cursor that was left behind would pass for the latest once its owner's next one is gone.
-func (a *Appender) vacate(ctx context.Context, s *slot, p *tallylog.Producer, o owner) error {
-	found, _ := parseCursor(p.Cursor(), s.listed.Load())
+func (a *Appender) vacate(ctx context.Context, s *slot, p *tallylog.Producer, found cursor, o owner) error {
 	if s.borrowed || found.vacant() || found.owner == o {
 		return nil
 	}
 	a.mu.Lock()
 	a.memory.retire(found)
 	vacant := cursor{forgotten: a.memory.nameless}
+	s.found = vacant
 	a.mu.Unlock()
 	pending, err := p.Send(ctx, vacant.appendTo(nil))
 	if err == nil {
@@ -114,27 +116,27 @@ func (a *Appender) vacate(ctx context.Context, s *slot, p *tallylog.Producer, o 
 	return err
 }
 
-// takeOver gives a slot to a batch's owner, once its name has been opened and vacated.
+// takeOver gives a slot to a batch's owner, once its name has been opened and vacated, and other processes are excluded.
 // It returns the cursor to go on from. Only now may an earlier owner look for another name.
-func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, err error) {
+func (a *Appender) takeOver(s *slot, found cursor, b records.Batch) (c cursor, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.dropClaims(s)
 	o := ownerOf(b)
-	switch found, ok := parseCursor(stored, s.listed.Load()); {
-	case ok && found.owner == o:
-		if c, _ = a.memory.retired.Peek(o); !c.after(&found) {
-			c = found
-		}
+	if found.vacant() || found.owner != o {
+		found = cursor{}
+	}
+	if c, _ = a.memory.retired.Peek(o); !c.after(&found) {
+		c = found
+	}
+	switch other := a.holderOfLater(o, c); {
+	case other != nil:
+		a.claim(other, o)
+		return c, errClaimLost
+	case !found.vacant():
 	case s.borrowed:
-		a.memory.inherit(found.forgotten)
-		s.found = found
 		return c, errClaimLost
 	default:
-		if other := a.lenderTo(o); other != nil {
-			a.claim(other, o)
-			return c, errClaimLost
-		}
 		if c, err = a.memory.recall(b); err != nil {
 			return c, err
 		}
@@ -144,15 +146,18 @@ func (a *Appender) takeOver(s *slot, stored []byte, b records.Batch) (c cursor, 
 	return c, nil
 }
 
-// lenderTo returns another gateway's name that was listed with an owner's latest cursor, or nil.
-func (a *Appender) lenderTo(o owner) (lender *slot) {
-	latest, _ := a.memory.retired.Peek(o)
-	for _, s := range a.borrowed {
+// holderOfLater returns the name that was found with an owner's latest cursor, if that is later than a known one.
+func (a *Appender) holderOfLater(o owner, latest cursor) (holder *slot) {
+	for _, s := range a.named() {
 		if s.found.owner == o && s.found.after(&latest) {
-			lender, latest = s, s.found
+			holder, latest = s, s.found
 		}
 	}
-	return lender
+	return holder
+}
+
+func (a *Appender) named() []*slot {
+	return slices.AppendSeq(slices.Clone(a.slots), maps.Values(a.borrowed))
 }
 
 // quiet reports whether closing the slot's session would cut nothing short.
@@ -182,7 +187,7 @@ func (a *Appender) slot(number int) *slot {
 func (a *Appender) closeIf(due func(*slot) bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, s := range slices.Concat(a.slots, slices.Collect(maps.Values(a.borrowed)), slices.Collect(maps.Values(a.plain))) {
+	for _, s := range slices.AppendSeq(a.named(), maps.Values(a.plain)) {
 		if due(s) {
 			a.close(s.session)
 		}

@@ -2,11 +2,12 @@ package appender
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -32,13 +33,61 @@ func holdUp(ctx context.Context, t *testing.T, b records.Batch) (first, second *
 }
 
 func TestBatchForWhichTwoGatewaysOpenAtOnceIsStoredOnce(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	b := batchOf(1, 0, 10)
 	_, second, goOn := holdUp(t.Context(), t, b)
 	wantStored(t, second, b, 0, nil)
 	goOn()
+	// The first went on under the second's name. Clients retry at this error.
+	wantStored(t, second, batchOf(1, 1, 11), -1, tallylog.ErrFenced)
 	wantStored(t, second, batchOf(1, 1, 11), 1, nil)
+}
+
+func TestBatchThatOneGatewayHeldUpIsNotStoredBehindItsCopyInANewEpoch(t *testing.T) {
+	t.Parallel()
+	_, second, goOn := holdUp(t.Context(), t, sentOn(1, 0, 0, 10))
+	wantTold(t, second, sentOn(1, 1, 0, 10), 0)
+	goOn()
+	wantStored(t, second, batchOf(2, 0, 11), 1, nil)
+}
+
+func TestNewEpochAtAGatewayThatGaveABatchUpFindsItUnderAnothersName(t *testing.T) {
+	t.Parallel()
+	ctx, hangUp := context.WithCancel(t.Context())
+	first, second, goOn := holdUp(ctx, t, sentOn(1, 0, 0, 10))
+	hangUp()
+	goOn()
+	first.maxSlots++
+	wantStored(t, second, sentOn(1, 0, 0, 10), 0, nil)
+	wantStored(t, first, sentOn(2, 1, 0, 10), -1, errUnsure)
+}
+
+func TestProducersThatSendEachBatchToTwoGatewaysAtOnceStoreItOnce(t *testing.T) {
+	t.Parallel()
+	const producers, batches = 8, 2
+	cluster := tallytest.New(t, tallytest.Config{})
+	first, second := newAppender(t, cluster, 64, 8), newAppender(t, cluster, 64, 8)
+	second.prefix = namePrefix + "other."
+	var running sync.WaitGroup
+	for _, a := range []*Appender{first, second} {
+		for id := range int64(producers) {
+			running.Go(func() {
+				for sequence := range int32(batches) {
+					err := tallylog.ErrFenced
+					for errors.Is(err, tallylog.ErrFenced) {
+						_, err = store(t.Context(), a, batchOf(1+id, sequence, 10))
+					}
+					if err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+	}
+	running.Wait()
+	if _, end := keptOf(t, cluster); end != producers*batches {
+		t.Errorf("%d events are stored, want %d", end, producers*batches)
+	}
 }
 
 func TestRetryThatComesBackToAGatewayThatHadGivenItUpIsStoredOnce(t *testing.T) {
