@@ -43,6 +43,8 @@ type course struct {
 	epoch int16 // the latest that was seen
 	// unanswered is in the order of the records: the latest epoch's batches, and then what it has yet to repeat.
 	unanswered []*unanswered
+	// overran says that it has had to drop some, so the client does not keep to Kafka's window.
+	overran bool
 	// These are of the last batch that had a new record. Its client had by then repeated all that it would.
 	newOn uint64 // the connection
 	newIn int16  // the epoch
@@ -56,6 +58,7 @@ type course struct {
 type refusal struct {
 	connection uint64
 	epoch      int16
+	first      digest // the mark of its first record
 	// The client may repeat so many of its last events in the lane, with the batch and without it.
 	with, without int
 }
@@ -119,40 +122,38 @@ func (c *course) goOn(b records.Batch) {
 	c.newOn, c.newIn, c.refused = b.Connection, b.ProducerEpoch, refusal{}
 }
 
-// lessHeard takes out of some cursors' counts the records that lie more than a window of batches back.
-func (c *course) lessHeard(lane int, cursors []cursor) (rest []cursor) {
+// unheard returns how many of some cursors' records in a lane lie within a window of batches, at most. The latest comes first.
+func (c *course) unheard(lane int, cursors []cursor) (count int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.begun) < maxUnanswered {
-		return cursors
-	}
 	for _, ended := range cursors {
-		if behind, ok := ended.stored(lane, c.begun[0]); ok && behind > 0 && ended.owner.epoch == c.newIn {
-			ended.next[lane%stripeLanes] = uint32(behind)
-			return append(rest, ended)
+		if len(c.begun) == maxUnanswered && !c.overran && ended.owner.epoch == c.newIn {
+			if behind, ok := ended.stored(lane, c.begun[0]); ok && behind > 0 {
+				return count + behind
+			}
 		}
-		rest = append(rest, ended)
+		count += ended.count(lane)
 	}
-	return rest
+	return count
 }
 
 // refuse notes that a batch's last fresh records get no offsets, since they may repeat what begins so many events back.
-func (c *course) refuse(b records.Batch, fresh, back int) error {
+func (c *course) refuse(b records.Batch, first digest, fresh, back int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.refused = refusal{b.Connection, b.ProducerEpoch, back, max(back-fresh, 0)}
+	c.refused = refusal{b.Connection, b.ProducerEpoch, first, back, max(back-fresh, 0)}
 	return errUnsure
 }
 
-// repeatable returns how many of the producer's last events in the lane a batch may repeat, at most.
-// A later epoch on the same connection shows that the client has had a refusal, and dropped those records.
-func (c *course) repeatable(b records.Batch) int {
+// repeatable returns how many of the producer's last events in the lane a batch may repeat, at most. A later epoch on the same
+// connection, or another record in the refused one's place, shows that the client has had a refusal, and dropped those records.
+func (c *course) repeatable(b records.Batch, first digest) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch r := c.refused; {
 	case r.with == 0 || r.connection != b.Connection || b.ProducerEpoch < r.epoch:
 		return math.MaxInt
-	case b.ProducerEpoch == r.epoch:
+	case b.ProducerEpoch == r.epoch && first == r.first:
 		return r.with
 	default:
 		return r.without
@@ -178,7 +179,7 @@ func (c *course) mayRepeat(b records.Batch) bool {
 func (c *course) blindTo(b records.Batch) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return b.ProducerEpoch > c.newIn && (c.newOn == 0 || c.newOn != b.Connection)
+	return b.ProducerEpoch > c.newIn && (c.overran || c.newOn == 0 || c.newOn != b.Connection)
 }
 
 // match returns the unanswered records of earlier epochs with which a batch begins. It can lose
@@ -266,7 +267,7 @@ func (c *course) await(u *unanswered) {
 		at = len(c.unanswered)
 	}
 	if c.unanswered = slices.Insert(c.unanswered, at, u); len(c.unanswered) > maxUnanswered {
-		c.unanswered = slices.Delete(c.unanswered, 0, 1)
+		c.unanswered, c.overran = slices.Delete(c.unanswered, 0, 1), true
 	}
 }
 

@@ -2,6 +2,7 @@ package appender
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,12 +19,16 @@ import (
 //
 // Version 1 lacks the second line, and its sequences are u32. Released gateways take any other
 // version for no cursor, and would store a retry again.
+//
+// Once a sequence has wrapped, the fifth session gives way to wrappedMark and a bit for each lane
+// whose sequence has. Released gateways take that for a session with no events, and drop it.
 const (
 	cursorVersion = 2
 	// stripeLanes is how many lanes' sequences share a cursor of at most 256 bytes.
 	stripeLanes = 57
 	// Kafka's sequences count records, and wrap at 2^31. Their low bits are enough to tell a retry.
 	sequenceMask = 1<<24 - 1
+	wrappedMark  = 1 << 63
 )
 
 // owner is one Kafka producer's stripe of one topic. The epoch is part of it, since
@@ -59,6 +64,7 @@ type cursor struct {
 	// partial says that the owner may have had an earlier cursor, which is lost. It is not stored.
 	partial bool
 	next    [stripeLanes]uint32
+	wrapped uint64 // has a bit for each of next
 }
 
 // parseCursor is not ok for bytes that are no cursor. It needs the name's last session
@@ -76,6 +82,9 @@ func parseCursor(b []byte, last uint64) (c cursor, ok bool) {
 	case cursorVersion:
 		for i := range c.sessions {
 			c.sessions[i] = uint64(r.Int64())
+		}
+		if fifth := &c.sessions[len(c.sessions)-1]; *fifth&wrappedMark != 0 {
+			c.wrapped, *fifth = *fifth&^wrappedMark, 0
 		}
 		c.newest, c.forgotten = r.Int64(), horizon{uint64(r.Int64()), r.Int64()}
 		for i := range c.next {
@@ -96,7 +105,11 @@ func (c *cursor) appendTo(b []byte) []byte {
 	be := binary.BigEndian
 	b = be.AppendUint16(be.AppendUint64(append(b, cursorVersion), uint64(c.owner.producer)), uint16(c.owner.epoch))
 	b = be.AppendUint16(be.AppendUint64(b, c.owner.topic), c.owner.stripe)
-	for _, id := range c.sessions {
+	sessions := c.sessions
+	if c.wrapped != 0 {
+		sessions[len(sessions)-1] = wrappedMark | c.wrapped
+	}
+	for _, id := range sessions {
 		b = be.AppendUint64(b, id)
 	}
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(b, uint64(c.newest)), c.forgotten.producers), uint64(c.forgotten.newest))
@@ -122,11 +135,30 @@ func (c *cursor) sign(session uint64) {
 
 func (c *cursor) advance(lane, events int) {
 	next := &c.next[lane%stripeLanes]
-	*next = (*next + uint32(events)) & sequenceMask
+	if *next += uint32(events); *next > sequenceMask {
+		c.wrapped |= 1 << (lane % stripeLanes)
+	}
+	*next &= sequenceMask
 }
 
-// saw reports whether the cursor has surely counted records of a lane. A count that has just wrapped looks like none.
-func (c *cursor) saw(lane int) bool { return c.next[lane%stripeLanes] != 0 }
+// count returns how many records of a lane the cursor has counted, or the most there can be if that has wrapped.
+func (c *cursor) count(lane int) int {
+	if c.wrapped>>(lane%stripeLanes)&1 != 0 {
+		return math.MaxInt32
+	}
+	return int(c.next[lane%stripeLanes])
+}
+
+// saw reports whether the cursor has surely counted records of a lane. A count that a released gateway has just wrapped looks like none.
+func (c *cursor) saw(lane int) bool { return c.count(lane) != 0 }
+
+// unlistedBelow returns a session below which the owner may have had some that the cursor no longer lists, or 0.
+func (c *cursor) unlistedBelow() uint64 {
+	if c.wrapped != 0 {
+		return c.sessions[len(c.sessions)-2]
+	}
+	return c.sessions[len(c.sessions)-1]
+}
 
 // stored returns how many records from a sequence on were sent before. It is not ok if
 // the sequence leaves a gap.

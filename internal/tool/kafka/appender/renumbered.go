@@ -1,13 +1,28 @@
 package appender
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/tallyway/tallylog"
 )
+
+// maxSearchedPastWindow bounds a look that has covered all that a client may repeat by Kafka's rules.
+const maxSearchedPastWindow = maxSearched / 16
+
+// look is for the equals of a record among the last events that its producer's earlier epochs stored in its lane.
+type look struct {
+	record *tallylog.Event
+	epochs map[uint64]int16 // by session
+	// Sessions below this one may be theirs too.
+	unlistedBelow uint64
+	// These sessions store events only once the producer has repeated all that it will.
+	later []uint64
+	// So many of the events may come again, and so many if the client keeps to its window.
+	repeatable, unheard int
+	covered             bool // the window has been read
+}
 
 // trace is an event that one of a producer's earlier epochs stored.
 type trace struct {
@@ -20,30 +35,33 @@ type trace struct {
 // farthestCopy returns how far back a record's first equal may lie among the last events that the producer's earlier
 // epochs stored in its lane, or 0 if it has none. That is for when a course cannot know which answers its client had:
 // the record may be a copy, or the equal of one that was acknowledged. The latest epoch's cursor comes first.
-func farthestCopy(ctx context.Context, client *tallylog.Client, e *tallylog.Event, last int, present *cursor, earlier []cursor) (int, error) {
-	epochs := map[uint64]int16{} // by session, from the first epoch that has a record as young
-	count := 0                   // of their events in the lane, at most
-	for _, c := range slices.Backward(earlier) {
-		if c.saw(*e.Lane) && (count > 0 || c.newest >= e.Timestamp.UnixMilli()) {
-			count += int(c.next[*e.Lane%stripeLanes])
-			for _, session := range c.sessions {
-				epochs[session] = c.owner.epoch
+func farthestCopy(ctx context.Context, client *tallylog.Client, e *tallylog.Event, c *course, last int, present *cursor, earlier []cursor) (int, error) {
+	for n := len(earlier); n > 0 && (!earlier[n-1].saw(*e.Lane) || earlier[n-1].newest < e.Timestamp.UnixMilli()); n-- {
+		earlier = earlier[:n-1]
+	}
+	l := look{record: e, epochs: map[uint64]int16{}, later: present.sessions[:], unheard: min(c.unheard(*e.Lane, earlier), last)}
+	for _, ended := range earlier {
+		if ended.saw(*e.Lane) {
+			l.repeatable = min(l.repeatable+ended.count(*e.Lane), last)
+			l.unlistedBelow = max(l.unlistedBelow, ended.unlistedBelow())
+			for _, session := range ended.sessions {
+				l.epochs[session] = ended.owner.epoch
 			}
 		}
 	}
-	if count = min(count, last); count == 0 {
+	if l.repeatable == 0 {
 		return 0, nil
 	}
-	back, err := lookBack(ctx, client, e, count, epochs, present.sessions[:])
+	back, err := l.run(ctx, client)
 	if isUnreadable(err) {
-		return count, nil
+		return l.unseen(), nil
 	}
 	return back, err
 }
 
-// lookBack reads a lane from its end, until it has seen all of the last count events of some epochs that may be unanswered.
-// The later sessions store events only once the producer has repeated all that it will.
-func lookBack(ctx context.Context, client *tallylog.Client, e *tallylog.Event, count int, epochs map[uint64]int16, later []uint64) (int, error) {
+// run reads the lane from its end. Whatever of the client's window it cannot read may hold an equal.
+func (l *look) run(ctx context.Context, client *tallylog.Client) (int, error) {
+	e := l.record
 	lanes, err := client.DescribeTopic(ctx, e.Topic)
 	if err != nil {
 		return 0, err
@@ -55,26 +73,39 @@ func lookBack(ctx context.Context, client *tallylog.Client, e *tallylog.Event, c
 		from := to - min(max(fewest, kept.End-to), to-kept.Start)
 		begun := len(traces)
 		for r, err := range client.Read(ctx, tallylog.Span{Topic: e.Topic, Lanes: []int{lane}, From: map[int]uint64{lane: from}, To: map[int]uint64{lane: to}}) {
-			if err != nil || slices.Contains(later, r.Session) {
+			if err != nil || slices.Contains(l.later, r.Session) {
 				return 0, err
 			}
-			if epoch, ok := epochs[r.Session]; ok {
-				equal := r.Err != nil || (r.Timestamp.Equal(e.Timestamp) || e.Timestamp.IsZero()) && contentsOf(r.Key, r.Value, r.Headers) == contents
+			equal := r.Err != nil || (r.Timestamp.Equal(e.Timestamp) || e.Timestamp.IsZero()) && contentsOf(r.Key, r.Value, r.Headers) == contents
+			if epoch, ok := l.epochs[r.Session]; ok {
 				traces = append(traces, trace{epoch, r.Appended.UnixNano(), r.Timestamp.UnixMilli(), equal})
+			} else if equal && r.Session < l.unlistedBelow {
+				return l.unheard, nil
 			}
 		}
 		slices.Reverse(traces[begun:])
-		open := min(count, countUnanswered(traces))
-		if to = from; to == 0 || open == count || open < len(traces) {
-			return farthestEqual(traces[:open]), nil
+		to, traces = from, traces[:min(len(traces), l.repeatable)]
+		window := min(l.unheard, countUnanswered(traces))
+		whole := to == 0 || len(traces) == l.repeatable
+		if l.covered = whole || window == l.unheard || window < len(traces); !l.covered {
+			continue
+		}
+		// It reads on while the dates allow an equal, for a client that has passed its window.
+		back := copyAmong(traces, window)
+		if back > 0 || whole || traces[len(traces)-1].date < e.Timestamp.UnixMilli() || kept.End-to >= maxSearchedPastWindow {
+			return back, nil
 		}
 	}
-	// The rest is out of reach. A producer whose dates rise goes by a clock, so what lies further back is older still.
-	rising := slices.IsSortedFunc(traces, func(a, b trace) int { return cmp.Compare(b.date, a.date) })
-	if kept.End == 0 || len(traces) > 0 && traces[len(traces)-1].date < e.Timestamp.UnixMilli() && rising {
-		return farthestEqual(traces), nil
+	l.covered = l.covered || kept.End == 0
+	return l.unseen(), nil
+}
+
+// unseen is the outcome of a look that can read no further.
+func (l *look) unseen() int {
+	if l.covered {
+		return 0
 	}
-	return count, nil
+	return l.unheard
 }
 
 // countUnanswered returns how many of a producer's last events it may not have heard of. A batch is stored
@@ -94,13 +125,15 @@ func countUnanswered(traces []trace) int {
 	return len(traces)
 }
 
-func farthestEqual(traces []trace) int {
-	for i, t := range slices.Backward(traces) {
+// copyAmong returns how far back the farthest equal in a window lies or, failing that, the nearest behind it. It is 0 for none.
+// The farthest of all would have a run of equal payments refused for as long as it had lasted.
+func copyAmong(traces []trace, window int) int {
+	for i, t := range slices.Backward(traces[:window]) {
 		if t.equal {
 			return i + 1
 		}
 	}
-	return 0
+	return slices.IndexFunc(traces, func(t trace) bool { return t.equal }) + 1
 }
 
 func isUnreadable(err error) bool {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
 
@@ -35,7 +34,7 @@ func wantNoCopy(t *testing.T, cluster *tallytest.Cluster, again func() (int64, e
 }
 
 func TestFirstOfElevenUnansweredBatchesIsNotStoredAgainInANewEpoch(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	for _, loss := range []string{"nothing", "the connection", "the gateway"} {
 		t.Run("losing "+loss, func(t *testing.T) {
 			cluster := tallytest.New(t, tallytest.Config{})
@@ -56,7 +55,7 @@ func TestFirstOfElevenUnansweredBatchesIsNotStoredAgainInANewEpoch(t *testing.T)
 }
 
 func TestBatchInWhichTheCursorsCountWrapsIsNotStoredAgainInANewEpoch(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	cluster := tallytest.New(t, tallytest.Config{})
 	b := sentOn(1, 0, sequenceMask, 10)
 	b.Events = slices.Concat(b.Events, sentOn(1, 0, 0, 11).Events)
@@ -83,7 +82,7 @@ func TestBatchInWhichTheCursorsCountWrapsIsNotStoredAgainInANewEpoch(t *testing.
 }
 
 func TestRecordThatIsDatedOutOfOrderAndOutOfReachIsNotStoredAgainInANewEpoch(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	cluster := tallytest.New(t, tallytest.Config{})
 	a := newAppender(t, cluster, 8, 8)
 	wantTold(t, a, sentOn(1, 0, 0, 20), 0)
@@ -100,7 +99,7 @@ func TestRecordThatIsDatedOutOfOrderAndOutOfReachIsNotStoredAgainInANewEpoch(t *
 }
 
 func TestRecordThatIsDatedOutOfOrderAndTrimmedIsNotStoredAgainInANewEpoch(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	cluster := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
 		{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"*"}},
 	}})
@@ -127,7 +126,7 @@ func TestRecordThatIsDatedOutOfOrderAndTrimmedIsNotStoredAgainInANewEpoch(t *tes
 
 // The client drops each refused batch, and gives its sequence to the next payment.
 func TestRefusalsEndForAClientThatStaysInItsEpoch(t *testing.T) {
-	known.Bug(t)
+	t.Parallel()
 	a := newAppender(t, tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
 		{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}},
 	}}), 8, 8)
@@ -143,4 +142,46 @@ func TestRefusalsEndForAClientThatStaysInItsEpoch(t *testing.T) {
 		}
 	}
 	t.Errorf("all %d new payments were refused, though only one record was stored", payments)
+}
+
+func TestGatewayThatMayNotReadStoresNoCopyForAClientThatPassedItsWindow(t *testing.T) {
+	t.Parallel()
+	a := newAppender(t, tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
+		{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}},
+	}}), 16, 16)
+	const batches = maxUnanswered + 1
+	for sequence := range int32(batches) {
+		wantStored(t, a, sentOn(1, 0, sequence, 10+int64(sequence)), int64(sequence), nil)
+	}
+	for epoch := range int16(batches) {
+		// Its dates are so mixed up that no record is known by its hash.
+		wantStored(t, a, sentOn(2, epoch+1, 0, 1), -1, errUnsure)
+	}
+}
+
+func TestRecordOfASessionThatTheCursorNoLongerListsIsNotStoredAgainInANewEpoch(t *testing.T) {
+	t.Parallel()
+	cluster := tallytest.New(t, tallytest.Config{})
+	a := newAppender(t, cluster, 8, 8)
+	wantTold(t, a, sentOn(1, 0, 0, 10), 0)
+	for sequence := range int32(len(sessionIDs{})) {
+		a.Rest(1)
+		wantTold(t, a, movedToLaneOne(sentOn(1, 0, sequence, 10)), int64(sequence))
+	}
+	wantNoCopy(t, cluster, func() (int64, error) { return store(t.Context(), a, sentOn(2, 1, 0, 10)) })
+}
+
+func TestCursorKeepsWhichCountsHaveWrapped(t *testing.T) {
+	var c cursor
+	c.sign(1)
+	c.advance(stripeLanes-1, sequenceMask)
+	c.advance(stripeLanes-1, 1)
+	c.advance(0, sequenceMask)
+	for session := range uint64(len(c.sessions)) {
+		c.sign(2 + session)
+		c, _ = parseCursor(c.appendTo(nil), 0)
+	}
+	if !c.saw(stripeLanes-1) || c.saw(1) || c.count(0) != sequenceMask || c.count(stripeLanes-1) <= sequenceMask {
+		t.Errorf("the cursor is %+v", c)
+	}
 }

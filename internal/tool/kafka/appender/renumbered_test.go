@@ -65,14 +65,19 @@ func TestEqualPaymentsOfOneDateAreRefusedNoMoreOftenThanTheyMayBeCopies(t *testi
 	}
 }
 
-func TestEqualOfARecordThatTheClientMustHaveHeardOfIsStoredInANewEpoch(t *testing.T) {
+func TestLongRunOfEqualPaymentsIsRefusedForOneWindowOnly(t *testing.T) {
 	t.Parallel()
-	a := newAppender(t, tallytest.New(t, tallytest.Config{}), 8, 8)
-	for sequence := range int32(maxUnanswered + 1) {
-		wantTold(t, a, sentOn(1, 0, sequence, 10+int64(sequence)), int64(sequence))
+	cluster := tallytest.New(t, tallytest.Config{})
+	a := newAppender(t, cluster, 16, 16)
+	const stored = maxUnanswered + 2
+	for sequence := range int32(stored) {
+		wantTold(t, a, sentOn(1, 0, sequence, 10), int64(sequence))
 	}
-	wantStored(t, a, sentOn(2, 1, 0, 11), -1, kerr.UnknownServerError)
-	wantTold(t, a, sentOn(3, 2, 0, 10), maxUnanswered+1)
+	a = newAppender(t, cluster, 16, 16)
+	for epoch := range int16(maxUnanswered) {
+		wantStored(t, a, sentOn(2, epoch+1, 0, 10), -1, errUnsure)
+	}
+	wantTold(t, a, sentOn(2, maxUnanswered+1, 0, 10), stored)
 }
 
 func TestRecordThatIsDatedOutOfOrderIsNotStoredAgainInANewEpoch(t *testing.T) {

@@ -119,11 +119,11 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 		}
 		fresh := b.Events[earlier.found():]
 		if len(fresh) > 0 && len(ended) > 0 {
-			back, err := farthestCopy(ctx, f.clients.Next(), &fresh[0], c.repeatable(b), &s.cursor, c.lessHeard(lane, ended))
+			back, err := farthestCopy(ctx, f.clients.Next(), &fresh[0], c, c.repeatable(b, marks[0]), &s.cursor, ended)
 			if err != nil {
 				return r, err
 			} else if back > 0 {
-				return r, c.refuse(b, len(fresh), back)
+				return r, c.refuse(b, marks[0], len(fresh), back)
 			}
 		}
 		if r, err = s.send(ctx, b.Events, earlier.found(), h); err == nil {
