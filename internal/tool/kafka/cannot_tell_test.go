@@ -5,8 +5,6 @@ package kafka_test
 import (
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kerr"
-
 	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -19,18 +17,12 @@ func TestRetryLearnsItsOffsetThroughAGatewayThatMayNotRead(t *testing.T) {
 	wantOffset(t, r.dial("p").produce(7, 0, 0, "a"), 0)
 }
 
-// A client that takes a new id in place of a new epoch looks like another producer.
-func TestUnansweredRecordIsStoredOnceUnderANewProducerID(t *testing.T) {
+// A client that takes a new id in place of a new epoch looks like another producer, which has an equal record.
+func TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID(t *testing.T) {
 	known.Bug(t)
 	r := newRig(t, tallytest.Config{Lanes: 1}, quietly)
-	w := r.dial("p")
-	wantOffset(t, w.produce(7, 0, 0, "before"), 0)
-	r.duringOutage(func() {
-		hasty := produceRequest(7, 0, 1, "pay 10")
-		hasty.TimeoutMillis = 1
-		wantCode(t, w.append(hasty).ErrorCode, kerr.RequestTimedOut)
-	})
-	eventually(t, "it is stored", func() bool { return len(r.stored()) == 2 })
-	w.produce(8, 0, 0, "pay 10")
-	r.wantStored("before", "pay 10")
+	r.dial("p").produce(7, 0, 0, "pay 10")
+	r.crash()
+	r.dial("p").produce(8, 0, 0, "pay 10")
+	r.wantStored("pay 10")
 }

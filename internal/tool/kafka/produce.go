@@ -73,13 +73,21 @@ func (c call) produce(ctx context.Context, q *kmsg.ProduceRequest, body []byte) 
 		}
 		took <- time.Since(began)
 	}()
+	// A connection that ends gives no more answers.
+	answering := context.AfterFunc(c.link, func() {
+		for i := range batches {
+			batches[i].receipt.Untold()
+		}
+	})
 	return func(context.Context) kmsg.Response {
 		c.spacing.end(<-took)
 		c.walk.end()
-		listening := !c.hungUp()
+		listening := answering() && !c.hungUp()
 		for _, b := range batches {
 			if c.conclude(b); listening && b.err == nil {
 				b.receipt.Told()
+			} else {
+				b.receipt.Untold()
 			}
 		}
 		return r

@@ -70,9 +70,10 @@ type Appender struct {
 	slots    []*slot
 	borrowed map[string]*slot // by name
 	// plain serves the producers that are not idempotent, by topic, since a refusal ends a session.
-	plain   map[string]*slot
-	courses *simplelru.LRU[courseKey, *course]
-	memory  *memory
+	plain     map[string]*slot
+	courses   *simplelru.LRU[courseKey, *course]
+	abandoned map[laneKey]*abandoned
+	memory    *memory
 }
 
 // New returns the appender of the gateway with that name. The caller must Run it.
@@ -81,7 +82,7 @@ func New(clients *pool.Pool, gateway string) *Appender {
 	return &Appender{
 		clients: clients, prefix: namePrefix + gateway + ".", maxSlots: maxSlots,
 		finder: newFinder(clients), listing: semaphore.NewWeighted(1), memory: newMemory(maxRetired), courses: courses,
-		owners: map[owner]*slot{}, borrowed: map[string]*slot{}, plain: map[string]*slot{},
+		owners: map[owner]*slot{}, borrowed: map[string]*slot{}, plain: map[string]*slot{}, abandoned: map[laneKey]*abandoned{},
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 
 var (
 	errOldEpoch = fmt.Errorf("the producer has gone on in a later epoch, behind whose records these would land: %w", kerr.InvalidProducerEpoch)
-	errUnsure   = fmt.Errorf("these records were sent under an earlier epoch, and the gateway cannot tell "+
+	errUnsure   = fmt.Errorf("these records may have been sent under an earlier epoch or producer id, and the gateway cannot tell "+
 		"whether they were stored; look in the topic: %w", kerr.UnknownServerError)
 )
 
@@ -39,6 +39,8 @@ type courseKey struct {
 // sequences. Only their contents and timestamps then show that they are stored already.
 // It is safe for concurrent use.
 type course struct {
+	lane *abandoned // is shared with the lane's other courses
+
 	mu    sync.Mutex
 	epoch int16 // the latest that was seen
 	// unanswered is in the order of the records: the latest epoch's batches, and then what it has yet to repeat.
@@ -66,9 +68,10 @@ type refusal struct {
 // unanswered is a batch that was sent on, and of whose offsets the client has not been told.
 type unanswered struct {
 	records.Numbering
-	marks   []digest
-	from    int // the records before this one have been repeated or given up
-	receipt Receipt
+	marks     []digest
+	from      int // the records before this one have been repeated or given up
+	receipt   Receipt
+	abandoned bool // its client got an error, or hung up
 }
 
 // repeat is the records [from, to) of an earlier epoch's batch.
@@ -165,6 +168,13 @@ func (c *course) loseTrack() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.newOn, c.refused = 0, refusal{}
+}
+
+// isNew reports whether the producer has yet to bring a new record.
+func (c *course) isNew() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.begun) == 0
 }
 
 // mayRepeat reports whether a batch's epoch has yet to bring a new record.

@@ -16,7 +16,11 @@ func (a *Appender) reach(o owner, lane int) *course {
 	key := courseKey{o.producer, o.topic, lane}
 	c, ok := a.courses.Get(key)
 	if !ok {
-		c = &course{}
+		where := laneKey{o.topic, lane}
+		if a.abandoned[where] == nil {
+			a.abandoned[where] = &abandoned{}
+		}
+		c = &course{lane: a.abandoned[where]}
 		a.courses.Add(key, c)
 	}
 	c.reach(o.epoch)

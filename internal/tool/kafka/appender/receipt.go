@@ -27,6 +27,13 @@ func (r Receipt) Told() {
 	}
 }
 
+// Untold notes that the client gets an error in place of the batch's offset, or has hung up.
+func (r Receipt) Untold() {
+	if r.course != nil {
+		r.course.abandon(r.numbering)
+	}
+}
+
 // Push sends the batch on. Until then it waits a few milliseconds for the rest
 // of its request, so that they share a signature and a block.
 func (r Receipt) Push() {

@@ -39,6 +39,9 @@ func farthestCopy(ctx context.Context, client *tallylog.Client, e *tallylog.Even
 	for n := len(earlier); n > 0 && (!earlier[n-1].saw(*e.Lane) || earlier[n-1].newest < e.Timestamp.UnixMilli()); n-- {
 		earlier = earlier[:n-1]
 	}
+	if len(earlier) == 0 {
+		return 0, nil
+	}
 	l := look{record: e, epochs: map[uint64]int16{}, later: present.sessions[:], unheard: min(c.unheard(*e.Lane, earlier), last)}
 	for _, ended := range earlier {
 		if ended.saw(*e.Lane) {

@@ -118,8 +118,12 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 			return r, err
 		}
 		fresh := b.Events[earlier.found():]
-		if len(fresh) > 0 && len(ended) > 0 {
-			back, err := farthestCopy(ctx, f.clients.Next(), &fresh[0], c, c.repeatable(b, marks[0]), &s.cursor, ended)
+		if len(fresh) > 0 {
+			last := c.repeatable(b, marks[0])
+			back, err := farthestCopy(ctx, f.clients.Next(), &fresh[0], c, last, &s.cursor, ended)
+			if back == 0 && err == nil && c.isNew() {
+				back, err = c.lane.farthestCopy(ctx, b.ProducerID, marks[earlier.found()], last)
+			}
 			if err != nil {
 				return r, err
 			} else if back > 0 {
