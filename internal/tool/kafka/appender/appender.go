@@ -203,7 +203,7 @@ func (a *Appender) appendOnce(ctx context.Context, b records.Batch) (r Receipt, 
 		}
 	}
 	err = a.inSession(ctx, b, func(s *session) (err error) {
-		if endedFor != nil && endedFor != s {
+		if endedFor != s && c.mayRepeat(b) {
 			return errClaimLost
 		}
 		if err = a.admit(&s.cursor, b); err == nil {
@@ -256,7 +256,7 @@ func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*sessi
 
 // open gives the slot a session for a batch's owner.
 func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
-	a.close(s.session)
+	a.giveUp(s.session)
 	p, found, err := a.openName(ctx, s)
 	if err != nil {
 		return err

@@ -163,11 +163,11 @@ func (c *course) repeatable(b records.Batch, first digest) int {
 	}
 }
 
-// loseTrack notes that the producer has records which the course does not list.
+// loseTrack has the course go by the lane again, as after a restart.
 func (c *course) loseTrack() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.newOn, c.refused = 0, refusal{}
+	c.newOn, c.newIn, c.begun, c.refused = 0, 0, nil, refusal{}
 }
 
 // isNew reports whether the producer has yet to bring a new record.

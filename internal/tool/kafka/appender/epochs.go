@@ -27,6 +27,24 @@ func (a *Appender) reach(o owner, lane int) *course {
 	return c
 }
 
+// loseTrack is for a stripe in which the log does not hold just what this process has sent. The appender must be locked.
+func (a *Appender) loseTrack(o owner) {
+	for i := range stripeLanes {
+		if c, ok := a.courses.Peek(courseKey{o.producer, o.topic, int(o.stripe)*stripeLanes + i}); ok {
+			c.loseTrack()
+		}
+	}
+}
+
+// giveUp closes a session whose name is about to be opened again. Courses have counted on all its sends.
+func (a *Appender) giveUp(s *session) {
+	if a.close(s); s != nil && (!s.settled() || s.lastFailed()) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.loseTrack(s.cursor.owner)
+	}
+}
+
 // outwaitEarlierEpochs returns the cursors of the producer's earlier epochs in a batch's stripe, once
 // nothing of those is on its way. Each epoch has a session of its own, and sessions keep no order among them.
 // The batch's own session must be open, so that other processes are excluded.
@@ -91,7 +109,7 @@ func (a *Appender) outwait(ctx context.Context, s *slot) error {
 	if _, err := s.session.last.Wait(ctx); err == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	a.close(s.session)
+	a.giveUp(s.session)
 	err := a.fence(ctx, []*slot{s})
 	if err == nil {
 		s.session = nil

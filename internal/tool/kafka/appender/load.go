@@ -97,9 +97,9 @@ func (a *Appender) note(s *slot, stored []byte, openElsewhere bool) {
 		if c.owner.epoch > 0 && c.saw(lane) {
 			a.reach(c.owner, lane)
 		}
-		if known, ok := a.courses.Peek(courseKey{c.owner.producer, c.owner.topic, lane}); ok && c.sessions[0] > s.opened {
-			known.loseTrack()
-		}
+	}
+	if c.sessions[0] > s.opened {
+		a.loseTrack(c.owner) // another process has stored records
 	}
 	// An owner may have two names, if released gateways ran side by side.
 	if other := a.owners[c.owner]; other == nil || !other.taken && c.after(&other.found) {
