@@ -86,10 +86,11 @@ func (a *Appender) learn(ctx context.Context, p *wire.ProducerInfo) (unsettled *
 // note takes in the cursor that the cluster has under a name. The appender must be locked.
 func (a *Appender) note(s *slot, stored []byte, openElsewhere bool) {
 	c, _ := parseCursor(stored, s.listed)
-	if s.found, s.openElsewhere = c, openElsewhere; s.borrowed || !s.taken {
+	if c.sessions[0] > s.opened || c.vacant() && c != s.found { // another process wrote it
 		a.memory.inherit(c.forgotten)
+		a.loseTrack(c.owner)
 	}
-	if c.vacant() {
+	if s.found, s.openElsewhere = c, openElsewhere; c.vacant() {
 		return
 	}
 	for i := range stripeLanes {
@@ -97,9 +98,6 @@ func (a *Appender) note(s *slot, stored []byte, openElsewhere bool) {
 		if c.owner.epoch > 0 && c.saw(lane) {
 			a.reach(c.owner, lane)
 		}
-	}
-	if c.sessions[0] > s.opened {
-		a.loseTrack(c.owner) // another process has stored records
 	}
 	// An owner may have two names, if released gateways ran side by side.
 	if other := a.owners[c.owner]; other == nil || !other.taken && c.after(&other.found) {

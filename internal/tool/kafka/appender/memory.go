@@ -32,7 +32,7 @@ func (c *cursor) horizon() horizon { return horizon{uint64(c.owner.producer) + 1
 
 // memory is what the gateway knows of owners that have no name.
 type memory struct {
-	// This process gave out the producer ids from firstID to below nextID.
+	// This process gave out the producer ids from firstID to below nextID, and no other has forgotten anything of them.
 	firstID, nextID int64
 	retired         *simplelru.LRU[owner, cursor]
 	// refused has the epoch in which a producer was first told that it is not known.
@@ -52,6 +52,9 @@ func newMemory(size int) *memory {
 
 // inherit takes note of what another process forgot.
 func (m *memory) inherit(h horizon) {
+	if h.producers > uint64(m.firstID) {
+		m.firstID = m.nextID
+	}
 	m.earlier.extend(h)
 	m.nameless.extend(h)
 }

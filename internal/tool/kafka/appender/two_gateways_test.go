@@ -101,3 +101,21 @@ func TestRetryThatComesBackToAGatewayThatHadGivenItUpIsStoredOnce(t *testing.T) 
 	wantStored(t, first, b, 0, nil)
 	wantStored(t, first, batchOf(1, 1, 11), 1, nil)
 }
+
+func TestRetryOfAProducerThatAnotherProcessHasForgottenIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"g", "other"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := tallytest.New(t, tallytest.Config{})
+			first, second := newAppender(t, cluster, 1, 8), newAppender(t, cluster, 1, 8)
+			second.prefix = namePrefix + name + "."
+			wantStored(t, first, batchOf(first.NewProducer(), 0, 9), 0, nil)
+			b := batchOf(first.NewProducer(), 0, 10)
+			wantStored(t, second, b, 1, nil)
+			wantStored(t, second, batchOf(second.NewProducer(), 0, 11), 2, nil)
+			wantStored(t, first, b, -1, errForgotten)
+			wantStored(t, first, batchOf(first.NewProducer(), 0, 1), 3, nil)
+		})
+	}
+}
