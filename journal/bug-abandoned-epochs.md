@@ -14,7 +14,7 @@
 
 **Options that lost, on paper.** Refusing at once while the cluster is stalled would use up the few retries of sarama and KafkaJS in any change of leader. It also leaves the batch that is on its way when the outage begins or ends. Matching acknowledged records too would lose one of two equal payments of one millisecond.
 
-**What is left.** The hashes are in memory, so a restart or a lost answer needs [a look in the lane](bug-renumbered-records.md). A record is still stored twice if the client starts afresh without naming its old id, as it is in Kafka. [Two gateways](bug-two-gateways.md) that open their sessions for one batch at the same moment can both store it, if the first never sees its client hang up.
+**What is left.** The hashes are in memory, so a restart or a lost answer needs [a look in the lane](bug-renumbered-records.md). That file also covers a client that starts afresh without naming its old id. [Two gateways](bug-two-gateways.md) needed a fix of their own.
 
 **Tests.** `TestRecordsSentAgainUnderNewEpochsInAnOutageAreStoredOnce`, `TestBatchOfAnOlderProducerEpochNeverLandsBehindANewerOne`, `TestRetryThroughAGatewayThatWasAlreadyRunningIsStoredOnce`, those of `new_epoch_test.go`, and `TestLibrdkafkaStoresOnceThroughAnOutageThatOutlastsItsOwnTimeout`.
 

@@ -1,17 +1,18 @@
-# Where the gateway's look for a new epoch's copies falls short
+# Where the gateway's look for a new epoch's copies fell short
 
-These were found in a check of [the look in the lane](bug-endless-refusals.md). All are open, and each has a marked test in `internal/tool/kafka/appender`. The tests give written batches to the appender, and no stock client was run.
+[The look in the lane](bug-endless-refusals.md) took a record for new in several cases where it had not ruled out a copy. The tests give written batches to the appender, and are in `renumbered_limits_test.go` and `failed_send_test.go` of `internal/tool/kafka/appender`. A client that came back from another gateway has [its own file](bug-two-gateways.md).
 
-**A client that comes back from another gateway.** A producer writes through one gateway, and goes on through a second, whose answer it never reads. It then comes back to the first in a new epoch, which stores the record again. The second gateway went on under the first one's producer name. A listing leaves out the names that the process has taken, so the first goes by its old cursor and does not look for the later records. Opening each earlier epoch's name again before a look would show the true cursor, at one ordered request for each epoch, and was not built. The test is `TestRecordThatAnotherGatewayStoredIsNotStoredAgainByTheFirstInANewEpoch`.
+| How it showed | The cause | The fix |
+|---|---|---|
+| A record that was trimmed or over a million events back was stored again, if later ones had older dates | The look guessed from rising dates what it could not read | The guess is gone. If it cannot read the client's window, it refuses |
+| The first of eleven unanswered batches was stored again | The gateway remembered ten and looked for ten | The look reads on past the window while the dates allow an equal, for up to 65,536 events. A client that is seen to pass its window is always looked for, and has no window at a gateway that may not read |
+| A batch just before a 16,777,216th record was stored again | The cursor's 24 bits were taken for the number of events | The cursor marks the lanes that have wrapped, in the place of its fifth session. Released gateways can still read it |
+| A record was stored again after five later sessions had written to other lanes | The cursor no longer listed its session | An equal from any older session is refused |
+| A record was stored again when the send that passed over it was fenced | The gateway struck it off as soon as that was sent | After any failed send it goes by the lane, as after a restart |
+| A client that kept its epoch was refused for ever by a gateway that may not read | Only a later epoch showed that a refused batch was dropped | Another record in its place shows that too |
 
-**More than ten unanswered batches.** If a client repeats eleven unanswered batches in a new epoch, the first is stored again with no error. That happens on the same connection, on a new one and after a restart. The gateway remembers ten batches and looks for ten, but lets a connection have 64 requests on their way. Kafka itself allows an idempotent producer five. The test is `TestFirstOfElevenUnansweredBatchesIsNotStoredAgainInANewEpoch`.
+**Cost.** More batches get `UNKNOWN_SERVER_ERROR` at the start of an epoch: those that are dated no later than the producer's newest stored record while its window is out of reach, and the equal of a record from just behind the window. So the test that wanted such an equal stored gave way to `TestLongRunOfEqualPaymentsIsRefusedForOneWindowOnly`. Speed was not measured.
 
-**A count that wraps.** A cursor keeps 24 bits of a lane's sequence, and the look takes them for the number of the epoch's events. Just after each 16,777,216th record it therefore covers too few, and a batch from before that point is stored again in a new epoch. The test writes such a cursor in place of the records. It is `TestBatchInWhichTheCursorsCountWrapsIsNotStoredAgainInANewEpoch`.
+**What is left.** Kafka allows an idempotent producer five unanswered batches in a partition. One that leaves over ten unread can still get a copy, if the record is beyond the further look, or has an equal within the window, or if the gateway may not read and saw no more than ten waiting. Whether an answer was read is known only to the client. With no window at all, a client that keeps the rule and chooses its own dates would have as many records refused as it ever stored, which was [a bug of its own](bug-endless-refusals.md). A wrap is not marked if a released gateway wrote the cursor last.
 
-**Dates out of order, out of reach.** If a record is trimmed or over a million events back, and the producer's later ones have an older date, the look takes it for new and stores it again. The tests are `TestRecordThatIsDatedOutOfOrderAndTrimmedIsNotStoredAgainInANewEpoch` and `TestRecordThatIsDatedOutOfOrderAndOutOfReachIsNotStoredAgainInANewEpoch`.
-
-**A client that stays in its epoch.** Only a later epoch tells the gateway that a refused batch was dropped. If a client gives the same sequence to its next payment instead, a gateway that may not read refuses each one that is dated no later than the last stored record. All 50 were refused behind one stored record. The test is `TestRefusalsEndForAClientThatStaysInItsEpoch`.
-
-**What held.** A model client, which is not kept, sent distinct payments with at most five batches unanswered. At random it lost answers, let records expire and had its gateway restarted. Its dates were equal, rising or random, and in a quarter of the runs the gateway could not read. In 36 short runs with one gateway, nothing acknowledged was lost or misplaced, nothing was doubled or reordered, and a gateway that could read refused no batch that began with a new record. With two gateways, 7 of 48 runs stored a copy when the gateways did not see the hang-ups, and none of 24 when they did. The first test above came from those seven, and it fails although the hang-ups are seen.
-
-**Found by** a model that tried to break an earlier fix.
+**Found by** a model that tried to break an earlier fix. The model that was fixing them found the fourth by reading, and the fifth with a model client.

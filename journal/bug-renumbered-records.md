@@ -8,7 +8,9 @@
 
 **Why it refuses.** Answering with the equal event's offset would lose a payment. A client that never got the answer for a record sends the same bytes as one that got it, and has a second, equal payment of the same millisecond. Whether an answer arrived is known only to the client.
 
-**What is left.** A client that takes a new producer id in place of a new epoch looks like another producer, which the marked test `TestUnansweredRecordIsStoredOnceUnderANewProducerID` shows. Giving it the connection's last id would fence another producer wherever two share a connection, as sarama's can.
+**A new producer id.** A client that takes a new id in place of a new epoch looks like another producer. The gateway keeps the hashes of batches whose clients got an error or hung up, for the last 256 such producers of a lane. It refuses a younger producer's first records if they equal stored ones among those, as the tests of `new_id_test.go` show. It cannot give them the old offsets, since they may be another producer's equal payments.
+
+**What is left.** If the answer was written and lost, or the client reaches another process, the record is stored twice, as it is in Kafka. The marked test `TestRecordWhoseAnswerWasLostIsStoredOnceUnderANewProducerID` shows that. The requests are then the very ones of a second producer with an equal record, and name no forerunner. To refuse them, a gateway would have to search the lane for every new producer's first record, and one that may not read would have to refuse every producer.
 
 **Tests.** Those of `renumbered_test.go`, and `TestLibrdkafkaStoresOnceWhenTheGatewayRestartsAfterSomeRecordsExpired`.
 

@@ -1,15 +1,23 @@
-# Two of a member's gateways both stored a Kafka producer's first batch
+# Two of a member's gateways both stored a Kafka producer's batch
 
-**How it showed.** A gateway chose a producer name for a batch, and gave the batch up before it had opened the name. The client stored the batch through a second gateway, lost the answer, and came back to the first. That stored it again.
+**How it showed.** There were four ways to a copy, and one to a false refusal.
 
-**The cause.** A gateway listed the other gateways' names only for a producer that had no name of its own there.
+- Two gateways got a producer's first batch at once. Each listed the names, found none, and opened one of its own.
+- One gateway held up a batch of an old epoch, and stored it after the other had stored it in a new one.
+- A client went on through a second gateway, lost the answer, and came back to the first in a new epoch.
+- The second gateway reused the producer's name, and the retry came back to the one that had given out its id.
+- A client that came back in the same epoch was told that it had left a gap.
 
-**The fix.** It lists them before it opens any name, unless it has done so since the batch came. If its own name then lacks the producer's cursor and another gateway's has it, it goes on under that one.
+**The cause.** A gateway listed the names before it opened one, so nothing kept two from opening side by side. It also took its own names and ids for things that no other process touches, and left them out of what it learnt.
 
-**What is left.** If the first gateway is held up between listing and opening, and does not see its client hang up, both still store the batch. The marked test `TestBatchForWhichTwoGatewaysOpenAtOnceIsStoredOnce` shows that. Listing once more after opening would close the gap, and was not built. A listing fences the other gateways' unused sessions, so on paper two gateways with many new producers would keep fencing each other before either could send.
+**The fix.** One rule replaces both: open first, then list, and fence every other process's session that is or may be for that producer's stripe, in any epoch. Of two gateways that open, the later finds the earlier, so a send is stored only if its gateway knows of all that came before. A session that has stored nothing may be for any producer. Only the gateway with the younger session fences it, so the youngest always survives. A listing now covers every name that another process opened last, and a gateway lists before it reports a gap.
 
-**Test.** `TestRetryThatComesBackToAGatewayThatHadGivenItUpIsStoredOnce`.
+**Options that lost, on paper.** A name made from the producer's id would let the cluster's fencing do it all. But such names must be forgotten and their horizon kept, and released gateways' names must still be listed, so no machinery would go. Listing before opening a second time, which was the first fix, only narrowed the race.
 
-**Cost.** One more ordered request when a producer's session is opened again, as after a lost connection. Speed was not measured.
+**Tests.** Those of `appender/two_gateways_test.go` and `appender/returning_client_test.go`. A model client, which is not kept, sent distinct payments through two gateways. It lost answers, left batches on their way, let records expire and started gateways beside their forerunners. It found the fourth case above, and [a failed send that was counted](bug-limits-of-the-look.md). With those mended, 32 runs of four producers each doubled, reordered and misplaced nothing.
 
-**Found by** a model that tried to break an earlier fix.
+**Cost.** A producer's first batch in a stripe takes one more ordered request. Gateways that start producers at the same moment fence each other, and their clients retry. On three cores, 64 loops made one producer for each record through two gateways for 2 s, in one run for each build. They finished 209 producers with 149 retries, against 391 with one retry before. Through one gateway the figures were 556 and 519, with no retries. Once any gateway of a member reuses names, the others may refuse a first batch that is dated no later than what it forgot.
+
+**What is left.** A released gateway does not keep this rule, so the races remain while one runs beside this build.
+
+**Found by** a model that tried to break an earlier fix, and by the model that was fixing it.
