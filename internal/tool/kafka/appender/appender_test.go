@@ -166,7 +166,7 @@ func TestSequencesWrap(t *testing.T) {
 	var c cursor
 	c.advance(60, math.MaxInt32)
 	c.advance(60, 3)
-	c, _ = parseCursor(c.appendTo(nil), 0)
+	c = parseCursor(c.appendTo(nil), 0)
 	for sequence, want := range map[int32]int{2: 0, 0: 2, math.MaxInt32: 3} {
 		if got, ok := c.stored(60, sequence); got != want || !ok {
 			t.Errorf("from %d on, %d are stored (%v), want %d", sequence, got, ok, want)

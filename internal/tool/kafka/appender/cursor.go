@@ -67,9 +67,9 @@ type cursor struct {
 	wrapped uint64 // has a bit for each of next
 }
 
-// parseCursor is not ok for bytes that are no cursor. It needs the name's last session
+// parseCursor returns a vacant one for bytes that are no cursor. It needs the name's last session
 // only for version 1.
-func parseCursor(b []byte, last uint64) (c cursor, ok bool) {
+func parseCursor(b []byte, last uint64) (c cursor) {
 	r := kbin.Reader{Src: b}
 	version := r.Int8()
 	c.owner = owner{r.Int64(), r.Int16(), uint64(r.Int64()), r.Uint16()}
@@ -91,14 +91,14 @@ func parseCursor(b []byte, last uint64) (c cursor, ok bool) {
 			c.next[i] = uint32(uint8(r.Int8()))<<16 | uint32(r.Uint16())
 		}
 	default:
-		return cursor{}, false
+		return cursor{}
 	}
 	if !r.Ok() || len(r.Src) > 0 {
-		return cursor{}, false
+		return cursor{}
 	}
 	// Nothing says that it is whole, if a producer of its age had lost its name by then.
 	c.partial = uint64(c.owner.producer) < c.forgotten.producers
-	return c, true
+	return c
 }
 
 func (c *cursor) appendTo(b []byte) []byte {

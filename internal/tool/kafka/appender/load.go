@@ -85,7 +85,7 @@ func (a *Appender) learn(ctx context.Context, p *wire.ProducerInfo) (unsettled *
 
 // note takes in the cursor that the cluster has under a name. The appender must be locked.
 func (a *Appender) note(s *slot, stored []byte, openElsewhere bool) {
-	c, _ := parseCursor(stored, s.listed)
+	c := parseCursor(stored, s.listed)
 	if c.sessions[0] > s.opened || c.vacant() && c != s.found { // another process wrote it
 		a.memory.inherit(c.forgotten)
 		a.loseTrack(c.owner)

@@ -82,6 +82,9 @@ func TestBatchInWhichTheCursorsCountWrapsIsNotStoredAgainInANewEpoch(t *testing.
 }
 
 func TestRecordThatIsDatedOutOfOrderAndOutOfReachIsNotStoredAgainInANewEpoch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a million events take minutes under the race detector")
+	}
 	t.Parallel()
 	cluster := tallytest.New(t, tallytest.Config{})
 	a := newAppender(t, cluster, 8, 8)
@@ -179,7 +182,7 @@ func TestCursorKeepsWhichCountsHaveWrapped(t *testing.T) {
 	c.advance(0, sequenceMask)
 	for session := range uint64(len(c.sessions)) {
 		c.sign(2 + session)
-		c, _ = parseCursor(c.appendTo(nil), 0)
+		c = parseCursor(c.appendTo(nil), 0)
 	}
 	if !c.saw(stripeLanes-1) || c.saw(1) || c.count(0) != sequenceMask || c.count(stripeLanes-1) <= sequenceMask {
 		t.Errorf("the cursor is %+v", c)
