@@ -25,6 +25,12 @@ func (rs Recoveries) After(term uint64) (_ *wire.Recovery, descends bool) {
 	return rs[i], rs[:i].Term() == term
 }
 
+// GaveUp reports whether a block of the history that a term names is lost.
+func (rs Recoveries) GaveUp(term, height uint64) bool {
+	next, descends := rs.After(term)
+	return next != nil && (!descends || next.GetHeight() <= height)
+}
+
 // GaveUpVersion reports whether a configuration from the history that a term names may be lost.
 // Only the fourth rules record which was kept.
 func (rs Recoveries) GaveUpVersion(term, version uint64) bool {

@@ -16,7 +16,7 @@ func Stands(p *wire.EventProof, recoveries control.Recoveries) error {
 		for _, r := range answer.GetRecords() {
 			height = max(height, r.GetHeight())
 		}
-		if next, descends := recoveries.Named().After(answer.GetRecovery()); next != nil && (!descends || next.GetHeight() <= height) {
+		if recoveries.Named().GaveUp(answer.GetRecovery(), height) {
 			return fmt.Errorf("it is of block %d, in a history that a recovery gave up", height)
 		}
 	}

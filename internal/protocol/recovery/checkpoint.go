@@ -17,11 +17,16 @@ const MaxOffered = 8
 // Backers is, for each checkpoint, the brokers that have signed for it.
 type Backers map[control.Checkpoint]map[wire.MemberID]bool
 
-// Add counts a broker for a checkpoint.
-func (b Backers) Add(c control.Checkpoint, broker wire.MemberID) {
+// Expect adds a checkpoint, with no broker for it yet.
+func (b Backers) Expect(c control.Checkpoint) {
 	if b[c] == nil {
 		b[c] = map[wire.MemberID]bool{}
 	}
+}
+
+// Add counts a broker for a checkpoint.
+func (b Backers) Add(c control.Checkpoint, broker wire.MemberID) {
+	b.Expect(c)
 	b[c][broker] = true
 }
 

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,30 +13,33 @@ import (
 
 const readBytes = 1 << 20
 
+// piece is some events in one folder, whose running hash leads from one head to another.
+// So if the later head is true, the events and the earlier head are too.
+type piece struct {
+	folder        *datadir.View
+	before, after lane.Head
+}
+
 // Lane gives emit a lane's proven events in order, and adds the ranges that it leaves out to Doubts.
 //
-// Only the hash at the end of a stretch of events proves them, so it reads each stretch twice:
-// once to prove it, and once to emit it.
+// Only a later hash proves an event, so it reads each twice: once to prove it, and once to emit it.
 func (h *History) Lane(ctx context.Context, id lane.ID, emit func(lane.Run) error) error {
 	end, _ := h.base.Head(id)
 	from := h.base.Start(id)
-	for next := from; next < end.End; {
-		source, reached := h.provenStretch(ctx, id, next, end)
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if source == nil {
-			next = max(next+1, reached.End)
-			continue
-		}
-		h.doubtRange(id, from, next)
-		again, err := walk(ctx, source, id, next, reached.End, emit)
-		if err != nil {
-			return err
-		} else if again != reached {
+	proven := h.prove(ctx, id, from, end)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	for _, p := range slices.Backward(proven) {
+		h.doubtRange(id, from, p.before.End)
+		run := read(p.folder, id, p.before.End, p.after.End)
+		if run.Before != p.before || run.After() != p.after {
 			return fmt.Errorf("lane %d changed on disk while it was read", id.Number)
 		}
-		from, next = reached.End, reached.End
+		if err := cmp.Or(emit(run), ctx.Err()); err != nil {
+			return err
+		}
+		from = p.after.End
 	}
 	h.doubtRange(id, from, end.End)
 	for _, run := range h.tail[id] {
@@ -54,45 +58,80 @@ func (h *History) doubtRange(id lane.ID, from, to uint64) {
 	}
 }
 
-// provenStretch looks for an order of the folders in which the events from an offset lead to a proven
-// head: the checkpoint's or, before a gap, one that f+1 folders have. If there is none, it returns nil
-// and the nearest head that any order led to, since no later start before that can do better.
-func (h *History) provenStretch(ctx context.Context, id lane.ID, from uint64, end lane.Head) ([]*datadir.View, lane.Head) {
-	nearest := end
-	for first := range h.folders {
-		source := slices.Concat(h.folders[first:], h.folders[:first])
-		reached, _ := walk(ctx, source, id, from, end.End, func(lane.Run) error { return nil })
-		if reached.End > from && (reached == end || h.witnessed(id, reached)) {
-			return source, reached
-		}
-		if reached.End < nearest.End {
-			nearest = reached
+// prove returns the true pieces from a proven head back to an offset, last first. It reads a further folder
+// only when those before have nothing that leads to the head, so their order does not change what is proven.
+func (h *History) prove(ctx context.Context, id lane.ID, from uint64, head lane.Head) (proven []piece) {
+	var scanned [][]piece
+	for head.End > from && ctx.Err() == nil {
+		if p, ok := leadingTo(scanned, id, head); ok {
+			proven, head = append(proven, p), p.before
+		} else if len(scanned) < len(h.folders) {
+			scanned = append(scanned, scan(ctx, h.folders[len(scanned)], id, from, head.End))
+		} else {
+			head = h.witnessedBelow(scanned, id, head.End)
 		}
 	}
-	return nil, nearest
+	return proven
 }
 
-func (h *History) witnessed(id lane.ID, head lane.Head) bool {
-	return quorum.Count(h.folders, func(f *datadir.View) bool {
-		run, err := f.History.ReadLane(id, head.End-1, 1)
-		return err == nil && len(run.Entries) > 0 && run.Head(1) == head
-	}) >= h.genesis.Witnesses()
+// scan returns all that a folder has between two offsets, in order.
+func scan(ctx context.Context, f *datadir.View, id lane.ID, from, to uint64) (pieces []piece) {
+	for from < to && ctx.Err() == nil {
+		run := read(f, id, from, to)
+		if len(run.Entries) > 0 {
+			pieces = append(pieces, piece{f, run.Before, run.After()})
+		}
+		from += uint64(max(len(run.Entries), 1))
+	}
+	return pieces
 }
 
-// walk reads consecutive events, each run from the first folder that can continue the running
-// hash, and returns the head that it reached. The store checks the hash within a run.
-func walk(ctx context.Context, folders []*datadir.View, id lane.ID, from, to uint64, emit func(lane.Run) error) (lane.Head, error) {
-	head := lane.Head{End: from}
-	for i := 0; i < len(folders) && head.End < to && ctx.Err() == nil; i++ {
-		run, err := folders[i].History.ReadLane(id, head.End, readBytes)
-		if err != nil || len(run.Entries) == 0 || run.Before.End != head.End || head.End > from && run.Before != head {
+// reaching returns the index of the first piece that ends at or past an offset.
+func reaching(pieces []piece, end uint64) int {
+	i, _ := slices.BinarySearchFunc(pieces, end, func(p piece, end uint64) int { return cmp.Compare(p.after.End, end) })
+	return i
+}
+
+// leadingTo returns a piece, or the first part of one, that ends at a head.
+func leadingTo(scanned [][]piece, id lane.ID, head lane.Head) (piece, bool) {
+	for _, pieces := range scanned {
+		i := reaching(pieces, head.End)
+		if i == len(pieces) || pieces[i].before.End >= head.End {
 			continue
 		}
-		run.Entries = run.Entries[:min(uint64(len(run.Entries)), to-head.End)]
-		if err := emit(run); err != nil {
-			return head, err
+		p := pieces[i]
+		if p.after.End > head.End {
+			run := read(p.folder, id, p.before.End, head.End)
+			p.before, p.after = run.Before, run.After()
 		}
-		head, i = run.After(), -1
+		if p.after == head {
+			return p, true
+		}
 	}
-	return head, ctx.Err()
+	return piece{}, false
+}
+
+// witnessedBelow returns the last head before a gap that f+1 witnesses have, or that of an empty lane.
+func (h *History) witnessedBelow(scanned [][]piece, id lane.ID, gap uint64) (last lane.Head) {
+	for _, pieces := range scanned {
+		for _, p := range slices.Backward(pieces[:reaching(pieces, gap)]) {
+			if p.after.End > last.End && quorum.Count(h.witnesses, func(f *datadir.View) bool {
+				run := read(f, id, p.after.End-1, p.after.End)
+				return run.After() == p.after
+			}) >= h.genesis.Witnesses() {
+				last = p.after
+			}
+		}
+	}
+	return last
+}
+
+// read returns some of a folder's events between two offsets, or none. The folder checks the hash within a run.
+func read(f *datadir.View, id lane.ID, from, to uint64) lane.Run {
+	run, err := f.History.ReadLane(id, from, readBytes)
+	if err != nil || run.Before.End != from {
+		return lane.Run{}
+	}
+	run.Entries = run.Entries[:min(uint64(len(run.Entries)), to-from)]
+	return run
 }

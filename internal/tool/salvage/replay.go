@@ -29,6 +29,10 @@ func (h *History) replay(machine *state.Machine, ordering *control.State, topic 
 			return
 		}
 		decided := ordering.Apply(block)
+		if h.disowns(ordering) {
+			h.doubtDisowned()
+			return
+		}
 		bundles := make([]*batch.Bundle, len(decided.Bundles))
 		for i, ref := range decided.Bundles {
 			if bundles[i] = h.bundle(ref); bundles[i] == nil {
@@ -66,6 +70,11 @@ func (h *History) mayHaveEvents(ref batch.Ref) bool {
 // storedBlocks returns the records above the checkpoint by height, and the highest that claims to be a decision.
 func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
 	records = map[uint64][]stored{}
+	for _, c := range h.cuts {
+		if c.doubt == "" && !agree.Supersedes(h.latest, c.term) {
+			highest = max(highest, c.height)
+		}
+	}
 	for _, f := range h.folders {
 		for record, err := range order.Certified(f.Votes, h.Height+1) {
 			if err != nil {
@@ -76,11 +85,15 @@ func (h *History) storedBlocks() (records map[uint64][]stored, highest uint64) {
 			if err != nil {
 				continue
 			}
-			if h.isGivenUp(claim.Height, claim.Term) {
-				h.doubtGivenUp(f)
+			if !h.keeps(claim) {
+				if claim.Kind == agree.Accept {
+					h.doubtCut(f, h.ruling(claim.Height, claim.Term))
+				}
 				continue
 			}
-			records[claim.Height] = append(records[claim.Height], stored{claim, record})
+			if h.guides(f, claim.Term) {
+				records[claim.Height] = append(records[claim.Height], stored{claim, record})
+			}
 			if claim.Kind == agree.Accept {
 				highest = max(highest, claim.Height)
 			}

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
-	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
@@ -38,19 +37,24 @@ type History struct {
 	base     *state.LaneView        // as of the checkpoint
 	tail     map[lane.ID][]lane.Run // of one topic, after it
 
-	recoveries []agree.Claim // the first decisions after them
-	givenUp    map[control.Checkpoint]bool
+	lineage
+	witnesses []*datadir.View // folders whose word counts for the events before a gap
 }
 
 // Open proves as much of one topic's history as it can. The folders must be of distinct brokers
-// of the cluster, of which known is the latest configuration at hand, and of any stores.
-func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic string) (*History, error) {
-	h := &History{genesis: genesis, tail: map[lane.ID][]lane.Run{}, givenUp: map[control.Checkpoint]bool{}}
+// of the cluster, of which known is the latest configuration at hand, and of any stores. Filed is the
+// cluster file's recoveries. Blocks that they gave up are taken only from one broker's folder, given alone.
+func Open(genesis, known *identity.Cluster, filed control.Recoveries, folders []*datadir.View, topic string) (*History, error) {
+	h := &History{genesis: genesis, tail: map[lane.ID][]lane.Run{}, lineage: lineage{terms: map[*datadir.View]uint64{}}}
 	if err := h.take(folders); err != nil {
 		return nil, err
 	}
+	if len(h.folders) > 1 {
+		h.filed = filed
+	}
+	checkpoints := h.heldCheckpoints()
 	machine, ordering := state.New(genesis), control.New(genesis)
-	if snapshot := h.provenCheckpoint(known); snapshot != nil {
+	if snapshot := h.provenCheckpoint(h.survey(known, checkpoints)); snapshot != nil {
 		var err error
 		if machine, err = state.Restore(genesis, snapshot.State); err == nil {
 			ordering, err = state.ControlOf(genesis, snapshot.State)
@@ -60,15 +64,15 @@ func Open(genesis, known *identity.Cluster, folders []*datadir.View, topic strin
 		}
 	}
 	h.base, h.Cluster, h.Height = machine.Lanes(), ordering.Cluster(), ordering.Height()
+	h.witnesses = witnessesOf(ordering, checkpoints)
 	h.replay(machine, ordering, topic)
 	h.ordering = ordering
 	h.doubtLostVotes()
 	for _, f := range h.folders {
-		if height := f.Latest().Height; h.givenUp[f.Latest()] {
-			h.doubtGivenUp(f)
-		} else if height > h.Height {
-			h.doubt("the folder of %s has a checkpoint of block %d that nothing proves: give the folders of more brokers", h.nameOf(f), height)
-		}
+		h.doubtCheckpoint(f, checkpoints)
+	}
+	if signed := ordering.Recoveries().Signed(); h.filed == nil && filed.GaveUp(signed, h.Height) {
+		h.doubt("the cluster file names a recovery that gave up this folder's last blocks, so the cluster no longer has all of these events")
 	}
 	return h, nil
 }

@@ -31,6 +31,7 @@ type stopped struct {
 	*brokertest.Cluster
 	t      *testing.T
 	values []string
+	filed  control.Recoveries // in the cluster file
 }
 
 func start(t *testing.T, rules uint32, edits ...func(*wire.Cluster)) *stopped {
@@ -108,7 +109,7 @@ func (s *stopped) export(disks ...*simhost.Disk) (values, doubts []string) {
 		}
 		views = append(views, view)
 	}
-	h, err := salvage.Open(s.Keys.Cluster, s.Keys.Cluster, views, s.Keys.Cluster.Topic(firstLane.Topic).GetName())
+	h, err := salvage.Open(s.Keys.Cluster, s.Keys.Cluster, s.filed, views, s.Keys.Cluster.Topic(firstLane.Topic).GetName())
 	if err == nil {
 		err = h.Lane(s.t.Context(), firstLane, func(r lane.Run) error {
 			values = append(values, make([]string, int(r.Before.End)-len(values))...)

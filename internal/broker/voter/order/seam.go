@@ -99,6 +99,15 @@ func readSeams(votes *datadir.Votes) (seams []seam, _ error) {
 	return seams, nil
 }
 
+// Seams returns the unchecked votes for the first blocks after recoveries, or none if they cannot be read. It blocks.
+func Seams(votes *datadir.Votes) (certificates []*wire.Agreement) {
+	seams, _ := readSeams(votes)
+	for _, s := range seams {
+		certificates = append(certificates, &wire.Agreement{Certificate: s.certificate})
+	}
+	return certificates
+}
+
 func (o *Order) sendSeams(to wire.MemberID, seams ...seam) {
 	for _, s := range seams {
 		o.send(to, &wire.OrderFrame{Content: &wire.OrderFrame_Seam{Seam: &wire.Agreement{Certificate: s.certificate}}})
