@@ -190,5 +190,8 @@ func (p *production) parse(line []byte, e *tallylog.Event) error {
 	if e.Size() > tallylog.MaxEventSize {
 		return errEventSize
 	}
+	if room := tallylog.MaxEventSize - p.client.Overhead(e.Topic); e.Size() > room {
+		return fmt.Errorf("its event has %d bytes, and in this private topic encryption leaves room for %d", e.Size(), room)
+	}
 	return nil
 }
