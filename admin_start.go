@@ -20,7 +20,7 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 		}
 		lanes := &wire.TopicInfo{Starts: make([]uint64, len(g.Start)), Ends: make([]uint64, len(g.Start))}
 		if topic := current.Topic(wire.TopicID(g.Topic)); topic != nil {
-			result, err := a.client.conn.DescribeLanes(ctx, topic)
+			o, err := a.client.conn.CurrentOutline(ctx, topic.Name)
 			switch denied := errors.Is(err, ErrDenied); {
 			case denied && enacts && current.Rules() < identity.FourthRules:
 				return fmt.Errorf("before version %d of the rules, the last to approve group %s must see that topic %s still holds its start: leave it to one who can, or run tallylog cluster upgrade first: %w",
@@ -30,7 +30,9 @@ func (a Admin) checkStarts(ctx context.Context, current *identity.Cluster, next 
 			case err != nil:
 				return client.Unasked(err)
 			}
-			lanes = result.GetTopic()
+			if lanes = o.Lanes.GetTopic(); o.Topic.Id != topic.Id || o.Topic.Lanes != topic.Lanes {
+				return fmt.Errorf("%w: %w: topic %s, as group %s was to have it", ErrRefused, ErrHistoryLost, topic.Name, g.Name)
+			}
 		}
 		for lane, start := range g.Start {
 			if first, end := lanes.Starts[lane], lanes.Ends[lane]; start < first {

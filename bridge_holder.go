@@ -32,7 +32,7 @@ type HolderConfig struct {
 type Holder struct {
 	client  *Client
 	config  HolderConfig
-	topic   wire.TopicID
+	group   joinable
 	lanes   atomic.Pointer[map[int]*HeldLane]
 	stopped chan struct{}
 	err     error // set before stopped closes
@@ -52,20 +52,20 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	if err := checkWorkerName(config.Name); err != nil {
 		return nil, err
 	}
-	_, topic, err := c.awaitGroup(ctx, config.Group, config.Topic, false)
+	group, err := c.awaitGroup(ctx, config.Group, config.Topic, false)
 	if err != nil {
 		return nil, err
 	}
 	queue := new(callbacks)
 	config.OnChange, config.OnEvents = queue.signal(config.OnChange), queue.signal(config.OnEvents)
-	h := &Holder{client: c, config: config, topic: topic, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
+	h := &Holder{client: c, config: config, group: group, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
 	h.lanes.Store(new(map[int]*HeldLane))
 	return blocking.Await(ctx, c.conn, h.join)
 }
 
 func (h *Holder) join(done func(*Holder, error)) (cancel func()) {
 	var answer sync.Once
-	h.core = worker.Hold(worker.Config{Client: h.client.conn.Core, Group: h.config.Group, Topic: h.topic, Name: h.config.Name, Observer: worker.Observer{
+	h.core = worker.Hold(worker.Config{Client: h.client.conn.Core, Group: h.config.Group, Topic: h.group.expected, Basis: h.group.basis, Name: h.config.Name, Observer: worker.Observer{
 		Joined: func(wire.WorkerID) { answer.Do(func() { done(h, nil) }) },
 		Stopped: func(err error) {
 			h.err = err

@@ -28,13 +28,17 @@ func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func
 	if onEvents == nil {
 		return nil, fmt.Errorf("%w: a reader needs onEvents", ErrInvalid)
 	}
-	topic, err := c.topicToRead(ctx, topicName)
+	if err := c.mayRead(); err != nil {
+		return nil, err
+	}
+	// The client may have slept through a recovery that gave the topic's id to another.
+	o, err := c.conn.AnyOutline(ctx, topicName)
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{client: c, topic: topic, onEvents: new(callbacks).signal(onEvents), streams: map[uint32]*Stream{}}
+	r := &Reader{client: c, topic: o.Topic, onEvents: new(callbacks).signal(onEvents), streams: map[uint32]*Stream{}}
 	c.conn.Loop.Post(func() {
-		r.fetcher = fetch.New(fetch.Config{Client: c.conn.Core, Topic: wire.TopicID(topic.Id), Ready: r.ready, Failed: r.end})
+		r.fetcher = fetch.New(fetch.Config{Client: c.conn.Core, Topic: wire.TopicID(o.Topic.Id), History: fetch.HistoryFrom(o.Basis), Ready: r.ready, Failed: r.end})
 		r.unwatch = c.conn.Core.WatchWelcome(func(err error) { r.endAll(blocking.Refused(err)) })
 	})
 	return r, nil

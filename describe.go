@@ -97,11 +97,7 @@ func (c *Client) DescribeTopic(ctx context.Context, name string) (lanes []LaneRa
 // a time, or else the lane's end. If retention has passed that time, it returns them with
 // an error that matches ErrTrimmed.
 func (c *Client) OffsetsAt(ctx context.Context, name string, at time.Time) ([]uint64, error) {
-	o, err := c.conn.CurrentOutline(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	spans, err := c.resolve(ctx, o, Span{Since: at})
+	_, spans, err := c.locate(ctx, Span{Topic: name, Since: at}, true)
 	var offsets []uint64
 	for _, span := range spans {
 		offsets = append(offsets, span.From)

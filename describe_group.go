@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 // GroupInfo is a group as of one block.
@@ -61,6 +62,11 @@ type Penalty struct {
 // DescribeGroup returns a group's lanes, workers and penalties. The answer is ordered
 // with all other requests, so it shows every commit accepted before the call.
 func (c *Client) DescribeGroup(ctx context.Context, name string) (*GroupInfo, error) {
+	info, _, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) (*GroupInfo, error) { return c.groupInfo(ctx, name) })
+	return info, err
+}
+
+func (c *Client) groupInfo(ctx context.Context, name string) (*GroupInfo, error) {
 	result, err := c.describeBegunGroup(ctx, name)
 	if err != nil {
 		return nil, err

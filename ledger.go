@@ -137,12 +137,25 @@ func history[T any](ctx context.Context, c *Client, filter HistoryFilter, kind w
 func (c *Client) scanRecords(ctx context.Context, filter HistoryFilter, kind wire.GroupRecord_Kind, visit func(*wire.GroupRecord) bool) error {
 	for {
 		var begun bool
-		s, err := c.newSearch(ctx, filter, kind)
+		var lost error
+		s, basis, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) (search, error) { return c.newSearch(ctx, filter, kind) })
 		if err == nil && (s.gap == nil || s.oneEvent) {
+			basis = c.conn.Reaching(basis, s.query.Height)
 			err = c.scanPages(ctx, s.query, func(page *wire.Attested) bool {
+				if lost = c.conn.CheckKept(basis); lost != nil {
+					return false
+				}
 				begun = begun || len(page.Answer.Records) > 0
 				return !slices.ContainsFunc(page.Answer.Records, func(r *wire.GroupRecord) bool { return !visit(r) })
 			})
+			if err != nil {
+				lost = c.conn.CheckKept(basis)
+			}
+		}
+		if lost != nil && begun {
+			return lost
+		} else if lost != nil {
+			continue
 		}
 		if err == nil && !begun {
 			return s.gap

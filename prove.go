@@ -65,19 +65,23 @@ type ProvenLie struct {
 // that event's key and value, and no other's. If the client cannot open the event, the
 // file shows only the rest.
 func (c *Client) Prove(ctx context.Context, topicName string, laneNumber int, offset uint64) ([]byte, error) {
+	file, _, err := blocking.InOneHistory(ctx, c.conn, func(ctx context.Context) ([]byte, error) {
+		return c.proveEvent(ctx, topicName, laneNumber, offset)
+	})
+	return file, err
+}
+
+func (c *Client) proveEvent(ctx context.Context, topicName string, laneNumber int, offset uint64) ([]byte, error) {
 	// The groups must be the present ones, or a commit could be left out.
 	if _, err := c.conn.Describe(ctx); err != nil {
 		return nil, err
 	}
-	topic, err := c.conn.Topic(ctx, topicName)
+	o, err := c.conn.CurrentOutline(ctx, topicName)
 	if err != nil {
 		return nil, err
 	}
+	topic, now := o.Topic, o.Lanes
 	if err := checkLane(topic, laneNumber); err != nil {
-		return nil, err
-	}
-	now, err := c.conn.DescribeLanes(ctx, topic)
-	if err != nil {
 		return nil, err
 	}
 	if end := now.GetTopic().Ends[laneNumber]; offset >= end {

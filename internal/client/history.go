@@ -21,6 +21,7 @@ type history struct {
 	doubted  bool
 	watchers []*func(error)
 	known    atomic.Pointer[control.Recoveries]
+	followed atomic.Uint64
 }
 
 // reading is what a client knew when it asked for the configuration.
@@ -49,6 +50,9 @@ func (c *Client) KnownRecoveries() control.Recoveries {
 	}
 	return nil
 }
+
+// FollowedRecovery returns the term of the last one after which Trust took an ordered read. It is safe from any goroutine.
+func (c *Client) FollowedRecovery() uint64 { return c.history.followed.Load() }
 
 func (c *Client) publishRecoveries() {
 	if recoveries := c.Recoveries(); recoveries.Term() > c.KnownRecoveries().Term() {
@@ -105,6 +109,9 @@ func (c *Client) confirm(asked reading, info *wire.ClusterInfo) {
 		for _, watcher := range slices.Clone(h.watchers) {
 			(*watcher)(err)
 		}
+	}
+	if !h.doubted {
+		h.followed.Store(recoveries.Term())
 	}
 }
 

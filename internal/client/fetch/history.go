@@ -16,6 +16,8 @@ type History struct {
 	// Lost, if set, is told of that once, even while no lane is open.
 	Lost func(error)
 
+	// from is what the consumer's topic and offsets rest on.
+	from   client.Basis
 	term   uint64 // of the last recovery that f+1 sources have named
 	height uint64 // that f+1 sources have executed since
 	time   int64  // of the latest event that it has verified, which no source can understate
@@ -23,6 +25,9 @@ type History struct {
 	lanes  map[uint32]reach
 	err    error
 }
+
+// HistoryFrom is that of a consumer which has fetched nothing yet, but has learnt what to fetch.
+func HistoryFrom(basis client.Basis) *History { return &History{from: basis, term: basis.Term} }
 
 func (s *source) recoveries() control.Recoveries { return s.status.GetRecoveries() }
 
@@ -82,13 +87,11 @@ func (f *Fetcher) askBeforeFollowing(first *wire.Recovery) {
 
 // lostBy says what a later history lacks, or is empty.
 func (h *History) lostBy(later control.Recoveries) string {
-	switch first, descends := later.After(h.term); {
-	case first == nil:
-	case !descends:
-		return "the cluster went back to before an earlier recovery"
-	case first.GetHeight() <= h.height:
-		return fmt.Sprintf("it had seen block %d, and the cluster went on from block %d", h.height, first.GetHeight()-1)
-	case first.GetKeptUntil() < h.time:
+	seen := client.Basis{Term: h.term, Version: h.from.Version, Height: max(h.height, h.from.Height)}
+	if how := seen.LostBy(later); how != "" {
+		return how
+	}
+	if first, _ := later.After(h.term); first != nil && first.GetKeptUntil() < h.time {
 		return fmt.Sprintf("it had verified an event from after block %d, which the cluster went on from", first.GetHeight()-1)
 	}
 	return ""

@@ -29,7 +29,9 @@ type Config struct {
 	Client      *client.Client
 	Group, Name string
 	// Topic, unless it is 0, must be that of the group.
-	Topic    wire.TopicID
+	Topic wire.TopicID
+	// Basis is what that id rests on.
+	Basis    client.Basis
 	Observer Observer
 }
 
@@ -77,7 +79,7 @@ type Holder struct {
 
 // Hold joins a group.
 func Hold(config Config, user User) *Holder {
-	h := &Holder{Config: config, user: user}
+	h := &Holder{Config: config, user: user, history: *fetch.HistoryFrom(config.Basis)}
 	h.links = newLinks(config.Client, h.Stop)
 	h.history.Lost = h.Stop
 	h.unwatch = config.Client.WatchWelcome(func(err error) {

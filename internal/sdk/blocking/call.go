@@ -29,11 +29,15 @@ func TimeLeft(ctx context.Context) time.Duration {
 
 // Await is AwaitOutcome for a new call, which is refused if ctx or the client has ended.
 func Await[T any](ctx context.Context, c *Conn, start func(done func(T, error)) (cancel func())) (T, error) {
+	var none T
 	if err := c.Usable(ctx); err != nil {
-		var none T
 		return none, fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
-	return AwaitOutcome(ctx, c, start)
+	value, err := AwaitOutcome(ctx, c, start)
+	if c.leftHistory(ctx) {
+		return none, errRecovered
+	}
+	return value, err
 }
 
 // AwaitOutcome runs start on the client's loop, and waits until it calls done, once.
@@ -115,6 +119,9 @@ func MemberNamed(c *identity.Cluster, name string) (wire.MemberID, error) {
 
 // lookUp asks the cluster before it calls a name unknown, since it may be new.
 func lookUp[T any](ctx context.Context, c *Conn, kind, name string, find func(*identity.Cluster, string) *T) (*T, error) {
+	if _, err := c.followRecoveries(ctx); err != nil {
+		return nil, fmt.Errorf("cannot look up %s %q: %w", kind, name, err)
+	}
 	if found := find(c.Cluster(), name); found != nil {
 		return found, nil
 	}

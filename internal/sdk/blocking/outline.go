@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
 
@@ -14,13 +15,18 @@ const quorumPatience = time.Second
 type Outline struct {
 	Topic *wire.Topic
 	Lanes *wire.Result
+	Basis client.Basis
 }
 
 // CurrentOutline is ordered, and so covers all that was acknowledged before the call.
-func (c *Conn) CurrentOutline(ctx context.Context, name string) (o Outline, err error) {
-	if o.Topic, err = c.Topic(ctx, name); err == nil {
-		o.Lanes, err = c.DescribeLanes(ctx, o.Topic)
-	}
+func (c *Conn) CurrentOutline(ctx context.Context, name string) (Outline, error) {
+	o, basis, err := InOneHistory(ctx, c, func(ctx context.Context) (o Outline, err error) {
+		if o.Topic, err = c.Topic(ctx, name); err == nil {
+			o.Lanes, err = c.Submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: o.Topic.Id}}})
+		}
+		return o, err
+	})
+	o.Basis = c.Reaching(basis, o.Lanes.GetHeight())
 	return o, err
 }
 
@@ -54,11 +60,10 @@ func (c *Conn) AnyOutline(ctx context.Context, name string) (Outline, error) {
 func (c *Conn) executedOutline(ctx context.Context, name string) (Outline, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
 	defer cancel()
-	found, err := c.Ask(ctx, &wire.Query{Question: &wire.Query_Outline{Outline: name}})
-	return Outline{found.GetAnswer().GetTopic(), found.GetAnswer().GetLanes()}, err
-}
-
-// DescribeLanes gets the lanes' starts and ends, and the height at which they held.
-func (c *Conn) DescribeLanes(ctx context.Context, topic *wire.Topic) (*wire.Result, error) {
-	return c.Submit(ctx, &wire.Request{Op: &wire.Request_DescribeTopic{DescribeTopic: &wire.DescribeTopic{Topic: topic.Id}}})
+	basis := client.Basis{Term: c.Recovery()}
+	found, err := c.Ask(context.WithValue(ctx, pinnedTerm{}, basis.Term), &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: name}})
+	// A broker that has executed nothing since it started names its history only here.
+	basis.Term = max(basis.Term, found.GetAnswer().GetRecovery())
+	lanes := found.GetAnswer().GetLanes()
+	return Outline{found.GetAnswer().GetTopic(), lanes, c.Reaching(basis, lanes.GetHeight())}, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 const (
@@ -22,6 +23,7 @@ type group struct {
 	Lanes   answer[assignment] `json:"assignment"`
 	Samples []sample           `json:"samples"`
 
+	recovery      uint64 // the last before all this was learnt
 	moves         recent[tallylog.LaneMove]
 	rejected      recent[tallylog.RejectedEvent]
 	olderMoves    older[tallylog.LaneMove]
@@ -71,20 +73,27 @@ type sample struct {
 }
 
 func (c *Console) askLanes(ctx context.Context, g *group) {
-	info, err := c.describe(ctx, g.Name)
+	info, basis, err := blocking.InOneHistory(ctx, blocking.Of(c.client), func(ctx context.Context) (*tallylog.GroupInfo, error) {
+		return c.describe(ctx, g.Name)
+	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
 		g.Lanes.set(nil, err)
-	} else {
-		c.takeLanes(g, info)
+		return
 	}
+	// A recovery may have given up the moves and rejections at hand, and uses their heights again.
+	if g.recovery != basis.Term {
+		g = &group{Name: g.Name, recovery: basis.Term}
+		c.watched.Add(g.Name, g)
+	}
+	c.takeLanes(g, info)
 }
 
 func (c *Console) takeLanes(g *group, info *tallylog.GroupInfo) {
 	// Under the first rules a group that is made again has the same id, but its version starts again.
 	if old := g.Lanes.Value; old != nil && (info.ID != old.id || info.Version < old.version) {
-		g = &group{Name: g.Name}
+		g = &group{Name: g.Name, recovery: g.recovery}
 		c.watched.Add(g.Name, g)
 	}
 	g.Lanes.set(newAssignment(info, g.Lanes.Value, c.lateAge(g.Name)), nil)

@@ -36,13 +36,8 @@ type TopicRetention struct {
 // Retention says how a topic stands against its limits. It returns nil for a cluster that
 // is still under the first version of the rules, in which all topics are kept as one.
 func Retention(ctx context.Context, client *tallylog.Client, name string) (*TopicRetention, error) {
-	c := blocking.Of(client)
-	topic, err := c.Topic(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	result, err := c.DescribeLanes(ctx, topic)
-	r := result.GetTopic().GetRetention()
+	o, err := blocking.Of(client).CurrentOutline(ctx, name)
+	r := o.Lanes.GetTopic().GetRetention()
 	if r == nil {
 		return nil, err
 	}
