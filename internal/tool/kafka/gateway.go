@@ -79,13 +79,14 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("a gateway's name has at most %d characters", maxNameBytes)
 	}
 	g := &Gateway{
-		Config: config, catalog: newCatalog(config.Clients.Next(), config.Timeout),
-		appender: appender.New(config.Clients, config.Name), consumers: consumer.NewRegistry(config.Clients),
+		Config: config, appender: appender.New(config.Clients, config.Name), consumers: consumer.NewRegistry(config.Clients),
 		lobby: transport.NewLobby(), backlogs: newBacklogRoom(),
 		connections: semaphore.NewWeighted(maxConnections), requestMemory: semaphore.NewWeighted(maxRequestMemory),
 		producing: semaphore.NewWeighted(maxDecoding), decoding: semaphore.NewWeighted(maxDecoding),
 		warnings: rate.NewLimiter(1, 10),
 	}
+	// A recovery ends every session, and a worker may still hold events that it gave up.
+	g.catalog = newCatalog(config, g.consumers.LeaveAll)
 	g.metrics = newMetrics(g.consumers.Count)
 	if config.Advertise == "" {
 		return g, nil

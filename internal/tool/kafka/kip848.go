@@ -27,7 +27,7 @@ func (c call) consumerGroupHeartbeat(ctx context.Context, q *kmsg.ConsumerGroupH
 		return err
 	}
 	member.Beat(c.peer)
-	t := c.catalog.known(member.Topic)
+	t := c.catalog.last(member.Topic)
 	lanes, generation := member.Reconcile(t.ownedIn(q.Topics))
 	r.MemberID, r.MemberEpoch, r.HeartbeatIntervalMillis = &member.ID, generation, int32(heartbeatInterval.Milliseconds())
 	// A client that missed the last answer still has an older epoch, and so gets it again.

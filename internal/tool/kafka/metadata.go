@@ -32,7 +32,7 @@ func (c call) metadata(ctx context.Context, q *kmsg.MetadataRequest, r *kmsg.Met
 	r.ClusterID = &info.Name
 	if all {
 		for _, t := range info.Topics {
-			r.Topics = append(r.Topics, c.catalog.known(t.Name).metadata())
+			r.Topics = append(r.Topics, c.catalog.last(t.Name).metadata())
 		}
 	}
 	listed := map[*topic]bool{}
@@ -55,7 +55,7 @@ func (c call) findTopic(info *tallylog.ClusterInfo, asked kmsg.MetadataRequestTo
 	if asked.Topic != nil && *asked.Topic != "" {
 		return c.catalog.known(*asked.Topic)
 	}
-	if i := slices.IndexFunc(info.Topics, func(t tallylog.TopicConfig) bool { return c.catalog.known(t.Name).id == asked.TopicID }); i >= 0 {
+	if i := slices.IndexFunc(info.Topics, func(t tallylog.TopicConfig) bool { return c.catalog.last(t.Name).id == asked.TopicID }); i >= 0 {
 		return c.catalog.known(info.Topics[i].Name)
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tallyway/tallylog"
-	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
 const (
@@ -23,9 +22,8 @@ const (
 // and brokers know only when each was appended, so all before an answer must have been read once.
 // A search that runs out of time leaves its progress to the retry. It is safe for concurrent use.
 type stamps struct {
-	mu       sync.Mutex
-	recovery uint64 // the height of the last one, since offsets may be used again after it
-	lanes    map[int][]stretch
+	mu    sync.Mutex
+	lanes map[int][]stretch
 }
 
 // stretch is the events [from, to) of a lane, and their latest timestamp. A lane's are in order, with no gaps.
@@ -36,12 +34,12 @@ type stretch struct {
 
 type stamped struct{ offset, millis int64 }
 
-// keep drops what is not of the kept events of the present history.
-func (s *stamps) keep(recovery uint64, ranges []tallylog.LaneRange) {
+// keep drops what is not of the kept events.
+func (s *stamps) keep(ranges []tallylog.LaneRange) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lanes == nil || s.recovery != recovery {
-		s.lanes, s.recovery = map[int][]stretch{}, recovery
+	if s.lanes == nil {
+		s.lanes = map[int][]stretch{}
 	}
 	for lane, all := range s.lanes {
 		s.lanes[lane] = slices.DeleteFunc(all, func(one stretch) bool { return one.to <= ranges[lane].Start })
@@ -75,20 +73,12 @@ func (s *stamps) skip(lane int, offset uint64, millis int64) uint64 {
 
 // firstStamped returns the first kept record of some lanes that is stamped at or after a time. A lane may have none.
 func (t *topic) firstStamped(ctx context.Context, client *tallylog.Client, lanes []int, millis int64) (map[int]stamped, error) {
-	info, err := blocking.Of(client).Describe(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var recovery uint64
-	for _, r := range info.GetRecoveries() {
-		recovery = max(recovery, r.GetHeight())
-	}
 	for {
 		ranges, err := t.ranges.since(ctx, time.Now())
 		if err != nil {
 			return nil, err
 		}
-		t.stamps.keep(recovery, ranges)
+		t.stamps.keep(ranges)
 		// Retention may overtake the search.
 		if found, err := t.search(ctx, client, ranges, lanes, millis); !errors.Is(err, tallylog.ErrTrimmed) {
 			return found, err
