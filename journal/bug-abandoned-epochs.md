@@ -20,6 +20,6 @@
 
 **Cost.** One more ordered request for a producer's first batch in a stripe, a second hash of each idempotent record, and two system calls for each request. A gateway that lists names can fence a session that another has just opened, whose client then retries. Speed was not measured. The look at the socket is built for macOS, and has not run there.
 
-**A second try at breaking it.** That covered lost connections, restarts and another gateway between two epochs, and a gateway that may not read. Each [stored a copy](bug-renumbered-records.md). From reading, a batch that was matched and is then retried after a restart gets negative offsets, since its events are of another epoch's session.
+**A second try at breaking it.** That covered lost connections, restarts and another gateway between two epochs, and a gateway that may not read. Each [stored a copy](bug-renumbered-records.md). From reading, a batch that was matched and is then retried after a restart is refused, since its events are of another epoch's session.
 
 **Found by** the models that reviewed the third release.

@@ -6,7 +6,7 @@
 
 **The fix.** A cursor shows which lanes it has seen, and whether its owner may have had an earlier one. No batch is taken for a retry in a lane that it never saw. If there may have been an earlier cursor, such a batch is judged as if there were no cursor: it gets `UNKNOWN_PRODUCER_ID`, or `UNKNOWN_SERVER_ERROR` if it may be a retry.
 
-**Negative offsets.** A stored retry gets them when the gateway may not read the lane, which `TestRetryWhoseOffsetCannotBeReadSucceedsWithNone` shows. That stays: the record is stored once, no answer can hold the true offset, and every error makes clients store others twice, as [the gateway's journal](kafka.md#the-offset-of-such-a-retry) has measured. `TestRetryLearnsItsOffsetThroughAGatewayThatMayNotRead` is marked as a known bug. A cursor cannot hold the offset, since it is signed before the events are ordered.
+**A gateway that may not read.** After a restart it [refuses a stored retry](bug-reused-sequences.md), since it cannot compare the records. `TestRetryLearnsItsOffsetThroughAGatewayThatMayNotRead` is marked as a known bug. A cursor cannot hold the offset, since it is signed before the events are ordered.
 
 **Tests.** `TestForgottenProducerIsNotBlamedForAGapOnceItHasUsedANewLane` and `TestForgottenProducersNewBatchIsNeverTakenForARetry`.
 

@@ -48,8 +48,8 @@ All searches of a topic share their reads, because after a crash every lane may 
 
 A gateway that may not read cannot find the offset. At first it answered `UNKNOWN_SERVER_ERROR`, the one error that neither denies that the batch is stored nor asks for a retry.
 That overlooked the batches behind it. librdkafka fails the one batch, starts a new epoch, and sends the others again: through three crashes it stored 8 payments twice. franz-go failed
-2,884 records, and sarama 34. So such a retry now succeeds, with a first offset of minus its number of records, from which counting up never reaches zero. The same three clients then
-had no failure and no copy. Without the bytes to compare, the gateway goes by the sequences as Kafka does, but refuses a batch that is dated after all that the cursor covers.
+2,884 records, and sarama 34. For a time such a retry therefore succeeded, with a first offset of minus its number of records, from which counting up never reaches zero. But going by the
+sequences alone [lost records](bug-reused-sequences.md), so it is refused again, and the look in the lane now stops the copies. Only a retry whose records are found apart still gets such offsets.
 
 ### Batches too long for one send
 

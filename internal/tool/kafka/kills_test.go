@@ -64,7 +64,7 @@ func withoutKeys(send sender) sender {
 // promise is what a client's settings promise beyond true offsets.
 type promise struct {
 	once, noErrors bool
-	// writeOnly takes the right to read from the gateway, which may then give offsets below zero.
+	// writeOnly takes the right to read from the gateway, which must then refuse the retries of what its forerunner stored.
 	writeOnly bool
 }
 
@@ -141,7 +141,7 @@ func throughKills(t *testing.T, want promise, send sender) {
 	}
 	wrong := 0
 	for value, at := range acknowledged {
-		if storedSomewhere := want.writeOnly && int64(at.Offset) < 0 && copies[value] > 0; log[at] != value && !storedSomewhere {
+		if log[at] != value {
 			wrong++
 		}
 	}
@@ -167,5 +167,5 @@ func TestFranzIsToldTrueOffsetsThroughKills(t *testing.T) {
 }
 
 func TestFranzStoresOnceThroughKillsOfAGatewayThatMayNotRead(t *testing.T) {
-	throughKills(t, promise{once: true, noErrors: true, writeOnly: true}, franzSender)
+	throughKills(t, promise{once: true, writeOnly: true}, franzSender)
 }

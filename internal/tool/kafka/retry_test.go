@@ -51,7 +51,7 @@ func TestOtherRecordsUnderAStoredSequenceAreRefused(t *testing.T) {
 	r.wantStored("a")
 }
 
-func TestRetryWhoseOffsetCannotBeReadSucceedsWithNone(t *testing.T) {
+func TestRetryThatCannotBeComparedIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, writeOnly(1))
 	wantOffset(t, r.dial("p").produce(7, 0, 0, "a", "b"), 0)
@@ -59,13 +59,13 @@ func TestRetryWhoseOffsetCannotBeReadSucceedsWithNone(t *testing.T) {
 	r.crash()
 	w := r.dial("p")
 	for range 2 {
-		wantOffset(t, w.produce(7, 0, 0, "a", "b"), -2)
+		wantCode(t, w.produce(7, 0, 0, "a", "b").ErrorCode, kerr.UnknownServerError)
 	}
 	wantCode(t, w.produce(7, 0, 0, "other", "records").ErrorCode, kerr.OutOfOrderSequenceNumber)
 	wantOffset(t, w.produce(7, 0, 2, "c"), 2)
 	r.crash()
-	wantOffset(t, r.dial("p").produce(7, 0, 2, "c", "d"), -2)
-	r.wantStored("a", "b", "c", "d")
+	wantCode(t, r.dial("p").produce(7, 0, 2, "c", "d").ErrorCode, kerr.UnknownServerError)
+	r.wantStored("a", "b", "c")
 }
 
 func TestRetryThatGrewPastOtherEventsSucceedsWithNoOffsets(t *testing.T) {

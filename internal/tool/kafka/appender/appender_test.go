@@ -87,13 +87,13 @@ func TestWhatMayBeTheRetryOfAForgottenProducerIsRefused(t *testing.T) {
 	wantStored(t, a, batchOf(a.NewProducer(), 0, 1), 4, nil)
 }
 
-func TestUnreadableRetryMustBeNoYoungerThanWhatIsStored(t *testing.T) {
+func TestUnreadableRetryIsRefusedWhateverItsDate(t *testing.T) {
 	t.Parallel()
 	cluster := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
 		{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{"bank-1"}},
 	}})
 	wantStored(t, newAppender(t, cluster, 1, 1), batchOf(1, 0, 10), 0, nil)
-	wantStored(t, newAppender(t, cluster, 1, 1), batchOf(1, 0, 10), -1, nil)
+	wantStored(t, newAppender(t, cluster, 1, 1), batchOf(1, 0, 10), -1, kerr.UnknownServerError)
 	wantStored(t, newAppender(t, cluster, 1, 1), batchOf(1, 0, 11), -1, kerr.UnknownServerError)
 }
 

@@ -90,14 +90,6 @@ func marksOf(events []tallylog.Event) []digest {
 	return marks
 }
 
-func contentsOf(key, value []byte, headers []tallylog.Header) digest {
-	d := digestOfOne(key, value)
-	for _, h := range headers {
-		d = d.then(digestOfOne([]byte(h.Name), h.Value))
-	}
-	return d
-}
-
 func (c *course) reach(epoch int16) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -18,23 +18,39 @@ const maxSearched = 1 << 20
 var (
 	errOtherRecords = fmt.Errorf("other records are stored under these sequences: %w", kerr.OutOfOrderSequenceNumber)
 	// errNoOffsets is never an answer.
-	errNoOffsets = errors.New("the records are stored, but not side by side where the gateway can read them")
+	errNoOffsets = errors.New("the records are stored, but not side by side")
 	errUnchecked = fmt.Errorf("other records may be stored under these sequences, and the gateway cannot read "+
 		"them to compare; give its profile the role reader, and look in the topic: %w", kerr.UnknownServerError)
 )
 
-// digest tells a retry from other records that a client has given the same sequences.
+// digest tells a retry from other records that a client has given the same sequences, as KafkaJS does after a failure.
+// It leaves out timestamps, since KafkaJS dates each retry anew.
 type digest uint64
 
-func (d digest) then(next digest) digest { return d*0x9e3779b97f4a7c15 + next }
+func (d digest) then(next digest) digest { return (d^d>>32)*0x9e3779b97f4a7c15 + next }
 
 func digestOfOne(key, value []byte) digest {
-	return digest(xxhash.Sum64(key)).then(digest(xxhash.Sum64(value)))
+	return digestOfField(key).then(digestOfField(value))
+}
+
+func digestOfField(b []byte) digest {
+	if b == nil {
+		return 1 // a missing value is no empty one
+	}
+	return digest(xxhash.Sum64(b))
+}
+
+func contentsOf(key, value []byte, headers []tallylog.Header) digest {
+	d := digestOfOne(key, value)
+	for _, h := range headers {
+		d = d.then(digestOfOne([]byte(h.Name), h.Value))
+	}
+	return d
 }
 
 func digestOf(events []tallylog.Event) (d digest) {
 	for i := range events {
-		d = d.then(digestOfOne(events[i].Key, events[i].Value))
+		d = d.then(contentsOf(events[i].Key, events[i].Value, events[i].Headers))
 	}
 	return d
 }
@@ -52,8 +68,6 @@ type search struct {
 	// send or, without one, of the lane.
 	behind int
 	last   *tallylog.Pending
-	// doubtful says that these may be other records: one is dated after all that the owner has stored, or the lane's count is 0.
-	doubtful bool
 
 	// These belong to the finder until done closes.
 	from, to uint64    // the offsets to read next
@@ -61,7 +75,6 @@ type search struct {
 	round    []sighted // the sessions' events in the present read
 	later    []sighted // and in those before it
 	offset   uint64
-	unread   bool
 	err      error
 	done     chan struct{}
 }
@@ -102,7 +115,7 @@ func (s *search) found() int {
 }
 
 // gaveUp reports whether the records cannot be found.
-func (s *search) gaveUp() bool { return s != nil && s.over() && s.unread }
+func (s *search) gaveUp() bool { return s != nil && s.over() && errors.Is(s.err, errUnchecked) }
 
 // interrupted reports whether it ended by trouble that may pass.
 func (s *search) interrupted() bool {
@@ -118,14 +131,8 @@ func (s *search) finish(err error) {
 	close(s.done)
 }
 
-// giveUp goes by the sequences, as Kafka does, unless they are in doubt.
-func (s *search) giveUp() {
-	if s.unread = true; s.doubtful {
-		s.finish(errUnchecked)
-	} else {
-		s.finish(errNoOffsets)
-	}
-}
+// giveUp refuses the batch. Its sequences are stored, but nothing shows that its records are.
+func (s *search) giveUp() { s.finish(errUnchecked) }
 
 // begin sets where the reading starts.
 func (s *search) begin(ctx context.Context, kept tallylog.LaneRange) {
@@ -142,7 +149,7 @@ func (s *search) begin(ctx context.Context, kept tallylog.LaneRange) {
 
 func (s *search) see(r *tallylog.Record) {
 	if s.from <= r.Offset && r.Offset < s.to && slices.Contains(s.sessions[:], r.Session) {
-		s.round = append(s.round, sighted{r.Offset, digestOfOne(r.Key, r.Value), r.Err != nil})
+		s.round = append(s.round, sighted{r.Offset, contentsOf(r.Key, r.Value, r.Headers), r.Err != nil})
 	}
 }
 

@@ -156,7 +156,7 @@ func (s *session) searchFor(events []tallylog.Event, behind int, h *history) *se
 	}
 	return &search{
 		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), digest: digestOf(events),
-		behind: behind, sessions: before.sessions, last: h.last, doubtful: newestOf(events) > before.newest || !s.cursor.saw(*events[0].Lane),
+		behind: behind, sessions: before.sessions, last: h.last,
 	}
 }
 
