@@ -1,27 +1,28 @@
-# One wholly lost bundle forced a new cluster
+# One wholly lost bundle forces a new cluster
 
-## How it showed
+This bug is open.
 
-A block is decided, and then every disk that held one of its bundles is lost. A broker that survives has the block but not the bundle. The admins signed and applied a recovery, yet a minute later no producer could open. The only way on was to export the events and found a new cluster, which had none of the groups' offsets.
+## How it shows
+
+A block is decided, and then every disk that held one of its bundles is lost. A broker that survives has the block but not the bundle. The admins sign and apply a recovery, yet a minute later no producer can open. The only way on is to export the events and found a new cluster, which has none of the groups' offsets.
 
 ## The cause
 
-A recovery starts from the last block that is proven. No broker can execute that block without its bundle, so none executes anything after it. It takes the loss of 2f+1 disks, or lies from their brokers.
+A recovery starts from the last block that is proven, and cannot go back. No broker can execute that block without its bundle, so none executes anything after it. It takes the loss of 2f+1 disks, or lies from their brokers.
 
-## The fix
+## An attempt that was undone
 
-`tallylog recover rewind` takes a plan whose last block nobody has executed, and removes from a stopped broker's vote log all above the highest block that any broker says it has executed. It marks the folder, which is then just like a backup from that moment. An ordinary recovery follows, with its warning of loss, its 2f+1 signatures, and `ErrHistoryLost` for running clients that saw the lost blocks. Groups, ledgers and configuration stay as of that block. No rule or format changes.
+A new command took each stopped broker's vote log back to the last block that any broker had executed, and an ordinary recovery then reported the loss. The test below passed with it, and groups kept their offsets. A tester, a model that did not write it, then found two faults on real processes:
 
-The command refuses a plan that did not hear this broker, a block below its checkpoint, and a plan made so early that the folder can execute more.
+- With stores, a stopped voter's folder cannot show what the member can execute. An outdated plan passed the command's guard, and none of 295 acknowledged events was left, though every store had them. To run the command again after the recovery removed all newer blocks too.
+- Where only stores' disks were lost, no broker was marked, so the plan that the command needed could not be made.
+
+Even when it worked, it gave up every later block, whose events may all survive. A stop from which events can be exported is a lesser harm than a slip that destroys them, so the command was removed.
 
 To execute the bundle as empty was not built. Later blocks' events would get other offsets than their producers were told, and commits would then pass over events in silence.
 
 ## Tests
 
-`TestAClusterGoesOnAfterEveryCopyOfOneBundleIsLost` rewinds before and after a useless plan has been applied. `TestAClusterWithStoresGoesOnAfterEveryCopyOfOneBundleIsLost` does so with stores. `TestNoBlockThatCanBeExecutedIsGivenUp` and `TestARewindThatThePowerCutsCanBeDoneAgain` test the guards, and the script `recover-rewind` runs it all on real processes.
-
-## The cost, and what is left
-
-Every block after the lost bundle's is given up too, even if its own bundles survive. Every member must stop its broker at once. The check for an early plan reads no store's folder, so with stores it sees only as far as the next bundle. A hostile broker that kept the blocks can hand them out again, since they prove themselves, and must then be cut off. That was not run.
+`TestAClusterGoesOnAfterEveryCopyOfOneBundleIsLost` is an expected failure. `TestAClusterGoesOnIfOneCopyOfItsLastBundleIsLeft` takes the same steps with the bundle kept, and passes. `TestIfEveryCopyOfABundleIsLostThePlanShowsItAndTheRestIsExported` shows the way out.
 
 **Found by** the models that reviewed the third release.

@@ -19,7 +19,7 @@ import (
 
 func (a *app) recover() *cobra.Command {
 	cmd := parent("recover", "Bring back a cluster in which more than f brokers must rejoin",
-		a.recoverPlan(), a.recoverSign(), a.recoverApply(), a.recoverRewind(), a.recoverExport())
+		a.recoverPlan(), a.recoverSign(), a.recoverApply(), a.recoverExport())
 	cmd.Long = cmd.Short + `.
 
 One admin makes a plan, the admins of 2f+1 members sign it, and one applies it. Every broker

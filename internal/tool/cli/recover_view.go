@@ -98,7 +98,7 @@ func planRisks(p *recovery.Plan) []string {
 	}
 	switch {
 	case len(p.Executed()) == 0:
-		add("NO BROKER HAS EXECUTED BLOCK %d. If that lasts, some ordered events are on no disk that was heard, and this plan will not make the cluster answer again: see tallylog recover rewind.", height)
+		add("NO BROKER HAS EXECUTED BLOCK %d. If that lasts, some ordered events are on no disk that was heard, and this plan will not make the cluster answer again: see tallylog recover export.", height)
 	case len(complete) == 0:
 		add("OLDER EVENTS MAY BE LOST: every broker has a gap in its history, and what they all lack cannot be had again.")
 	case len(complete) < p.Cluster.Witnesses():
