@@ -5,12 +5,33 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 
 	"github.com/tallyway/tallylog"
 )
 
-// execute gives a batch's lines to the user's command, and ends that if the lane is lost.
+// executeAll runs the command anew after an event that has no line, since the command finds
+// each line's offset by counting from the first.
+func (r *consumption) executeAll(owning context.Context, b tallylog.Batch) error {
+	for at, rest := b.Fence, b.Events; len(rest) > 0; {
+		n := len(rest)
+		if i := slices.IndexFunc(rest, func(e tallylog.Record) bool { return e.Err != nil }); i >= 0 && !r.app.json {
+			n = i + 1
+		}
+		lines, err := r.format(rest[:n], &b.Epoch)
+		if err == nil && len(lines) > 0 {
+			err = r.execute(owning, at, lines)
+		}
+		if err != nil {
+			return fmt.Errorf("the command failed, so its batch from offset %d of lane %d is not committed: %w", b.Offset, b.Lane, err)
+		}
+		at.Offset, rest = at.Offset+uint64(n), rest[n:]
+	}
+	return nil
+}
+
+// execute gives lines to the user's command, and ends that if the lane is lost.
 func (r *consumption) execute(owning context.Context, at tallylog.Fence, lines []byte) error {
 	// The command may outlive this process, and a pipe would then end in the middle of a line.
 	input, err := namelessFile()
@@ -28,8 +49,5 @@ func (r *consumption) execute(owning context.Context, at tallylog.Fence, lines [
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
 	cmd.WaitDelay = outputPatience
-	if err := cmd.Run(); err != nil {
-		return fmt.Errorf("the command failed, so its batch from offset %d of lane %d is not committed: %w", at.Offset, at.Lane, err)
-	}
-	return nil
+	return cmd.Run()
 }

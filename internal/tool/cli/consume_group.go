@@ -16,7 +16,7 @@ import (
 // work is consume as a worker of a group.
 func (r *consumption) work(ctx context.Context, topic string) error {
 	if r.command == "" {
-		if err := checkEndsInWholeLine(os.Stdout); err != nil {
+		if err := cmp.Or(checkOpen(os.Stdout), checkEndsInWholeLine(os.Stdout)); err != nil {
 			return badInput(err)
 		}
 	}
@@ -63,10 +63,7 @@ func (r *consumption) handler(working context.Context, stop context.CancelCauseF
 		if err := cmp.Or(owning.Err(), working.Err()); err != nil {
 			return err
 		}
-		text, err := r.format(b.Events, &b.Epoch)
-		if err == nil {
-			err = r.deliver(owning, b.Fence, text)
-		}
+		err := r.deliver(owning, b)
 		// A command that was ended for its lane's loss has not failed, unless an interruption left it undone.
 		if err != nil && (r.command == "" || owning.Err() == nil || working.Err() != nil && !errors.Is(context.Cause(working), io.EOF)) {
 			r.failure.CompareAndSwap(nil, &err)
@@ -77,11 +74,15 @@ func (r *consumption) handler(working context.Context, stop context.CancelCauseF
 }
 
 // deliver returns nil, which commits, only once another program has the lines.
-func (r *consumption) deliver(owning context.Context, at tallylog.Fence, lines []byte) error {
+func (r *consumption) deliver(owning context.Context, b tallylog.Batch) error {
 	if r.command != "" {
-		return r.execute(owning, at, lines)
+		return r.executeAll(owning, b)
 	}
-	_, err := r.out.Write(lines)
+	lines, err := r.format(b.Events, &b.Epoch)
+	if err != nil {
+		return err
+	}
+	_, err = r.out.Write(lines)
 	return cmp.Or(err, r.out.flush())
 }
 
