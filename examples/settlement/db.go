@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"fmt"
 	"io"
 	"maps"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -26,12 +28,16 @@ var session = map[string]string{
 	"default_transaction_isolation": "read committed",
 }
 
-func open(ctx context.Context, url string) (*pgxpool.Pool, error) {
+func open(ctx context.Context, url string, p patience) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(config.ConnConfig.RuntimeParams, session)
+	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, time.Duration(cmp.Or(p, usualPatience)))
+	if p != endless {
+		config.ConnConfig.Tracer = p
+	}
 	return pgxpool.NewWithConfig(ctx, config)
 }
 

@@ -36,9 +36,9 @@ func command() *cobra.Command {
 	profile := root.PersistentFlags().String("profile", os.Getenv("TALLYLOG_PROFILE"), "the client's profile")
 
 	// add makes a command whose first argument is a PostgreSQL connection string.
-	add := func(use, short string, args int, run func(context.Context, *pgxpool.Pool, []string) error) {
+	add := func(use, short string, args int, p patience, run func(context.Context, *pgxpool.Pool, []string) error) {
 		root.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args), RunE: func(cmd *cobra.Command, args []string) error {
-			db, err := open(cmd.Context(), args[0])
+			db, err := open(cmd.Context(), args[0], p)
 			if err != nil {
 				return err
 			}
@@ -47,8 +47,8 @@ func command() *cobra.Command {
 		}})
 	}
 	// connect is add for a command that uses the cluster.
-	connect := func(use, short string, args int, run func(context.Context, *tallylog.Client, *pgxpool.Pool, []string) error) {
-		add(use, short, args, func(ctx context.Context, db *pgxpool.Pool, args []string) error {
+	connect := func(use, short string, args int, p patience, run func(context.Context, *tallylog.Client, *pgxpool.Pool, []string) error) {
+		add(use, short, args, p, func(ctx context.Context, db *pgxpool.Pool, args []string) error {
 			client, err := tallylog.Dial(ctx, *profile)
 			if err != nil {
 				return err
@@ -58,29 +58,29 @@ func command() *cobra.Command {
 		})
 	}
 
-	add("init DB", "Create the tables", 1, func(ctx context.Context, db *pgxpool.Pool, _ []string) error {
+	add("init DB", "Create the tables", 1, usualPatience, func(ctx context.Context, db *pgxpool.Pool, _ []string) error {
 		return createTables(ctx, db)
 	})
-	add("pay DB PAYER PAYEE CENTS", "Put a payment in an outbox", 4, func(ctx context.Context, db *pgxpool.Pool, args []string) error {
+	add("pay DB PAYER PAYEE CENTS", "Put a payment in an outbox", 4, endless, func(ctx context.Context, db *pgxpool.Pool, args []string) error {
 		cents, err := strconv.ParseInt(args[2], 10, 64)
 		if err != nil {
 			return fmt.Errorf("%q is not a whole number of cents", args[2])
 		}
 		return pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error { return pay(ctx, tx, payment{Payer: args[0], Payee: args[1], Cents: cents}) })
 	})
-	add("balances DB", "Print what the books say", 1, func(ctx context.Context, db *pgxpool.Pool, _ []string) error {
+	add("balances DB", "Print what the books say", 1, usualPatience, func(ctx context.Context, db *pgxpool.Pool, _ []string) error {
 		return printBalances(ctx, db, os.Stdout)
 	})
-	connect("produce DB NAME", "Send an outbox's payments, as they come", 2, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, args []string) error {
+	connect("produce DB NAME", "Send an outbox's payments, as they come", 2, usualPatience, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, args []string) error {
 		return produce(ctx, c, db, args[0])
 	})
-	connect("migrate DB NAME ids|positions", "Go on from a cursor that is a bare number, given what it counts", 3, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, args []string) error {
+	connect("migrate DB NAME ids|positions", "Go on from a cursor that is a bare number, given what it counts", 3, endless, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, args []string) error {
 		return migrate(ctx, c, db, args[0], args[1])
 	})
-	connect("work-shared DB", "Settle into the one database that all workers share", 1, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
+	connect("work-shared DB", "Settle into the one database that all workers share", 1, usualPatience, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
 		return workShared(ctx, c, db)
 	})
-	connect("work-separate DB", "Settle into a bank's own database, by the commit ledger", 1, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
+	connect("work-separate DB", "Settle into a bank's own database, by the commit ledger", 1, usualPatience, func(ctx context.Context, c *tallylog.Client, db *pgxpool.Pool, _ []string) error {
 		return workSeparate(ctx, c, db)
 	})
 	return root

@@ -82,7 +82,7 @@ func (p *postgres) create(name string) *pgxpool.Pool {
 	admin := must(pgxpool.New(ctx, p.url("postgres")))
 	defer admin.Close()
 	must(admin.Exec(ctx, "CREATE DATABASE "+pgx.Identifier{name}.Sanitize()))
-	db := must(open(ctx, p.url(name)))
+	db := must(open(ctx, p.url(name), endless))
 	p.t.Cleanup(db.Close)
 	check(p.t, createTables(ctx, db))
 	return db
