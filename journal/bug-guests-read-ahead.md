@@ -13,3 +13,15 @@
 **What is left.** On a budget of 1, guests still raise the worst delay from 1.5 s to about 4 s.
 
 **Found by** a model that tried to break an earlier fix.
+
+## Honest guests then fell ever further behind
+
+**How it showed.** On a budget of 20, two producers whose own broker was dead had 457 of 1,114 events acknowledged in a minute, and waited up to 39 s. The third release waited 19 s.
+
+**Cause.** A guest followed a pace of at most 250 ms, so it sealed more small batches than its allowance let leave, and sealed batches cannot be merged. The read-ahead had let that backlog through in bursts.
+
+**Fix.** A guest follows the whole pace while the relay owes it a result. That gives a hostile relay nothing, since it could withhold the result anyway, and is left for that. On real processes the worst wait was then 3.3 s. It needs no vote, but producers must be upgraded.
+
+**Test.** `TestProducersWhoseOwnBrokerIsDeadKeepUpOnASmallBudget`.
+
+**Found by** a tester, a model that did not write the code, on real processes.

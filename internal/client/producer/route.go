@@ -32,6 +32,8 @@ type route struct {
 	sent, bytes, grant int
 	// The connection had taken base bytes when it opened, and has been sent total since.
 	base, total uint64
+	// asked is the pace that the relay last asked for.
+	asked time.Duration
 	// attempt counts connections, so that an old one's callbacks do nothing.
 	attempt int
 	redial  time.Duration
@@ -88,7 +90,8 @@ func (r *route) receive(m *wire.ToProducer, trouble func(error)) (func(), error)
 		return nil, err
 	}
 	return func() {
-		if r.p.pace = min(max(time.Duration(m.Pace), 0), credit.SlowestPace); r.guest() {
+		r.asked = max(time.Duration(m.Pace), 0)
+		if r.p.pace = min(r.asked, credit.SlowestPace); r.guest() {
 			r.p.pace = min(r.p.pace, maxPace)
 		}
 		r.p.loop.Measures().Show(PaceGauge, r.p.pace.Seconds())
@@ -172,6 +175,15 @@ func (r *route) move() {
 
 func (r *route) guest() bool {
 	return r.current == nil || wire.MemberID(r.current.Member) != r.p.cfg.Client.Credential.Member
+}
+
+// pace returns the time to leave between small batches. Another member's relay gets all that it asks for
+// only while it owes a result, which it could withhold anyway. More batches would just lengthen its queue.
+func (r *route) pace() time.Duration {
+	if r.guest() && len(r.p.inFlight) > 0 {
+		return r.asked
+	}
+	return r.p.pace
 }
 
 // moving reports whether new batches must wait for a move to a better relay.
