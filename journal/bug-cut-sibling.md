@@ -43,3 +43,15 @@ Once either of two stores is set aside or unlisted and their live link is silent
 The frozen case of the first test came to fail too, at 1.5 s. A voter tells a relay to move through the store that the relay is at, so a relay left a frozen one only when its own patience ran out. If fewer than f+1 members then had its bundles, none pulled them either. Under the fourth rules a relay now leaves after 0.9 s, as a consumer does. For that, brokers speak to an idle relay twice a second, not once, and `TestAnIdleRelayGetsAStatusTwiceASecond` replaces the test of the old rate. Before the vote a relay still waits 1.5 s, since earlier releases speak too seldom.
 
 **Found by** the models that reviewed the third release.
+
+## Later freezes cost more than the first
+
+With two members dead, one store of each other member was frozen for 6 s, again and again. Reads waited over 2 s in 7 of 18 rounds, and once acknowledgements waited out the freeze. The tests had frozen stores only once, in a new cluster. There were three causes.
+
+- A link doubled its patience at each silent server, and took it back only after 24 s with the next. It now does so once a server has been prompt for as long as that patience, and no longer does so while servers stay slow. See `TestEachFrozenServerIsLeftAsSoonAsTheFirst` and `TestALinkKeepsThePatienceThatItsServersNeed`.
+- A member that lost a store pulled its bundles since the last checkpoint again, oldest first, so consumers waited for all of them. The newest now go first. See `TestFrozenStoresCostNoMoreLongAfterACheckpoint`.
+- Half of the pulls from a member went to its frozen store, and each could wait 2 s there. A store that owes an answer and has fallen silent is now asked last. See `TestPullsPassOverAStoreThatHasFallenSilent`.
+
+No read or acknowledgement then waited over 1.3 s, in 40 simulated rounds and 9 with real processes. It needs no vote. A consumer that is far behind now waits until the pulls have come back to its events. Events whose every copy is frozen must still wait for the thaw.
+
+**Found by** a tester, a model that did not write the code, on real processes.

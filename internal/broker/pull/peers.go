@@ -4,12 +4,14 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/broker/pass"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/host/transport"
+	"github.com/tallyway/tallylog/internal/protocol/credit"
 )
 
 var errUnasked = errors.New("a peer answered a pull that was not made")
@@ -23,8 +25,9 @@ type Peers struct {
 
 type server struct {
 	transport.Target
-	link *transport.Link
-	asks []*ask // on its connection, oldest first
+	link  *transport.Link
+	asks  []*ask    // on its connection, oldest first
+	heard time.Time // its last answer, or when it began to owe one
 
 	mu sync.Mutex
 	// expected counts the answers that have yet to be read, so that nothing else costs a check.
@@ -69,18 +72,18 @@ func (p *Peers) dial(to transport.Target) *server {
 	s := &server{Target: to, expected: map[batch.Ref]int{}}
 	s.link = transport.Keep(p.cfg.Loop, p.cfg.Network, p.cfg.channel(), func() transport.Target { return to }, func(transport.Conn) transport.Handler {
 		return transport.Handler{Closed: s.closed, Receive: transport.Decoding(func(m *wire.Pull, body []byte) (func(), error) {
-			return s.receive(p.cfg.Trust.Cluster(), m, body)
+			return s.receive(&p.cfg, m, body)
 		})}
 	})
 	return s
 }
 
-// Ask pulls a bundle from a member, at the server that owes the fewest answers. It calls done at most once, and
+// Ask pulls a bundle from a member, at its least burdened server. It calls done at most once, and
 // never before it returns, with the verified bundle or nil. A member that stays connected may never answer.
 func (p *Peers) Ask(from wire.MemberID, m *wire.Pull, done func(*batch.Bundle)) {
-	best := -1
+	best, now := -1, p.cfg.Loop.Now()
 	for i, s := range p.servers {
-		if s.Member == from && s.link.Conn() != nil && (best < 0 || len(s.asks) < len(p.servers[best].asks)) {
+		if s.Member == from && s.link.Conn() != nil && (best < 0 || s.burden(now) < p.servers[best].burden(now)) {
 			best = i
 		}
 	}
@@ -91,11 +94,22 @@ func (p *Peers) Ask(from wire.MemberID, m *wire.Pull, done func(*batch.Bundle)) 
 	}
 	s := p.servers[best]
 	p.servers = append(slices.Delete(p.servers, best, best+1), s)
+	if len(s.asks) == 0 {
+		s.heard = now
+	}
 	s.asks = append(s.asks, &ask{ref, done})
 	s.mu.Lock()
 	s.expected[ref]++
 	s.mu.Unlock()
 	transport.Send(s.link.Conn(), m)
+}
+
+// burden is the answers that a server owes. One that has fallen silent may be frozen, so it counts as all but full.
+func (s *server) burden(now time.Time) int {
+	if len(s.asks) > 0 && now.Sub(s.heard) > credit.Silence {
+		return max(len(s.asks), MaxAsked-1)
+	}
+	return len(s.asks)
 }
 
 // expects uses up one expected answer.
@@ -109,14 +123,14 @@ func (s *server) expects(ref batch.Ref) bool {
 	return left >= 0
 }
 
-func (s *server) receive(cluster *identity.Cluster, m *wire.Pull, body []byte) (func(), error) {
+func (s *server) receive(cfg *Config, m *wire.Pull, body []byte) (func(), error) {
 	ref, err := RefOf(m)
 	if err != nil || !s.expects(ref) {
 		return nil, errUnasked
 	}
 	var b *batch.Bundle
 	if len(body) > 0 {
-		if b, err = pass.OpenBundle(cluster, body); err != nil {
+		if b, err = pass.OpenBundle(cfg.Trust.Cluster(), body); err != nil {
 			return nil, err
 		} else if b.Ref != ref {
 			return nil, errUnasked
@@ -125,7 +139,7 @@ func (s *server) receive(cluster *identity.Cluster, m *wire.Pull, body []byte) (
 	return func() {
 		if i := slices.IndexFunc(s.asks, func(a *ask) bool { return a.ref == ref }); i >= 0 {
 			done := s.asks[i].done
-			s.asks = slices.Delete(s.asks, i, i+1)
+			s.asks, s.heard = slices.Delete(s.asks, i, i+1), cfg.Loop.Now()
 			done(b)
 		}
 	}, nil

@@ -21,3 +21,18 @@ func TestOneFrozenStoreCostsUnderASecond(t *testing.T) {
 		})
 	}
 }
+
+// The members must fetch again all that the frozen stores took since the last checkpoint.
+func TestFrozenStoresCostNoMoreLongAfterACheckpoint(t *testing.T) {
+	c := startWithTwoMembersDead(t)
+	c.RunFor(20 * time.Second)
+	for m, n := range c.Nodes[:5] {
+		k := busiestStore(n)
+		if m == 2 { // events whose every copy is gone could not be delivered
+			k = 1 - k
+		}
+		n.Stores[k].Freeze()
+	}
+	c.RunFor(4 * time.Second)
+	c.wantPausesOfAboutASecond()
+}

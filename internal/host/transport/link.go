@@ -21,9 +21,10 @@ const (
 	// An open link looks this often whether its server has moved.
 	retargetEvery = time.Second
 	// Patience is how long a link that has a choice waits for a handshake, or for any part of a frame.
-	// It doubles each time that it runs out, so that a slow network is waited for in the end.
+	// It doubles each time that it runs out, so that a slow network is waited for in the end. It
+	// goes back once a server has been prompt for that long, or each frozen one would cost more than the last.
 	Patience, maxPatience = 1500 * time.Millisecond, 24 * time.Second
-	// silentLooks in a row use up the patience. Counting them keeps a pause of this process from passing for silence.
+	// silentLooks in a row use up the first patience. Counting them keeps a pause of this process from passing for silence.
 	silentLooks = 6
 )
 
@@ -187,27 +188,30 @@ func (k *Link) opened(c Conn) Handler {
 // watch closes a connection that falls silent.
 func (k *Link) watch(c Conn, h Handler) Handler {
 	var (
-		silent  atomic.Int32 // looks since the last frame
+		silent  atomic.Int32  // looks since the last frame
+		prompt  time.Duration // for which the first patience would have done
 		silence error
 		look    func()
 		next    loop.Timer
 	)
-	server, calm := k.choice.current, k.loop.Now().Add(maxPatience)
-	strained := c.Strain().Until
+	server, strained := k.choice.current, c.Strain().Until
 	look = func() {
 		if at := c.Strain().Until; at.After(strained) { // a frame is on its way
 			strained = at
 			silent.Store(0)
 		}
-		if silent.Add(1) > silentLooks {
+		looks, every := silent.Add(1), (Patience-k.channel.Haste)/silentLooks
+		if time.Duration(looks)*every > k.patience-k.channel.Haste {
 			silence = k.losePatience(server)
 			c.Close()
 			return
 		}
-		if k.loop.Now().After(calm) && silent.Load() == 1 {
+		if prompt += every; looks > silentLooks {
+			prompt = 0
+		} else if looks == 1 && prompt > k.patience {
 			k.patience = Patience
 		}
-		next = k.loop.After((k.patience-k.channel.Haste)/silentLooks, look)
+		next = k.loop.After(every, look)
 	}
 	look()
 	return Handler{

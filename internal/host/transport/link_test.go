@@ -152,3 +152,25 @@ func TestALinkMovesOnlyToATargetThatAnswers(t *testing.T) {
 		t.Errorf("it closed %d connections", len(c.closed))
 	}
 }
+
+func TestEachFrozenServerIsLeftAsSoonAsTheFirst(t *testing.T) {
+	s := newSiblings(2, 500*time.Millisecond)
+	c := s.call()
+	for round := range 4 {
+		s.RunFor(5 * time.Second)
+		frozen := c.server
+		s.servers[frozen].Freeze()
+		if s.RunFor(transport.Patience + time.Second); c.server == frozen {
+			t.Fatalf("in round %d it is still at the frozen server", round)
+		}
+		s.servers[frozen].Thaw()
+	}
+}
+
+func TestALinkKeepsThePatienceThatItsServersNeed(t *testing.T) {
+	s := newSiblings(2, 3*transport.Patience)
+	c := s.call()
+	if s.RunFor(3 * time.Minute); len(c.closed) != 2 {
+		t.Errorf("it closed for %v", c.closed)
+	}
+}

@@ -87,7 +87,8 @@ func (u *unfiled) refill(height uint64) (blocks uint64) {
 		return 0
 	}
 	var last uint64
-	pulls, most, room := 0, maxRefills, u.writer.stores.haveRoom()
+	var unasked []batch.Ref
+	most := maxRefills
 	if !u.writer.stores.anyAccepts() {
 		most = 1 // is enough to learn that a store has room again
 	}
@@ -105,8 +106,16 @@ func (u *unfiled) refill(height uint64) (blocks uint64) {
 		if w.height != last {
 			blocks, last = blocks+1, w.height
 		}
-		if pulls++; room && pulls <= most && u.lacking(w) && u.puller.pulls[w.ref] == nil {
-			u.puller.need(w.ref)
+		if u.lacking(w) && u.puller.pulls[w.ref] == nil {
+			unasked = append(unasked, w.ref)
+		} else if u.puller.pulls[w.ref] != nil || u.writer.pending(w.ref) != nil {
+			most--
+		}
+	}
+	if most > 0 && u.writer.stores.haveRoom() {
+		// The newest go first, since consumers that keep up are waiting for those.
+		for _, ref := range slices.Backward(unasked[max(len(unasked)-most, 0):]) {
+			u.puller.need(ref)
 		}
 	}
 	return blocks
