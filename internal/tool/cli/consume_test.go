@@ -104,7 +104,9 @@ func TestACommandIsEndedWhenItsLaneIsLostAndTheWorkerGoesOn(t *testing.T) {
 	owning, lose := context.WithCancel(t.Context())
 	defer lose()
 	result := make(chan error, 1)
-	go func() { result <- r.handler(working, leave)(owning, tallylog.Batch{Events: make([]tallylog.Record, 1)}) }()
+	go func() {
+		result <- r.handler(working, leave)(owning, tallylog.Batch{Events: make([]tallylog.Record, 1)})
+	}()
 	child, err := os.Open(started)
 	if err != nil {
 		t.Fatal(err)
