@@ -31,9 +31,7 @@ func idleWithFull(l *statetest.Log, full int, d time.Duration) (last *state.Outc
 	return last
 }
 
-func thirdRules(c *wire.Cluster) { c.Rules = uint32(identity.ThirdRules) }
-
-// That is the third rules' way. Two liars and one honest disk that another program has filled are enough to say so.
+// That is the third rules' way, and later ones keep them all. Two liars and one honest disk that another program has filled are enough to say so.
 func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
 	for name, c := range map[string]struct {
 		events, full int // of 50 kB, in one block
@@ -46,14 +44,12 @@ func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
 		"within what disks are for":  {44, 3, noGroups, true},
 		"a topic too small to count": {1, 3, func(c *wire.Cluster) { c.Groups, c.Topics[0].RetentionBytes = nil, 16<<10 }, true},
 	} {
-		l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), c.edit, thirdRules)
-		events := make([]lane.Fields, c.events)
-		for i := range events {
-			events[i] = large(1)
-		}
-		l.Append(events...)
-		if kept := idleWithFull(l, c.full, 2*time.Minute).Lanes.Start(laneID(0)) == 0; kept != c.wantKept {
-			t.Errorf("%s: the events are kept: %v", name, kept)
+		for _, rules := range []identity.Rules{identity.ThirdRules, identity.NewestRules} {
+			l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), c.edit, func(c *wire.Cluster) { c.Rules = uint32(rules) })
+			l.Append(slices.Repeat([]lane.Fields{large(1)}, c.events)...)
+			if kept := idleWithFull(l, c.full, 2*time.Minute).Lanes.Start(laneID(0)) == 0; kept != (c.wantKept || rules > identity.ThirdRules) {
+				t.Errorf("%s, rules %d: the events are kept: %v", name, rules, kept)
+			}
 		}
 	}
 }
