@@ -147,7 +147,7 @@ small event with the longest reason.
 1. **Size it from `checkpoint_bytes`.** The default of 256 MiB would need over half a GiB for votes alone. I turned it around: a checkpoint falls after 24 MiB of blocks
    whatever the setting, and 128 MiB is for votes. Without that limit, a test with large checkpoints stopped after 112 MiB of blocks.
 2. **Refuse a chapter that would leave too little for votes.** When another program has filled the disk, that refuses the very checkpoint that would free votes. Not built.
-3. **A ballast file for each, which only its own kind of write shrinks.** It holds against other programs too. Chosen. They reach full size only as the disk fills, so that
+3. **A ballast file for each, which only its own kind of write shrinks.** It holds against other programs too. Chosen. They reach full size only [by steps](bug-reserve-given-away.md), or as the disk fills, so that
    a test cluster does not take a GiB.
 
 ### A full log could not be freed

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
@@ -17,15 +18,16 @@ type ballast struct {
 
 	mu   sync.Mutex   // held while the file is resized
 	size atomic.Int64 // as last seen
+
+	holdsInodes atomic.Bool
+	sparing     sync.Mutex
+	spare       [spareFiles]bool // which empty files exist
 }
 
 // hold brings the file toward a size, as far as there is space, unless it is within slack of it.
 func (b *ballast) hold(size, slack int64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err := b.look(); err != nil {
-		return err
-	}
 	free, _, err := b.Space()
 	if err != nil {
 		return err
@@ -40,11 +42,9 @@ func (b *ballast) hold(size, slack int64) error {
 	return nil
 }
 
-// look finds the size of a file that an earlier run left.
-func (b *ballast) look() error {
-	if b.size.Load() > 0 {
-		return nil
-	}
+// resume finds what an earlier run left, given the folder's names.
+func (b *ballast) resume(names []string) error {
+	b.findSpares(names)
 	err := disk.With(b.FS, b.name, disk.Direct, func(f disk.File) error {
 		size, err := f.Size()
 		b.size.Store(size)
@@ -59,7 +59,7 @@ func (b *ballast) look() error {
 func (b *ballast) resize(size int64) error {
 	f, err := b.Open(b.name, disk.Direct)
 	if errors.Is(err, fs.ErrNotExist) {
-		f, err = b.FS.Create(b.name, disk.Direct)
+		f, err = b.create(b.name, disk.Direct)
 	}
 	if err != nil {
 		return err
@@ -84,9 +84,6 @@ func (b *ballast) spend(bytes int64, call func() error) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if lookErr := b.look(); lookErr != nil {
-		return lookErr
-	}
 	for step := disk.RoundUp(bytes); disk.IsFull(err) && b.size.Load() > 0; step *= 2 {
 		if err = b.release(step); err == nil {
 			err = call()
@@ -109,7 +106,15 @@ func (b *ballast) release(bytes int64) error {
 }
 
 func (b *ballast) Create(name string, mode disk.Mode) (f disk.File, err error) {
-	if err := b.spend(disk.Align, func() (err error) { f, err = b.FS.Create(name, mode); return err }); err != nil {
+	err = b.spend(disk.Align, func() (err error) {
+		if f, err = b.create(name, mode); disk.IsFull(err) && b.lacksInodes() {
+			return errNoInodes
+		}
+		return err
+	})
+	if errors.Is(err, errNoInodes) {
+		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
+	} else if err != nil {
 		return nil, err
 	}
 	return ballastedFile{f, b}, nil

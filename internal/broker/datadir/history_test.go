@@ -107,7 +107,7 @@ func TestRetentionBoundsTheDiskAndNeverJumps(t *testing.T) {
 		}
 	}
 	st = open(t, folder)
-	if free, total, _ := folder.Space(); total-free > 12<<20 || len(named(t, folder, "")) > 24 {
+	if free, total, _ := folder.Space(); total-free-ballastBytes(t, folder) > 10<<20 || len(named(t, folder, "")) > 24 {
 		t.Errorf("2.4 MB of history takes %d bytes, in %v", total-free, named(t, folder, ""))
 	}
 	must(t, script.Verify(st, 370, 390))

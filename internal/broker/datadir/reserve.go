@@ -20,6 +20,9 @@ const (
 	maxVoteReserve = 4 * (state.MaxBlockBytesPerCheckpoint + control.MaxBlockBytes)
 
 	minBallast = 1 << 20
+	// Another program can fill a disk between two calls of Tend, so the ballast does not wait for
+	// that. It grows by this much at each call, so that a cluster that is only tried out stays small.
+	ballastStep = 128 << 10
 )
 
 // reserve is the room that bundles leave for votes, chapters and checkpoints. Other programs
@@ -30,30 +33,55 @@ type reserve struct {
 	votes  *ballast
 	voting bool // a store's folder has no votes
 	seen   atomic.Pointer[space]
-	// votesHad is the most that the vote log and its ballast have held. Only tend uses it.
-	votesHad int64
+	// Only tend uses these. votesHad is the most that the vote log and its ballast have
+	// held, and grown is what they are to hold even while the disk has plenty of room.
+	votesHad, grown int64
 }
 
 func newReserve(folder disk.FS, voting bool) *reserve {
 	return &reserve{ballast: &ballast{FS: folder, name: "ballast"}, votes: &ballast{FS: folder, name: "ballast-votes"}, voting: voting}
 }
 
+// resume must come before any write, given the folder's names.
+func (r *reserve) resume(names []string) error {
+	err := errors.Join(r.ballast.resume(names), r.votes.resume(names))
+	r.grown = max(r.votes.size.Load(), 2*r.size.Load(), minBallast)
+	return err
+}
+
 // space is the free and total bytes of the disk, and those of the ballast files.
-type space struct{ free, total, held int64 }
+type space struct {
+	free, total, held int64
+	// countsInodes is set if there are only so many, and fewInodes once they are down to their reserve.
+	countsInodes, fewInodes bool
+}
+
+// usable is the free bytes that new files can take.
+func (s space) usable() int64 {
+	if s.fewInodes {
+		return 0
+	}
+	return s.free
+}
 
 func (s space) reserved() int64 { return min(s.total/4, maxReserve) }
 
 func (s space) forVotes() int64 { return min(s.reserved()/2, maxVoteReserve) }
 
 // room is the free bytes beyond the reserve.
-func (s space) room() int64 { return s.free + min(s.held-s.reserved(), 0) }
+func (s space) room() int64 { return s.usable() + min(s.held-s.reserved(), 0) }
 
 // forNew is the room that new bundles may take. The rest is for mending gaps, which may be
 // all that keeps a group from committing, and so retention from freeing anything.
 func (s space) forNew() int64 { return s.room() - s.reserved()/2 }
 
 func (r *reserve) measure() (s space, err error) {
-	if s.free, s.total, err = r.Space(); err == nil {
+	if s.free, s.total, err = r.Space(); err != nil {
+		return s, err
+	}
+	free, total, err := r.Inodes()
+	if err == nil {
+		s.countsInodes, s.fewInodes = total > 0, free < min(total/8, maxInodeReserve)
 		s.held = r.size.Load() + r.votes.size.Load()
 		r.seen.Store(&s)
 	}
@@ -69,14 +97,15 @@ func (r *reserve) spares(size int64) bool {
 	return err == nil && size <= s.room()
 }
 
-// tend sizes the ballast files, given the bytes of the vote log and of bundles. While the
-// disk has plenty of room, they hold only what would last until the next checkpoint.
+// tend sizes the ballast files, given the bytes of the vote log and of bundles.
 func (r *reserve) tend(votes, bundles int64) error {
 	s, err := r.measure()
 	if err != nil {
 		return err
 	}
-	forVotes, forRest := min(max(2*votes, minBallast), s.forVotes()), min(max(bundles/16, minBallast), s.reserved()/2)
+	r.grown = min(r.grown+ballastStep, maxVoteReserve)
+	forVotes := min(max(2*votes, r.grown), s.forVotes())
+	forRest := min(max(bundles/16, minBallast, min(r.grown, s.forVotes())/2), s.reserved()/2)
 	if s.forNew() < s.reserved() {
 		forVotes, forRest = s.forVotes(), max(forRest, s.reserved()/4)
 	}
@@ -84,9 +113,14 @@ func (r *reserve) tend(votes, bundles int64) error {
 		forVotes = 0
 	}
 	// If another program has left little, each gets a share. What votes once had stays theirs.
+	r.votesHad = max(r.votesHad, min(votes+r.votes.size.Load(), forVotes))
 	left := s.free + s.held + votes
-	forVotes, forRest = min(forVotes, max(left/2, r.votesHad)), min(forRest, left/4)
-	err = errors.Join(r.votes.hold(forVotes-votes, forVotes/16), r.hold(forRest, forRest/2))
+	forVotes = min(forVotes, max(left/2, r.votesHad))
+	// The other file gives way only to votes, since that program would take what it freed.
+	forRest = min(forRest, max(left/4, min(r.size.Load(), left-forVotes)))
+	r.holdsInodes.Store(s.countsInodes)
+	r.votes.holdsInodes.Store(s.countsInodes && r.voting)
+	err = errors.Join(r.votes.hold(forVotes-votes, forVotes/16), r.hold(forRest, forRest/2), r.votes.holdInodes(), r.holdInodes())
 	r.votesHad = max(r.votesHad, min(votes+r.votes.size.Load(), forVotes))
 	if err == nil {
 		_, err = r.measure()

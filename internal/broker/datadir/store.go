@@ -68,6 +68,9 @@ func OpenStore(folder disk.FS, cluster proof.Hash, member wire.MemberID) (*Store
 	if err != nil {
 		return nil, err
 	}
+	if err := s.reserve.resume(names); err != nil {
+		return nil, err
+	}
 	if !exact {
 		s.unwritten = &label
 	}

@@ -7,7 +7,7 @@ import (
 
 // Usage is the state of a data folder, for operators.
 type Usage struct {
-	// Free and Total are the bytes of the whole disk, as of the last Tend.
+	// Free and Total are the bytes of the whole disk, as of the last Tend. Without inodes, none are free.
 	Free, Total int64
 	// Room is the bytes that new bundles can still take, and Bundles those that they have.
 	Room, Bundles int64
@@ -25,7 +25,7 @@ func (s *Store) Usage() Usage {
 	space := s.reserve.lastSeen()
 	used, _ := s.log.Bytes()
 	return Usage{
-		Free: space.free, Total: space.total, Room: max(s.roomForNew(), 0), Bundles: used, Low: s.IsLow(),
+		Free: space.usable(), Total: space.total, Room: max(s.roomForNew(), 0), Bundles: used, Low: s.IsLow(),
 		Scrubbed: s.scrub.done.Load(), ScrubPasses: s.scrub.passes.Load(),
 	}
 }

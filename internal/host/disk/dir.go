@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -132,11 +133,26 @@ func (d *Dir) SyncDir() error {
 
 // Space implements FS.
 func (d *Dir) Space() (free, total int64, err error) {
+	return d.measure(spaceOf)
+}
+
+// Inodes implements FS.
+func (d *Dir) Inodes() (free, total int64, err error) { return d.measure(inodesOf) }
+
+// inodesOf allows for file systems that have no limit, and say so with numbers that cannot be.
+func inodesOf(stat *unix.Statfs_t) (free, total int64) {
+	if stat.Ffree > stat.Files || stat.Files > math.MaxInt64 {
+		return 0, 0
+	}
+	return int64(stat.Ffree), int64(stat.Files)
+}
+
+func (d *Dir) measure(of func(*unix.Statfs_t) (free, total int64)) (free, total int64, err error) {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(d.path, &stat); err != nil {
 		return 0, 0, &os.PathError{Op: "statfs", Path: d.path, Err: err}
 	}
-	free, total = spaceOf(&stat)
+	free, total = of(&stat)
 	return free, total, nil
 }
 

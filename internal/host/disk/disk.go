@@ -20,6 +20,8 @@ type FS interface {
 	SyncDir() error
 	// Space returns the bytes that are free, and the size of the whole disk.
 	Space() (free, total int64, err error)
+	// Inodes is the same for the number of files. Both are 0 if there is no limit.
+	Inodes() (free, total int64, err error)
 }
 
 // Mode says how a file is read and written.

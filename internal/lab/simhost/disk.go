@@ -23,9 +23,10 @@ type Disk struct {
 	durable   folder // what a power loss keeps for certain
 	relinks   []relink
 	capacity  int64
-	boot      int // counts the events that end all mounts
-	fuse      int // changes left until the power fails; 0 for never
-	syncFuse  int // syncs left until one fails; 0 for never
+	inodes    int64 // 0 for no limit
+	boot      int   // counts the events that end all mounts
+	fuse      int   // changes left until the power fails; 0 for never
+	syncFuse  int   // syncs left until one fails; 0 for never
 	changes   int
 	syncCount int
 }
@@ -157,6 +158,11 @@ func (d *Disk) FailSyncAt(n int) { d.set(func() { d.syncFuse = n }) }
 
 // SetCapacity sets the size of the disk. Growth past it fails with ENOSPC.
 func (d *Disk) SetCapacity(bytes int64) { d.set(func() { d.capacity = bytes }) }
+
+// SetInodes limits the number of files. A further one fails with ENOSPC.
+func (d *Disk) SetInodes(files int64) { d.set(func() { d.inodes = files }) }
+
+func (d *Disk) freeInodes() int64 { return max(d.inodes-int64(len(d.live)), 0) }
 
 func (d *Disk) set(change func()) {
 	d.mu.Lock()

@@ -72,6 +72,9 @@ func (m *mount) Create(name string, mode disk.Mode) (f disk.File, err error) {
 		if d.live[name] != nil {
 			return fs.ErrExist
 		}
+		if d.inodes > 0 && d.freeInodes() == 0 {
+			return syscall.ENOSPC
+		}
 		d.relink(relink{to: name, file: newInode()})
 		f = &file{mount: m, name: name, mode: mode, inode: d.live[name]}
 		return nil
@@ -127,6 +130,14 @@ func (m *mount) SyncDir() error {
 func (m *mount) Space() (free, total int64, err error) {
 	err = m.look("stat", ".", func(d *Disk) error {
 		free, total = d.free(), d.capacity
+		return nil
+	})
+	return free, total, err
+}
+
+func (m *mount) Inodes() (free, total int64, err error) {
+	err = m.look("stat", ".", func(d *Disk) error {
+		free, total = d.freeInodes(), d.inodes
 		return nil
 	})
 	return free, total, err

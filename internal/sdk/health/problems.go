@@ -109,6 +109,8 @@ func (s *Report) fault(b *Broker) (kind, text string) {
 		return ProblemDown, "it does not answer"
 	case !b.votes():
 		return ProblemUnready, "it is not ready"
+	case b.DiskLow: // before what may only follow from it
+		return ProblemDisk, "its disk is full, or has run out of inodes"
 	case s.deafTo(b.ID) >= s.Quorum:
 		return ProblemUnheard, "its votes and reports do not reach the other brokers in time: try tallylog doctor"
 	case b.lostAllStores():
@@ -117,8 +119,6 @@ func (s *Report) fault(b *Broker) (kind, text string) {
 		return ProblemNoStore, "each of its stores is full, hung or not connected, so it votes but takes no new events"
 	case b.Behind > maxBehind:
 		return ProblemBehind, fmt.Sprintf("its last executed block is %v old", b.Behind.Round(time.Second))
-	case b.DiskLow:
-		return ProblemDisk, "its disk is full"
 	}
 	return "", ""
 }

@@ -1,0 +1,90 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/host/disk"
+)
+
+const (
+	// spareFiles is how many empty files each ballast keeps, where the file system has only so many inodes.
+	spareFiles = 64
+	// Bundles leave an eighth of the inodes free, up to this many.
+	maxInodeReserve = 256
+)
+
+// errNoInodes is a want of room for which no bytes are to be given up.
+var errNoInodes = errors.New("no inodes")
+
+func (b *ballast) lacksInodes() bool {
+	free, total, err := b.Inodes()
+	return err == nil && total > 0 && free == 0
+}
+
+func (b *ballast) spareName(n int) string { return fmt.Sprintf("%s.%02d", b.name, n) }
+
+// findSpares looks in a folder's sorted names for those that an earlier run left.
+func (b *ballast) findSpares(names []string) {
+	for n := range spareFiles {
+		_, b.spare[n] = slices.BinarySearch(names, b.spareName(n))
+	}
+}
+
+// holdInodes makes the spare files that are missing, as far as there are inodes.
+func (b *ballast) holdInodes() error {
+	b.sparing.Lock()
+	defer b.sparing.Unlock()
+	for n := 0; n < spareFiles && b.holdsInodes.Load(); n++ {
+		if b.spare[n] {
+			continue
+		}
+		f, err := b.FS.Create(b.spareName(n), disk.Cached)
+		if err == nil {
+			err = f.Close()
+		}
+		if disk.IsFull(err) {
+			return nil
+		} else if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		b.spare[n] = true
+	}
+	return nil
+}
+
+// create gives up spare files for a new one. If it was bytes that lacked, the next tend makes them again.
+func (b *ballast) create(name string, mode disk.Mode) (disk.File, error) {
+	f, err := b.FS.Create(name, mode)
+	if !disk.IsFull(err) {
+		return f, err
+	}
+	b.sparing.Lock()
+	defer b.sparing.Unlock()
+	for n := 0; n < spareFiles && disk.IsFull(err); n++ {
+		if !b.spare[n] {
+			continue
+		}
+		if err := disk.Discard(b.FS, b.spareName(n)); err != nil {
+			return nil, err
+		}
+		b.spare[n] = false
+		f, err = b.FS.Create(name, mode)
+	}
+	return f, err
+}
+
+// Remove takes the file's inode back before another program can.
+func (b *ballast) Remove(name string) error { return b.regain(b.FS.Remove(name)) }
+
+// Rename is like Remove, for a file that it replaces.
+func (b *ballast) Rename(from, to string) error { return b.regain(b.FS.Rename(from, to)) }
+
+func (b *ballast) regain(err error) error {
+	if err == nil {
+		_ = b.holdInodes() // the next tend tries again, and reports it
+	}
+	return err
+}
