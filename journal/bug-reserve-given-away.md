@@ -16,7 +16,7 @@ Holding it all from the first call would be simpler, but each broker of a trial 
 
 ## Tests
 
-`TestARestartOnAFullDiskKeepsTheReserve` and `TestTheReserveIsHeldBeforeTheDiskFillsAllAtOnce`, each for a broker and a store. `TestRetentionBoundsTheDiskAndNeverJumps` now leaves the ballast out of its sum, and its limit is lower by the 2 MiB that the ballast then had.
+`TestARestartOnAFullDiskKeepsTheReserve` and `TestTheReserveIsHeldBeforeTheDiskFillsAllAtOnce`, each for a broker and a store. `TestRetentionBoundsTheDiskAndNeverJumps` now leaves the ballast out of its sum, and its limit is lower by the 2 MiB that the ballast then had. `TestSpaceComesBackOnceABurstExpires` lets the ballast grow before its first measure.
 
 ## Cost
 

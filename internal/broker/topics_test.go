@@ -176,6 +176,7 @@ func TestADamagedExtractIsFetchedAgainAndGoesAtItsTopicsAge(t *testing.T) {
 func TestSpaceComesBackOnceABurstExpires(t *testing.T) {
 	l := startLoaded(t, 4, &wire.Settings{RetentionAge: int64(10 * time.Second), RetentionBytes: 1 << 30})
 	taken := func() int64 { return l.status(0).DiskTotal - l.status(0).DiskFree }
+	l.RunFor(2 * time.Minute) // until the ballast has its size
 	before := taken()
 	l.appendMany(60, 1_000_000)
 	peak := taken()
