@@ -1,13 +1,13 @@
-# A silent proxy was noticed after 10 s, not 3
+# A silent proxy is noticed after 10 s, not 3
 
-**How it showed.** A caller behind a proxy that stayed open and passed nothing on kept its connection for 10 s.
+This bug is open.
 
-**The cause.** A server sent a sign of life only when it was asked, and at most every 3 s, so a caller had to wait for several of those.
+**How it shows.** A caller behind a proxy that stays open and passes nothing on keeps its connection for 10 s. An idle connection first waits 25 s to ask, and so lasts up to 35 s.
 
-**The fix.** A second version of the signs, which both ends agree on in the handshake. The server sends one unasked after a second in which it has sent nothing, and the caller leaves after 3 s without a byte. On a channel whose callers hear only answers, the server does so only once after each time that it has heard something. With a peer of the third release, both ends do as that one does.
+**The cause.** A server sends a sign of life only when it is asked, and at most every 3 s, so a caller has to wait for several of those.
 
-**Tests.** `TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds`, `TestAShortSilenceClosesNoConnection` and `TestACallerWaitsForAServerThatMustBeAsked`. `TestSoundConnectionsLiveOnFewSigns` allowed a sign every 3 s, with which no caller can tell within 3 s, and now allows one a second.
+**An attempt that was undone.** The server sent a sign unasked each second, and the caller left after 3 s without a byte. The test passed. A tester, a model that did not write it, then put three workers behind a shared link of 100 kB/s and sent a burst of 1 MB. The signs waited in that link's queue, the workers hung up, and brokers took that for death. It cost 21 moves of lanes where there had been none, whatever the session timeout. It also tripled the signs that `TestSoundConnectionsLiveOnFewSigns` allows. A caller cannot tell a silent proxy from a queue of over 3 s, and to lose lanes in a burst is worse than to wait.
 
-**Cost.** A waiting connection carries 312 signs in 300 s, where it had 200. A server that is paused for over 2 s can lose its callers' connections, where that took about 7 s, and they dial again. Speed was not measured.
+**Test.** `TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` is an expected failure.
 
 **Found by** the model that was fixing [a silent link between stores](bug-cut-sibling.md).

@@ -9,28 +9,20 @@ import (
 // The kernel's probes end at the first middlebox, which may answer them and pass nothing on.
 // So each end also sends the other a sign of life, where frames do not already serve as one.
 // A caller offers signsProtocol after its channel's name, and the server's verdict takes it up.
-// If it also offers promptProtocol, the server sends signs unasked, soon enough for DeadAfter.
 const (
-	signsProtocol  = "tallylog/signs/1"
-	promptProtocol = "tallylog/signs/2"
+	signsProtocol = "tallylog/signs/1"
 	// signSize stands for both sizes of a frame. Nothing follows it.
 	signSize = math.MaxUint32
 )
 
-// The verdict's byte says which of the two the server has taken up.
-const takesSigns, takesPrompt = 1, 2
-
 // These count reviews, so that a pause of this process does not pass for the other's silence.
 const (
-	// A prompt server that is waited for sends something this often, and is left after promptSilentAfter.
-	promptAfter       = int(time.Second / reviewEvery)
-	promptSilentAfter = int(DeadAfter / reviewEvery)
-	// A server of the third release must be asked for a sign, which a caller that waits does this often.
-	askAfter         = int(3 * time.Second / reviewEvery)
-	askedSilentAfter = int(10 * time.Second / reviewEvery)
-
+	// A caller that waits for something asks for a sign this often.
+	askAfter = int(3 * time.Second / reviewEvery)
 	// Any caller sends something this often, so a server need not ask.
-	idleAfter         = int(25 * time.Second / reviewEvery)
+	idleAfter = int(25 * time.Second / reviewEvery)
+
+	serverSilentAfter = int(10 * time.Second / reviewEvery)
 	callerSilentAfter = 3 * idleAfter
 )
 
@@ -42,12 +34,10 @@ var (
 // pulse decides, at each review, whether one end of a connection should send a sign or give up.
 type pulse struct {
 	caller bool
-	prompt bool
-	idles  bool // the caller waits only after it has sent something
+	idles  bool // it waits only after it has sent something
 
-	mute, deaf int  // reviews since it sent bytes, and since it got some
-	waited     int  // reviews for which a caller has expected bytes
-	owes       bool // a server may have got bytes since it last sent some
+	mute, deaf int // reviews since it sent bytes, and since it got some
+	waited     int // reviews for which a caller has expected bytes
 }
 
 func (p *pulse) review(spoke, heard bool) (sign bool, err error) {
@@ -59,17 +49,13 @@ func (p *pulse) review(spoke, heard bool) (sign bool, err error) {
 	} else if spoke || p.waited > 0 || !p.idles {
 		p.waited++
 	}
-	p.owes = heard || p.owes && !spoke
 	switch {
-	case p.caller && (p.waited > askedSilentAfter || p.prompt && p.waited >= promptSilentAfter):
+	case p.caller && p.waited > serverSilentAfter:
 		return false, ErrSilent
 	case p.caller:
-		return p.mute >= idleAfter || !p.prompt && min(p.mute, p.waited) >= askAfter, nil
+		return p.mute >= idleAfter || min(p.mute, p.waited) >= askAfter, nil
 	case p.deaf > callerSilentAfter:
 		return false, errCallerSilent
-	case p.prompt:
-		// The sign is counted as sent only at the next review.
-		return (p.owes || !p.idles) && p.mute+1 >= promptAfter, nil
 	}
 	return heard && p.mute >= askAfter, nil
 }

@@ -133,21 +133,20 @@ func TestSoundConnectionsLiveOnFewSigns(t *testing.T) {
 		"busy":      {up: true, down: true},
 		"idle":      {idles: true, most: 2 * seconds / 25},
 		"pushed to": {down: true, most: seconds / 25},
-		"sending":   {up: true, most: seconds},
-		"waiting":   {most: seconds + seconds/25},
-		"held back": {up: true, held: true, most: seconds},
+		"sending":   {up: true, most: seconds / 3},
+		"waiting":   {most: 2 * seconds / 3},
+		"held back": {up: true, held: true, most: seconds / 3},
 	} {
 		throughMiddlebox(t, c.idles, func(t *testing.T, m *middlebox, caller, server livingEnd) {
 			server.Hold(c.held)
-			time.Sleep(reviewEvery / 2)
-			for range seconds * time.Second / reviewEvery {
+			for range seconds {
 				for end, sends := range map[livingEnd]bool{caller: c.up, server: c.down} {
 					if sends {
 						end.Send([]byte("frame"))
 						m.passed.Add(-1)
 					}
 				}
-				time.Sleep(reviewEvery)
+				time.Sleep(time.Second)
 			}
 			if err, signs := errors.Join(caller.err(), server.err()), m.passed.Load(); err != nil || signs > c.most {
 				t.Errorf("%s: %d signs, and the error %v", name, signs, err)
