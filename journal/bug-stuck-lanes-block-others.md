@@ -10,7 +10,7 @@
 
 **Cost.** A worker may hold large events for 64 lanes, where it held them for 32. Each stuck lane beyond the first 32 is fetched again for each retry, about every 2 s. Speed was not measured.
 
-**What is left.** Calls that never return still hold their slots, since the handler has their events.
+Calls that never return were [a bug of their own](bug-slow-calls-block-others.md).
 
 A second reading of the fix found no fault in it, and its first tests are as strict as they were. It tried no new case.
 
