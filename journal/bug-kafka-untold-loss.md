@@ -12,6 +12,6 @@ One error is not enough, since clients retry and then succeed. Nor can the refus
 
 **Cost.** New consumers of such a topic are refused too, until the restart. A tool that only listed the lost offsets is enough for that.
 
-**What is left.** The gateway has no disk, so one that starts after the loss knows nothing of it. The fetch of a reader that was left running is then the same, byte for byte, as that of a new one which seeks to that offset. Leader epochs would not help: not every client sends them, and those that do reset their position in silence by default. A classic group's member id could name its history, but not what its consumer had seen. That was not tried.
+**What is left.** The gateway has no disk, so one that starts after the loss knows nothing of it. The fetch of a reader that was left running is then the same, byte for byte, as that of a new one which seeks to that offset. So no gateway without a disk can refuse the one and serve the other. Leader epochs would tell them apart only for clients that check their position by them, which the protocol leaves optional. A classic group's member id could name its history, but a client may join again without it, and a reader has none. Neither closes the case, and neither was built. `TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning` is marked as a known bug.
 
 **Found by** a tester, a model that did not write the code, on real processes.

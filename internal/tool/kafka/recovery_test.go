@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
 	"github.com/tallyway/tallylog/internal/lab/recoverytest"
 	"github.com/tallyway/tallylog/tallytest"
 )
@@ -76,6 +77,27 @@ func TestConsumersAreRefusedATopicOnlyIfARecoveryGaveUpWhatTheyHadOfIt(t *testin
 	r.start()
 	if pollFor(t, member(group, topic), "new-0") {
 		t.Error("the topic is still refused after a restart")
+	}
+}
+
+func TestAGatewayThatStartsAfterALossRefusesAReaderThatKeptRunning(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	all := []string{"*"}
+	r := newRig(t, tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: 1, Writers: all, Readers: all}}})
+	backup := recoverytest.BackUp(t, r.cluster)
+	backup.Send(topic, "old-0", "old-1")
+	reader := r.franz(kgo.ConsumeTopics(topic))
+	if pollFor(t, reader, "old-1") {
+		t.Fatal("a reader was refused before any recovery")
+	}
+
+	r.stop()
+	backup.Recover()
+	backup.Send(topic, "new-0", "new-1", "new-2")
+	r.start()
+	if !pollFor(t, reader, "new-2") {
+		t.Error("the reader goes on at offset 2 with no error, though it had other events below that")
 	}
 }
 
