@@ -23,6 +23,9 @@ func (p *Plan) Sign(admin *identity.Credential, now time.Time) error {
 	if err := checkSignature(p.Cluster, statement, s, now); err != nil {
 		return err
 	}
+	if err := p.checkIssuer(s); err != nil {
+		return err
+	}
 	p.signatures = slices.DeleteFunc(p.signatures, func(old *wire.RecoverySignature) bool { return old.GetMember() == s.GetMember() })
 	p.signatures = append(p.signatures, s)
 	return nil
@@ -31,7 +34,8 @@ func (p *Plan) Sign(admin *identity.Credential, now time.Time) error {
 // Signed returns the statement with one good signature of each member that has given one.
 func (p *Plan) Signed(now time.Time) *wire.SignedRecovery {
 	statement := wire.Encode(p.Statement)
-	return &wire.SignedRecovery{Statement: statement, Signatures: goodSignatures(p.Cluster, statement, p.signatures, now)}
+	counted := slices.DeleteFunc(slices.Clone(p.signatures), func(s *wire.RecoverySignature) bool { return p.checkIssuer(s) != nil })
+	return &wire.SignedRecovery{Statement: statement, Signatures: goodSignatures(p.Cluster, statement, counted, now)}
 }
 
 // Authorised returns nil if the admins of 2f+1 members have signed. Certificates are judged

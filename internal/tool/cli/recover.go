@@ -75,7 +75,10 @@ can only have left brokers out. Copies that were signed side by side can be join
 			}
 			if !dryRun {
 				for _, admin := range append(profile.Approvers, profile.Identity) {
-					if err := plan.Sign(admin.Credential, time.Now()); err != nil {
+					// The profile's other admins may be enough.
+					if err := plan.Sign(admin.Credential, time.Now()); errors.Is(err, recovery.ErrLostCA) && admin.Credential != profile.Credential {
+						continue
+					} else if err != nil {
 						return fmt.Errorf("cannot sign: %w", err)
 					}
 				}

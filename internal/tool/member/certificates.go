@@ -83,7 +83,23 @@ func (f *Folder) Renew(path string, validity time.Duration) (identity.Peer, erro
 	if f.FromFormerCA(peer) && !f.changingCA() {
 		return identity.Peer{}, fmt.Errorf("%s is from a retired CA: issue a new certificate", path)
 	}
+	if err := f.keepFormer(path, peer); err != nil {
+		return identity.Peer{}, err
+	}
 	return f.certify(path, peer, validity)
+}
+
+// keepFormer copies a certificate that one of another CA is about to replace. A recovery
+// may go back to its CA after that one's key is destroyed.
+func (f *Folder) keepFormer(path string, peer identity.Peer) error {
+	if ca, err := identity.KeyOfCA(f.authority.Certificate); err != nil || ca == peer.Issuer {
+		return err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return config.Replace(path+".former", text, config.Public)
 }
 
 // Certificates reads those in the folder, in order of file name.

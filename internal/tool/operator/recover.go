@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,9 @@ func PlanRecovery(ctx context.Context, client *tallylog.Client, without ...strin
 	case !g.plan.Needed():
 		return nil, unheard, errors.New("no broker that answered must rejoin, so there is nothing to recover from")
 	}
+	if err := g.plan.CheckKeys(); err != nil {
+		return nil, unheard, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
+	}
 	return g.plan.File(), unheard, nil
 }
 
@@ -68,7 +72,7 @@ func ApplyRecovery(ctx context.Context, client *tallylog.Client, file []byte) (U
 		return nil, err
 	}
 	now := time.Now()
-	if err := recovery.Authorised(plan.Cluster, plan.Signed(now), now); err != nil {
+	if err := cmp.Or(plan.CheckKeys(), recovery.Authorised(plan.Cluster, plan.Signed(now), now)); err != nil {
 		return nil, fmt.Errorf("%w: %w", tallylog.ErrRefused, err)
 	}
 	refusals, err := blocking.Await(ctx, c, func(done func([]error, error)) func() {

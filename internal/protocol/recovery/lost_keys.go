@@ -1,0 +1,69 @@
+package recovery
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyway/tallylog/internal/format/identity"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// Brokers go on under the keys of the plan's last block, and a cluster file may prove later ones.
+
+// ErrLostCA is why an admin whose certificate is otherwise sound cannot sign.
+var ErrLostCA = errors.New("the plan gives up the change to this certificate's CA")
+
+// keptKeys returns the configuration of the last change of members that the plan keeps, if it gives up a later one.
+// It returns nil too if the answers do not show which that is.
+func (p *Plan) keptKeys() *identity.Cluster {
+	_, kept := FollowChanges(p.Cluster.First(), p.source.GetAnswers())
+	unproven := func(a *wire.RecoveryAccount) bool { return a.GetMembersVersion() > kept.Version() }
+	decision := p.Statement.GetDecision()
+	if kept.Version() >= p.Cluster.Version() || slices.ContainsFunc(p.Accounts, unproven) || decision != nil && !p.predatesChange(decision) {
+		return nil
+	}
+	return kept
+}
+
+// CheckKeys refuses a plan that goes back to keys which more than f members have since replaced.
+func (p *Plan) CheckKeys() error {
+	kept := p.keptKeys()
+	if kept == nil {
+		return nil
+	}
+	var strangers []wire.MemberID
+	for id := range wire.MemberID(kept.Size()) {
+		if !kept.SharesIssuer(p.Cluster, id) || !bytes.Equal(kept.Member(id).GetBrokerKey(), p.Cluster.Member(id).GetBrokerKey()) {
+			strangers = append(strangers, id)
+		}
+	}
+	if kept.Size()-len(strangers) >= kept.Quorum() {
+		return nil
+	}
+	return fmt.Errorf("no broker that was heard has the changes that gave %s their present CAs or keys, and too few members are left to go on: %s",
+		strings.Join(p.Names(strangers), ", "), p.wayBack(kept))
+}
+
+// checkIssuer refuses a signature that brokers would not count.
+func (p *Plan) checkIssuer(s *wire.RecoverySignature) error {
+	if kept := p.keptKeys(); kept != nil {
+		if _, err := kept.Authenticate(wire.MemberID(s.GetMember()), s.GetCertificate()); err != nil {
+			return fmt.Errorf("%w, so brokers would not count it: have other members sign, or %s", ErrLostCA, p.wayBack(kept))
+		}
+	}
+	return nil
+}
+
+func (p *Plan) wayBack(kept *identity.Cluster) string {
+	changes := 0
+	for _, answer := range p.source.GetAnswers() {
+		if i := slices.IndexFunc(answer.GetChanges(), func(c *wire.MembersChange) bool { return c.GetVersion() == kept.Version() }); i >= 0 {
+			changes = i + 1
+		}
+	}
+	return fmt.Sprintf("put back the certificates and keys of version %d, and keep only the first %d [[change]] entries of the cluster file "+
+		"(see \"If changes of keys were lost\" in docs/recovery.md)", kept.Version(), changes)
+}
