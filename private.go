@@ -120,9 +120,9 @@ var errMustAsk = errors.New("the cluster must be asked")
 func askLater(wire.TopicID, uint64) (*wire.Readership, error) { return nil, errMustAsk }
 
 // open returns an event's plain form and its key.
-func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.EventKey, error) {
+func (c *Client) open(ctx context.Context, e fetch.Event, offset uint64) (lane.Event, private.EventKey, error) {
 	followed := c.readsAfter.Load()
-	plain, key, err := c.openAsKnown(ctx, e)
+	plain, key, err := c.openAsKnown(ctx, e, offset)
 	recovery := c.conn.Core.KnownRecoveries().Term()
 	if recovery == followed || !errors.Is(err, ErrUnreadable) {
 		return plain, key, err
@@ -136,10 +136,10 @@ func (c *Client) open(ctx context.Context, e fetch.Event) (lane.Event, private.E
 	}
 	c.reader.Forget()
 	c.readsAfter.Store(recovery)
-	return c.openAsKnown(ctx, e)
+	return c.openAsKnown(ctx, e, offset)
 }
 
-func (c *Client) openAsKnown(ctx context.Context, e fetch.Event) (lane.Event, private.EventKey, error) {
+func (c *Client) openAsKnown(ctx context.Context, e fetch.Event, offset uint64) (lane.Event, private.EventKey, error) {
 	plain, key, err := c.reader.OpenArrived(c.conn.Cluster(), e.Event, e.Origin, e.Arrived, askLater)
 	if !errors.Is(err, errMustAsk) {
 		return plain, key, err
@@ -153,7 +153,7 @@ func (c *Client) openAsKnown(ctx context.Context, e fetch.Event) (lane.Event, pr
 	}
 	return c.reader.OpenArrived(c.conn.Cluster(), e.Event, e.Origin, e.Arrived, func(topic wire.TopicID, version uint64) (*wire.Readership, error) {
 		last.wait(e.Origin.Time)
-		readers, err := c.readership(ctx, topic, version)
+		readers, err := c.readership(ctx, &wire.EventQuery{Topic: uint32(topic), Lane: e.Event.Lane().Number, Offset: offset}, version)
 		if err == nil && version > readers.GetLatestVersion() {
 			last.heard, last.blockTime = time.Now(), cmp.Or(readers.GetTime(), time.Now().UnixNano()) // earlier rules tell no time
 		}
@@ -161,10 +161,16 @@ func (c *Client) openAsKnown(ctx context.Context, e fetch.Event) (lane.Event, pr
 	})
 }
 
-// readership waits out any outage.
-func (c *Client) readership(ctx context.Context, topic wire.TopicID, version uint64) (*wire.Readership, error) {
+// readership finds that of the version which an event names. It waits for as long as f+1 brokers are out of reach.
+func (c *Client) readership(ctx context.Context, event *wire.EventQuery, version uint64) (*wire.Readership, error) {
+	ordered := func(ctx context.Context) (*wire.Readership, error) {
+		return c.askReadership(ctx, wire.TopicID(event.Topic), version)
+	}
+	unordered := func(ctx context.Context) (*wire.Readership, error) {
+		return c.conn.ExecutedReadership(ctx, event, version)
+	}
 	for ; c.conn.Usable(ctx) == nil; time.Sleep(keysPoll) {
-		if readers, err := c.askReadership(ctx, topic, version); err == nil || errors.Is(err, ErrDenied) {
+		if readers, err := blocking.OrUnordered(ctx, ordered, unordered); err == nil || errors.Is(err, ErrDenied) {
 			return readers, err
 		}
 	}

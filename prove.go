@@ -112,7 +112,7 @@ func (c *Client) disclose(ctx context.Context, p *wire.EventProof) error {
 		return err
 	}
 	c.reader.Recheck()
-	_, key, err := c.open(ctx, fetch.Event{Event: e.Event, Origin: e.Origin, Arrived: private.Now()})
+	_, key, err := c.open(ctx, fetch.Event{Event: e.Event, Origin: e.Origin, Arrived: private.Now()}, e.Offset)
 	if errors.Is(err, ErrUnreadable) {
 		return nil
 	}

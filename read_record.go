@@ -55,7 +55,7 @@ func (c *Client) openAll(ctx context.Context, laneNumber uint32, first uint64, e
 	for i, e := range events {
 		r := &records[i]
 		*r = newRecord(cluster, laneNumber, first+uint64(i), e.Event, e.Origin)
-		plain, _, err := c.open(ctx, e)
+		plain, _, err := c.open(ctx, e, r.Offset)
 		r.fill(plain, err)
 		switch forOthers := errors.Is(err, ErrForOthers); {
 		case err == nil:

@@ -87,6 +87,7 @@ type Query struct {
 	//	*Query_EvidenceAgainst
 	//	*Query_Ends
 	//	*Query_Outline
+	//	*Query_Readership
 	Question      isQuery_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -197,6 +198,15 @@ func (x *Query) GetOutline() string {
 	return ""
 }
 
+func (x *Query) GetReadership() *ReadershipQuery {
+	if x != nil {
+		if x, ok := x.Question.(*Query_Readership); ok {
+			return x.Readership
+		}
+	}
+	return nil
+}
+
 type isQuery_Question interface {
 	isQuery_Question()
 }
@@ -225,6 +235,10 @@ type Query_Outline struct {
 	Outline string `protobuf:"bytes,15,opt,name=outline,proto3,oneof"` // of a topic, as of the last executed block
 }
 
+type Query_Readership struct {
+	Readership *ReadershipQuery `protobuf:"bytes,21,opt,name=readership,proto3,oneof"`
+}
+
 func (*Query_Offsets) isQuery_Question() {}
 
 func (*Query_Records) isQuery_Question() {}
@@ -237,6 +251,61 @@ func (*Query_Ends) isQuery_Question() {}
 
 func (*Query_Outline) isQuery_Question() {}
 
+func (*Query_Readership) isQuery_Question() {}
+
+// ReadershipQuery asks about the version of the configuration that an encrypted event names.
+type ReadershipQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Event         *EventQuery            `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadershipQuery) Reset() {
+	*x = ReadershipQuery{}
+	mi := &file_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadershipQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadershipQuery) ProtoMessage() {}
+
+func (x *ReadershipQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadershipQuery.ProtoReflect.Descriptor instead.
+func (*ReadershipQuery) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReadershipQuery) GetEvent() *EventQuery {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *ReadershipQuery) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type EventQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
@@ -248,7 +317,7 @@ type EventQuery struct {
 
 func (x *EventQuery) Reset() {
 	*x = EventQuery{}
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +329,7 @@ func (x *EventQuery) String() string {
 func (*EventQuery) ProtoMessage() {}
 
 func (x *EventQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +342,7 @@ func (x *EventQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventQuery.ProtoReflect.Descriptor instead.
 func (*EventQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EventQuery) GetTopic() uint32 {
@@ -309,7 +378,7 @@ type OffsetsQuery struct {
 
 func (x *OffsetsQuery) Reset() {
 	*x = OffsetsQuery{}
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +390,7 @@ func (x *OffsetsQuery) String() string {
 func (*OffsetsQuery) ProtoMessage() {}
 
 func (x *OffsetsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +403,7 @@ func (x *OffsetsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetsQuery.ProtoReflect.Descriptor instead.
 func (*OffsetsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OffsetsQuery) GetTopic() uint32 {
@@ -369,7 +438,7 @@ type LaneRange struct {
 
 func (x *LaneRange) Reset() {
 	*x = LaneRange{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +450,7 @@ func (x *LaneRange) String() string {
 func (*LaneRange) ProtoMessage() {}
 
 func (x *LaneRange) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +463,7 @@ func (x *LaneRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRange.ProtoReflect.Descriptor instead.
 func (*LaneRange) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LaneRange) GetLane() uint32 {
@@ -437,7 +506,7 @@ type RecordsQuery struct {
 
 func (x *RecordsQuery) Reset() {
 	*x = RecordsQuery{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +518,7 @@ func (x *RecordsQuery) String() string {
 func (*RecordsQuery) ProtoMessage() {}
 
 func (x *RecordsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +531,7 @@ func (x *RecordsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsQuery.ProtoReflect.Descriptor instead.
 func (*RecordsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordsQuery) GetGroup() string {
@@ -546,7 +615,7 @@ type RecordsPlace struct {
 
 func (x *RecordsPlace) Reset() {
 	*x = RecordsPlace{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +627,7 @@ func (x *RecordsPlace) String() string {
 func (*RecordsPlace) ProtoMessage() {}
 
 func (x *RecordsPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +640,7 @@ func (x *RecordsPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsPlace.ProtoReflect.Descriptor instead.
 func (*RecordsPlace) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordsPlace) GetHeight() uint64 {
@@ -599,7 +668,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +680,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +693,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QueryReply) GetId() uint64 {
@@ -659,7 +728,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +740,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +753,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attestation) GetQuery() []byte {
@@ -710,16 +779,17 @@ type QueryAnswer struct {
 	Next          *RecordsPlace          `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
 	Event         *EventFacts            `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
 	Evidence      *Evidence              `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	Topic         *Topic                 `protobuf:"bytes,14,opt,name=topic,proto3" json:"topic,omitempty"`        // with an outline
-	Lanes         *Result                `protobuf:"bytes,15,opt,name=lanes,proto3" json:"lanes,omitempty"`        // as DescribeTopic gives them
-	Recovery      uint64                 `protobuf:"varint,20,opt,name=recovery,proto3" json:"recovery,omitempty"` // as in a Root, if the answer is attested
+	Topic         *Topic                 `protobuf:"bytes,14,opt,name=topic,proto3" json:"topic,omitempty"`           // with an outline
+	Lanes         *Result                `protobuf:"bytes,15,opt,name=lanes,proto3" json:"lanes,omitempty"`           // as DescribeTopic gives them
+	Recovery      uint64                 `protobuf:"varint,20,opt,name=recovery,proto3" json:"recovery,omitempty"`    // as in a Root, if the answer is attested; with a ReadershipQuery, under any rules
+	Readership    *Readership            `protobuf:"bytes,21,opt,name=readership,proto3" json:"readership,omitempty"` // absent if the version has not been in force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryAnswer) Reset() {
 	*x = QueryAnswer{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +801,7 @@ func (x *QueryAnswer) String() string {
 func (*QueryAnswer) ProtoMessage() {}
 
 func (x *QueryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +814,7 @@ func (x *QueryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryAnswer.ProtoReflect.Descriptor instead.
 func (*QueryAnswer) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QueryAnswer) GetRefusal() *Refusal {
@@ -817,6 +887,13 @@ func (x *QueryAnswer) GetRecovery() uint64 {
 	return 0
 }
 
+func (x *QueryAnswer) GetReadership() *Readership {
+	if x != nil {
+		return x.Readership
+	}
+	return nil
+}
+
 // EventFacts is an event, where it came from, and the rest of what its producer signed.
 type EventFacts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -839,7 +916,7 @@ type EventFacts struct {
 
 func (x *EventFacts) Reset() {
 	*x = EventFacts{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +928,7 @@ func (x *EventFacts) String() string {
 func (*EventFacts) ProtoMessage() {}
 
 func (x *EventFacts) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +941,7 @@ func (x *EventFacts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventFacts.ProtoReflect.Descriptor instead.
 func (*EventFacts) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EventFacts) GetEvent() []byte {
@@ -965,7 +1042,7 @@ const file_query_proto_rawDesc = "" +
 	"\vquery.proto\x12\btallylog\x1a\rcluster.proto\x1a\x0eevidence.proto\x1a\vgroup.proto\x1a\rrequest.proto\x1a\fsigned.proto\"B\n" +
 	"\tQueryCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
-	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\xd0\x02\n" +
+	"\x05query\x18\x02 \x01(\v2\x0f.tallylog.QueryR\x05query\"\x8d\x03\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06attest\x18\x02 \x01(\bR\x06attest\x122\n" +
@@ -974,9 +1051,15 @@ const file_query_proto_rawDesc = "" +
 	"\x05event\x18\x05 \x01(\v2\x14.tallylog.EventQueryH\x00R\x05event\x12+\n" +
 	"\x10evidence_against\x18\x06 \x01(\rH\x00R\x0fevidenceAgainst\x12,\n" +
 	"\x04ends\x18\x10 \x01(\v2\x16.tallylog.OffsetsQueryH\x00R\x04ends\x12\x1a\n" +
-	"\aoutline\x18\x0f \x01(\tH\x00R\aoutlineB\n" +
+	"\aoutline\x18\x0f \x01(\tH\x00R\aoutline\x12;\n" +
 	"\n" +
-	"\bquestion\"N\n" +
+	"readership\x18\x15 \x01(\v2\x19.tallylog.ReadershipQueryH\x00R\n" +
+	"readershipB\n" +
+	"\n" +
+	"\bquestion\"W\n" +
+	"\x0fReadershipQuery\x12*\n" +
+	"\x05event\x18\x01 \x01(\v2\x14.tallylog.EventQueryR\x05event\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"N\n" +
 	"\n" +
 	"EventQuery\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x12\n" +
@@ -1015,7 +1098,7 @@ const file_query_proto_rawDesc = "" +
 	"\vattestation\x18\x03 \x01(\v2\x10.tallylog.SignedR\vattestation\";\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\fR\x06answer\"\x92\x03\n" +
+	"\x06answer\x18\x02 \x01(\fR\x06answer\"\xc8\x03\n" +
 	"\vQueryAnswer\x12+\n" +
 	"\arefusal\x18\x01 \x01(\v2\x11.tallylog.RefusalR\arefusal\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\bR\atrimmed\x12\x18\n" +
@@ -1026,7 +1109,10 @@ const file_query_proto_rawDesc = "" +
 	"\bevidence\x18\a \x01(\v2\x12.tallylog.EvidenceR\bevidence\x12%\n" +
 	"\x05topic\x18\x0e \x01(\v2\x0f.tallylog.TopicR\x05topic\x12&\n" +
 	"\x05lanes\x18\x0f \x01(\v2\x10.tallylog.ResultR\x05lanes\x12\x1a\n" +
-	"\brecovery\x18\x14 \x01(\x04R\brecovery\"\xd1\x02\n" +
+	"\brecovery\x18\x14 \x01(\x04R\brecovery\x124\n" +
+	"\n" +
+	"readership\x18\x15 \x01(\v2\x14.tallylog.ReadershipR\n" +
+	"readership\"\xd1\x02\n" +
 	"\n" +
 	"EventFacts\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12\x16\n" +
@@ -1059,50 +1145,55 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_query_proto_goTypes = []any{
-	(*QueryCall)(nil),     // 0: tallylog.QueryCall
-	(*Query)(nil),         // 1: tallylog.Query
-	(*EventQuery)(nil),    // 2: tallylog.EventQuery
-	(*OffsetsQuery)(nil),  // 3: tallylog.OffsetsQuery
-	(*LaneRange)(nil),     // 4: tallylog.LaneRange
-	(*RecordsQuery)(nil),  // 5: tallylog.RecordsQuery
-	(*RecordsPlace)(nil),  // 6: tallylog.RecordsPlace
-	(*QueryReply)(nil),    // 7: tallylog.QueryReply
-	(*Attestation)(nil),   // 8: tallylog.Attestation
-	(*QueryAnswer)(nil),   // 9: tallylog.QueryAnswer
-	(*EventFacts)(nil),    // 10: tallylog.EventFacts
-	(GroupRecord_Kind)(0), // 11: tallylog.GroupRecord.Kind
-	(*Signed)(nil),        // 12: tallylog.Signed
-	(*Refusal)(nil),       // 13: tallylog.Refusal
-	(*GroupRecord)(nil),   // 14: tallylog.GroupRecord
-	(*Evidence)(nil),      // 15: tallylog.Evidence
-	(*Topic)(nil),         // 16: tallylog.Topic
-	(*Result)(nil),        // 17: tallylog.Result
+	(*QueryCall)(nil),       // 0: tallylog.QueryCall
+	(*Query)(nil),           // 1: tallylog.Query
+	(*ReadershipQuery)(nil), // 2: tallylog.ReadershipQuery
+	(*EventQuery)(nil),      // 3: tallylog.EventQuery
+	(*OffsetsQuery)(nil),    // 4: tallylog.OffsetsQuery
+	(*LaneRange)(nil),       // 5: tallylog.LaneRange
+	(*RecordsQuery)(nil),    // 6: tallylog.RecordsQuery
+	(*RecordsPlace)(nil),    // 7: tallylog.RecordsPlace
+	(*QueryReply)(nil),      // 8: tallylog.QueryReply
+	(*Attestation)(nil),     // 9: tallylog.Attestation
+	(*QueryAnswer)(nil),     // 10: tallylog.QueryAnswer
+	(*EventFacts)(nil),      // 11: tallylog.EventFacts
+	(GroupRecord_Kind)(0),   // 12: tallylog.GroupRecord.Kind
+	(*Signed)(nil),          // 13: tallylog.Signed
+	(*Refusal)(nil),         // 14: tallylog.Refusal
+	(*GroupRecord)(nil),     // 15: tallylog.GroupRecord
+	(*Evidence)(nil),        // 16: tallylog.Evidence
+	(*Topic)(nil),           // 17: tallylog.Topic
+	(*Result)(nil),          // 18: tallylog.Result
+	(*Readership)(nil),      // 19: tallylog.Readership
 }
 var file_query_proto_depIdxs = []int32{
 	1,  // 0: tallylog.QueryCall.query:type_name -> tallylog.Query
-	3,  // 1: tallylog.Query.offsets:type_name -> tallylog.OffsetsQuery
-	5,  // 2: tallylog.Query.records:type_name -> tallylog.RecordsQuery
-	2,  // 3: tallylog.Query.event:type_name -> tallylog.EventQuery
-	3,  // 4: tallylog.Query.ends:type_name -> tallylog.OffsetsQuery
-	4,  // 5: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
-	11, // 6: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
-	6,  // 7: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
-	9,  // 8: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
-	12, // 9: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
-	13, // 10: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
-	14, // 11: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
-	6,  // 12: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
-	10, // 13: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
-	15, // 14: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
-	16, // 15: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
-	17, // 16: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 1: tallylog.Query.offsets:type_name -> tallylog.OffsetsQuery
+	6,  // 2: tallylog.Query.records:type_name -> tallylog.RecordsQuery
+	3,  // 3: tallylog.Query.event:type_name -> tallylog.EventQuery
+	4,  // 4: tallylog.Query.ends:type_name -> tallylog.OffsetsQuery
+	2,  // 5: tallylog.Query.readership:type_name -> tallylog.ReadershipQuery
+	3,  // 6: tallylog.ReadershipQuery.event:type_name -> tallylog.EventQuery
+	5,  // 7: tallylog.OffsetsQuery.lanes:type_name -> tallylog.LaneRange
+	12, // 8: tallylog.RecordsQuery.kind:type_name -> tallylog.GroupRecord.Kind
+	7,  // 9: tallylog.RecordsQuery.from:type_name -> tallylog.RecordsPlace
+	10, // 10: tallylog.QueryReply.answer:type_name -> tallylog.QueryAnswer
+	13, // 11: tallylog.QueryReply.attestation:type_name -> tallylog.Signed
+	14, // 12: tallylog.QueryAnswer.refusal:type_name -> tallylog.Refusal
+	15, // 13: tallylog.QueryAnswer.records:type_name -> tallylog.GroupRecord
+	7,  // 14: tallylog.QueryAnswer.next:type_name -> tallylog.RecordsPlace
+	11, // 15: tallylog.QueryAnswer.event:type_name -> tallylog.EventFacts
+	16, // 16: tallylog.QueryAnswer.evidence:type_name -> tallylog.Evidence
+	17, // 17: tallylog.QueryAnswer.topic:type_name -> tallylog.Topic
+	18, // 18: tallylog.QueryAnswer.lanes:type_name -> tallylog.Result
+	19, // 19: tallylog.QueryAnswer.readership:type_name -> tallylog.Readership
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1122,15 +1213,16 @@ func file_query_proto_init() {
 		(*Query_EvidenceAgainst)(nil),
 		(*Query_Ends)(nil),
 		(*Query_Outline)(nil),
+		(*Query_Readership)(nil),
 	}
-	file_query_proto_msgTypes[5].OneofWrappers = []any{}
+	file_query_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

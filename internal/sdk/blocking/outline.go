@@ -2,14 +2,10 @@ package blocking
 
 import (
 	"context"
-	"time"
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/format/wire"
 )
-
-// quorumPatience is how long an ordered answer may take before an unordered one will do.
-const quorumPatience = time.Second
 
 // Outline is a topic, with its lanes' starts and ends and the height at which they held.
 type Outline struct {
@@ -33,33 +29,13 @@ func (c *Conn) CurrentOutline(ctx context.Context, name string) (Outline, error)
 // AnyOutline may be old. That is safe for a read with no end and no start time: a topic
 // never changes its lanes, and a start that retention has passed fails with ErrTrimmed.
 func (c *Conn) AnyOutline(ctx context.Context, name string) (Outline, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	unordered := make(chan Outline, 1)
-	go func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(quorumPatience):
-			}
-			if o, err := c.executedOutline(ctx, name); err == nil {
-				unordered <- o
-				cancel()
-			}
-		}
-	}()
-	o, err := c.CurrentOutline(ctx, name)
-	if err != nil && len(unordered) > 0 {
-		return <-unordered, nil
-	}
-	return o, err
+	return OrUnordered(ctx,
+		func(ctx context.Context) (Outline, error) { return c.CurrentOutline(ctx, name) },
+		func(ctx context.Context) (Outline, error) { return c.executedOutline(ctx, name) })
 }
 
 // executedOutline needs f+1 brokers at one height, as they are when the cluster stands still.
 func (c *Conn) executedOutline(ctx context.Context, name string) (Outline, error) {
-	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
-	defer cancel()
 	basis := client.Basis{Term: c.Recovery()}
 	found, err := c.Ask(context.WithValue(ctx, pinnedTerm{}, basis.Term), &wire.Query{Attest: true, Question: &wire.Query_Outline{Outline: name}})
 	// A broker that has executed nothing since it started names its history only here.

@@ -176,6 +176,8 @@ func (s *Server) answer(peer identity.Peer, query *wire.Query, bundle *fetch) (*
 		return s.event(peer, q.Event, bundle)
 	case *wire.Query_Outline:
 		return s.outline(peer, q.Outline)
+	case *wire.Query_Readership:
+		return s.readership(peer, q.Readership)
 	case *wire.Query_EvidenceAgainst:
 		return &wire.QueryAnswer{Evidence: s.cfg.Evidence.Against(wire.MemberID(q.EvidenceAgainst))}, nil
 	}
