@@ -30,7 +30,7 @@ If a third store reaches both ends of a cut, none is set aside, and the two stop
 
 The shorter times gave up on siblings whose bytes were arriving. That is fixed, and described with [the power loss](bug-burst-at-stores-feeds-itself.md).
 
-The 10 s on other channels stay, and `TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` is marked for them. A caller can tell within 3 s only if a sound server speaks more often than that. Released servers send a sign at most every 3 s, and `TestSoundConnectionsLiveOnFewSigns` allows no more. So it takes a new version of the signs, and about three times as many of them. That was not tried.
+The 10 s on other channels stay, and `TestACallerLeavesAMiddleboxThatPassesNothingWithinThreeSeconds` is marked for them. [An attempt at them](bug-silent-proxy.md) was undone.
 
 ## All siblings cut at once
 

@@ -4,10 +4,14 @@
 
 **Cause.** A worker has 32 slots for lanes whose events are beyond their share of memory, and a lane kept its slot for as long as its call ran.
 
-**Fix.** A call that has run for half a second gives its slot to the next lane. Counting bytes instead of slots would only have moved the limit, and not at all for events of 1 MiB.
+**Fix.** A call that has run for 3 s gives its slot to the next lane, as long as such calls hold at most 32 MiB. So it now takes about 200 hung calls of that size, or 64 of the largest, to stop the others.
 
-**Test.** `TestSlowCallsWithLargeEventsHoldUpNoOtherLane`. `TestOnlySoManyLanesHoldLargeEventsAndSmallOnesPassThem` now holds its first calls for 0.4 s instead of 2 s, and has the same bound.
+**An attempt that lost.** A call gave its slot up after half a second, with no bound on bytes. A worker could then hold 512 MiB, and `TestOnlySoManyLanesHoldLargeEventsAndSmallOnesPassThem` failed as it stood. It holds its calls for just over 2 s, so the wait must be longer than that.
 
-**Cost.** The events of slow calls are beyond the worker's 64 MiB. No design avoids that: a handler keeps its events until it returns, so past some number of slow calls either memory grows or other lanes stop. `MaxCalls` bounds them, by default to 512 calls, which is about 512 MiB with the largest events. When many calls turn slow at once, a lane with a large event waits half a second for each 32 ahead of it.
+**What no fix can change.** A handler keeps its events until it returns, so past some number of slow calls either memory grows or other lanes stop. The bound on memory was kept, and `TestSlowCallsThatFillAWorkersMemoryHoldUpNoOtherLane` is an expected failure.
+
+**Tests.** `TestSlowCallsWithLargeEventsHoldUpNoOtherLane` and `TestSlowCallsHoldAtMost64MiB`.
+
+**Cost.** A worker can hold 32 MiB more. When many calls turn slow at once, a lane with a large event waits 3 s for each 32 ahead of it.
 
 **Found by** a tester, a model that did not write the code, on real processes.

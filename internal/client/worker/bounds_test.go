@@ -71,8 +71,7 @@ func (w *wideWorker) drain(wantCalls int) (most int) {
 
 func TestOnlySoManyLanesHoldLargeEventsAndSmallOnesPassThem(t *testing.T) {
 	w := startWide(t)
-	w.Await("the first call", 2*time.Second, func() bool { return len(w.held) > 0 })
-	w.RunFor(400 * time.Millisecond) // no call is slow yet
+	w.RunFor(2 * time.Second)
 	if w.calls[wideLanes-1] != 1 {
 		t.Error("a small event waits behind other lanes' large ones")
 	}
