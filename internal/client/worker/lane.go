@@ -89,6 +89,12 @@ func (l *Lane) Finish(offset uint64) {
 	if offset = min(offset, l.taken); offset > l.done && !l.released {
 		l.uncommitted.Join(measure.Cohort{Since: l.session.pulse.now(), Events: int(offset - l.done)})
 		l.done, l.trouble = offset, ""
+		// On a machine that is short of processors, the timer waits behind the events.
+		if l.session.pulse.now().After(l.session.overdue) {
+			l.session.timer.Stop()
+			l.session.tickLater()
+			l.Hurry()
+		}
 	}
 }
 

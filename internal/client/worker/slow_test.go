@@ -65,6 +65,15 @@ func TestAWorkerWhoseTimersWaitBehindItsEventsKeepsItsSession(t *testing.T) {
 	c.wantUndisturbed(members...)
 }
 
+// An event waits for two calls, which is within the stall age. It must not wait for a late timer too.
+func TestAWorkerWhoseTimersAreLateCommitsWhatItHasFinished(t *testing.T) {
+	c := start(t, 4, 50*time.Millisecond)
+	members := c.settle(2)
+	members[0].process.Machine.TimerLag = 2400 * time.Millisecond
+	c.RunFor(30 * time.Second)
+	c.wantUndisturbed(members...)
+}
+
 // For ten seconds, all that it does is late. From outside, that is a worker that stalls its lanes.
 func TestAWorkerThatIsShortOfProcessorsForAWhileKeepsItsLanes(t *testing.T) {
 	known.Bug(t)
