@@ -25,6 +25,12 @@ Many flooded lanes of one honest member move after eight stall ages, not sixteen
 It found that the first form of this fix [raised a bound](bug-beside-a-flood.md), which is mended. Two cases stay open, each with a marked test.
 
 - `TestALastingFloodTakesNoLaneFromAnHonestWorker`: a lane that is flooded for three minutes is taken three times. Up to the first move, this run looks to the cluster just like one in which the owner pads the lane and holds back on purpose. There the manual promises a move after sixteen stall ages, so no rule that sees only offsets can pass both.
-- `TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed` keeps the three seeds of 200 that fail once about half the lanes are flooded. In each, a hostile member that keeps up with the flood has set the usual pace. One honest member beside two such looks just like one slow hostile member beside two honest ones. Only the load from before the flood could tell them apart, and a hostile writer can raise the load to the same end. I did not try such a rule. With three honest members a better rule may exist.
+- `TestAFloodOfHalfTheLanesHasNoHonestMemberBlamed` keeps the three seeds of 200 that fail once about half the lanes are flooded. In each, a hostile member that keeps up with the flood has set the usual pace. One honest member beside two such looks just like one slow hostile member beside two honest ones. Only the load from before the flood could tell them apart, and a hostile writer can raise the load to the same end.
+
+## A third try
+
+I spared a member blame if it committed over twice the load of the lane at the lower quartile. All three seeds then passed, and so did every other test of the package. But a topic whose lanes are uneven by nature looks just like a flooded one. With 40 of 64 lanes busy, a hostile member that fell behind was then never held back, and stalled 158 lanes in three minutes where it now stalls 42. The rule was not kept, and `TestAMemberThatFallsBehindWhereMostLanesAreBusyIsHeldBack` now guards against its kind. Remembering the load from before would give the same opening after every honest rise in load.
+
+For the lasting flood, knowing who wrote does not help either, since the writer and the owner may be two hostile members. So both cases can be closed only by giving hostile owners more than the manual allows.
 
 **Found by** the models that reviewed the third release.
