@@ -90,7 +90,7 @@ func (l *Lane) Finish(offset uint64) {
 		l.uncommitted.Join(measure.Cohort{Since: l.session.pulse.now(), Events: int(offset - l.done)})
 		l.done, l.trouble = offset, ""
 		// On a machine that is short of processors, the timer waits behind the events.
-		if l.session.pulse.now().After(l.session.overdue) {
+		if !l.lost && l.session.pulse.now().After(l.session.overdue) {
 			l.session.timer.Stop()
 			l.session.tickLater()
 			l.Hurry()
