@@ -14,12 +14,14 @@ A folder finds its ballast when it is opened. The file for checkpoints gives way
 
 Holding it all from the first call would be simpler, but each broker of a trial cluster or a test would then take 192 MiB at once.
 
+An idle cluster ran out of that small ballast in three minutes, since under the fourth rules full disks put off checkpoints for 4,096 blocks. Such a checkpoint leaves no file behind any more, so one now falls after 128 KiB of blocks.
+
 ## Tests
 
-`TestARestartOnAFullDiskKeepsTheReserve` and `TestTheReserveIsHeldBeforeTheDiskFillsAllAtOnce`, each for a broker and a store. `TestRetentionBoundsTheDiskAndNeverJumps` now leaves the ballast out of its sum, and its limit is lower by the 2 MiB that the ballast then had. `TestSpaceComesBackOnceABurstExpires` lets the ballast grow before its first measure.
+`TestARestartOnAFullDiskKeepsTheReserve` and `TestTheReserveIsHeldBeforeTheDiskFillsAllAtOnce`, each for a broker and a store, and `TestAnIdleClusterGoesOnAfterItsDisksFillAllAtOnce`. `TestRetentionBoundsTheDiskAndNeverJumps` now leaves the ballast out of its sum, and its limit is lower by the 2 MiB that the ballast then had. `TestSpaceComesBackOnceABurstExpires` lets the ballast grow before its first measure.
 
 ## Cost
 
 On a disk with room, a broker's folder takes up to 192 MiB more, and a store's 64 MiB. Bundles could never use that space. A new folder has its whole ballast only after 100 s, so a disk that fills at once before then leaves it less.
 
-**Found by** a tester, a model that did not write the code, on real processes.
+**Found by** two testers, models that did not write the code, on real processes.
