@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/client"
 	"github.com/tallyway/tallylog/internal/config"
+	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/sdk/blocking"
 )
 
@@ -151,8 +152,12 @@ func (c *Client) ClusterFile(ctx context.Context) ([]byte, error) {
 		}
 	}
 	recoveries := c.conn.Core.KnownRecoveries()
-	if known.Outranks(changes.Cluster.Version(), recoveries) {
-		return config.Encode(known.ClusterFile.After(recoveries)), nil
+	toFile := recoveries
+	if c.conn.Core.Trust.Cluster().Rules() < identity.FourthRules {
+		toFile = nil // earlier releases may have to read the file, and refuse one that has recoveries
 	}
-	return config.Encode(known.Filed().ClusterFile.After(recoveries).With(changes.Proofs)), nil
+	if known.Outranks(changes.Cluster.Version(), recoveries) {
+		return config.Encode(known.ClusterFile.After(toFile)), nil
+	}
+	return config.Encode(known.Filed().ClusterFile.After(toFile).With(changes.Proofs)), nil
 }

@@ -21,6 +21,8 @@ Recoveries are learnt from vote logs, the `recoveries` file, checkpoints and the
 
 If no honest folder and no cluster file tells of a recovery, nothing can show that it happened.
 
+A second tester found that the cluster file left out recoveries made under the third rules. It now has them all, once the fourth rules are in force. Until then it has none, since the earlier releases that may have to read it would refuse it. `TestTheClusterFileTellsOfARecoveryUnderTheThirdRules` shows that.
+
 ## Tests
 
 `TestNoMixOfFoldersExportsAGivenUpEvent`, `TestTheClusterFileTellsThatEveryFolderWasGivenUp`, `TestARecoveryThatWasItselfGivenUpIsNotExported` and `TestOneMemberDoesNotCountTwiceForACheckpoint`.

@@ -70,7 +70,7 @@ func (k Known) Remember(changes []*wire.MembersChange, version uint64, recoverie
 	if kept, err := filed.Newest(); err != nil || kept.Outranks(version, recoveries) || kept.filed == nil && len(changes) == 0 {
 		return err
 	}
-	text := Encode(filed.ClusterFile.After(recoveries).With(changes))
+	text := Encode(filed.ClusterFile.After(recoveries.Named()).With(changes))
 	beside := Replace(k.path+newestSuffix, text, Public)
 	spare, exists, err := k.spareCopy()
 	if beside == nil && !exists { // one that exists must follow, or it could outlast a recovery

@@ -6,18 +6,18 @@ import (
 )
 
 // Recovery is one that the cluster had been through when its file was exported. Nothing
-// proves it, so it serves only to refuse the proofs of blocks that it gave up.
+// proves it, so it serves only to refuse the proofs and exports of blocks that it gave up.
 type Recovery struct {
 	Height uint64 `toml:"height"`
 	Term   uint64 `toml:"term"`
 	Steady int64  `toml:"steady"`
 }
 
-// After returns the file with the recoveries that proofs name, unless it knows of a later one.
+// After returns the file with these recoveries, unless it knows of a later one.
 func (f ClusterFile) After(recoveries control.Recoveries) ClusterFile {
-	if named := recoveries.Named(); named.Term() > f.Recovered().Term() {
+	if recoveries.Term() > f.Recovered().Term() {
 		f.Recoveries = nil
-		for _, r := range named {
+		for _, r := range recoveries {
 			f.Recoveries = append(f.Recoveries, Recovery{r.GetHeight(), r.GetTerm(), r.GetSteady()})
 		}
 	}

@@ -17,7 +17,7 @@ func (s *Report) SafeToStop(broker, spare int) error {
 	if s.SpareWithout(broker) < spare {
 		return s.tooFewSound(quorum.Count(s.Brokers, func(b Broker) bool { return b.Sound && b.ID != broker }), "other brokers", spare)
 	}
-	return cmp.Or(s.doubt, s.readableWithout(broker))
+	return cmp.Or(s.doubt, s.readableWithout(broker, spare))
 }
 
 // SpareWithout is what Spare would be if one broker stopped.
@@ -41,18 +41,18 @@ func (s *Report) SafeToStopStore(broker int, address string, spare int) (left in
 		return s.Spare, s.tooFewSound(len(s.sound()), "brokers", spare)
 	}
 	// The member stays sound, but every lane's history has holes until they are repaired.
-	return s.Spare, cmp.Or(s.doubt, s.readableWithout(broker))
+	return s.Spare, cmp.Or(s.doubt, s.readableWithout(broker, spare))
 }
 
 func (s *Report) tooFewSound(sound int, of string, spare int) error {
 	return fmt.Errorf("%d %s are sound, and it takes %d that all hear each other", sound, of, s.Quorum+spare)
 }
 
-// readableWithout says if old events could not be read without one broker's copy.
-func (s *Report) readableWithout(broker int) error {
+// readableWithout says if old events could not be read without one broker's copy and spare more.
+func (s *Report) readableWithout(broker, spare int) error {
 	whole := quorum.Count(s.Brokers, func(b Broker) bool { return b.Sound && b.ID != broker && b.MissingBlocks == 0 })
-	if whole < s.witnesses {
-		return fmt.Errorf("%d other brokers hold all kept history, and reading it takes %d", whole, s.witnesses)
+	if whole < s.witnesses+spare {
+		return fmt.Errorf("%d other brokers hold all kept history, and reading it takes %d", whole, s.witnesses+spare)
 	}
 	return nil
 }

@@ -62,3 +62,17 @@ func TestAStoreMayStopOnlyIfItsEventsAreElsewhere(t *testing.T) {
 		t.Errorf("another member's store gave %v", err)
 	}
 }
+
+func TestASpareFaultMustLeaveTheHistoryReadable(t *testing.T) {
+	all := healthyAnswers().withStores(serving, serving)
+	for _, b := range all[4:] {
+		b.MissingBlocks = 1
+	}
+	report := all.judged()
+	for spare, safe := range []bool{true, false} {
+		_, storeErr := report.SafeToStopStore(1, "s0:1", spare)
+		if err := report.SafeToStop(1, spare); (err == nil) != safe || (storeErr == nil) != safe {
+			t.Errorf("with %d to spare, the broker gives %v and its store %v", spare, err, storeErr)
+		}
+	}
+}

@@ -66,7 +66,16 @@ func (l *lineage) disowns(ordering *control.State) bool {
 	if agree.Supersedes(l.filed.Term(), l.latest) {
 		height++ // the recovery may have decided a locked block before the first that the file names
 	}
-	return l.filed.GaveUp(ordering.Recoveries().Signed(), height)
+	return gaveUp(l.filed, ordering, height)
+}
+
+// gaveUp reports whether a cluster file's recoveries gave up a block of a state's history.
+// A file may lack those before the fourth rules.
+func gaveUp(filed control.Recoveries, ordering *control.State, height uint64) bool {
+	if filed.Equal(filed.Named()) {
+		return filed.GaveUp(ordering.Recoveries().Signed(), height)
+	}
+	return filed.GaveUp(ordering.Recoveries().Term(), height)
 }
 
 // note adds a cut that a folder claims, unless it says nothing new. Proving one takes time.

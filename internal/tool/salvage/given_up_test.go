@@ -10,6 +10,7 @@ import (
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/core/control"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/core/state"
 	"github.com/tallyway/tallylog/internal/format/identity"
 	"github.com/tallyway/tallylog/internal/format/wire"
@@ -122,8 +123,16 @@ func TestNoMixOfFoldersExportsAGivenUpEvent(t *testing.T) {
 }
 
 func TestTheClusterFileTellsThatEveryFolderWasGivenUp(t *testing.T) {
+	expectTheClusterFileTells(t, identity.NewestRules)
+}
+
+func TestTheClusterFileTellsOfARecoveryUnderTheThirdRules(t *testing.T) {
+	expectTheClusterFileTells(t, identity.ThirdRules)
+}
+
+func expectTheClusterFileTells(t *testing.T, rules identity.Rules) {
 	t.Parallel()
-	s, old := forked(t, identity.NewestRules, 14, 7)
+	s, old := forked(t, rules, 14, 7)
 	view, err := datadir.OpenView(s.disk(0).Mount())
 	if err != nil {
 		t.Fatal(err)
@@ -133,7 +142,7 @@ func TestTheClusterFileTellsThatEveryFolderWasGivenUp(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.filed = ordering.Recoveries()
+	s.filed = config.ClusterFile{}.After(ordering.Recoveries()).Recovered()
 	s.expectAll(s.disk(0), s.disk(1))
 	s.expectTruth("old folders", old[0], old[1])
 	if values, doubts := s.export(old[0]); len(values) != 21 || len(doubts) != 1 || !strings.Contains(doubts[0], "gave up") {

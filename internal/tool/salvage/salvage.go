@@ -71,7 +71,7 @@ func Open(genesis, known *identity.Cluster, filed control.Recoveries, folders []
 	for _, f := range h.folders {
 		h.doubtCheckpoint(f, checkpoints)
 	}
-	if signed := ordering.Recoveries().Signed(); h.filed == nil && filed.GaveUp(signed, h.Height) {
+	if h.filed == nil && gaveUp(filed, ordering, h.Height) {
 		h.doubt("the cluster file names a recovery that gave up this folder's last blocks, so the cluster no longer has all of these events")
 	}
 	return h, nil
