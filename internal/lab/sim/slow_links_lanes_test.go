@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -8,11 +9,18 @@ import (
 )
 
 // While the backlog fills the links, a few lanes can get their events so late that they pass for stalled.
-// About one seed in twelve shows it, and almost any change gives a seed another run.
+// Only some seeds show it, and almost any change gives a seed another run.
 func TestAPowerLossOnSlowLinksCostsNoLane(t *testing.T) {
 	known.Race(t)
+	for _, seed := range []uint64{1, 4, 9} {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { losePowerOnSlowLinks(t, seed) })
+	}
+}
+
+func losePowerOnSlowLinks(t *testing.T, seed uint64) {
+	t.Parallel()
 	const rate = 700
-	playLoad(9, besideLiars(4<<10, 4<<20), func(l *load) {
+	playLoad(seed, besideLiars(4<<10, 4<<20), func(l *load) {
 		l.plan.honestFor = l.Elapsed()
 		l.phase(rate, 4*time.Second)
 		l.cutPower(rate)
