@@ -1,13 +1,15 @@
 # A command was told the wrong offset after an unreadable event
 
-**How it showed.** With `consume --exec`, a batch that began with an unreadable event gave the command that event's offset as its first line's. One in the middle shifted all later lines, so a command that counts lines to apply each once could repeat or skip a payment.
+**How it showed.** With `consume --exec`, a batch that began with an unreadable event gave the command that event's offset as its first line's.
 
-**Cause.** Without `--json` such an event has no line, but the command got the whole batch and its first offset.
+**Cause.** Without `--json` such an event has no line, but the command got the batch's first offset.
 
-**Fix.** The command runs once for each unbroken run of lines, and not at all where there are none. The batch is committed only if every run succeeds.
+**Fix.** It gets the offset of the first event that has a line, and does not run where there is none. Only `--json` gives the offsets of later lines.
 
-**Test.** `TestACommandIsToldTheOffsetOfItsLinesBesideUnreadableEvents`.
+**An attempt that was undone.** The command ran once for each unbroken stretch of lines, so that it could count them. A second tester then sent 1,024 events, every other one unreadable. The 512 runs outlasted the lane's deadlines in every epoch, and the lane never moved on.
 
-**Cost.** A writer of unreadable events can cause a run for every line. `--json` gives every event a line, and keeps one run a batch.
+**Test.** `TestACommandRunsOnceForABatchAndIsToldItsFirstLinesOffset`.
+
+**Cost.** None is known.
 
 **Found by** a tester, a model that did not write the code.

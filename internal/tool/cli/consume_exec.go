@@ -11,22 +11,16 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// executeAll runs the command anew after an event that has no line, since the command finds
-// each line's offset by counting from the first.
-func (r *consumption) executeAll(owning context.Context, b tallylog.Batch) error {
-	for at, rest := b.Fence, b.Events; len(rest) > 0; {
-		n := len(rest)
-		if i := slices.IndexFunc(rest, func(e tallylog.Record) bool { return e.Err != nil }); i >= 0 && !r.app.json {
-			n = i + 1
-		}
-		lines, err := r.format(rest[:n], &b.Epoch)
-		if err == nil && len(lines) > 0 {
-			err = r.execute(owning, at, lines)
-		}
-		if err != nil {
-			return fmt.Errorf("the command failed, so its batch from offset %d of lane %d is not committed: %w", b.Offset, b.Lane, err)
-		}
-		at.Offset, rest = at.Offset+uint64(n), rest[n:]
+// executeBatch runs the command once, with the fence of the first event that has a line.
+func (r *consumption) executeBatch(owning context.Context, b tallylog.Batch) error {
+	lines, err := r.format(b.Events, &b.Epoch)
+	if err != nil || len(lines) == 0 {
+		return err
+	}
+	at := b.Fence
+	at.Offset += uint64(slices.IndexFunc(b.Events, func(e tallylog.Record) bool { return e.Err == nil || r.app.json }))
+	if err := r.execute(owning, at, lines); err != nil {
+		return fmt.Errorf("the command failed, so its batch from offset %d of lane %d is not committed: %w", b.Offset, b.Lane, err)
 	}
 	return nil
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// A command that applies each event once counts its lines from the offset that it is told.
-func TestACommandIsToldTheOffsetOfItsLinesBesideUnreadableEvents(t *testing.T) {
-	for events, want := range map[string]string{"abc": "7 a b c\n", "?bc": "8 b c\n", "a??de?": "7 a\n10 d e\n", "??": ""} {
+// To run once for each stretch of readable events would let a hostile writer stop the lane.
+func TestACommandRunsOnceForABatchAndIsToldItsFirstLinesOffset(t *testing.T) {
+	for events, want := range map[string]string{"abc": "7 a b c\n", "?bc": "8 b c\n", "a??de?": "7 a d e\n", "?a?b?c": "8 a b c\n", "??": ""} {
 		seen := filepath.Join(t.TempDir(), "seen")
 		r := &consumption{app: &app{}, out: &sink{}, consumeFlags: consumeFlags{command: "echo $TALLYLOG_OFFSET $(cat) >> '" + seen + "'"}}
 		b := tallylog.Batch{Fence: tallylog.Fence{Offset: 7}}

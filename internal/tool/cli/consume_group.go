@@ -76,7 +76,7 @@ func (r *consumption) handler(working context.Context, stop context.CancelCauseF
 // deliver returns nil, which commits, only once another program has the lines.
 func (r *consumption) deliver(owning context.Context, b tallylog.Batch) error {
 	if r.command != "" {
-		return r.executeAll(owning, b)
+		return r.executeBatch(owning, b)
 	}
 	lines, err := r.format(b.Events, &b.Epoch)
 	if err != nil {
