@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -106,6 +107,17 @@ func (h *History) Check(c *client.Client, done func(error)) (cancel func()) {
 		return h.settleDoubts(c, first, func(how string) { done(historyLost(how)) })
 	}
 	return c.Loop.After(0, func() { done(historyLost(how)) }).Stop
+}
+
+// LastCheck is Check for a consumer that will make no more Fetchers, and so must not leave a doubt open.
+func (h *History) LastCheck(c *client.Client, done func(error)) (cancel func()) {
+	first, _ := c.Recoveries().After(h.term)
+	return h.Check(c, func(err error) {
+		if err == nil && len(h.doubted(first)) > 0 {
+			err = historyLost(fmt.Sprintf("the cluster went on from block %d, and the brokers did not say whether its last events were kept", first.GetHeight()-1))
+		}
+		done(cmp.Or(h.err, err))
+	})
 }
 
 // historyLost returns nil if nothing was lost.

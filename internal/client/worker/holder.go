@@ -6,6 +6,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -73,7 +74,7 @@ type Holder struct {
 	everJoined       bool
 	groupID          uint64 // of the group that it first joined
 	leaving, stopped bool
-	cancelJoin       func() // set while a join, or the read before one, is on its way
+	cancelJoin       func() // set while a join, or a check of the history, is on its way
 	commitsOnTheWay  int
 }
 
@@ -125,9 +126,18 @@ func (h *Holder) Stop(err error) {
 }
 
 func (h *Holder) stopIfLeft() {
-	if h.leaving && h.session == nil && h.cancelJoin == nil && h.commitsOnTheWay == 0 {
-		h.Stop(nil)
+	if h.leaving && !h.stopped && h.session == nil && h.cancelJoin == nil && h.commitsOnTheWay == 0 {
+		h.finish(nil)
 	}
+}
+
+// finish stops with err, unless a recovery gave up what the worker has seen. That comes first, since
+// it may be why the group or the session is gone, and no later session would find it out.
+func (h *Holder) finish(err error) {
+	h.cancelJoin = h.history.LastCheck(h.Client, func(lost error) {
+		h.cancelJoin = nil
+		h.Stop(cmp.Or(lost, err))
+	})
 }
 
 func (h *Holder) join() {
@@ -143,13 +153,13 @@ func (h *Holder) join() {
 		h.cancelJoin = nil
 		switch {
 		case err == nil && !group.Meant(meant, result.Config.Topic, result.GroupId):
-			h.Stop(client.RefusalError(group.NotMeant(h.Group)))
+			h.finish(client.RefusalError(group.NotMeant(h.Group)))
 		case err == nil:
 			h.everJoined, h.Topic, h.groupID = true, wire.TopicID(result.Config.Topic), result.GroupId
 			h.HandoffDeadline = time.Duration(result.Config.HandoffDeadline)
 			h.session = newSession(h, result)
 		case h.final(err):
-			h.Stop(fmt.Errorf("joining group %q: %w", h.Group, err))
+			h.finish(fmt.Errorf("joining group %q: %w", h.Group, err))
 		default:
 			h.joinLater()
 		}
@@ -172,7 +182,8 @@ func (h *Holder) joinLater() {
 func (h *Holder) ended(cause wire.Cause) {
 	h.session.close(cause)
 	h.session = nil
-	if cause != wire.Cause_CAUSE_RECOVERY {
+	// Brokers know nothing of a session that began in what a recovery gave up.
+	if cause != wire.Cause_CAUSE_RECOVERY && cause != wire.Cause_CAUSE_ENDED {
 		h.goOnAfter(cause)
 		return
 	}
@@ -190,7 +201,7 @@ func (h *Holder) ended(cause wire.Cause) {
 
 func (h *Holder) goOnAfter(cause wire.Cause) {
 	if h.leaving && cause != wire.Cause_CAUSE_LEAVE {
-		h.Stop(fmt.Errorf("the session ended before its lanes were handed over: %w", client.ErrFenced))
+		h.finish(fmt.Errorf("the session ended before its lanes were handed over: %w", client.ErrFenced))
 		return
 	}
 	if !h.leaving {
