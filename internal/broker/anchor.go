@@ -1,19 +1,13 @@
 package broker
 
-import (
-	"fmt"
-
-	"github.com/tallyway/tallylog/internal/broker/voter/order"
-)
+import "fmt"
 
 // anchorVotes marks a data folder that may be an old copy.
 func (b *Broker) anchorVotes() error {
 	if b.cfg.Anchor.Folder == nil {
 		return nil
 	}
-	anchor := b.cfg.Anchor
-	anchor.Date = order.DateOf
-	suspicion, err := b.store.Votes.Anchor(anchor)
+	suspicion, err := b.store.Votes.Anchor(b.cfg.Anchor)
 	if err != nil {
 		return fmt.Errorf("%w: the setting state must name a folder that the broker may write, apart from its data", err)
 	}

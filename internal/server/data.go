@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/broker/voter/order"
 	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
 )
@@ -38,8 +39,8 @@ func AdoptData(brokers []*config.Broker) error {
 	brokers = slices.DeleteFunc(slices.Clone(brokers), func(cfg *config.Broker) bool { return !config.InUse(cfg.Data) })
 	for _, cfg := range brokers {
 		var original bool
-		err := withData(cfg, func(dir *disk.Dir) (err error) {
-			original, err = datadir.IsOriginal(dir)
+		err := withAnchor(cfg, func(dir *disk.Dir, anchor datadir.Anchor) (err error) {
+			original, err = datadir.IsOriginal(dir, anchor)
 			return err
 		})
 		if err != nil || original {
@@ -47,11 +48,37 @@ func AdoptData(brokers []*config.Broker) error {
 		}
 	}
 	for _, cfg := range brokers {
-		if err := withData(cfg, datadir.Adopt); err != nil {
+		if err := withAnchor(cfg, func(dir *disk.Dir, anchor datadir.Anchor) error { return datadir.Adopt(dir, anchor) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+type folderUse func(*disk.Dir, datadir.Anchor) error
+
+// withoutAnchor is for a store, which has no votes.
+func withoutAnchor(cfg *config.Broker, use folderUse) error {
+	return withData(cfg, func(dir *disk.Dir) error { return use(dir, datadir.Anchor{}) })
+}
+
+// withAnchor is withData, with the state folder too.
+func withAnchor(cfg *config.Broker, use folderUse) error {
+	state, err := disk.ShareDir(cfg.State)
+	if err != nil {
+		return fmt.Errorf("the state folder: %w", err)
+	}
+	defer func() { _ = state.Close() }()
+	return withData(cfg, func(dir *disk.Dir) error {
+		overwritten, err := dir.Overwritten()
+		if err != nil {
+			return err
+		}
+		return use(dir, datadir.Anchor{
+			Folder: state, Name: fmt.Sprintf("voted-%x-%d", cfg.Cluster.ID[:8], cfg.Credential.Member),
+			Birth: dir.Birth, OuterBirth: state.Birth, Overwritten: overwritten, Date: order.DateOf,
+		})
+	})
 }
 
 // withData holds the data folder's lock while use runs.

@@ -16,7 +16,7 @@ type anchoredLog struct {
 }
 
 func (a *anchoredLog) anchor(data, state disk.FS) Anchor {
-	return Anchor{Folder: state, Name: "voted", Birth: func(name string) (uint64, error) {
+	return Anchor{Folder: state, Name: "voted", OuterBirth: func(string) (uint64, error) { return 1, nil }, Birth: func(name string) (uint64, error) {
 		_, err := data.Open(name, 0)
 		return a.birth, err
 	}}

@@ -143,7 +143,7 @@ func (l *Log) append(records []Record, body []byte) error {
 	l.files[len(l.files)-1] = tail
 	l.mu.Unlock()
 	l.releaseExpired()
-	return cmp.Or(l.anchor.raise(l.next), l.renameBorn())
+	return l.raise()
 }
 
 // advance removes released files for room, if none is large enough to be used again.
