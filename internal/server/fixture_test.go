@@ -17,7 +17,9 @@ import (
 
 	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/broker/datadir"
+	"github.com/tallyway/tallylog/internal/config"
 	"github.com/tallyway/tallylog/internal/host/disk"
+	"github.com/tallyway/tallylog/internal/server"
 	"github.com/tallyway/tallylog/internal/tool/devnet"
 	"github.com/tallyway/tallylog/internal/tool/member"
 )
@@ -107,6 +109,7 @@ func unpackFixture(t *testing.T, path string) devnet.Dir {
 	check(t, err)
 	dir := devnet.Dir(t.TempDir())
 	check(t, errors.Join(os.CopyFS(string(dir), archive), archive.Close()))
+	var brokers []*config.Broker
 	for m := range members {
 		for _, key := range glob(t, dir.Member(m), "*.key") {
 			check(t, os.Chmod(key, 0o600))
@@ -117,7 +120,12 @@ func unpackFixture(t *testing.T, path string) devnet.Dir {
 			_, err := folder.Renew(certificate, 10*member.DefaultValidity)
 			check(t, err)
 		}
+		cfg, err := config.LoadBroker(dir.Broker(m))
+		check(t, err)
+		brokers = append(brokers, cfg)
 	}
+	// Unpacked files are copies, which a broker takes for a backup. These stand for the originals, as a dev folder's do.
+	check(t, server.AdoptData(brokers))
 	return dir
 }
 
