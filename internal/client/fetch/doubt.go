@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -48,31 +50,94 @@ func (h *History) doubted(first *wire.Recovery) (lanes []*wire.LaneRange) {
 // settleDoubts gives done what a recovery lost of the doubted lanes. That is empty if it lost nothing, and
 // also if too few brokers answered, in which case the lanes stay doubted.
 func (h *History) settleDoubts(c *client.Client, first *wire.Recovery, done func(how string)) (cancel func()) {
-	queries, lanes, kept := query.NewClient(c), h.doubted(first), first.GetHeight()-1
-	question := &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: uint32(h.topic), Lanes: lanes}}
-	queries.Ask(&wire.Query{Height: kept, Question: question}, askFor, func(result *wire.Attested, err error) {
-		queries.Close()
-		switch {
-		case result == nil:
-			done("")
-		case err != nil || len(result.Answer.Offsets) != len(lanes):
-			done(fmt.Sprintf("a source had placed its last events after block %d, which the cluster went on from, "+
-				"and the brokers cannot say whether they were kept (%v)", kept, err))
-		default:
-			done(h.compareEnds(lanes, result.Answer.Offsets, kept))
+	s := &settling{h, query.NewClient(c), h.doubted(first), first.GetHeight() - 1, done}
+	s.ask(&wire.Query{Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: uint32(h.topic), Lanes: s.lanes}}}, func(a *wire.QueryAnswer) {
+		if s.reaches(a.Offsets) {
+			for _, r := range s.lanes {
+				s.clear(r)
+			}
+			s.finish("")
 		}
 	})
-	return queries.Close
+	return s.queries.Close
 }
 
-func (h *History) compareEnds(asked []*wire.LaneRange, ends []uint64, kept uint64) (how string) {
-	for i, r := range asked {
-		if ends[i] < r.To {
-			return fmt.Sprintf("it had verified lane %d up to offset %d, and the cluster went on from offset %d", r.Lane, r.To, ends[i])
+// settling is one try at asking about some lanes.
+type settling struct {
+	history *History
+	queries *query.Client
+	lanes   []*wire.LaneRange
+	kept    uint64 // the height that the cluster went on from
+	done    func(how string)
+}
+
+func (s *settling) ask(q *wire.Query, answered func(*wire.QueryAnswer)) {
+	q.Height = s.kept
+	s.queries.Ask(q, askFor, func(result *wire.Attested, err error) {
+		switch {
+		case result == nil:
+			s.finish("")
+		case errors.Is(err, client.ErrInvalid) && q.GetEnds() != nil:
+			s.askThirdRelease()
+		case err != nil:
+			s.finish(fmt.Sprintf("a source had placed its last events after block %d, which the cluster went on from, "+
+				"and the brokers cannot say whether they were kept (%v)", s.kept, err))
+		default:
+			answered(result.Answer)
 		}
-		if h.lanes[r.Lane].end == r.To { // or more came meanwhile
-			h.lanes[r.Lane] = reach{r.To, kept}
+	})
+}
+
+// askThirdRelease is for brokers that can say only where the lanes end now, and which block has an event.
+// They do not answer for an event that they lack, so the ends come first.
+func (s *settling) askThirdRelease() {
+	ends := &wire.OffsetsQuery{Topic: uint32(s.history.topic), Lanes: s.lanes, Time: math.MaxInt64}
+	s.ask(&wire.Query{Question: &wire.Query_Offsets{Offsets: ends}}, func(a *wire.QueryAnswer) {
+		if s.reaches(a.Offsets) {
+			s.askLastEvents(s.lanes)
+		}
+	})
+}
+
+func (s *settling) askLastEvents(lanes []*wire.LaneRange) {
+	if len(lanes) == 0 {
+		s.finish("")
+		return
+	}
+	r := lanes[0]
+	last := &wire.EventQuery{Topic: uint32(s.history.topic), Lane: r.Lane, Offset: r.To - 1}
+	s.ask(&wire.Query{Question: &wire.Query_Event{Event: last}}, func(a *wire.QueryAnswer) {
+		if a.Event == nil || a.Event.Height > s.kept {
+			s.lose(r)
+			return
+		}
+		s.clear(r)
+		s.askLastEvents(lanes[1:])
+	})
+}
+
+// reaches reports whether each lane's end is past what was verified, and finishes if one is not.
+func (s *settling) reaches(ends []uint64) bool {
+	for i, r := range s.lanes {
+		if i >= len(ends) || ends[i] < r.To {
+			s.lose(r)
+			return false
 		}
 	}
-	return ""
+	return true
+}
+
+func (s *settling) clear(r *wire.LaneRange) {
+	if s.history.lanes[r.Lane].end == r.To { // or more came meanwhile
+		s.history.lanes[r.Lane] = reach{r.To, s.kept}
+	}
+}
+
+func (s *settling) lose(r *wire.LaneRange) {
+	s.finish(fmt.Sprintf("it had verified lane %d up to offset %d, and the cluster went on from before that", r.Lane, r.To))
+}
+
+func (s *settling) finish(how string) {
+	s.queries.Close()
+	s.done(how)
 }

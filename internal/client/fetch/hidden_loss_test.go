@@ -11,11 +11,21 @@ import (
 	"github.com/tallyway/tallylog/internal/core/agree"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/host/transport"
 )
 
 // The clocks were an hour ahead for a while, so a kept block is dated past the lost events.
 func TestASourceCannotHideALossAfterBlockTimeSteppedBack(t *testing.T) {
-	r := newRig(t, setup{seed: 1})
+	withEitherRelease(t, hideALoss)
+}
+
+func withEitherRelease(t *testing.T, test func(*testing.T, *rig)) {
+	for name, third := range map[string]bool{"this release": false, "the third release": true} {
+		t.Run(name, func(t *testing.T) { test(t, newRig(t, setup{seed: 1, thirdRelease: third})) })
+	}
+}
+
+func hideALoss(t *testing.T, r *rig) {
 	c := r.consume(0, 0)
 	r.flow(time.Second, 0)
 	r.world.RunFor(2 * time.Second)
@@ -38,7 +48,10 @@ func TestASourceCannotHideALossAfterBlockTimeSteppedBack(t *testing.T) {
 }
 
 func TestASourceThatOverstatesItsHeightStopsNoConsumerAtARecoveryThatLostNothing(t *testing.T) {
-	r := newRig(t, setup{seed: 1})
+	withEitherRelease(t, overstateAHeight)
+}
+
+func overstateAHeight(t *testing.T, r *rig) {
 	c := r.consume(0, 0)
 	r.flow(time.Second, 0)
 	r.brokers[c.sourceIDs()[0]].understated = 1 << 40
@@ -62,4 +75,24 @@ func (h endsOf) EndAt(id lane.ID, height uint64) (uint64, error) {
 	h.rig.asked++
 	end, _ := slices.BinarySearch(h.rig.heights[id.Number], height+1)
 	return uint64(end), nil
+}
+
+func (r *rig) answerAsThirdRelease(conn transport.Conn) transport.Handler {
+	return transport.Handler{Receive: transport.Decoding(func(call *wire.QueryCall, _ []byte) (func(), error) {
+		return func() {
+			r.asked++
+			answer := &wire.QueryAnswer{}
+			switch q := call.Query.Question.(type) {
+			case *wire.Query_Offsets:
+				for _, asked := range q.Offsets.Lanes {
+					answer.Offsets = append(answer.Offsets, min(asked.To, uint64(len(r.heights[asked.Lane]))))
+				}
+			case *wire.Query_Event:
+				answer.Event = &wire.EventFacts{Height: r.heights[q.Event.Lane][q.Event.Offset]}
+			default:
+				answer.Refusal = wire.Refuse(wire.Refusal_INVALID, "the broker does not know this question")
+			}
+			transport.Send(conn, &wire.QueryReply{Id: call.Id, Answer: answer})
+		}, nil
+	})}
 }
