@@ -24,6 +24,6 @@ A root grows by nine bytes after a recovery. A liar that names a false term leav
 
 ## A second try at breaking it
 
-A fresh reading of the judging of evidence and proofs across one recovery and two found no fault. The test of the bug is as it was before the fix.
+A fresh reading of the judging of evidence and proofs across one recovery and two found no fault. The test of the bug also asserts that some height has roots of both histories.
 
 **Found by** the models that reviewed the third release.

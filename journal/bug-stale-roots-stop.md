@@ -18,6 +18,6 @@
 
 **Fix.** Execution ignores a report that is dated before the last recovery, as blocks do. Only the fourth rules date a recovery, so this holds for recoveries after the vote. Under any rules, each ping now names the term of its sender's last block, and a hash that differs counts only from a peer that has passed this broker's last recovery. After a start or a jump, none counts until a block has been executed. An earlier release names no term, so after a recovery its hashes can make a checkpoint stable, but cannot show that a broker has diverged. Speed was not measured.
 
-**Test.** `TestARootOfAGivenUpHistoryStopsNoBroker`. Its case `after` failed before, and its case `before` covers the first fix. `TestARootOfAGivenUpHistoryStopsNoBrokerUnderTheThirdRules` covers the earlier rules.
+**Test.** `TestARootOfAGivenUpHistoryStopsNoBroker`. Its case `before` covers the first fix, and `after, under a later term` fails unless a report's date is checked. `TestARootOfAGivenUpHistoryStopsNoBrokerUnderTheThirdRules` covers the earlier rules.
 
 **Found by** the models that reviewed the third release.

@@ -12,7 +12,7 @@ import (
 
 func TestARootOfAGivenUpHistoryStopsNoBroker(t *testing.T) {
 	t.Parallel()
-	for _, when := range []string{"before", "after"} {
+	for _, when := range []string{"before", "after", "after, under a later term"} {
 		t.Run(when, func(t *testing.T) {
 			t.Parallel()
 			reportGivenUpRoot(t, identity.NewestRules, when)
@@ -47,6 +47,10 @@ func reportGivenUpRoot(t *testing.T, rules identity.Rules, when string) {
 	if when == "after" {
 		l.RunFor(3 * time.Second) // so that all have executed the recovery
 		l.reportOnce(4, last)     // as it does when it starts, before it hears that it must stop
+	}
+	if when == "after, under a later term" { // only the report's date then shows which history it is of
+		l.RunFor(3 * time.Second)
+		l.reportOnceIn(math.MaxUint64, 4, last)
 	}
 	l.Await("the new history is the longer", 5*time.Minute, func() bool { return l.status(0).Executed > givenUp+5 })
 	for _, liar := range []wire.MemberID{5, 6} {
