@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Two liars decide blocks with three honest brokers. One of those three comes back on an old disk, and can reach only the liars and the two that missed the blocks. It trusts its log, since the others cannot decide without it, and the log forks. Running `setup finish` again made an empty log that was trusted in the same way.
+Two liars decide blocks with three honest brokers. One of those three comes back on an old disk, and can reach only the liars and the two that missed the blocks. It trusts its log, since the others cannot decide without it, and the log forks. Running `setup finish` again made an empty log that was trusted in the same way. With more than f such disks no liar is needed, and an acknowledged offset is given out again.
 
 ## The cause
 
@@ -10,17 +10,44 @@ Nothing inside a folder can show that it is an old copy, and a peer that held a 
 
 ## The fix
 
-The broker now marks its own folder on any of this evidence. None of it needs the vote.
+The broker marks its own folder on any of this evidence. None of it needs the vote. The *outer file* is `voted-*` in the state folder, which is [synced](bug-lost-seal.md) after each sync of the log, and before the votes are sent.
 
-| Evidence | What it catches |
-|---|---|
-| A file in the state folder has a higher sequence number than the log, or another generation | A snapshot of the data disk that was rolled back, files copied over the old ones, and `setup finish` run again |
-| That file is missing | The data disk, or its snapshot, on another machine |
-| A file in the data folder, which is renamed with each vote, has another birth than it had or a later name than the log | Any restore file by file, even of the whole machine |
-| In a folder of an earlier release, the file with the last block was born after that block's time | A copy of such a folder |
-| A peer shows a vote that is in no log of this broker, even after it has begun to vote | The rest, once one honest holder of such a vote is in reach. The broker stops voting |
+| Evidence | What it catches | Test |
+|---|---|---|
+| The outer file has a higher sequence number than the log, or another generation | A snapshot of the data disk, files copied over the old ones, and `setup finish` run again | `TestAnAnchoredLogMarksItselfOnlyIfItMayBeOld` |
+| The outer file is missing | The data disk, or its snapshot, on another machine | The same, and `TestAnOldLogIsMarkedThoughItsStateFolderNeverHadRoom` |
+| An empty file in the data folder has another birth than it had | A copy of the folder | The script `restore-unmarked` |
+| An empty file in the state folder, which is renamed with each vote, has another birth than it had or a later name than the log | Any restore of both folders file by file | `TestBothFoldersRestoredOverTheOldFilesAreMarked` |
+| The log's last file has another birth than the outer file says | A backup of this release, restored after an earlier one has run | `TestARestoreAfterAnEarlierReleaseHasRunIsMarked` |
+| An earlier release wrote last, and the file with the last block was born after that block's time | A copy of such a folder | The same, and `TestAFolderOfAnEarlierReleaseIsMarkedOnlyIfItIsACopy` |
+| An earlier release wrote last, and a file of the log had its times put back while another file was left alone | `rsync --inplace` | `TestARestoreAfterAnEarlierReleaseHasRunIsMarked` |
+| A peer shows a vote that is in no log of this broker, even after it has begun to vote | The rest, once one honest holder of such a vote is in reach | `TestALatePeerShowsAVotingBrokerAVoteThatItForgot` |
 
-The outer file is [synced](bug-lost-seal.md) after each sync of the log, and before the votes are sent.
+The outer file must never fall behind. So it is written in place if there is no room (`TestAFullStateFolderLetsNoOldLogPassAfterARejoin`), and a broker that cannot write it stops (`TestNoVoteIsSentWhileTheStateFolderIsOutOfReach`).
+
+## False alarms
+
+More than f marks stop the cluster, so what strikes all brokers at once must mark none.
+
+| Case | What is done | Test |
+|---|---|---|
+| A kill or power loss | The outer file comes first, and what a crash left of it is cleared | `TestNoPowerLossMarksAnAnchoredLog` |
+| The outer file is removed, or has no room | It is made again within a second | `TestAnOuterFileThatIsRemovedUnderARunningLogIsMadeAgain`, `TestALogIsAnchoredOnceItsStateFolderHasRoomAgain` |
+| Peers show a broker its last votes | Nothing is needed | `TestNoVoteThatAPeerCanShowMarksAnIntactLog` |
+| A `tallylog dev` folder of any release is copied | Copies are taken for originals if no broker's folder is an original | `TestAnAdoptedCopyIsNotMarked`, the script `dev-copied` |
+
+The tests of released folders unpack copies, and so adopt them as `dev` does. Real brokers do not, since such a copy looks just like a backup that would lose acknowledged events.
+
+## Attempts that failed
+
+- An empty file that never changed was left alone by `rsync`. To rename it with each vote closed that, but live copies of the data folder then failed (`TestAVoteRenamesNothingInTheDataFolder`). So the renamed file is in the state folder. To rename it less often would leave the votes in between unguarded.
+- To compare only births of one kind spared a broker whose kernel changed, but passed a copy to another file system (`TestABirthOfAnotherKindMarksTheLogOnce`). Inodes count as births only on ext4, XFS and Btrfs.
+- To mark every unanchored log would stop a cluster that upgrades all at once, as one of the first release must.
+- A file's time of change alone would mark every broker in a container that sets its volumes' owner at each start.
+
+## What is open beside an earlier release
+
+An earlier release keeps no outer file. If only it cast the lost votes, or its backup comes back and the outer file is lost, only the log's own files can tell. They do not if they keep their births and all have their times set, as after `cp -a` over them, which looks like a change of owner. Nor do they in a snapshot, or with no births. A backup of this release that is restored in place after an earlier one has run is missed too. `TestEveryFileOverwrittenAfterAnEarlierReleaseHasRunIsMarked` is an expected failure.
 
 ## What cannot be closed
 
@@ -53,68 +80,18 @@ So the rolled-back broker is one of the f faults unless its operator marks it. `
 
 ## Setup run again on a new machine
 
-With only the keys, `setup finish` makes an empty log with no evidence beside it. Such a log is now marked if a block that it fetches holds a report which the broker signed before this run, by its calendar, and after the first block. A first try counted reports from before that block too, and marked four brokers after a power loss at the founding, in simulator seed 46. It is marked too if the broker jumps to a checkpoint before a block has shown it a report of this run. So a first start that comes after peers have let the first blocks go cannot make up a quorum until it has rejoined.
-
-To mark it as soon as any block is known was not built. Liars could decide one block with the first honest brokers to start, and fall silent, and a new cluster would be stuck with no disk lost.
+With only the keys, `setup finish` makes an empty log with no evidence beside it. Such a log is marked if a block that it fetches holds a report which the broker signed before this run, by its calendar, and after the first block. To count reports from before that block marked four brokers after a power loss at the founding, in simulator seed 46. To mark it as soon as any block is known would let liars decide one block with the first honest brokers, fall silent, and stop a new cluster.
 
 It is still missed if no block that it is shown has its report, if the new machine's calendar is behind that report, or if it is killed between storing its first blocks and its mark. The first is the proof above, with T at the founding. The tests are `TestALogThatIsFoundedAgainIsNotTrusted` and `TestALateFirstStartMakesUpAQuorum`.
+
+It is marked too if it jumps to a checkpoint before a block has shown it a report of this run. That also strikes a sound broker that first starts a few minutes late under load, which is open: `TestALateFirstStartFromACheckpointMakesUpAQuorum` is an expected failure. To fetch blocks for longer would gain little, since peers keep only about 2,048 below a stable checkpoint, and a checkpoint does not say who has reported. In a cluster that is founded under the fourth rules, it could list the brokers of which no block has held a report above height 0. That would be as safe as reading the blocks, and is not built.
 
 ## One lost disk beside f silent members
 
 That stops the cluster, and the same runs show that it must. Let r start on an empty disk in the second and third runs. If L, B and r go on in the second, where A is silent, they go on in the third, and fork. That r knows of its loss does not help it, since it cannot tell the two apart. So it waits until 2f+1 others order its rejoin, or the members sign a recovery.
 
-## Tests
-
-`TestAnAnchoredLogMarksItselfOnlyIfItMayBeOld`, `TestALatePeerShowsAVotingBrokerAVoteThatItForgot` and the script `restore-unmarked`.
-
-## A second try at breaking it
-
-More than f marks stop the cluster, so this looked for false alarms. It found five faults, each with a test that failed first.
-
-| Fault | Fix | Test |
-|---|---|---|
-| A kill or power loss while the outer file was made left a temporary file, and the broker never started again | That file is cleared first | `TestNoPowerLossMarksAnAnchoredLog`, which cuts the power at each change to either disk |
-| To remove the outer file stopped a running broker, and marked it | It is made again within a second | `TestAnOuterFileThatIsRemovedUnderARunningLogIsMadeAgain` |
-| A state folder that was full at the start left the whole run without an anchor, or marked a broker again after its rejoin | The write is tried each second | `TestALogIsAnchoredOnceItsStateFolderHasRoomAgain` |
-| A file's time of birth was compared with its inode, if a new kernel or sandbox changed which of them it tells | Only like is compared with like. Inodes count only on ext4, XFS and Btrfs, since others may number files afresh at each mount | `TestBirthsOfDifferentKindsShowNoCopy`. No such file system was tried |
-| A copied `tallylog dev` folder marked all seven brokers, and never became ready | `dev` takes the files for the originals | The script `dev-copied` |
-
-These held: seven real brokers that were killed and started in turn as 4f05465, this build, 4f05465 and this build; and peers that show a broker any of its last votes (`TestNoVoteThatAPeerCanShowMarksAnIntactLog`). No device number is read.
-
-A state folder that is lost while the broker is stopped still marks it, since that looks just like a snapshot on another machine.
-
-## A third try
-
-This asked whether those five fixes let an old disk vote unmarked. It found one older fault. A marked broker whose state folder was full could not replace the outer file, and left it as it was. A later backup then passed unmarked, and the sound log was marked again. The file is now written in place if there is no room (`TestAFullStateFolderLetsNoOldLogPassAfterARejoin`, which failed first).
-
-## Three narrow cases
-
-Those fixes had given these up, to avoid false marks.
-
-| Case | Now | Test |
-|---|---|---|
-| Both folders are copied back, to a file system that tells another kind of birth | Any change of birth marks the log, which undoes the fourth fix above. A new kernel or sandbox can thus cost a broker one rejoin | `TestABirthOfAnotherKindMarksTheLogOnce` |
-| The state folder is out of reach from some moment until the broker stops. It then comes back, and the data goes back to that moment or later | A broker that cannot write the outer file, or make it again, sends no more votes, and stops with that cause | `TestNoVoteIsSentWhileTheStateFolderIsOutOfReach` |
-| In a `tallylog dev` folder, one broker's two folders are copied back together | Copies are taken for originals only if no broker's folder is an original | The script `dev-copied` |
-
-## Three restores that passed on real processes
-
-Each gave an acknowledged event's offset to another event.
-
-| Restore | Cause | Fix | Test |
-|---|---|---|---|
-| The data alone, beside a state folder that had always been full | The inner anchor waited for the outer file, so the log stayed unanchored | It no longer waits. Such a broker is marked at each start until there is room | `TestAnOldLogIsMarkedThoughItsStateFolderNeverHadRoom` |
-| Both folders, by `rsync` | The file whose birth counts never changed, and so was left alone | It is renamed with each vote, so any restore must make it anew | `TestBothFoldersRestoredOverTheOldFilesAreMarked` |
-| A copy of an earlier release's folder, with no state file | It looked like the first start after an upgrade | An original's last block is in a file that is older than the block | `TestAFolderOfAnEarlierReleaseIsMarkedOnlyIfItIsACopy` |
-
-To mark every unanchored log would stop a cluster that upgrades all at once, as one of the first release must. A file's time of change would also show a copy, but a container that sets its volumes' owner at each start would then mark every broker.
-
-An earlier release's folder still passes if its state file is lost and its files keep their births, as in a snapshot of the disk, or tell none. It is then just what an upgrade finds. A broker that was far behind when it stopped for its upgrade may be marked needlessly.
-
-**Found by** testers, models that did not write the code, on real processes.
-
 ## Cost
 
-Each sync of the vote log is followed by one small write, its sync and a rename. Its time was not measured. A broker needs a writable state folder that outlives it. A folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery.
+Each sync of the vote log is followed by one small write, its sync and a rename. Its time was not measured. A broker needs a writable state folder that outlives it, and a live copy of that folder can fail on the renamed file. A data or state folder that is moved to another disk or machine rejoins, so to move more than f at once takes a recovery, even at an upgrade. A broker that was far behind when an earlier release stopped may be marked needlessly.
 
-**Found by** the models that reviewed the third release.
+**Found by** the models that reviewed the third release, and by testers, models that did not write the code, on real processes.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyway/tallylog/internal/broker/datadir"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // Broker 2 is set up again on a new machine, and no peer shows it a vote that it cast. The others cannot decide without it.
@@ -51,5 +52,23 @@ func TestALateFirstStartMakesUpAQuorum(t *testing.T) {
 	c.awaitProgress(10*time.Second, c.brokers[:5]...)
 	c.brokers[4].process.Kill()
 	c.start(c.brokers[5])
+	c.awaitVoting(10*time.Second, c.brokers[5])
+}
+
+// A checkpoint does not say which brokers have ever reported, so this one cannot tell that it never voted.
+func TestALateFirstStartFromACheckpointMakesUpAQuorum(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	c := newCluster(t, 7, 1)
+	c.start(c.brokers[:5]...)
+	c.load(10 * time.Millisecond)
+	c.awaitProgress(10*time.Second, c.brokers[:5]...)
+	c.brokers[4].process.Kill()
+	c.RunFor(100 * time.Millisecond)
+	c.edit = dropDecisions
+	c.start(c.brokers[5])
+	c.RunFor(100 * time.Millisecond)
+	c.brokers[5].order.Install(c.stateAt(uint64(len(c.chain))))
+	c.edit = nil
 	c.awaitVoting(10*time.Second, c.brokers[5])
 }
