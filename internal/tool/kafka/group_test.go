@@ -89,6 +89,16 @@ func (w *wire) one(offset int64) *kgo.Record {
 	return records[0]
 }
 
+// second is one for a connection on probation, whose first fetch must wait that out and get nothing.
+func (w *wire) second(offset int64) *kgo.Record {
+	w.Helper()
+	records, code := w.fetch(offset, 1, 7*time.Second)
+	if wantCode(w, code, nil); len(records) > 0 {
+		w.Fatal("it was served during its probation")
+	}
+	return w.one(offset)
+}
+
 func wantEpoch(t testing.TB, r *kgo.Record, want ...string) {
 	if t.Helper(); !slices.Equal(header(r, epochHeader), want) {
 		t.Errorf("offset %d has epoch %q, want %q", r.Offset, header(r, epochHeader), want)
@@ -110,7 +120,7 @@ func TestCommitNeverPassesWhatWasServed(t *testing.T) {
 	wantEpoch(t, c.one(0), "1")
 	wantEpoch(t, c.one(1), "1")
 
-	wantEpoch(t, r.dial("someone else").soon(2))
+	wantEpoch(t, r.dial("someone else").second(2))
 	for _, offset := range []int64{3, 6, 10, 1 << 40, -1} {
 		wantCode(t, c.commit(offset), kerr.PolicyViolation)
 	}

@@ -9,15 +9,18 @@ import (
 	"github.com/tallyway/tallylog"
 )
 
-// pending has, for each lane that a consumer of this member's may have owned, the first offset that it could still commit.
-type pending map[int]uint64
+// pending is what this member's consumers could still commit of a topic.
+type pending struct {
+	groups []string       // that they may join
+	first  map[int]uint64 // the first such offset, for each lane that one may have owned
+}
 
 func (c *catalog) describePending(ctx context.Context, topic string) (pending, error) {
 	info, err := c.info.since(ctx, time.Now())
 	if err != nil {
-		return nil, err
+		return pending{}, err
 	}
-	first := pending{}
+	p := pending{first: map[int]uint64{}}
 	for _, g := range info.Groups {
 		if g.Topic != topic || !slices.Contains(g.Members, "*") && !slices.Contains(g.Members, c.client.Member()) {
 			continue
@@ -26,29 +29,31 @@ func (c *catalog) describePending(ctx context.Context, topic string) (pending, e
 		if errors.Is(err, tallylog.ErrNotFound) {
 			continue
 		} else if err != nil {
-			return nil, err
+			return pending{}, err
 		}
+		p.groups = append(p.groups, g.Name)
 		for _, l := range group.Lanes {
-			if offset, ok := first[l.Lane]; l.Epoch > 0 && (!ok || l.Committed < offset) {
-				first[l.Lane] = l.Committed
+			if offset, ok := p.first[l.Lane]; l.Epoch > 0 && (!ok || l.Committed < offset) {
+				p.first[l.Lane] = l.Committed
 			}
 		}
 	}
-	return first, nil
+	return p, nil
 }
 
 // withoutEpoch returns those of a lane's events that may be served with no epoch now. If more
 // may be later, it reports a doubt, since nothing wakes the fetch for that.
 func (c call) withoutEpoch(w wanted, events []tallylog.Record) (_ []tallylog.Record, doubt bool) {
-	since, on := c.peer.OnProbation(w.topic.name, w.lane, w.offset)
+	known, _ := w.topic.pending.latest(time.Time{})
+	since, on := c.peer.OnProbation(w.topic.name, known.groups, w.lane, w.offset)
 	if !on {
 		return events, false
 	}
-	lanes, asking := w.topic.pending.latest(since)
+	known, asking := w.topic.pending.latest(since)
 	if asking != nil {
 		return nil, true
 	}
-	first, owned := lanes[w.lane]
+	first, owned := known.first[w.lane]
 	if !owned || w.offset < first && uint64(len(events)) <= first-w.offset {
 		return events, false
 	}

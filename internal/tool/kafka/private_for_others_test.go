@@ -32,7 +32,7 @@ func TestAConsumerIsNotLedPastAnEventThatOthersCanOpen(t *testing.T) {
 	}
 	wantCode(t, c.commit(1), kerr.PolicyViolation)
 	r.wantCommitted(0)
-	if got := r.dial("outsider").soon(1); string(got.Value) != "for both" {
+	if got := r.dial("outsider").second(1); string(got.Value) != "for both" {
 		t.Errorf("a later offset gave %q", got.Value)
 	}
 }

@@ -9,10 +9,11 @@ type position struct {
 	offset uint64
 }
 
-// ServeOutside notes that the link is being sent a lane's events [from, to) with no epoch.
+// ServeOutside notes that the link is being sent a lane's events [from, to) with no epoch. OnProbation must come first.
 func (l *Link) ServeOutside(topic string, lane int, from, to uint64) {
-	l.outside[place{*l.caller, topic, lane}] = [2]uint64{from, to}
-	l.registry.unfenced.serve(l, place{*l.caller, topic, lane}, from, to)
+	where, p := place{*l.caller, topic, lane}, l.probations[topic]
+	l.outside[where], p.last = [2]uint64{from, to}, position{where, to}
+	l.registry.unfenced.serve(l, where, from, to, p.began)
 }
 
 // leavePositions keeps where a closed link's client may go on from, with its last answer or without.

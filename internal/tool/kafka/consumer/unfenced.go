@@ -15,7 +15,7 @@ const maxReadings = 16
 type reading struct {
 	link        *Link // nil if it stands for several
 	from, to    uint64
-	first, last time.Time
+	first, last time.Time // when it began to ask, and was last served
 	// repeated lists the groups that have since been made to read the lane again.
 	repeated []string
 }
@@ -39,23 +39,19 @@ type unfenced struct {
 	readings *simplelru.LRU[place, []*reading] // oldest first
 	// ended is when a consumer last left, or came and was not known, as after a restart.
 	ended *simplelru.LRU[membership, time.Time]
-	// endedAny is the latest of those times for a caller, in any group.
-	endedAny *simplelru.LRU[Caller, time.Time]
 }
 
 func newUnfenced() *unfenced {
 	u := &unfenced{}
 	u.readings, _ = simplelru.NewLRU[place, []*reading](maxPositions, nil) // they fail only for no size
 	u.ended, _ = simplelru.NewLRU[membership, time.Time](maxPositions, nil)
-	u.endedAny, _ = simplelru.NewLRU[Caller, time.Time](maxPositions, nil)
 	return u
 }
 
-func (u *unfenced) serve(l *Link, p place, from, to uint64) {
+func (u *unfenced) serve(l *Link, p place, from, to uint64, asking time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	now := time.Now()
-	this := &reading{link: l, from: from, to: to, first: now, last: now}
+	this := &reading{link: l, from: from, to: to, first: asking, last: time.Now()}
 	all, _ := u.readings.Get(p)
 	if i := slices.IndexFunc(all, func(r *reading) bool { return r.link == l }); i >= 0 {
 		all[i].extend(this)
@@ -77,14 +73,18 @@ func (u *unfenced) end(caller Caller, group string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.ended.Add(membership{caller, group}, time.Now())
-	u.endedAny.Add(caller, time.Now())
 }
 
-func (u *unfenced) endedSince(caller Caller, since time.Time) bool {
+// lastEnd returns when a caller's membership of one of some groups last ended, if any has.
+func (u *unfenced) lastEnd(caller Caller, groups []string) (last time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	ended, _ := u.endedAny.Peek(caller)
-	return ended.After(since)
+	for _, group := range groups {
+		if ended, _ := u.ended.Peek(membership{caller, group}); ended.After(last) {
+			last = ended
+		}
+	}
+	return last
 }
 
 // suspects returns the readings of a grant's uncommitted events that may have gone to its consumer's client.
