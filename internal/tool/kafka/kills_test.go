@@ -3,6 +3,8 @@ package kafka_test
 import (
 	"fmt"
 	"net"
+	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -68,6 +70,9 @@ type promise struct {
 	writeOnly bool
 }
 
+// unknownServerError is that answer in the words of franz-go, sarama and librdkafka.
+var unknownServerError = regexp.MustCompile(`UNKNOWN_SERVER_ERROR|Unexpected \(unknown\?\) server error|Unknown broker error`)
+
 func writeOnly(lanes uint32) tallytest.Config {
 	return tallytest.Config{Topics: []tallylog.TopicConfig{{Name: topic, Lanes: lanes, Writers: []string{"*"}, Readers: []string{"bank-1"}}}}
 }
@@ -76,7 +81,7 @@ func writeOnly(lanes uint32) tallytest.Config {
 // acknowledged offset with the log.
 func throughKills(t *testing.T, want promise, send sender) {
 	t.Parallel()
-	const lanes = 64
+	const lanes, accounts = 64, 101
 	config := tallytest.Config{Lanes: lanes}
 	if want.writeOnly {
 		config = writeOnly(lanes)
@@ -84,6 +89,7 @@ func throughKills(t *testing.T, want promise, send sender) {
 	r := newRig(t, config, quietly)
 	var mu sync.Mutex
 	var failures []error
+	var lastFailed, lastAcknowledged int // the highest payments
 	acknowledged := map[string]tallylog.Position{}
 	payments, stop := make(chan payment), make(chan struct{})
 	var running sync.WaitGroup
@@ -91,9 +97,10 @@ func throughKills(t *testing.T, want promise, send sender) {
 		send(r, payments, func(p payment, lane int32, offset int64, err error) {
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
-				failures = append(failures, err)
+			if n, _ := strconv.Atoi(p.Value); err != nil {
+				failures, lastFailed = append(failures, err), max(lastFailed, n)
 			} else {
+				lastAcknowledged = max(lastAcknowledged, n)
 				acknowledged[p.Value] = tallylog.Position{Lane: int(lane), Offset: uint64(offset)}
 			}
 		})
@@ -103,7 +110,7 @@ func throughKills(t *testing.T, want promise, send sender) {
 		defer close(payments)
 		for n := 0; ; n++ {
 			select {
-			case payments <- payment{fmt.Sprint("account-", n/3%101), strconv.Itoa(n)}:
+			case payments <- payment{fmt.Sprint("account-", n/3%accounts), strconv.Itoa(n)}:
 				if n%8 == 0 {
 					_, _ = rival.Send(t.Context(), nil, tallylog.Event{Topic: topic, Key: []byte("account-0")}) // Close has any error
 					time.Sleep(4 * time.Millisecond)
@@ -128,6 +135,24 @@ func throughKills(t *testing.T, want promise, send sender) {
 		eventually(t, "an answer is lost", func() bool { return r.answers.lost.Load() > 0 })
 		r.crash()
 	}
+	// The refusals must end, in every lane.
+	var settled int
+	if want.writeOnly {
+		mu.Lock()
+		settled = lastAcknowledged
+		mu.Unlock()
+		eventually(t, "every account has had payments acknowledged since the last refusal", func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			settled = max(settled, lastFailed)
+			for n := range 3 * accounts {
+				if _, ok := acknowledged[strconv.Itoa(settled+1+n)]; !ok {
+					return false
+				}
+			}
+			return true
+		})
+	}
 	close(stop)
 	running.Wait()
 	must(0, rival.Close(t.Context()))(t)
@@ -150,6 +175,12 @@ func throughKills(t *testing.T, want promise, send sender) {
 	}
 	if want.noErrors && len(failures) > 0 {
 		t.Error(failures[0])
+	}
+	if want.writeOnly && lastFailed > settled {
+		t.Errorf("payment %d failed, after the refusals had ended", lastFailed)
+	}
+	if i := slices.IndexFunc(failures, func(err error) bool { return !unknownServerError.MatchString(err.Error()) }); want.writeOnly && i >= 0 {
+		t.Error(failures[i])
 	}
 	r.wantKeysInTheirLanes(lanes)
 }

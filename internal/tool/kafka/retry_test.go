@@ -64,8 +64,10 @@ func TestRetryThatCannotBeComparedIsRefused(t *testing.T) {
 	wantCode(t, w.produce(7, 0, 0, "other", "records").ErrorCode, kerr.OutOfOrderSequenceNumber)
 	wantOffset(t, w.produce(7, 0, 2, "c"), 2)
 	r.crash()
-	wantCode(t, r.dial("p").produce(7, 0, 2, "c", "d").ErrorCode, kerr.UnknownServerError)
+	w = r.dial("p")
+	wantCode(t, w.produce(7, 0, 2, "c", "d").ErrorCode, kerr.UnknownServerError)
 	r.wantStored("a", "b", "c")
+	wantOffset(t, w.produce(7, 0, 3, "d"), 3)
 }
 
 func TestRetryThatGrewPastOtherEventsSucceedsWithNoOffsets(t *testing.T) {

@@ -2,11 +2,9 @@ package appender
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
-	"github.com/tallyway/tallylog"
 	"github.com/tallyway/tallylog/internal/tool/kafka/records"
 )
 
@@ -41,10 +39,13 @@ func (a *abandoned) farthestCopy(ctx context.Context, producer int64, mark diges
 	courses := slices.Clone(a.courses)
 	a.mu.Unlock()
 	for _, c := range courses {
-		if u, back := c.abandonedEqual(mark, last); back > farthest && u.ProducerID < producer {
+		for u, back := range c.abandonedEquals(mark, last) {
+			if back <= farthest || u.ProducerID >= producer {
+				continue
+			}
 			if _, err := u.receipt.Wait(ctx); ctx.Err() != nil {
 				return 0, ctx.Err()
-			} else if !errors.Is(err, tallylog.ErrRefused) {
+			} else if !neverStored(err) {
 				farthest = back
 			}
 		}
@@ -65,17 +66,17 @@ func (c *course) abandon(n records.Numbering) {
 	}
 }
 
-// abandonedEqual returns the abandoned batch that has a record's first equal among the last unanswered records, and how far back that lies.
-func (c *course) abandonedEqual(mark digest, last int) (batch *unanswered, back int) {
+// abandonedEquals returns the abandoned batches that have a record's equal among the last unanswered records, and how far back the first in each lies.
+func (c *course) abandonedEquals(mark digest, last int) map[*unanswered]int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	passed := 0
+	equals, passed := map[*unanswered]int{}, 0
 	for _, u := range slices.Backward(c.unanswered) {
 		for _, other := range slices.Backward(u.marks[u.from:]) {
 			if passed++; u.abandoned && other == mark && passed <= last {
-				batch, back = u, passed
+				equals[u] = passed
 			}
 		}
 	}
-	return batch, back
+	return equals
 }

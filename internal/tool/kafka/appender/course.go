@@ -118,18 +118,19 @@ func (c *course) goOn(b records.Batch) {
 }
 
 // unheard returns how many of some cursors' records in a lane lie within a window of batches, at most. The latest comes first.
-func (c *course) unheard(lane int, cursors []cursor) (count int) {
+// It also reports whether the client was seen to keep to that window, and so was sent the answers to all the others.
+func (c *course) unheard(lane int, cursors []cursor) (count int, kept bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, ended := range cursors {
 		if len(c.begun) == maxUnanswered && !c.overran && ended.owner.epoch == c.newIn {
 			if behind, ok := ended.stored(lane, c.begun[0]); ok && behind > 0 {
-				return count + behind
+				return count + behind, true
 			}
 		}
 		count += ended.count(lane)
 	}
-	return count
+	return count, false
 }
 
 // refuse notes that a batch's last fresh records get no offsets, since they may repeat what begins so many events back.
@@ -221,7 +222,7 @@ func locate(ctx context.Context, repeats []repeat) (*search, error) {
 	close(found.done)
 	for _, r := range repeats {
 		first, err := r.batch.receipt.Wait(ctx)
-		if errors.Is(err, tallylog.ErrRefused) || errors.Is(err, errOtherRecords) {
+		if neverStored(err) {
 			break
 		} else if err != nil {
 			return nil, cmp.Or(ctx.Err(), errUnsure)
@@ -239,6 +240,11 @@ func locate(ctx context.Context, repeats []repeat) (*search, error) {
 		return nil, nil
 	}
 	return found, nil
+}
+
+// neverStored reports whether a receipt's error says that its batch is not in the log, and will not be.
+func neverStored(err error) bool {
+	return errors.Is(err, tallylog.ErrRefused) || errors.Is(err, errOtherRecords)
 }
 
 // strike drops the earlier epochs' records that a batch has repeated or passed over.

@@ -42,7 +42,11 @@ func farthestCopy(ctx context.Context, client *tallylog.Client, e *tallylog.Even
 	if len(earlier) == 0 {
 		return 0, nil
 	}
-	l := look{record: e, epochs: map[uint64]int16{}, later: present.sessions[:], unheard: min(c.unheard(*e.Lane, earlier), last)}
+	unheard, kept := c.unheard(*e.Lane, earlier)
+	if kept {
+		last = min(last, unheard)
+	}
+	l := look{record: e, epochs: map[uint64]int16{}, later: present.sessions[:], unheard: min(unheard, last)}
 	for _, ended := range earlier {
 		if ended.saw(*e.Lane) {
 			l.repeatable = min(l.repeatable+ended.count(*e.Lane), last)
@@ -93,7 +97,7 @@ func (l *look) run(ctx context.Context, client *tallylog.Client) (int, error) {
 		if l.covered = whole || window == l.unheard || window < len(traces); !l.covered {
 			continue
 		}
-		// It reads on while the dates allow an equal, for a client that has passed its window.
+		// It reads on while the dates allow an equal, for a client that may have passed its window.
 		back := copyAmong(traces, window)
 		if back > 0 || whole || traces[len(traces)-1].date < e.Timestamp.UnixMilli() || kept.End-to >= maxSearchedPastWindow {
 			return back, nil

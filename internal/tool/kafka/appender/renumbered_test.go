@@ -65,6 +65,16 @@ func TestEqualPaymentsOfOneDateAreRefusedNoMoreOftenThanTheyMayBeCopies(t *testi
 	}
 }
 
+func TestEqualOfARecordThatTheClientMustHaveHeardOfIsStoredInANewEpoch(t *testing.T) {
+	t.Parallel()
+	a := newAppender(t, tallytest.New(t, tallytest.Config{}), 8, 8)
+	for sequence := range int32(maxUnanswered + 1) {
+		wantTold(t, a, sentOn(1, 0, sequence, 10+int64(sequence)), int64(sequence))
+	}
+	wantStored(t, a, sentOn(2, 1, 0, 11), -1, kerr.UnknownServerError)
+	wantTold(t, a, sentOn(3, 2, 0, 10), maxUnanswered+1)
+}
+
 func TestLongRunOfEqualPaymentsIsRefusedForOneWindowOnly(t *testing.T) {
 	t.Parallel()
 	cluster := tallytest.New(t, tallytest.Config{})

@@ -1,0 +1,44 @@
+package appender
+
+import (
+	"testing"
+
+	"github.com/tallyway/tallylog/internal/tool/kafka/records"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+func paying(value string, b records.Batch) records.Batch {
+	b.Events[0].Value = []byte(value)
+	return b
+}
+
+// abandon sends a batch whose client gets no offset.
+func abandon(t *testing.T, a *Appender, b records.Batch) {
+	t.Helper()
+	r, err := a.Append(t.Context(), b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = r.Wait(t.Context())
+	r.Untold()
+}
+
+// refusedUnderAStoredSequence returns an appender that has refused producer 1's payment "2", as happens to KafkaJS.
+func refusedUnderAStoredSequence(t *testing.T) *Appender {
+	a := newAppender(t, tallytest.New(t, tallytest.Config{}), 8, 8)
+	wantTold(t, a, paying("1", batchOf(1, 0, 10)), 0)
+	abandon(t, a, paying("2", batchOf(1, 0, 10)))
+	return a
+}
+
+func TestPaymentThatWasRefusedAndNeverStoredIsTakenFromANewProducer(t *testing.T) {
+	t.Parallel()
+	wantTold(t, refusedUnderAStoredSequence(t), paying("2", batchOf(2, 0, 10)), 1)
+}
+
+func TestPaymentThatWasRefusedAndThenStoredIsNotTakenFromANewProducer(t *testing.T) {
+	t.Parallel()
+	a := refusedUnderAStoredSequence(t)
+	abandon(t, a, paying("2", batchOf(1, 1, 10)))
+	wantStored(t, a, paying("2", batchOf(2, 0, 10)), -1, errUnsure)
+}
