@@ -206,13 +206,16 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 			c.warn("a client sends keys with acks=0, and they have no order if it uses several connections: in kafka-go, set RequiredAcks",
 				"client", c.caller.ClientID, "from", c.origin)
 		}
-		return c.appender.AppendInParts(ctx, batch.Events)
+		return c.appender.AppendInParts(ctx, batch)
 	}
 	if batch.ProducerID >= 0 {
 		c.producer, batch.Connection = batch.ProducerID, c.number
 	}
 	if misplaced != nil {
 		return appender.Receipt{}, misplaced
+	}
+	if !c.AnyLane {
+		batch.KeyedFor = t.lanes
 	}
 	return c.appender.Append(ctx, batch)
 }

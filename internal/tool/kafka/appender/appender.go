@@ -46,6 +46,8 @@ var (
 	ErrGap = errors.New("leaves a gap")
 	// errClaimLost means that the slot went to another owner or session first.
 	errClaimLost = errors.New("the producer name has another owner")
+	// errRemade is trouble that clients retry, and their keys are then checked again.
+	errRemade = errors.New("the topic was made again after a recovery, with another number of lanes")
 	// Kafka's answer has only the first offset, and only one send's offsets are sure to follow it.
 	errTooLarge = fmt.Errorf("a batch may have %d records and just under %d MiB, decompressed and with %d bytes more for each record, and what a private topic adds to each: %w",
 		batch.MaxEvents, batch.MaxBytes>>20, lane.EventOverhead, kerr.MessageTooLarge)
@@ -101,7 +103,7 @@ func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error)
 	case a.fit(b.Events) < len(b.Events):
 		return Receipt{}, errTooLarge
 	case b.ProducerID < 0:
-		return a.AppendInParts(ctx, b.Events)
+		return a.AppendInParts(ctx, b)
 	}
 	for {
 		if r, err := a.appendOnce(ctx, b); !errors.Is(err, errClaimLost) {
@@ -148,7 +150,8 @@ func (a *Appender) unnamed(starts []Start) map[owner]records.Batch {
 
 // AppendInParts is Append for any number of one topic's events that will not be retried. Other events
 // may fall between the parts, so the receipt's offset is the last part's.
-func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (r Receipt, err error) {
+func (a *Appender) AppendInParts(ctx context.Context, b records.Batch) (r Receipt, err error) {
+	events := b.Events
 	if len(events) == 0 {
 		return Receipt{}, nil
 	}
@@ -161,12 +164,11 @@ func (a *Appender) AppendInParts(ctx context.Context, events []tallylog.Event) (
 	// Nobody may have waited for the send that ended the session.
 	if !s.session.working() || s.session.lastFailed() {
 		a.close(s.session)
-		p, err := a.clients.Next().OpenProducer(ctx, "")
-		if err != nil {
+		if s.session, err = openSession(ctx, a.clients.Next(), ""); err != nil {
 			return Receipt{}, err
 		}
-		s.session = &session{producer: p}
 	}
+	err = s.session.checkLanes(ctx, b)
 	for len(events) > 0 && err == nil {
 		n := a.fit(events)
 		if n == 0 {
@@ -257,14 +259,13 @@ func (a *Appender) inSession(ctx context.Context, b records.Batch, f func(*sessi
 // open gives the slot a session for a batch's owner.
 func (a *Appender) open(ctx context.Context, s *slot, b records.Batch) error {
 	a.giveUp(s.session)
-	p, found, err := a.openName(ctx, s)
+	next, found, err := a.openName(ctx, s)
 	if err != nil {
 		return err
 	}
-	next := &session{producer: p}
 	var c cursor
-	if err = a.vacate(ctx, s, p, found, ownerOf(b)); err == nil {
-		err = a.exclude(ctx, p.Session(), ownerOf(b))
+	if err = a.vacate(ctx, s, next.producer, found, ownerOf(b)); err == nil {
+		err = a.exclude(ctx, next.producer.Session(), ownerOf(b))
 	}
 	if err == nil {
 		c, err = a.takeOver(s, found, b)

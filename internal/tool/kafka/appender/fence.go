@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/tallyway/tallylog"
 )
 
 // exclude makes a session that has just been opened for an owner the only way into the log for its producer's stripe,
@@ -49,9 +47,9 @@ func (a *Appender) fence(ctx context.Context, names []*slot) error {
 	fencing.SetLimit(openAtOnce)
 	for _, s := range names {
 		fencing.Go(func() error {
-			p, _, err := a.openName(ctx, s)
+			opened, _, err := a.openName(ctx, s)
 			if err == nil {
-				a.close(&session{producer: p})
+				a.close(opened)
 			}
 			return err
 		})
@@ -60,18 +58,18 @@ func (a *Appender) fence(ctx context.Context, names []*slot) error {
 }
 
 // openName fences whatever was sent under a slot's name, and returns the cursor that it left.
-func (a *Appender) openName(ctx context.Context, s *slot) (*tallylog.Producer, cursor, error) {
+func (a *Appender) openName(ctx context.Context, s *slot) (*session, cursor, error) {
 	if err := s.opening.Acquire(ctx, 1); err != nil {
 		return nil, cursor{}, err
 	}
 	defer s.opening.Release(1)
-	p, err := a.clients.Next().OpenProducer(ctx, s.name)
+	next, err := openSession(ctx, a.clients.Next(), s.name)
 	if err != nil {
 		return nil, cursor{}, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.note(s, p.Cursor(), false)
-	s.opened = p.Session()
-	return p, s.found, nil
+	a.note(s, next.producer.Cursor(), false)
+	s.opened = next.producer.Session()
+	return next, s.found, nil
 }

@@ -22,6 +22,7 @@ const remembered = 5
 
 // session is one Tallylog producer session. It is not safe for concurrent use, but its receipts are.
 type session struct {
+	client   *tallylog.Client
 	producer *tallylog.Producer
 	failed   atomic.Bool // a send did, so cursor may be ahead of the cluster's
 	closed   bool
@@ -62,6 +63,26 @@ func (h *history) find(sequence int32) *attempt {
 	return nil
 }
 
+func openSession(ctx context.Context, client *tallylog.Client, name string) (*session, error) {
+	p, err := client.OpenProducer(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return &session{client: client, producer: p}, nil
+}
+
+// checkLanes refuses a batch whose keys were checked for another topic of its name. A later recovery that gives the topic up ends the session.
+func (s *session) checkLanes(ctx context.Context, b records.Batch) error {
+	if b.KeyedFor == 0 {
+		return nil
+	}
+	topic, err := blocking.Of(s.client).Topic(ctx, b.Events[0].Topic)
+	if err == nil && int(topic.GetLanes()) != b.KeyedFor {
+		return errRemade
+	}
+	return err
+}
+
 func (s *session) working() bool { return s != nil && !s.closed && !s.failed.Load() }
 
 // settled reports whether every send has its outcome.
@@ -79,6 +100,9 @@ func (s *session) resume(c cursor, old *session) {
 // appendOnce sends those of a batch's records that were not sent before. Those that the
 // course does not know are looked for among the events of the ended cursors, if there are any.
 func (s *session) appendOnce(ctx context.Context, b records.Batch, c *course, ended []cursor, f *finder) (Receipt, error) {
+	if err := s.checkLanes(ctx, b); err != nil {
+		return Receipt{}, err
+	}
 	marks := marksOf(b.Events)
 	r, err := s.appendNew(ctx, b, marks, c, ended, f)
 	if err == nil {

@@ -66,6 +66,8 @@ type Batch struct {
 	Events []tallylog.Event
 	// Connection numbers the one that it came on, from 1. Decode leaves it 0.
 	Connection uint64
+	// KeyedFor is the number of lanes among which its keys were found to be in the right one, or 0. Decode leaves it 0.
+	KeyedFor int
 }
 
 // Decoder decodes the batches of one request.
