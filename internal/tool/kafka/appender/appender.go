@@ -97,7 +97,7 @@ func (a *Appender) NewProducer() int64 {
 }
 
 // Append copies a batch to be sent. It blocks only while the buffer is full, a session
-// opens, or the start of a half-stored batch is looked for.
+// opens or may yet be fenced, or the start of a half-stored batch is looked for.
 func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error) {
 	switch {
 	case a.fit(b.Events) < len(b.Events):
@@ -106,7 +106,7 @@ func (a *Appender) Append(ctx context.Context, b records.Batch) (Receipt, error)
 		return a.AppendInParts(ctx, b)
 	}
 	for {
-		if r, err := a.appendOnce(ctx, b); !errors.Is(err, errClaimLost) {
+		if r, err := a.appendOnce(ctx, b); !errors.Is(err, errClaimLost) && !a.fencedAtOnce(ctx, r) {
 			return r, err
 		}
 	}

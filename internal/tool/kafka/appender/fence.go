@@ -2,10 +2,13 @@ package appender
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyway/tallylog"
 )
 
 // exclude makes a session that has just been opened for an owner the only way into the log for its producer's stripe,
@@ -24,6 +27,20 @@ func (a *Appender) exclude(ctx context.Context, session uint64, o owner) error {
 	rivals := slices.DeleteFunc(a.named(), func(s *slot) bool { return !s.openElsewhere || !s.found.owner.sameButForEpoch(o) })
 	a.mu.Unlock()
 	return a.fence(ctx, rivals)
+}
+
+// fencedAtOnce waits for a session's first send if the member has other gateways, and reports whether one fenced it.
+// They fence every session that has stored nothing, which must not use up a client's retries.
+func (a *Appender) fencedAtOnce(ctx context.Context, r Receipt) bool {
+	a.mu.Lock()
+	alone := len(a.borrowed) == 0
+	a.mu.Unlock()
+	if alone || !r.opening {
+		return false
+	}
+	r.Push()
+	_, err := r.place(ctx)
+	return errors.Is(err, tallylog.ErrFenced)
 }
 
 // checkHeld closes a slot's session if a later one has stored events under the name, as another

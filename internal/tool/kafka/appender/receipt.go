@@ -15,6 +15,7 @@ type Receipt struct {
 	count   int               // of the batch's records
 	earlier *search           // for those of its first records that were sent before, if any
 	rest    *tallylog.Pending // for the others, if any
+	opening bool              // rest is its session's first send
 
 	course    *course // nil unless the producer is idempotent
 	numbering records.Numbering

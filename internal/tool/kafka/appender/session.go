@@ -211,11 +211,12 @@ func (s *session) send(ctx context.Context, events []tallylog.Event, repeated in
 		}
 		return Receipt{}, err
 	}
+	r := Receipt{session: s, rest: &pending, opening: !s.sent}
 	s.cursor, s.last, s.sent = next, pending, true
 	if h != nil && repeated < len(events) {
 		h.last = &pending
 	}
-	return Receipt{session: s, rest: &pending}, nil
+	return r, nil
 }
 
 func (s *session) lastFailed() bool {

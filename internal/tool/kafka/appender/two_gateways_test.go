@@ -38,9 +38,23 @@ func TestBatchForWhichTwoGatewaysOpenAtOnceIsStoredOnce(t *testing.T) {
 	_, second, goOn := holdUp(t.Context(), t, b)
 	wantStored(t, second, b, 0, nil)
 	goOn()
-	// The first went on under the second's name. Clients retry at this error.
-	wantStored(t, second, batchOf(1, 1, 11), -1, tallylog.ErrFenced)
+	// The first went on under the second's name, which may cost the client one retry.
+	if _, err := store(t.Context(), second, batchOf(1, 1, 11)); err != nil && !errors.Is(err, tallylog.ErrFenced) {
+		t.Fatal(err)
+	}
 	wantStored(t, second, batchOf(1, 1, 11), 1, nil)
+}
+
+func TestProducerThatStartsAtAnotherGatewayCostsANewOneNoRetry(t *testing.T) {
+	t.Parallel()
+	cluster := tallytest.New(t, tallytest.Config{})
+	first, second := newAppender(t, cluster, 8, 8), newAppender(t, cluster, 8, 8)
+	second.prefix = namePrefix + "other."
+	wantStored(t, second, batchOf(1, 0, 10), 0, nil)
+	start := Start{records.Numbering{ProducerID: 2}, tallytest.Topic, 0}
+	first.Prepare(t.Context(), []Start{start, start})
+	wantStored(t, second, batchOf(3, 0, 11), 1, nil)
+	wantStored(t, first, batchOf(2, 0, 12), 2, nil)
 }
 
 func TestBatchThatOneGatewayHeldUpIsNotStoredBehindItsCopyInANewEpoch(t *testing.T) {
