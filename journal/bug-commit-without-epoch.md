@@ -22,7 +22,7 @@ The Java example commits only what it has settled.
 
 **The cause.** The gateway served a consumer that had yet to hear of the restart as it would any reader. No later check can mend that, as the argument below shows.
 
-**The fix.** It does not serve that record. A connection that reads outside groups is on probation for its first 6 s of fetching, which is two heartbeats. Meanwhile it gets only events that every group of the member has committed, or those of lanes that no group has ever granted. The gateway asks the cluster for that, so a restart loses nothing. The time starts again when a member with the same client id leaves or turns out to be unknown, and after the connection has held a lane. A reader that dials anew for each fetch carries its time over. The refusal stays, for whatever gets past.
+**The fix.** It does not serve that record. A connection that reads outside groups is on probation for its first 6 s of fetching, which is two heartbeats. Meanwhile it gets only events that every group of the member has committed, or those of lanes that no group has ever granted. The gateway asks the cluster for that, so a restart loses nothing. The time starts again after the connection has held a lane. It is [extended to at most 12 s](bug-reader-starved.md) when a member with the same client id leaves or turns out to be unknown. A reader that dials anew for each fetch carries its time over. The refusal stays, for whatever gets past.
 
 **An attempt that failed.** At first the fetch that was waiting got the events as the 6 s ended. kafka-go had heard by then, but still handed that answer to its program. So only a fetch that begins afterwards is served.
 

@@ -10,4 +10,12 @@
 
 **Cost.** Requests wait for one ordered read after a recovery.
 
-**Found by** a tester, a model that did not write the code, on real processes.
+## A batch that was on its way
+
+**How it showed.** A gateway was frozen through the recovery, with a produce request waiting. It checked the keys against the lost topic's two lanes, and opened a session in the new history, where the topic had four. Of 20 keys, 6 ended up in two lanes.
+
+**Fix.** A batch carries the number of lanes that it was checked for. Once its session is open, it is refused if the topic has another number. Clients retry at that error, and their keys are then checked anew. The same run split no key.
+
+**Test.** `TestKeysThatWereCheckedForALostTopicDoNotReachOneWithOtherLanes`.
+
+**Found by** a tester, a model that did not write the code, on real processes. The model that fixed that found the batch on its way, by reading.

@@ -5,13 +5,13 @@
 | How it showed | The cause | The fix |
 |---|---|---|
 | A record that was trimmed or over a million events back was stored again, if later ones had older dates | The look guessed from rising dates what it could not read | The guess is gone. If it cannot read the client's window, it refuses |
-| The first of eleven unanswered batches was stored again | The gateway remembered ten and looked for ten | The look reads on past the window while the dates allow an equal, for up to 65,536 events. A client that is seen to pass its window is always looked for, and has no window at a gateway that may not read |
+| The first of eleven unanswered batches was stored again | The gateway remembered ten and looked for ten | The look reads on past the window while the dates allow an equal, for up to 65,536 events, unless this process has seen the client keep to its window. A client that is seen to pass its window is always looked for, and has no window at a gateway that may not read |
 | A batch just before a 16,777,216th record was stored again | The cursor's 24 bits were taken for the number of events | The cursor marks the lanes that have wrapped, in the place of its fifth session. Released gateways can still read it |
 | A record was stored again after five later sessions had written to other lanes | The cursor no longer listed its session | An equal from any older session is refused |
 | A record was stored again when the send that passed over it was fenced | The gateway struck it off as soon as that was sent | After any failed send it goes by the lane, as after a restart |
 | A client that kept its epoch was refused for ever by a gateway that may not read | Only a later epoch showed that a refused batch was dropped | Another record in its place shows that too |
 
-**Cost.** More batches get `UNKNOWN_SERVER_ERROR` at the start of an epoch: those that are dated no later than the producer's newest stored record while its window is out of reach, and the equal of a record from just behind the window. So the test that wanted such an equal stored gave way to `TestLongRunOfEqualPaymentsIsRefusedForOneWindowOnly`. Speed was not measured.
+**Cost.** More batches get `UNKNOWN_SERVER_ERROR` at the start of an epoch: those that are dated no later than the producer's newest stored record while its window is out of reach, and, after a restart, the equal of a record from just behind the window. Speed was not measured.
 
 **What is left.** Kafka allows an idempotent producer five unanswered batches in a partition. One that leaves over ten unread can still get a copy, if the record is beyond the further look, or has an equal within the window, or if the gateway may not read and saw no more than ten waiting. Whether an answer was read is known only to the client. With no window at all, a client that keeps the rule and chooses its own dates would have as many records refused as it ever stored, which was [a bug of its own](bug-endless-refusals.md). A wrap is not marked if a released gateway wrote the cursor last.
 

@@ -16,7 +16,9 @@
 
 **Tests.** Those of `appender/two_gateways_test.go` and `appender/returning_client_test.go`. A model client, which is not kept, sent distinct payments through two gateways. It lost answers, left batches on their way, let records expire and started gateways beside their forerunners. It found the fourth case above, and [a failed send that was counted](bug-limits-of-the-look.md). With those mended, 32 runs of four producers each doubled, reordered and misplaced nothing.
 
-**Cost.** A producer's first batch in a stripe takes one more ordered request. Gateways that start producers at the same moment fence each other, and their clients retry. On three cores, 64 loops made one producer for each record through two gateways for 2 s, in one run for each build. They finished 209 producers with 149 retries, against 391 with one retry before. Through one gateway the figures were 556 and 519, with no retries. Once any gateway of a member reuses names, the others may refuse a first batch that is dated no later than what it forgot.
+**Cost.** A producer's first batch in a stripe takes one more ordered request. Gateways that start producers at the same moment fence each other. On three cores, 64 loops made one producer for each record through two gateways for 2 s, in one run for each build. They finished 209 producers with 149 retries, against 391 with one retry before. Through one gateway the figures were 556 and 519, with no retries. Once any gateway of a member reuses names, the others may refuse a first batch that is dated no later than what it forgot.
+
+**Retries that ran out.** At first the fenced send's error went to the client. With 16 loops of new producers at each of two gateways, sarama used up its three retries for 26 of 640 records. A gateway that knows of others now waits for each session's first send, and sends that again if it was fenced. The same run then failed none. The test is `TestProducerThatStartsAtAnotherGatewayCostsANewOneNoRetry`. The rest of that request waits for a block, once for each new session. The figures above are from before this change.
 
 **What is left.** A released gateway does not keep this rule, so the races remain while one runs beside this build.
 
