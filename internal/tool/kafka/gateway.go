@@ -49,7 +49,7 @@ type Config struct {
 	// partitioner (gain not measured). It is off, since a key in two lanes has no order. Turn it on only if
 	// that order does not matter. No journal entry covers it.
 	AnyLane bool
-	// Timeout bounds each wait for the cluster.
+	// Timeout bounds each wait for the cluster, and that for the last answers at a stop.
 	Timeout time.Duration
 	Log     *slog.Logger
 }
@@ -98,8 +98,8 @@ func New(config Config) (*Gateway, error) {
 	return g, nil
 }
 
-// Serve answers clients until ctx ends. It then closes the listener, hands its
-// consumers' lanes over and returns. A Gateway serves once.
+// Serve answers clients until ctx ends. It then closes the listener, answers the batches
+// that it has read, hands its consumers' lanes over and returns. A Gateway serves once.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	appending, stopAppending := context.WithCancel(context.WithoutCancel(ctx))
 	var appender, connections sync.WaitGroup
@@ -107,8 +107,11 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	g.accept(ctx, listener, &connections)
+	finishing, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	g.accept(listener, func(socket net.Conn) { connections.Go(func() { g.serve(finishing, ctx, socket) }) })
 	cancel()
+	defer time.AfterFunc(g.Timeout, giveUp).Stop()
 	connections.Wait()
 
 	stopAppending()
@@ -116,7 +119,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	appender.Wait()
 }
 
-func (g *Gateway) accept(ctx context.Context, listener net.Listener, connections *sync.WaitGroup) {
+func (g *Gateway) accept(listener net.Listener, serve func(net.Conn)) {
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -129,7 +132,7 @@ func (g *Gateway) accept(ctx context.Context, listener net.Listener, connections
 			g.warn("refused a connection: raise the limit on open files")
 			_ = socket.Close()
 		default:
-			connections.Go(func() { g.serve(ctx, socket) })
+			serve(socket)
 		}
 	}
 }

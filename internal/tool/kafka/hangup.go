@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"net"
 	"syscall"
 	"time"
 )
@@ -9,15 +10,19 @@ import (
 // hangUpPoll is the time between looks at a client whose request is held up.
 const hangUpPoll = 50 * time.Millisecond
 
+// tcp returns the socket beneath any TLS.
+func (c *conn) tcp() net.Conn {
+	if secure, ok := c.socket.(secureConn); ok {
+		return secure.tcp
+	}
+	return c.socket
+}
+
 // hungUp reports whether the client has closed the connection. Reading would show
 // that only after every request that it had sent before.
 func (c *conn) hungUp() bool {
-	socket := c.socket
-	if secure, ok := socket.(secureConn); ok {
-		socket = secure.tcp
-	}
 	closed := false
-	if tcp, ok := socket.(syscall.Conn); ok {
+	if tcp, ok := c.tcp().(syscall.Conn); ok {
 		raw, err := tcp.SyscallConn()
 		if err != nil || raw.Control(func(fd uintptr) { closed = peerClosed(int(fd)) }) != nil {
 			return true

@@ -10,6 +10,24 @@ import (
 	"github.com/tallyway/tallylog/tallytest"
 )
 
+// metric takes a name with no prefix, followed by its labels' values.
+func (r *rig) metric(wanted string) float64 {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(r.gateway.Metrics())
+	for _, family := range must(registry.Gather())(r) {
+		for _, m := range family.Metric {
+			name := strings.TrimPrefix(family.GetName(), "tallylog_kafka_")
+			for _, label := range m.Label {
+				name += " " + label.GetValue()
+			}
+			if name == wanted {
+				return m.GetCounter().GetValue() + m.GetGauge().GetValue()
+			}
+		}
+	}
+	return 0
+}
+
 func TestMetricsCountWhatClientsDo(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tallytest.Config{Lanes: 1})
@@ -17,23 +35,12 @@ func TestMetricsCountWhatClientsDo(t *testing.T) {
 	c.produce(-1, 0, -1, "a", "b")
 	c.one(0)
 	c.commit(2)
-	registry, got := prometheus.NewRegistry(), map[string]float64{}
-	registry.MustRegister(r.gateway.Metrics())
-	for _, family := range must(registry.Gather())(t) {
-		for _, m := range family.Metric {
-			name := strings.TrimPrefix(family.GetName(), "tallylog_kafka_")
-			for _, label := range m.Label {
-				name += " " + label.GetValue()
-			}
-			got[name] = m.GetCounter().GetValue() + m.GetGauge().GetValue()
-		}
-	}
 	for name, want := range map[string]float64{
 		"connections": 1, "consumers": 1, "received_records_total": 2, "served_records_total": 1,
 		"requests_total Produce": 1, "errors_total POLICY_VIOLATION": 1,
 	} {
-		if got[name] != want {
-			t.Errorf("%s is %v, want %v", name, got[name], want)
+		if got := r.metric(name); got != want {
+			t.Errorf("%s is %v, want %v", name, got, want)
 		}
 	}
 }
