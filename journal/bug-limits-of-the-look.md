@@ -13,6 +13,14 @@
 
 **Cost.** More batches get `UNKNOWN_SERVER_ERROR` at the start of an epoch: those that are dated no later than the producer's newest stored record while its window is out of reach, and, after a restart, the equal of a record from just behind the window. Speed was not measured.
 
-**What is left.** Kafka allows an idempotent producer five unanswered batches in a partition. One that leaves over ten unread can still get a copy, if the record is beyond the further look, or has an equal within the window, or if the gateway may not read and saw no more than ten waiting. Whether an answer was read is known only to the client. With no window at all, a client that keeps the rule and chooses its own dates would have as many records refused as it ever stored, which was [a bug of its own](bug-endless-refusals.md). A wrap is not marked if a released gateway wrote the cursor last.
+## What is left
+
+Three ways to a copy stay open. Each has a marked test in `open_copies_test.go`.
+
+**A client that leaves over ten answers unread.** Kafka allows an idempotent producer five in a partition. One that breaks that rule can get a copy if the gateway had written each answer in time, or if after a restart the record is beyond the further look or has an equal within the window. The test is `TestOverTenBatchesWhoseAnswersWereWrittenButNotReadAreNotStoredAgainInANewEpoch`. The gateway cannot stop reading at ten, since it has answered them, and only the client knows whether it read the answers. A client that keeps the rule and makes an equal payment sends the very same requests, so one of the two must suffer. Refusing both was tried, and broke `TestEqualOfARecordThatTheClientMustHaveHeardOfIsStoredInANewEpoch`. With no window at all, a gateway that may not read would refuse as many records as the client ever stored, which was [a bug of its own](bug-endless-refusals.md).
+
+**A count that wrapped at a released gateway.** Its cursor after 16,777,217 records is that of a producer with one, so the look ends too soon. The test is `TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch`. A gateway could take every count in so long a lane for wrapped. But then it could never rule out a copy for a producer with few records there, and would refuse it the same way.
+
+**A released gateway beside this build.** It lists the names once, and later opens one and sends with [no further look](bug-two-gateways.md). This build cannot fence a session that is yet to be opened, and refusing would not help, since it cannot know that the other has the batch. `TestBatchThatAReleasedGatewayHeldUpIsStoredOnce` plays the released gateway's part with the Go client. The race ends once all of a member's gateways are upgraded.
 
 **Found by** a model that tried to break an earlier fix. The model that was fixing them found the fourth by reading, and the fifth with a model client.

@@ -1,0 +1,83 @@
+package appender
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/lab/known"
+	"github.com/tallyway/tallylog/tallytest"
+)
+
+// The client breaks Kafka's limit of five, and reads none of twelve answers. It then sends all the batches again.
+func TestOverTenBatchesWhoseAnswersWereWrittenButNotReadAreNotStoredAgainInANewEpoch(t *testing.T) {
+	known.Bug(t)
+	const batches = maxUnanswered + 2
+	for name, c := range map[string]struct {
+		reader  string
+		restart bool
+	}{"at the same gateway": {"*", false}, "at one that may not read": {"bank-1", false}, "after a restart, far back": {"*", true}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := tallytest.New(t, tallytest.Config{Topics: []tallylog.TopicConfig{
+				{Name: tallytest.Topic, Lanes: 1, Writers: []string{"*"}, Readers: []string{c.reader}},
+			}})
+			a, end := newAppender(t, cluster, 16, 16), int64(0)
+			for sequence := range int32(batches) {
+				wantTold(t, a, sentOn(1, 0, sequence, 10+int64(sequence)), end)
+				if end++; sequence == 0 && c.restart {
+					others := batchOf(-1, 0, 1)
+					others.Events = slices.Repeat(others.Events, maxSearchedPastWindow)
+					wantStored(t, a, others, end, nil)
+					end += maxSearchedPastWindow
+				}
+			}
+			if c.restart {
+				a = newAppender(t, cluster, 16, 16)
+			}
+			// Each refusal makes it drop the batch, and start another epoch.
+			for i := range int16(batches) {
+				offset, err := store(t.Context(), a, sentOn(2, i+1, 0, 10+int64(i)))
+				if err == nil && offset >= end {
+					t.Fatalf("batch %d was stored again, at offset %d", i, offset)
+				} else if !errors.Is(err, errUnsure) {
+					t.Fatalf("batch %d got offset %d and %v", i, offset, err)
+				}
+			}
+		})
+	}
+}
+
+// sendAsReleased does what a released gateway does with producer 7's batch once it has listed the names, and found
+// none of that producer's. It opens one of its own, and sends with no further look.
+func sendAsReleased(t *testing.T, cluster *tallytest.Cluster, next uint32, events []tallylog.Event) {
+	t.Helper()
+	p, err := cluster.Client(0).OpenProducer(t.Context(), namePrefix+"released.0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pending, _ := p.Send(t.Context(), releasedCursor(p.Session(), 0, next), events...) // Wait fails if this did
+	if _, err := pending.Wait(t.Context()); err != nil && !errors.Is(err, tallylog.ErrRefused) {
+		t.Fatal(err)
+	}
+}
+
+func TestBatchThatAReleasedGatewayHeldUpIsStoredOnce(t *testing.T) {
+	known.Bug(t)
+	cluster, b := tallytest.New(t, tallytest.Config{}), batchOf(7, 0, 10)
+	wantStored(t, newAppender(t, cluster, 8, 8), b, 0, nil)
+	sendAsReleased(t, cluster, 1, b.Events)
+	if _, end := keptOf(t, cluster); end != 1 {
+		t.Errorf("the batch is stored %d times", end)
+	}
+}
+
+// The cursor is that of a producer that has stored one record, and stands for one that has stored 16,777,217.
+func TestBatchInWhichAReleasedGatewaysCountWrappedIsNotStoredAgainInANewEpoch(t *testing.T) {
+	known.Bug(t)
+	cluster, b := tallytest.New(t, tallytest.Config{}), batchOf(7, 0, 9)
+	b.Events = slices.Concat(b.Events, batchOf(7, 0, 10).Events)
+	sendAsReleased(t, cluster, sequenceMask+2, b.Events)
+	b.Connection, b.ProducerEpoch = 1, 1
+	wantNoCopy(t, cluster, func() (int64, error) { return store(t.Context(), newAppender(t, cluster, 8, 8), b) })
+}
