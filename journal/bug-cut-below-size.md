@@ -4,14 +4,14 @@
 
 **Cause.** History goes only in whole steps between checkpoints. If the oldest step is large, the topic is far past its size with it, and below its size without it. [Retention](retention.md) let it go, since full disks take nothing more.
 
-**Fix.** Under the fourth rules, a step goes for size only when the whole size follows it. That holds for history from the first rules too. The disks must then hold the size and one step, so steps are kept small in two ways:
+**Fix.** Under the fourth rules, a step goes for size only when the whole size follows it. That holds for history from the first rules too. A floor [may lie inside a step](bug-topics-fill-disks.md), but following it there takes a copy, so steps are kept small in two ways:
 
 - A checkpoint also falls when one topic has taken its proportion of `checkpoint_bytes`, or a sixteenth of its size if that is more, and at least 1 MiB. Without that, twelve topics that were busy in turn kept twice `retention_bytes`.
 - A broker that has no room for `retention_bytes` beside a backlog reports it in portions of `checkpoint_bytes`, with at least one bundle of each stream. Checkpoints then fall between them. This needs no vote.
 
 **Tests.** `TestFullDisksCutNoTopicBelowItsSize`, `TestTopicsThatAreBusyInTurnTogetherStayWithinAQuarterMoreThanTheSize` and `TestABacklogThatFillsTheDisksDrainsAndTheTopicKeepsItsSize` each fail without their part. `TestDisksTooSmallForOneStepLoseNothingAndAVoteFreesThem` shows the cost.
 
-**Cost.** The earlier rules still make the cut. A step can still hold one bundle of every relay, of up to 4 MiB each, and portions do not tell topics apart. Disks that cannot hold such a step beside the size stop taking appends until the step passes its age, or members vote for a shorter retention. A burst of 14 MB from four relays into a size of 4 MiB does that on disks of 12, 14 and 16 MiB, and not on 18 MiB or more. While steps go whole, no design avoids it: such a disk must either stop or cut. Speed was not measured.
+**Cost.** The earlier rules still make the cut. A step can still hold one bundle of every relay, of up to 4 MiB each, and portions do not tell topics apart. Disks that cannot hold such a step beside the size, nor a copy of its kept part, can stop taking appends until the step passes its age, or members vote for a shorter retention. A burst of 14 MB from four relays into a size of 4 MiB does that on disks of 12 MiB, which the known bug `TestSmallDisksWithNoRoomForABurstGoOnTakingAppends` shows. On real processes, bursts into 64 MiB do it on disks of 128 MiB. [Sizing](../docs/sizing.md#disk) asks for 39 and about 180 MiB. Speed was not measured.
 
 **What did not work.**
 
@@ -20,6 +20,6 @@
 | A block skips its batches once a topic has taken a step | Appends stopped on disks of 12, 16 and 18 MiB |
 | That, and full disks copy kept events out of the chapters with skipped batches | They stopped on 12, 14 and 24 MiB. Skipped batches are on the disks already, and the copy needs room that they have taken |
 | A block orders only so many bytes | Not built. Adding a report could then lower what a block orders, and leaders are timed on all that reports prove |
-| A floor inside a chapter | Not built. An extract is checked by one running hash over a whole step, so it needs a new seal, a new kind of extract, and repair for both |
+| A floor inside a chapter | Put off at first, as it seemed to need a new seal. Without it, [many topics filled the disks](bug-topics-fill-disks.md) |
 
 **Found by** the models that reviewed the third release.

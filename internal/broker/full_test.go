@@ -17,6 +17,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/identity/identitytest"
 	"github.com/tallyway/tallylog/internal/format/lane"
 	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/lab/known"
 )
 
 // The disks are full of events that may not go. A worker rejects each small one, with the
@@ -171,5 +172,13 @@ func TestAFullBrokersCheckpointLetsNobodySkipItsChapter(t *testing.T) {
 	}
 	if hasChapter(3) || !hasChapter(2) {
 		t.Errorf("the full broker has the chapter: %v, and the one that jumped: %v", hasChapter(3), hasChapter(2))
+	}
+}
+
+// They have the size, a quarter more and twice checkpoint_bytes, with 5 MiB to spare.
+func TestSmallDisksWithNoRoomForABurstGoOnTakingAppends(t *testing.T) {
+	known.Bug(t)
+	if l := afterBurst(t, 12<<20); !l.append(100, 2*time.Minute) {
+		t.Errorf("appends still wait: %v", l.status(0))
 	}
 }

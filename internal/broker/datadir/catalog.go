@@ -27,6 +27,8 @@ const (
 	// An extract is one checked file, like that of a chapter.
 	extractPrefix = "extract"
 	extractFormat = extractPrefix + "-%d" + keyFormat
+	// Each cut of an extract has a name of its own, so that no read mixes two.
+	cutFormat = extractFormat + "-%020d"
 )
 
 const (
@@ -41,9 +43,13 @@ const (
 type key struct {
 	after, height uint64
 	topic         wire.TopicID
+	cut           uint64 // see Summary.CutAt
 }
 
 func (k key) name(kind string) string {
+	if k.cut != 0 {
+		return fmt.Sprintf(cutFormat, k.topic, k.after, k.height, k.cut)
+	}
 	if k.topic != 0 {
 		return fmt.Sprintf(extractFormat, k.topic, k.after, k.height)
 	}
@@ -54,8 +60,8 @@ func parseExtractKey(name string) (k key, ok bool) {
 	if !strings.HasPrefix(name, extractPrefix) {
 		return k, false
 	}
-	_, err := fmt.Sscanf(name, extractFormat, &k.topic, &k.after, &k.height)
-	return k, err == nil && k.name(kindChapter) == name && k.after < k.height
+	_, _ = fmt.Sscanf(name, cutFormat, &k.topic, &k.after, &k.height, &k.cut) // a whole one's name ends early
+	return k, k.name(kindChapter) == name && k.after < k.height
 }
 
 func parseKey(name, kind string) (k key, ok bool) {
@@ -137,6 +143,8 @@ type catalog struct {
 	mu    sync.Mutex // never held during a disk call
 	known keys       // with a file
 	sound keys       // with one that is not known to be damaged
+	// replaced are files of extracts whose place another cut has taken.
+	replaced []key
 }
 
 func newCatalog(folder disk.FS, names []string) *catalog {
@@ -163,7 +171,11 @@ func (s *catalog) present() (ks keys) {
 // noteChapter makes a gap of a chapter if err says that its file is damaged.
 func (s *catalog) noteChapter(k key, err error) error {
 	if errors.Is(err, ErrDamaged) {
-		s.locked(func() { s.sound = s.sound.without(k) })
+		s.locked(func() {
+			if k.topic == 0 || s.sound.has(k) { // and not another cut of it
+				s.sound = s.sound.without(k)
+			}
+		})
 		s.summaries.Remove(k)
 		s.payloadIndexes.Remove(k)
 	}
@@ -175,11 +187,24 @@ func (s *catalog) putChapter(summary *chapter.Summary, body []byte) error {
 	if err := disk.WriteChecked(s.fs, k.name(kindChapter), summary.Bytes, body); err != nil {
 		return err
 	}
-	s.locked(func() { s.known, s.sound = s.known.with(k), s.sound.with(k) })
+	s.locked(func() {
+		s.noteReplaced(k)
+		s.known, s.sound = s.known.with(k), s.sound.with(k)
+	})
 	return nil
 }
 
-func keyOf(summary *chapter.Summary) key { return key{summary.After, summary.Height, summary.Topic} }
+// noteReplaced is called, with the lock held, before a file becomes known.
+func (s *catalog) noteReplaced(k key) {
+	s.replaced = slices.DeleteFunc(s.replaced, func(old key) bool { return old == k })
+	if old, ok := s.known.at(k.height); ok && old.cut != k.cut {
+		s.replaced = append(s.replaced, old)
+	}
+}
+
+func keyOf(summary *chapter.Summary) key {
+	return key{summary.After, summary.Height, summary.Topic, summary.CutAt()}
+}
 
 // trim removes the oldest few of the chapters at or below a height, and returns them.
 func (s *catalog) trim(floor uint64) (old keys, err error) {
@@ -188,10 +213,21 @@ func (s *catalog) trim(floor uint64) (old keys, err error) {
 			s.known, s.sound = s.known[len(old):], s.sound[s.sound.above(old.top()):]
 		}
 	})
+	return old, s.discard(old)
+}
+
+// discardReplaced must not overlap with putChapter.
+func (s *catalog) discardReplaced() error {
+	var old []key
+	s.locked(func() { old, s.replaced = s.replaced, nil })
+	return s.discard(old)
+}
+
+func (s *catalog) discard(old []key) (err error) {
 	for _, k := range old {
 		s.summaries.Remove(k)
 		s.payloadIndexes.Remove(k)
 		err = errors.Join(err, disk.DiscardSlowly(s.fs, k.name(kindChapter)))
 	}
-	return old, err
+	return err
 }

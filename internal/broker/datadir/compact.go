@@ -126,7 +126,7 @@ func (s *Store) compact() error {
 			return err
 		}
 		if c.emptying == 0 {
-			c.emptying = s.log.Deadest(c.segments)
+			c.emptying = s.log.Deadest(c.segments, s.IsLow())
 		}
 		users := c.users[c.emptying]
 		if len(users) == 0 {

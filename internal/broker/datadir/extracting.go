@@ -29,6 +29,7 @@ var errAwaiting = fmt.Errorf("%w, until the stores are read", ErrMissing)
 // extracting is the state of Extract.
 type extracting struct {
 	rest     int                        // calls until a failure is tried again
+	cutRest  int                        // likewise, for cuts that had no room
 	chapter  proof.Hash                 // of the builds
 	builds   map[wire.TopicID]*building // unfinished
 	awaited  []payloads.Part
@@ -46,6 +47,9 @@ type extracting struct {
 // Calls must not overlap, nor with Awaited or Supply. A broker must stop if it fails.
 func (s *Dir) Extract() (more bool, err error) {
 	s.extracting.awaited = nil
+	if err := s.cutExtracts(); err != nil {
+		return false, err
+	}
 	more, err = s.extractOldest()
 	if s.extracting.supplied = nil; IsAbsent(err) || errors.Is(err, ErrFull) {
 		return false, nil
@@ -198,6 +202,11 @@ func (s *Dir) buildExtract(f *filed, b *building) (err error) {
 	if b.summary == nil {
 		if err := b.finish(f); err != nil {
 			*b = building{seal: b.seal}
+			return err
+		}
+	}
+	if cut := b.summary.CutIn(s.latest().floors); b.summary.HasBelow(cut) {
+		if b.summary, b.body, err = chapter.CutExtract(b.summary, b.body, cut); err != nil {
 			return err
 		}
 	}

@@ -34,6 +34,10 @@ func newExtracts(chapters *catalog, names []string) *extracts {
 	for _, name := range names {
 		if k, ok := parseExtractKey(name); ok {
 			s := x.catalog(k.topic)
+			s.noteReplaced(k)
+			if n := len(s.known); n > 0 && s.known[n-1].height == k.height {
+				s.known = s.known[:n-1] // a crash has left two cuts
+			}
 			s.known = append(s.known, k)
 			s.sound = s.known
 		}
@@ -151,6 +155,7 @@ func (x *extracts) trim(upTo uint64) (err error) {
 type ExtractGap struct {
 	Topic wire.TopicID
 	extract.Link
+	Floors *wire.Floors // which say how much of it may be absent
 }
 
 // ExtractGaps returns the newest extract of each run of absent ones.
@@ -163,7 +168,7 @@ func (s *Dir) ExtractGaps() (gaps []ExtractGap, err error) {
 			if gap, found, err = x.catalog(topic).nextGap(floor, Gap{Height: newest.Height, Hash: newest.Hash}, lacksNothing, below); !found {
 				break
 			}
-			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}}), gap.Height
+			gaps, below = append(gaps, ExtractGap{topic, extract.Link{Height: gap.Height, Hash: gap.Hash}, x.floors.Load()}), gap.Height
 		}
 	})
 	return gaps, err

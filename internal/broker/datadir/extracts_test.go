@@ -33,6 +33,10 @@ var heldLane = lane.ID{Topic: 2, Number: 1}
 func twoTopics() (script *datadirtest.Script, times []int64) { return twoTopicsFor(40) }
 
 func twoTopicsFor(blocks int) (script *datadirtest.Script, times []int64) {
+	return twoTopicsUnder(2, blocks)
+}
+
+func twoTopicsUnder(rules identity.Rules, blocks int) (script *datadirtest.Script, times []int64) {
 	keys := identitytest.New(4, 1, func(c *wire.Cluster) {
 		all := c.Topics[0].Writers
 		c.Topics = append(c.Topics, &wire.Topic{Id: 2, Name: "held", Lanes: 3, Writers: all, Readers: all})
@@ -47,7 +51,7 @@ func twoTopicsFor(blocks int) (script *datadirtest.Script, times []int64) {
 	}
 	large := statetest.Event(0, strings.Repeat("x", 15_000))
 	l.Append(large)
-	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = 2 })...)
+	l.Execute(nil, l.Change(func(c *wire.Cluster) { c.Rules = uint32(rules) })...)
 	join := &wire.GroupRequest{Op: &wire.GroupRequest_Join{Join: &wire.Join{Group: identitytest.Group}}}
 	l.Do(keys.Credential(1, identity.Worker), &wire.Request{Op: &wire.Request_Group{Group: join}})
 	p := l.OpenProducer(2, "")
@@ -147,7 +151,7 @@ func TestNoChangeToAnExtractPassesItsSeal(t *testing.T) {
 		if err != nil {
 			return nil, err
 		}
-		summary, body, err := chapter.CheckExtract(summary, file[len(sound.Bytes):])
+		summary, body, err := chapter.CheckExtract(summary, file[len(sound.Bytes):], nil)
 		if err != nil {
 			return nil, err
 		}

@@ -20,7 +20,9 @@ type laneSpan struct {
 type goal func(head lane.Head, height uint64, time int64) bool
 
 // holds reports whether the goal is first met within the extent, if at all by its end.
-func (g goal) holds(e chapter.Extent) bool { return e.After == 0 || !g(e.Start, e.After, e.Since) }
+func (g goal) holds(e chapter.Extent) bool {
+	return e.After == 0 && e.Start.End == 0 || !g(e.Start, e.After, e.Since)
+}
 
 // find returns the laneSpan in which a goal is first met, or the latest if it never is.
 // With ErrTrimmed comes the extent of the oldest laneSpan that is kept.

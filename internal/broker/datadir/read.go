@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sort"
 
+	"github.com/tallyway/tallylog/internal/broker/datadir/chapter"
 	"github.com/tallyway/tallylog/internal/broker/payloads"
 	"github.com/tallyway/tallylog/internal/format/batch"
 	"github.com/tallyway/tallylog/internal/format/lane"
@@ -161,7 +162,13 @@ func (h *History) OffsetAt(id lane.ID, time int64) (uint64, error) {
 
 // EndAt returns where a lane ended at a height. It gives ErrTrimmed if the lane now starts past that.
 func (h *History) EndAt(id lane.ID, height uint64) (uint64, error) {
-	return h.firstOffset(id, func(at uint64, _ int64) bool { return at > height })
+	end, err := h.firstOffset(id, func(at uint64, _ int64) bool { return at > height })
+	// A cut extract does not say in which blocks its missing events came.
+	cut := chapter.CutOf(h.extracts.floors.Load(), id.Topic)
+	if start := chapter.StartOf(cut, id); err == nil && height < cut.GetHeight() && start > 0 && end <= start {
+		return start, ErrTrimmed
+	}
+	return end, err
 }
 
 // firstOffset returns the first offset of the blocks that pass a test, or the lane's start with ErrTrimmed.

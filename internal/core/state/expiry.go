@@ -17,7 +17,7 @@ import (
 const farShare = 8
 
 // topicHistory is what retention knows of one topic. It has a mark only for a checkpoint
-// before which it got something.
+// before which it got something, and inside large steps.
 type topicHistory struct {
 	marks
 	disk      uint64            // that all its history so far has counted for
@@ -25,6 +25,8 @@ type topicHistory struct {
 	extracted uint64            // those of the leaves that lie at or below the floor of chapters; derived
 	open      *wire.ExtractSeal // of what it has got since the latest checkpoint
 	removedBy wire.RetentionLimit
+	inner     []*wire.RetentionMark // inside the open step; they have no time yet
+	records   uint64                // what that step's group records count for
 }
 
 // Removal is events that one checkpoint took from a topic.
@@ -42,7 +44,10 @@ func (t *topicHistory) after(mark *wire.RetentionMark, disk uint64) uint64 {
 }
 
 func (t *topicHistory) snapshot() *wire.TopicHistory {
-	return &wire.TopicHistory{Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy}
+	return &wire.TopicHistory{
+		Disk: t.disk, Leaves: t.leaves, Floor: t.floor, Marks: slices.Clone(t.above), Open: proto.CloneOf(t.open), RemovedBy: t.removedBy,
+		Inner: slices.Clone(t.inner), Records: t.records,
+	}
 }
 
 // addTopics starts the history of each topic that has none.
@@ -176,7 +181,8 @@ func (r *retention) removedSince(env group.Env, steps control.Steps, id wire.Top
 	} else if int(id) <= len(r.topics) {
 		floor = r.topics[id-1].floor
 	}
-	return moment > 0 && floor.GetHeight() > 0 && steps.Since(moment)(floor.GetHeight(), floor.GetBlockTime())
+	height := max(floor.GetHeight(), floor.GetInside())
+	return moment > 0 && height > 0 && steps.Since(moment)(height, floor.GetBlockTime())
 }
 
 func committedPast(groups *group.Groups, topic wire.TopicID, ends []uint64) bool {

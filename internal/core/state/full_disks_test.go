@@ -31,7 +31,7 @@ func idleWithFull(l *statetest.Log, full int, d time.Duration) (last *state.Outc
 	return last
 }
 
-// That is the third rules' way, and later ones keep them all. Two liars and one honest disk that another program has filled are enough to say so.
+// That is the third rules' way, and later ones keep the whole size. Two liars and one honest disk that another program has filled are enough to say so.
 func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
 	for name, c := range map[string]struct {
 		events, full int // of 50 kB, in one block
@@ -47,8 +47,15 @@ func TestFullDisksCutATopicBelowItsSizeOnlyIfItTakesFarMore(t *testing.T) {
 		for _, rules := range []identity.Rules{identity.ThirdRules, identity.NewestRules} {
 			l := newLog(threeTopics, retain(time.Hour, 2*megabyte, 10_000), c.edit, func(c *wire.Cluster) { c.Rules = uint32(rules) })
 			l.Append(slices.Repeat([]lane.Fields{large(1)}, c.events)...)
-			if kept := idleWithFull(l, c.full, 2*time.Minute).Lanes.Start(laneID(0)) == 0; kept != (c.wantKept || rules > identity.ThirdRules) {
-				t.Errorf("%s, rules %d: the events are kept: %v", name, rules, kept)
+			var want uint64
+			switch {
+			case rules == identity.ThirdRules && !c.wantKept:
+				want = uint64(c.events)
+			case rules > identity.ThirdRules && len(l.Keys.Cluster.Config.Groups) == 0:
+				want = uint64(max(c.events-42, 0)) // 42 make up the size
+			}
+			if start := idleWithFull(l, c.full, 2*time.Minute).Lanes.Start(laneID(0)); start != want {
+				t.Errorf("%s, rules %d: the lane starts at %d, want %d", name, rules, start, want)
 			}
 		}
 	}
@@ -93,7 +100,7 @@ func TestATopicKeepsItsSizeWhenWhatAGroupHeldGivesTheRoomBack(t *testing.T) {
 	}
 	l.Execute(nil, l.Change(noGroups)...)
 	idleWithFull(l, 3, time.Second)
-	if start := idle(l, time.Minute).Lanes.Start(laneID(0)); start != 8 {
-		t.Errorf("the lane starts at %d of 12, want 8", start)
+	if start := idle(l, time.Minute).Lanes.Start(laneID(0)); start != 10 {
+		t.Errorf("the lane starts at %d of 12, want 10", start)
 	}
 }

@@ -98,7 +98,7 @@ func (m *Machine) ExecuteWith(spread Spread, block *control.Block, bundles []*ba
 		m.retainByFirstRules(env, d.Block, out)
 	} else {
 		m.retention.addTopics(d.Cluster)
-		m.retention.chargeRecords(out.Records)
+		m.retention.chargeRecords(env.Cluster.Rules(), out.Records)
 		m.retain(env, d.Block, out)
 	}
 	if elapsed/int64(time.Second) != d.Elapsed/int64(time.Second) {

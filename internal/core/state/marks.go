@@ -36,7 +36,10 @@ func (ms *marks) raise(i int) {
 	m := ms.above[i]
 	ms.floor = &wire.RetentionMark{
 		Height: m.GetHeight(), Time: m.GetTime(), BlockTime: m.GetBlockTime(), Disk: m.GetDisk(), TopicDisks: m.GetTopicDisks(),
-		Leaves: m.GetLeaves(), TopicLeaves: m.GetTopicLeaves(),
+		Leaves: m.GetLeaves(), TopicLeaves: m.GetTopicLeaves(), Inside: m.GetInside(),
+	}
+	if m.GetInside() > 0 {
+		ms.floor.Ends = m.GetEnds()
 	}
 	ms.above = slices.Delete(ms.above, 0, i+1)
 }
@@ -55,6 +58,9 @@ func (ms *marks) add(mark *wire.RetentionMark, wanted func(height uint64) bool) 
 	for i, m := range ms.above[:maxMarks] {
 		after := ms.above[i+1]
 		gap := (after.GetDisk()-before.GetDisk())/diskStep + uint64((after.GetTime()-before.GetTime())/timeStep)
+		if m.GetInside() > 0 {
+			gap /= 2 // a floor between steps needs no copying
+		}
 		if spare := wanted != nil && wanted(m.GetHeight()); i == 0 || spared && !spare || spared == spare && gap < least {
 			closest, least, spared = i, gap, spare
 		}

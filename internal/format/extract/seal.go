@@ -70,6 +70,9 @@ func Last(seal *wire.ExtractSeal) Link {
 	for _, n := range []uint64{seal.After, seal.Height, uint64(seal.Since), uint64(seal.Time), seal.Disk} {
 		numbers = le.AppendUint64(numbers, n)
 	}
+	if seal.Events > 0 {
+		numbers = le.AppendUint64(numbers, seal.Events)
+	}
 	return Link{seal.Height, proof.Sum(proof.KindExtract, numbers, fixed(seal.Previous), fixed(seal.Batches), fixed(seal.Records), fixed(seal.Heads))}
 }
 

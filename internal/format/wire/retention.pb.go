@@ -76,6 +76,7 @@ type Floors struct {
 	Chapters      uint64                 `protobuf:"varint,1,opt,name=chapters,proto3" json:"chapters,omitempty"`    // at or below this, topics are kept apart, in extracts
 	All           uint64                 `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`              // at or below this, no topic keeps anything
 	Topics        []uint64               `protobuf:"varint,3,rep,packed,name=topics,proto3" json:"topics,omitempty"` // at or below this, that topic keeps nothing; topic 1 first
+	Cuts          []*Cut                 `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`             // from the fourth rules, in order of topic
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +132,74 @@ func (x *Floors) GetTopics() []uint64 {
 	return nil
 }
 
+func (x *Floors) GetCuts() []*Cut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+// Cut is a floor that lies inside the first step above a topic's entry in Floors.topics.
+type Cut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         uint32                 `protobuf:"varint,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`        // of the block in which it lies
+	Starts        []uint64               `protobuf:"varint,3,rep,packed,name=starts,proto3" json:"starts,omitempty"` // each lane's first kept offset
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cut) Reset() {
+	*x = Cut{}
+	mi := &file_retention_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cut) ProtoMessage() {}
+
+func (x *Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cut.ProtoReflect.Descriptor instead.
+func (*Cut) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Cut) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *Cut) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Cut) GetStarts() []uint64 {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
 // ExtractSeal pins down what one topic got between two checkpoints. If that is nothing,
 // it only names the topic's last extract.
 type ExtractSeal struct {
@@ -145,14 +214,15 @@ type ExtractSeal struct {
 	Height        uint64                 `protobuf:"varint,8,opt,name=height,proto3" json:"height,omitempty"`
 	Time          int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
 	Lanes         uint32                 `protobuf:"varint,10,opt,name=lanes,proto3" json:"lanes,omitempty"`
-	Heads         []byte                 `protobuf:"bytes,11,opt,name=heads,proto3" json:"heads,omitempty"` // root of the tree over the lanes' heads at the end
+	Heads         []byte                 `protobuf:"bytes,11,opt,name=heads,proto3" json:"heads,omitempty"`    // root of the tree over the lanes' heads at the end
+	Events        uint64                 `protobuf:"varint,12,opt,name=events,proto3" json:"events,omitempty"` // of the topic, as far as the fourth rules appended them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExtractSeal) Reset() {
 	*x = ExtractSeal{}
-	mi := &file_retention_proto_msgTypes[1]
+	mi := &file_retention_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +234,7 @@ func (x *ExtractSeal) String() string {
 func (*ExtractSeal) ProtoMessage() {}
 
 func (x *ExtractSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_retention_proto_msgTypes[1]
+	mi := &file_retention_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +247,7 @@ func (x *ExtractSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtractSeal.ProtoReflect.Descriptor instead.
 func (*ExtractSeal) Descriptor() ([]byte, []int) {
-	return file_retention_proto_rawDescGZIP(), []int{1}
+	return file_retention_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ExtractSeal) GetTopic() uint32 {
@@ -257,6 +327,13 @@ func (x *ExtractSeal) GetHeads() []byte {
 	return nil
 }
 
+func (x *ExtractSeal) GetEvents() uint64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
 // TopicRetention tells an operator how a topic stands against its limits.
 type TopicRetention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -271,7 +348,7 @@ type TopicRetention struct {
 
 func (x *TopicRetention) Reset() {
 	*x = TopicRetention{}
-	mi := &file_retention_proto_msgTypes[2]
+	mi := &file_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +360,7 @@ func (x *TopicRetention) String() string {
 func (*TopicRetention) ProtoMessage() {}
 
 func (x *TopicRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_retention_proto_msgTypes[2]
+	mi := &file_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +373,7 @@ func (x *TopicRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicRetention.ProtoReflect.Descriptor instead.
 func (*TopicRetention) Descriptor() ([]byte, []int) {
-	return file_retention_proto_rawDescGZIP(), []int{2}
+	return file_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TopicRetention) GetKeptBytes() uint64 {
@@ -338,11 +415,16 @@ var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x0fretention.proto\x12\btallylog\"N\n" +
+	"\x0fretention.proto\x12\btallylog\"q\n" +
 	"\x06Floors\x12\x1a\n" +
 	"\bchapters\x18\x01 \x01(\x04R\bchapters\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\x04R\x03all\x12\x16\n" +
-	"\x06topics\x18\x03 \x03(\x04R\x06topics\"\x8b\x02\n" +
+	"\x06topics\x18\x03 \x03(\x04R\x06topics\x12!\n" +
+	"\x04cuts\x18\x04 \x03(\v2\r.tallylog.CutR\x04cuts\"K\n" +
+	"\x03Cut\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06starts\x18\x03 \x03(\x04R\x06starts\"\xa3\x02\n" +
 	"\vExtractSeal\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\rR\x05topic\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
@@ -355,7 +437,8 @@ const file_retention_proto_rawDesc = "" +
 	"\x04time\x18\t \x01(\x03R\x04time\x12\x14\n" +
 	"\x05lanes\x18\n" +
 	" \x01(\rR\x05lanes\x12\x14\n" +
-	"\x05heads\x18\v \x01(\fR\x05heads\"\xcb\x01\n" +
+	"\x05heads\x18\v \x01(\fR\x05heads\x12\x16\n" +
+	"\x06events\x18\f \x01(\x04R\x06events\"\xcb\x01\n" +
 	"\x0eTopicRetention\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12\x1f\n" +
@@ -385,20 +468,22 @@ func file_retention_proto_rawDescGZIP() []byte {
 }
 
 var file_retention_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_retention_proto_goTypes = []any{
 	(RetentionLimit)(0),    // 0: tallylog.RetentionLimit
 	(*Floors)(nil),         // 1: tallylog.Floors
-	(*ExtractSeal)(nil),    // 2: tallylog.ExtractSeal
-	(*TopicRetention)(nil), // 3: tallylog.TopicRetention
+	(*Cut)(nil),            // 2: tallylog.Cut
+	(*ExtractSeal)(nil),    // 3: tallylog.ExtractSeal
+	(*TopicRetention)(nil), // 4: tallylog.TopicRetention
 }
 var file_retention_proto_depIdxs = []int32{
-	0, // 0: tallylog.TopicRetention.removed_by:type_name -> tallylog.RetentionLimit
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: tallylog.Floors.cuts:type_name -> tallylog.Cut
+	0, // 1: tallylog.TopicRetention.removed_by:type_name -> tallylog.RetentionLimit
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_retention_proto_init() }
@@ -406,14 +491,14 @@ func file_retention_proto_init() {
 	if File_retention_proto != nil {
 		return
 	}
-	file_retention_proto_msgTypes[2].OneofWrappers = []any{}
+	file_retention_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_retention_proto_rawDesc), len(file_retention_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

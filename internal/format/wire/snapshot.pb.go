@@ -1076,18 +1076,21 @@ func (x *RetentionSnapshot) GetFirstRulesMarks() []*RetentionMark {
 
 // RetentionMark is a checkpoint up to which history may one day be dropped.
 type RetentionMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // counts checkpoints from 1
-	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Topics        []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`                                       // topic 1 first
-	Disk          uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                          // that all history, or that of the mark's one topic, had counted for; in a mark of the first rules, what they left uncounted from its start on
-	TopicDisks    []uint64               `protobuf:"varint,7,rep,packed,name=topic_disks,json=topicDisks,proto3" json:"topic_disks,omitempty"`     // in a mark of all topics
-	Ends          []uint64               `protobuf:"varint,8,rep,packed,name=ends,proto3" json:"ends,omitempty"`                                   // in a mark of one topic
-	BlockTime     int64                  `protobuf:"varint,9,opt,name=block_time,json=blockTime,proto3" json:"block_time,omitempty"`               // likewise
-	Leaves        uint64                 `protobuf:"varint,10,opt,name=leaves,proto3" json:"leaves,omitempty"`                                     // likewise, as in TopicHistory
-	TopicLeaves   []uint64               `protobuf:"varint,11,rep,packed,name=topic_leaves,json=topicLeaves,proto3" json:"topic_leaves,omitempty"` // in a mark of all topics, unless none has any
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Number      uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // counts checkpoints from 1
+	Height      uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Time        int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Bytes       uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Topics      []*TopicEnds           `protobuf:"bytes,5,rep,name=topics,proto3" json:"topics,omitempty"`                                       // topic 1 first
+	Disk        uint64                 `protobuf:"varint,6,opt,name=disk,proto3" json:"disk,omitempty"`                                          // that all history, or that of the mark's one topic, had counted for; in a mark of the first rules, what they left uncounted from its start on
+	TopicDisks  []uint64               `protobuf:"varint,7,rep,packed,name=topic_disks,json=topicDisks,proto3" json:"topic_disks,omitempty"`     // in a mark of all topics
+	Ends        []uint64               `protobuf:"varint,8,rep,packed,name=ends,proto3" json:"ends,omitempty"`                                   // in a mark of one topic
+	BlockTime   int64                  `protobuf:"varint,9,opt,name=block_time,json=blockTime,proto3" json:"block_time,omitempty"`               // likewise
+	Leaves      uint64                 `protobuf:"varint,10,opt,name=leaves,proto3" json:"leaves,omitempty"`                                     // likewise, as in TopicHistory
+	TopicLeaves []uint64               `protobuf:"varint,11,rep,packed,name=topic_leaves,json=topicLeaves,proto3" json:"topic_leaves,omitempty"` // in a mark of all topics, unless none has any
+	// From the fourth rules, a mark of one topic may lie inside a step, in the block at this height.
+	// Its own height is then that of the checkpoint before, and as a floor it keeps its ends.
+	Inside        uint64 `protobuf:"varint,12,opt,name=inside,proto3" json:"inside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1202,13 @@ func (x *RetentionMark) GetTopicLeaves() []uint64 {
 	return nil
 }
 
+func (x *RetentionMark) GetInside() uint64 {
+	if x != nil {
+		return x.Inside
+	}
+	return 0
+}
+
 // TopicHistory is what retention knows of one topic.
 type TopicHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1207,7 +1217,9 @@ type TopicHistory struct {
 	Marks         []*RetentionMark       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	Open          *ExtractSeal           `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"` // of what it has got since the latest checkpoint
 	RemovedBy     RetentionLimit         `protobuf:"varint,5,opt,name=removed_by,json=removedBy,proto3,enum=tallylog.RetentionLimit" json:"removed_by,omitempty"`
-	Leaves        uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"` // bytes that other topics' events in its batches would add to its extracts
+	Leaves        uint64                 `protobuf:"varint,6,opt,name=leaves,proto3" json:"leaves,omitempty"`   // bytes that other topics' events in its batches would add to its extracts
+	Inner         []*RetentionMark       `protobuf:"bytes,7,rep,name=inner,proto3" json:"inner,omitempty"`      // inside the open step
+	Records       uint64                 `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"` // what that step's group records count for, from the fourth rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1292,20 @@ func (x *TopicHistory) GetRemovedBy() RetentionLimit {
 func (x *TopicHistory) GetLeaves() uint64 {
 	if x != nil {
 		return x.Leaves
+	}
+	return 0
+}
+
+func (x *TopicHistory) GetInner() []*RetentionMark {
+	if x != nil {
+		return x.Inner
+	}
+	return nil
+}
+
+func (x *TopicHistory) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
 	}
 	return 0
 }
@@ -1427,7 +1453,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"blockBytes\x12\x12\n" +
 	"\x04disk\x18\a \x01(\x04R\x04disk\x12.\n" +
 	"\x06topics\x18\b \x03(\v2\x16.tallylog.TopicHistoryR\x06topics\x12C\n" +
-	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\"\xb9\x02\n" +
+	"\x11first_rules_marks\x18\t \x03(\v2\x17.tallylog.RetentionMarkR\x0ffirstRulesMarks\"\xd1\x02\n" +
 	"\rRetentionMark\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -1442,7 +1468,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"block_time\x18\t \x01(\x03R\tblockTime\x12\x16\n" +
 	"\x06leaves\x18\n" +
 	" \x01(\x04R\x06leaves\x12!\n" +
-	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\"\xfc\x01\n" +
+	"\ftopic_leaves\x18\v \x03(\x04R\vtopicLeaves\x12\x16\n" +
+	"\x06inside\x18\f \x01(\x04R\x06inside\"\xc5\x02\n" +
 	"\fTopicHistory\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12-\n" +
 	"\x05floor\x18\x02 \x01(\v2\x17.tallylog.RetentionMarkR\x05floor\x12-\n" +
@@ -1450,7 +1477,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\v2\x15.tallylog.ExtractSealR\x04open\x127\n" +
 	"\n" +
 	"removed_by\x18\x05 \x01(\x0e2\x18.tallylog.RetentionLimitR\tremovedBy\x12\x16\n" +
-	"\x06leaves\x18\x06 \x01(\x04R\x06leaves\"\x1f\n" +
+	"\x06leaves\x18\x06 \x01(\x04R\x06leaves\x12-\n" +
+	"\x05inner\x18\a \x03(\v2\x17.tallylog.RetentionMarkR\x05inner\x12\x18\n" +
+	"\arecords\x18\b \x01(\x04R\arecords\"\x1f\n" +
 	"\tTopicEnds\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04endsB3Z1github.com/tallyway/tallylog/internal/format/wireb\x06proto3"
 
@@ -1525,11 +1554,12 @@ var file_snapshot_proto_depIdxs = []int32{
 	12, // 28: tallylog.TopicHistory.marks:type_name -> tallylog.RetentionMark
 	22, // 29: tallylog.TopicHistory.open:type_name -> tallylog.ExtractSeal
 	23, // 30: tallylog.TopicHistory.removed_by:type_name -> tallylog.RetentionLimit
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	12, // 31: tallylog.TopicHistory.inner:type_name -> tallylog.RetentionMark
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }

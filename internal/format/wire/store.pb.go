@@ -40,7 +40,10 @@ type ChapterSummary struct {
 	Batches uint64         `protobuf:"varint,12,opt,name=batches,proto3" json:"batches,omitempty"` // bytes with which an extract's body starts
 	Topic   uint32         `protobuf:"varint,13,opt,name=topic,proto3" json:"topic,omitempty"`     // of an extract
 	// From the fourth rules. The chapter has no body so far, and goes on. Only its checkpoint holds this summary.
-	Unfinished    bool `protobuf:"varint,14,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unfinished bool `protobuf:"varint,14,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// From the fourth rules, an extract may lack the first events of its step.
+	Cut           bool   `protobuf:"varint,15,opt,name=cut,proto3" json:"cut,omitempty"`
+	Skipped       []byte `protobuf:"bytes,16,opt,name=skipped,proto3" json:"skipped,omitempty"` // running hash of the batches that it lacks altogether
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +174,20 @@ func (x *ChapterSummary) GetUnfinished() bool {
 		return x.Unfinished
 	}
 	return false
+}
+
+func (x *ChapterSummary) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
+}
+
+func (x *ChapterSummary) GetSkipped() []byte {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
 }
 
 // ChapterRecords is the group records of some whole blocks.
@@ -745,7 +762,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\btallylog\x1a\x0fretention.proto\"\xbe\x03\n" +
+	"\vstore.proto\x12\btallylog\x1a\x0fretention.proto\"\xea\x03\n" +
 	"\x0eChapterSummary\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -763,7 +780,9 @@ const file_store_proto_rawDesc = "" +
 	"\x05topic\x18\r \x01(\rR\x05topic\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\x0e \x01(\bR\n" +
-	"unfinished\">\n" +
+	"unfinished\x12\x10\n" +
+	"\x03cut\x18\x0f \x01(\bR\x03cut\x12\x18\n" +
+	"\askipped\x18\x10 \x01(\fR\askipped\">\n" +
 	"\x0eChapterRecords\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"\xa2\x01\n" +

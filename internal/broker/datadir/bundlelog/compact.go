@@ -4,7 +4,7 @@ import (
 	"github.com/tallyway/tallylog/internal/format/batch"
 )
 
-// Segments may hold dead bytes of up to this share of the live ones, or minDead if that is more.
+// Segments may hold dead bytes of up to this share of the live ones, or minDead while the disk is not low.
 // So each byte that compaction frees costs at most deadShare bytes of copying.
 const deadShare, minDead = 8, 4 * MinSegment
 
@@ -18,7 +18,7 @@ type Filed struct {
 func (f Filed) Add(p Place) Filed { return Filed{f.Bytes + p.padded(), max(f.Largest, p.padded())} }
 
 // Deadest returns the segment that is most worth emptying, or 0 while all together waste little.
-func (l *Log) Deadest(filed map[uint64]Filed) (number uint64) {
+func (l *Log) Deadest(filed map[uint64]Filed, low bool) (number uint64) {
 	all := l.series.All()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -39,7 +39,7 @@ func (l *Log) Deadest(filed map[uint64]Filed) (number uint64) {
 			number, worst = seg.Number, share
 		}
 	}
-	if allDead <= max(allLive/deadShare, minDead) {
+	if allDead <= allLive/deadShare || allDead <= minDead && !low {
 		return 0
 	}
 	return number

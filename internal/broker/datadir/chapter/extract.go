@@ -37,8 +37,11 @@ func NewExtractor(seal *wire.ExtractSeal, starts *Summary) *Extractor {
 	previous := extract.Before(seal).Hash
 	x := &Extractor{want: seal, draft: NewDraft(nil), batches: make([]byte, 0, seal.Disk), got: &wire.ExtractSeal{
 		Topic: seal.Topic, Lanes: seal.Lanes, Disk: seal.Disk, Previous: previous[:],
-		After: seal.After, Height: seal.Height, Since: seal.Since, Time: seal.Time,
+		After: seal.After, Height: seal.Height, Since: seal.Since, Time: seal.Time, Events: seal.Events,
 	}}
+	if starts.Cut {
+		x.draft.cut, x.draft.skipped, x.got.Batches = true, starts.skipped, starts.skipped
+	}
 	for number := range seal.Lanes {
 		id := lane.ID{Topic: wire.TopicID(seal.Topic), Number: number}
 		if extent, _ := starts.Lane(id); extent.Start.End > 0 {
@@ -111,11 +114,22 @@ func ParseExtractSummary(b []byte, topic wire.TopicID, link extract.Link) (*Summ
 }
 
 // CheckExtract builds again a peer's extract, whose summary ParseExtractSummary returned.
-func CheckExtract(s *Summary, body []byte) (*Summary, []byte, error) {
+// It may lack only events below the cut, which is nil unless the topic's floor lies in this step.
+func CheckExtract(s *Summary, body []byte, cut *wire.Cut) (*Summary, []byte, error) {
+	x := NewExtractor(s.Seals[0], s)
+	summary, body, err := x.rebuild(s, body, x.AddBatch)
+	if err == nil && !summary.hasAllAbove(cut) {
+		return nil, nil, ErrUnsealed
+	}
+	return summary, body, err
+}
+
+// rebuild passes an extract's batches to add, takes its records, and finishes.
+func (x *Extractor) rebuild(s *Summary, body []byte, add func(extract.Appended)) (*Summary, []byte, error) {
 	if int64(len(body)) != s.BodySize {
 		return nil, nil, ErrMalformed
 	}
-	x, table := NewExtractor(s.Seals[0], s), Table(s.Table.in(body))
+	table := Table(s.Table.in(body))
 	for i, span := range table.Batches() {
 		if span.Offset+span.Length > s.Table.Offset {
 			return nil, nil, ErrMalformed
@@ -124,7 +138,7 @@ func CheckExtract(s *Summary, body []byte) (*Summary, []byte, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		x.AddBatch(b)
+		add(b)
 	}
 	for _, span := range s.Records {
 		x.AddRecords(span.in(body))

@@ -52,9 +52,12 @@ type Summary struct {
 	Floors *wire.Floors
 	// Unfinished is set if the chapter has nothing in it so far, and goes on. It is not on the chain.
 	Unfinished bool
+	// Cut is set if an extract lacks the first events of its step.
+	Cut bool
 
-	lanes  []laneSummary
-	pieces []byte
+	skipped []byte
+	lanes   []laneSummary
+	pieces  []byte
 }
 
 type laneSummary struct {
@@ -74,7 +77,10 @@ func ParseSummary(b []byte) (*Summary, error) {
 	}
 	s := &Summary{Bounds: Bounds{m.After, m.Height, m.Since, m.Time}, Bytes: b, Hash: Hash(b), pieces: m.Pieces}
 	s.Topic, s.Seals, s.Floors, s.BodySize = wire.TopicID(m.Topic), m.Seals, m.Floors, int64(m.Batches)
-	s.Unfinished = m.Unfinished
+	s.Unfinished, s.Cut = m.Unfinished, m.Cut
+	if len(m.Skipped) == proof.Size {
+		s.skipped = m.Skipped
+	}
 	copy(s.Previous[:], m.Previous)
 	s.Table = s.extend(int64(m.Bundles) * bundleSize)
 	for _, r := range m.Records {

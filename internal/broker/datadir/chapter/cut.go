@@ -1,0 +1,87 @@
+package chapter
+
+import (
+	"slices"
+
+	"github.com/tallyway/tallylog/internal/format/extract"
+	"github.com/tallyway/tallylog/internal/format/lane"
+	"github.com/tallyway/tallylog/internal/format/wire"
+)
+
+// A cut extract has only the end of its step. Its seal still proves it: the hashes of batches and of lanes
+// are running ones, so values from which the rest leads to the seal are true, whoever supplies them.
+
+// CutIn returns the floor that lies inside an extract's step, or nil.
+func (s *Summary) CutIn(floors *wire.Floors) *wire.Cut {
+	if cut := CutOf(floors, s.Topic); cut != nil && s.After < cut.Height && cut.Height <= s.Height {
+		return cut
+	}
+	return nil
+}
+
+// CutOf returns a topic's floor if that lies inside a step, or nil.
+func CutOf(floors *wire.Floors, topic wire.TopicID) *wire.Cut {
+	for _, cut := range floors.GetCuts() {
+		if wire.TopicID(cut.Topic) == topic {
+			return cut
+		}
+	}
+	return nil
+}
+
+// HasBelow reports whether an extract has events below a cut, which may be nil.
+func (s *Summary) HasBelow(cut *wire.Cut) bool {
+	return slices.ContainsFunc(s.lanes, func(l laneSummary) bool { return l.start.End < min(StartOf(cut, l.id), l.end.End) })
+}
+
+func (s *Summary) hasAllAbove(cut *wire.Cut) bool {
+	if cut == nil {
+		return !s.Cut && uint64(s.Events()) >= s.Seals[0].Events
+	}
+	return !slices.ContainsFunc(s.lanes, func(l laneSummary) bool { return l.start.End > StartOf(cut, l.id) })
+}
+
+// StartOf returns a lane's first offset above a cut, or 0 if that is nil.
+func StartOf(cut *wire.Cut, id lane.ID) uint64 {
+	if starts := cut.GetStarts(); int64(id.Number) < int64(len(starts)) {
+		return starts[id.Number]
+	}
+	return 0
+}
+
+// CutAt returns the number of a topic's events that come before a cut extract, or 0 for a whole one.
+func (s *Summary) CutAt() (events uint64) {
+	if s.Cut {
+		for _, l := range s.lanes {
+			events += l.start.End
+		}
+	}
+	return events
+}
+
+// CutExtract returns an extract without its events below a cut. Those that share a batch with a kept one leave their leaves.
+func CutExtract(s *Summary, body []byte, cut *wire.Cut) (*Summary, []byte, error) {
+	x := NewExtractor(s.Seals[0], s)
+	x.draft.cut = true
+	return x.rebuild(s, body, func(b extract.Appended) {
+		origin, needed := lane.Origin{Member: b.Member, Producer: b.Session, Time: b.Time}, x.draft.Table.Len() > 0
+		for i := range b.Events {
+			item := &b.Events[i]
+			if item.Event == nil {
+				continue
+			}
+			if l := x.draft.lane(item.Lane); l.count() == 0 && l.end.End < StartOf(cut, item.Lane) {
+				l.end = l.end.Next(origin, &item.Leaf)
+				l.start, item.Lane = l.end, lane.ID{}
+			} else {
+				needed = true
+			}
+		}
+		if needed {
+			x.AddBatch(b)
+		} else {
+			extract.AddBatch(x.got, b)
+			x.draft.skipped = x.got.Batches
+		}
+	})
+}
