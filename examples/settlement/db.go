@@ -34,7 +34,9 @@ func open(ctx context.Context, url string, p patience) (*pgxpool.Pool, error) {
 		return nil, err
 	}
 	maps.Copy(config.ConnConfig.RuntimeParams, session)
-	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, time.Duration(cmp.Or(p, usualPatience)))
+	// These bound each host and each idle connection. One bound on them all would end before a second host was tried.
+	each := time.Duration(cmp.Or(p, usualPatience))
+	config.ConnConfig.ConnectTimeout, config.PingTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, each), cmp.Or(config.PingTimeout, each)
 	if p != endless {
 		config.ConnConfig.Tracer = p
 	}

@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-// patience bounds each wait for a connection or an answer. A frozen server enforces none
+// patience bounds each wait for a host or an answer. A frozen server enforces none
 // of its own timeouts, so the client must. pgx then drops the connection.
 type patience time.Duration
 
@@ -37,14 +36,6 @@ func (p patience) end(ctx context.Context, err error) {
 	if cancel, ok := ctx.Value(cancelKey{}).(context.CancelFunc); ok {
 		cancel()
 	}
-}
-
-func (p patience) TraceAcquireStart(ctx context.Context, _ *pgxpool.Pool, _ pgxpool.TraceAcquireStartData) context.Context {
-	return p.start(ctx)
-}
-
-func (p patience) TraceAcquireEnd(ctx context.Context, _ *pgxpool.Pool, data pgxpool.TraceAcquireEndData) {
-	p.end(ctx, data.Err)
 }
 
 func (p patience) TraceQueryStart(ctx context.Context, _ *pgx.Conn, _ pgx.TraceQueryStartData) context.Context {

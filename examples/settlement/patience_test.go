@@ -34,3 +34,14 @@ func TestAFrozenDatabaseIsGivenUpOnAndUsedAgainOnceItAnswers(t *testing.T) {
 		check(t, ctx.Err())
 	}
 }
+
+func TestASecondHostIsReachedWhileTheFirstIsFrozen(t *testing.T) {
+	first, second := startPostgres(t), startPostgres(t)
+	second.create("bank")
+	check(t, first.server.Process.Signal(syscall.SIGSTOP))
+	defer func() { check(t, first.server.Process.Signal(syscall.SIGCONT)) }()
+	db := must(open(t.Context(), second.url("bank")+" host="+first.dir+","+second.dir, patience(5*time.Second)))
+	defer db.Close()
+	_, err := number(t.Context(), db)
+	check(t, err)
+}
