@@ -92,8 +92,7 @@ func New(clients *pool.Pool, gateway string) *Appender {
 func (a *Appender) NewProducer() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.memory.nextID++
-	return a.memory.nextID - 1
+	return a.memory.newID()
 }
 
 // Append copies a batch to be sent. It blocks only while the buffer is full, a session

@@ -2,6 +2,7 @@ package appender
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -12,6 +13,13 @@ import (
 
 // maxRetired bounds the cursors that are kept in memory once their names have gone to others.
 const maxRetired = 1 << 16
+
+const (
+	// A producer id is a time in nanoseconds, whose low bits are its process's own. So gateways give out different ids.
+	idStep = 1 << 20
+	// Ids from here on were made up by clients, and leave too little room to go beyond them.
+	madeUpIDs = 7 << 60
+)
 
 // horizon covers every batch of some owners whose cursors are gone. A batch that it
 // does not cover is no retry of theirs. That rests on no clock: clocks only keep it tight.
@@ -32,30 +40,35 @@ func (c *cursor) horizon() horizon { return horizon{uint64(c.owner.producer) + 1
 
 // memory is what the gateway knows of owners that have no name.
 type memory struct {
-	// This process gave out the producer ids from firstID to below nextID, and no other has forgotten anything of them.
-	firstID, nextID int64
-	retired         *simplelru.LRU[owner, cursor]
+	lastID  uint64 // that this process gave out
+	retired *simplelru.LRU[owner, cursor]
 	// refused has the epoch in which a producer was first told that it is not known.
 	refused *simplelru.LRU[int64, int16]
-	// These cover what other processes forgot, what fell out of retired, and all that has no name.
-	earlier, dropped, nameless horizon
+	// These cover what other processes forgot or fell out of retired, and all that has no name.
+	lost, nameless horizon
 }
 
 func newMemory(size int) *memory {
-	// Ids that rise, also across restarts, keep new producers outside every horizon.
-	now := time.Now().UnixNano()
-	m := &memory{firstID: now, nextID: now}
-	m.retired, _ = simplelru.NewLRU(size, func(_ owner, c cursor) { m.dropped.extend(c.horizon()) }) // it fails only for no size
+	m := &memory{lastID: rand.Uint64N(idStep)}
+	m.retired, _ = simplelru.NewLRU(size, func(_ owner, c cursor) { m.lost.extend(c.horizon()) }) // it fails only for no size
 	m.refused, _ = simplelru.NewLRU[int64, int16](size, nil)
 	return m
 }
 
+// newID returns an id beyond every known horizon. As it follows the clock, another
+// gateway's horizon passes it only once that has forgotten a younger producer.
+func (m *memory) newID() int64 {
+	passed := max(m.lastID, uint64(time.Now().UnixNano()))
+	if m.nameless.producers < madeUpIDs {
+		passed = max(passed, m.nameless.producers)
+	}
+	m.lastID = (passed/idStep+1)*idStep + m.lastID%idStep
+	return int64(m.lastID)
+}
+
 // inherit takes note of what another process forgot.
 func (m *memory) inherit(h horizon) {
-	if h.producers > uint64(m.firstID) {
-		m.firstID = m.nextID
-	}
-	m.earlier.extend(h)
+	m.lost.extend(h)
 	m.nameless.extend(h)
 }
 
@@ -97,15 +110,13 @@ var errForgotten = fmt.Errorf("so many producers have come since this one that t
 	"whether this batch is stored already; look in the topic, and start a new producer: %w", kerr.UnknownServerError)
 
 func (m *memory) mayHaveForgotten(b records.Batch) bool {
-	return m.dropped.covers(b) || !m.gaveOut(b.ProducerID) && m.earlier.covers(b)
+	return m.lost.covers(b)
 }
 
 // mayLackCursorOf is mayHaveForgotten for a batch of any age.
 func (m *memory) mayLackCursorOf(producer int64) bool {
-	return uint64(producer) < m.dropped.producers || !m.gaveOut(producer) && uint64(producer) < m.earlier.producers
+	return uint64(producer) < m.lost.producers
 }
-
-func (m *memory) gaveOut(producer int64) bool { return m.firstID <= producer && producer < m.nextID }
 
 // renumbered reports whether a batch may be stored under an earlier epoch. After a refusal,
 // clients give all their unanswered batches the sequences of a new one.
