@@ -39,7 +39,7 @@ func TestOtherPaymentUnderAStoredSequenceIsNeverAcknowledged(t *testing.T) {
 
 func TestDigestTellsWhereEachFieldStands(t *testing.T) {
 	a, b := []byte("a"), []byte("b")
-	if digestOf([]tallylog.Event{{Value: a}, {Key: b}}) == digestOf([]tallylog.Event{{Value: b}, {Key: a}}) {
+	if likenessOf([]tallylog.Event{{Value: a}, {Key: b}}) == likenessOf([]tallylog.Event{{Value: b}, {Key: a}}) {
 		t.Error("a value and the next record's key can change places")
 	}
 }

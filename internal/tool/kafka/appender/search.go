@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tallyway/tallylog"
@@ -16,44 +15,11 @@ import (
 const maxSearched = 1 << 20
 
 var (
-	errOtherRecords = fmt.Errorf("other records are stored under these sequences: %w", kerr.OutOfOrderSequenceNumber)
 	// errNoOffsets is never an answer.
 	errNoOffsets = errors.New("the records are stored, but not side by side")
 	errUnchecked = fmt.Errorf("other records may be stored under these sequences, and the gateway cannot read "+
 		"them to compare; give its profile the role reader, and look in the topic: %w", kerr.UnknownServerError)
 )
-
-// digest tells a retry from other records that a client has given the same sequences, as KafkaJS does after a failure.
-// It leaves out timestamps, since KafkaJS dates each retry anew.
-type digest uint64
-
-func (d digest) then(next digest) digest { return (d^d>>32)*0x9e3779b97f4a7c15 + next }
-
-func digestOfOne(key, value []byte) digest {
-	return digestOfField(key).then(digestOfField(value))
-}
-
-func digestOfField(b []byte) digest {
-	if b == nil {
-		return 1 // a missing value is no empty one
-	}
-	return digest(xxhash.Sum64(b))
-}
-
-func contentsOf(key, value []byte, headers []tallylog.Header) digest {
-	d := digestOfOne(key, value)
-	for _, h := range headers {
-		d = d.then(digestOfOne([]byte(h.Name), h.Value))
-	}
-	return d
-}
-
-func digestOf(events []tallylog.Event) (d digest) {
-	for i := range events {
-		d = d.then(contentsOf(events[i].Key, events[i].Value, events[i].Headers))
-	}
-	return d
-}
 
 // search looks in the log for records that were stored before. An owner's events in a
 // lane are in the order of its sequences, so counting them backward is exact.
@@ -62,7 +28,7 @@ type search struct {
 	topic    string
 	lane     int
 	count    int
-	digest   digest
+	likeness likeness
 	sessions sessionIDs
 	// The first record is so many of the sessions' events before the end of the last
 	// send or, without one, of the lane.
@@ -80,9 +46,9 @@ type search struct {
 }
 
 type sighted struct {
-	offset uint64
-	digest digest
-	closed bool // it could not be opened
+	offset   uint64
+	likeness likeness
+	closed   bool // it could not be opened
 }
 
 func (s *search) wait(ctx context.Context) error {
@@ -149,7 +115,7 @@ func (s *search) begin(ctx context.Context, kept tallylog.LaneRange) {
 
 func (s *search) see(r *tallylog.Record) {
 	if s.from <= r.Offset && r.Offset < s.to && slices.Contains(s.sessions[:], r.Session) {
-		s.round = append(s.round, sighted{r.Offset, contentsOf(r.Key, r.Value, r.Headers), r.Err != nil})
+		s.round = append(s.round, sighted{r.Offset, likenessOfOne(contentsOf(r.Key, r.Value, r.Headers), r.Timestamp, r.Appended), r.Err != nil})
 	}
 }
 
@@ -171,14 +137,14 @@ func (s *search) step(kept tallylog.LaneRange) {
 }
 
 func (s *search) judge(found []sighted) error {
-	var d digest
+	var stored likeness
 	for _, e := range found {
-		d = d.then(e.digest)
+		stored = stored.then(e.likeness)
 	}
-	switch s.offset = found[0].offset; {
-	case d != s.digest:
-		return errOtherRecords
-	case found[s.count-1].offset != s.offset+uint64(s.count-1):
+	if err := stored.checkRetry(s.likeness); err != nil {
+		return err
+	}
+	if s.offset = found[0].offset; found[s.count-1].offset != s.offset+uint64(s.count-1) {
 		return errNoOffsets
 	}
 	return nil

@@ -44,7 +44,7 @@ type history struct {
 
 type attempt struct {
 	sequence int32
-	digest   digest
+	likeness likeness
 	receipt  Receipt
 }
 
@@ -124,14 +124,14 @@ func (s *session) appendNew(ctx context.Context, b records.Batch, marks []digest
 	if s.lanes[lane] == nil {
 		s.lanes[lane] = &history{}
 	}
-	h, this := s.lanes[lane], attempt{sequence: b.Sequence, digest: digestOf(b.Events)}
+	h, this := s.lanes[lane], attempt{sequence: b.Sequence, likeness: likenessOf(b.Events)}
 	var earlier *search
 	if stored > 0 {
 		switch known := h.find(b.Sequence); {
 		case known == nil:
-		case known.digest == this.digest && stored >= len(b.Events) && !known.receipt.earlier.interrupted():
+		case known.likeness.checkRetry(this.likeness) == nil && stored >= len(b.Events) && !known.receipt.earlier.interrupted():
 			return known.receipt, nil
-		case known.digest != this.digest && known.receipt.earlier.gaveUp():
+		case known.likeness.contents != this.likeness.contents && known.receipt.earlier.gaveUp():
 			return r, errOtherRecords
 		}
 		earlier = f.start(s.searchFor(b.Events[:min(stored, len(b.Events))], stored, h))
@@ -179,7 +179,7 @@ func (s *session) searchFor(events []tallylog.Event, behind int, h *history) *se
 		before = &s.cursor
 	}
 	return &search{
-		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), digest: digestOf(events),
+		topic: events[0].Topic, lane: *events[0].Lane, count: len(events), likeness: likenessOf(events),
 		behind: behind, sessions: before.sessions, last: h.last,
 	}
 }
