@@ -57,14 +57,15 @@ type Config struct {
 // Gateway serves Kafka clients.
 type Gateway struct {
 	Config
-	advertised address
-	catalog    *catalog
-	appender   *appender.Appender
-	consumers  *consumer.Registry
-	metrics    metrics
-	lobby      transport.Lobby
-	backlogs   *backlogRoom
-	accepted   atomic.Uint64
+	advertised   address
+	catalog      *catalog
+	acknowledged *acknowledged
+	appender     *appender.Appender
+	consumers    *consumer.Registry
+	metrics      metrics
+	lobby        transport.Lobby
+	backlogs     *backlogRoom
+	accepted     atomic.Uint64
 
 	connections, requestMemory, producing, decoding *semaphore.Weighted
 	warnings                                        *rate.Limiter
@@ -86,7 +87,11 @@ func New(config Config) (*Gateway, error) {
 		warnings: rate.NewLimiter(1, 10),
 	}
 	// A recovery ends every session, and a worker may still hold events that it gave up.
-	g.catalog = newCatalog(config, g.consumers.LeaveAll)
+	g.catalog = newCatalog(config, func() {
+		g.consumers.LeaveAll()
+		g.appender.Recovered()
+	})
+	g.acknowledged = newAcknowledged(g.catalog)
 	g.metrics = newMetrics(g.consumers.Count)
 	if config.Advertise == "" {
 		return g, nil
@@ -102,8 +107,9 @@ func New(config Config) (*Gateway, error) {
 // that it has read, hands its consumers' lanes over and returns. A Gateway serves once.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 	appending, stopAppending := context.WithCancel(context.WithoutCancel(ctx))
-	var appender, connections sync.WaitGroup
-	appender.Go(func() { g.appender.Run(appending) })
+	var upkeep, connections sync.WaitGroup
+	upkeep.Go(func() { g.appender.Run(appending) })
+	upkeep.Go(func() { g.catalog.date(appending) })
 
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -116,7 +122,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) {
 
 	stopAppending()
 	g.consumers.Close()
-	appender.Wait()
+	upkeep.Wait()
 }
 
 func (g *Gateway) accept(listener net.Listener, serve func(net.Conn)) {

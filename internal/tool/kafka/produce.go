@@ -44,6 +44,8 @@ type appending struct {
 	answer    *kmsg.ProduceResponseTopicPartition
 	receipt   appender.Receipt
 	err       error
+	// note is given the outcome unless it is nil, and may change the error.
+	note func(ctx context.Context, first int64, err error) error
 }
 
 // produce starts a request's appends, and returns the function that waits for them.
@@ -147,7 +149,7 @@ func (c call) startAppends(ctx context.Context, q *kmsg.ProduceRequest) (r *kmsg
 			answers[i].Partition = p.Partition
 			b := appending{topic: t.Topic, numbering: records.NumberingOf(p.Records), answer: &answers[i], err: refusal}
 			if refusal == nil {
-				b.receipt, b.err = c.startAppend(ctx, &decoder, t.Topic, p, q.Acks)
+				b.receipt, b.err = c.startAppend(ctx, &decoder, &b, p, q.Acks)
 			}
 			batches = append(batches, b)
 		}
@@ -182,12 +184,12 @@ func checkProduce(q *kmsg.ProduceRequest) error {
 	return checkOffered(q)
 }
 
-func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name string, p kmsg.ProduceRequestTopicPartition, acks int16) (appender.Receipt, error) {
-	t, err := c.catalog.lane(ctx, name, p.Partition)
+func (c call) startAppend(ctx context.Context, decoder *records.Decoder, b *appending, p kmsg.ProduceRequestTopicPartition, acks int16) (appender.Receipt, error) {
+	t, err := c.catalog.lane(ctx, b.topic, p.Partition)
 	if err != nil {
 		return appender.Receipt{}, err
 	}
-	batch, err := decoder.Decode(p.Records, name, int(p.Partition))
+	batch, err := decoder.Decode(p.Records, b.topic, int(p.Partition))
 	if err != nil {
 		return appender.Receipt{}, err
 	}
@@ -217,6 +219,15 @@ func (c call) startAppend(ctx context.Context, decoder *records.Decoder, name st
 	if !c.AnyLane {
 		batch.KeyedFor = t.lanes
 	}
+	if batch.ProducerID < 0 {
+		w, count := writer{c.caller, c.number, t.name}, int64(len(batch.Events))
+		if err := c.acknowledged.check(ctx, w, t); err != nil {
+			return appender.Receipt{}, err
+		}
+		b.note = func(ctx context.Context, first int64, err error) error {
+			return c.acknowledged.note(ctx, w, t, p.Partition, first+count, err)
+		}
+	}
 	return c.appender.Append(ctx, batch)
 }
 
@@ -237,6 +248,9 @@ func (b *appending) wait(ctx context.Context) {
 	b.answer.BaseOffset, b.answer.LogStartOffset = -1, 0
 	if b.err == nil {
 		b.answer.BaseOffset, b.err = b.receipt.Wait(ctx)
+	}
+	if b.note != nil {
+		b.err = b.note(ctx, b.answer.BaseOffset, b.err)
 	}
 }
 

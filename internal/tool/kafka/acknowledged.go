@@ -1,0 +1,147 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tallyway/tallylog"
+	"github.com/tallyway/tallylog/internal/tool/kafka/consumer"
+)
+
+// maxAcknowledged bounds the pairs of writer and topic that are remembered.
+const maxAcknowledged = 1 << 16
+
+var errSessionLost = fmt.Errorf("a recovery ended the session that the topic's producers share: %w", kerr.RequestTimedOut)
+
+// writer is all that shows which producer sent a batch that is not idempotent.
+type writer struct {
+	consumer.Caller
+	connection uint64 // or 0 for all that have closed, whose producers may come back on any other
+	topic      string
+}
+
+// tally is what a writer was told is stored, between two recoveries.
+type tally struct {
+	reach
+	topic uint32
+	term  uint64
+}
+
+// acknowledged finds out which of the producers that are not idempotent lost records in a recovery.
+// They share a session, which cannot tell. It is safe for concurrent use.
+type acknowledged struct {
+	catalog *catalog
+	mu      sync.Mutex
+	open    map[uint64]map[writer]bool // by connection
+	told    *simplelru.LRU[writer, []*tally]
+}
+
+func newAcknowledged(c *catalog) *acknowledged {
+	a := &acknowledged{catalog: c, open: map[uint64]map[writer]bool{}}
+	a.told, _ = simplelru.NewLRU(maxAcknowledged, func(w writer, _ []*tally) { delete(a.open[w.connection], w) }) // it fails only for no size
+	return a
+}
+
+// begin and end enclose a connection's life.
+func (a *acknowledged) begin(connection uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.open[connection] = map[writer]bool{}
+}
+
+func (a *acknowledged) end(connection uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	writers := a.open[connection]
+	delete(a.open, connection)
+	for w := range writers {
+		tallies, _ := a.told.Peek(w)
+		a.told.Remove(w)
+		for _, s := range tallies {
+			a.add(w, s)
+		}
+	}
+}
+
+// add merges a tally into a writer's. It needs the lock.
+func (a *acknowledged) add(w writer, s *tally) {
+	if open := a.open[w.connection]; open != nil {
+		open[w] = true
+	} else {
+		w.connection = 0
+	}
+	tallies, _ := a.told.Get(w)
+	i := slices.IndexFunc(tallies, func(other *tally) bool { return other.topic == s.topic && other.term == s.term })
+	if i < 0 {
+		a.told.Add(w, append(tallies, s))
+		return
+	}
+	for lane, end := range s.ends {
+		tallies[i].raise(lane, end, func() *moment { return s.by })
+	}
+}
+
+// note takes the outcome of a writer's batch that ends at an offset, and returns the error to answer it with.
+func (a *acknowledged) note(ctx context.Context, w writer, t *topic, lane int32, end int64, err error) error {
+	if errors.Is(err, tallylog.ErrHistoryLost) {
+		// The loss may be another producer's. The retry is checked, once the catalog has followed the recovery.
+		if _, unasked := a.catalog.info.since(ctx, time.Now()); unasked != nil || a.catalog.recovery.Load() > 0 {
+			return errSessionLost
+		}
+	}
+	if err != nil {
+		return err
+	}
+	s := &tally{topic: t.number, term: a.catalog.clients.Recovery()}
+	s.raise(uint32(lane), uint64(end), a.catalog.soon)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.add(w, s)
+	return nil
+}
+
+// check returns ErrHistoryLost, once, if a recovery gave up what a writer may have been told is stored.
+func (a *acknowledged) check(ctx context.Context, w writer, now *topic) error {
+	for _, w := range []writer{w, {w.Caller, 0, w.topic}} {
+		for s := a.takeOlder(w, now.recovery); s != nil; s = a.takeOlder(w, now.recovery) {
+			how, err := a.catalog.lostOf(ctx, s.reach, s.topic, s.term, now)
+			if how != "" {
+				lost := fmt.Errorf("%w: a producer of topic %q with client id %.64q %s. Compare what it sent last with the log",
+					tallylog.ErrHistoryLost, w.topic, w.ClientID, how)
+				a.catalog.log.Error("acknowledged records are lost", "from", w.Origin, "error", lost)
+				return lost
+			}
+			if err == nil {
+				s.term = now.recovery
+			}
+			a.mu.Lock()
+			a.add(w, s)
+			a.mu.Unlock()
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// takeOlder removes one of a writer's tallies from before a recovery, or returns nil.
+func (a *acknowledged) takeOlder(w writer, term uint64) *tally {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	tallies, _ := a.told.Peek(w)
+	for i, s := range tallies {
+		if s.term < term {
+			a.told.Add(w, slices.Delete(tallies, i, i+1))
+			return s
+		}
+	}
+	return nil
+}

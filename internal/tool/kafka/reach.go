@@ -1,0 +1,121 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyway/tallylog/internal/format/wire"
+	"github.com/tallyway/tallylog/internal/sdk/blocking"
+)
+
+// datingPause is the least time between two requests for the cluster's height.
+const datingPause = 500 * time.Millisecond
+
+// reach is how far clients were told that a topic's lanes go. Its owner must guard it.
+type reach struct {
+	ends map[uint32]uint64
+	by   *moment // comes after they were told
+}
+
+// moment is a time that is given a height soon after. A recovery that keeps that block has kept all
+// that was known by then, which the brokers cannot say once retention has passed it.
+type moment struct {
+	order  uint64
+	height atomic.Uint64 // 0 until it is known
+}
+
+// raise notes that a client is being told of an offset.
+func (r *reach) raise(lane uint32, offset uint64, by func() *moment) {
+	if offset <= r.ends[lane] {
+		return
+	}
+	if r.ends == nil {
+		r.ends = map[uint32]uint64{}
+	}
+	r.ends[lane] = offset
+	if m := by(); r.by == nil || m.order > r.by.order {
+		r.by = m
+	}
+}
+
+func (r *reach) clone() reach { return reach{maps.Clone(r.ends), r.by} }
+
+// soon returns a moment that has yet to come.
+func (c *catalog) soon() *moment {
+	m := c.coming.Load()
+	select {
+	case c.awaited <- struct{}{}:
+	default:
+	}
+	return m
+}
+
+// date gives moments their heights until ctx ends. It follows any recovery that comes before it can.
+func (c *catalog) date(ctx context.Context) {
+	pause := func() bool {
+		select {
+		case <-time.After(datingPause):
+		case <-ctx.Done():
+		}
+		return ctx.Err() == nil
+	}
+	for {
+		select {
+		case <-c.awaited:
+		case <-ctx.Done():
+			return
+		}
+		m := c.coming.Load()
+		for m.height.Load() == 0 && pause() {
+			c.coming.CompareAndSwap(m, &moment{order: m.order + 1})
+			asking, cancel := context.WithTimeout(ctx, c.info.timeout)
+			result, err := blocking.Of(c.client).Submit(asking, &wire.Request{Op: &wire.Request_DescribeCluster{DescribeCluster: &wire.DescribeCluster{}}})
+			if err == nil && c.follow(asking) == nil {
+				m.height.Store(result.GetHeight())
+			}
+			cancel()
+		}
+	}
+}
+
+// lostOf says what the recoveries after a term gave up of a reach in the topic with some number, or is
+// empty. The topic that now has its name may be nil.
+func (c *catalog) lostOf(ctx context.Context, r reach, number uint32, term uint64, now *topic) (how string, err error) {
+	if len(r.ends) == 0 {
+		return "", nil
+	}
+	conn := blocking.Of(c.client)
+	first, descends := conn.Core.KnownRecoveries().After(term)
+	switch {
+	case now == nil || now.number != number || first == nil:
+		return "had used a topic of that name whose creation was given up", nil
+	case !descends:
+		return "had used it after a recovery that was itself given up", nil
+	}
+	kept := first.GetHeight() - 1
+	if height := r.by.height.Load(); height != 0 && height <= kept {
+		return "", nil
+	}
+	var lanes []*wire.LaneRange
+	for _, lane := range slices.Sorted(maps.Keys(r.ends)) {
+		lanes = append(lanes, &wire.LaneRange{Lane: lane, To: r.ends[lane]})
+	}
+	found, err := conn.Ask(ctx, &wire.Query{Height: kept, Question: &wire.Query_Ends{Ends: &wire.OffsetsQuery{Topic: number, Lanes: lanes}}})
+	if found == nil {
+		return "", err
+	}
+	ends := found.GetAnswer().GetOffsets()
+	if err != nil || len(ends) != len(lanes) {
+		return fmt.Sprintf("may have got past block %d, and the brokers cannot say where its lanes ended there (%v)", kept, err), nil
+	}
+	for i, lane := range lanes {
+		if ends[i] < lane.To {
+			return fmt.Sprintf("had reached offset %d of lane %d, and the cluster went on from offset %d", lane.To, lane.Lane, ends[i]), nil
+		}
+	}
+	return "", nil
+}
