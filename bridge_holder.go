@@ -33,6 +33,7 @@ type Holder struct {
 	client  *Client
 	config  HolderConfig
 	group   joinable
+	room    *room
 	lanes   atomic.Pointer[map[int]*HeldLane]
 	stopped chan struct{}
 	err     error // set before stopped closes
@@ -59,6 +60,7 @@ func (c *Client) Hold(ctx context.Context, config HolderConfig) (*Holder, error)
 	queue := new(callbacks)
 	config.OnChange, config.OnEvents = queue.signal(config.OnChange), queue.signal(config.OnEvents)
 	h := &Holder{client: c, config: config, group: group, stopped: make(chan struct{}), held: map[int]*HeldLane{}}
+	h.room = newRoom(c.conn.Loop, config.OnEvents, h.committing)
 	h.lanes.Store(new(map[int]*HeldLane))
 	return blocking.Await(ctx, c.conn, h.join)
 }
@@ -110,6 +112,15 @@ func (h *Holder) Close(ctx context.Context) error {
 		h.client.conn.Loop.Post(func() { h.core.Stop(ErrClosed) })
 		return fmt.Errorf("%w: lanes were not handed over: %w", ErrUnknown, ctx.Err())
 	}
+}
+
+func (h *Holder) committing() bool {
+	for _, l := range h.held {
+		if l.core.Next() > l.core.Committed() {
+			return true
+		}
+	}
+	return false
 }
 
 // publishSoon shows all the changes of one assignment at once.
@@ -166,10 +177,13 @@ type HeldLane struct {
 
 func newHeldLane(h *Holder, core *worker.Lane) *HeldLane {
 	l := &HeldLane{Fence: Fence{int(core.Number), core.Epoch, core.From}, core: core}
-	l.Stream = &Stream{client: h.client, lane: core.Number, start: core.From, take: core.Take, notify: h.config.OnEvents, held: true, opened: core.From}
+	l.Stream = &Stream{client: h.client, lane: core.Number, start: core.From, next: core.From, feed: core, room: h.room, held: true, opened: core.From}
 	l.committed.Store(core.From)
 	core.OnAccepted = func() {
 		l.committed.Store(core.Committed())
+		if l.rewindDue {
+			l.fill()
+		}
 		h.publishSoon()
 	}
 	return l
@@ -216,6 +230,9 @@ func (l *HeldLane) CommitPast(offset uint64, gaps []Gap, reason string) {
 		}
 		finish(end)
 		l.core.Hurry()
+		if l.core.Owes() {
+			l.fill()
+		}
 	})
 }
 

@@ -12,9 +12,9 @@ import (
 // Reader streams a changing set of one topic's lanes, outside any group. For a fixed
 // set, [Client.Read] is simpler. It is safe for concurrent use.
 type Reader struct {
-	client   *Client
-	topic    *wire.Topic
-	onEvents func()
+	client *Client
+	topic  *wire.Topic
+	room   *room
 
 	// These belong to the client's loop.
 	fetcher *fetch.Fetcher // nil once closed
@@ -36,7 +36,8 @@ func (c *Client) OpenReader(ctx context.Context, topicName string, onEvents func
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{client: c, topic: o.Topic, onEvents: new(callbacks).signal(onEvents), streams: map[uint32]*Stream{}}
+	r := &Reader{client: c, topic: o.Topic, streams: map[uint32]*Stream{}}
+	r.room = newRoom(c.conn.Loop, new(callbacks).signal(onEvents), func() bool { return false })
 	c.conn.Loop.Post(func() {
 		r.fetcher = fetch.New(fetch.Config{Client: c.conn.Core, Topic: wire.TopicID(o.Topic.Id), History: fetch.HistoryFrom(o.Basis), Ready: r.ready, Failed: r.end})
 		r.unwatch = c.conn.Core.WatchWelcome(func(err error) { r.endAll(blocking.Refused(err)) })
@@ -50,8 +51,8 @@ func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
 	if err := checkLane(r.topic, lane); err != nil {
 		return nil, err
 	}
-	s := &Stream{client: r.client, lane: uint32(lane), start: from, notify: r.onEvents}
-	s.take = func() (uint64, []fetch.Event) { return r.fetcher.Take(s.lane) }
+	s := &Stream{client: r.client, lane: uint32(lane), start: from, next: from, room: r.room}
+	s.feed = readerLane{r, s}
 	r.client.conn.Loop.Post(func() {
 		if r.fetcher == nil {
 			s.fail(ErrClosed)
@@ -64,6 +65,25 @@ func (r *Reader) Open(lane int, from uint64) (*Stream, error) {
 	})
 	return s, nil
 }
+
+// readerLane is the feed of a reader's stream, which calls it with its lock held.
+type readerLane struct {
+	reader *Reader
+	stream *Stream
+}
+
+func (l readerLane) Ready() (cost, share uint64) { return l.reader.fetcher.Ready(l.stream.lane) }
+
+func (l readerLane) Take() (uint64, []fetch.Event) { return l.reader.fetcher.Take(l.stream.lane) }
+
+func (l readerLane) Rewind() bool {
+	l.reader.fetcher.Open(l.stream.lane, 0, l.Next())
+	return true
+}
+
+func (l readerLane) Next() uint64 { return l.stream.start }
+
+func (readerLane) Owes() bool { return false }
 
 // Drop ends a lane's stream with ErrClosed.
 func (r *Reader) Drop(lane int) { r.client.conn.Loop.Post(func() { r.end(uint32(lane), ErrClosed) }) }

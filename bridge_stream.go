@@ -18,21 +18,41 @@ import (
 // streamBytes is how much a stream may have at hand before it stops taking more.
 const streamBytes = 64 << 10
 
+// feed is where a stream gets its lane's events. Its methods are as those of [worker.Lane].
+type feed interface {
+	Ready() (cost, share uint64)
+	Take() (first uint64, events []fetch.Event)
+	Rewind() bool
+	Next() uint64
+	Owes() bool
+}
+
 // Stream is one lane's verified events, for a caller that pulls them at its own pace.
-// A lane that nobody pulls holds up no other. It is safe for concurrent use.
+// A lane that nobody pulls holds up no other: if it has large events and others need the room,
+// it drops them, and fetches them again when Peek next asks for them. It is safe for concurrent use.
 type Stream struct {
 	client *Client
 	lane   uint32
-	// These belong to the client's loop.
-	take   func() (first uint64, events []fetch.Event)
-	notify func()
+	room   *room
 	held   bool // its events will be committed, so none may go by unopened
+
+	// These belong to the client's loop.
+	feed          feed
+	next          uint64  // the first offset that the feed has yet to give
+	dropped       uint64  // the end of what is being fetched again
+	awaiting      bool    // the last take found nothing, so the next events must be taken
+	place, inLine *places // that it has, or waits for
+	large         bool    // it has used its place for the events at hand
+	idle          int     // looks for which it has kept them
+	rewindDue     bool    // it can go back once a commit is accepted
+	stopOpening   func()
 
 	mu       sync.Mutex
 	start    uint64   // nothing below it is kept
 	records  []Record // from start on
 	bytes    int      // of records
 	full     bool     // more may be waiting for room
+	asked    bool     // a Peek has found nothing, since the stream began or last dropped events
 	err      error
 	opening  bool  // some events have been taken, and are not yet among the records
 	locked   error // why those wait
@@ -43,7 +63,8 @@ type Stream struct {
 }
 
 // Peek returns the events at hand from an offset on, without waiting, and forgets those
-// below it. The offset must not be below Start. An error means that no more will come,
+// below it. Events that it has returned before may not be at hand again at once.
+// The offset must not be below Start. An error means that no more will come,
 // unless it is ErrNoReadingKey. The next event is then one that others may be able to open,
 // and the stream goes on once the key file has its key, or once Peek is given a later offset.
 func (s *Stream) Peek(offset uint64) ([]Record, error) {
@@ -54,12 +75,15 @@ func (s *Stream) Peek(offset uint64) ([]Record, error) {
 	}
 	passed := min(offset-s.start, uint64(len(s.records)))
 	s.bytes -= sizeOf(s.records[:passed])
+	moved := offset > s.start
 	s.start, s.records = offset, s.records[passed:]
-	if s.full && s.bytes < streamBytes {
+	if s.full && moved && s.bytes < streamBytes || !s.asked && len(s.records) == 0 {
 		s.full = false
 		s.client.conn.Loop.Post(s.fill)
 	}
 	if len(s.records) == 0 {
+		s.asked = true
+		s.room.missed.Store(true)
 		s.records = nil // so that an idle lane holds on to no payloads
 		if s.opening && (s.locked == nil || s.lockedAt < offset && errors.Is(s.locked, ErrNoReadingKey)) {
 			return nil, nil
@@ -78,37 +102,117 @@ func (s *Stream) Start() uint64 {
 
 // fill takes what the lane has ready, until that is nothing or there is no room.
 func (s *Stream) fill() {
-	defer s.notify()
+	defer s.room.notify()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.err == nil && !s.opening && s.bytes < streamBytes {
-		first, events := s.take()
-		if len(events) == 0 {
+	for s.err == nil && s.mayTake() {
+		owed := s.feed.Owes()
+		first, events := s.feed.Take()
+		if s.awaiting = len(events) == 0; s.awaiting {
 			break
 		}
-		if !s.held {
-			passed := min(max(s.start, first)-first, uint64(len(events)))
-			first, events = first+passed, events[passed:]
+		if s.next = first + uint64(len(events)); !owed {
+			s.large = s.place != nil
+			s.receive(first, events)
 		}
-		if anyEncrypted(events) {
-			s.opening = true
-			go s.open(first, events)
-			break
-		}
-		records, _ := s.client.records(context.Background(), s.lane, first, events) // plain events cannot fail
-		s.add(records)
 	}
-	s.full = s.bytes >= streamBytes
+	s.full = !s.awaiting
+	if s.place != nil && !s.large && s.next >= s.dropped {
+		s.room.leave(s)
+	}
+}
+
+// mayTake reports whether there is room for the lane's next events, and first goes back for any that are missing.
+func (s *Stream) mayTake() bool {
+	if s.feed.Owes() { // a commit waits for them, so they are taken only to be dropped
+		s.drop()
+		return true
+	}
+	if s.opening || s.large && len(s.records) > 0 {
+		return false
+	}
+	if s.large && s.next >= s.dropped {
+		s.room.leave(s) // its next large event waits its turn
+	}
+	if s.large, s.idle = false, 0; s.missing() && !s.goBack() {
+		return false
+	}
+	ready, share := s.feed.Ready()
+	switch {
+	case !s.asked && (ready == 0 || ready > share):
+		// To take would tell the fetcher that large events are awaited.
+		return false
+	case !s.awaiting && uint64(s.bytes) >= min(streamBytes, share):
+		return false
+	}
+	return ready <= share || s.room.enter(s, &s.room.first)
+}
+
+// missing reports whether the stream has dropped events that it must still give or open.
+func (s *Stream) missing() bool {
+	return s.start+uint64(len(s.records)) < s.next || s.held && s.opened < s.next
+}
+
+// goBack reports whether the missing events are now being fetched again.
+func (s *Stream) goBack() bool {
+	if !s.asked || !s.room.enter(s, &s.room.again) {
+		return false
+	}
+	if s.rewindDue = !s.feed.Rewind(); !s.rewindDue {
+		s.dropped, s.next = s.next, s.feed.Next()
+	}
+	return !s.rewindDue
+}
+
+// age is for a stream whose place another wants. Only time that it waits for its caller, or for a key, counts.
+func (s *Stream) age() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.large && (!s.opening || s.locked != nil) {
+		if s.idle++; s.idle >= maxIdle {
+			s.drop()
+		}
+	}
+}
+
+// drop forgets the events at hand. They are fetched again if the caller asks for them.
+func (s *Stream) drop() {
+	if s.opening {
+		s.stopOpening()
+	}
+	s.records, s.bytes, s.opening, s.locked = nil, 0, false, nil
+	s.asked, s.large, s.dropped = false, false, 0
+	s.room.leave(s)
+}
+
+func (s *Stream) receive(first uint64, events []fetch.Event) {
+	// A held lane passes only what it has opened before.
+	passed := s.start
+	if s.held {
+		passed = min(passed, s.opened)
+	}
+	passed = min(max(passed, first)-first, uint64(len(events)))
+	if first, events = first+passed, events[passed:]; anyEncrypted(events) {
+		ctx, cancel := context.WithCancel(context.Background())
+		s.opening, s.stopOpening = true, cancel
+		go s.open(ctx, first, events)
+		return
+	}
+	records, _ := s.client.records(context.Background(), s.lane, first, events) // plain events cannot fail
+	s.add(records)
 }
 
 // open adds encrypted events, and waits for any key that they need. It keeps off the loop,
 // since a hostile writer can make each event cost a key exchange.
-func (s *Stream) open(first uint64, events []fetch.Event) {
-	ctx := context.Background()
+func (s *Stream) open(ctx context.Context, first uint64, events []fetch.Event) {
 	for {
 		records, err := s.client.openAll(ctx, s.lane, first, events, func(r *Record) bool { return r.Offset < s.Start() })
 		first, events = first+uint64(len(records)), events[len(records):]
 		s.mu.Lock()
+		if ctx.Err() != nil { // they were dropped
+			s.mu.Unlock()
+			return
+		}
 		s.add(records)
 		s.locked, s.lockedAt = blocking.Refused(err), first
 		waits := err != nil && s.err == nil && s.client.conn.Usable(ctx) == nil
@@ -124,13 +228,16 @@ func (s *Stream) open(first uint64, events []fetch.Event) {
 
 // add leaves out the records that Peek has passed meanwhile.
 func (s *Stream) add(records []Record) {
-	if s.held && len(records) > 0 {
-		s.opened, s.unreadable = records[len(records)-1].Offset+1, append(s.unreadable, unreadable(records)...)
+	if n := sort.Search(len(records), func(i int) bool { return records[i].Offset >= s.opened }); s.held && n < len(records) {
+		s.opened, s.unreadable = records[len(records)-1].Offset+1, append(s.unreadable, unreadable(records[n:])...)
 	}
 	for len(records) > 0 && records[0].Offset < s.start {
 		records = records[1:]
 	}
 	s.bytes += sizeOf(records)
+	if len(records) == 0 {
+		return // even an empty slice would keep the payloads
+	}
 	if s.records == nil {
 		s.records = records
 	} else {
@@ -149,10 +256,11 @@ func (s *Stream) settle(offset uint64) (end uint64, unreadable []worker.Rejectio
 }
 
 func (s *Stream) fail(err error) {
-	defer s.notify()
+	defer s.room.notify()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.err = err
+	s.room.leave(s)
 }
 
 func sizeOf(records []Record) (size int) {

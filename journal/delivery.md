@@ -172,7 +172,7 @@ rules move the lanes. Some such price is inherent in any bound.
 
 One case nearly starved: a lane that has reached `Until` took its next large event, and kept a slot for good. It now drops what it took, and has a test.
 
-Streams that a program pulls itself still hold up to one event for each lane. That program decides how many lanes it opens.
+Streams that a program pulls itself have [a bound of their own](bug-streams-of-large-events.md).
 
 ## New events to their owners are free; the rest is shared
 

@@ -150,6 +150,7 @@ func (c *cursor) advance() {
 		f.doubtHistory()
 	}
 	c.mendTracks()
+	c.repay() // the last copy may come after the event was taken
 	c.grant()
 	if c.disputed {
 		f.reviewUrgently()

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyway/tallylog/internal/format/wire"
 	"github.com/tallyway/tallylog/internal/protocol/delivery"
@@ -27,5 +28,37 @@ func TestASourceThatKeepsItsLoansIsDropped(t *testing.T) {
 	c.mustAvoid(liar.id)
 	if out := c.ahead.out + c.awaited.out; out > 0 {
 		t.Errorf("%d loans are still out", out)
+	}
+}
+
+// Each lane's consumer waits for one large event, takes it and is then stuck, while one source is a little late.
+func TestLanesThatAreStuckKeepNoLoanThatIsForWaitingOnes(t *testing.T) {
+	const lanes, large = 1024, 3 * maxLoans
+	r := newRig(t, setup{lanes: lanes})
+	c := r.consume(0, lanesUpTo(lanes)...)
+	r.idle(time.Second)
+	// With a spare, events are verified before the late source has sent them.
+	c.choice.spareUntil = r.world.Now().Add(spareStay)
+	c.fill()
+	r.brokers[c.active[0].id].process.Machine.Latency = 5 * ms
+	waiting := map[uint32]bool{}
+	for n := range uint32(large) {
+		c.paused[n], waiting[n] = true, true
+		c.Take(n)
+	}
+	for step := range uint32(2000) {
+		if step < large {
+			r.append(2, 70<<10, step)
+		}
+		r.world.RunFor(ms)
+		for n := range uint32(large) {
+			if waiting[n] && len(c.cursor(n).ready) > 0 {
+				c.Take(n)
+				delete(waiting, n)
+			}
+		}
+	}
+	if len(waiting) > 0 || c.awaited.out > 0 {
+		t.Errorf("%d lanes still wait, and stuck ones keep %d of the loans for those", len(waiting), c.awaited.out)
 	}
 }

@@ -25,6 +25,7 @@ type Lane struct {
 	lost    bool
 
 	taken, done, committed uint64
+	reached                uint64      // the most that was taken before a Rewind
 	rejections             []Rejection // at or above committed
 	trouble, troubleKnown  string
 	uncommitted            measure.Cohort // the events from committed up to done
@@ -45,28 +46,40 @@ func (l *Lane) Take() (first uint64, events []fetch.Event) {
 
 // take is Take for a user that tells the fetcher itself when it begins on the events.
 func (l *Lane) take() (first uint64, events []fetch.Event) {
-	if l.released || !l.Leased() {
+	owed := l.Owes()
+	if l.released && !owed || !l.Leased() {
 		return l.taken, nil
 	}
 	if _, events = l.session.fetcher.Take(l.Number); len(events) == 0 {
 		return l.taken, nil
 	}
 	first = l.taken
-	l.taken += uint64(len(events))
+	if l.taken += uint64(len(events)); owed && !l.Owes() {
+		l.Hurry()
+	}
 	return first, events
 }
 
-// refetch starts the lane again at Next, and reports whether it could. It cannot until all
+// Ready returns the cost of what Take would return, and the lane's share of memory.
+func (l *Lane) Ready() (cost, share uint64) { return l.session.fetcher.Ready(l.Number) }
+
+// Rewind starts the lane again at Next, and reports whether it could. It cannot until all
 // before that is committed, since the sources' receipts go with the old subscriptions.
-func (l *Lane) refetch() bool {
+func (l *Lane) Rewind() bool {
 	if l.advanced() {
 		l.Hurry()
 		return false
 	}
-	l.taken = l.done
+	l.reached, l.taken = l.finishable(), l.done
 	l.session.fetcher.Open(l.Number, l.Epoch, l.done)
 	return true
 }
+
+// Owes reports whether events were finished that have not been taken since a Rewind.
+// The user must take them again, even after Release, before they can be committed.
+func (l *Lane) Owes() bool { return l.taken < l.done }
+
+func (l *Lane) finishable() uint64 { return max(l.taken, l.reached) }
 
 // Leased reports whether work on the lane's events may start now.
 func (l *Lane) Leased() bool { return !l.lost && l.session.pulse.leased() }
@@ -86,7 +99,7 @@ func (l *Lane) Committed() uint64 { return l.committed }
 // Finish has every event below offset committed soon. It never moves back, or past
 // what was taken.
 func (l *Lane) Finish(offset uint64) {
-	if offset = min(offset, l.taken); offset > l.done && !l.released {
+	if offset = min(offset, l.finishable()); offset > l.done && !l.released {
 		l.uncommitted.Join(measure.Cohort{Since: l.session.pulse.now(), Events: int(offset - l.done)})
 		l.done, l.trouble = offset, ""
 		// On a machine that is short of processors, the timer waits behind the events.
@@ -106,7 +119,7 @@ func (l *Lane) Hurry() {
 
 // Reject finishes the event at Next, and has it listed as rejected.
 func (l *Lane) Reject(reason string) {
-	if l.done < l.taken && !l.released {
+	if l.done < l.finishable() && !l.released {
 		l.rejections = append(l.rejections, Rejection{l.done, clip(reason)})
 		l.Finish(l.done + 1)
 	}
@@ -142,6 +155,9 @@ func (l *Lane) entry() *wire.LaneCommit {
 			break
 		}
 		c.Rejections = append(c.Rejections, &wire.Rejection{Offset: r.Offset, Reason: r.Reason})
+	}
+	if c.Offset > l.taken {
+		cut(c, l.taken)
 	}
 	return c
 }
